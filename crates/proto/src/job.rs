@@ -19,9 +19,10 @@ use crate::{
     leader::Leader,
     net::frame::Stamp,
     program::Effect,
+    rations::Rations,
     spawning::Nursery,
     state::{Delta, State, Unreadable},
-    stream::Inbound,
+    stream::{Inbound, StreamKey},
 };
 
 /// A reason quotes no more of a handler's error than this.
@@ -75,6 +76,7 @@ pub(crate) struct Batch {
     pub seats: Vec<Seat>,
     pub turns: Vec<PlannedTurn>,
     pub effects: Vec<Effect>,
+    pub rations: Option<Box<Rations>>,
 }
 
 /// One actor's part in a batch.
@@ -96,6 +98,13 @@ pub(crate) struct Seat {
     /// It takes no further turn in this batch.
     pub closed: bool,
     pub retires: bool,
+    /// Whether it may hear of refusals in this batch, and when it last did.
+    pub may_shed: bool,
+    pub shed_at: Instant,
+    /// Such a report's turn failed, and took the actor's other turns with it.
+    pub shedding_failed: bool,
+    /// The full streams that it has sent to.
+    pub tried: Vec<StreamKey>,
 }
 
 pub(crate) struct PlannedTurn {
@@ -107,6 +116,8 @@ pub(crate) struct PlannedTurn {
     /// The limit that rules put on it and on what it sends to endpoints.
     pub gate: Fast,
     pub end: TurnEnd,
+    /// What the reports of its refused sends took.
+    pub shedding: Span,
 }
 
 pub(crate) enum Cause {
@@ -131,6 +142,10 @@ pub(crate) enum TurnEnd {
 }
 
 impl TurnEnd {
+    pub(crate) fn effects_mut(&mut self) -> Option<&mut Range<usize>> {
+        if let Self::Ran { effects, .. } = self { Some(effects) } else { None }
+    }
+
     pub(crate) fn took(&self) -> Span {
         match *self {
             Self::Ran { started, ended, .. } => ended - started,
@@ -195,6 +210,7 @@ impl Batch {
                 break;
             }
             self.turns[at].end = self.run_turn(at, clock, &mut now);
+            self.shed_sends(at, clock, &mut now, cut_off);
         }
         let mut scratch = [Vec::new(), Vec::new()];
         for seat in 0..self.seats.len() {
@@ -252,18 +268,22 @@ impl Batch {
         };
         seat.spoiled = !matches!(end, TurnEnd::Ran { .. });
         seat.ran = true;
-        for effect in &effects[first_effect..] {
-            match effect {
-                Effect::SetTimer { key, .. } | Effect::CancelTimer { key } => seat.timers.push(*key),
-                Effect::Retire => (seat.closed, seat.retires) = (true, true),
-                _ => {}
-            }
-        }
+        seat.note_effects(&effects[first_effect..]);
         end
     }
 }
 
 impl Seat {
+    pub(crate) fn note_effects(&mut self, effects: &[Effect]) {
+        for effect in effects {
+            match effect {
+                Effect::SetTimer { key, .. } | Effect::CancelTimer { key } => self.timers.push(*key),
+                Effect::Retire => (self.closed, self.retires) = (true, true),
+                _ => {}
+            }
+        }
+    }
+
     fn save(&mut self, part: Part, [bytes, edits]: &mut [Vec<u8>; 2]) -> Result<(), Box<str>> {
         let Some(live) = self.live.as_ref().filter(|_| self.ran && !self.spoiled) else { return Ok(()) };
         bytes.clear();
@@ -280,7 +300,7 @@ impl Seat {
 }
 
 /// Runs the user's code, and turns a panic into an error.
-fn guarded<T>(run: impl FnOnce() -> Result<T, String>) -> Result<T, Box<str>> {
+pub(crate) fn guarded<T>(run: impl FnOnce() -> Result<T, String>) -> Result<T, Box<str>> {
     let result = catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
         let text =
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());

@@ -21,6 +21,7 @@ pub mod observe;
 mod operations;
 mod outcome;
 mod program;
+mod rations;
 #[doc(hidden)]
 pub mod replication;
 pub mod rules;

@@ -96,6 +96,10 @@ pub(crate) enum Effect {
     Retire,
     Broadcast { ticket: Ticket, set: SetId, payload: Blob, terms: Terms },
     Membership { set: SetId, wanted: bool },
+    // A send that was refused, and reported, in the job.
+    Shed { to: Address, kind: Kind, terms: Terms, retry_after: Span },
+    // What follows was done by the turn that took such a report.
+    NextTurn { started: Instant },
 }
 
 impl Turn<'_> {

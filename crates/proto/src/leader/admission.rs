@@ -260,7 +260,7 @@ impl Leading<'_> {
             && (fits_in(share) || is_modest() && fits_in(share + MODEST_SHARE))
             && self.leader.agenda.bytes + message.bytes() <= self.memory_share(priority)
             && (part == Part::Latch || self.keeps_up(cost, expires));
-        if fits { Ok(priority) } else { Err(Reason::Overloaded { retry_after: settings.tick * 4 }) }
+        if fits { Ok(priority) } else { Err(Reason::Overloaded { retry_after: settings.retry_after() }) }
     }
 
     /// Whether the node's own thread gets through the turns that are due first.

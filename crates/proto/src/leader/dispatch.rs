@@ -9,7 +9,7 @@ use super::{
     workers::{Class, LONG_TURN, Running, class_of},
 };
 use crate::{
-    ActorId, Fast, Job, Lane, Output, Part, Pool, Reason, Report, Slow, Span,
+    ActorId, Fast, Instant, Job, Lane, Output, Part, Pool, Reason, Report, Slow, Span,
     job::{Batch, Cause, PlannedTurn, Seat, Task, TurnEnd},
     rules::Gate,
     stream::{Inbound, MessageId, Status},
@@ -125,7 +125,10 @@ impl Leading<'_> {
             overdue_at: now + draft.cost * 2 + patience + self.host.net.lag(),
             cancelled: Arc::clone(&cancelled),
         });
+        // If a batch hangs, its turns are tried one to a job. The one that hangs then must be the one to blame.
+        let may_shed = part == Part::Body && draft.turns.len() > 1;
         let batch = Batch {
+            rations: may_shed.then(|| self.leader.outbound.rations(&self.host.net)).flatten(),
             term: self.leader.leadership.term,
             number: job,
             part,
@@ -190,7 +193,9 @@ impl Leading<'_> {
         draft.rule_bytes[seat] += rule_bytes;
         draft.rounds.extend(cleared.round.map(|round| (number, round)));
         let Cleared { cause, until, gate, .. } = cleared;
-        draft.turns.push(PlannedTurn { item: number, seat, cause, until, gate, end: TurnEnd::NotRun });
+        let (end, shedding) = (TurnEnd::NotRun, Span::ZERO);
+        draft.seats[seat].may_shed &= !draft.limits[seat].1;
+        draft.turns.push(PlannedTurn { item: number, seat, cause, until, gate, end, shedding });
         (draft.cost, draft.class, draft.full) = (draft.cost + cost, Some(class), alone);
         draft.first_due.get_or_insert(due);
         self.leader.agenda.start(number, Stage::Running);
@@ -215,6 +220,10 @@ impl Leading<'_> {
             ran: false,
             closed: false,
             retires: false,
+            may_shed: !actor.fails_reports,
+            shed_at: Instant::LONG_AGO,
+            shedding_failed: false,
+            tried: Vec::new(),
         }
     }
 

@@ -12,7 +12,7 @@ use super::{
     agenda::{Item, Stage},
 };
 use crate::{
-    Address, Fast, Letter, Part, Priority, Reason, Span, Terms,
+    Address, Fast, Kind, Part, Priority, Reason, Span, Terms,
     net::frame::Submit,
     observe::{Failure, Fate, Hold, Route, Trace},
     stream::{Message, MessageId, Party, Slot, Status},
@@ -140,10 +140,16 @@ impl Leading<'_> {
     }
 
     /// An actor's send was refused before it left.
-    pub(super) fn note_unsent(&mut self, slot: u32, letter: &Letter, terms: &Terms, reason: &Reason) {
+    pub(super) fn note_unsent(
+        &mut self,
+        slot: u32,
+        (to, kind): (Address, Kind),
+        terms: &Terms,
+        reason: &Reason,
+    ) {
         let failure = Failure { reason: Some(reason.clone()), ..self.bare(terms.priority, Fate::Refused) };
-        let (from, Letter { to, kind, .. }) = (Party::Shard(self.leader.shard).address(slot), letter);
-        self.note_at_sender(failure, self.route(from, *to, *kind, terms.deadline, terms.release));
+        let from = Party::Shard(self.leader.shard).address(slot);
+        self.note_at_sender(failure, self.route(from, to, kind, terms.deadline, terms.release));
     }
 
     /// Call it before logging that these sends are unconfirmed.
@@ -220,7 +226,7 @@ impl Leading<'_> {
         self.route(from, to, message.kind, message.deadline, message.release)
     }
 
-    fn route(&self, from: Address, to: Address, kind: crate::Kind, deadline: Span, release: Span) -> Route {
+    fn route(&self, from: Address, to: Address, kind: Kind, deadline: Span, release: Span) -> Route {
         let actor_type = match to {
             Address::Actor(actor) if actor.shard == self.leader.shard => {
                 self.state.actors.get(&actor.slot).map(|actor| actor.actor_type)

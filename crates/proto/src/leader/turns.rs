@@ -83,6 +83,9 @@ impl Leading<'_> {
         for turns in batch.turns.chunk_by(|a, b| a.seat == b.seat) {
             let seat = &mut batch.seats[turns[0].seat];
             turns.iter().for_each(|turn| self.review(seat, turn));
+            if seat.shedding_failed {
+                self.occupancy(seat.actor.slot).fails_reports = true;
+            }
             if self.may_count(&job, seat, turns)
                 && self.compile(&job, seat, turns, &batch.effects, &mut unit).is_some()
             {
@@ -118,7 +121,7 @@ impl Leading<'_> {
         match &turn.end {
             TurnEnd::NotRun => {}
             TurnEnd::Ran { started, ended, .. } => {
-                self.leader.costs.observe(seat.actor_type, kind, *ended - *started)
+                self.leader.costs.observe(seat.actor_type, kind, *ended - *started + turn.shedding)
             }
             TurnEnd::Overran { took } => {
                 self.leader.costs.observe(seat.actor_type, kind, *took);
@@ -181,7 +184,7 @@ impl Leading<'_> {
         };
         // An actor can retire while a safety turn of its own is out.
         let retired = job.part() == Part::Latch && !self.state.actors.contains_key(&seat.actor.slot);
-        seat.delta.is_some() && !retired && turns.iter().all(stands)
+        seat.delta.is_some() && !retired && seat.shed_at <= stopped_at && turns.iter().all(stands)
     }
 
     fn compile(
@@ -229,8 +232,12 @@ impl Leading<'_> {
                 Work::Timer { key } if renews(key) => {}
                 _ => unit.ops.extend(self.finishing(turn.item)),
             }
+            let (mut at, mut gate) = (started, turn.gate);
             for effect in effects {
-                self.compile_effect(effect, slot, author, started, turn.gate, &mut unit.ops);
+                if let Effect::NextTurn { started } = effect {
+                    (at, gate) = (self.leader.timeline.at(*started), Fast::NEVER);
+                }
+                self.compile_effect(effect, slot, author, at, gate, &mut unit.ops);
             }
             if seat.retires && effects.iter().any(|effect| matches!(effect, Effect::Retire)) {
                 unit.ops.push(Op::Life { slot, life: Life::Retire });
@@ -278,7 +285,7 @@ impl Leading<'_> {
                     }
                 }
                 Err(reason) => {
-                    self.note_unsent(slot, letter, terms, &reason);
+                    self.note_unsent(slot, (letter.to, letter.kind), terms, &reason);
                     ops.push(refusal(slot, *ticket, letter, reason));
                 }
             },
@@ -294,7 +301,9 @@ impl Leading<'_> {
                         ops.push(Op::Send { author, whole: true, posts: posts.collect() });
                     }
                     Err(reason) => {
-                        letters.iter().for_each(|letter| self.note_unsent(slot, letter, terms, &reason));
+                        letters.iter().for_each(|letter| {
+                            self.note_unsent(slot, (letter.to, letter.kind), terms, &reason)
+                        });
                         ops.extend(letters.first().map(|letter| refusal(slot, *ticket, letter, reason)))
                     }
                 }
@@ -321,8 +330,11 @@ impl Leading<'_> {
                 }
             }
             Effect::Membership { set, wanted } => ops.push(self.want(slot, *set, *wanted)),
-            // It is logged after all else that the turn did.
-            Effect::Retire => {}
+            &Effect::Shed { to, kind, ref terms, retry_after } => {
+                self.note_unsent(slot, (to, kind), terms, &Reason::Overloaded { retry_after })
+            }
+            // Retiring is logged after all else that the turn did.
+            Effect::Retire | Effect::NextTurn { .. } => {}
         }
     }
 }

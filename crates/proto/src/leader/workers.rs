@@ -78,6 +78,8 @@ pub(super) struct Occupancy {
     pub provisional: Option<GroupId>,
     /// This many more turns run one to a job, to find one that hangs.
     pub suspect_turns: [u32; 2],
+    /// Its reports each need a turn that can fail alone.
+    pub fails_reports: bool,
     /// Its jobs that were written off and have not returned.
     pub hung: Vec<(u64, Part)>,
     /// The cost of its waiting messages, by priority.

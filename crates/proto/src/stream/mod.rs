@@ -10,6 +10,7 @@ mod outbound;
 mod outflow;
 mod post;
 mod receipts;
+mod throttle;
 
 use std::sync::Arc;
 
@@ -19,7 +20,7 @@ pub(crate) use self::{
     intake::{Arrival, Intake},
     outbound::Outbound,
     outflow::Flight,
-    post::{Poster, Posting},
+    post::{Poster, Posting, check_terms},
     receipts::{Inbound, Slot, runs},
 };
 use crate::{

@@ -6,7 +6,8 @@ use rustc_hash::FxHashMap;
 
 use super::{
     MEMORY_SHARE, MESSAGE_OVERHEAD, Message, MessageId, Party, Status, StreamKey, Track,
-    outflow::{Flight, Outflow, Throttle, Told},
+    outflow::{Flight, Outflow, Told},
+    throttle::{THROTTLE_LASTS, Throttle},
 };
 use crate::{
     Fast, Instant, Lane, Peer, Priority, Reason, Settings, ShardId, Span, Ticket, Timeline,
@@ -14,6 +15,7 @@ use crate::{
         Haste, Net, Pace,
         frame::{Frame, Item, Leadership, Path, Receipt, Stamp, StreamId, Submit},
     },
+    rations::Rations,
 };
 
 /// A larger payload is fetched in chunks, so that nothing waits behind it on the wire.
@@ -21,7 +23,6 @@ const INLINE_BYTES_MAX: usize = 16 << 10;
 const FRAME_BYTES_MAX: usize = 24 << 10;
 /// Unanswered bytes that a stream may have on the wire, by priority.
 const WINDOW_BYTES: [usize; 4] = [4 << 20, 4 << 20, 1 << 20, 512 << 10];
-const THROTTLE_LASTS: Span = Span::millis(300);
 const RETRY_WAIT_MAX: Span = Span::millis(200);
 
 pub(crate) struct Outbound {
@@ -34,6 +35,8 @@ pub(crate) struct Outbound {
     /// Streams with something to send.
     listed: Vec<StreamKey>,
     send_at: Instant,
+    /// Streams that had a throttle lately.
+    throttled: Vec<StreamKey>,
     /// Checks that can wait for a tick, and those of safety streams, which cannot.
     checks: [BinaryHeap<Reverse<(Instant, StreamKey)>>; 2],
     bytes: usize,
@@ -53,6 +56,7 @@ impl Outbound {
             tracks,
             listed,
             send_at: Instant::NEVER,
+            throttled: Vec::new(),
             checks,
             bytes: 0,
             affordable: Priority::Bulk,
@@ -68,7 +72,7 @@ impl Outbound {
         now: Fast,
         settings: &Settings,
     ) -> Result<(), Reason> {
-        let overloaded = Err(Reason::Overloaded { retry_after: settings.tick * 4 });
+        let overloaded = Err(Reason::Overloaded { retry_after: settings.retry_after() });
         // An answer or command is the end of work that is already done, and a client would only see silence.
         let sheds = matches!(stream.party, Party::Shard(_)) && stream.track.priority() > self.affordable;
         if sheds
@@ -92,17 +96,29 @@ impl Outbound {
             return overloaded;
         }
         // A stream that has been idle has had no receipt to lift its throttle.
-        flow.throttle.take_if(|throttle| {
-            self.timeline.at(throttle.refused_at).fast + THROTTLE_LASTS <= message.sent.fast
-        });
-        let (end, unanswered) = (flow.end(), flow.unanswered);
-        let Some(throttle) = &mut flow.throttle else { return Ok(()) };
-        let latest = throttle.latest.get(&message.sender);
-        if end - unanswered >= throttle.window && latest.is_some_and(|&latest| latest >= unanswered) {
-            return overloaded;
+        flow.throttle.take_if(|throttle| throttle.is_over(self.timeline.when_fast(now)));
+        let open = flow.unanswered..flow.end();
+        if flow.throttle.as_mut().is_none_or(|throttle| throttle.grant(message.sender, open)) {
+            Ok(())
+        } else {
+            overloaded
         }
-        throttle.latest.insert(message.sender, end);
-        Ok(())
+    }
+
+    /// What a batch that starts now may send, if anything is being held back.
+    pub(crate) fn rations(&mut self, net: &Net) -> Option<Box<Rations>> {
+        if self.throttled.is_empty() && self.affordable == Priority::Bulk {
+            return None;
+        }
+        let room = |stream: &StreamKey| {
+            let flow = self.flows.get(stream)?;
+            let throttle = flow.throttle.as_ref().filter(|throttle| !throttle.is_over(net.now()))?;
+            Some((*stream, throttle.room(flow.unanswered..flow.end())))
+        };
+        let streams: Vec<_> = self.throttled.iter().filter_map(room).collect();
+        self.throttled = streams.iter().map(|(stream, _)| *stream).collect();
+        let (retry_after, shards) = (net.cluster.settings.retry_after(), net.cluster.shards.len() as u32);
+        Some(Box::new(Rations { affordable: self.affordable, streams, retry_after, shards }))
     }
 
     /// Takes on a message, which leaves once it is published. Pushes are in send order.
@@ -240,8 +256,15 @@ impl Outbound {
         if self.leader.is_none() {
             flow.floor = flow.base;
         }
-        if !stream.track.is_safety() {
-            adjust_throttle(flow, net.now(), unanswered, refused);
+        flow.throttle.take_if(|throttle| throttle.is_over(net.now()));
+        let (end, answered) = (flow.end(), flow.unanswered - unanswered);
+        if let Some(throttle) = &mut flow.throttle {
+            throttle.adjust(net.now(), end, answered, refused);
+        } else if refused.is_some() && !stream.track.is_safety() {
+            flow.throttle = Some(Throttle::new(net.now(), unanswered..end));
+            if !self.throttled.contains(&stream) {
+                self.throttled.push(stream);
+            }
         }
         if flow.sent < flow.published && flow.unanswered > unanswered {
             self.list(stream, net.pace.at_once(Lane::Prompt));
@@ -473,32 +496,5 @@ fn patience(pace: Pace, priority: Priority, slack: Span, round_trip: Span) -> Sp
         (slack * 6 / 10).clamp(pace.tick * 7, (pace.tick * 7).max(Span::millis(1200))) + round_trip * 2
     } else {
         pace.tick * 5 + round_trip * 2
-    }
-}
-
-/// Narrows the window once for each round of refusals, and widens it with each answer.
-fn adjust_throttle(flow: &mut Outflow, now: Instant, was_unanswered: u64, refused: Option<u64>) {
-    let (end, answered) = (flow.end(), flow.unanswered - was_unanswered);
-    match (&mut flow.throttle, refused) {
-        (None, None) => {}
-        (None, Some(_)) => {
-            let window = (end - was_unanswered) / 2 + 1;
-            flow.throttle = Some(Throttle {
-                window,
-                refused_at: now,
-                recovering_until: end,
-                latest: FxHashMap::default(),
-            });
-        }
-        (Some(throttle), Some(seq)) => {
-            throttle.refused_at = now;
-            if seq > throttle.recovering_until {
-                (throttle.window, throttle.recovering_until) = (throttle.window * 2 / 3 + 1, end);
-            }
-        }
-        (Some(throttle), None) if now - throttle.refused_at < THROTTLE_LASTS => {
-            throttle.window += answered.div_ceil(8)
-        }
-        (Some(_), None) => flow.throttle = None,
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, ops::Range};
 
 use rustc_hash::FxHashMap;
 
-use super::{Message, Status, Track};
+use super::{Message, Status, Track, throttle::Throttle};
 use crate::{Fast, Instant, Moment, NodeId, Settings, Slow, Span, Term, Ticket, net::Haste};
 
 /// The most messages that one frame asks about.
@@ -31,17 +31,6 @@ pub(super) enum Told {
     Nothing,
     Unconfirmed,
     Final,
-}
-
-/// Limits unanswered messages while the receiver is refusing, so that the excess costs it nothing.
-#[derive(Debug)]
-pub(super) struct Throttle {
-    pub window: u64,
-    pub refused_at: Instant,
-    /// Refusals of messages below this have already narrowed the window.
-    pub recovering_until: u64,
-    /// Each sender's latest message. One that has none unanswered may always send.
-    pub latest: FxHashMap<u32, u64>,
 }
 
 /// Its cursors are sequence numbers, none below `base`.
@@ -229,6 +218,11 @@ impl Outflow {
 }
 
 impl Settings {
+    /// When a sender that was refused as overloaded should try again.
+    pub(crate) fn retry_after(&self) -> Span {
+        self.tick * 4
+    }
+
     /// How long after the deadline a sender asks for an outcome that has not come.
     pub(crate) fn ask_after(&self) -> Span {
         self.report_bound * 3 / 10

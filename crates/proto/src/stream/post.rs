@@ -27,20 +27,8 @@ pub(crate) struct Poster<'a> {
 
 impl Poster<'_> {
     pub(crate) fn letter(&mut self, letter: &Letter, terms: &Terms) -> Result<Posting, Reason> {
-        let safety = terms.priority == Priority::Safety;
-        let limit = if safety { SAFETY_BYTES_MAX } else { BYTES_MAX };
+        check_terms(letter, terms, self.cluster.settings.tick)?;
         let backdate = terms.backdate.max(Span::ZERO);
-        if letter.payload.len() > limit {
-            return Err(Reason::TooLarge { limit: limit as u32 });
-        } else if terms.deadline > HORIZON {
-            return Err(Reason::DeadlineTooFar);
-        } else if safety && terms.release > Span::ZERO {
-            return Err(Reason::SafetyCannotWait);
-        } else if terms.deadline <= backdate.max(terms.release) {
-            return Err(Reason::DeadlineTooShort {
-                shortest: backdate.max(terms.release) + self.cluster.settings.tick,
-            });
-        }
         let stream =
             StreamKey { party: self.party(letter.to)?, track: Track::of(terms.priority, terms.deadline) };
         let message = Message {
@@ -104,4 +92,21 @@ impl Poster<'_> {
             _ => Err(Reason::NoSuchTarget),
         }
     }
+}
+
+/// Refuses what no receiver could take, whatever its load.
+pub(crate) fn check_terms(letter: &Letter, terms: &Terms, tick: Span) -> Result<(), Reason> {
+    let safety = terms.priority == Priority::Safety;
+    let limit = if safety { SAFETY_BYTES_MAX } else { BYTES_MAX };
+    let backdate = terms.backdate.max(Span::ZERO);
+    if letter.payload.len() > limit {
+        return Err(Reason::TooLarge { limit: limit as u32 });
+    } else if terms.deadline > HORIZON {
+        return Err(Reason::DeadlineTooFar);
+    } else if safety && terms.release > Span::ZERO {
+        return Err(Reason::SafetyCannotWait);
+    } else if terms.deadline <= backdate.max(terms.release) {
+        return Err(Reason::DeadlineTooShort { shortest: backdate.max(terms.release) + tick });
+    }
+    Ok(())
 }

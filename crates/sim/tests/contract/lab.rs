@@ -163,6 +163,15 @@ impl Lab {
         self.puppets.scripts.lock().unwrap().insert(note_of(&letter.payload), Arc::new(script));
     }
 
+    /// For the turn in which an actor is given this letter back.
+    pub(crate) fn script_report(
+        &self,
+        letter: &Letter,
+        script: impl Fn(&mut Turn<'_>, &mut State) + Send + Sync + 'static,
+    ) {
+        self.puppets.scripts.lock().unwrap().insert(!note_of(&letter.payload), Arc::new(script));
+    }
+
     /// The turn of `letter` sends `onward`.
     pub(crate) fn relay(&self, letter: &Letter, onward: &Letter, terms: Terms) {
         let onward = onward.clone();

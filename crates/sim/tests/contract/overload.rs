@@ -3,7 +3,7 @@
 use tidegate_proto::*;
 use tidegate_sim::World;
 
-use crate::lab::*;
+use crate::{lab::*, puppet::*};
 
 #[test]
 fn overload_refuses_low_priorities_and_no_accepted_message_misses() {
@@ -78,5 +78,72 @@ fn a_sender_that_was_pushed_back_is_free_half_a_second_later() {
         lab.run_for(ms(500));
         let burst: Vec<_> = (0..100).map(|_| lab.send_note(planner(0, 0), control(50))).collect();
         burst.iter().for_each(|sent| lab.expect_delivered(sent));
+    });
+}
+
+/// Two actors offer a third ten times what it can do, and `adjust` sees each letter. Gives the letters of the first.
+fn flood_from_actors(lab: &mut Lab, adjust: impl Fn(&mut Lab, &Letter)) -> Vec<Letter> {
+    let (mut offered, mut triggers) = (Vec::new(), Vec::new());
+    for _ in 0..40 {
+        for slot in 0..2 {
+            let letters: Vec<_> = (0..25).map(|_| lab.work(planner(1, 0), ms(2), ms(2))).collect();
+            letters.iter().for_each(|letter| adjust(lab, letter));
+            offered.extend(letters.iter().filter(|_| slot == 0).cloned());
+            let trigger = lab.note(planner(0, slot));
+            lab.script(&trigger, move |turn, _| {
+                turn.send(letters.clone(), Together::Independent, terms(Priority::Bulk, 100));
+            });
+            triggers.push(lab.send(&trigger, control(100)));
+        }
+        lab.run_for(ms(10));
+    }
+    triggers.iter().for_each(|sent| lab.expect_delivered(sent));
+    lab.run_for(ms(500));
+    offered
+}
+
+#[test]
+fn an_actor_that_floods_gets_back_each_message_that_is_not_delivered() {
+    in_lab(|lab| {
+        let offered = flood_from_actors(lab, |_, _| {});
+        let (sender, receiver) = (lab.history(planner(0, 0)).body, lab.history(planner(1, 0)).body);
+        for note in offered.iter().map(|letter| note_of(&letter.payload)) {
+            let about = |seen: &&Seen| match seen.cause {
+                Cause::Report { returned, .. } => returned == Some(note),
+                _ => seen.cause == Cause::Message(note),
+            };
+            assert_eq!(sender.iter().chain(&receiver).filter(about).count(), 1, "note {note}");
+        }
+        let at_once = sender.windows(2).filter(|pair| {
+            matches!((&pair[0].cause, &pair[1].cause), (Cause::Message(_), Cause::Report { .. }))
+                && pair[1].started - pair[0].ended < Span::micros(50)
+        });
+        assert!(at_once.count() >= 20, "refusals should not wait for the log");
+    });
+}
+
+#[test]
+fn a_report_that_panics_does_not_undo_the_turn_that_sent() {
+    in_lab(|lab| {
+        flood_from_actors(lab, |lab, letter| {
+            if note_of(&letter.payload) % 97 == 0 {
+                lab.script_report(letter, |_, _| panic!("as the test wants"));
+            }
+        });
+    });
+}
+
+#[test]
+fn what_a_refusal_s_turn_sends_is_delivered() {
+    in_lab(|lab| {
+        flood_from_actors(lab, |lab, letter| {
+            let onward = lab.note(planner(2, 0));
+            lab.script_report(letter, move |turn, _| {
+                turn.send([onward.clone()], Together::Independent, control(200));
+            });
+        });
+        let refused = lab.reports_to(planner(0, 0)).len() + lab.reports_to(planner(0, 1)).len();
+        assert!(refused > 1_000);
+        assert_eq!(lab.history(planner(2, 0)).body.len(), 1 + refused);
     });
 }

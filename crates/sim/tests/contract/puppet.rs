@@ -66,7 +66,7 @@ pub(crate) type Script = Arc<dyn Fn(&mut Turn<'_>, &mut State) + Send + Sync>;
 
 #[derive(Clone, Default)]
 pub(crate) struct Puppets {
-    /// What a turn does, by the note in its payload.
+    /// What a turn does, by the note in its payload. For the report that gives a note back, its bits are flipped.
     pub(crate) scripts: Arc<Mutex<BTreeMap<u32, Script>>>,
     pub(crate) true_clock: TrueClock,
 }
@@ -132,6 +132,9 @@ impl Live for Puppet {
         let script = match cause {
             Cause::Message(note) | Cause::Timer(note) => {
                 self.program.scripts.lock().unwrap().get(&note).cloned()
+            }
+            Cause::Report { returned: Some(note), .. } => {
+                self.program.scripts.lock().unwrap().get(&!note).cloned()
             }
             Cause::Start | Cause::Report { .. } => None,
         };

@@ -1,0 +1,97 @@
+//! Refuses an actor's excess sends in the job that makes them.
+//!
+//! A refusal that goes through the log costs as much as a send, so shedding would free nothing. Here the
+//! actor hears of it straight after the turn that sent, and both turns count together or not at all.
+
+use crate::{
+    Address, Clock, Input, Instant, Outcome, Priority, Reason, Report, Span, Turn,
+    job::{Batch, guarded},
+    program::Effect,
+    stream::{Party, StreamKey, Track, check_terms},
+};
+
+/// What a shard could still send when a batch started. Whatever passes is judged again as it is logged.
+#[derive(Debug)]
+pub(crate) struct Rations {
+    pub affordable: Priority,
+    /// How many more messages each throttled stream takes.
+    pub streams: Vec<(StreamKey, u64)>,
+    pub retry_after: Span,
+    pub shards: u32,
+}
+
+impl Rations {
+    /// `tried` has the full streams that this actor has had its one try at. A modest sender may pass there.
+    fn refuses(&mut self, effect: &Effect, tried: &mut Vec<StreamKey>) -> bool {
+        let Effect::Send { letter, terms, .. } = effect else { return false };
+        let Address::Actor(to) = letter.to else { return false };
+        if to.shard.0 >= self.shards || check_terms(letter, terms, Span::ZERO).is_err() {
+            return false;
+        } else if terms.priority > self.affordable {
+            return true;
+        }
+        let stream =
+            StreamKey { party: Party::Shard(to.shard), track: Track::of(terms.priority, terms.deadline) };
+        let Some((_, room)) = self.streams.iter_mut().find(|(throttled, _)| *throttled == stream) else {
+            return false;
+        };
+        if *room > 0 {
+            *room -= 1;
+            return false;
+        }
+        let has_tried = tried.contains(&stream);
+        if !has_tried {
+            tried.push(stream);
+        }
+        has_tried
+    }
+}
+
+impl Batch {
+    /// Reports the sends of the turn just run that have no ration, until `cut_off`. What the reports' own turns
+    /// send is left alone, so that an actor that always tries again cannot spin here.
+    pub(crate) fn shed_sends(&mut self, at: usize, clock: &dyn Clock, now: &mut Instant, cut_off: Instant) {
+        let Self { rations: Some(rations), timeline, seats, turns, effects, nursery, .. } = self else {
+            return;
+        };
+        let (planned, began) = (&mut turns[at], *now);
+        let (seat, Some(own)) = (&mut seats[planned.seat], planned.end.effects_mut()) else { return };
+        for sent in own.clone() {
+            if !seat.may_shed || seat.closed || *now > cut_off {
+                break;
+            } else if !rations.refuses(&effects[sent], &mut seat.tried) {
+                continue;
+            }
+            let (Some(live), Effect::Send { ticket, letter, terms }) = (&mut seat.live, &effects[sent])
+            else {
+                continue;
+            };
+            let (ticket, to, kind, terms) = (*ticket, letter.to, letter.kind, *terms);
+            let shed = Effect::Shed { to, kind, terms, retry_after: rations.retry_after };
+            let Effect::Send { letter, .. } = std::mem::replace(&mut effects[sent], shed) else { continue };
+            let outcome = Outcome::Refused(Reason::Overloaded { retry_after: rations.retry_after });
+            let report = Report { ticket, to, kind, outcome, payload: Some(letter.payload) };
+            let (started, first) = (*now, effects.len());
+            let mut turn = Turn {
+                actor: seat.actor,
+                now: timeline.at(started).fast,
+                started,
+                latch: &seat.latch,
+                clock,
+                next_ticket: &mut seat.tickets,
+                nursery,
+                effects,
+            };
+            let result = guarded(|| live.run(Input::Report(&report), &mut turn));
+            (*now, seat.shed_at) = (clock.now(), started);
+            if result.is_err() {
+                (seat.spoiled, seat.shedding_failed) = (true, true);
+                break;
+            } else if effects.len() > first {
+                seat.note_effects(&effects[first..]);
+                effects.insert(first, Effect::NextTurn { started });
+            }
+        }
+        (own.end, planned.shedding) = (effects.len(), *now - began);
+    }
+}

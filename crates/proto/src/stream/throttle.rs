@@ -1,0 +1,67 @@
+//! Limits a stream's unanswered messages while its receiver is refusing, so that the excess costs it nothing.
+
+use rustc_hash::FxHashMap;
+
+use crate::{Instant, Span};
+
+/// How long a refusal holds a sender back.
+pub(super) const THROTTLE_LASTS: Span = Span::millis(300);
+
+#[derive(Debug)]
+pub(super) struct Throttle {
+    window: u64,
+    refused_at: Instant,
+    /// Refusals of messages below this have already narrowed the window.
+    recovering_until: u64,
+    /// The end of the stream once all that was let through has joined it.
+    granted_until: u64,
+    /// Each sender's latest message. One that has none unanswered may always send.
+    latest: FxHashMap<u32, u64>,
+}
+
+/// The messages of a stream that its receiver has yet to answer.
+pub(super) type Open = std::ops::Range<u64>;
+
+impl Throttle {
+    /// `open` is as it was before the first refusal.
+    pub(super) fn new(now: Instant, open: Open) -> Self {
+        Self {
+            window: (open.end - open.start) / 2 + 1,
+            refused_at: now,
+            recovering_until: open.end,
+            granted_until: 0,
+            latest: FxHashMap::default(),
+        }
+    }
+
+    pub(super) fn is_over(&self, now: Instant) -> bool {
+        now - self.refused_at >= THROTTLE_LASTS
+    }
+
+    pub(super) fn room(&self, open: Open) -> u64 {
+        self.window.saturating_sub(open.end.max(self.granted_until) - open.start)
+    }
+
+    /// Whether this sender may add one message.
+    pub(super) fn grant(&mut self, sender: u32, open: Open) -> bool {
+        let waits = self.latest.get(&sender).is_some_and(|&latest| latest >= open.start);
+        if waits && self.room(open.clone()) == 0 {
+            return false;
+        }
+        let seq = open.end.max(self.granted_until);
+        self.granted_until = seq + 1;
+        self.latest.insert(sender, seq);
+        true
+    }
+
+    /// Narrows the window once for each round of refusals, and widens it with each answer.
+    pub(super) fn adjust(&mut self, now: Instant, end: u64, answered: u64, refused_until: Option<u64>) {
+        // What was let through for a turn that was undone never joins the stream.
+        self.granted_until = 0;
+        let Some(seq) = refused_until else { return self.window += answered.div_ceil(8) };
+        self.refused_at = now;
+        if seq > self.recovering_until {
+            (self.window, self.recovering_until) = (self.window * 2 / 3 + 1, end);
+        }
+    }
+}
