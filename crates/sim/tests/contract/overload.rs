@@ -126,7 +126,7 @@ fn an_actor_that_floods_gets_back_each_message_that_is_not_delivered() {
 fn a_report_that_panics_does_not_undo_the_turn_that_sent() {
     in_lab(|lab| {
         flood_from_actors(lab, |lab, letter| {
-            if note_of(&letter.payload) % 97 == 0 {
+            if note_of(&letter.payload).is_multiple_of(97) {
                 lab.script_report(letter, |_, _| panic!("as the test wants"));
             }
         });
