@@ -29,10 +29,9 @@ impl Ledger {
         let (replica, log) = (&node.replica, node.replica.log());
         Self::commit(ledger, log, replica.committed(), replica.term())?;
         let vouched = match replica.role() {
-            Role::Leader if replica.is_changing_seats() => {
-                log.position(replica.answers_for()).filter(|last| last.term == replica.term())
+            Role::Leader if !replica.is_changing_seats() => {
+                Some(node.disk.synced.last()).filter(|last| last.term == replica.term())
             }
-            Role::Leader => Some(node.disk.synced.last()).filter(|last| last.term == replica.term()),
             _ => replica.vouched().and_then(|index| log.position(index)),
         };
         let Some(vouched) = vouched.filter(|&vouched| !ledger.is_committed(vouched)) else { return Ok(()) };

@@ -1,4 +1,4 @@
-//! The only way out of a leader: what is said once an entry is committed.
+//! The only way out of a leader: what is said once an entry is committed, or vouched for before.
 
 use std::ops::Range;
 
@@ -103,19 +103,42 @@ impl Leading<'_> {
             }
         }
         self.send_new_votes();
+        self.send_receipts(receipts, None);
+    }
+
+    /// Vouches for the safety outcomes that have reached this disk since entry `index` did. That promises
+    /// nothing until a follower has vouched too, and saves the way through its acknowledgement.
+    pub(crate) fn vouch_after(&mut self, index: u64) {
+        let Some(synced) = self.replica.vouched() else { return };
+        let (waiting, index) = (&self.leader.after_commit, index.max(self.replica.committed()));
+        let newly_synced = waiting
+            .range(waiting.partition_point(|(at, _)| *at <= index)..)
+            .take_while(|(at, _)| *at <= synced);
+        let receipts = newly_synced.filter_map(|(_, action)| match action {
+            AfterCommit::Receipt { stream, range, needed } if stream.track.is_safety() => {
+                Some((*stream, range.clone(), *needed))
+            }
+            _ => None,
+        });
+        self.send_receipts(receipts.collect(), Some(synced));
+    }
+
+    /// Reports what is committed, or else what this replica has synced up to `vouched`.
+    fn send_receipts(&mut self, mut receipts: Vec<(StreamKey, Range<u64>, Fast)>, vouched: Option<u64>) {
         receipts.sort_unstable_by_key(|(stream, range, _)| (*stream, range.start));
         for receipts in receipts.chunk_by(|a, b| a.0 == b.0) {
-            self.send_receipts(receipts);
+            self.send_stream_receipts(receipts, vouched);
         }
     }
 
     /// They are all of one stream, and sorted.
-    fn send_receipts(&mut self, receipts: &[(StreamKey, Range<u64>, Fast)]) {
+    fn send_stream_receipts(&mut self, receipts: &[(StreamKey, Range<u64>, Fast)], vouched: Option<u64>) {
+        let index = vouched.unwrap_or(self.replica.committed());
         let (stream, net) = (receipts[0].0, &mut self.host.net);
         let Some(inbox) = self.state.inbox.get(&stream) else { return };
         let (mut found, mut covered, mut needed) = (Vec::new(), 0, Fast::NEVER);
         for (_, range, also) in receipts {
-            runs(inbox, range.start.max(covered)..range.end, self.replica.committed(), &mut found);
+            runs(inbox, range.start.max(covered)..range.end, index, &mut found);
             (covered, needed) = (covered.max(range.end), needed.min(*also));
         }
         let mut haste = net.pace.haste(stream.track.priority(), needed - self.now.fast);
@@ -133,7 +156,7 @@ impl Leading<'_> {
                 },
                 leader: Some(self.leader.leadership),
                 stamp: Stamp { at: net.now(), moment: self.now },
-                vouched: None,
+                vouched: vouched.map(|_| self.leader.leadership.term),
                 runs: std::mem::replace(&mut found, rest),
                 wanted: None,
             };

@@ -4,14 +4,14 @@ use super::{Effect, Health, Message, Office, Replica};
 use crate::{Entry, NodeId, Position, Role, Term};
 
 impl Replica {
-    /// Asks both others for a vote. Nothing changes here until one comes.
+    /// Asks both others for a vote. Nothing changes here until one comes. A repeat names the same term, or
+    /// its vote would depose the leader that the first had made.
     pub fn bid(&mut self) {
         if self.role() != Role::Follower {
             return;
         }
         let Some(rank) = self.rank(self.me) else { return };
         let term = self.term.max(self.outbid).next_for(rank);
-        self.outbid = term;
         for other in self.others() {
             self.send(other, Message::Bid { term, last: self.log.last(), committed: self.committed });
         }
@@ -28,7 +28,8 @@ impl Replica {
         if self.health != Health::Healthy {
             return;
         }
-        if term <= self.term {
+        // Until the term has a leader, the vote for it may have been lost.
+        if term < self.term || term == self.term && self.leader().is_some() {
             return self.send(from, Message::Outbid { term: self.term });
         }
         self.raise_term(Term::of_epoch(term.epoch()));

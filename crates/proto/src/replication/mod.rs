@@ -278,10 +278,11 @@ impl Replica {
         Some(progress[self.rank(follower)?])
     }
 
-    /// The index that this follower's acknowledgement stands for. Anyone who sees two replicas vouch
+    /// The index up to which this replica counts toward a commit. Anyone who sees two replicas vouch
     /// for an entry in one term knows that it is committed.
     pub fn vouched(&self) -> Option<u64> {
-        self.acknowledged().filter(|&index| self.log.term_at(index) == Some(self.term))
+        let index = if self.role() == Role::Leader { Some(self.answers_for()) } else { self.acknowledged() };
+        index.filter(|&index| self.log.term_at(index) == Some(self.term))
     }
 
     pub fn poll(&mut self) -> Option<Action> {

@@ -123,7 +123,13 @@ impl Shard {
     }
 
     pub(crate) fn handle_synced(&mut self, host: &mut Host, number: u64) {
+        let before = self.replica.synced();
         self.replica.handle_synced(number);
+        if self.pool == Pool::Equipment
+            && let Some(mut leading) = self.leading(host)
+        {
+            leading.vouch_after(before);
+        }
         self.following.synced();
         self.settle(host, Lane::Prompt);
     }

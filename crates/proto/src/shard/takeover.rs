@@ -2,8 +2,8 @@
 //!
 //! A safety message goes to all three replicas. A follower that sees no record of it passes it on, and
 //! then takes over and runs it itself. A crash, a pause and a bad link are thus the same event, and a wrong
-//! guess costs only a few packets. Followers also vouch for outcomes straight to the sender, so that a
-//! receipt does not rest on the leader either.
+//! guess costs only a few packets. All three vouch for outcomes straight to the sender, so that a
+//! receipt rests on no one node either.
 
 use std::ops::Range;
 
@@ -50,6 +50,7 @@ pub(super) struct Vigil {
     /// Why this replica last bid.
     pub cause: Note,
     bid_at: Instant,
+    term_began: Instant,
     heard: Instant,
     idle: bool,
     committed: u64,
@@ -72,6 +73,7 @@ impl Vigil {
             watches: Vec::new(),
             cause: Note::Silence,
             bid_at: Instant::LONG_AGO,
+            term_began: Instant::LONG_AGO,
             heard: now,
             idle: false,
             committed: 0,
@@ -103,6 +105,7 @@ impl Vigil {
 
     pub(super) fn new_term(&mut self, now: Instant) {
         (self.heard, self.progressed, self.idle) = (now, now, false);
+        self.term_began = now;
         self.fruitless += 1;
         self.cool_at = (self.cool_at.max(now) + COOLING).min(now + COOLING * 8);
         // An election of all three needs a sync on each, and a probe would start another.
@@ -135,6 +138,14 @@ impl Vigil {
     pub(super) fn take_waiting(&mut self) -> Vec<Submit> {
         self.wake = Instant::NEVER;
         self.watches.drain(..).map(|watch| watch.submit).collect()
+    }
+
+    /// When this message came, or else when the leader last got anywhere.
+    fn waiting_since(&self, stream: StreamKey, seq: u64) -> Instant {
+        let has_it = |watch: &&Watch| {
+            watch.submit.stream.at_receiver() == stream && watch.submit.range().contains(&seq)
+        };
+        self.watches.iter().find(has_it).map_or(self.progressed, |watch| watch.since)
     }
 
     fn backed_off(&self, wait: Span) -> Span {
@@ -205,9 +216,13 @@ impl Shard {
         }
         match cause {
             // A node that wakes from a pause finds hundreds of bids in its socket. One vote answers them all.
-            _ if self.has_unused_vote(host, candidate, host.net.cluster.settings.takeover_delay / 2) => false,
+            _ if self.has_unused_vote(host, candidate, host.net.cluster.settings.takeover_delay / 4) => false,
             Note::Waiting { stream, seq } => match self.headway(stream, seq..seq.saturating_add(1)) {
-                Headway::Unseen | Headway::Uncommitted => true,
+                Headway::Unseen => true,
+                // The leader has done its part, and its voucher and this one's should be on their way.
+                Headway::Uncommitted => {
+                    host.net.now() - self.vigil.waiting_since(stream, seq) > self.takeover_delay(host) * 2
+                }
                 Headway::Accepted => host.net.now() - self.vigil.heard > self.takeover_delay(host),
                 Headway::Decided => false,
             },
@@ -268,7 +283,7 @@ impl Shard {
         let delay = self.vigil.backed_off(self.takeover_delay(host));
         let (forward_at, bid_at) = match headway {
             Headway::Unseen => (watch.since + delay / 2, watch.since + delay),
-            // Either the other follower has it too, and two vouchers suffice, or that one bids.
+            // Any two vouchers suffice, so the sender is probably content.
             Headway::Uncommitted => (watch.since + delay * 2, watch.since + delay * 4),
             _ => (Instant::NEVER, watch.since.max(self.vigil.heard) + delay * 2),
         };
@@ -276,10 +291,14 @@ impl Shard {
             watch.forwarded = true;
             self.pass_on(host, &watch.submit);
         }
-        let mut bid_at = (bid_at + delay * 6 / 10 * self.place_in_line(host)).max(self.vigil.bid_at + delay);
+        // A new leader's first entry needs the time for a vote to get there, and for the entry to get here.
+        let bid_at = bid_at.max(self.vigil.term_began + delay + self.round_trip(host) * 2);
+        let again_after = delay / 2;
+        let mut bid_at =
+            (bid_at + delay * 6 / 10 * self.place_in_line(host)).max(self.vigil.bid_at + again_after);
         if bid_at <= now {
             self.bid(host, Note::Waiting { stream, seq: range.end - 1 });
-            bid_at = now + delay;
+            bid_at = now + again_after;
         }
         self.vigil.wake = self.vigil.wake.min(if watch.forwarded { bid_at } else { bid_at.min(forward_at) });
         true

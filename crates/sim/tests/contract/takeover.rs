@@ -176,6 +176,30 @@ fn light_loss_and_jitter_cause_no_takeover() {
     });
 }
 
+/// A vote then often takes longer than the wait between two bids.
+#[test]
+fn a_kill_on_a_network_with_jitter_loses_no_stop() {
+    let network = Conditions { delay: ms(1), jitter: ms(2), ..Conditions::PERFECT };
+    for seed in 1..=24 {
+        Lab::new(seed, |setup| setup.network = network).run(|lab| {
+            lab.kill(node(0));
+            lab.keep_stopping(0, ms(100));
+        });
+    }
+}
+
+#[test]
+fn the_leader_and_one_follower_confirm_a_stop_in_three_hops() {
+    let network = Conditions { delay: ms(2), ..Conditions::PERFECT };
+    Lab::new(1, |setup| setup.network = network).run(|lab| {
+        lab.kill(node(1));
+        let stop = lab.send_stop([carrier(0, 0)]);
+        lab.expect_on_time(&stop);
+        let waited = lab.first_outcome(&stop, 0).0 - stop.at;
+        assert!(waited < ms(8), "{waited:?}");
+    });
+}
+
 #[test]
 fn a_pause_anywhere_in_a_job_never_makes_a_turn_late() {
     for steps in 0..8 {
