@@ -195,7 +195,7 @@ fn the_leader_and_one_follower_confirm_a_stop_in_three_hops() {
         lab.kill(node(1));
         let stop = lab.send_stop([carrier(0, 0)]);
         lab.expect_on_time(&stop);
-        let waited = lab.first_outcome(&stop, 0).0 - stop.at;
+        let waited = lab.reports(&stop, 0)[0].0 - stop.at;
         assert!(waited < ms(8), "{waited:?}");
     });
 }
