@@ -140,11 +140,13 @@ fn an_idle_client_is_forgotten_and_can_come_back() {
 #[test]
 fn a_full_node_refuses_clients_but_not_nodes() {
     let mut net = Net::new();
-    for _ in 0..SESSIONS_MAX {
+    // Session ids are random. In one run of thirty two of these clients draw the same, and one must wait.
+    for _ in 0..SESSIONS_MAX + 8 {
         net.links[CLIENT] = client(&net.keys, "gate", bulk_only());
         net.connect(CLIENT, B);
         net.settle();
     }
+    assert_eq!(net.sessions(B).len(), SESSIONS_MAX);
     net.links[CLIENT] = client(&net.keys, "gate", bulk_only());
     assert_eq!(refusal_of(&mut net, CLIENT), Some(Refusal::Full));
     assert!(net.opens(A, B));
