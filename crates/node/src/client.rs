@@ -5,6 +5,7 @@
 
 use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    panic::{self, AssertUnwindSafe},
     sync::Arc,
     thread::JoinHandle,
 };
@@ -26,6 +27,9 @@ pub trait ClientTask: Send + 'static {
     /// Runs on the I/O thread in every cycle, so it must not block or use the [`ClientHandle`]. It takes
     /// the client's events, after any sends of its own, and says when it next wants to run.
     fn step(&mut self, client: &mut Client, now: Instant) -> Instant;
+
+    /// Runs once as the I/O thread ends, whether it was stopped or has panicked.
+    fn end(&mut self, _: &mut Client, _: Instant) {}
 }
 
 impl<F: FnMut(&mut Client, Instant) -> Instant + Send + 'static> ClientTask for F {
@@ -70,7 +74,13 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
     let state = State { client, task, io: IoCounters::default(), refusal: None, is_stopping: false };
     let state = Arc::new(Mutex::new(state));
     let shared = state.clone();
-    let thread = spawn("tidegate-client", Rank::Urgent, move || drive(wire, &shared))?;
+    let thread = spawn("tidegate-client", Rank::Urgent, move || {
+        let clock = wire.clock.clone();
+        let driven = panic::catch_unwind(AssertUnwindSafe(|| drive(wire, &shared)));
+        let State { task, client, .. } = &mut *shared.lock();
+        task.end(client, clock.now());
+        driven.unwrap_or_else(|why| panic::resume_unwind(why));
+    })?;
     Ok(ClientHandle { id, state, clock, alarm, thread: Mutex::new(Some(thread)) })
 }
 
@@ -167,7 +177,7 @@ impl<T> ClientHandle<T> {
         self.thread.lock().as_ref().is_some_and(|thread| !thread.is_finished())
     }
 
-    /// Runs one more cycle and ends the I/O thread. Open sends get no further report.
+    /// Runs one more cycle and ends the I/O thread.
     pub fn stop(&self) -> Result<(), Error> {
         self.state.lock().is_stopping = true;
         self.alarm.ring(Lane::Prompt);

@@ -83,6 +83,8 @@ pub enum Reason {
     Retired,
     #[error("the actor is not in the set")]
     NotAMember,
+    #[error("the client's connection has ended")]
+    Disconnected,
 }
 
 impl Reason {

@@ -36,7 +36,11 @@ pub(crate) struct Shared {
 
 impl Shared {
     fn check_open(&self) -> PyResult<()> {
-        if self.open.0.is_closed() { Err(errors::Closed::new_err("the client is closed")) } else { Ok(()) }
+        if self.open.0.is_closed() { Err(closed()) } else { Ok(()) }
+    }
+
+    fn detached(&self, why: tidegate::Detached) -> PyErr {
+        if self.client.has_ended() { closed() } else { errors::Detached::new_err(why.to_string()) }
     }
 
     /// A wait that ends with the connection at the latest.
@@ -63,8 +67,8 @@ fn unknown(why: tidegate::Unknown) -> PyErr {
     errors::UnknownName::new_err(why.to_string())
 }
 
-fn detached(why: tidegate::Detached) -> PyErr {
-    errors::Detached::new_err(why.to_string())
+fn closed() -> PyErr {
+    errors::Closed::new_err("the client is closed")
 }
 
 #[pyfunction]
@@ -106,7 +110,7 @@ impl Connection {
         let quiet = quiet.map_err(value_error)?.unwrap_or(std::time::Duration::MAX);
         Ok(self.0.wait(|shared| async move {
             let attachment = shared.client.attach(endpoint).silence_after(quiet);
-            attachment.attached().await.map_err(detached)?;
+            attachment.attached().await.map_err(|why| shared.detached(why))?;
             Ok(Endpoint { shared, attachment: Arc::new(attachment.into()) })
         }))
     }
@@ -222,7 +226,9 @@ impl Sender {
 
     fn next_reply(&self) -> Wait {
         let sender = self.sender.clone();
-        self.shared.wait(|shared| async move { Command::new(shared, sender.next_reply().await) })
+        self.shared.wait(|shared| async move {
+            Command::new(shared, sender.next_reply_or_end().await.ok_or_else(closed)?)
+        })
     }
 }
 
@@ -282,7 +288,7 @@ impl Endpoint {
         self.shared.check_open()?;
         let attachment = self.attachment.clone();
         Ok(self.shared.wait(|shared| async move {
-            match attachment.lock().await.next().await.map_err(detached)? {
+            match attachment.lock().await.next().await.map_err(|why| shared.detached(why))? {
                 Signal::Command(command) => Command::new(shared, command).map(Heard::Command),
                 Signal::Silence => Ok(Heard::Silence(false)),
             }

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     EndpointId, Moment, Report, Ticket,
     sets::as_written,
-    stream::{Flight, MessageId, Status},
+    stream::{Flight, MessageId, Status, StreamKey},
 };
 
 #[derive(Debug)]
@@ -29,11 +29,8 @@ pub(super) struct Events {
 
 impl Events {
     pub(super) fn reporter(&mut self, now: Moment) -> impl FnMut(MessageId, &Flight, &Status) {
-        move |id, Flight { message, ticket, .. }, status| {
-            let failed = !matches!(status, Status::Accepted | Status::Delivered { .. });
-            let to = id.stream.party.address(message.target);
-            let (kind, payload) = as_written(message.kind, &message.payload, failed);
-            let report = Report { ticket: *ticket, to, kind, outcome: status.outcome(now), payload };
+        move |id, flight @ Flight { message, ticket, .. }, status| {
+            let report = flight.report(id.stream, status, now);
             let Some(membership) = &message.group else {
                 return self.queue.push_back(ClientEvent::Report(report));
             };
@@ -49,5 +46,14 @@ impl Events {
                 self.queue.extend(reports.into_iter().map(ClientEvent::Report));
             }
         }
+    }
+}
+
+impl Flight {
+    pub(super) fn report(&self, stream: StreamKey, status: &Status, now: Moment) -> Report {
+        let failed = !matches!(status, Status::Accepted | Status::Delivered { .. });
+        let (kind, payload) = as_written(self.message.kind, &self.message.payload, failed);
+        let to = stream.party.address(self.message.target);
+        Report { ticket: self.ticket, to, kind, outcome: status.outcome(now), payload }
     }
 }

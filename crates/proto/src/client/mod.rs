@@ -21,7 +21,7 @@ use crate::{
     observe::{Answer, Question},
     operations::Operation,
     sets::as_written,
-    stream::{MessageId, Outbound, Party, Poster, Posting},
+    stream::{Flight, MessageId, Outbound, Party, Poster, Posting, Status, StreamKey},
 };
 
 const ATTACH_EVERY: Span = Span::millis(200);
@@ -44,6 +44,7 @@ pub struct Client {
     rolls: BTreeMap<SetId, Roll>,
     seatings: VecDeque<(NodeId, Seating)>,
     answers: VecDeque<(NodeId, Answer)>,
+    is_closed: bool,
 }
 
 impl Client {
@@ -66,6 +67,7 @@ impl Client {
             events: Events::default(),
             seatings: VecDeque::new(),
             answers: VecDeque::new(),
+            is_closed: false,
         }
     }
 
@@ -81,7 +83,9 @@ impl Client {
         self.net.set_now(now);
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
-        if together == Together::Independent {
+        if self.is_closed {
+            letters.into_iter().for_each(|letter| self.refuse(ticket, letter, Reason::Disconnected));
+        } else if together == Together::Independent {
             for letter in letters {
                 match self.poster(sender).letter(&letter, &terms) {
                     Ok(posting) => self.post(ticket, posting),
@@ -98,6 +102,17 @@ impl Client {
             }
         }
         ticket
+    }
+
+    /// For when nothing drives it any more: later sends are refused. Gives the last report on each open
+    /// message, with the time from which that is true. Until its deadline, one may still run.
+    pub fn close(&mut self) -> Vec<(Instant, Report)> {
+        self.is_closed = true;
+        let last_word = |(stream, flight): (StreamKey, &Flight)| {
+            let report = flight.report(stream, &Status::Unconfirmed { last: true }, Moment::default());
+            (self.timeline.when_slow(flight.message.expired()), report)
+        };
+        self.outbound.unsettled().map(last_word).collect()
     }
 
     pub fn attach(&mut self, now: Instant, endpoint: EndpointId) {

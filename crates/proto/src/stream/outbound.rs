@@ -474,6 +474,21 @@ impl Outbound {
         self.schedule_check(stream);
     }
 
+    /// The messages that have no final outcome yet.
+    pub(crate) fn unsettled(&self) -> impl Iterator<Item = (StreamKey, &Flight)> {
+        let flights =
+            self.flows.iter().flat_map(|(&stream, flow)| flow.flights.iter().map(move |it| (stream, it)));
+        flights.filter(|(_, flight)| flight.told != Told::Final)
+    }
+
+    /// Drops a stream whose messages have all settled.
+    pub(crate) fn forget(&mut self, stream: StreamKey) {
+        self.flows.remove(&stream);
+        if Track::all().all(|track| !self.flows.contains_key(&StreamKey { track, ..stream })) {
+            self.tracks.remove(&stream.party);
+        }
+    }
+
     pub(crate) fn schedule_check(&mut self, stream: StreamKey) {
         let Some(flow) = self.flows.get_mut(&stream).filter(|flow| !flow.flights.is_empty()) else { return };
         let chase = if flow.base < flow.closed { Instant::LONG_AGO } else { flow.resend_at };

@@ -26,7 +26,9 @@ pub enum Signal {
 
 /// The endpoint's commands no longer come here.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
-#[error("another client has attached as this endpoint, or the key does not allow it")]
+#[error(
+    "another client has attached as this endpoint, the key does not allow it, or the connection has ended"
+)]
 pub struct Detached;
 
 /// What the hub knows of an endpoint.
@@ -34,6 +36,7 @@ pub struct Detached;
 pub(super) struct Post {
     attached: AtomicBool,
     detached: AtomicBool,
+    ended: AtomicBool,
     bell: event_listener::Event,
 }
 
@@ -45,6 +48,11 @@ impl Post {
 
     pub(super) fn detach(&self) {
         self.detached.store(true, SeqCst);
+        self.ring();
+    }
+
+    pub(super) fn end(&self) {
+        self.ended.store(true, SeqCst);
         self.ring();
     }
 
@@ -87,6 +95,9 @@ impl Attachment {
     pub(super) fn new(connection: Arc<Connection>, endpoint: Endpoint) -> Self {
         let post = Arc::<Post>::default();
         connection.with(Lane::Prompt, |hub, session| {
+            if hub.has_ended {
+                return post.end();
+            }
             if let Some(earlier) = hub.endpoints.insert(endpoint, post.clone()) {
                 post.attached.store(earlier.attached.load(SeqCst), SeqCst);
                 earlier.detach();
@@ -109,7 +120,9 @@ impl Attachment {
         loop {
             let bell = self.post.bell.listen();
             self.post.check()?;
-            if self.post.attached.load(SeqCst) {
+            if self.post.ended.load(SeqCst) {
+                return Err(Detached);
+            } else if self.post.attached.load(SeqCst) {
                 return Ok(());
             }
             bell.await;
@@ -117,6 +130,8 @@ impl Attachment {
     }
 
     /// The next command, or word of silence. Cancelling the wait loses nothing.
+    ///
+    /// If the connection ends, a silence that was asked for is still told before `Detached`.
     pub async fn next(&mut self) -> Result<Signal, Detached> {
         loop {
             let bell = self.post.bell.listen();
@@ -134,6 +149,8 @@ impl Attachment {
             if silent_at.is_some_and(|at| at <= Instant::now()) {
                 self.quiet_since = None;
                 return Ok(Signal::Silence);
+            } else if silent_at.is_none() && self.post.ended.load(SeqCst) {
+                return Err(Detached);
             }
             bell.or(async { _ = silent_at.map_or_else(Timer::never, Timer::at).await }).await;
         }

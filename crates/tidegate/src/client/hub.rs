@@ -19,6 +19,8 @@ pub(super) struct Hub {
     pub(super) questions: FxHashMap<QuestionId, async_channel::Sender<Command>>,
     pub(super) next_sender: u32,
     pub(super) next_question: u32,
+    /// The I/O thread has ended, so nothing more will arrive.
+    pub(super) has_ended: bool,
 }
 
 impl Hub {
@@ -31,6 +33,26 @@ impl Hub {
             questions: FxHashMap::default(),
             next_sender: 0,
             next_question: 0,
+            has_ended: false,
+        }
+    }
+
+    pub(super) fn pass_on_events(&mut self, session: &mut Session<'_>) {
+        while let Some(event) = session.next_event() {
+            match event {
+                Event::Report(report) => {
+                    let (ticket, now) = (report.ticket, session.now());
+                    if self.tickets.get(&ticket).is_some_and(|progress| progress.record(now, report)) {
+                        self.tickets.remove(&ticket);
+                    }
+                }
+                Event::Attached(endpoint) => {
+                    self.endpoints.get(&endpoint).into_iter().for_each(|post| post.attach())
+                }
+                Event::Detached(endpoint) => {
+                    self.endpoints.remove(&endpoint).into_iter().for_each(|post| post.detach())
+                }
+            }
         }
     }
 
@@ -49,23 +71,9 @@ impl Hub {
 
 impl ClientTask for Hub {
     fn step(&mut self, client: &mut proto::Client, now: Instant) -> Instant {
-        let mut session = Session::new(client, &self.directory, now);
-        while let Some(event) = session.next_event() {
-            match event {
-                Event::Report(report) => {
-                    let ticket = report.ticket;
-                    if self.tickets.get(&ticket).is_some_and(|progress| progress.record(now, report)) {
-                        self.tickets.remove(&ticket);
-                    }
-                }
-                Event::Attached(endpoint) => {
-                    self.endpoints.get(&endpoint).into_iter().for_each(|post| post.attach())
-                }
-                Event::Detached(endpoint) => {
-                    self.endpoints.remove(&endpoint).into_iter().for_each(|post| post.detach())
-                }
-            }
-        }
+        let directory = self.directory.clone();
+        let mut session = Session::new(client, &directory, now);
+        self.pass_on_events(&mut session);
         for to in session.addresses_with_commands() {
             match to {
                 // A command is taken by the thread that will act on it, so that its expiry is checked there.
@@ -77,5 +85,19 @@ impl ClientTask for Hub {
             }
         }
         Instant::NEVER
+    }
+
+    fn end(&mut self, client: &mut proto::Client, now: Instant) {
+        self.has_ended = true;
+        let directory = self.directory.clone();
+        self.pass_on_events(&mut Session::new(client, &directory, now));
+        for (due, report) in client.close() {
+            if let Some(progress) = self.tickets.get(&report.ticket) {
+                progress.record_later(now, due, report.into());
+            }
+        }
+        self.tickets.drain().for_each(|(_, progress)| progress.wake());
+        self.endpoints.drain().for_each(|(_, post)| post.end());
+        self.replies.clear();
     }
 }

@@ -106,7 +106,8 @@ impl Client {
 
     /// How many nodes the client has a link and a clock bound with.
     pub fn nodes_connected(&self) -> usize {
-        self.connection().with(Lane::Lazy, |_, session| session.nodes_connected())
+        self.connection()
+            .with(Lane::Lazy, |hub, session| if hub.has_ended { 0 } else { session.nodes_connected() })
     }
 
     /// A further sender, whose messages do not queue behind those of the others.
@@ -140,9 +141,17 @@ impl Client {
         block_on(self.flush());
     }
 
-    /// Ends the connection now, though other handles exist. Whatever waits on one of them waits for ever.
+    /// Ends the connection now, though other handles exist. A panic of the client's thread does the same.
+    ///
+    /// A message with no outcome yet may still run, so it is reported `Unconfirmed` at its deadline, for
+    /// good. Later sends are refused as `Disconnected`, and endpoints are [`Detached`].
     pub fn disconnect(&self) -> Result<(), Error> {
         Ok(self.connection().handle.stop()?)
+    }
+
+    /// Whether it was [disconnected](Self::disconnect), or its thread has panicked.
+    pub fn has_ended(&self) -> bool {
+        self.connection().with(Lane::Lazy, |hub, _| hub.has_ended)
     }
 
     fn connection(&self) -> &Arc<Connection> {

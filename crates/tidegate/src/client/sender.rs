@@ -52,7 +52,9 @@ impl Sender {
         let number = connection.with(Lane::Lazy, |hub, _| {
             let number = hub.next_sender;
             hub.next_sender += 1;
-            hub.replies.insert(number, queue);
+            if !hub.has_ended {
+                hub.replies.insert(number, queue);
+            }
             number
         });
         Self(Arc::new(Identity { connection, number, replies }))
@@ -128,8 +130,18 @@ impl Sender {
 
     /// The next message that an actor has sent to this sender, answers aside. Up to 1,024 wait here, and
     /// count as delivered; while there are that many, further replies and answers are missed.
+    ///
+    /// None comes after the connection has ended. [`next_reply_or_end`](Self::next_reply_or_end) says so.
     pub async fn next_reply(&self) -> Command {
-        self.0.replies.recv().await.expect("the hub keeps the queue of a live sender")
+        match self.next_reply_or_end().await {
+            Some(reply) => reply,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Like [`next_reply`](Self::next_reply), but `None` once the connection has ended and all are read.
+    pub async fn next_reply_or_end(&self) -> Option<Command> {
+        self.0.replies.recv().await.ok()
     }
 
     /// Blocks for [`next_reply`](Self::next_reply).
@@ -176,6 +188,9 @@ impl Sender {
             let ticket = session.sender(self.0.number).post(parcel, terms);
             if awaits_reports {
                 hub.tickets.insert(ticket, progress.clone());
+            }
+            if hub.has_ended {
+                hub.pass_on_events(session);
             }
             (ticket, progress)
         });

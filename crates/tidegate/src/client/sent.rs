@@ -2,7 +2,8 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use futures_lite::future::block_on;
+use async_io::Timer;
+use futures_lite::{FutureExt, future::block_on};
 use tidegate_proto::{Instant, Outcome, Ticket};
 
 use super::Connection;
@@ -10,25 +11,54 @@ use crate::{Report, tally::Ledger};
 
 /// One send's reports so far, and whoever waits for more.
 pub(super) struct Progress {
-    ledger: Mutex<Ledger>,
+    known: Mutex<Known>,
     changed: event_listener::Event,
+}
+
+struct Known {
+    ledger: Ledger,
+    last_words: Option<Box<LastWords>>,
+}
+
+/// Reports that a connection left behind as it ended. They become true at the send's deadline.
+struct LastWords {
+    due: Instant,
+    /// The same time, on the clock of timers.
+    wake: std::time::Instant,
+    reports: Vec<Report>,
 }
 
 impl Progress {
     pub(super) fn new(ledger: Ledger) -> Arc<Self> {
-        Arc::new(Self { ledger: Mutex::new(ledger), changed: event_listener::Event::new() })
+        Arc::new(Self {
+            known: Mutex::new(Known { ledger, last_words: None }),
+            changed: event_listener::Event::new(),
+        })
     }
 
     /// Returns whether the send has settled.
     pub(super) fn record(&self, now: Instant, report: Report) -> bool {
-        let mut ledger = self.ledger();
-        let advanced = ledger.record(now, report);
-        let settled = ledger.all_settled();
-        drop(ledger);
+        let mut known = self.known();
+        let advanced = known.ledger.record(now, report);
+        let settled = known.ledger.all_settled();
+        drop(known);
         if advanced {
-            self.changed.notify(usize::MAX);
+            self.wake();
         }
         settled
+    }
+
+    /// Has the report recorded at `due` by whoever waits, once they are [woken](Self::wake).
+    pub(super) fn record_later(&self, now: Instant, due: Instant, report: Report) {
+        let wake = std::time::Instant::now() + (due.max(now) - now).to_duration();
+        let mut known = self.known();
+        let words =
+            known.last_words.get_or_insert_with(|| Box::new(LastWords { due, wake, reports: Vec::new() }));
+        words.reports.push(report);
+    }
+
+    pub(super) fn wake(&self) {
+        self.changed.notify(usize::MAX);
     }
 
     pub(super) async fn first_words(&self) -> Vec<Report> {
@@ -37,19 +67,25 @@ impl Progress {
 
     async fn reports_once(&self, ready: fn(&Ledger) -> bool) -> Vec<Report> {
         loop {
-            let changed = {
-                let ledger = self.ledger();
-                if ready(&ledger) {
+            let (changed, wake) = {
+                let Known { ledger, last_words } = &mut *self.known();
+                if let Some(words) = last_words.take_if(|words| words.wake <= std::time::Instant::now()) {
+                    words.reports.into_iter().for_each(|report| _ = ledger.record(words.due, report));
+                }
+                if ready(ledger) {
                     return ledger.reports();
                 }
-                self.changed.listen()
+                (self.changed.listen(), last_words.as_ref().map(|words| words.wake))
             };
-            changed.await;
+            match wake {
+                Some(wake) => changed.or(async { _ = Timer::at(wake).await }).await,
+                None => changed.await,
+            }
         }
     }
 
-    fn ledger(&self) -> MutexGuard<'_, Ledger> {
-        self.ledger.lock().expect("a ledger does not panic")
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().expect("a ledger does not panic")
     }
 }
 

@@ -1,6 +1,11 @@
 //! The client, against nodes on real sockets and disks. Deadlines are long, so a slow machine passes.
 
-use std::fs::File;
+use std::{
+    fs::File,
+    sync::Arc,
+    task::{self, Wake, Waker},
+    time::Instant,
+};
 
 use futures_lite::future::{block_on, zip};
 use tidegate::{
@@ -153,4 +158,55 @@ fn a_key_allows_only_what_it_was_granted() {
 
     let stranger = NodeKeys::generate().issue("test", Grant::everything()).unwrap();
     assert!(matches!(Client::blocking_connect(&cluster.layout, stranger), Err(Error::Unreachable(_))));
+}
+
+/// Ends the connection with a message, a group and a broadcast open, none of which is released yet.
+fn expect_true_outcomes_after(end: impl FnOnce(&Client, Addr<Crane>)) {
+    let (cluster, client) = Cluster::start();
+    let mut hoist = client.attach(client.directory().endpoint("hoist/0").unwrap()).silence_after(millis(1));
+    let (began, held) = (Instant::now(), Terms::control(secs(6)).release(secs(5)));
+    let (quay, slow) = (client.directory().set("quay").unwrap(), client.new_sender());
+    let group = Group::atomic().with(cluster.crane(0), &Note(2)).with(cluster.crane(1), &Note(2));
+    let open = [
+        slow.send(cluster.crane(0), &Note(1), held).unwrap().into(),
+        slow.send_group(group, held).unwrap().into(),
+        slow.broadcast_json(quay, Json { kind: "note", text: "3" }, held).unwrap(),
+    ];
+    end(&client, cluster.crane(2));
+
+    assert!(block_on(client.next_reply_or_end()).is_none());
+    assert!(client.has_ended());
+    assert!(matches!(hoist.blocking_next(), Ok(Signal::Silence)));
+    assert_eq!(hoist.blocking_next().err(), Some(Detached));
+    let late = client.send(cluster.crane(0), &Note(4), patient()).unwrap().blocking_outcome();
+    assert_eq!((late.message(), late.outcome), (Some(Note(4)), Outcome::Refused(Reason::Disconnected)));
+    client.blocking_flush();
+
+    let reports: Vec<_> = open.iter().flat_map(|sent| sent.blocking_settled()).map(|it| it.outcome).collect();
+    assert_eq!(reports, vec![Outcome::Unconfirmed { last: true }; 5]);
+    assert!(began.elapsed() >= secs(6), "they could still have started");
+}
+
+#[test]
+fn a_disconnected_client_ends_every_wait_with_a_true_outcome() {
+    expect_true_outcomes_after(|client, _| client.disconnect().unwrap());
+}
+
+#[test]
+fn so_does_a_client_whose_thread_has_panicked() {
+    struct Bomb;
+    impl Wake for Bomb {
+        fn wake(self: Arc<Self>) {
+            panic!("a waker runs on the client's thread");
+        }
+    }
+    expect_true_outcomes_after(|client, crane| {
+        let waker = Waker::from(Arc::new(Bomb));
+        let sent = client.send(crane, &Note(9), patient().release(secs(2))).unwrap();
+        // The panic leaves its list of waiters in no state to be dropped.
+        let mut outcome = std::mem::ManuallyDrop::new(Box::pin(sent.outcome()));
+        assert!(outcome.as_mut().poll(&mut task::Context::from_waker(&waker)).is_pending());
+        assert!(block_on(client.next_reply_or_end()).is_none());
+        assert!(client.disconnect().is_err());
+    });
 }
