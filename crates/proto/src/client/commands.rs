@@ -79,7 +79,8 @@ impl Commands {
             return;
         }
         let inbox = self.inbox.entry(stream).or_default();
-        while inbox.base < submit.floor && inbox.items.pop_front_if(|slot| slot.is_done()).is_some() {
+        // One that still waits has expired, or its sender would not have given up on it.
+        while inbox.base < submit.floor && inbox.items.pop_front().is_some() {
             inbox.base += 1;
         }
         if inbox.items.is_empty() {

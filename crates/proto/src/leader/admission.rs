@@ -14,10 +14,7 @@ use crate::{
     net::frame::Submit,
     observe::Hold,
     state::{Op, Window},
-    stream::{
-        Arrival, Inbound, MEMORY_SHARE, MESSAGE_OVERHEAD, Message, MessageId, Party, Slot, Status, StreamKey,
-        Track,
-    },
+    stream::{Arrival, Inbound, MEMORY_SHARE, Message, MessageId, Party, Slot, Status, StreamKey, Track},
 };
 
 /// The share of the workers' time up to each deadline that a priority may fill, in thousandths. The rest
@@ -32,6 +29,10 @@ const START_UP: Span = Span::micros(300);
 const VERDICT_WAIT: Span = Span::millis(30);
 /// Arrivals handled in one step, so that the node soon looks at its safety socket again.
 const SLICE: usize = 384;
+/// Likewise for each safety stream in one pass, whatever the others have used.
+const SAFETY_SLICE: usize = 512;
+/// A stop that overtakes its sender's other messages can take a pass for each recipient.
+const PASSES_MAX: usize = 1024;
 /// Turning away this many messages that never came costs about as much as one arrival.
 const EXPIRED_PER_ARRIVAL: usize = 64;
 /// The most messages that one frame may ask about.
@@ -59,24 +60,23 @@ impl Leading<'_> {
     pub(super) fn admit_arrivals(&mut self) {
         let mut budget = SLICE;
         // Further passes serve the streams that waited for another.
-        loop {
+        for _ in 0..PASSES_MAX {
             let before = budget;
             for stream in self.leader.intake.waiting() {
                 self.admit_stream(stream, &mut budget);
             }
             if !self.leader.intake.take_deferred() && budget == before {
-                break;
+                self.leader.unfinished |= budget == 0;
+                return;
             }
         }
-        self.leader.unfinished |= budget == 0;
+        self.leader.unfinished = true;
     }
 
     fn admit_stream(&mut self, stream: StreamKey, budget: &mut usize) {
-        let safety = self.host.is_safety(stream);
-        let open = |this: &Self, budget: usize| {
-            safety || (budget > 0 && this.has_log_room() && this.leader.unresumed.is_empty())
-        };
-        if !open(self, *budget)
+        let slice = if self.host.is_safety(stream) { SAFETY_SLICE } else { *budget };
+        if slice == 0
+            || !self.is_open_to(stream)
             || self.leader.staged.iter().any(|staged| staged.holds == Holds::Stream(stream))
         {
             return;
@@ -86,11 +86,26 @@ impl Leading<'_> {
         let can_rise =
             |inbox: &Window<Slot>| inbox.base < floor && inbox.items.front().is_none_or(Slot::is_done);
         if self.state.inbox.get(&stream).map_or(floor > 0, can_rise) {
-            self.record(Op::Floor { stream, floor });
+            self.within_quota(stream, |this, room| {
+                // A floor frees outcomes, but it also makes a stream that is new.
+                if room > 0 || this.state.inbox.contains_key(&stream) {
+                    this.record(Op::Floor { stream, floor });
+                }
+            });
         }
+        let mut left = slice;
+        self.within_quota(stream, |this, room| this.admit_messages(stream, room, &mut left));
+        *budget = budget.saturating_sub(slice - left);
+    }
+
+    fn is_open_to(&self, stream: StreamKey) -> bool {
+        self.has_log_room() && self.leader.unresumed.is_empty() || self.host.is_safety(stream)
+    }
+
+    fn admit_messages(&mut self, stream: StreamKey, room: u64, budget: &mut usize) {
         let mut seq = self.state.inbox.end(stream);
-        let end = self.stream_limit(stream);
-        while seq < end && open(self, *budget) {
+        let end = seq.saturating_add(room);
+        while seq < end && *budget > 0 && self.is_open_to(stream) {
             let (id, inbox) = (MessageId { stream, seq }, &self.state.inbox);
             let next = |track: Track| inbox.end(StreamKey { track, ..stream });
             let Some(arrival) = self.leader.intake.pull(&mut self.host.net, id, self.now, next) else {
@@ -99,6 +114,8 @@ impl Leading<'_> {
             *budget = budget.saturating_sub(1);
             match arrival {
                 Arrival::Expired(count) => {
+                    let count =
+                        u64::from(count).min(end - seq).min((SLICE * EXPIRED_PER_ARRIVAL) as u64) as u32;
                     self.reject(id, count, None, Reason::Expired, self.now.fast);
                     seq += u64::from(count);
                     *budget = budget.saturating_sub(count as usize / EXPIRED_PER_ARRIVAL);
@@ -113,17 +130,11 @@ impl Leading<'_> {
         }
     }
 
-    /// A client has no memory for more unsettled messages than this, so no more outcomes are kept for it.
-    fn stream_limit(&self, stream: StreamKey) -> u64 {
-        let Party::Client(_) = stream.party else { return u64::MAX };
-        let most = self.host.net.cluster.settings.shard_memory / MESSAGE_OVERHEAD;
-        self.state.inbox.get(&stream).map_or(0, |inbox| inbox.base) + most as u64
-    }
-
     /// False if the stream must wait while the message is logged in pieces.
     fn admit(&mut self, id: MessageId, mut message: Message, overtaken: &[(Track, u64)]) -> bool {
+        let vetted = self.vet(id, &mut message).and_then(|priority| self.reserve(id, &message, priority));
         let priority =
-            match self.vet(id, &mut message).and_then(|priority| self.reserve(id, &message, priority)) {
+            match vetted.and_then(|it| self.reserve_fences(id.stream.party, overtaken.len()).map(|()| it)) {
                 Ok(priority) => priority,
                 Err(reason) => {
                     // A sender that hears of overload soon stops sending more.

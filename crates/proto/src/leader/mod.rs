@@ -17,6 +17,7 @@ mod events;
 mod findings;
 mod lives;
 mod members;
+mod quotas;
 mod resume;
 mod safety;
 mod sets;

@@ -5,7 +5,7 @@ use std::{
     collections::{BinaryHeap, binary_heap::PeekMut},
 };
 
-use super::Leading;
+use super::{Leading, quotas::Usage};
 use crate::{
     Fast, HORIZON, Instant, Letter, Span, Terms, Ticket,
     program::Effect,
@@ -17,9 +17,11 @@ use crate::{
 /// The ticket under which an actor hears that a rule's message has failed. Its own sends never get this far.
 const ALARM: Ticket = Ticket(u64::MAX);
 const FADE_EVERY: Span = Span::millis(250);
-const SWEEP_EVERY: Span = Span::secs(5);
+pub(super) const SWEEP_EVERY: Span = Span::secs(5);
 /// Cells reviewed in one tick.
 const CELLS_SLICE: usize = 512;
+/// Streams to clients that one sweep forgets.
+const OUTBOXES_SLICE: usize = 4096;
 
 #[derive(Debug, Default)]
 pub(super) struct Upkeep {
@@ -28,6 +30,7 @@ pub(super) struct Upkeep {
     /// When this leader had its first tick, and when it will next sweep.
     sweeps: Option<(Instant, Instant)>,
     fade_at: Instant,
+    pub usage: Option<Usage>,
 }
 
 impl Leading<'_> {
@@ -116,10 +119,20 @@ impl Leading<'_> {
                 ops.push(Op::Forget { stream });
             }
         }
+        let is_gone =
+            |party| matches!(party, Party::Client(client) if !self.host.permits.contains_key(&client));
+        let unused = self
+            .state
+            .outbox
+            .iter()
+            .filter(|(stream, outbox)| is_gone(stream.party) && outbox.items.is_empty());
+        for (&stream, _) in unused.take(OUTBOXES_SLICE) {
+            self.leader.outbound.forget(stream);
+            ops.push(Op::ForgetOutbox { stream });
+        }
         ops.into_iter().for_each(|op| self.record(op));
-        self.leader
-            .intake
-            .forget_unlogged(now - settle_within, |stream| self.state.inbox.contains_key(stream));
+        self.leader.upkeep.usage = None;
+        self.leader.intake.forget_silent(now - settle_within, |stream| self.state.inbox.contains_key(stream));
         for actor in self.leader.actors.values_mut() {
             for waiting in [&mut actor.gated, &mut actor.parked] {
                 waiting.retain(|&number| self.leader.agenda.get(number).is_some());

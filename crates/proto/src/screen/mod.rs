@@ -34,8 +34,9 @@ pub(crate) fn allows(from: Peer, frame: &Frame, cluster: &Cluster) -> bool {
 }
 
 fn is_sound(submit: &Submit, cluster: &Cluster) -> bool {
-    let is_sound_item = |Item { message, after, .. }: &Item| {
+    let is_sound_item = |Item { message, after, large }: &Item| {
         matches!(submit.stream.from.address(message.sender), Address::Client { .. })
+            && (*large == 0 || !submit.stream.track.is_safety())
             && after.len() < Track::all().count()
             && after.iter().all(|(track, _)| track.exists())
             && message.group.as_deref().is_none_or(|membership| is_own_group(membership, cluster))

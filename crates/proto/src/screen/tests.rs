@@ -13,6 +13,7 @@ use crate::{
 const CLIENT: ClientId = ClientId(7);
 const SHARD: ShardId = ShardId(0);
 const MEMORY: usize = 1 << 20;
+const OUTCOMES_MAX: u64 = (MEMORY / MESSAGE_OVERHEAD) as u64;
 const STOP: Kind = Kind(1);
 
 struct Idle;
@@ -56,17 +57,23 @@ impl Clock for Cell<Instant> {
 struct Bench {
     nodes: [Node; 3],
     clock: Cell<Instant>,
+    /// The client that speaks.
+    client: ClientId,
 }
 
 impl Bench {
     fn new(priority: Priority) -> Self {
+        Self::with_memory(priority, MEMORY)
+    }
+
+    fn with_memory(priority: Priority, shard_memory: usize) -> Self {
         let members = [0, 1, 2].map(NodeId);
         let node = |id: NodeId| NodeSpec { name: id.0.to_string(), zone: String::new(), domain: None };
         let actors = vec![ActorSpec { name: "idle".into(), actor_type: ActorType(1) }];
         let cluster = Arc::new(Cluster {
             nodes: members.map(node).into(),
             shards: vec![ShardSpec { pool: Pool::Equipment, members, actors }],
-            settings: Settings { shard_memory: MEMORY, ..Settings::default() },
+            settings: Settings { shard_memory, ..Settings::default() },
             ..Cluster::default()
         });
         let now = Instant(0);
@@ -79,7 +86,7 @@ impl Bench {
             }
             node
         });
-        let mut bench = Self { nodes, clock: Cell::new(now) };
+        let mut bench = Self { nodes, clock: Cell::new(now), client: CLIENT };
         bench.run(1_000);
         assert_eq!(bench.nodes[0].status(now).shards[0].role, Role::Leader);
         bench
@@ -104,10 +111,21 @@ impl Bench {
         }
     }
 
+    fn switch_to(&mut self, client: u64) {
+        self.client = ClientId(client);
+        for node in &mut self.nodes {
+            node.handle_session(self.clock.get(), Peer::Client(self.client), 1, Grant::everything());
+        }
+    }
+
     fn say_bytes(&mut self, node: usize, frames: &[u8]) {
         let now = self.clock.get();
         let header = Header { sent: now, yours_at_least: Some(now), wants_reply: false, contradicted: false };
-        self.nodes[node].handle_envelope(now, Peer::Client(CLIENT), &[&encoded(&header), frames].concat());
+        self.nodes[node].handle_envelope(
+            now,
+            Peer::Client(self.client),
+            &[&encoded(&header), frames].concat(),
+        );
     }
 
     fn say(&mut self, node: usize, submit: Submit) {
@@ -121,7 +139,7 @@ impl Bench {
             Message { sender: 0, target: 0, kind, sent: Moment::default(), deadline, ..Message::tombstone() };
         let track = Track::of(priority, deadline);
         Submit {
-            stream: StreamId { from: Party::Client(CLIENT), to: Party::Shard(SHARD), track },
+            stream: StreamId { from: Party::Client(self.client), to: Party::Shard(SHARD), track },
             leader: None,
             stamp: Stamp { at: self.clock.get(), moment: Moment::default() },
             floor: 0,
@@ -146,6 +164,10 @@ impl Bench {
 
     fn dropped(&self) -> u64 {
         self.total(|counters| counters.malformed_envelopes)
+    }
+
+    fn refused(&self) -> u64 {
+        self.total(|counters| counters.refused.iter().sum())
     }
 
     fn delivered(&self) -> u64 {
@@ -235,17 +257,104 @@ fn a_client_cannot_make_a_shard_keep_endless_outcomes() {
     let mut bench = Bench::new(Priority::Safety);
     bench.say(0, Submit { closed: 1 << 22, ..bench.submit(Priority::Safety) });
     bench.run(100);
-    let refused = bench.total(|counters| counters.refused.iter().sum());
-    assert!((1..=(MEMORY / MESSAGE_OVERHEAD) as u64 + (1 << 16)).contains(&refused), "{refused}");
+    assert_eq!(bench.refused(), OUTCOMES_MAX);
+}
+
+#[test]
+fn nor_can_many_and_higher_priorities_keep_their_room() {
+    let mut bench = Bench::new(Priority::Safety);
+    for client in 100..200 {
+        bench.switch_to(client);
+        bench.say(0, Submit { closed: 1 << 22, ..bench.submit(Priority::Normal) });
+        bench.run(10);
+        if client == 104 {
+            bench.switch_to(1);
+            bench.say(0, bench.submit(Priority::Normal));
+        }
+    }
+    assert!((OUTCOMES_MAX..3 * OUTCOMES_MAX).contains(&bench.refused()), "{}", bench.refused());
+    bench.switch_to(2);
+    [Priority::Control, Priority::Safety].into_iter().for_each(|it| bench.say(0, bench.submit(it)));
+    bench.run(100);
+    assert_eq!(bench.delivered(), 3);
+}
+
+#[test]
+fn one_step_turns_away_only_so_many() {
+    let mut bench = Bench::with_memory(Priority::Safety, Settings::default().shard_memory);
+    bench.say(0, Submit { closed: 500_000, ..bench.submit(Priority::Safety) });
+    bench.nodes[0].advance(bench.clock.get());
+    assert!((1..=100_000).contains(&bench.refused()), "{}", bench.refused());
+    bench.run(20);
+    assert_eq!(bench.refused(), 500_000);
+}
+
+#[test]
+fn what_waits_behind_gaps_is_bounded_over_all_clients() {
+    const BYTES: usize = 20_000;
+    let (mut bench, payload) = (Bench::new(Priority::Normal), Blob::from(vec![0; BYTES]));
+    for client in 100..130 {
+        bench.switch_to(client);
+        for skipped in 1..300 {
+            let mut submit = Submit { skipped, ..bench.submit(Priority::Normal) };
+            (submit.items[0].message.payload, submit.items[0].message.target) = (payload.clone(), 9);
+            bench.say(0, submit);
+        }
+    }
+    for client in 100..130 {
+        bench.client = ClientId(client);
+        bench.say(0, bench.submit(Priority::Normal));
+    }
+    bench.run(200);
+    let kept_mib = (bench.refused() as usize * BYTES) >> 20;
+    assert!((50..=80).contains(&kept_mib), "{kept_mib} of 171 MiB");
+}
+
+#[test]
+fn a_client_cannot_make_a_shard_keep_endless_fences() {
+    let mut bench = Bench::with_memory(Priority::Safety, Settings::default().shard_memory);
+    let ordinary: Vec<_> = Track::all().filter(|track| !track.is_safety()).map(|track| (track, 5)).collect();
+    for floor in (0..12_000).step_by(100) {
+        let mut submit = Submit { floor, ..bench.submit(Priority::Safety) };
+        let stop = Item { after: ordinary.clone(), ..submit.items[0].clone() };
+        let from = |sender| Item { message: Message { sender, ..stop.message.clone() }, ..stop.clone() };
+        submit.items = (floor..floor + 100).map(|seq| from(2 * seq as u32)).collect();
+        bench.say(0, submit);
+        bench.run(5);
+    }
+    let allowed = (1_u64 << 16).div_ceil(ordinary.len() as u64);
+    assert_eq!((bench.delivered(), bench.refused()), (allowed, 12_000 - allowed));
+    bench.say(0, Submit { floor: 12_000, ..bench.submit(Priority::Safety) });
+    bench.run(20);
+    assert_eq!(bench.delivered(), allowed + 1);
+}
+
+#[test]
+fn a_stop_that_no_leader_could_log_causes_no_takeover() {
+    let changes: [fn(&mut Submit); 4] = [
+        |submit| submit.skipped = 1,
+        |submit| (submit.closed, submit.skipped) = (1 << 22, 1 << 22),
+        |submit| (submit.closed, submit.skipped) = (OUTCOMES_MAX, OUTCOMES_MAX),
+        |submit| submit.items[0].large = 1 << 20,
+    ];
+    for change in changes {
+        let mut bench = Bench::new(Priority::Safety);
+        let mut submit = Submit { path: Path::All, ..bench.submit(Priority::Safety) };
+        change(&mut submit);
+        (0..3).for_each(|node| bench.say(node, submit.clone()));
+        bench.run(100);
+        assert_eq!(bench.total(|counters| counters.takeovers), 0, "{submit:?}");
+    }
 }
 
 #[test]
 fn only_a_key_for_safety_messages_can_cause_a_takeover() {
     for (grant, takes_over) in [(Priority::Safety, true), (Priority::Control, false)] {
         let mut bench = Bench::new(grant);
-        // The message before it never comes, so no leader can log it.
-        let submit = Submit { skipped: 1, path: Path::All, ..bench.submit(Priority::Safety) };
-        (0..3).for_each(|node| bench.say(node, submit.clone()));
+        // The leader does not know the client, and so ignores what the followers pass on.
+        bench.nodes[0].handle_session_end(Peer::Client(CLIENT));
+        let submit = Submit { path: Path::All, ..bench.submit(Priority::Safety) };
+        (1..3).for_each(|node| bench.say(node, submit.clone()));
         bench.run(100);
         assert_eq!(bench.total(|counters| counters.takeovers) > 0, takes_over);
     }

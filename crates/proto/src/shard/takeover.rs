@@ -12,10 +12,12 @@ use crate::{
     Instant, Lane, NodeId, Peer, Role, Span,
     host::Host,
     net::frame::{Frame, Note, Path, Receipt, Stamp, Submit},
-    stream::{StreamKey, runs},
+    state::Window,
+    stream::{Party, Slot, StreamKey, runs},
 };
 
 const WATCHES_MAX: usize = 256;
+const EXPIRED_AHEAD_MAX: u64 = 16_384;
 const COOLING: Span = Span::millis(200);
 const PROBE_EVERY: Span = Span::millis(40);
 /// A leader that is heard but commits nothing for this long cannot hear its followers.
@@ -172,7 +174,13 @@ impl Shard {
         // A recipient that was stopped just in time still owes its sender a receipt.
         let expires = now + (last - theirs.fast).clamp(Span::ZERO, Span::secs(1)) + host.net.pace.tick;
         if self.vigil.watches.len() == WATCHES_MAX {
-            self.vigil.watches.remove(0);
+            let ordinary =
+                self.vigil.watches.iter().position(|it| !host.is_safety(it.submit.stream.at_receiver()));
+            match ordinary {
+                Some(at) => drop(self.vigil.watches.remove(at)),
+                None if host.is_safety(submit.stream.at_receiver()) => drop(self.vigil.watches.remove(0)),
+                None => return,
+            }
         }
         self.vigil.watches.push(Watch { submit, since: now, expires, forwarded, vouched: false });
     }
@@ -297,11 +305,30 @@ impl Shard {
         let mut bid_at =
             (bid_at + delay * 6 / 10 * self.place_in_line(host)).max(self.vigil.bid_at + again_after);
         if bid_at <= now {
-            self.bid(host, Note::Waiting { stream, seq: range.end - 1 });
+            if headway != Headway::Unseen || self.could_be_logged(host, &watch.submit) {
+                self.bid(host, Note::Waiting { stream, seq: range.end - 1 });
+            }
             bid_at = now + again_after;
         }
         self.vigil.wake = self.vigil.wake.min(if watch.forwarded { bid_at } else { bid_at.min(forward_at) });
         true
+    }
+
+    /// Whether a sound leader would have logged this frame by now. A broken client's may follow a gap, or
+    /// more expired messages than one step turns away, or pass its quota. No takeover would help with those.
+    fn could_be_logged(&self, host: &Host, submit: &Submit) -> bool {
+        let Party::Client(_) = submit.stream.from else { return true };
+        let (inbox, range) = (self.state.inbox.get(&submit.stream.at_receiver()), submit.range());
+        let (base, end) = inbox.map_or((0, 0), |inbox| (inbox.base, inbox.end()));
+        let is_blocked = |inbox: &&Window<Slot>| inbox.items.front().is_some_and(|slot| !slot.is_done());
+        let (base, end) = if inbox.filter(is_blocked).is_some() {
+            (base, end)
+        } else {
+            (base.max(submit.floor), end.max(submit.floor))
+        };
+        range.start <= end.max(submit.floor + submit.closed)
+            && range.start.saturating_sub(end) <= EXPIRED_AHEAD_MAX
+            && range.end.saturating_sub(base) <= host.net.cluster.settings.unsettled_max()
     }
 
     fn bid(&mut self, host: &Host, cause: Note) {

@@ -4,6 +4,7 @@ mod delta;
 mod journal;
 mod lives;
 mod op;
+mod outboxes;
 mod sets;
 
 use std::sync::Arc;
@@ -317,6 +318,7 @@ impl State {
                 }
             }
             Op::Forget { stream } => self.inbox.remove(index, stream),
+            Op::ForgetOutbox { stream } => self.forget_outbox(index, stream),
             Op::Fence { channel, fence } => self.fences.set(index, channel, fence),
             Op::State { slot, part, ref delta, tickets, ref whole } => {
                 let actor = self.actor(index, slot)?;
@@ -475,6 +477,7 @@ impl State {
             }
             self.counter += 1;
             let unsettled = Unsettled { outgoing: outgoing.clone(), order: self.counter, unconfirmed: false };
+            self.open_outbox(index, *stream, events);
             let seq = self.outbox.edit(index, *stream).push(Some(unsettled));
             events.emit(|| Event::Posted { id: MessageId { stream: *stream, seq } });
         }

@@ -156,6 +156,10 @@ pub(crate) enum Op {
         life: Life,
     },
     Set(SetChange),
+    /// Drops the stream to a client that has gone, if all its messages have settled.
+    ForgetOutbox {
+        stream: StreamKey,
+    },
 }
 
 impl Record {

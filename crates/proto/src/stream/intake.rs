@@ -16,6 +16,8 @@ use crate::{
 
 /// What one stream may have waiting here. The sender repeats whatever is dropped.
 const WAITING_BYTES_MAX: usize = 6 << 20;
+/// What all clients' streams together may have waiting. It is checked whenever a quarter as much has come.
+const CLIENT_BYTES_MAX: usize = 64 << 20;
 
 /// The next thing in a stream.
 pub(crate) enum Arrival {
@@ -55,11 +57,33 @@ pub(crate) struct Intake {
     flows: FxHashMap<StreamKey, Inflow>,
     listed: Vec<StreamKey>,
     deferred: bool,
+    /// Bytes that have come since the last check of their total.
+    unchecked: usize,
+}
+
+impl Inflow {
+    fn bytes(&self) -> usize {
+        let fetching = self.download.as_ref().and_then(|_| self.batches.front()?.items.front());
+        let large = fetching.map_or(0, |item| BYTES_MAX.min(item.large as usize));
+        large + self.batches.iter().map(|batch| batch.bytes).sum::<usize>()
+    }
+
+    fn drop_waiting(&mut self) {
+        (self.batches, self.download) = Default::default();
+    }
 }
 
 impl Intake {
     pub(crate) fn new(me: Party, leader: Option<Leadership>, timeline: Timeline) -> Self {
-        Self { me, leader, timeline, flows: FxHashMap::default(), listed: Vec::new(), deferred: false }
+        Self {
+            me,
+            leader,
+            timeline,
+            flows: FxHashMap::default(),
+            listed: Vec::new(),
+            deferred: false,
+            unchecked: 0,
+        }
     }
 
     pub(crate) fn flow(&self, stream: StreamKey) -> Option<&Inflow> {
@@ -70,13 +94,36 @@ impl Intake {
         self.flows.remove(&stream);
     }
 
-    /// Forgets the streams that have been silent since then, and of which the log has nothing.
-    pub(crate) fn forget_unlogged(&mut self, since: Instant, is_logged: impl Fn(&StreamKey) -> bool) {
+    /// Forgets the streams that have been silent since then. Of those in the log, it keeps when that was.
+    pub(crate) fn forget_silent(&mut self, since: Instant, is_logged: impl Fn(&StreamKey) -> bool) {
         self.flows.retain(|stream, flow| flow.heard >= since || is_logged(stream));
+        self.flows.values_mut().filter(|flow| flow.heard < since).for_each(Inflow::drop_waiting);
+    }
+
+    /// The clients' streams that hold the most lose it, and their senders repeat it.
+    fn limit_clients(&mut self) {
+        if self.unchecked < CLIENT_BYTES_MAX / 4 {
+            return;
+        }
+        self.unchecked = 0;
+        let of_clients = self
+            .flows
+            .iter_mut()
+            .filter(|(stream, flow)| flow.listed && matches!(stream.party, Party::Client(_)));
+        let mut flows: Vec<_> = of_clients.map(|(&stream, flow)| (flow.bytes(), stream, flow)).collect();
+        flows.sort_unstable_by_key(|&(bytes, stream, _)| (bytes, stream));
+        let mut total = 0;
+        for (bytes, _, flow) in flows {
+            total += bytes;
+            if total > CLIENT_BYTES_MAX {
+                flow.drop_waiting();
+            }
+        }
     }
 
     pub(crate) fn offer(&mut self, net: &Net, submit: Submit) {
         let (stream, range) = (submit.stream.at_receiver(), submit.range());
+        self.limit_clients();
         let flow = self.flows.entry(stream).or_default();
         flow.heard = net.now();
         flow.floor = flow.floor.max(submit.floor);
@@ -90,6 +137,7 @@ impl Intake {
             && !flow.batches.iter().any(covered)
         {
             let bytes = submit.items.iter().map(|item| item.message.bytes()).sum();
+            self.unchecked += bytes;
             let timeline = submit.stamp.timeline(net.drift_ppm());
             let at = flow.batches.iter().rposition(|batch| batch.first <= range.start).map_or(0, |at| at + 1);
             flow.batches
@@ -193,6 +241,7 @@ impl Intake {
             let (what, bytes) =
                 (Download::Payload { stream, seq: id.seq }, BYTES_MAX.min(item.large as usize));
             flow.download.take_if(|download| download.what != what);
+            self.unchecked += if flow.download.is_none() { bytes } else { 0 };
             let download = flow.download.get_or_insert_with(|| Downloader::new(what, bytes, net.now()));
             item.message.payload = download.advance(net, net.peer_of(stream.from)?)?.into();
             flow.download = None;

@@ -134,3 +134,22 @@ fn a_gateway_stays_attached_through_a_blackout() {
         assert_eq!(lab.handed_to(gateway), [note]);
     });
 }
+
+#[test]
+fn a_gateway_that_was_forgotten_while_away_gets_each_later_command_once() {
+    in_lab(|lab| {
+        let (gateway, mut notes) = (lab.attach_gateway(), Vec::new());
+        for away in [false, true, true, false] {
+            if away {
+                lab.pause(Peer::Client(gateway));
+                lab.run_for(Span::secs(70));
+                lab.resume(Peer::Client(gateway));
+                lab.run_for(Span::secs(5));
+            }
+            notes.extend([order(lab, 200), order(lab, 200)]);
+            lab.run_for(ms(500));
+            assert_eq!(lab.handed_to(gateway), notes);
+            assert!(matches!(last_outcome(lab), Outcome::Delivered(_)));
+        }
+    });
+}
