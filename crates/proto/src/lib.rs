@@ -20,6 +20,7 @@ mod node;
 pub mod observe;
 mod operations;
 mod outcome;
+mod paths;
 mod program;
 mod rations;
 #[doc(hidden)]
