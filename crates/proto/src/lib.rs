@@ -20,7 +20,6 @@ mod node;
 pub mod observe;
 mod operations;
 mod outcome;
-mod paths;
 mod program;
 mod rations;
 #[doc(hidden)]

@@ -109,7 +109,7 @@ impl Leading<'_> {
     /// Vouches for the safety outcomes that have reached this disk since entry `index` did. That promises
     /// nothing until a follower has vouched too, and saves the way through its acknowledgement.
     pub(crate) fn vouch_after(&mut self, index: u64) {
-        let Some(synced) = self.replica.vouched().filter(|_| *crate::paths::VOUCHERS == 3) else { return };
+        let Some(synced) = self.replica.vouched() else { return };
         let (waiting, index) = (&self.leader.after_commit, index.max(self.replica.committed()));
         let newly_synced = waiting
             .range(waiting.partition_point(|(at, _)| *at <= index)..)

@@ -283,7 +283,6 @@ impl Shard {
         if let Some(synced) = self
             .replica
             .vouched()
-            .filter(|_| *crate::paths::VOUCHERS >= 2)
             .filter(|&synced| !watch.vouched && self.is_decided(stream, range.clone(), synced))
         {
             watch.vouched = true;

@@ -417,13 +417,6 @@ impl Outbound {
             path,
         });
         match stream.party {
-            Party::Shard(shard) if path == Path::All && *crate::paths::COPIES < 3 => {
-                let Some(route) = net.route(shard) else { return end };
-                let followers = route.seats.members.into_iter().filter(|&node| node != route.leader.node);
-                for node in [route.leader.node].into_iter().chain(followers).take(*crate::paths::COPIES) {
-                    net.send(Peer::Node(node), haste, frame.clone());
-                }
-            }
             Party::Shard(shard) if path != Path::Leader => net.send_to_replicas(shard, haste, &frame),
             party => net.send_to(party, haste, frame),
         }
