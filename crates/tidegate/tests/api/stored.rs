@@ -132,7 +132,7 @@ impl HandleSafety<Halt> for Ledger {
 struct Cluster {
     client: Client,
     ledger: Addr<Ledger>,
-    _nodes: Vec<NodeHandle>,
+    nodes: Vec<NodeHandle>,
     _ports: File,
 }
 
@@ -145,9 +145,9 @@ impl Cluster {
         let layout = ClusterFile::parse("cluster.toml", &(text + ENTRIES)).unwrap().layout;
         let deployment = Deployment::new(layout.clone(), &app, RULES).unwrap();
         let start = |n| deployment.start_node(NodeId(n), keys.clone(), data.join(format!("n{n}"))).unwrap();
-        let _nodes = (0..3).map(start).collect();
+        let nodes = (0..3).map(start).collect();
         let client = Client::blocking_connect(&layout, keys.issue("test", Grant::everything()).unwrap());
-        Self { client: client.unwrap(), ledger: layout.directory().nth(0).unwrap(), _nodes, _ports }
+        Self { client: client.unwrap(), ledger: layout.directory().nth(0).unwrap(), nodes, _ports }
     }
 
     #[track_caller]
@@ -164,12 +164,21 @@ impl Cluster {
     where
         Ledger: Handle<M>,
     {
-        let send = |_| self.client.send(self.ledger, message, Terms::control(secs(2))).unwrap();
-        // A leader that finds it expired has not asked the rules, so that outcome shows nothing.
-        let mut reports = (0..5).map(send).map(|sent| sent.blocking_settled());
-        let report =
-            reports.find(|report| report.failure() != Some(&Reason::Expired)).expect("it only expires");
+        let attempt = |_| {
+            let before = self.changes_of_leader();
+            let sent = self.client.send(self.ledger, message, Terms::control(secs(3))).unwrap();
+            let report = sent.blocking_settled();
+            // A new leader that finds it expired has not asked the rules, so that outcome shows nothing.
+            let is_excused = report.failure() == Some(&Reason::Expired) && self.changes_of_leader() > before;
+            (!is_excused).then_some(report)
+        };
+        let report = (0..5).find_map(attempt).expect("the leader keeps changing");
         assert!(matches!(report.failure(), Some(Reason::Constraint { .. })), "{report:?}");
+    }
+
+    fn changes_of_leader(&self) -> u64 {
+        let counters = self.nodes.iter().map(|node| node.status().unwrap().node.counters);
+        counters.map(|counters| counters.takeovers + counters.hand_overs).sum()
     }
 
     fn contents(&self) -> Contents {
