@@ -127,6 +127,11 @@ impl Link {
         &self.network
     }
 
+    /// Gives the next node its address.
+    pub fn add_node(&mut self, address: SocketAddr) {
+        self.network.nodes.push(address);
+    }
+
     pub fn counters(&self) -> Counters {
         let incomplete_envelopes = self.reassembly.iter().map(|lane| lane.given_up).sum();
         Counters { incomplete_envelopes, ..self.counters.clone() }

@@ -100,6 +100,7 @@ fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
     loop {
         let mut locked = state.lock();
         let wake = locked.advance(&clock);
+        std::iter::from_fn(|| locked.client.poll_newcomer()).for_each(|address| wire.add_node(address));
         transmits.extend(std::iter::from_fn(|| locked.client.poll_transmit()));
         (locked.io, locked.refusal) = (wire.counters(), wire.link.refusal());
         let is_stopping = locked.is_stopping;

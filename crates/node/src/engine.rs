@@ -44,6 +44,7 @@ pub(crate) enum Notice {
     Job(JobResult),
     Status(mpsc::Sender<Status>),
     Keys(NodeKeys),
+    Nodes(Arc<tidegate_proto::Cluster>, Vec<std::net::SocketAddr>),
     Resign,
     Shutdown,
     Stop(Result<(), Error>),
@@ -265,6 +266,11 @@ impl Engine {
             Notice::Keys(keys) => {
                 let ended = self.wire.link.set_keys(keys).expect("the handle checked them");
                 ended.into_iter().for_each(|peer| self.node.handle_session_end(peer));
+            }
+            Notice::Nodes(cluster, addresses) => {
+                let known = self.wire.link.network().nodes.len();
+                addresses.iter().skip(known).for_each(|&address| self.wire.add_node(address));
+                self.node.list_nodes(cluster, addresses);
             }
             Notice::Resign => self.node.resign(now),
             Notice::Shutdown => {

@@ -1,7 +1,7 @@
 //! Starting a node, and steering it from other threads.
 
 use std::{
-    net::IpAddr,
+    net::{IpAddr, SocketAddr},
     path::PathBuf,
     sync::{Arc, mpsc},
 };
@@ -75,8 +75,9 @@ pub fn run_node(setup: NodeSetup) -> Result<NodeHandle, Error> {
     let (store, stored) =
         Store::open(&data_dir, &identity, disk_faults, report).map_err(|error| Error::Open(error.into()))?;
 
-    let node = Node::new(wire.clock.now(), id, cluster, rules, program, stored);
-    let node = node.map_err(|error| Error::Start(error.into()))?;
+    let node = Node::new(wire.clock.now(), id, cluster.clone(), rules, program, stored);
+    let mut node = node.map_err(|error| Error::Start(error.into()))?;
+    node.list_nodes(cluster, wire.link.network().nodes.clone());
     let outcome = Engine::start(id, node, wire, store, (inbox.clone(), notices))?;
     Ok(NodeHandle { inbox, outcome })
 }
@@ -94,6 +95,11 @@ impl NodeHandle {
         keys.current().map_err(Error::setup)?;
         self.inbox.post(Lane::Prompt, Notice::Keys(keys));
         Ok(())
+    }
+
+    /// Takes a cluster that is the present one with further nodes at the end, and the addresses of all.
+    pub fn add_nodes(&self, cluster: Arc<Cluster>, addresses: Vec<SocketAddr>) {
+        self.inbox.post(Lane::Prompt, Notice::Nodes(cluster, addresses));
     }
 
     /// Hands over every shard that the node leads. It goes on as a follower.

@@ -33,10 +33,16 @@ pub(crate) struct Shaper {
 
 impl Shaper {
     pub(crate) fn new(faults: Faults, nodes: &[SocketAddr]) -> Self {
-        let ports = |(&address, id)| LANES.map(|lane| (lane_address(address, lane), NodeId(id)));
-        let nodes = nodes.iter().zip(0..).flat_map(ports).collect();
         let random = fastrand::Rng::with_seed(faults.seed());
-        Self { faults, nodes, random, held: Default::default(), numbers: 0 }
+        let mut shaper =
+            Self { faults, nodes: FxHashMap::default(), random, held: Default::default(), numbers: 0 };
+        nodes.iter().for_each(|&address| shaper.add_node(address));
+        shaper
+    }
+
+    pub(crate) fn add_node(&mut self, address: SocketAddr) {
+        let id = NodeId((self.nodes.len() / LANES.len()) as u32);
+        self.nodes.extend(LANES.map(|lane| (lane_address(address, lane), id)));
     }
 
     /// Takes the datagram, unless its link has no fault in that direction.

@@ -112,6 +112,11 @@ impl Wire {
         })
     }
 
+    pub(crate) fn add_node(&mut self, address: SocketAddr) {
+        self.link.add_node(address);
+        self.shaper.iter_mut().for_each(|shaper| shaper.add_node(address));
+    }
+
     pub(crate) fn counters(&self) -> IoCounters {
         let overflowed_datagrams = self.ports.each_ref().map(|port| port.socket.overflowed());
         IoCounters { link: self.link.counters(), overflowed_datagrams, ..self.counters.clone() }

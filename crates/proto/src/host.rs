@@ -1,6 +1,6 @@
 //! What all the shards on one node share.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, net::SocketAddr, sync::Arc};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -9,7 +9,7 @@ use crate::{
     Program, SetId, ShardId, name_hash,
     net::{Net, frame::Frame},
     observe::Observer,
-    operations::Operation,
+    operations::{Newcomer, Operation},
     rules::Rules,
     stream::{Party, StreamKey},
 };
@@ -24,6 +24,8 @@ pub(crate) struct Host {
     pub observer: Observer,
     pub permits: FxHashMap<ClientId, Permit>,
     pub resigned: bool,
+    /// Of the nodes, only to tell clients.
+    pub addresses: Vec<SocketAddr>,
 }
 
 impl Host {
@@ -46,6 +48,14 @@ impl Host {
             self.net.pace.at_once(Lane::Lazy),
             Frame::Operation { shard, what: Box::new(what) },
         );
+    }
+
+    pub(crate) fn answer_census(&mut self, from: Peer, known: u32) {
+        let listed = self.net.cluster.nodes.get(known as usize).zip(self.addresses.get(known as usize));
+        if let Some((spec, &address)) = listed {
+            let newcomer = Newcomer { id: NodeId(known), spec: spec.clone(), address };
+            self.net.send(from, self.net.pace.at_once(Lane::Lazy), Frame::Newcomer(Box::new(newcomer)));
+        }
     }
 
     pub(crate) fn answer_invitation(&mut self, from: Peer, shard: ShardId) {

@@ -1,6 +1,6 @@
 //! One node: routes frames to its replicas, and gives them their rhythm.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{collections::VecDeque, net::SocketAddr, ops::Range, sync::Arc};
 
 use rustc_hash::FxHashMap;
 
@@ -73,6 +73,7 @@ impl Node {
             observer: Observer::new(now),
             permits: FxHashMap::default(),
             resigned: false,
+            addresses: Vec::new(),
         };
         shards.iter().for_each(|shard| shard.share_seats(&mut host));
         Ok(Self { host, shards, frames: Vec::new(), open_tick: None, untold })
@@ -135,6 +136,12 @@ impl Node {
     /// How long the thread has slept in the last few ticks. One that never does refuses low priorities.
     pub fn handle_rest(&mut self, slept: Span, during: Span) {
         self.host.net.strain.observe_rest(slept, during);
+    }
+
+    /// Takes a cluster that differs at most by further nodes, and where all are. Clients are told of those
+    /// that they lack.
+    pub fn list_nodes(&mut self, cluster: Arc<Cluster>, addresses: Vec<SocketAddr>) {
+        (self.host.net.cluster, self.host.addresses) = (cluster, addresses);
     }
 
     /// Hands over every shard that this node leads, and takes none back.
@@ -246,7 +253,12 @@ impl Node {
             | Frame::RollCall { shard, .. }
             | Frame::Attach { shard, .. } => Party::Shard(*shard),
             Frame::Question(question) => return self.host.observer.take_question(from, (**question).clone()),
-            Frame::Attached { .. } | Frame::Detached { .. } | Frame::Roll { .. } | Frame::Answer(_) => return,
+            &Frame::Census { known } => return self.host.answer_census(from, known),
+            Frame::Newcomer(_)
+            | Frame::Attached { .. }
+            | Frame::Detached { .. }
+            | Frame::Roll { .. }
+            | Frame::Answer(_) => return,
         };
         if let Some(shard) = self.shards.iter_mut().find(|shard| Party::Shard(shard.id) == to) {
             shard.handle_frame(&mut self.host, from, frame);

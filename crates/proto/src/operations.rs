@@ -1,8 +1,10 @@
 //! What an operator can ask of a shard, and what it answers.
 
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Role, ShardId};
+use crate::{NodeId, NodeSpec, Role, ShardId};
 
 /// An operator's order to one shard. Each may be repeated freely.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,4 +85,12 @@ pub(crate) enum Operation {
     /// Asks a node whether it would take a replica, and where it last knew the shard to be.
     Invite,
     Willing,
+}
+
+/// A node that is not in a client's cluster file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Newcomer {
+    pub id: NodeId,
+    pub spec: NodeSpec,
+    pub address: SocketAddr,
 }

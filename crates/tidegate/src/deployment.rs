@@ -1,6 +1,9 @@
 //! An app, a layout and rules that have been checked against each other.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use tidegate_node::{
     NodeHandle, NodeSetup,
@@ -46,6 +49,11 @@ pub enum Error {
     /// A socket, the disk or a thread failed.
     #[error(transparent)]
     Node(#[from] tidegate_node::Error),
+    /// A running node was given a layout that differs by more than appended nodes.
+    #[error(
+        "a running node takes only new nodes at the end of its cluster file; anything else needs a restart"
+    )]
+    NeedsRestart,
     /// A client reached no node.
     #[error("cannot connect to the cluster: {0}")]
     Unreachable(String),
@@ -161,6 +169,21 @@ impl Deployment {
     pub(crate) fn start(&self, setup: NodeSetup) -> Result<NodeHandle, Error> {
         record::claim(&setup.data_dir, &setup.cluster, &self.catalogue, &setup.rules)?;
         Ok(tidegate_node::run_node(setup)?)
+    }
+
+    /// Tells a running node of the nodes that `layout` has at its end, and records them in its `data_dir`.
+    /// Its clients learn of them from the node. Gives how many are new.
+    pub fn add_nodes(&mut self, node: &NodeHandle, data_dir: &Path, layout: Layout) -> Result<usize, Error> {
+        if !layout.extends(&self.layout) {
+            return Err(Error::NeedsRestart);
+        }
+        let added = layout.addresses().len() - self.layout.addresses().len();
+        if added > 0 {
+            record::claim(data_dir, layout.cluster(), &self.catalogue, &self.rules)?;
+            node.add_nodes(layout.cluster().clone(), layout.addresses().to_vec());
+            self.layout = layout;
+        }
+        Ok(added)
     }
 
     /// What [`start_node`](Self::start_node) would run, for drills that inject faults.

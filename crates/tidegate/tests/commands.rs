@@ -46,6 +46,7 @@ fn main() -> ExitCode {
         explain_names_the_rule_and_keeps_text_as_text,
         metrics_and_the_live_page_count_what_was_sent,
         a_node_is_added_while_running_and_shards_move_on_command,
+        a_node_is_added_with_no_restart_of_any_node_or_client,
         a_shard_goes_on_without_a_lost_node_only_when_told_what_that_risks,
         rules_are_replaced_while_running,
         a_shared_rule_does_not_forget_when_actors_are_added,
@@ -328,6 +329,21 @@ fn a_node_is_added_while_running_and_shards_move_on_command(site: &Site) {
     site.run("replace node-2 --with node-3").unwrap();
     nodes[0].signal(Signal::KILL);
     assert_eq!(note(&site.client("operator").unwrap(), 3), [0, 1, 2, 3]);
+}
+
+fn a_node_is_added_with_no_restart_of_any_node_or_client(site: &Site) {
+    let nodes = site.nodes();
+    let old_client = site.client("operator").unwrap();
+    site.append_fourth_node();
+    nodes.iter().for_each(|node| node.signal(Signal::HUP));
+    let mut added = site.node(3);
+    added.says("is ready");
+    eventually(|| old_client.nodes_connected() == 4);
+    site.run("move crane/0 --to node-3").unwrap();
+    // An answer comes from the leader alone.
+    assert_eq!(note(&old_client, 1), [1]);
+    nodes[1].signal(Signal::KILL);
+    assert_eq!(note(&old_client, 2), [1, 2]);
 }
 
 fn a_shard_goes_on_without_a_lost_node_only_when_told_what_that_risks(site: &Site) {

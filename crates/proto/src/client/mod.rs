@@ -1,5 +1,6 @@
 //! A program outside the cluster: a sender, and perhaps an endpoint.
 
+mod census;
 mod commands;
 mod events;
 mod sets;
@@ -9,8 +10,8 @@ use std::{
     sync::Arc,
 };
 
+use self::{census::Census, commands::Commands, events::Events, sets::Roll};
 pub use self::{commands::Command, events::ClientEvent};
-use self::{commands::Commands, events::Events, sets::Roll};
 use crate::{
     Address, ClientId, Cluster, EndpointId, Instant, Lane, Letter, Moment, NodeId, Order, Outcome, Peer,
     Reason, Report, Seating, SetId, ShardId, Span, Terms, Ticket, Timeline, Together, Transmit,
@@ -44,6 +45,7 @@ pub struct Client {
     rolls: BTreeMap<SetId, Roll>,
     seatings: VecDeque<(NodeId, Seating)>,
     answers: VecDeque<(NodeId, Answer)>,
+    census: Census,
     is_closed: bool,
 }
 
@@ -67,6 +69,7 @@ impl Client {
             events: Events::default(),
             seatings: VecDeque::new(),
             answers: VecDeque::new(),
+            census: Census::new(),
             is_closed: false,
         }
     }
@@ -199,6 +202,7 @@ impl Client {
         if self.net.pace.on_tick {
             self.keep_in_touch();
             self.renew_rolls();
+            self.take_census();
         }
         self.net.flush(self.net.pace.on_tick);
     }
@@ -267,6 +271,7 @@ impl Client {
             Frame::Chunk { what, offset, bytes } => {
                 self.commands.handle_chunk(self.net.now(), what, offset, bytes)
             }
+            Frame::Newcomer(newcomer) => self.handle_newcomer(*newcomer),
             Frame::Roll { set, asked, bits } => self.handle_roll(set, asked, &bits),
             Frame::Attached { shard, endpoint } => {
                 let waiting = self

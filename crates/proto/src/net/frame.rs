@@ -9,7 +9,7 @@ use crate::{
     Age, Blob, EndpointId, Instant, Lane, Moment, NodeId, Position, SetId, ShardId, Term, Timeline,
     group::GroupMessage,
     observe::{Answer, Question},
-    operations::Operation,
+    operations::{Newcomer, Operation},
     replication::{self, Seats},
     stream::{Message, Party, Status, StreamKey, Track},
 };
@@ -86,6 +86,11 @@ pub(crate) enum Frame {
     },
     Question(Box<Question>),
     Answer(Answer),
+    /// A client knows this many nodes, and asks whether another has been added.
+    Census {
+        known: u32,
+    },
+    Newcomer(Box<Newcomer>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -53,6 +53,10 @@ impl Net {
         }
     }
 
+    pub(crate) fn is_warm(&self, node: NodeId) -> bool {
+        self.now() - self.heard(node) < WARM_FOR * 2
+    }
+
     /// When the present run of a node was last heard.
     pub(crate) fn heard(&self, node: NodeId) -> Instant {
         self.links.get(&Peer::Node(node)).map_or(Instant::LONG_AGO, |link| link.heard)

@@ -27,7 +27,7 @@ pub(crate) fn allows(from: Peer, frame: &Frame, cluster: &Cluster) -> bool {
         Frame::Receipt(receipt) => receives(&receipt.stream) && receipt.runs.iter().all(is_hand_over),
         Frame::Fetch { what: Download::Payload { stream, .. }, .. } => receives(stream),
         Frame::Attach { endpoint, .. } => (endpoint.0 as usize) < cluster.endpoints.len(),
-        Frame::RollCall { .. } | Frame::Question(_) => true,
+        Frame::RollCall { .. } | Frame::Question(_) | Frame::Census { .. } => true,
         Frame::Operation { what, .. } => matches!(**what, Operation::Order(_)),
         _ => false,
     }

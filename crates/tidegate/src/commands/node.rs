@@ -63,8 +63,8 @@ impl Node {
         let file = self.cluster.load()?;
         let id = file.layout.node(&self.name)?;
         let data = self.data.unwrap_or_else(|| file.data.join(&self.name));
-        let deployment = Deployment::from_file(&file, app)?;
-        let setup = deployment.node_setup(id, NodeKeys::load(&file.keys)?, data);
+        let mut deployment = Deployment::from_file(&file, app)?;
+        let setup = deployment.node_setup(id, NodeKeys::load(&file.keys)?, &data);
         let node = Arc::new(deployment.start(NodeSetup { listen: self.listen, ..setup })?);
         let serve = |address| serve_metrics(node.clone(), &file.layout, address);
         let _metrics = match self.metrics {
@@ -74,8 +74,18 @@ impl Node {
                 .inspect_err(|why| tracing::warn!(%why, "no metrics; give --metrics a free address"))
                 .ok(),
         };
-        let (signalled, key_file) = (node.clone(), file.keys.clone());
-        thread::spawn(move || obey(signals, &signalled, &key_file));
+        let (signalled, key_file, cluster) = (node.clone(), file.keys.clone(), self.cluster);
+        thread::spawn(move || {
+            obey(signals, &signalled, || {
+                reload_keys(&signalled, &key_file);
+                let file = cluster.load().map_err(Error::from);
+                match file.and_then(|file| deployment.add_nodes(&signalled, &data, file.layout)) {
+                    Ok(0) => {}
+                    Ok(count) => tracing::info!(event = "nodes_added", count, "the cluster has new nodes"),
+                    Err(why) => tracing::error!(%why, "keeping the old cluster file"),
+                }
+            })
+        });
         if self.until_stdin_closes {
             let orphan = node.clone();
             thread::spawn(move || {
@@ -94,7 +104,7 @@ fn on_loopback(node: SocketAddr) -> SocketAddr {
     if node.ip().is_loopback() { node } else { (Ipv4Addr::LOCALHOST, node.port()).into() }
 }
 
-fn obey(mut signals: Signals, node: &NodeHandle, key_file: &Path) {
+fn obey(mut signals: Signals, node: &NodeHandle, mut reload: impl FnMut()) {
     for signal in &mut signals {
         if signal != SIGHUP {
             tracing::info!("handing over, then stopping");
@@ -102,15 +112,15 @@ fn obey(mut signals: Signals, node: &NodeHandle, key_file: &Path) {
             _ = node.shutdown();
             return;
         }
-        match reload(node, key_file) {
-            Ok(()) => tracing::info!("reloaded the keys"),
-            Err(why) => tracing::error!(%why, "keeping the old keys"),
-        }
+        reload();
     }
 }
 
-fn reload(node: &NodeHandle, key_file: &Path) -> Result<(), Error> {
-    Ok(node.set_keys(NodeKeys::load(key_file)?)?)
+fn reload_keys(node: &NodeHandle, key_file: &Path) {
+    match NodeKeys::load(key_file).map_err(Error::from).and_then(|keys| Ok(node.set_keys(keys)?)) {
+        Ok(()) => tracing::info!("reloaded the keys"),
+        Err(why) => tracing::error!(%why, "keeping the old keys"),
+    }
 }
 
 /// Waits until the node can serve. Returns false if it stops first.

@@ -74,6 +74,14 @@ impl Layout {
         Network { nodes: self.addresses.to_vec(), mtu: self.mtu, cluster, rules: Default::default() }
     }
 
+    /// Whether it differs from `earlier` at most by further nodes, with no actors.
+    pub(crate) fn extends(&self, earlier: &Self) -> bool {
+        (&self.name, self.mtu, self.network().cluster)
+            == (&earlier.name, earlier.mtu, earlier.network().cluster)
+            && self.addresses.starts_with(&earlier.addresses)
+            && self.cluster().nodes.starts_with(&earlier.cluster().nodes)
+    }
+
     /// The node of this name.
     pub fn node(&self, name: &str) -> Result<NodeId, Unknown> {
         let found = (0..).zip(&self.cluster().nodes).find(|(_, node)| node.name == name);

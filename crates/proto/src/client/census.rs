@@ -1,0 +1,50 @@
+//! A client learns from the nodes of those that were added after its cluster file was read.
+
+use std::{collections::VecDeque, net::SocketAddr, sync::Arc};
+
+use super::Client;
+use crate::{Instant, Lane, NodeId, Peer, Span, net::frame::Frame, operations::Newcomer};
+
+/// Well within the time that a node must have answered before a sound shard moves to it.
+const ASK_EVERY: Span = Span::millis(500);
+
+pub(super) struct Census {
+    ask_at: Instant,
+    asked: NodeId,
+    addresses: VecDeque<SocketAddr>,
+}
+
+impl Census {
+    pub(super) fn new() -> Self {
+        Self { ask_at: Instant::LONG_AGO, asked: NodeId(0), addresses: VecDeque::new() }
+    }
+}
+
+impl Client {
+    /// The address of the next node that has been added. Take these before any transmit.
+    pub fn poll_newcomer(&mut self) -> Option<SocketAddr> {
+        self.census.addresses.pop_front()
+    }
+
+    /// Asks the nodes that have been heard of late, in turn.
+    pub(super) fn take_census(&mut self) {
+        let (now, known) = (self.net.now(), self.net.cluster.nodes.len() as u32);
+        if now < self.census.ask_at {
+            return;
+        }
+        let mut in_turn = (1..=known).map(|step| NodeId((self.census.asked.0 + step) % known));
+        if let Some(node) = in_turn.find(|&node| self.net.is_warm(node)) {
+            (self.census.ask_at, self.census.asked) = (now + ASK_EVERY, node);
+            self.net.send(Peer::Node(node), self.net.pace.at_once(Lane::Lazy), Frame::Census { known });
+        }
+    }
+
+    pub(super) fn handle_newcomer(&mut self, Newcomer { id, spec, address }: Newcomer) {
+        if id.0 as usize == self.net.cluster.nodes.len() {
+            Arc::make_mut(&mut self.net.cluster).nodes.push(spec);
+            self.census.addresses.push_back(address);
+            // There may be more.
+            self.census.ask_at = self.net.now();
+        }
+    }
+}
