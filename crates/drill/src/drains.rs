@@ -1,8 +1,8 @@
-//! A zone's client also plays its operator, for the `drain` fault.
+//! A zone's client also plays its operator, for the `drain` and `move` faults.
 
 use std::{collections::BTreeMap, ops::Range};
 
-use tidegate_proto::{Client, Cluster, Instant, NodeId, Order, ShardId, Span};
+use tidegate_proto::{Client, Cluster, Instant, NodeId, Order, Role, Seating, ShardId, Span};
 use tidegate_scenario::{Effect, InForce};
 
 /// Orders are not acknowledged here, only repeated.
@@ -10,9 +10,15 @@ const REPEAT_EVERY: Span = Span::millis(250);
 
 pub(crate) struct Drains {
     nodes: Range<u32>,
-    shards: Vec<ShardId>,
+    /// Each with its home.
+    shards: Vec<(ShardId, NodeId)>,
     /// The standing order for each node that was ever drained.
-    orders: BTreeMap<u32, Order>,
+    drains: BTreeMap<u32, Order>,
+    /// Where the shards of each home that was ever moved should be.
+    moves: BTreeMap<NodeId, NodeId>,
+    /// Each shard's members and leader when it last did as it was told.
+    seen: BTreeMap<ShardId, ([NodeId; 3], NodeId)>,
+    obeyed: u64,
     sent_at: Instant,
 }
 
@@ -20,28 +26,54 @@ impl Drains {
     pub(crate) fn new(cluster: &Cluster, nodes: Range<u32>) -> Self {
         let shards = (0..).map(ShardId).zip(&cluster.shards);
         let near = shards.filter(|(_, spec)| spec.members.iter().any(|node| nodes.contains(&node.0)));
-        let shards = near.map(|(shard, _)| shard).collect();
-        Self { nodes, shards, orders: BTreeMap::new(), sent_at: Instant::LONG_AGO }
+        let (shards, seen) = near
+            .map(|(shard, spec)| ((shard, spec.members[0]), (shard, (spec.members, spec.members[0]))))
+            .unzip();
+        let (drains, moves) = Default::default();
+        Self { nodes, shards, drains, moves, seen, obeyed: 0, sent_at: Instant::LONG_AGO }
+    }
+
+    /// How often a shard was seen in a new place, whole, and led from where its orders say.
+    pub(crate) fn obeyed(&self) -> u64 {
+        self.obeyed
     }
 
     pub(crate) fn follow(&mut self, faults: &InForce) {
         for node in self.nodes.clone() {
             if faults.has(node, Effect::Drain) {
-                self.orders.insert(node, Order::Drain(NodeId(node)));
+                self.drains.insert(node, Order::Drain(NodeId(node)));
             } else {
-                self.orders.entry(node).and_modify(|order| *order = Order::Undrain(NodeId(node)));
+                self.drains.entry(node).and_modify(|order| *order = Order::Undrain(NodeId(node)));
+            }
+            let target = |effect| if let Effect::Move { to } = effect { Some(NodeId(to)) } else { None };
+            if let Some(to) = faults.on(node).find_map(target) {
+                self.moves.insert(NodeId(node), to);
+            } else {
+                self.moves.entry(NodeId(node)).and_modify(|to| *to = NodeId(node));
             }
         }
     }
 
     pub(crate) fn step(&mut self, client: &mut Client, now: Instant) {
-        if self.orders.is_empty() || now - self.sent_at < REPEAT_EVERY {
+        if self.drains.is_empty() && self.moves.is_empty() || now - self.sent_at < REPEAT_EVERY {
             return;
         }
         self.sent_at = now;
-        while client.poll_seating().is_some() {}
-        for &shard in &self.shards {
-            self.orders.values().for_each(|&order| client.order(now, shard, order));
+        while let Some((node, seating)) = client.poll_seating() {
+            self.note(node, &seating);
+        }
+        for &(shard, home) in &self.shards {
+            let moved = self.moves.get(&home).map(|&to| Order::MoveTo(to));
+            self.drains.values().copied().chain(moved).for_each(|order| client.order(now, shard, order));
+        }
+    }
+
+    fn note(&mut self, from: NodeId, Seating { shard, members, home, role, wishes, in_step, .. }: &Seating) {
+        let is_placed = |node: &NodeId| members.contains(node) == wishes.wants(*node);
+        let is_done = (*role, from, in_step.len()) == (Role::Leader, *home, 3)
+            && wishes.places.iter().chain(&wishes.drained).all(is_placed);
+        if is_done && self.seen.insert(*shard, (*members, from)) != Some((*members, from)) {
+            self.obeyed += 1;
         }
     }
 }

@@ -211,7 +211,7 @@ impl ClientLoad {
             session.attach(gateway);
         }
         if self.roll.call == RollCall::Ready {
-            self.linked = session.nodes_connected() >= self.site.plan.scenario.cluster.nodes as usize;
+            self.linked = session.nodes_connected() >= self.site.plan.scenario.founders() as usize;
         }
     }
 

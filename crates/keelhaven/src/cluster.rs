@@ -28,8 +28,9 @@ pub(crate) fn layout(plan: &Plan, address: impl Fn(u32) -> SocketAddr) -> Result
     let Plan { scenario, roster, .. } = plan;
     let mut cluster = configured(&scenario.cluster);
     let name = |node| Party::Node(node).to_string();
-    for node in 0..scenario.cluster.nodes {
-        cluster.node(Node::new(name(node), address(node)).zone(format!("zone-{}", scenario.zone_of(node))));
+    let entry = |node| Node::new(name(node), address(node)).zone(format!("zone-{}", scenario.zone_of(node)));
+    for node in 0..scenario.founders() {
+        cluster.node(entry(node));
     }
     for actor in roster.actors() {
         let (role, home) = (roster.role(actor), roster.home(actor));
@@ -50,6 +51,9 @@ pub(crate) fn layout(plan: &Plan, address: impl Fn(u32) -> SocketAddr) -> Result
         if !cranes.is_empty() {
             cluster.endpoints(Endpoints::one(gateway(zone), cranes));
         }
+    }
+    for spare in scenario.founders()..scenario.cluster.nodes {
+        cluster.node(entry(spare));
     }
     cluster.build()
 }

@@ -63,6 +63,12 @@ pub enum Effect {
     SlowHandler {
         factor: f64,
     },
+    /// The spares are appended to the cluster file, the nodes read it again, and the spares start.
+    Add,
+    /// An operator moves the shards whose home it is, and at the end back.
+    Move {
+        to: u32,
+    },
 }
 
 impl Effect {
@@ -72,6 +78,8 @@ impl Effect {
             Self::Kill => "kill",
             Self::Terminate => "terminate",
             Self::Drain => "drain",
+            Self::Add => "add",
+            Self::Move { .. } => "move",
             Self::PowerLoss => "power-loss",
             Self::Wipe => "wipe",
             Self::StaleDisk { .. } => "stale-disk",
@@ -201,6 +209,7 @@ pub(crate) struct FaultTable {
     by: Option<SignedNanos>,
     ppm: Option<f64>,
     factor: Option<f64>,
+    to: Option<u32>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -209,6 +218,8 @@ enum Action {
     Kill,
     Terminate,
     Drain,
+    Add,
+    Move,
     PowerLoss,
     Wipe,
     StaleDisk,
@@ -244,7 +255,22 @@ impl FaultTable {
         })?;
         // An end must come after its beginning.
         let lasts = lasts.map(|lasts| lasts.max(Duration::from_nanos(1)));
-        Ok(Fault { at: self.at.0, effect: self.effect()?, nodes, lasts, every })
+        let effect = self.effect()?;
+        match effect {
+            Effect::Add => {
+                let spares: Vec<_> = (scenario.founders()..scenario.cluster.nodes).collect();
+                let text = format!("must list all of the cluster's `spares`, which are {spares:?}");
+                require(nodes == Choice::Listed(spares), "nodes", text)?;
+                only_keys(&[("lasts", lasts.is_some()), ("every", every.is_some())], &[], "\"add\"")?;
+            }
+            Effect::Move { to } => {
+                let is_near = |&node: &u32| scenario.zone_of(node) == scenario.zone_of(to);
+                let fits = matches!(&nodes, Choice::Listed(nodes) if to < scenario.cluster.nodes && nodes.iter().all(is_near));
+                require(fits, "to", "must be a node in the zone of all `nodes`, which must be a list")?;
+            }
+            _ => {}
+        }
+        Ok(Fault { at: self.at.0, effect, nodes, lasts, every })
     }
 
     fn choice(&self, nodes: u32, zones: u32) -> Option<Choice> {
@@ -268,6 +294,8 @@ impl FaultTable {
             Action::Kill => (Effect::Kill, &[]),
             Action::Terminate => (Effect::Terminate, &[]),
             Action::Drain => (Effect::Drain, &[]),
+            Action::Add => (Effect::Add, &[]),
+            Action::Move => (Effect::Move { to: needed(self.to, "to", "4")? }, &["to"]),
             Action::PowerLoss => (Effect::PowerLoss, &[]),
             Action::Wipe => (Effect::Wipe, &[]),
             Action::StaleDisk => (Effect::StaleDisk { age: needed(self.age, "age", "\"3s\"")?.0 }, &["age"]),
@@ -308,6 +336,7 @@ impl FaultTable {
             ("by", self.by.is_some()),
             ("ppm", self.ppm.is_some()),
             ("factor", self.factor.is_some()),
+            ("to", self.to.is_some()),
         ];
         only_keys(&given, keys, &format!("\"{}\"", effect.name())).map(|()| effect)
     }

@@ -47,6 +47,8 @@ struct FaultFile {
 #[serde(deny_unknown_fields)]
 struct ClusterTable {
     nodes: u32,
+    #[serde(default)]
+    spares: u32,
     planning_workers: Option<u32>,
     mtu: Option<u32>,
     placement: Option<Placement>,
@@ -130,6 +132,13 @@ impl File {
             traffic: Vec::new(),
             faults: Vec::new(),
         };
+        let most = scenario.nodes_of(scenario.terminal.zones - 1).len() as u32 - 3;
+        require(
+            scenario.cluster.spares <= most,
+            "spares",
+            format!("must be at most {most}, since the last zone needs three other nodes"),
+        )
+        .map_err(|problem| problem.inside("cluster", 0))?;
         for (index, table) in self.traffic.into_iter().enumerate() {
             let traffic = table.check(&scenario).map_err(|problem| problem.inside("traffic", index))?;
             scenario.traffic.push(traffic);
@@ -140,7 +149,7 @@ impl File {
 
 impl ClusterTable {
     fn check(self) -> Result<Cluster, Problem> {
-        let Self { nodes, mtu, placement, .. } = self;
+        let Self { nodes, spares, mtu, placement, .. } = self;
         let planning_workers = self.planning_workers.unwrap_or(1);
         let (tick, takeover_delay) = (self.tick.map(|t| t.0), self.takeover_delay.map(|t| t.0));
         let is_short = |length| (Duration::from_micros(100)..=Duration::from_secs(1)).contains(&length);
@@ -152,7 +161,7 @@ impl ClusterTable {
         let replace_after = self.replace_after.map(|t| t.0);
         let is_long = |length| (Duration::from_secs(3)..=Duration::from_secs(24 * 3600)).contains(&length);
         require(replace_after.is_none_or(is_long), "replace_after", "must be from 3s to 24 hours")?;
-        Ok(Cluster { nodes, planning_workers, mtu, placement, tick, takeover_delay, replace_after })
+        Ok(Cluster { nodes, spares, planning_workers, mtu, placement, tick, takeover_delay, replace_after })
     }
 }
 

@@ -21,8 +21,11 @@ impl InForce {
         self.incidents.insert(incident, (effect, nodes));
     }
 
-    /// Gives back the incident's nodes.
+    /// Gives back the incident's nodes. An `add` is never undone.
     pub fn end(&mut self, incident: usize) -> Vec<u32> {
+        if let Some((Effect::Add, nodes)) = self.incidents.get(&incident) {
+            return nodes.clone();
+        }
         self.incidents.remove(&incident).map(|(_, nodes)| nodes).unwrap_or_default()
     }
 
@@ -42,6 +45,11 @@ impl InForce {
 
     pub fn has(&self, node: u32, effect: Effect) -> bool {
         self.on(node).any(|other| other == effect)
+    }
+
+    /// How many nodes the cluster file has.
+    pub fn listed(&self, scenario: &Scenario) -> u32 {
+        if self.has(scenario.founders(), Effect::Add) { scenario.cluster.nodes } else { scenario.founders() }
     }
 
     pub fn sync_delay(&self, node: u32) -> Duration {

@@ -37,6 +37,8 @@ pub struct Scenario {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cluster {
     pub nodes: u32,
+    /// The last of the nodes, which have no actors and are away until an `add`.
+    pub spares: u32,
     pub planning_workers: u32,
     pub mtu: Option<u32>,
     pub placement: Option<Placement>,
@@ -118,6 +120,11 @@ impl Scenario {
     pub fn nodes_of(&self, zone: u32) -> Range<u32> {
         let first = |zone: u32| zone * self.cluster.nodes / self.terminal.zones;
         first(zone)..first(zone + 1)
+    }
+
+    /// The nodes that the cluster starts with.
+    pub fn founders(&self) -> u32 {
+        self.cluster.nodes - self.cluster.spares
     }
 
     pub fn zone_of(&self, node: u32) -> u32 {

@@ -108,3 +108,23 @@ fn overlapping_faults_end_with_the_last() {
     faults.end(1);
     assert!(!faults.is_down(&scenario, Party::Node(2)));
 }
+
+#[test]
+fn spares_and_moves_are_checked() {
+    let parse = |spares: u32, fault: &str| {
+        let top = format!("name = 'x'\nduration = '9s'\ncluster = {{ nodes = 7, spares = {spares} }}");
+        let text = format!("{top}\nterminal = {{ zones = 2, planners = 9 }}\n[[fault]]\nat = '1s'\n{fault}");
+        Scenario::parse("x.toml", &text).map_err(|error| error.to_string())
+    };
+    assert_eq!(parse(1, "do = 'add'\nnodes = [6]").unwrap().founders(), 6);
+    parse(1, "do = 'move'\nnodes = [3]\nto = 6").unwrap();
+    for (spares, fault, says) in [
+        (2, "do = 'add'\nnodes = [5, 6]", "at most 1"),
+        (1, "do = 'add'\nnodes = [5]", "which are [6]"),
+        (1, "do = 'add'\nnodes = [6]\nlasts = '1s'", "lasts"),
+        (0, "do = 'move'\nnodes = [0]\nto = 6", "in the zone"),
+        (0, "do = 'move'\nnodes = [6]\nto = 7", "in the zone"),
+    ] {
+        assert!(parse(spares, fault).unwrap_err().contains(says), "{fault}");
+    }
+}

@@ -30,7 +30,8 @@ impl Roster {
             for index in 0..count {
                 let zone = index % terminal.zones;
                 let nodes = scenario.nodes_of(zone);
-                homes.push(nodes.start + index / terminal.zones % nodes.len() as u32);
+                let count = nodes.end.min(scenario.founders()) - nodes.start;
+                homes.push(nodes.start + index / terminal.zones % count);
                 zones.push(zone);
             }
         }

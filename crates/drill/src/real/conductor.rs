@@ -148,8 +148,15 @@ impl<'a> Conductor<'a> {
     fn apply(&mut self, effect: Effect, nodes: &[u32]) -> Result<()> {
         let struck = self.struck(effect, nodes);
         self.fleet.enforce(&struck)?;
-        // Each process spoils what it receives, so a bad link concerns everyone. Clients order drains.
-        let is_shared = matches!(effect, Effect::Partition { .. } | Effect::SlowLink { .. } | Effect::Drain);
+        // Each process spoils what it receives, so a bad link concerns everyone. Clients give the orders.
+        let is_shared = matches!(
+            effect,
+            Effect::Partition { .. }
+                | Effect::SlowLink { .. }
+                | Effect::Drain
+                | Effect::Move { .. }
+                | Effect::Add
+        );
         self.fleet.direct(&if is_shared { self.fleet.parties() } else { struck });
         Ok(())
     }

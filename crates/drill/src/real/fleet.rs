@@ -86,6 +86,11 @@ impl Fleet {
         self.members.contains_key(&party)
     }
 
+    /// False for a spare that has not been added.
+    fn is_listed(&self, party: Party) -> bool {
+        !matches!(party, Party::Node(node) if node >= self.directions.faults.listed(&self.stage.scenario))
+    }
+
     /// The measured part of the run, once its start is fixed.
     pub(super) fn window(&self) -> Option<Range<i64>> {
         let start = self.directions.epoch? + nanos(self.stage.scenario.warmup);
@@ -144,7 +149,8 @@ impl Fleet {
         let mut killed = Vec::new();
         for &party in parties {
             let (now, faults) = (self.now(), &self.directions.faults);
-            let Some(member) = self.members.get_mut(&party) else { continue };
+            let is_listed = self.is_listed(party);
+            let Some(member) = self.members.get_mut(&party).filter(|_| is_listed) else { continue };
             let has = |effect| matches!(party, Party::Node(node) if faults.has(node, effect));
             let has_disk_fault = has(Effect::FullDisk) || has(Effect::FailedSync);
             if faults.is_down(&self.stage.scenario, party) {
@@ -251,13 +257,15 @@ impl Fleet {
 
     /// Those that are not ready, or have not collected if told to, and what each is waiting for.
     pub(crate) fn laggards(&self) -> Vec<(Party, &str)> {
-        let lagging = self.members.iter().filter_map(|(&party, member)| {
-            let latest = member.run.as_ref().and_then(|run| run.latest.as_ref());
-            match latest.filter(|sample| sample.collect == self.directions.collect) {
-                Some(sample) => Some((party, sample.waiting_for.as_deref()?)),
-                None => Some((party, "has not answered")),
-            }
-        });
+        let lagging = self.members.iter().filter(|(party, _)| self.is_listed(**party)).filter_map(
+            |(&party, member)| {
+                let latest = member.run.as_ref().and_then(|run| run.latest.as_ref());
+                match latest.filter(|sample| sample.collect == self.directions.collect) {
+                    Some(sample) => Some((party, sample.waiting_for.as_deref()?)),
+                    None => Some((party, "has not answered")),
+                }
+            },
+        );
         lagging.collect()
     }
 

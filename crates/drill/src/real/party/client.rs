@@ -9,7 +9,7 @@ use tidegate_node::{ClientHandle, ClientSetup, ClientTask, Faults, run_client};
 use tidegate_proto::{self as proto, Grant, Instant, Lane};
 use tidegate_scenario::Party;
 
-use super::{Player, count_io};
+use super::{Player, count_io, keep_nodes};
 use crate::{
     drains::Drains,
     real::orders::{Directions, Stage},
@@ -48,7 +48,8 @@ pub(crate) fn run_load(
 ) -> Result<ClientHandle<Load>> {
     let layout = terminal.layout();
     let key = stage.keys.issue(name, Grant::everything())?;
-    let setup = ClientSetup { cluster: layout.cluster().clone(), network: layout.network(), key, faults };
+    let mut setup = ClientSetup { cluster: layout.cluster().clone(), network: layout.network(), key, faults };
+    keep_nodes(stage.scenario.founders(), &mut setup.cluster, &mut setup.network);
     Ok(run_client(setup, Load(load, layout.directory().clone(), None))?)
 }
 
@@ -71,6 +72,8 @@ impl Player for Client {
         ensure!(self.handle.is_running(), "the client has stopped");
         let mut reading = Reading::default();
         count_io(&mut reading.counts, &self.handle.io());
+        let obeyed = self.handle.with(Lane::Lazy, |load, _, _| load.2.as_ref().map_or(0, Drains::obeyed));
+        reading.counts.others.extend([("orders_carried_out".into(), obeyed as f64)]);
         let waiting_for = self.handle.with(Lane::Lazy, |Load(load, ..), client, _| {
             let (nodes, absent) = (client.nodes_connected(), load.absent_actors());
             matches!(load.phase(), Phase::Connecting | Phase::Collecting)

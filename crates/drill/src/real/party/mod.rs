@@ -20,8 +20,8 @@ use anyhow::{Context, Result, bail};
 use keelhaven::Terminal;
 use rustix::time::{ClockId, clock_gettime};
 use tidegate_check::FileSink;
-use tidegate_node::{Faults, IoCounters};
-use tidegate_proto::Span;
+use tidegate_node::{Faults, IoCounters, link::Network};
+use tidegate_proto::{Cluster, Span};
 use tidegate_scenario::Party;
 
 use super::{
@@ -66,7 +66,7 @@ pub fn serve() -> Result<()> {
     faults::prepare(&faults, &stage.scenario, party);
     faults::inject(&faults, &stage.scenario, party, &directions.faults);
     let mut player: Box<dyn Player> = match party {
-        Party::Node(id) => Box::new(node::start(&stage, &terminal, id, faults.clone())?),
+        Party::Node(id) => Box::new(node::start(&stage, &terminal, id, &directions, faults.clone())?),
         Party::Client(zone) => Box::new(client::start(&stage, &terminal, zone, faults.clone())?),
     };
     player.direct(&directions);
@@ -87,6 +87,14 @@ pub fn serve() -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Leaves a process with the cluster file as it was before further nodes were added.
+fn keep_nodes(count: u32, cluster: &mut Arc<Cluster>, network: &mut Network) {
+    if (count as usize) < network.nodes.len() {
+        Arc::make_mut(cluster).nodes.truncate(count as usize);
+        network.nodes.truncate(count as usize);
+    }
 }
 
 fn observe_process(reading: &mut Reading) -> Result<()> {

@@ -5,31 +5,48 @@ use std::{sync::Arc, thread};
 use anyhow::Result;
 use keelhaven::Terminal;
 use signal_hook::{consts::SIGTERM, iterator::Signals};
-use tidegate::Deployment;
+use tidegate::{Deployment, Layout};
 use tidegate_node::{Error, Faults, NodeHandle, NodeSetup, run_node};
 use tidegate_proto::{NodeId, Role, ShardStatus};
+use tidegate_scenario::Effect;
 
-use super::{DISK_FAILED, Player, count_io};
+use super::{DISK_FAILED, Player, count_io, keep_nodes};
 use crate::{
-    real::{listen_on, orders::Stage},
+    real::{
+        listen_on,
+        orders::{Directions, Stage},
+    },
     report::{Counts, Reading},
 };
 
-pub(super) struct Node(Arc<NodeHandle>);
+pub(super) struct Node {
+    handle: Arc<NodeHandle>,
+    /// The whole layout and its first spare, until the spares are added.
+    awaited: Option<(Layout, u32)>,
+}
 
-pub(super) fn start(stage: &Stage, terminal: &Terminal, id: u32, faults: Faults) -> Result<Node> {
+pub(super) fn start(
+    stage: &Stage,
+    terminal: &Terminal,
+    id: u32,
+    directions: &Directions,
+    faults: Faults,
+) -> Result<Node> {
     let deployment = Deployment::new(terminal.layout().clone(), &terminal.app(), &terminal.rules())?;
-    let node = Arc::new(run_node(NodeSetup {
+    let mut setup = NodeSetup {
         faults: Some(faults),
         listen: Some(listen_on(stage.addresses[id as usize].ip())),
         ..deployment.node_setup(NodeId(id), stage.keys.clone(), stage.data_of(id))
-    })?);
+    };
+    let listed = directions.faults.listed(&stage.scenario);
+    keep_nodes(listed, &mut setup.cluster, &mut setup.network);
+    let node = Arc::new(run_node(setup)?);
     let (mut terminations, signalled) = (Signals::new([SIGTERM])?, node.clone());
     // The other thread reports how the node ended.
     thread::spawn(move || terminations.forever().for_each(|_| _ = signalled.shutdown()));
     let watched = node.clone();
     thread::spawn(move || exit_with(&watched));
-    Ok(Node(node))
+    Ok(Node { handle: node, awaited: Some((terminal.layout().clone(), listed)) })
 }
 
 /// Ends the process when the node stops.
@@ -40,8 +57,16 @@ fn exit_with(node: &NodeHandle) -> ! {
 }
 
 impl Player for Node {
+    fn direct(&mut self, directions: &Directions) {
+        if let Some((layout, _)) =
+            self.awaited.take_if(|(_, spare)| directions.faults.has(*spare, Effect::Add))
+        {
+            self.handle.add_nodes(layout.cluster().clone(), layout.addresses().to_vec());
+        }
+    }
+
     fn observe(&self) -> Result<(Reading, Option<String>)> {
-        let Some(status) = self.0.status() else { exit_with(&self.0) };
+        let Some(status) = self.handle.status() else { exit_with(&self.handle) };
         let mut counts = Counts::of_node(&status.node.counters);
         count_io(&mut counts, &status.io);
         let jobs = [
