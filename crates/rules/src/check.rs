@@ -50,7 +50,7 @@ fn has_keepers(rule: &Draft<'_>) -> Result<(), Error> {
         return Ok(());
     };
     Err(first.error(
-        "this rule across actors has only spawned actors to keep it",
+        "this rule across actors has only spawned actors, or a set that starts empty, to keep it",
         "name a listed actor in `kept_by`",
     ))
 }

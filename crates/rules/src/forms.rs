@@ -1,6 +1,9 @@
 //! Reads each form of constraint from its table.
 
-use std::{collections::BTreeSet, num::NonZeroU32};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU32,
+};
 
 use tidegate_proto::{
     ActorId, Address, EndpointId, GROUP_MEMBERS_MAX, HORIZON, Kind, Part, Priority, SAFETY_BYTES_MAX, Span,
@@ -65,7 +68,7 @@ impl<'a> Draft<'a> {
             Some(value) if !shared || keepers.is_empty() => {
                 return Err(value.error("`kept_by` needs a shared rule and at least one actor", "remove it"));
             }
-            None if shared => keepers.extend(matchers.iter().flat_map(|matcher| &matcher.to.actors)),
+            None if shared => keepers.extend(matchers.iter().flat_map(|matcher| names.at_first(&matcher.to))),
             _ => {}
         }
         Ok(Self {
@@ -196,9 +199,14 @@ impl<'s> Reader<'_, 's> {
         let keepers = names.select(&self.table.items("kept_by")?)?.actors;
         let senders = || self.matchers.iter().flat_map(|matcher| &matcher.to.actors).chain(&keepers).copied();
         let (mut to, mut actors, mut written) = (Vec::new(), BTreeSet::new(), Vec::new());
+        let mut sets = BTreeMap::new();
         for item in table.items("to")? {
             let name = item.text()?;
             written.push(name);
+            if let Some((set, spec)) = names.changing_set(name) {
+                sets.insert(set, &spec.candidates);
+                continue;
+            }
             match (0..).zip(&names.cluster.endpoints).find(|(_, endpoint)| endpoint.name == name) {
                 Some((id, endpoint)) => {
                     if let Some(actor) = senders().find(|actor| !endpoint.shards.contains(&actor.shard)) {
@@ -211,10 +219,12 @@ impl<'s> Reader<'_, 's> {
             }
         }
         to.extend(actors.iter().copied().map(Address::Actor));
+        actors.extend(sets.values().copied().flatten());
+        let sets: Vec<_> = sets.into_iter().map(|(set, candidates)| (set, candidates.len())).collect();
         if written.is_empty() && !self.table.flag("shared")? {
             actors.extend(senders());
             written.push("that actor");
-        } else if to.is_empty() {
+        } else if to.is_empty() && sets.is_empty() {
             return Err(table.error("nobody would get this message", "name an actor or an endpoint in `to`"));
         }
 
@@ -230,11 +240,17 @@ impl<'s> Reader<'_, 's> {
         }
         let deadline = within_horizon(table.need("deadline", "\"20ms\"")?)?;
         self.alarm_words = format!("{} is sent to {}", kind.name, written.join(" and "));
-        let alarm =
-            Alarm { to, kind: Kind(name_hash(&kind.name)), payload: payload.into(), priority, deadline };
+        let alarm = Alarm {
+            to,
+            sets,
+            kind: Kind(name_hash(&kind.name)),
+            payload: payload.into(),
+            priority,
+            deadline,
+        };
         let too_large = alarm.bytes() > Alarm::BYTES_MAX || alarm.payload.len() > SAFETY_BYTES_MAX;
         if too_large {
-            let fix = "send a small message to at most a few hundred, or to an actor that passes it on";
+            let fix = "send a small message to at most a few thousand, or to an actor that passes it on";
             return Err(table.error("this alarm is too large, or has too many recipients", fix));
         }
         Ok(alarm)

@@ -79,7 +79,7 @@ fn read<'a>(source: &Source<'_>, names: &Names<'a>) -> Result<Vec<Draft<'a>>, Er
         let table = value.table("a synchronizer")?;
         table.allow(&[&["name", "scope"], &FORMS])?;
         let name = table.need("name", "\"twistlock\"")?.text()?;
-        let scope = names.select(&table.need("scope", "[\"Crane\"]")?.items()?)?;
+        let scope = names.scope(&table.need("scope", "[\"Crane\"]")?.items()?)?;
         let before = drafts.len();
         for form in FORMS {
             for value in table.items(form)? {

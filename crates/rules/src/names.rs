@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidegate_proto::{ActorId, ActorSpec, ActorType, Cluster, Part, ShardId, name_hash, rules::Target};
+use tidegate_proto::{
+    ActorId, ActorSpec, ActorType, ChangingSet, Cluster, Part, SetId, ShardId, name_hash, rules::Target,
+};
 
 use crate::{
     ActorTypeInfo, Catalogue, Error, KindInfo,
@@ -14,6 +16,8 @@ use crate::{
 pub(crate) struct Selection {
     pub types: BTreeSet<ActorType>,
     pub actors: BTreeSet<ActorId>,
+    /// Those of `actors` that are meant only while they are in one of these changing sets.
+    pub roaming: BTreeMap<ActorId, BTreeSet<SetId>>,
     /// The names that the file used.
     pub written: Vec<String>,
 }
@@ -59,17 +63,45 @@ impl<'a> Names<'a> {
         has(&info.safety).then_some(Part::Latch).or(has(&info.ordinary).then_some(Part::Body))
     }
 
+    pub(crate) fn changing_set(&self, name: &str) -> Option<(SetId, &'a ChangingSet)> {
+        self.cluster.changing_sets.iter().find(|(_, spec)| spec.name == name).map(|(&set, spec)| (set, spec))
+    }
+
+    /// A synchronizer's scope, which can name changing sets.
+    pub(crate) fn scope(&self, values: &[Value<'_>]) -> Result<Selection, Error> {
+        let (mut fixed, mut changing) = (Vec::new(), Vec::new());
+        for &value in values {
+            match self.changing_set(value.text()?) {
+                Some(set) => changing.push((value, set)),
+                None => fixed.push(value),
+            }
+        }
+        let mut scope = self.select(&fixed)?;
+        for (value, (set, spec)) in changing {
+            if self.types.values().any(|info| info.name == spec.name) || self.actors.contains_key(&*spec.name)
+            {
+                return Err(ambiguous(value, &spec.name));
+            }
+            for &actor in &spec.candidates {
+                if scope.actors.insert(actor) || scope.roaming.contains_key(&actor) {
+                    scope.roaming.entry(actor).or_default().insert(set);
+                }
+            }
+            scope.written.push(format!("{} (as its members change)", spec.name));
+        }
+        Ok(scope)
+    }
+
     pub(crate) fn select(&self, values: &[Value<'_>]) -> Result<Selection, Error> {
         let mut selection = Selection::default();
         for value in values {
             let name = value.text()?;
-            if self.cluster.changing_sets.values().any(|spec| spec.name == name) {
+            if self.changing_set(name).is_some() {
                 let problem = format!(
-                    "the members of `{name}` change while the cluster runs, which a rule cannot follow"
+                    "the members of `{name}` change, so it can only be a scope or get a demand's alarm"
                 );
-                return Err(
-                    value.error(problem, "name actor types, single actors or a set without `may_join`")
-                );
+                let fix = "name actor types, single actors or a set without `may_join` here";
+                return Err(value.error(problem, fix));
             }
             let id = ActorType(name_hash(name));
             let whole_type = self.types.get(&id).is_some_and(|info| info.name == name);
@@ -86,11 +118,7 @@ impl<'a> Names<'a> {
                     let fix = suggest(name, types.chain(sets).chain(self.actors.keys().copied()));
                     return Err(value.error(format!("no actor, set or actor type is called `{name}`"), fix));
                 }
-                _ => {
-                    let problem =
-                        format!("`{name}` names more than one of an actor, a set and an actor type");
-                    return Err(value.error(problem, "rename one of them in the cluster file"));
-                }
+                _ => return Err(ambiguous(*value, name)),
             }
             selection.written.push(name.into());
         }
@@ -122,10 +150,37 @@ impl<'a> Names<'a> {
             .chain(selection.actors.iter().map(|&actor| self.spec(actor).actor_type))
     }
 
-    /// Names each actor once.
+    /// Sorted. Names each actor once, or once for each changing set that puts it there.
     pub(crate) fn targets(&self, selection: &Selection) -> Vec<Target> {
-        let single =
-            selection.actors.iter().filter(|&&id| !selection.types.contains(&self.spec(id).actor_type));
-        selection.types.iter().copied().map(Target::Type).chain(single.copied().map(Target::Actor)).collect()
+        let mut targets: Vec<_> = selection.types.iter().copied().map(Target::Type).collect();
+        for &actor in
+            selection.actors.iter().filter(|&&id| !selection.types.contains(&self.spec(id).actor_type))
+        {
+            match selection.roaming.get(&actor) {
+                None => targets.push(Target::Actor(actor)),
+                Some(sets) => targets.extend(sets.iter().map(|&set| self.member(actor, set))),
+            }
+        }
+        targets.sort_unstable();
+        targets
     }
+
+    fn member(&self, actor: ActorId, set: SetId) -> Target {
+        let founder = self.cluster.changing_sets[&set].founders.binary_search(&actor).is_ok();
+        Target::While { actor, set, founder }
+    }
+
+    /// Those that are there before anyone joins or leaves a set.
+    pub(crate) fn at_first<'s>(&'s self, selection: &'s Selection) -> impl Iterator<Item = ActorId> + 's {
+        let founds = |actor, &set| matches!(self.member(actor, set), Target::While { founder: true, .. });
+        let is_there = move |&actor: &ActorId| {
+            selection.roaming.get(&actor).is_none_or(|sets| sets.iter().any(|set| founds(actor, set)))
+        };
+        selection.actors.iter().copied().filter(is_there)
+    }
+}
+
+fn ambiguous(value: Value<'_>, name: &str) -> Error {
+    let problem = format!("`{name}` names more than one of an actor, a set and an actor type");
+    value.error(problem, "rename one of them in the cluster file")
 }

@@ -97,7 +97,7 @@ impl<'a> PatternReader<'a, '_> {
                 format!("`{}` is outside this synchronizer's scope", self.names.spec(outside).name),
                 "add it to `scope`",
             )),
-            None => Ok(to),
+            None => Ok(Selection { roaming: self.scope.roaming.clone(), ..to }),
         }
     }
 

@@ -89,7 +89,8 @@ impl Draft<'_> {
     pub(crate) fn waits_for(&self) -> String {
         let (after, ends) = (self.say(Role::Starts), self.say(Role::Ends));
         match &self.form {
-            Form::Terms(_) | Form::Demand { .. } => String::new(),
+            Form::Terms(terms) => say_terms(&self.say(Role::Gated), terms).trim_end_matches('.').into(),
+            Form::Demand { .. } => String::new(),
             Form::Recurring(_) => format!("a window counted from a recent {after}"),
             Form::Requires(limits) => {
                 let unused = if limits.once { ", not yet used" } else { "" };

@@ -56,27 +56,49 @@ impl Leading<'_> {
     /// Until when the message's passes let it run. Otherwise it is woken when it has them.
     pub(super) fn claim(&mut self, number: u64, id: MessageId, message: &Message) -> Option<Fast> {
         let (subject, now) = (self.subject(id, message), self.now.fast);
-        // A member of a gathered group has had its claim, and any other group was refused.
-        let rule = self.host.rules.shared_rule(&subject, "a pass for its key");
-        let Some(reason) = rule.filter(|_| message.group.is_none()) else { return Some(Fast::NEVER) };
-        match self.leader.across.claims.standing(number, now) {
+        let (rules, claims, actor) = (&self.host.rules, &self.leader.across.claims, subject.to);
+        match message.group.as_deref() {
+            None => {}
+            // A member of a gathered group has had its claim.
+            Some(Membership { formed: Some(_), .. }) => return Some(Fast::NEVER),
+            Some(_) => {
+                // It would have been refused, had its actor been in the rule's scope by then.
+                let Some(reason) = rules.bars_from_group(&subject) else { return Some(Fast::NEVER) };
+                self.miss(number, reason);
+                return None;
+            }
+        }
+        let Some(reason) = rules.shared_rule(&subject, "a pass for its key") else {
+            self.end_claim(number, None);
+            return Some(Fast::NEVER);
+        };
+        let (roams, needed) =
+            (rules.follow_sets(message.kind), || rules.shared_touches(&*self.host.program, &subject));
+        let outdated = roams && !needed().is_ok_and(|touches| claims.is_for(number, &touches));
+        match if outdated { Standing::Unclaimed } else { claims.standing(number, now) } {
             Standing::Passed { until } => return Some(until),
-            Standing::Waiting => return None,
-            Standing::Unclaimed => self.end_claim(number, None),
+            Standing::Waiting => {}
+            Standing::Unclaimed => {
+                let touches = needed();
+                self.end_claim(number, None);
+                let mut actions =
+                    vec![Action::Held(number, touches.as_ref().err().cloned().unwrap_or(reason))];
+                if let Ok(touches) = touches {
+                    self.leader.across.claims.open(
+                        number,
+                        actor,
+                        message.expires(),
+                        &touches,
+                        now,
+                        &mut actions,
+                    );
+                }
+                self.perform(actions, false);
+            }
         }
-        let touches = self.host.rules.shared_touches(&*self.host.program, &subject);
-        let mut actions = vec![Action::Held(number, touches.as_ref().err().cloned().unwrap_or(reason))];
-        if let Ok(touches) = touches {
-            self.leader.across.claims.open(
-                number,
-                subject.to,
-                message.expires(),
-                &touches,
-                now,
-                &mut actions,
-            );
+        if roams {
+            self.occupancy(actor.slot).gated.push(number);
         }
-        self.perform(actions, false);
         None
     }
 
@@ -104,9 +126,7 @@ impl Leading<'_> {
                 across.keeper.hear(word, &self.host.rules, &state.cells, &state.loans, present, &mut actions);
             }
         }
-        // A turn's effect on the cells and the end of its loan count together or not at all.
-        self.make_room(actions.iter().map(Action::bytes).sum());
-        self.perform(actions, false);
+        self.perform_apart(actions, false);
     }
 
     pub(super) fn work_across(&mut self) {
@@ -168,8 +188,12 @@ impl Leading<'_> {
                         self.send_after_commit(Party::Shard(shard), frame(shard, message(word)));
                     }
                 }
-                Action::Change(change) => self.apply_rule_changes(vec![change]),
-                Action::Loan(pass, loan) => self.log(Op::Loan { pass, loan }),
+                Action::Lend(pass, loan) => self.log(Op::Loan { pass, loan: Some(loan) }),
+                Action::TakeBack(pass, changes) => {
+                    let mut ops = self.compile_changes(changes);
+                    ops.push(Op::Loan { pass, loan: None });
+                    self.log_together(ops, 0);
+                }
                 Action::Use(pass, timing) => self.log(Op::Use { pass, timing: timing.map(Box::new) }),
                 Action::Held(number, reason) => {
                     if let Some(item) = self.leader.agenda.get_mut(number) {

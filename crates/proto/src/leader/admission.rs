@@ -182,10 +182,7 @@ impl Leading<'_> {
         }
         let (subject, asked) = (self.subject(id, message), id.stream.track.priority());
         if message.group.is_some() {
-            self.host
-                .rules
-                .shared_rule(&subject, "the message to be sent outside a group")
-                .map_or(Ok(()), Err)?;
+            self.host.rules.bars_from_group(&subject).map_or(Ok(()), Err)?;
         }
         let tightened = self.host.rules.tighten(&subject);
         let priority = tightened.priority.map_or(asked, |priority| priority.min(asked));

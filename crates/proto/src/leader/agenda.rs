@@ -59,14 +59,29 @@ pub(super) struct Item {
     pub held_by: Option<Box<Reason>>,
     /// When its turn started and ended, once that is being logged.
     pub ran: Option<(Moment, Moment)>,
+    /// What rules remember of that turn is being logged with it.
+    pub remembered: bool,
     /// Where its cost is booked.
     bucket: Option<Fast>,
 }
 
 impl Item {
     pub(super) fn new(slot: u32, part: Part, work: Work, cost: Span, due: Fast) -> Self {
-        let (previous, next, held_by, ran, bucket) = Default::default();
-        Self { slot, part, work, cost, due, stage: Stage::Blocked, previous, next, held_by, ran, bucket }
+        let (previous, next, held_by, ran, remembered, bucket) = Default::default();
+        Self {
+            slot,
+            part,
+            work,
+            cost,
+            due,
+            stage: Stage::Blocked,
+            previous,
+            next,
+            held_by,
+            ran,
+            remembered,
+            bucket,
+        }
     }
 
     pub(super) fn message(&self) -> Option<(MessageId, &Arc<Inbound>)> {

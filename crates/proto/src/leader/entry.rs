@@ -198,14 +198,20 @@ impl Leading<'_> {
         self.leader.staged.push_back(Staged { bytes, logged: 0, holds });
     }
 
-    /// Logs large changes of safety turns, which wait for nothing.
-    pub(super) fn log_in_pieces(&mut self, ops: &[Op]) {
+    /// Logs changes of any size at once, to count together with up to `to_follow` bytes that they cause.
+    pub(super) fn log_together(&mut self, ops: Vec<Op>, to_follow: usize) {
+        let whole = ops.iter().map(Op::bytes).sum::<usize>() + to_follow;
+        if whole <= ENTRY_BYTES_MAX {
+            self.make_room(whole);
+            return ops.into_iter().for_each(|op| self.log(op));
+        }
         let mut bytes = Vec::new();
         codec::append(&ops, &mut bytes);
         for piece in bytes.chunks(PIECE_BYTES) {
             self.record(Op::Piece { part: Part::Latch, bytes: piece.into() });
         }
-        self.record(Op::Assemble { part: Part::Latch });
+        self.make_room(Op::OVERHEAD + to_follow);
+        self.log(Op::Assemble { part: Part::Latch });
     }
 
     /// Logs the next pieces of staged changes, as fast as they commit.
@@ -236,7 +242,9 @@ impl Leading<'_> {
         };
         let stands =
             items.iter().all(|&item| self.leader.agenda.get(item).is_some() && self.round_of(item) == round);
-        self.record(if stands { Op::Assemble { part: Part::Body } } else { Op::Begin });
+        let (op, delivers) =
+            if stands { (Op::Assemble { part: Part::Body }, round.is_none()) } else { (Op::Begin, false) };
+        self.log_deliveries(vec![op], if delivers { &items } else { &[] });
         self.put_back_running(&items);
         self.vacate(slot, Part::Body);
     }

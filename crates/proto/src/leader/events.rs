@@ -96,7 +96,7 @@ impl Leading<'_> {
             Event::Restless { slot } => _ = self.leader.sets.restless.insert(slot),
             Event::Spawned { slot } => self.schedule_soon(slot, None),
             Event::Joined { id } => self.on_joined(id),
-            Event::Cell(key) => self.on_cell_changed(key),
+            Event::Cell { slot } => self.wake_gated(slot),
             Event::Provisional { id } => self.on_provisional(id),
         }
     }
@@ -143,7 +143,7 @@ impl Leading<'_> {
         }
     }
 
-    pub(super) fn subject<'a>(&self, id: MessageId, message: &'a Message) -> Subject<'a> {
+    pub(super) fn subject<'a>(&'a self, id: MessageId, message: &'a Message) -> Subject<'a> {
         Subject {
             from: id.stream.party.address(message.sender),
             to: ActorId { shard: self.leader.shard, slot: message.target },
@@ -151,13 +151,9 @@ impl Leading<'_> {
             kind: message.kind,
             payload: &message.payload,
             sent: message.sent,
+            deadline: message.deadline,
+            ties: self.state,
         }
-    }
-
-    /// The most that rules will add to the entry that delivers this item.
-    pub(super) fn rule_bytes(&self, item: &Item) -> usize {
-        let watched = item.message().filter(|(_, inbound)| self.host.rules.watches(inbound.message.kind));
-        watched.map_or(0, |(id, inbound)| self.host.rules.bytes_max(&self.subject(id, &inbound.message)))
     }
 
     /// The part that handles this kind, if any does, and the time to plan with.
@@ -205,11 +201,8 @@ impl Leading<'_> {
         }
         let ran = item.ran.filter(|_| delivered);
         self.end_claim(arrival, ran.map(|(started, ended)| Timing { sent: message.sent, started, ended }));
-        if let Some((started, ended)) = ran.filter(|_| self.host.rules.watches(message.kind)) {
-            let subject = self.subject(id, message);
-            let changes =
-                self.host.rules.delivered(&*self.host.program, &self.state.cells, &subject, started, ended);
-            self.apply_rule_changes(changes);
+        if delivered && self.host.rules.watches(message.kind) {
+            self.remember(&item);
         }
     }
 

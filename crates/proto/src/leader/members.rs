@@ -272,8 +272,7 @@ impl Leading<'_> {
             };
             let (slot, Some((id, inbound))) = (item.slot, item.message()) else { continue };
             let expires = self.leader.timeline.when_fast(inbound.message.expires());
-            self.make_room(Op::OVERHEAD + self.rule_bytes(item));
-            self.log(Op::Resolve { id, counts });
+            self.log_deliveries(vec![Op::Resolve { id, counts }], counts.then_some(number).as_slice());
             if !counts {
                 self.leader.agenda.put_back(self.now.fast, number);
                 self.leader.agenda.set_alarm(number, expires, false);

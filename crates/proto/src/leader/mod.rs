@@ -18,6 +18,7 @@ mod findings;
 mod lives;
 mod members;
 mod quotas;
+mod remember;
 mod resume;
 mod safety;
 mod sets;

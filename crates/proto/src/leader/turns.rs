@@ -45,15 +45,18 @@ struct Changes {
     bundles: Vec<Bundle>,
     /// Each is too large for an entry.
     large: Vec<Unit>,
+    /// Each may be, with what rules remember of it.
+    heavy: Vec<Unit>,
 }
 
 impl Changes {
     /// Leaves a small unit its buffers, for the next.
     fn add(&mut self, unit: &mut Unit, turns: usize) {
         let own = unit.ops.iter().map(Op::bytes).sum::<usize>() + Op::OVERHEAD * unit.delivered.len();
-        if own > UNIT_BYTES_MAX {
+        if own > UNIT_BYTES_MAX || unit.round.is_none() && own + unit.rule_bytes > UNIT_BYTES_MAX {
             unit.ops.extend(decisions(std::mem::take(&mut unit.delivered)));
-            return self.large.push(std::mem::take(unit));
+            return if own > UNIT_BYTES_MAX { &mut self.large } else { &mut self.heavy }
+                .push(std::mem::take(unit));
         }
         let own = own + unit.rule_bytes;
         if self.bundles.last().is_none_or(|bundle| bundle.bytes + own > UNIT_BYTES_MAX) {
@@ -94,8 +97,9 @@ impl Leading<'_> {
         }
         let mut staged = changes.large;
         if batch.part == Part::Latch {
-            staged.drain(..).for_each(|unit| self.log_in_pieces(&unit.ops));
+            changes.heavy.append(&mut staged);
         }
+        changes.heavy.into_iter().for_each(|unit| self.log_deliveries(unit.ops, &unit.items));
         for Bundle { ops, delivered, bytes } in changes.bundles {
             self.make_room_deciding(bytes, delivered.iter().map(|(id, _)| *id));
             ops.into_iter().chain(decisions(delivered)).for_each(|op| self.log(op));

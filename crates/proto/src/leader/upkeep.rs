@@ -1,32 +1,20 @@
 //! The rules' cells, and forgetting what can no longer matter.
 
-use std::{
-    cmp::Reverse,
-    collections::{BinaryHeap, binary_heap::PeekMut},
-};
-
 use super::{Leading, quotas::Usage};
 use crate::{
-    Fast, HORIZON, Instant, Letter, Span, Terms, Ticket,
-    program::Effect,
-    rules::{Cell, CellKey, Change},
-    state::{Author, Op},
+    HORIZON, Instant, Span,
+    rules::Change,
+    state::Op,
     stream::{Party, SHORT_DEADLINE_MAX, Slot},
 };
 
-/// The ticket under which an actor hears that a rule's message has failed. Its own sends never get this far.
-const ALARM: Ticket = Ticket(u64::MAX);
 const FADE_EVERY: Span = Span::millis(250);
 pub(super) const SWEEP_EVERY: Span = Span::secs(5);
-/// Cells reviewed in one tick.
-const CELLS_SLICE: usize = 512;
 /// Streams to clients that one sweep forgets.
 const OUTBOXES_SLICE: usize = 4096;
 
 #[derive(Debug, Default)]
 pub(super) struct Upkeep {
-    /// An entry is stale unless its cell is due then. It is made at a tick, so that a takeover does not wait for it.
-    cells_by_due: Option<BinaryHeap<Reverse<(Fast, CellKey)>>>,
     /// When this leader had its first tick, and when it will next sweep.
     sweeps: Option<(Instant, Instant)>,
     fade_at: Instant,
@@ -34,57 +22,22 @@ pub(super) struct Upkeep {
 }
 
 impl Leading<'_> {
-    pub(super) fn on_cell_changed(&mut self, key: CellKey) {
-        for number in std::mem::take(&mut self.occupancy(key.slot).gated) {
+    /// Something that rules judge this actor's messages by has changed.
+    pub(super) fn wake_gated(&mut self, slot: u32) {
+        for number in std::mem::take(&mut self.occupancy(slot).gated) {
             self.leader.agenda.wake(number);
             self.leader.eager = true;
-        }
-        if let (Some(heap), Some(cell)) = (&mut self.leader.upkeep.cells_by_due, self.state.cells.get(&key)) {
-            heap.extend(by_due((&key, cell)));
         }
     }
 
     fn review_cells(&mut self) {
-        let (cells, heap) = (&self.state.cells, &mut self.leader.upkeep.cells_by_due);
-        if heap.as_ref().is_none_or(|heap| heap.len() > 4 * cells.len() + CELLS_SLICE) {
-            *heap = Some(cells.iter().filter_map(by_due).collect());
-        }
-        for _ in 0..CELLS_SLICE {
-            let first = self.leader.upkeep.cells_by_due.as_mut().and_then(BinaryHeap::peek_mut);
-            let Some(Reverse((due, key))) =
-                first.filter(|first| first.0.0 <= self.now.fast).map(PeekMut::pop)
-            else {
-                return;
+        for key in self.state.cells.take_due(self.now.fast) {
+            let changes = match self.state.cells.get(&key) {
+                Some(cell) if !self.is_orphan(&key) => self.host.rules.due(&key, cell, self.now),
+                _ => vec![Change::Set(key, None)],
             };
-            if let Some(cell) =
-                self.state.cells.get(&key).filter(|cell| cell.due() == due && !self.is_orphan(&key))
-            {
-                let changes = self.host.rules.due(&key, cell, self.now);
-                self.make_room(changes.iter().map(Change::bytes).sum());
-                self.apply_rule_changes(changes);
-            }
-        }
-    }
-
-    /// They go in the entry of whatever caused them.
-    pub(super) fn apply_rule_changes(&mut self, changes: Vec<Change>) {
-        let mut ops = Vec::new();
-        for change in changes {
-            match change {
-                Change::Set(key, cell) => ops.push(Op::Cell { key, cell }),
-                Change::Send { slot, to, kind, payload, priority, deadline } => {
-                    let terms = Terms {
-                        priority,
-                        deadline,
-                        release: Span::ZERO,
-                        backdate: Span::ZERO,
-                        report_success: false,
-                    };
-                    let send = Effect::Send { ticket: ALARM, letter: Letter { to, kind, payload }, terms };
-                    self.compile_effect(&send, slot, Author::Rule, self.now, Fast::NEVER, &mut ops);
-                }
-            }
-            ops.drain(..).for_each(|op| self.log(op));
+            let ops = self.compile_changes(changes);
+            self.log_together(ops, 0);
         }
     }
 
@@ -139,8 +92,4 @@ impl Leading<'_> {
             }
         }
     }
-}
-
-fn by_due((key, cell): (&CellKey, &Cell)) -> Option<Reverse<(Fast, CellKey)>> {
-    (cell.due() != Fast::NEVER).then(|| Reverse((cell.due(), key.clone())))
 }

@@ -38,7 +38,7 @@ impl CellKey {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cell {
     due: Fast,
-    /// Shared, since a snapshot starts by copying every cell on the node's own thread.
+    /// Shared with the copies that undo a change or go into a snapshot.
     memory: Arc<Memory>,
 }
 
@@ -46,6 +46,11 @@ impl Cell {
     /// When [`Rules::due`](super::Rules::due) wants to see this cell.
     pub fn due(&self) -> Fast {
         self.due
+    }
+
+    #[cfg(test)]
+    pub(super) fn due_at(due: Fast) -> Self {
+        Self { due, memory: Arc::new(Memory::Permits(Permits::default())) }
     }
 }
 

@@ -5,24 +5,33 @@
 
 pub(crate) mod across;
 mod cell;
+mod cells;
 mod demand;
 mod interlock;
 mod permits;
 mod replace;
 mod rule;
+mod scope;
 
 pub use cell::{Cell, CellKey, Timing};
+pub use cells::Cells;
 pub use replace::Incompatible;
 pub use rule::*;
 use rustc_hash::{FxHashMap, FxHashSet};
+use scope::{Everywhere, Reach};
+pub use scope::{Tie, Ties};
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, ActorType, Address, Blob, Fast, Kind, Moment, Priority, Program, Reason, Slow, Span};
+use crate::{
+    ActorId, ActorType, Address, Blob, Fast, Kind, Moment, Priority, Program, Reason, SetId, Slow, Span,
+};
 
 /// The most that a change takes in an entry, beyond its keys, cells and payloads.
 const OVERHEAD: usize = 192;
 /// A reason quotes no more of a key than this.
 const QUOTED_CHARS_MAX: usize = 64;
+/// What one message claims from keepers must fit a frame and an entry.
+const CLAIM_BYTES_MAX: usize = 48 << 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Vec<Rule>", into = "Vec<Rule>")]
@@ -31,6 +40,8 @@ pub struct Rules {
     digest: u64,
     by_id: FxHashMap<RuleId, usize>,
     watched: FxHashSet<Kind>,
+    /// Those that some rule takes only while their target is in a changing set.
+    roaming: FxHashSet<Kind>,
     /// Those that grant or need a permit that goes stale.
     perishable: Vec<Kind>,
     /// The patterns of rules on one actor, of rules across actors, and of those that only change terms.
@@ -39,8 +50,16 @@ pub struct Rules {
     terms: Index,
 }
 
-/// Leads to places in [`Rules::rules`] and [`Rule::patterns`].
-type Index = FxHashMap<(Kind, Target), Vec<(usize, usize)>>;
+/// Leads to places in [`Rules::rules`] and [`Rule::patterns`], and to the target that is named there.
+type Index = FxHashMap<(Kind, Target), Vec<(usize, usize, Target)>>;
+
+/// A pattern that a message matches.
+struct Match<'a> {
+    rule: &'a Rule,
+    role: Role,
+    pattern: &'a Pattern,
+    reach: Reach,
+}
 
 impl From<Vec<Rule>> for Rules {
     fn from(rules: Vec<Rule>) -> Self {
@@ -55,6 +74,10 @@ impl From<Vec<Rule>> for Rules {
                 {
                     new.perishable.push(pattern.kind);
                 }
+                if pattern.to.iter().any(|target| matches!(target, Target::While { .. })) {
+                    new.roaming.insert(pattern.kind);
+                    new.watched.insert(pattern.kind);
+                }
                 let index = if matches!(rule.form, Form::Terms(_)) {
                     &mut new.terms
                 } else if rule.is_shared() {
@@ -65,7 +88,7 @@ impl From<Vec<Rule>> for Rules {
                     &mut new.local
                 };
                 for &target in &pattern.to {
-                    index.entry((pattern.kind, target)).or_default().push((at, place));
+                    index.entry((pattern.kind, target.widest())).or_default().push((at, place, target));
                 }
             }
         }
@@ -88,6 +111,9 @@ pub struct Subject<'a> {
     pub kind: Kind,
     pub payload: &'a [u8],
     pub sent: Moment,
+    pub deadline: Span,
+    /// Of the target's shard.
+    pub ties: &'a dyn Ties,
 }
 
 /// What the rules make of a message's own terms. Spans run from when it was sent.
@@ -106,16 +132,13 @@ pub enum Gate {
     Closed { retry: Slow, reason: Reason },
 }
 
-/// A shard's cells.
-pub type Cells = FxHashMap<CellKey, Cell>;
-
 #[derive(Clone, Debug, PartialEq)]
 pub enum Change {
     Set(CellKey, Option<Cell>),
     /// A message that a rule sends, in the name of the actor in `slot`.
     Send {
         slot: u32,
-        to: Address,
+        to: Recipient,
         kind: Kind,
         payload: Blob,
         priority: Priority,
@@ -123,15 +146,10 @@ pub enum Change {
     },
 }
 
-impl Change {
-    /// No less than it adds to the log.
-    pub(crate) fn bytes(&self) -> usize {
-        OVERHEAD
-            + match self {
-                Self::Set(key, cell) => postcard::experimental::serialized_size(&(key, cell)).unwrap_or(0),
-                Self::Send { payload, .. } => payload.len(),
-            }
-    }
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Recipient {
+    One(Address),
+    Members(SetId),
 }
 
 /// One role that a message plays for one cell.
@@ -154,6 +172,11 @@ impl Rules {
         self.watched.contains(&kind)
     }
 
+    /// Whether the rules for a message of this kind can change while it waits.
+    pub(crate) fn follow_sets(&self, kind: Kind) -> bool {
+        self.roaming.contains(&kind)
+    }
+
     /// Whether this kind may have far less time than its deadline says, since a rule needs it fresh.
     pub(crate) fn is_perishable(&self, kind: Kind) -> bool {
         self.perishable.contains(&kind)
@@ -162,7 +185,7 @@ impl Rules {
     /// Asked once, at admission, for every message.
     pub fn tighten(&self, subject: &Subject<'_>) -> Tightened {
         let mut all = Tightened::default();
-        for (rule, ..) in self.matching(&self.terms, subject) {
+        for Match { rule, .. } in self.matching(&self.terms, subject) {
             if let Form::Terms(terms) = rule.form {
                 all.deadline = all.deadline.into_iter().chain(terms.deadline).min();
                 all.priority = all.priority.into_iter().chain(terms.priority).min();
@@ -174,10 +197,31 @@ impl Rules {
 
     /// What the rules on its own actor say. Never asked of a safety message.
     pub fn gate(&self, program: &dyn Program, cells: &Cells, subject: &Subject<'_>, now: Moment) -> Gate {
-        match self.touches(&self.local, program, subject) {
+        let binding = self.matching(&self.local, subject).filter(|found| found.reach == Reach::Binds);
+        let gate = match touches(binding, program, subject) {
             (touches, None) => self.judge(cells, &touches, now),
             (_, Some(reason)) => Gate::Closed { retry: Slow::NEVER, reason },
+        };
+        match gate {
+            Gate::Open { until } if self.follow_sets(subject.kind) => self.catch_up(subject, until, now),
+            gate => gate,
         }
+    }
+
+    /// Applies the terms of sets that the target has joined since the message was admitted.
+    fn catch_up(&self, subject: &Subject<'_>, mut until: Fast, now: Moment) -> Gate {
+        for Match { rule, .. } in self.matching(&self.terms, subject) {
+            let Form::Terms(Tightened { deadline, release, .. }) = rule.form else { continue };
+            let opens = release.map_or(Slow::LONG_AGO, |release| subject.sent.slow + release);
+            if let Some(deadline) = deadline.filter(|&deadline| deadline < subject.deadline) {
+                until = until.min(subject.sent.fast + deadline);
+            }
+            if now.slow < opens || until <= now.fast {
+                let retry = if until <= now.fast { Slow::NEVER } else { opens };
+                return Gate::Closed { retry, reason: rule.reason("") };
+            }
+        }
+        Gate::Open { until }
     }
 
     /// A turn counts. A safety turn may come here before an ordinary one that started earlier.
@@ -190,7 +234,7 @@ impl Rules {
         ended: Moment,
     ) -> Vec<Change> {
         let timing = Timing { sent: subject.sent, started, ended };
-        self.record(cells, &self.touches(&self.local, program, subject).0, &timing)
+        self.record(cells, &touches(self.matching(&self.local, subject), program, subject).0, &timing)
     }
 
     /// The time that [`Cell::due`] named has come. The changes must remove the cell or move that time.
@@ -204,15 +248,22 @@ impl Rules {
         changes
     }
 
-    /// No less than [`delivered`](Self::delivered) adds to the log.
+    /// No less than [`delivered`](Self::delivered) adds to the log, whichever sets the target joins meanwhile.
     pub(crate) fn bytes_max(&self, subject: &Subject<'_>) -> usize {
-        self.matching(&self.local, subject).map(|(rule, ..)| rule.bytes_max()).sum()
+        self.matching(&self.local, &Subject { ties: &Everywhere, ..*subject })
+            .map(|found| found.rule.bytes_max())
+            .sum()
     }
 
     /// The first rule across actors that the message matches, as a reason that says what it is `waiting_for`.
     pub(crate) fn shared_rule(&self, subject: &Subject<'_>, waiting_for: &str) -> Option<Reason> {
-        let (rule, ..) = self.matching(&self.shared, subject).next()?;
+        let Match { rule, .. } = self.matching(&self.shared, subject).next()?;
         Some(Reason::Constraint { rule: rule.name.as_str().into(), waited_for: waiting_for.into() })
+    }
+
+    /// Why the message cannot be a member of its sender's own group.
+    pub(crate) fn bars_from_group(&self, subject: &Subject<'_>) -> Option<Reason> {
+        self.shared_rule(subject, "the message to be sent outside a group")
     }
 
     /// What the message has to claim from keepers.
@@ -221,7 +272,10 @@ impl Rules {
         program: &dyn Program,
         subject: &Subject<'_>,
     ) -> Result<Vec<Touch>, Reason> {
-        let (touches, keyless) = self.touches(&self.shared, program, subject);
+        let (touches, keyless) = touches(self.matching(&self.shared, subject), program, subject);
+        if touches.iter().map(Touch::bytes).sum::<usize>() > CLAIM_BYTES_MAX {
+            return Err(Reason::TooLarge { limit: CLAIM_BYTES_MAX as u32 });
+        }
         keyless.map_or(Ok(touches), Err)
     }
 
@@ -236,48 +290,27 @@ impl Rules {
     fn matching<'a>(
         &'a self,
         index: &'a Index,
-        subject: &Subject<'_>,
-    ) -> impl Iterator<Item = (&'a Rule, Role, &'a Pattern)> + use<'a> {
-        let Subject { kind, from, .. } = *subject;
+        subject: &Subject<'a>,
+    ) -> impl Iterator<Item = Match<'a>> + use<'a> {
+        let Subject { kind, from, ties, .. } = *subject;
+        let found = move |&(at, place, target): &(usize, usize, Target)| {
+            let rule = &self.rules[at];
+            let (role, ref pattern) = rule.patterns[place];
+            let reach = match target {
+                Target::While { actor, set, founder } => {
+                    let first = if founder { Tie::Member } else { Tie::Stranger };
+                    rule.reach(role, ties.tie(actor.slot, set).unwrap_or(first))?
+                }
+                Target::Type(_) | Target::Actor(_) => Reach::Binds,
+            };
+            let heard = pattern.from.as_ref().is_none_or(|senders| senders.include(from));
+            heard.then_some(Match { rule, role, pattern, reach })
+        };
         [Target::Type(subject.actor_type), Target::Actor(subject.to)]
             .into_iter()
             .filter_map(move |target| index.get(&(kind, target)))
             .flatten()
-            .map(|&(at, place)| (&self.rules[at], &self.rules[at].patterns[place]))
-            .map(|(rule, (role, pattern))| (rule, *role, pattern))
-            .filter(move |(.., pattern)| pattern.from.as_ref().is_none_or(|senders| senders.include(from)))
-    }
-
-    /// Sorted. A message that lacks a key touches nothing by that pattern, and must not be delivered.
-    fn touches(
-        &self,
-        index: &Index,
-        program: &dyn Program,
-        subject: &Subject<'_>,
-    ) -> (Vec<Touch>, Option<Reason>) {
-        let (mut touches, mut keyless) = (Vec::new(), None);
-        for (rule, role, pattern) in self.matching(index, subject) {
-            let holder = match &rule.form {
-                Form::Interlock { paired_by, .. } if role != Role::Gated => paired_by.read(program, subject),
-                _ => Some(Box::default()),
-            };
-            let key = pattern.key.read(program, subject);
-            if key.is_none() || holder.is_none() {
-                let waited_for = format!("a key that can be read, of at most {KEY_BYTES_MAX} bytes").into();
-                keyless = Some(Reason::Constraint { rule: rule.name.as_str().into(), waited_for });
-            }
-            // A safety message is delivered all the same, and must still close its interlock.
-            let (Some(key), holder) = (key, holder.unwrap_or_default()) else { continue };
-            let ActorId { shard, slot } = rule.keeper(&key, subject.to);
-            touches.push(Touch {
-                cell: CellKey { shard, slot, rule: rule.id, key: key.into() },
-                role,
-                holder,
-            });
-        }
-        touches.sort_unstable();
-        touches.dedup();
-        (touches, keyless)
+            .filter_map(found)
     }
 
     fn judge(&self, cells: &Cells, touches: &[Touch], now: Moment) -> Gate {
@@ -314,6 +347,40 @@ impl Rules {
     }
 }
 
+/// Sorted. A message that lacks a key touches nothing by that pattern, and must not be delivered.
+fn touches<'a>(
+    matches: impl Iterator<Item = Match<'a>>,
+    program: &dyn Program,
+    subject: &Subject<'_>,
+) -> (Vec<Touch>, Option<Reason>) {
+    let (mut touches, mut keyless) = (Vec::new(), None);
+    for Match { rule, role, pattern, .. } in matches {
+        let holder = match &rule.form {
+            Form::Interlock { paired_by, .. } if role != Role::Gated => paired_by.read(program, subject),
+            _ => Some(Box::default()),
+        };
+        let key = pattern.key.read(program, subject);
+        if key.is_none() || holder.is_none() {
+            let waited_for = format!("a key that can be read, of at most {KEY_BYTES_MAX} bytes").into();
+            keyless = Some(Reason::Constraint { rule: rule.name.as_str().into(), waited_for });
+        }
+        // A safety message is delivered all the same, and must still close its interlock.
+        let (Some(key), holder) = (key, holder.unwrap_or_default()) else { continue };
+        let ActorId { shard, slot } = rule.keeper(&key, subject.to);
+        touches.push(Touch { cell: CellKey { shard, slot, rule: rule.id, key: key.into() }, role, holder });
+    }
+    touches.sort_unstable();
+    touches.dedup();
+    (touches, keyless)
+}
+
+impl Touch {
+    /// No less than its encoded size.
+    fn bytes(&self) -> usize {
+        self.cell.key.len() + self.holder.len() + 32
+    }
+}
+
 impl Rule {
     fn reason(&self, key: &str) -> Reason {
         let waited_for = match key {
@@ -326,7 +393,7 @@ impl Rule {
     fn alarms(&self, actor: ActorId) -> Vec<Change> {
         let Form::Demand { otherwise, .. } = &self.form else { return Vec::new() };
         let Alarm { kind, priority, deadline, .. } = *otherwise;
-        let own = otherwise.to.is_empty().then_some(Address::Actor(actor));
+        let own = (otherwise.to.is_empty() && otherwise.sets.is_empty()).then_some(Address::Actor(actor));
         let send = |to| Change::Send {
             slot: actor.slot,
             to,
@@ -335,6 +402,7 @@ impl Rule {
             priority,
             deadline,
         };
-        otherwise.to.iter().copied().chain(own).map(send).collect()
+        let members = otherwise.sets.iter().map(|&(set, _)| Recipient::Members(set));
+        otherwise.to.iter().copied().chain(own).map(Recipient::One).chain(members).map(send).collect()
     }
 }

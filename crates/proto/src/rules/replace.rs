@@ -35,7 +35,11 @@ impl Rules {
     /// A new leader drops the cells that it would not keep up to date, or a later one could trust them.
     pub(crate) fn maintains(&self, cell: &CellKey, actor_type: ActorType) -> bool {
         let targets = [Target::Type(actor_type), Target::Actor(cell.actor())];
-        let covers = |to: &[Target]| targets.iter().any(|target| to.binary_search(target).is_ok());
+        let covers = |to: &[Target]| {
+            let (always, roaming) = to.split_at(to.partition_point(|target| target.widest() == *target));
+            targets.iter().any(|target| always.binary_search(target).is_ok())
+                || roaming.binary_search_by_key(&targets[1], |target| target.widest()).is_ok()
+        };
         self.rule(cell.rule).is_some_and(|rule| {
             rule.is_shared() || rule.patterns.iter().any(|(_, pattern)| covers(&pattern.to))
         })

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Subject;
-use crate::{ActorId, ActorType, Address, Blob, Kind, Priority, Program, Span};
+use crate::{ActorId, ActorType, Address, Blob, Kind, Priority, Program, SetId, Span};
 
 /// The longest key. Cells are logged whole, so they must stay small.
 pub const KEY_BYTES_MAX: usize = 256;
@@ -98,8 +98,10 @@ pub struct Requires {
 /// The message that reports an unmet demand.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Alarm {
-    /// Empty for the actor whose demand it was.
+    /// With no `sets` either, it is for the actor whose demand it was.
     pub to: Vec<Address>,
+    /// Changing sets, each with the number of those who may join it.
+    pub sets: Vec<(SetId, usize)>,
     pub kind: Kind,
     pub payload: Blob,
     pub priority: Priority,
@@ -107,18 +109,19 @@ pub struct Alarm {
 }
 
 impl Alarm {
-    /// All its copies are logged in one entry, so [`bytes`](Self::bytes) may be no more than this.
-    pub const BYTES_MAX: usize = 48 << 10;
+    /// A stop can wait behind all its copies in the log, so [`bytes`](Self::bytes) may be no more than this.
+    pub const BYTES_MAX: usize = 512 << 10;
 
     pub fn bytes(&self) -> usize {
-        self.to.len().max(1) * (self.payload.len() + 128)
+        let copies = self.to.len() + self.sets.iter().map(|(_, candidates)| candidates).sum::<usize>();
+        copies.max(1) * (self.payload.len() + 128)
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pattern {
     pub kind: Kind,
-    /// Sorted, with each actor named once.
+    /// Sorted. An actor is named once, or once for each changing set.
     pub to: Vec<Target>,
     /// `None` for any sender.
     pub from: Option<Senders>,
@@ -129,6 +132,19 @@ pub struct Pattern {
 pub enum Target {
     Type(ActorType),
     Actor(ActorId),
+    /// An actor, while it is in a changing set. A founder is in it until it leaves.
+    While {
+        actor: ActorId,
+        set: SetId,
+        founder: bool,
+    },
+}
+
+impl Target {
+    /// The actors that it can stand for, whichever sets they are in.
+    pub(super) fn widest(self) -> Self {
+        if let Self::While { actor, .. } = self { Self::Actor(actor) } else { self }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

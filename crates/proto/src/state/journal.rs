@@ -9,7 +9,11 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::Unreadable;
-use crate::stream::SEQ_MAX;
+use crate::{
+    Fast,
+    rules::{Cell, CellKey, Cells},
+    stream::SEQ_MAX,
+};
 
 pub(super) trait Journaled {
     /// Undoes the changes of the entries after `index`.
@@ -103,6 +107,44 @@ impl<K: Hash + Eq + Clone, V: Clone> Journaled for Table<K, V> {
         if self.rows.capacity() > 8 * self.rows.len() + 4096 {
             self.rows.shrink_to(2 * self.rows.len());
         }
+    }
+}
+
+/// The rules' cells, of which there can be too many for a [`Table`] to copy or grow in one step.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CellTable {
+    cells: Cells,
+    #[serde(skip)]
+    journal: Journal<(CellKey, Option<Cell>)>,
+}
+
+impl std::ops::Deref for CellTable {
+    type Target = Cells;
+    fn deref(&self) -> &Cells {
+        &self.cells
+    }
+}
+
+impl CellTable {
+    pub(super) fn set(&mut self, index: u64, key: CellKey, cell: Option<Cell>) {
+        let old = self.cells.put(key.clone(), cell);
+        self.journal.note(index, || (key, old));
+    }
+
+    pub(crate) fn take_due(&mut self, now: Fast) -> Vec<CellKey> {
+        self.cells.take_due(now)
+    }
+}
+
+impl Journaled for CellTable {
+    fn undo(&mut self, index: u64) {
+        while let Some((key, old)) = self.journal.pop_after(index) {
+            self.cells.put(key, old);
+        }
+    }
+
+    fn commit(&mut self, index: u64) {
+        self.journal.commit(index);
     }
 }
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use self::journal::{Journaled, Table, Windows, counted};
+use self::journal::{CellTable, Journaled, Table, Windows, counted};
 pub(crate) use self::{
     delta::Delta,
     journal::Window,
@@ -25,7 +25,7 @@ use crate::{
     operations::Wishes,
     replication::Seats,
     rules::{
-        Cell, CellKey, Timing,
+        Timing,
         across::{Loan, Serial},
     },
     sets::as_written,
@@ -105,7 +105,10 @@ pub(crate) enum Event {
         slot: u32,
         key: u64,
     },
-    Cell(CellKey),
+    /// One of the cells that are kept under this actor has changed.
+    Cell {
+        slot: u32,
+    },
     /// An actor wants to join or leave a set.
     Restless {
         slot: u32,
@@ -158,7 +161,7 @@ pub(crate) struct State {
     pub notices: Windows<u32, Option<Notice>>,
     pub timers: Table<(u32, u64), Timer>,
     pub fences: Table<Channel, Fence>,
-    pub cells: Table<CellKey, Cell>,
+    pub cells: CellTable,
     pub attachments: Table<EndpointId, ClientId>,
     pub provisionals: Table<MessageId, Arc<Provisional>>,
     pub decisions: Table<GroupId, Decision>,
@@ -351,7 +354,7 @@ impl State {
             }
             Op::Cell { ref key, ref cell } => {
                 self.cells.set(index, key.clone(), cell.clone());
-                events.emit(|| Event::Cell(key.clone()));
+                events.emit(|| Event::Cell { slot: key.slot });
             }
             Op::Attach { endpoint, client } => self.attachments.set(index, endpoint, Some(client)),
             Op::Provisional { id, ref turn } => {

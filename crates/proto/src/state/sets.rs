@@ -3,7 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Event, Events, State};
-use crate::{ActorId, Moment, SetId};
+use crate::{
+    ActorId, Moment, SetId,
+    rules::{Tie, Ties},
+};
 
 /// An actor and one set. A candidate has none until it first joins or leaves.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,6 +59,16 @@ pub(crate) enum SetChange {
         actor: ActorId,
         enrolment: Enrolment,
     },
+}
+
+impl Ties for State {
+    fn tie(&self, slot: u32, set: SetId) -> Option<Tie> {
+        self.place(slot, set).map(|place| match place.standing {
+            Standing::Never => Tie::Stranger,
+            Standing::Entering | Standing::In => Tie::Member,
+            Standing::Left { .. } => Tie::Former,
+        })
+    }
 }
 
 impl State {

@@ -75,6 +75,18 @@ pub(crate) fn message<'a>(kind: &str, container: &'a str) -> Subject<'a> {
         kind: Kind(name_hash(kind)),
         payload: container.as_bytes(),
         sent: at(0),
+        deadline: Span::secs(1),
+        ties: &Settled,
+    }
+}
+
+/// No actor has joined or left a set.
+#[derive(Debug)]
+struct Settled;
+
+impl Ties for Settled {
+    fn tie(&self, _: u32, _: SetId) -> Option<Tie> {
+        None
     }
 }
 
@@ -110,17 +122,20 @@ impl Shard {
     }
 
     pub(crate) fn tick(&mut self, now: Moment) {
-        let due = self.cells.iter().filter(|(_, cell)| cell.due() <= now.fast);
-        self.apply(due.flat_map(|(key, cell)| self.rules.due(key, cell, now)).collect());
-        assert!(self.cells.values().all(|cell| cell.due() > now.fast), "a cell stayed due");
+        let due = self.cells.take_due(now.fast);
+        self.apply(
+            due.iter().flat_map(|key| self.rules.due(key, self.cells.get(key).unwrap(), now)).collect(),
+        );
+        let is_due = |key| self.cells.get(key).unwrap().due() <= now.fast;
+        assert!(!self.cells.keys().any(is_due), "a cell stayed due");
     }
 
     fn apply(&mut self, changes: Vec<Change>) {
         for change in changes {
             match change {
-                Change::Set(key, Some(cell)) => drop(self.cells.insert(key, cell)),
-                Change::Set(key, None) => drop(self.cells.remove(&key)),
-                Change::Send { to, kind, .. } => self.sent.push((to, kind)),
+                Change::Set(key, cell) => drop(self.cells.put(key, cell)),
+                Change::Send { to: Recipient::One(to), kind, .. } => self.sent.push((to, kind)),
+                Change::Send { .. } => unreachable!("the yard has no changing set"),
             }
         }
     }

@@ -3,11 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use tidegate_proto::{Span, name_hash};
+use tidegate_proto::{JOINED, Span, name_hash};
 
 use crate::{
     spec::{Shape, Spec},
-    stage::{ALARM, Run},
+    stage::{ALARM, JOIN, LEAVE, Run, founds},
 };
 
 /// How far the runtime's view of a turn on another node may be from the truth, when all is well.
@@ -20,6 +20,42 @@ pub(crate) struct History<'a> {
     pub(crate) sent: &'a [Span],
 }
 
+/// Whether the run's actor was in each zone: surely from its `joined` turn until it asked to leave, and
+/// surely not before it asked to join. By `calm`, every actor is where it wants to be.
+pub(crate) fn whereabouts(runs: &[Run], run: &Run, calm: Span) -> [Option<bool>; 2] {
+    [0, 1].map(|zone| {
+        let (mut wanted, mut sure) = (founds(zone, run.actor), true);
+        for step in runs
+            .iter()
+            .filter(|step| (step.actor, step.key) == (run.actor, zone) && step.started < run.started)
+        {
+            if step.kind == JOINED {
+                sure = wanted;
+            } else if [JOIN, LEAVE].map(name_hash).contains(&step.kind.0) {
+                let joins = step.kind.0 == name_hash(JOIN);
+                (sure, wanted) = (sure && joins == wanted, joins);
+            }
+        }
+        (sure || run.started >= calm).then_some(wanted)
+    })
+}
+
+/// A history, with a way to read the turns of actors that were on their way into or out of a scope.
+#[derive(Clone, Copy)]
+struct Reading<'a> {
+    runs: &'a [Run],
+    sent: &'a [Span],
+    /// Whether such a turn counts if it permits and not if it forbids, or the reverse.
+    lenient: bool,
+}
+
+/// What one turn does for another.
+#[derive(Clone, Copy, PartialEq)]
+enum Bearing {
+    Permits,
+    Forbids,
+}
+
 fn precedes(first: &Run, second: &Run) -> bool {
     first.ended <= second.started
 }
@@ -29,12 +65,36 @@ impl Spec {
         run.kind.0 == name_hash(kind) && self.scope.contains(&run.actor)
     }
 
+    /// Whether the run's actor was in scope, if that is sure.
+    pub(crate) fn binds(&self, run: &Run) -> Option<bool> {
+        self.zone.map_or(Some(true), |zone| run.inside[zone as usize])
+    }
+
     pub(crate) fn relates(&self, a: &Run, b: &Run) -> bool {
         (self.shared || a.actor == b.actor) && (!self.keyed || a.key == b.key)
     }
 }
 
 impl History<'_> {
+    /// The first turn since then that breaks the rule.
+    pub(crate) fn violation(&self, spec: &Spec, since: Span) -> Option<Run> {
+        let kind = if matches!(spec.shape, Shape::Demand(_)) { spec.a } else { spec.b };
+        let (reading, mut spent) =
+            (Reading { runs: self.runs, sent: self.sent, lenient: true }, BTreeMap::new());
+        let is_bound =
+            |run: &&Run| run.started >= since && spec.matches(kind, run) && spec.binds(run) == Some(true);
+        self.runs.iter().filter(is_bound).find(|b| !reading.keeps(spec, b, &mut spent)).copied()
+    }
+
+    /// Whether the rule has no ground to hold `b` at any moment of that imagined turn. Only turns
+    /// since `calm` count in its favour, as faults may have made earlier ones look older.
+    pub(crate) fn clearly_allows(&self, spec: &Spec, b: &Run, calm: Span) -> bool {
+        let reading = Reading { runs: self.runs, sent: self.sent, lenient: false };
+        !spec.matches(spec.b, b) || spec.binds(b) == Some(false) || reading.clearly_allows(spec, b, calm)
+    }
+}
+
+impl Reading<'_> {
     /// The other turns of this kind that the rule relates to `run`.
     fn related<'s>(
         &'s self,
@@ -47,20 +107,37 @@ impl History<'_> {
             .filter(move |other| *other != run && spec.matches(kind, other) && spec.relates(other, run))
     }
 
-    /// The first turn since then that breaks the rule.
-    pub(crate) fn violation(&self, spec: &Spec, since: Span) -> Option<Run> {
-        let kind = if matches!(spec.shape, Shape::Demand(_)) { spec.a } else { spec.b };
-        let mut spent = BTreeMap::new();
-        let mut subjects = self.runs.iter().filter(|run| run.started >= since && spec.matches(kind, run));
-        subjects.find(|b| !self.keeps(spec, b, &mut spent)).copied()
+    /// A rule on one actor has all of its history. One across actors has only the turns of members.
+    fn counts(&self, spec: &Spec, run: &Run, bearing: Bearing) -> bool {
+        !spec.shared || spec.binds(run).unwrap_or(self.lenient == (bearing == Bearing::Permits))
+    }
+
+    fn bearing<'s>(
+        &'s self,
+        spec: &'s Spec,
+        kind: &'s str,
+        run: &'s Run,
+        bearing: Bearing,
+    ) -> impl Iterator<Item = &'s Run> + Clone {
+        self.related(spec, kind, run).filter(move |other| self.counts(spec, other, bearing))
+    }
+
+    /// The turns that may be the latest anchor of a window, the latest first.
+    fn anchors<'s>(&'s self, spec: &'s Spec, b: &'s Run) -> Vec<&'s Run> {
+        let possible = |a: &&Run| precedes(a, b) && (!spec.shared || spec.binds(a) != Some(false));
+        let mut anchors: Vec<_> = self.related(spec, spec.a, b).filter(possible).collect();
+        anchors.reverse();
+        let sure = anchors.iter().position(|a| !spec.shared || spec.binds(a).is_some());
+        anchors.truncate(sure.map_or(usize::MAX, |at| at + 1));
+        anchors
     }
 
     fn keeps(&self, spec: &Spec, b: &Run, spent: &mut BTreeMap<u32, Run>) -> bool {
-        let mut earlier = self.related(spec, spec.a, b).filter(|a| precedes(a, b));
+        let mut earlier = self.bearing(spec, spec.a, b, Bearing::Forbids).filter(|a| precedes(a, b));
         match spec.shape {
             Shape::Deadline(most) => b.ended - self.sent[b.note as usize] <= most,
             Shape::NotBefore(least) => b.started - self.sent[b.note as usize] >= least,
-            Shape::Window { every, open_for } => earlier.last().is_some_and(|a| {
+            Shape::Window { every, open_for } => self.anchors(spec, b).iter().any(|a| {
                 let opened = a.ended + every * ((b.started - a.ended).0 / every.0);
                 b.ended - opened + (a.ended - a.started) <= open_for
             }),
@@ -68,8 +145,9 @@ impl History<'_> {
             Shape::Requires { .. } => self.permits(spec, b).next().is_some(),
             Shape::Separation(least) => earlier.all(|a| b.started - a.ended >= least),
             Shape::Demand(most) => {
-                let met =
-                    self.related(spec, spec.c, b).any(|c| precedes(b, c) && c.ended - b.started <= most);
+                let met = self
+                    .bearing(spec, spec.c, b, Bearing::Permits)
+                    .any(|c| precedes(b, c) && c.ended - b.started <= most);
                 let alarm = |run: &Run| run.kind.0 == name_hash(ALARM) && run.note == spec.number;
                 met || self.runs.iter().any(|run| alarm(run) && precedes(b, run))
             }
@@ -78,7 +156,7 @@ impl History<'_> {
                 earlier.all(|a| self.openers(spec, a).any(|c| precedes(a, c) && precedes(c, b)))
             }
             Shape::Gathered { within, ordered } => {
-                let group: Vec<&Run> = self.related(spec, spec.b, b).chain([b]).collect();
+                let group: Vec<&Run> = self.bearing(spec, spec.b, b, Bearing::Permits).chain([b]).collect();
                 let member = |&actor| group.iter().copied().find(|run| run.actor == actor);
                 let Some(members) = spec.scope.iter().map(member).collect::<Option<Vec<_>>>() else {
                     return false;
@@ -91,8 +169,9 @@ impl History<'_> {
 
     fn permits<'s>(&'s self, spec: &'s Spec, b: &'s Run) -> impl Iterator<Item = &'s Run> {
         let Shape::Requires { least, most, sent, revocable, .. } = spec.shape else { unreachable!() };
-        self.related(spec, spec.a, b).filter(move |a| {
-            let revoked = || self.related(spec, spec.c, b).any(|c| precedes(a, c) && precedes(c, b));
+        self.bearing(spec, spec.a, b, Bearing::Permits).filter(move |a| {
+            let revoked =
+                || self.bearing(spec, spec.c, b, Bearing::Forbids).any(|c| precedes(a, c) && precedes(c, b));
             b.started - a.ended >= least
                 && most.is_none_or(|most| b.ended - a.started <= most)
                 && sent.is_none_or(|most| b.ended - self.sent[a.note as usize] <= most)
@@ -123,13 +202,15 @@ impl History<'_> {
 
     fn openers<'s>(&'s self, spec: &'s Spec, a: &'s Run) -> impl Iterator<Item = &'s Run> {
         let anyone = matches!(spec.shape, Shape::Interlock { anyone: true, .. });
-        self.related(spec, spec.c, a).filter(move |c| anyone || c.actor == a.actor)
+        self.related(spec, spec.c, a)
+            .filter(move |c| if anyone { self.counts(spec, c, Bearing::Permits) } else { c.actor == a.actor })
     }
 
     fn places_taken(&self, spec: &Spec, b: &Run) -> usize {
         let anyone = matches!(spec.shape, Shape::Interlock { anyone: true, .. });
-        let mut turns: Vec<&Run> =
-            self.related(spec, spec.a, b).chain(self.related(spec, spec.c, b)).collect();
+        let freeing =
+            self.related(spec, spec.c, b).filter(|c| !anyone || self.counts(spec, c, Bearing::Permits));
+        let mut turns: Vec<&Run> = self.bearing(spec, spec.a, b, Bearing::Forbids).chain(freeing).collect();
         turns.sort_by_key(|run| run.started);
         let mut holders = Vec::new();
         for run in turns.into_iter().filter(|run| run.started < b.ended) {
@@ -142,14 +223,11 @@ impl History<'_> {
         holders.len()
     }
 
-    /// Whether the rule has no ground to hold `b` at any moment of that imagined turn. Only turns
-    /// since `calm` count in its favour, as faults may have made earlier ones look older.
-    pub(crate) fn clearly_allows(&self, spec: &Spec, b: &Run, calm: Span) -> bool {
-        if !spec.matches(spec.b, b) {
-            return true;
-        }
+    fn clearly_allows(&self, spec: &Spec, b: &Run, calm: Span) -> bool {
         let b = &Run { started: b.started - DOUBT, ended: b.ended + DOUBT, ..*b };
-        let mut earlier = self.related(spec, spec.a, b).filter(|a| a.started < b.ended && a.note != b.note);
+        let mut earlier = self
+            .bearing(spec, spec.a, b, Bearing::Forbids)
+            .filter(|a| a.started < b.ended && a.note != b.note);
         match spec.shape {
             Shape::Deadline(_) | Shape::Demand(_) => true,
             Shape::NotBefore(_) | Shape::Gathered { .. } => false,
@@ -159,7 +237,9 @@ impl History<'_> {
             Shape::Requires { once, .. } => self.permits(spec, b).any(|a| {
                 a.started > calm
                     && !(once
-                        && self.related(spec, spec.b, b).any(|used| precedes(a, used) && precedes(used, b)))
+                        && self
+                            .bearing(spec, spec.b, b, Bearing::Forbids)
+                            .any(|used| precedes(a, used) && precedes(used, b)))
             }),
             Shape::Separation(least) => earlier.all(|a| b.started - a.ended >= least),
             Shape::Interlock { .. } => self.keeps(spec, b, &mut BTreeMap::new()),

@@ -2,13 +2,14 @@
 //!
 //! `SEEDS=0..2000` chooses the runs.
 
+mod cases;
 mod judge;
 mod spec;
 mod stage;
 
 use std::{ops::Range, sync::Arc};
 
-use judge::History;
+use judge::{History, whereabouts};
 use spec::{Shape, Spec};
 use stage::*;
 use tidegate_proto::{rules::Rules, *};
@@ -52,7 +53,7 @@ impl Trial {
         });
         self.sent.push(now);
         self.tickets.push((client, ticket));
-        Run { actor, kind, note, key, started: now, ended: now + Span::millis(15) }
+        Run { actor, kind, note, key, started: now, ended: now + Span::millis(15), inside: [None; 2] }
     }
 
     /// Mostly a message that one of the rules cares about.
@@ -115,6 +116,11 @@ impl Trial {
                 self.strike();
             }
             let deadline = Span::millis(self.rng.i64(20..300));
+            if specs.iter().any(|spec| spec.zone.is_some()) && self.rng.u32(..25) == 0 {
+                let (actor, kind) = (self.rng.u32(..ACTORS), self.rng.choice([JOIN, JOIN, LEAVE]).unwrap());
+                let zone = self.rng.u32(..2);
+                self.send(actor, kind, zone, deadline);
+            }
             self.send_any(specs, deadline);
             let gap = if self.rng.bool() { Span::micros(400) } else { Span::millis(16) };
             self.world.run_for(up_to(&mut self.rng, gap));
@@ -197,26 +203,34 @@ impl Trial {
     }
 }
 
-/// Returns how many constrained turns there were, and how many probes had to be delivered.
-fn trial(seed: u64) -> [usize; 2] {
-    let (specs, rules) = spec::draw(&mut Rng::with_seed(seed), 0);
+fn located(runs: &[Run], history: &[Run], calm: Span) -> Vec<Run> {
+    runs.iter().map(|run| Run { inside: whereabouts(history, run, calm), ..*run }).collect()
+}
+
+/// Returns how many constrained turns there were, how many of those at an actor that had joined the rule's
+/// scope, and how many probes had to be delivered.
+fn trial(seed: u64, roaming: bool) -> [usize; 3] {
+    let (specs, rules) = spec::draw(&mut Rng::with_seed(seed), 0, roaming);
     let _context = Context(format!("SEEDS={seed}..{}\n{}", seed + 1, spec::text(&specs)));
     let mut trial = Trial::new(seed, rules);
+    trial.traffic(&specs, if roaming { STORM } else { Span::ZERO }, true);
     trial.storm(&specs);
     let calm = trial.world.now();
     let probes = trial.probe(&specs);
     let runs = trial.finish();
+    let runs = located(&runs, &runs, calm);
     let history = History { runs: &runs, sent: &trial.sent };
     for spec in &specs {
         assert_eq!(history.violation(spec, Span::ZERO), None, "r{} was broken", spec.number);
     }
     let mut due = 0;
-    for probe in probes {
+    for probe in probes.iter().map(|probe| located(probe, &runs, calm)) {
         let before: Vec<Run> = runs.iter().filter(|run| run.started < probe[0].started).copied().collect();
         let history = History { runs: &before, ..history };
         let whole = |spec: &Spec| {
             matches!(spec.shape, Shape::Gathered { .. })
                 && spec.scope.iter().eq(probe.iter().map(|run| &run.actor))
+                && probe.iter().all(|run| spec.binds(run) == Some(true))
         };
         if specs.iter().all(|spec| whole(spec) || probe.iter().all(|b| history.clearly_allows(spec, b, calm)))
         {
@@ -225,7 +239,23 @@ fn trial(seed: u64) -> [usize; 2] {
             assert!(matches!(outcome, Outcome::Delivered(_)), "{probe:?} was permitted, but is {outcome:?}");
         }
     }
-    [runs.iter().filter(|run| specs.iter().any(|spec| spec.matches(spec.b, run))).count(), due]
+    let bound = |newcomer: bool| {
+        let joined = |spec: &Spec, run: &Run| spec.zone.is_some_and(|zone| !founds(zone, run.actor));
+        let binds = |spec: &Spec, run: &Run| spec.matches(spec.b, run) && spec.binds(run) == Some(true);
+        runs.iter()
+            .filter(|run| specs.iter().any(|spec| binds(spec, run) && (!newcomer || joined(spec, run))))
+            .count()
+    };
+    [bound(false), bound(true), due]
+}
+
+fn trials(roaming: bool) -> [usize; 3] {
+    let add = |sum: [usize; 3], one: [usize; 3]| [0, 1, 2].map(|at| sum[at] + one[at]);
+    let sums @ [constrained, joined, due] = seeds().map(|seed| trial(seed, roaming)).fold([0; 3], add);
+    println!(
+        "{constrained} constrained turns kept their rules, {joined} at newcomers; {due} probes were delivered"
+    );
+    sums
 }
 
 /// Printed if a trial fails.
@@ -247,16 +277,20 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn random_rules_hold_under_random_faults() {
-    let [constrained, due] = seeds().map(trial).fold([0, 0], |sum, one| [sum[0] + one[0], sum[1] + one[1]]);
-    println!("{constrained} constrained turns kept their rules, and {due} permitted probes were delivered");
+    let [constrained, _, due] = trials(false);
     assert!(constrained > 0 && due > 0);
+}
+
+#[test]
+fn random_rules_hold_for_actors_that_join_and_leave_their_scopes() {
+    assert!(trials(true).iter().all(|&count| count > 0));
 }
 
 #[test]
 fn the_old_rules_hold_until_the_new_ones_do() {
     for seed in seeds().step_by(2) {
         let rng = &mut Rng::with_seed(seed);
-        let [(old, old_rules), (new, new_rules)] = [0, 10].map(|first| spec::draw(rng, first));
+        let [(old, old_rules), (new, new_rules)] = [0, 10].map(|first| spec::draw(rng, first, false));
         let Ok(both) = old_rules.alongside(&new_rules) else { continue };
         let all = [old.clone(), new.clone()].concat();
         let _context = Context(format!("SEEDS={seed}..{}\n{}", seed + 1, spec::text(&all)));
@@ -291,16 +325,21 @@ fn the_old_rules_hold_until_the_new_ones_do() {
     }
 }
 
-#[test]
-fn the_judge_catches_every_form_when_it_is_not_enforced() {
+/// The forms that the judge finds broken when no rule is enforced. With `roaming`, only at newcomers.
+fn catches_every_form(roaming: bool) {
     let mut caught = std::collections::HashSet::new();
     for seed in 0..200 {
-        let (specs, _) = spec::draw(&mut Rng::with_seed(seed), 0);
+        let (specs, _) = spec::draw(&mut Rng::with_seed(seed), 0, roaming);
         let mut trial = Trial::new(seed, Rules::default());
         trial.storm(&specs);
         let runs = trial.finish();
+        let mut runs = located(&runs, &runs, trial.world.now());
+        for run in &mut runs {
+            (0..2).filter(|&zone| founds(zone, run.actor)).for_each(|zone| run.inside[zone as usize] = None);
+        }
         let history = History { runs: &runs, sent: &trial.sent };
-        let broken = specs.iter().filter(|spec| history.violation(spec, Span::ZERO).is_some());
+        let judged = specs.iter().filter(|spec| spec.zone.is_some() == roaming);
+        let broken = judged.filter(|spec| history.violation(spec, Span::ZERO).is_some());
         caught.extend(broken.map(|spec| std::mem::discriminant(&spec.shape)));
         if caught.len() == spec::SHAPES {
             return;
@@ -309,20 +348,12 @@ fn the_judge_catches_every_form_when_it_is_not_enforced() {
     panic!("it caught only {caught:?}");
 }
 
-/// Each turn logs the whole memory of each rule, so a batch of them can outgrow an envelope.
 #[test]
-fn a_burst_of_stops_at_one_actor_with_full_interlocks_is_delivered() {
-    let interlock = |n| {
-        format!(
-            "[[synchronizer]]\nname = 'r{n}'\nscope = ['a0']\n[[synchronizer.interlock]]\n\
-             message = 'A'\nafter = 'S'\nuntil = 'T'\npaired_by = 'key'\n"
-        )
-    };
-    let rules = tidegate_rules::compile(&(0..3).map(interlock).collect::<String>(), &cluster(), &catalogue());
-    let mut trial = Trial::new(0, rules.unwrap().rules);
-    for key in 0..800 {
-        trial.send(0, "S", u32::MAX - key, Span::secs(5));
-    }
-    trial.world.run_for(Span::secs(4));
-    assert_eq!(trial.finish().len(), 800);
+fn the_judge_catches_every_form_when_it_is_not_enforced() {
+    catches_every_form(false);
+}
+
+#[test]
+fn the_judge_catches_every_form_when_it_is_not_enforced_for_newcomers() {
+    catches_every_form(true);
 }

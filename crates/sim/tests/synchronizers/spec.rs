@@ -11,6 +11,8 @@ use crate::stage::*;
 pub(crate) struct Spec {
     pub(crate) number: u32,
     pub(crate) scope: Vec<u32>,
+    /// The actors in `scope` are meant only while they are in this changing set.
+    pub(crate) zone: Option<u32>,
     pub(crate) shared: bool,
     pub(crate) keyed: bool,
     /// The constrained kind, the one that comes first, and the one that undoes that.
@@ -76,12 +78,22 @@ impl Spec {
             9..=11 => Shape::Interlock { at_most: rng.bool().then(|| rng.usize(1..=3)), anyone: rng.bool() },
             _ => Shape::Gathered { within: short + Span::millis(20), ordered: rng.bool() },
         };
-        let spec = Self { number, scope, shared: rng.bool(), keyed: rng.bool(), b, a, c, shape };
+        let spec = Self { number, scope, zone: None, shared: rng.bool(), keyed: rng.bool(), b, a, c, shape };
         match shape {
             Shape::Deadline(_) | Shape::NotBefore(_) => Self { shared: false, keyed: false, ..spec },
             Shape::Gathered { .. } => Self { shared: true, keyed: true, b: MEMBER, ..spec },
             Shape::Interlock { at_most: Some(_), .. } if rng.bool() => Self { a: b, ..spec },
             _ => spec,
+        }
+    }
+
+    /// The same rule, over a changing set.
+    fn roaming(self, rng: &mut Rng) -> Self {
+        match self.shape {
+            Shape::Gathered { .. } => {
+                Self { zone: Some(rng.u32(..2)), scope: self.scope[..2].to_vec(), ..self }
+            }
+            _ => Self { zone: Some(rng.u32(..2)), scope: (0..ACTORS).collect(), ..self },
         }
     }
 
@@ -129,7 +141,10 @@ impl Spec {
         if self.keyed {
             writeln!(body, "key = 'key'").unwrap();
         }
-        let scope: Vec<_> = self.scope.iter().map(|n| format!("a{n}")).collect();
+        let scope: Vec<_> = match self.zone {
+            Some(zone) => vec![ZONES[zone as usize].into()],
+            None => self.scope.iter().map(|n| format!("a{n}")).collect(),
+        };
         format!("[[synchronizer]]\nname = 'r{number}'\nscope = {scope:?}\n[[synchronizer.{form}]]\n{body}\n")
     }
 }
@@ -139,10 +154,11 @@ pub(crate) fn text(specs: &[Spec]) -> String {
 }
 
 /// Draws rules until the checks have accepted a few together.
-pub(crate) fn draw(rng: &mut Rng, first_number: u32) -> (Vec<Spec>, Rules) {
+pub(crate) fn draw(rng: &mut Rng, first_number: u32, roaming: bool) -> (Vec<Spec>, Rules) {
     let (mut specs, wanted) = (Vec::new(), rng.usize(1..=6));
     loop {
-        specs.push(Spec::draw(rng, first_number + specs.len() as u32));
+        let spec = Spec::draw(rng, first_number + specs.len() as u32);
+        specs.push(if roaming && rng.u8(..4) > 0 { spec.roaming(rng) } else { spec });
         match tidegate_rules::compile(&text(&specs), &cluster(), &catalogue()) {
             Ok(compiled) if specs.len() == wanted => return (specs, compiled.rules),
             Ok(_) => {}

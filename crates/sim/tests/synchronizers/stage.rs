@@ -1,6 +1,9 @@
 //! Eight actors on six nodes that do nothing but remember which of their turns counted.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+};
 
 use tidegate_proto::*;
 use tidegate_rules::{ActorTypeInfo, Catalogue, KindInfo};
@@ -14,11 +17,20 @@ pub(crate) const SAFETY: [&str; 2] = ["S", "T"];
 pub(crate) const MEMBER: &str = "M";
 /// Sent by demands. Its note is the number of the rule.
 pub(crate) const ALARM: &str = "Alarm";
+/// Make an actor join or leave the zone that their key names.
+pub(crate) const JOIN: &str = "Join";
+pub(crate) const LEAVE: &str = "Leave";
+/// Changing sets, which any actor may join.
+pub(crate) const ZONES: [&str; 2] = ["quay", "yard"];
 /// Makes an actor publish its turns.
 pub(crate) const CONFESS: &str = "Confess";
 
 pub(crate) fn actor(number: u32) -> ActorId {
     ActorId { shard: ShardId(number % NODES), slot: number / NODES }
+}
+
+pub(crate) fn founds(zone: u32, number: u32) -> bool {
+    number % NODES / 3 == zone
 }
 
 pub(crate) fn letter(to: u32, kind: &str, note: u32, key: u32) -> Letter {
@@ -34,7 +46,16 @@ pub(crate) fn cluster() -> Cluster {
         actors: (0..ACTORS).filter(|n| n % NODES == home).map(spec).collect(),
     };
     let node = |n| NodeSpec { name: format!("node-{n}"), zone: format!("zone-{}", n / 3), domain: None };
+    let zone = |zone: u32| {
+        let sorted = |wanted: &dyn Fn(&u32) -> bool| {
+            Vec::from_iter(BTreeSet::from_iter((0..ACTORS).filter(wanted).map(actor)))
+        };
+        let (founders, candidates) = (sorted(&|&n| founds(zone, n)), sorted(&|_| true));
+        let (name, keepers) = (ZONES[zone as usize].into(), vec![ShardId(3 * zone)]);
+        (SetId(zone), ChangingSet { name, founders, candidates, keepers })
+    };
     Cluster {
+        changing_sets: (0..2).map(zone).collect(),
         nodes: (0..NODES).map(node).collect(),
         shards: (0..NODES).map(shard).collect(),
         ..Cluster::default()
@@ -67,6 +88,8 @@ pub(crate) struct Run {
     pub(crate) key: u32,
     pub(crate) started: Span,
     pub(crate) ended: Span,
+    /// Whether its actor was in each zone. The judge fills it in, where it can be sure.
+    pub(crate) inside: [Option<bool>; 2],
 }
 
 #[derive(Default)]
@@ -120,8 +143,13 @@ struct Player {
 
 impl Live for Player {
     fn run(&mut self, input: Input<'_>, turn: &mut Turn<'_>) -> Result<(), String> {
+        let joined;
         let (kind, payload) = match input {
             Input::Message { kind, payload, .. } => (kind, payload),
+            Input::Timer { kind: JOINED, payload } => {
+                joined = postcard::to_stdvec(&(u32::MAX, u32::from(payload[0]))).unwrap();
+                (JOINED, &joined[..])
+            }
             // A demand promises to send its alarm. That has a minute, which only a blackout can use up.
             Input::Report(Report {
                 kind,
@@ -146,10 +174,21 @@ impl Live for Player {
             return Ok(());
         }
         let (note, key) = postcard::from_bytes(payload).unwrap();
+        if [JOIN, LEAVE].map(name_hash).contains(&kind.0) {
+            turn.set_membership(SetId(key), kind.0 == name_hash(JOIN));
+        }
         let started = self.stage.true_clock.now();
         turn.clock().spend(Span::micros(20 + i64::from(note % 8) * 40));
         self.counted.push(runs.all.len());
-        runs.all.push(Run { actor, kind, note, key, started, ended: self.stage.true_clock.now() });
+        runs.all.push(Run {
+            actor,
+            kind,
+            note,
+            key,
+            started,
+            ended: self.stage.true_clock.now(),
+            inside: [None; 2],
+        });
         Ok(())
     }
 

@@ -425,8 +425,9 @@ fn a_failed_broadcast_gives_its_message_back() {
 fn what_cannot_follow_a_changing_set_is_rejected() {
     let error =
         |entries: &str, rules| format!("{:?}", deploy(entries, rules, Confirmed::default()).err().unwrap());
-    let rule = r#"synchronizer = [{ name = "r", scope = ["quay"], deadline = [{ message = "cross", within = "1s" }] }]"#;
-    assert!(error(ENTRIES, rule).contains("which a rule cannot follow"));
+    let rule = r#"synchronizer = [{ name = "r", scope = ["carrier"],
+                                    deadline = [{ message = { kind = "cross", from = "quay" }, within = "1s" }] }]"#;
+    assert!(error(ENTRIES, rule).contains("can only be a scope"));
     let endpoint = format!("{ENTRIES}\nendpoint = [{{ name = \"horn\", from = [\"quay\"] }}]");
     assert!(error(&endpoint, "").contains("change"));
     let empty = ENTRIES.replace(r#"members = ["carrier"], zone = "quay""#, "members = []");

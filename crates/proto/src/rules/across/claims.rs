@@ -126,6 +126,12 @@ impl Claims {
         }
     }
 
+    /// Whether the message has a claim, and for just these.
+    pub(crate) fn is_for(&self, message: u64, touches: &[Touch]) -> bool {
+        let claim = self.claims.get(&message);
+        claim.is_some_and(|claim| claim.keepers.iter().flat_map(|(_, touches)| touches).eq(touches))
+    }
+
     /// The messages that have had all their passes for a while.
     pub(crate) fn idle(&self, now: Fast) -> Vec<u64> {
         let idle =

@@ -126,8 +126,7 @@ impl Keeper {
                 if let Some(loan) = loans.get(&pass) {
                     let changes =
                         used.map(|used| rules.record(cells, &loan.touches, &loan.timing(used, present)));
-                    out.extend(changes.into_iter().flatten().map(Action::Change));
-                    out.push(Action::Loan(pass, None));
+                    out.push(Action::TakeBack(pass, changes.unwrap_or_default()));
                     self.borrowers.remove(&loan.claim);
                     for cell in cells_of(&loan.touches) {
                         self.lent.remove(cell);
@@ -190,7 +189,7 @@ impl Keeper {
         self.remove(claim);
         self.note(&loan);
         let offer = loan.offer(pass);
-        out.extend([Action::Loan(pass, Some(Box::new(loan))), offer]);
+        out.extend([Action::Lend(pass, Box::new(loan)), offer]);
         true
     }
 

@@ -111,8 +111,9 @@ pub(crate) enum Action {
     Insist(ShardId, Word),
     /// Say it once all that has been logged so far is committed.
     Vouch(ShardId, Word),
-    Change(Change),
-    Loan(Serial, Option<Box<Loan>>),
+    Lend(Serial, Box<Loan>),
+    /// The end of a loan and what its turn did to the cells, which count together or not at all.
+    TakeBack(Serial, Vec<Change>),
     Use(Serial, Option<Timing>),
     Held(u64, Reason),
     /// The message has its passes.
@@ -121,11 +122,10 @@ pub(crate) enum Action {
 }
 
 impl Action {
-    /// No less than it adds to the log.
+    /// The room that it needs in the open entry.
     pub(crate) fn bytes(&self) -> usize {
         match self {
-            Self::Change(change) => change.bytes(),
-            Self::Loan(_, loan) => OVERHEAD + serialized_size(loan).unwrap_or(0),
+            Self::Lend(_, loan) => OVERHEAD + serialized_size(loan).unwrap_or(0),
             Self::Use(..) | Self::Join(..) => OVERHEAD,
             _ => 0,
         }

@@ -1,0 +1,184 @@
+//! A shard's cells, in buckets so small that nothing done on the node's own thread grows with their number.
+//!
+//! A copy for a snapshot shares the buckets. The table grows and shrinks a bucket at a time (linear hashing).
+//! Each bucket notes when its first cell is due, so a new leader has no index to build.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
+
+use super::{Cell, CellKey};
+use crate::{Fast, group::scatter};
+
+/// The table has a bucket for about this many cells.
+const LOAD: usize = 64;
+/// One look for due cells ends once it has found this many, or has been through this many buckets.
+const DUE_SLICE: usize = 512;
+
+#[derive(Clone, Debug, Default)]
+pub struct Cells {
+    buckets: Vec<Bucket>,
+    len: usize,
+    /// Where the next look for due cells starts.
+    cursor: usize,
+}
+
+#[derive(Clone, Debug)]
+struct Bucket {
+    rows: Arc<FxHashMap<CellKey, Cell>>,
+    /// None of them is due before this.
+    due: Fast,
+}
+
+impl Default for Bucket {
+    fn default() -> Self {
+        Self { rows: Arc::default(), due: Fast::NEVER }
+    }
+}
+
+impl Cells {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    pub fn get(&self, key: &CellKey) -> Option<&Cell> {
+        self.buckets.get(self.home(key))?.rows.get(key)
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &CellKey> {
+        self.buckets.iter().flat_map(|bucket| bucket.rows.keys())
+    }
+
+    /// Gives back what was there.
+    pub fn put(&mut self, key: CellKey, cell: Option<Cell>) -> Option<Cell> {
+        if self.len >= LOAD * self.buckets.len() {
+            self.split();
+        } else if self.len < LOAD / 2 * (self.buckets.len() - 1) {
+            let last = self.buckets.pop().expect("there are several");
+            self.spread(last);
+        }
+        let (adds, old) = (cell.is_some(), self.place(key, cell));
+        self.len = self.len + usize::from(adds) - usize::from(old.is_some());
+        old
+    }
+
+    /// Some of the cells that are due. Each must then be [`put`](Self::put) again, or it may never come up.
+    pub fn take_due(&mut self, now: Fast) -> Vec<CellKey> {
+        let (mut found, mut opened) = (Vec::new(), 0);
+        for _ in 0..self.buckets.len() {
+            self.cursor = if self.cursor + 1 < self.buckets.len() { self.cursor + 1 } else { 0 };
+            let bucket = &mut self.buckets[self.cursor];
+            if now < bucket.due {
+                continue;
+            }
+            bucket.due = Fast::NEVER;
+            for (key, cell) in bucket.rows.iter() {
+                if cell.due() <= now {
+                    found.push(key.clone());
+                } else {
+                    bucket.due = bucket.due.min(cell.due());
+                }
+            }
+            opened += 1;
+            if found.len().max(opened) >= DUE_SLICE {
+                break;
+            }
+        }
+        found
+    }
+
+    fn home(&self, key: &CellKey) -> usize {
+        let (count, span) = (self.buckets.len(), self.buckets.len().next_power_of_two());
+        if count <= 1 {
+            return 0;
+        }
+        let at = scatter(key, span as u64) as usize;
+        if at < count { at } else { at - span / 2 }
+    }
+
+    fn place(&mut self, key: CellKey, cell: Option<Cell>) -> Option<Cell> {
+        let at = self.home(&key);
+        let Bucket { rows, due } = &mut self.buckets[at];
+        let Some(cell) = cell else { return Arc::make_mut(rows).remove(&key) };
+        *due = cell.due().min(*due);
+        Arc::make_mut(rows).insert(key, cell)
+    }
+
+    /// Adds a bucket, and moves there the cells that belong to it.
+    fn split(&mut self) {
+        let new = self.buckets.len();
+        self.buckets.push(Bucket::default());
+        if let Some(level) = new.checked_ilog2() {
+            let parent = std::mem::take(&mut self.buckets[new - (1 << level)]);
+            self.spread(parent);
+        }
+    }
+
+    fn spread(&mut self, bucket: Bucket) {
+        Arc::unwrap_or_clone(bucket.rows).into_iter().for_each(|(key, cell)| _ = self.place(key, Some(cell)));
+    }
+}
+
+/// As one map.
+impl Serialize for Cells {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(Some(self.len))?;
+        let mut rows = self.buckets.iter().flat_map(|bucket| bucket.rows.iter());
+        rows.try_for_each(|(key, cell)| map.serialize_entry(key, cell))?;
+        map.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Cells {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (rows, mut cells) = (FxHashMap::deserialize(deserializer)?, Self::default());
+        cells.buckets.resize_with(rows.len().div_ceil(LOAD), Bucket::default);
+        cells.len = rows.len();
+        cells.spread(Bucket { rows: Arc::new(rows), due: Fast::NEVER });
+        Ok(cells)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{ShardId, rules::RuleId};
+
+    fn key(number: u32) -> CellKey {
+        CellKey { shard: ShardId(0), slot: number % 3, rule: RuleId(7), key: number.to_string().into() }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(16))]
+        #[test]
+        fn it_is_a_map_that_finds_what_is_due(steps in prop::collection::vec((0u32..3000, 0i64..1000), 0..4000)) {
+            let (mut cells, mut model) = (Cells::default(), BTreeMap::new());
+            for (number, due) in steps {
+                let cell = Cell::due_at(Fast(due));
+                prop_assert_eq!(cells.put(key(number), Some(cell.clone())), model.insert(key(number), cell));
+            }
+            let (copy, whole) = (cells.clone(), model.clone());
+            for now in (0..=1000).step_by(250).map(Fast) {
+                while let due @ [_, ..] = &cells.take_due(now)[..] {
+                    for key in due {
+                        prop_assert_eq!(cells.put(key.clone(), None), model.remove(key).filter(|cell| cell.due() <= now));
+                    }
+                }
+                prop_assert!(model.iter().all(|(key, cell)| cell.due() > now && cells.get(key) == Some(cell)));
+                prop_assert_eq!(cells.len(), model.len());
+            }
+            prop_assert!(cells.buckets.len() <= 2);
+            let read: Cells = postcard::from_bytes(&postcard::to_stdvec(&copy).unwrap()).unwrap();
+            prop_assert!(read.len() == whole.len() && whole.iter().all(|(key, cell)| read.get(key) == Some(cell)));
+        }
+    }
+}

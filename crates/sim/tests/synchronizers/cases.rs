@@ -1,0 +1,209 @@
+//! Moments and sizes that random trials do not reach.
+
+use tidegate_proto::*;
+
+use crate::{Trial, stage::*};
+
+const YARD: u32 = 1;
+/// It starts in the quay, with its leader on node 1.
+const ROVER: u32 = 1;
+/// They start in the yard.
+const LOCALS: [u32; 2] = [3, 4];
+
+fn under(seed: u64, scope: &str, rules: impl IntoIterator<Item = impl AsRef<str>>) -> Trial {
+    let text =
+        |(n, rule): (usize, &str)| format!("[[synchronizer]]\nname = 'r{n}'\nscope = {scope}\n{rule}\n");
+    let file: String = rules.into_iter().enumerate().map(|(n, rule)| text((n, rule.as_ref()))).collect();
+    Trial::new(seed, tidegate_rules::compile(&file, &cluster(), &catalogue()).unwrap().rules)
+}
+
+impl Trial {
+    /// Each from a sender of its own. Returns the note of the first.
+    fn post(&mut self, actors: &[u32], kind: &str, key: u32, (release, deadline): (i64, i64)) -> usize {
+        let (note, client) = (self.sent.len(), self.clients[0]);
+        let priority = if SAFETY.contains(&kind) { Priority::Safety } else { Priority::Control };
+        let (release, deadline) = (Span::millis(release), Span::millis(deadline));
+        let terms = Terms { priority, deadline, release, backdate: Span::ZERO, report_success: false };
+        let letters = (note as u32..).zip(actors).map(|(note, &actor)| letter(actor, kind, note, key));
+        let together = if actors.len() > 1 { Together::Atomic } else { Together::Independent };
+        let ticket =
+            self.world.with_client(client, |it, now| it.send(now, note as u32, letters, together, terms));
+        self.sent.extend(actors.iter().map(|_| self.world.now()));
+        self.tickets.extend(actors.iter().map(|_| (client, ticket)));
+        note
+    }
+
+    /// The rule that held it, if it was not delivered.
+    fn attempt(&mut self, actor: u32, kind: &str, key: u32) -> Option<String> {
+        let note = self.post(&[actor], kind, key, (0, 400));
+        self.world.run_for(Span::millis(500));
+        self.holder(note)
+    }
+
+    fn holder(&self, note: usize) -> Option<String> {
+        let mut why = match self.outcome(note) {
+            Outcome::Delivered(_) => return None,
+            Outcome::Missed(why) => why,
+            other => panic!("{other:?}"),
+        };
+        if let Reason::GroupAborted { why: inner, .. } = why {
+            why = *inner;
+        }
+        let Reason::Constraint { rule, .. } = why else { panic!("{why:?}") };
+        Some(rule.into())
+    }
+
+    fn go(&mut self, kind: &str) {
+        assert_eq!(self.attempt(ROVER, kind, YARD), None);
+        self.world.run_for(Span::secs(2));
+    }
+
+    /// The leaders of the rover and of the yard's first shard lose power, or every node does.
+    fn fail(&mut self, seed: u64) {
+        let nodes: Vec<_> = match seed % 3 {
+            0 => return,
+            1 => vec![NodeId(1), NodeId(3)],
+            _ => self.world.nodes().collect(),
+        };
+        nodes.iter().for_each(|&node| self.world.cut_power(node));
+        self.world.run_for(Span::millis(300));
+        nodes.iter().for_each(|&node| self.world.restart(node));
+        self.recover();
+    }
+}
+
+#[test]
+fn a_newcomer_is_judged_on_what_it_had_before_it_joined_and_a_leaver_is_let_go() {
+    for seed in 0..3 {
+        let mut trial = under(seed, "'yard'", ["interlock = { message = 'A', after = 'S', until = 'T' }"]);
+        assert_eq!([trial.attempt(ROVER, "S", 0), trial.attempt(ROVER, "A", 0)], [None, None]);
+        trial.go(JOIN);
+        trial.fail(seed);
+        assert_eq!(trial.attempt(ROVER, "A", 0).as_deref(), Some("r0/interlock"));
+        let waiting = trial.post(&[ROVER], "A", 0, (0, 2_000));
+        trial.go(LEAVE);
+        assert_eq!(trial.holder(waiting), None);
+    }
+}
+
+#[test]
+fn a_message_that_was_accepted_before_its_actor_joined_is_bound_too() {
+    let shared = "requires = { message = 'A', after = 'B', shared = true }";
+    let cases: [(_, &[u32], _); 5] = [
+        ("deadline = { message = 'A', within = '1s' }", &[ROVER], "r0/deadline"),
+        ("window = { message = 'A', not_before = '10s' }", &[ROVER], "r0/window"),
+        ("requires = { message = 'A', after = 'B' }", &[ROVER], "r0/requires"),
+        (shared, &[ROVER], "r0/requires"),
+        (shared, &[ROVER, 0], "r0/requires"),
+    ];
+    for (rule, actors, name) in cases {
+        for takeover in [false, true] {
+            let mut trial = under(0, "'yard'", [rule]);
+            let early = trial.post(actors, "A", 0, (3_000, 4_000));
+            trial.go(JOIN);
+            if takeover {
+                trial.world.kill(Peer::Node(NodeId(1)));
+            }
+            trial.world.run_for(Span::secs(2));
+            assert_eq!(trial.holder(early).as_deref(), Some(name), "{rule}");
+        }
+    }
+}
+
+#[test]
+fn a_claim_from_before_a_join_does_not_stand_for_the_new_zone_s_rule() {
+    let rule = |name, after| {
+        format!(
+            "[[synchronizer]]\nname = '{name}'\nscope = '{name}'\n\
+             requires = {{ message = 'A', after = '{after}', shared = true }}\n"
+        )
+    };
+    let rules = tidegate_rules::compile(&(rule("quay", "B") + &rule("yard", "C")), &cluster(), &catalogue());
+    let mut trial = Trial::new(0, rules.unwrap().rules);
+    let waiting = trial.post(&[ROVER], "A", 0, (0, 4_000));
+    trial.go(JOIN);
+    assert_eq!(trial.attempt(0, "B", 0), None);
+    trial.world.run_for(Span::secs(2));
+    assert_eq!(trial.holder(waiting).as_deref(), Some("yard/requires"));
+}
+
+#[test]
+fn only_members_take_places_and_one_that_has_left_can_free_its_own() {
+    let rule = "interlock = { message = 'A', after = 'A', until = 'B', at_most = 1, shared = true }";
+    for seed in 0..3 {
+        let mut trial = under(seed, "'yard'", [rule]);
+        let passes = [(ROVER, "A"), (LOCALS[0], "A"), (ROVER, "A"), (LOCALS[0], "B")];
+        passes.into_iter().for_each(|(actor, kind)| assert_eq!(trial.attempt(actor, kind, 0), None));
+        trial.go(JOIN);
+        assert_eq!(trial.attempt(ROVER, "A", 0), None);
+        trial.go(LEAVE);
+        trial.fail(seed);
+        assert_eq!(trial.attempt(LOCALS[1], "A", 0).as_deref(), Some("r0/interlock"));
+        assert_eq!([trial.attempt(ROVER, "B", 0), trial.attempt(LOCALS[1], "A", 0)], [None, None]);
+    }
+}
+
+#[test]
+fn a_watchdog_watches_members_and_its_alarm_goes_to_the_members_of_the_moment() {
+    let rule = "demand = { after = 'A', expect = 'A', within = '100ms', otherwise = \
+                { send = 'Alarm', with = { note = 0 }, to = 'yard', deadline = '1s' } }";
+    let mut trial = under(0, "'yard'", [rule]);
+    for step in [JOIN, LEAVE] {
+        trial.attempt(ROVER, "A", 0);
+        trial.go(step);
+    }
+    trial.attempt(ROVER, "A", 0);
+    let alarms = trial.finish().into_iter().filter(|run| run.kind.0 == name_hash(ALARM));
+    let mut told: Vec<_> = alarms.map(|run| run.actor).collect();
+    told.sort_unstable();
+    assert_eq!(told, [ROVER, 3, 4, 5]);
+}
+
+fn interlocks(count: usize, after: &str, until: &str, shared: bool) -> Vec<String> {
+    let kept = if shared { ", shared = true, kept_by = 'a3'" } else { "" };
+    let rule = format!("{{ message = 'A', after = '{after}', until = '{until}', paired_by = 'key'{kept} }}");
+    vec![format!("interlock = {rule}"); count]
+}
+
+/// Each turn logs the whole memory of each rule, so a batch of them can outgrow an envelope.
+#[test]
+fn a_burst_of_stops_at_one_actor_with_full_interlocks_is_delivered() {
+    let mut trial = under(0, "'a0'", interlocks(3, "S", "T", false));
+    for key in 0..800 {
+        trial.send(0, "S", u32::MAX - key, Span::secs(5));
+    }
+    trial.world.run_for(Span::secs(4));
+    assert_eq!(trial.finish().len(), 800);
+}
+
+/// Sixteen interlocks with this many holders take more than an envelope.
+#[test]
+fn what_rules_remember_of_one_turn_counts_with_it_however_large_it_is() {
+    const HOLDERS: u32 = 650;
+    let ways: [(_, _, _, &[u32]); 4] = [
+        ("S", "T", false, &[0]),
+        ("B", "C", false, &[0]),
+        ("B", "C", false, &[0, 1]),
+        ("B", "C", true, &[0]),
+    ];
+    for (after, until, shared, actors) in ways {
+        let mut trial = under(0, "'a0'", interlocks(16, after, until, shared));
+        for key in 0..HOLDERS {
+            trial.post(if key < HOLDERS - 20 { &[0] } else { actors }, after, u32::MAX - key, (0, 5_000));
+            trial.world.run_for(Span::millis(if shared { 10 } else { 4 }));
+            if key == HOLDERS - 10 {
+                trial.world.kill(Peer::Node(NodeId(if shared { 3 } else { 0 })));
+            }
+        }
+        trial.world.run_for(Span::secs(2));
+        (0..trial.sent.len()).for_each(|note| assert_eq!(trial.holder(note), None));
+        for key in 0..HOLDERS {
+            if key == HOLDERS - 1 {
+                assert!(trial.attempt(0, "A", 0).is_some(), "a holder was forgotten");
+            }
+            trial.post(&[0], until, u32::MAX - key, (0, 5_000));
+            trial.world.run_for(Span::millis(if shared { 10 } else { 4 }));
+        }
+        assert_eq!(trial.attempt(0, "A", 0), None);
+    }
+}
