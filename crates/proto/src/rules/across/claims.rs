@@ -31,7 +31,7 @@ struct Claim {
     /// A keeper whose gate was closed. Its pass only tells that it is worth starting again, since
     /// holding others meanwhile could block the very message that would open it.
     watching: Option<usize>,
-    /// When the last pass came, and the earliest of their limits.
+    /// When it was made or its last pass came, and the earliest of their limits.
     since: Fast,
     until: Fast,
     repeat_at: Fast,
@@ -195,9 +195,11 @@ impl Claims {
             ToClaimant::Returned { pass } if uses.contains_key(&pass) => out.push(Action::Use(pass, None)),
             ToClaimant::Returned { .. } => {}
             ToClaimant::Join { claim, mut seat } => {
-                let Some((message, _)) = self.find(claim) else { return };
+                let Some((message, &mut Claim { since, .. })) = self.find(claim) else { return };
                 self.take(message);
                 seat.formed = present.ours.before(present.theirs.since(seat.formed));
+                // A cold link leaves much doubt about its age, but the group cannot be older than this claim.
+                seat.formed.fast = seat.formed.fast.max(since);
                 out.push(Action::Join(message, seat));
             }
         }
