@@ -87,7 +87,9 @@ def summary(reports: list[Table]) -> str:
             f"others failed {sum(it['valid'] - it['on_time'] for it in rest)} of {sum(it['valid'] for it in rest)}",
             f"takeovers {sum(report['counters']['takeovers'] for report in reports)}",
             f"datagrams {mean('datagrams_per_message'):.3f}",
-            f"cores {mean('cores'):.1f}",
+            f"MB sent {statistics.mean(report['counters'].get('sent_bytes', 0) for report in reports) / 1e6:.0f}",
+            f"cores {mean('cores'):.2f}",
+            f"median and busiest node {mean('median_node_cores'):.3f}, {mean('max_node_cores'):.3f}",
             f"MB {mean('peak_node_rss_mb'):.0f}",
             f"violations {sum(sum(report['violations'].values()) for report in reports)}",
         ]
