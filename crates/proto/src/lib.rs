@@ -24,7 +24,6 @@ mod program;
 mod rations;
 #[doc(hidden)]
 pub mod replication;
-mod rerun;
 pub mod rules;
 mod screen;
 mod sets;

@@ -164,11 +164,6 @@ impl Leading<'_> {
                 message.take_if(|_| inbox.get(seq).is_none_or(Slot::is_done));
             }
         }
-        for op in open.ops.iter_mut().filter(|_| *crate::rerun::ENABLED) {
-            if let Op::Send { posts, .. } = op {
-                posts.iter_mut().for_each(|(_, outgoing)| outgoing.message.payload = Default::default());
-            }
-        }
         let changes_seats = open.ops.iter().any(|op| matches!(op, Op::Seats(_)));
         let mut record = Record { changes_seats, now: self.now, ops: std::mem::take(&mut open.ops) };
         let mut bytes = Vec::with_capacity(std::mem::take(&mut open.bytes));

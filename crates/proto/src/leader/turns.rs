@@ -200,33 +200,7 @@ impl Leading<'_> {
         unit: &mut Unit,
     ) -> Option<()> {
         let (slot, part, round) = (seat.actor.slot, job.part(), job.round_of(turns[0].item));
-        let mut inputs = Vec::new();
-        if *crate::rerun::ENABLED && seat.delta.is_some() {
-            use crate::rerun::Logged;
-            seat.delta = Some(crate::state::Delta::between(&[], &[], &mut Vec::new()));
-            for turn in turns {
-                let TurnEnd::Ran { started, .. } = turn.end else { continue };
-                let input = match &turn.cause {
-                    Cause::Start => Logged::Start,
-                    Cause::Timer { kind, payload, .. } => {
-                        Logged::Timer { kind: *kind, payload: payload.clone() }
-                    }
-                    Cause::Report(_) => continue,
-                    Cause::Message { from, inbound } => {
-                        let (id, _) = self.leader.agenda.get(turn.item)?.message()?;
-                        if self.state.inbox.item(id.stream, id.seq)?.index() < self.index() {
-                            Logged::Accepted(id)
-                        } else {
-                            let (kind, payload) = (inbound.message.kind, inbound.message.payload.clone());
-                            Logged::Message { from: *from, kind, payload }
-                        }
-                    }
-                };
-                inputs.push((self.leader.timeline.at(started).fast, input));
-            }
-        }
         let state = Op::State {
-            inputs,
             slot,
             part,
             delta: seat.delta.take()?,

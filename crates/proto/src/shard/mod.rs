@@ -44,7 +44,6 @@ pub(crate) struct Shard {
     snapshots: Snapshots,
     steward: Steward,
     chores_at: Instant,
-    rerun: crate::rerun::Actors,
 }
 
 impl Shard {
@@ -73,7 +72,6 @@ impl Shard {
             snapshots: Snapshots::new(stored),
             steward: Steward::new(now, spec.members),
             chores_at: now,
-            rerun: Default::default(),
         };
         shard.note_logged_seats();
         shard.replica.allow_founding(false);
@@ -153,9 +151,6 @@ impl Shard {
     /// The first half of a step: acts on what has arrived or come due.
     pub(crate) fn work(&mut self, host: &mut Host) {
         self.tend_state(host.net.now());
-        if !self.state.to_rerun.is_empty() {
-            self.rerun.run(self.id, &*host.program, &mut self.state.to_rerun);
-        }
         self.replica.adopt_committed_seats();
         self.settle(host, Lane::Prompt);
         if !self.replica.is_seated() {

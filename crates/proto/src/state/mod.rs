@@ -184,8 +184,6 @@ pub(crate) struct State {
     /// Only its order matters, so it is never undone and may differ between replicas.
     #[serde(deserialize_with = "counted")]
     counter: u64,
-    #[serde(skip)]
-    pub to_rerun: Vec<crate::rerun::Pending>,
 }
 
 impl State {
@@ -256,7 +254,6 @@ impl State {
             places,
             rolls,
             counter: _,
-            to_rerun: _,
         } = self;
         [
             time,
@@ -326,23 +323,7 @@ impl State {
             Op::Forget { stream } => self.inbox.remove(index, stream),
             Op::ForgetOutbox { stream } => self.forget_outbox(index, stream),
             Op::Fence { channel, fence } => self.fences.set(index, channel, fence),
-            Op::State { slot, part, ref delta, tickets, ref whole, ref inputs } => {
-                for (now, input) in inputs.iter().filter(|_| whole.is_none()) {
-                    use crate::rerun::{Logged, Pending};
-                    let input = match input {
-                        Logged::Accepted(id) => match self.inbox.item(id.stream, id.seq) {
-                            Some(Slot::Pending { inbound, .. }) => Logged::Message {
-                                from: id.stream.party.address(inbound.message.sender),
-                                kind: inbound.message.kind,
-                                payload: inbound.message.payload.clone(),
-                            },
-                            _ => continue,
-                        },
-                        input => input.clone(),
-                    };
-                    let actor_type = self.actor_type(slot);
-                    self.to_rerun.push(Pending { slot, actor_type, part, now: *now, input });
-                }
+            Op::State { slot, part, ref delta, tickets, ref whole } => {
                 let actor = self.actor(index, slot)?;
                 let saved = &mut actor.saved[part as usize];
                 match whole {

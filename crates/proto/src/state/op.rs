@@ -68,7 +68,6 @@ pub(crate) enum Op {
         tickets: u64,
         #[serde(skip)]
         whole: Option<Blob>,
-        inputs: Vec<(crate::Fast, crate::rerun::Logged)>,
     },
     Started {
         slot: u32,
@@ -192,9 +191,7 @@ impl Op {
                 Self::Reject { status: outcome, .. }
                 | Self::Decide { status: outcome, .. }
                 | Self::Settle { status: outcome, .. } => status(outcome),
-                Self::State { delta, inputs, .. } => {
-                    delta.bytes() + postcard::experimental::serialized_size(inputs).unwrap_or(0)
-                }
+                Self::State { delta, .. } => delta.bytes(),
                 Self::Send { posts, .. } => {
                     posts.iter().map(|(_, outgoing)| outgoing.message.bytes() + 16).sum()
                 }

@@ -249,12 +249,7 @@ impl Builder {
         let Cluster { nodes, shards, .. } = &mut self.cluster;
         *self.shards.entry((home, pool)).or_insert_with(|| {
             let zone = &self.zones[&nodes[home.0 as usize].zone];
-            let mut members = placement::replicas(self.placement, nodes, zone, home);
-            if std::env::var_os("TIDEGATE_SPREAD").is_some() && zone.len() >= 5 {
-                let at = zone.iter().position(|&node| node == home).expect("it is in its zone");
-                let steps = if pool == Pool::Equipment { [0, 1, 2] } else { [0, 3, 4] };
-                members = steps.map(|step| zone[(at + step) % zone.len()]);
-            }
+            let members = placement::replicas(self.placement, nodes, zone, home);
             shards.push(ShardSpec { pool, members, actors: Vec::new() });
             ShardId(shards.len() as u32 - 1)
         })
