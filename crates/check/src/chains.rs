@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
+use tidegate_scenario::Kind;
 
 use crate::{
     Author, Chain, Event, MessageId, Nanos, Packed, Part, Plan, Record, Run, STALL, Violation,
@@ -20,6 +21,8 @@ pub(crate) struct Dossier {
     pub(crate) counted: Vec<Vec<Packed>>,
     /// Turns of its messages that do not count.
     pub(crate) undone: Vec<Packed>,
+    /// When its own turns as a member of a group ended, whether they count or not.
+    pub(crate) group_turns: Vec<Nanos>,
 }
 
 /// An actor's answer at the end.
@@ -47,6 +50,7 @@ struct Sorted {
     /// A client's own records all count, so they need no copying.
     of_clients: Vec<(u32, Vec<Packed>)>,
     undone: Vec<(u32, Packed)>,
+    group_turns: Vec<(u32, Nanos)>,
     confirmations: Vec<(MessageId, Range<Nanos>)>,
     stalls: Vec<(Host, Range<Nanos>)>,
     findings: Findings,
@@ -104,6 +108,9 @@ impl Evidence {
             }
             for (sender, record) in sorted.undone {
                 self.by_sender[sender as usize].undone.push(record);
+            }
+            for (actor, ended) in sorted.group_turns {
+                self.by_sender[actor as usize].group_turns.push(ended);
             }
             self.confirmations.extend(sorted.confirmations);
             self.stalls.extend(sorted.stalls);
@@ -218,6 +225,9 @@ impl Sorted {
                         || format!("{} ran {message:?}, which nobody sent", plan.roster.name(actor));
                     return self.findings.add(Violation::FalseOutcome, example);
                 };
+                if matches!(plan.traffic(message).kind, Kind::Group { .. } | Kind::Sequence { .. }) {
+                    self.group_turns.push((actor, at + took));
+                }
                 if !counts {
                     return self.undone.push((sender, *packed));
                 }

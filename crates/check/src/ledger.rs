@@ -62,6 +62,8 @@ pub(crate) struct Ledger {
     pub(crate) hand_overs: FxHashMap<MessageId, Vec<(Nanos, u32)>>,
     /// Into `entries`, by stream and number.
     index: FxHashMap<u32, Vec<u32>>,
+    /// When the sender's own turns as a member of a group ended. Sorted.
+    group_turns: Vec<Nanos>,
 }
 
 impl Ledger {
@@ -73,6 +75,8 @@ impl Ledger {
             records
         };
         let (mut ledger, records) = rayon::join(|| Self::planned(plan, sender), sorted);
+        ledger.group_turns = dossier.group_turns;
+        ledger.group_turns.sort_unstable();
         let mut tickets = FxHashMap::default();
         let mut by_ticket = Vec::new();
         let mut stray = |record: &Record| {
@@ -88,9 +92,9 @@ impl Ledger {
             }
         }
         for record in by_ticket {
-            let Event::TicketReport { ticket, target, outcome } = record.event else { continue };
+            let Event::TicketReport { ticket, target, outcome, waited_us } = record.event else { continue };
             let entered = tickets.get(&ticket).and_then(|&message| {
-                let event = Event::Report { message, target, outcome, accepted: false, waited_us: 0 };
+                let event = Event::Report { message, target, outcome, accepted: false, waited_us };
                 ledger.enter(plan, &Record { event, ..record })
             });
             entered.unwrap_or_else(|| stray(&record));
@@ -133,6 +137,13 @@ impl Ledger {
         messages.binary_search_by_key(&target, |message| message.target).ok().map(|at| &mut messages[at])
     }
 
+    /// When a report that an actor took at `at` was in its mailbox. The runtime's word for how long a group
+    /// held the actor counts only as far back as the actor's last turn in one.
+    fn in_mailbox(&self, at: Nanos, held_us: u32) -> Nanos {
+        let earlier = &self.group_turns[..self.group_turns.partition_point(|&ended| ended <= at)];
+        earlier.last().map_or(at, |&ended| ended.max(at - Nanos::from(held_us) * 1000))
+    }
+
     /// `None` if the record fits nothing in the plan.
     fn enter(&mut self, plan: &Plan, record: &Record) -> Option<()> {
         let at = record.at;
@@ -149,16 +160,20 @@ impl Ledger {
                 message.has_second_turn |= other.is_some();
             }
             (Event::Report { message: id, target, outcome, accepted, waited_us }, author) => {
-                self.message(id, target)?.enter_report(at, outcome, accepted, waited_us);
-                let is_group = matches!(plan.traffic(id).kind, Kind::Group { .. } | Kind::Sequence { .. });
-                // An actor gets one report for a whole group.
+                let times = (self.in_mailbox(at, waited_us), at);
+                self.message(id, target)?.enter_report(times, outcome, accepted, waited_us);
+                let is_group = matches!(
+                    plan.traffic(id).kind,
+                    Kind::Group { gathered: false, .. } | Kind::Sequence { .. }
+                );
+                // An actor gets one report for a whole group of its own.
                 if is_group && matches!(author, Author::Actor(..)) {
                     let others = self.messages_of(id)?.iter_mut().filter(|other| other.target != target);
                     let outcome = match outcome {
                         Outcome::Delivered { .. } => Outcome::Delivered { ago_us: 0 },
                         failure => failure,
                     };
-                    others.for_each(|other| other.enter_report(at, outcome, accepted, waited_us));
+                    others.for_each(|other| other.enter_report(times, outcome, accepted, waited_us));
                 }
             }
             (Event::HandOver { message, crane, stamp, .. }, _) => {
@@ -187,8 +202,14 @@ impl Message {
         self.receipt.map(|it| if is_client { Nanos::from(it.waited_us) * 1000 } else { it.at - due })
     }
 
-    fn enter_report(&mut self, at: Nanos, outcome: Outcome, accepted: bool, waited_us: u32) {
-        self.first_report = Some(self.first_report.map_or(at, |first| first.min(at)));
+    fn enter_report(
+        &mut self,
+        (arrived, at): (Nanos, Nanos),
+        outcome: Outcome,
+        accepted: bool,
+        waited_us: u32,
+    ) {
+        self.first_report = Some(self.first_report.map_or(arrived, |first| first.min(arrived)));
         self.accepted |= accepted;
         match outcome {
             Outcome::Delivered { ago_us } => {

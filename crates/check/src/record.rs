@@ -65,10 +65,11 @@ pub enum Event {
     Sent { first: u64, count: u32, stalled_us: u32 },
     /// Names the message of later [`Event::TicketReport`]s.
     Ticket { ticket: u64, message: MessageId },
-    /// Only a client knows `accepted`, and `waited_us`: the time since it was due, on its own clock.
+    /// Only a client knows `accepted`. Its `waited_us` is the time since the message was due, on its own
+    /// clock. An actor's is how long the report lay in its mailbox while a group held the actor.
     Report { message: MessageId, target: u32, outcome: Outcome, accepted: bool, waited_us: u32 },
     /// A report that does not give the message back.
-    TicketReport { ticket: u64, target: u32, outcome: Outcome },
+    TicketReport { ticket: u64, target: u32, outcome: Outcome, waited_us: u32 },
     /// A crane's command reached the endpoint, no earlier than [`Record::at`]. `turn` is the place in
     /// the crane's chain, and `stamp` the stamp, of the turn that sent it.
     HandOver { message: MessageId, crane: u32, turn: u32, stamp: u32 },
@@ -184,9 +185,9 @@ impl Record {
                 let (flags, number) = outcome.pack();
                 (4, flags | u8::from(accepted) << 2, target, message.0, pair(number, waited_us))
             }
-            Event::TicketReport { ticket, target, outcome } => {
+            Event::TicketReport { ticket, target, outcome, waited_us } => {
                 let (flags, number) = outcome.pack();
-                (5, flags, target, ticket, number.into())
+                (5, flags, target, ticket, pair(number, waited_us))
             }
             Event::HandOver { message, crane, turn, stamp } => (6, 0, crane, message.0, pair(turn, stamp)),
             Event::Head { actor, body, latch, intact } => {
@@ -257,7 +258,12 @@ impl Packed {
                 let (outcome, accepted) = (Outcome::unpack(flags, low)?, flags & 4 != 0);
                 Event::Report { message, target: index, outcome, accepted, waited_us: high }
             }
-            5 => Event::TicketReport { ticket: first, target: index, outcome: Outcome::unpack(flags, low)? },
+            5 => Event::TicketReport {
+                ticket: first,
+                target: index,
+                outcome: Outcome::unpack(flags, low)?,
+                waited_us: high,
+            },
             6 => Event::HandOver { message, crane: index, turn: low, stamp: high },
             7 => {
                 let (body, latch) = (Chain::from_bits(first), Chain::from_bits(second));

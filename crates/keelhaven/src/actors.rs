@@ -8,7 +8,7 @@ use tidegate::{
     Actor, ActorDef, Address, App, Context, Failure, Handle, HandleSafety, Handled, Message, Report,
     SafetyContext, Terms, Timer, Turn, secs,
 };
-use tidegate_check::{Author, Chain, Cursor, Event, Moves, Nanos, Part, Record, STALL, Schedule};
+use tidegate_check::{Author, Chain, Cursor, Event, Moves, Nanos, Part, Record, STALL, Schedule, nanos};
 use tidegate_scenario::{Arrival, Kind, Priority, Sender, Target, Traffic};
 
 use crate::{
@@ -178,11 +178,12 @@ impl<const ROLE: usize> Actor for Worker<ROLE> {
             return Ok(());
         };
         let (me, at, target, ticket) = (site.number(cx.id()), site.now(), site.number(to), report.ticket.0);
+        let waited_us = micros(nanos(report.held));
         let Some(message) = report.message::<Order>().map(|order| order.id()) else {
-            self.record(site, me, at, Event::TicketReport { ticket, target, outcome });
+            self.record(site, me, at, Event::TicketReport { ticket, target, outcome, waited_us });
             return Ok(());
         };
-        self.record(site, me, at, Event::Report { message, target, outcome, accepted: false, waited_us: 0 });
+        self.record(site, me, at, Event::Report { message, target, outcome, accepted: false, waited_us });
         if !report.outcome.is_final() {
             self.record(site, me, at, Event::Ticket { ticket, message });
         }

@@ -1,6 +1,6 @@
 //! The terminal's cluster description and its synchronizers.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
 
 use tidegate::{
     Layout,
@@ -80,11 +80,18 @@ fn configured(wanted: &scenario::Cluster) -> layout::Plan {
 }
 
 pub(crate) fn rules(scenario: &Scenario) -> String {
-    let twistlock = |(index, traffic): (usize, &scenario::Traffic)| {
-        let Kind::Lift { fresh, .. } = traffic.kind else { return None };
-        let (lift, confirmation) = (Order::name(index, false), Order::name(index, true));
-        Some(format!(
-            r#"[[synchronizer]]
+    let rule = |(index, traffic): (usize, &scenario::Traffic)| match traffic.kind {
+        Kind::Lift { fresh, .. } => Some(twistlock(index, fresh)),
+        Kind::Group { members, gathered: true, .. } => Some(gathering(index, traffic, members)),
+        _ => None,
+    };
+    scenario.traffic.iter().enumerate().filter_map(rule).collect::<Vec<_>>().join("\n")
+}
+
+fn twistlock(index: usize, fresh: Duration) -> String {
+    let (lift, confirmation) = (Order::name(index, false), Order::name(index, true));
+    format!(
+        r#"[[synchronizer]]
 name = "twistlock-{index}"
 scope = ["crane"]
 
@@ -95,8 +102,28 @@ key = "container"
 within = "{}ns"
 once = true
 "#,
-            fresh.as_nanos()
-        ))
+        fresh.as_nanos()
+    )
+}
+
+fn gathering(index: usize, traffic: &scenario::Traffic, members: u32) -> String {
+    let scope: &[_] = match traffic.to {
+        Target::Carrier => &["carrier"],
+        Target::Crane => &["crane"],
+        Target::Planner => &["planner"],
+        Target::Equipment => &["carrier", "crane"],
     };
-    scenario.traffic.iter().enumerate().filter_map(twistlock).collect::<Vec<_>>().join("\n")
+    let members = vec![Order::name(index, false); members as usize];
+    format!(
+        r#"[[synchronizer]]
+name = "together-{index}"
+scope = {scope:?}
+
+[[synchronizer.atomic]]
+members = {members:?}
+key = "container"
+within = "{}ns"
+"#,
+        traffic.deadline.as_nanos()
+    )
 }

@@ -148,6 +148,11 @@ impl Dispatch {
                     sent(outlet.each(set, &order, terms)?, zone.len());
                 }
             }
+            Kind::Group { gathered: true, .. } => {
+                for &member in &targets {
+                    sent(outlet.one(site.address(member), &order, terms)?, 1);
+                }
+            }
             Kind::Group { .. } => sent(outlet.together(join(Group::atomic()), terms)?, targets.len()),
             Kind::Sequence { .. } => sent(outlet.together(join(Group::ordered()), terms)?, targets.len()),
         }

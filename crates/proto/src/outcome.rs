@@ -115,4 +115,6 @@ pub struct Report {
     pub outcome: Outcome,
     /// The message itself, unless it was delivered or accepted.
     pub payload: Option<crate::Blob>,
+    /// How long it lay in an actor's mailbox while an undecided group held that actor.
+    pub held: Span,
 }

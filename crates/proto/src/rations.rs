@@ -70,7 +70,8 @@ impl Batch {
             let shed = Effect::Shed { to, kind, terms, retry_after: rations.retry_after };
             let Effect::Send { letter, .. } = std::mem::replace(&mut effects[sent], shed) else { continue };
             let outcome = Outcome::Refused(Reason::Overloaded { retry_after: rations.retry_after });
-            let report = Report { ticket, to, kind, outcome, payload: Some(letter.payload) };
+            let report =
+                Report { ticket, to, kind, outcome, payload: Some(letter.payload), held: Span::ZERO };
             let (started, first) = (*now, effects.len());
             let mut turn = Turn {
                 actor: seat.actor,

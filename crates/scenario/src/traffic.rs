@@ -51,10 +51,11 @@ pub enum Kind {
         gap_ns: (i64, i64),
         unconfirmed: f64,
     },
-    /// Over at least `span` nodes.
+    /// Over at least `span` nodes. If `gathered`, its messages are sent singly, and a rule makes the group.
     Group {
         members: u32,
         span: u32,
+        gathered: bool,
         release: Duration,
     },
     Sequence {
@@ -181,6 +182,7 @@ pub(crate) struct TrafficTable {
     unconfirmed: Option<Share>,
     members: Option<u32>,
     span: Option<u32>,
+    gathered: Option<bool>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -305,7 +307,17 @@ impl TrafficTable {
                     "span",
                     format!("must be at most {most}, given the members and nodes"),
                 )?;
-                (Kind::Group { members, span, release }, &["members", "span", "release"])
+                let gathered = self.gathered.unwrap_or(false);
+                let can_gather = members > 1 && self.priority != Priority::Safety;
+                require(
+                    !gathered || can_gather,
+                    "gathered",
+                    "needs two members, and a priority below safety",
+                )?;
+                (
+                    Kind::Group { members, span, gathered, release },
+                    &["members", "span", "gathered", "release"],
+                )
             }
             KindName::Sequence => (Kind::Sequence { members: members()?, release }, &["members", "release"]),
         };
@@ -317,6 +329,7 @@ impl TrafficTable {
             ("unconfirmed", self.unconfirmed.is_some()),
             ("members", self.members.is_some()),
             ("span", self.span.is_some()),
+            ("gathered", self.gathered.is_some()),
         ];
         only_keys(&given, keys, &format!("a {}", kind.name())).map(|()| kind)
     }

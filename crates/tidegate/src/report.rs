@@ -1,5 +1,7 @@
 //! What comes back to a sender: outcomes, and commands for clients.
 
+use std::time::Duration;
+
 use tidegate_proto::{
     self as proto, ActorId, Address, Blob, Instant, Kind, Outcome, Priority, Reason, Ticket,
 };
@@ -20,6 +22,8 @@ pub struct Report {
     pub kind: Kind,
     /// What became of it.
     pub outcome: Outcome,
+    /// How long it lay in an actor's mailbox because the actor was waiting for a group's verdict.
+    pub held: Duration,
     payload: Option<Blob>,
 }
 
@@ -44,8 +48,8 @@ impl Report {
 }
 
 impl From<proto::Report> for Report {
-    fn from(proto::Report { ticket, to, kind, outcome, payload }: proto::Report) -> Self {
-        Self { ticket, to, kind, outcome, payload }
+    fn from(proto::Report { ticket, to, kind, outcome, payload, held }: proto::Report) -> Self {
+        Self { ticket, to, kind, outcome, held: held.to_duration(), payload }
     }
 }
 

@@ -164,7 +164,7 @@ fn a_report_is_found_through_its_ticket() {
     drill.report(message, MISSED, due + 100 * MS);
     let draft = *drill.find(is_report(message));
     let Event::Report { target, outcome, .. } = draft.event else { unreachable!() };
-    drill.find(is_report(message)).event = Event::TicketReport { ticket: 8, target, outcome };
+    drill.find(is_report(message)).event = Event::TicketReport { ticket: 8, target, outcome, waited_us: 0 };
     drill.drafts.push(Draft { at: due, event: Event::Ticket { ticket: 8, message }, ..draft });
     assert!(drill.verdict().examples[&FalseOutcome][0].contains("reported as failed"));
     drill.remove(is_turn(message));
@@ -212,6 +212,34 @@ fn an_actor_is_excused_only_while_its_own_shard_may_lack_a_leader_or_a_quorum() 
     assert_eq!(late_with(&[(Effect::Kill, 0, 2000 * MS)]), 1, "long since taken over");
     assert_eq!(late_with(&[(Effect::Kill, 0, 2000 * MS), (Effect::Pause, 1, 2000 * MS)]), 0, "no quorum");
     assert_eq!(late_with(&[(Effect::ClockStep { by_ns: 1 }, 0, 0)]), 1);
+}
+
+#[test]
+fn an_actor_s_report_may_lie_in_its_mailbox_only_while_a_group_holds_it() {
+    // The report is taken 200 ms after its message was due, and is promised in the mailbox by 150 ms.
+    let late_with = |held_ms: u32, group_turn_ms: Option<Nanos>| {
+        let mut drill = Drill::new();
+        let (id, due) = quiet_position(&drill);
+        drill.fail(id, MISSED, due + 200 * MS);
+        let report = drill.find(is_report(id));
+        let (Event::Report { waited_us, .. }, author) = (&mut report.event, report.author) else {
+            unreachable!()
+        };
+        *waited_us = held_ms * 1000;
+        let is_own_group_turn = |plan: &Plan, draft: &Draft| {
+            let in_group = |id| ["group", "sequence"].contains(&plan.traffic(id).name.as_str());
+            draft.author == author
+                && matches!(draft.event, Event::Delivery { message, .. } if in_group(message))
+        };
+        let turn = *drill.drafts.iter().find(|draft| is_own_group_turn(&drill.plan, draft)).unwrap();
+        drill.drafts.retain(|draft| !is_own_group_turn(&drill.plan, draft));
+        drill.drafts.extend(group_turn_ms.map(|at| Draft { at: due + at * MS, counts: false, ..turn }));
+        drill.verdict().violations[&LateReport]
+    };
+    assert_eq!(late_with(70, Some(120)), 0);
+    assert_eq!(late_with(20, Some(120)), 1, "it was logged late");
+    assert_eq!(late_with(70, Some(180)), 1, "the group came too late to explain it");
+    assert_eq!(late_with(70, None), 1, "it was in no group");
 }
 
 #[test]

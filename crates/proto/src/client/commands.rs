@@ -194,7 +194,7 @@ impl Commands {
             }
         };
         let (sender, target, slack) = (message.sender, message.target, message.expires() - now.fast);
-        let inbound = Arc::new(Inbound { message, priority: id.stream.track.priority() });
+        let inbound = Arc::new(Inbound { message, priority: id.stream.track.priority(), waitlisted: false });
         inbox.items.push_back(Slot::Pending { inbound: inbound.clone(), arrival: 0, index: 0 });
         if self
             .fences

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    EndpointId, Moment, Report, Ticket,
+    EndpointId, Moment, Report, Span, Ticket,
     sets::as_written,
     stream::{Flight, MessageId, Status, StreamKey},
 };
@@ -54,6 +54,6 @@ impl Flight {
         let failed = !matches!(status, Status::Accepted | Status::Delivered { .. });
         let (kind, payload) = as_written(self.message.kind, &self.message.payload, failed);
         let to = stream.party.address(self.message.target);
-        Report { ticket: self.ticket, to, kind, outcome: status.outcome(now), payload }
+        Report { ticket: self.ticket, to, kind, outcome: status.outcome(now), payload, held: Span::ZERO }
     }
 }

@@ -233,6 +233,7 @@ impl Client {
     fn refuse(&mut self, ticket: Ticket, Letter { to, kind, payload }: Letter, reason: Reason) {
         let (kind, payload) = as_written(kind, &payload, true);
         self.events.queue.push_back(ClientEvent::Report(Report {
+            held: Span::ZERO,
             ticket,
             to,
             kind,

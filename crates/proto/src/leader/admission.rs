@@ -26,7 +26,7 @@ const MODEST_MESSAGES_MAX: usize = 16;
 /// From admission to the start of a turn, with nothing in the way.
 const START_UP: Span = Span::micros(300);
 /// From the release of a group to its verdict, with room for one round that has to be repeated.
-const VERDICT_WAIT: Span = Span::millis(30);
+pub(super) const VERDICT_WAIT: Span = Span::millis(30);
 /// Arrivals handled in one step, so that the node soon looks at its safety socket again.
 const SLICE: usize = 384;
 /// Likewise for each safety stream in one pass, whatever the others have used.
@@ -154,8 +154,11 @@ impl Leading<'_> {
         for &(track, seq) in overtaken {
             self.fence(MessageId { stream: StreamKey { track, ..id.stream }, seq }, &message);
         }
-        let op =
-            Op::Admit { stream: id.stream, messages: vec![Some(Arc::new(Inbound { message, priority }))] };
+        let waitlisted = priority != Priority::Safety && self.may_wait_for_verdict(&message);
+        let op = Op::Admit {
+            stream: id.stream,
+            messages: vec![Some(Arc::new(Inbound { message, priority, waitlisted }))],
+        };
         let small = op.bytes() <= UNIT_BYTES_MAX;
         if small {
             self.log(op);

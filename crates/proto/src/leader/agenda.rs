@@ -61,13 +61,15 @@ pub(super) struct Item {
     pub ran: Option<(Moment, Moment)>,
     /// What rules remember of that turn is being logged with it.
     pub remembered: bool,
+    /// For a report, how long a group has kept its actor from taking it.
+    pub held: Span,
     /// Where its cost is booked.
     bucket: Option<Fast>,
 }
 
 impl Item {
     pub(super) fn new(slot: u32, part: Part, work: Work, cost: Span, due: Fast) -> Self {
-        let (previous, next, held_by, ran, remembered, bucket) = Default::default();
+        let (previous, next, held_by, ran, remembered, held, bucket) = Default::default();
         Self {
             slot,
             part,
@@ -80,6 +82,7 @@ impl Item {
             held_by,
             ran,
             remembered,
+            held,
             bucket,
         }
     }

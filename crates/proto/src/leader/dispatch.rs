@@ -288,6 +288,7 @@ impl Leading<'_> {
                     kind: notice.kind,
                     outcome,
                     payload,
+                    held: self.leader.agenda.get(number)?.held,
                 }))
             }
         };

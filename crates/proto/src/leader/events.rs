@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// How soon an actor should see an outcome, or have its first turn.
-const NOTICE_WITHIN: Span = Span::millis(5);
+pub(super) const NOTICE_WITHIN: Span = Span::millis(5);
 
 impl Leading<'_> {
     /// Opens the term, and takes on all that earlier leaders left unfinished.
@@ -128,8 +128,9 @@ impl Leading<'_> {
     }
 
     pub(super) fn expire(&mut self, number: u64) {
-        let held_by = self.leader.agenda.get_mut(number).and_then(|item| item.held_by.take());
-        self.miss(number, held_by.map_or(Reason::Expired, |reason| *reason));
+        if let Some(status) = self.leader.agenda.get(number).map(|item| self.lapse_of(item)) {
+            self.end(number, status);
+        }
     }
 
     pub(super) fn miss(&mut self, number: u64, reason: Reason) {
@@ -185,8 +186,11 @@ impl Leading<'_> {
         let Some(item) = self.leader.agenda.remove(arrival) else { return };
         let Some((_, inbound)) = item.message() else { return };
         let (message, delivered) = (&inbound.message, matches!(status, Status::Delivered { .. }));
-        let counts =
-            if delivered { &mut self.host.counters.delivered } else { &mut self.host.counters.missed };
+        let counts = match status {
+            Status::Delivered { .. } => &mut self.host.counters.delivered,
+            Status::Refused(_) => &mut self.host.counters.refused,
+            _ => &mut self.host.counters.missed,
+        };
         counts[inbound.priority as usize] += 1;
         if !delivered || item.part == Part::Latch {
             self.note_decided(arrival, &item, status);

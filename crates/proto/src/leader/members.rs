@@ -65,10 +65,12 @@ impl Leading<'_> {
             in_the_way_since: None,
         });
         members.items.push(number);
+        self.occupancy(message.target).members.push(number);
     }
 
     pub(super) fn leave_group(&mut self, id: MessageId, message: &Message, number: u64, status: &Status) {
         let Some((group, _)) = group_of(id, message) else { return };
+        self.occupancy(message.target).members.retain(|&item| item != number);
         if let Some(members) = self.leader.groups.get_mut(&group) {
             members.items.retain(|&item| item != number);
             if members.items.is_empty() {
@@ -272,6 +274,9 @@ impl Leading<'_> {
             };
             let (slot, Some((id, inbound))) = (item.slot, item.message()) else { continue };
             let expires = self.leader.timeline.when_fast(inbound.message.expires());
+            if let Some((_, since)) = item.ran {
+                self.note_held(slot, since.fast);
+            }
             self.log_deliveries(vec![Op::Resolve { id, counts }], counts.then_some(number).as_slice());
             if !counts {
                 self.leader.agenda.put_back(self.now.fast, number);

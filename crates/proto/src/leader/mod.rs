@@ -25,6 +25,7 @@ mod sets;
 mod tempo;
 mod turns;
 mod upkeep;
+mod waits;
 mod workers;
 
 use std::collections::{BTreeSet, VecDeque};

@@ -74,6 +74,8 @@ pub(super) struct Occupancy {
     pub stops: Vec<u64>,
     /// When a safety turn was first dispatched beside the ordinary job that has it.
     pub stopped_at: Option<Instant>,
+    /// Its items that are members of groups.
+    pub members: Vec<u64>,
     /// The group whose verdict it waits for.
     pub provisional: Option<GroupId>,
     /// This many more turns run one to a job, to find one that hangs.

@@ -60,7 +60,7 @@ fn is_hand_over(run: &Run) -> bool {
     match &run.status {
         Status::Accepted | Status::Delivered { .. } => true,
         Status::Refused(why) | Status::Missed(why) => matches!(**why, Reason::Expired | Reason::Superseded),
-        Status::Unconfirmed { .. } => false,
+        Status::Unconfirmed { .. } | Status::Waitlisted => false,
     }
 }
 

@@ -433,12 +433,16 @@ impl State {
         else {
             return;
         };
-        let (mut message, priority) = (inbound.message.clone(), inbound.priority);
+        let (mut message, priority, waitlisted) =
+            (inbound.message.clone(), inbound.priority, inbound.waitlisted);
         let closes = membership.began(message.sent).fast + membership.deadline;
         message.deadline = message.deadline.min(closes - message.sent.fast);
         message.group = Some(Box::new(*membership));
-        let slot =
-            Slot::Pending { inbound: Arc::new(Inbound { message, priority }), arrival, index: admitted };
+        let slot = Slot::Pending {
+            inbound: Arc::new(Inbound { message, priority, waitlisted }),
+            arrival,
+            index: admitted,
+        };
         self.inbox.edit(index, id.stream).replace(id.seq, slot);
         events.emit(|| Event::Joined { id });
     }

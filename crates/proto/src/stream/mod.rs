@@ -168,10 +168,17 @@ impl Message {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Status {
     Accepted,
-    Delivered { from: Fast, until: Slow },
+    Delivered {
+        from: Fast,
+        until: Slow,
+    },
     Refused(Arc<Reason>),
     Missed(Arc<Reason>),
-    Unconfirmed { last: bool },
+    Unconfirmed {
+        last: bool,
+    },
+    /// In the receiver's log, but not accepted. It only keeps the stream from sending it again.
+    Waitlisted,
 }
 
 impl Status {
@@ -187,7 +194,7 @@ impl Status {
     }
 
     pub(crate) fn is_final(&self) -> bool {
-        !matches!(self, Self::Accepted | Self::Unconfirmed { last: false })
+        !matches!(self, Self::Accepted | Self::Waitlisted | Self::Unconfirmed { last: false })
     }
 
     pub(crate) fn outcome(&self, now: Moment) -> Outcome {
@@ -199,6 +206,7 @@ impl Status {
             Self::Refused(reason) => Outcome::Refused((**reason).clone()),
             Self::Missed(reason) => Outcome::Missed((**reason).clone()),
             Self::Unconfirmed { last } => Outcome::Unconfirmed { last: *last },
+            Self::Waitlisted => Outcome::Unconfirmed { last: false },
         }
     }
 

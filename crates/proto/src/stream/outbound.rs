@@ -237,7 +237,7 @@ impl Outbound {
                 let news = if run.status.is_final() {
                     flight.told != Told::Final
                 } else {
-                    !flight.answered && flight.told == Told::Nothing
+                    !flight.answered && flight.told == Told::Nothing && run.status != Status::Waitlisted
                 };
                 flight.answered = true;
                 if news && !forgotten {

@@ -2,16 +2,37 @@
 
 use std::{ops::Range, sync::Arc};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use super::{Message, Status};
 use crate::{Priority, net::frame::Run, state::Window};
 
 /// An accepted message, with its terms as the rules left them.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, PartialEq)]
 pub(crate) struct Inbound {
     pub message: Message,
     pub priority: Priority,
+    /// It may have to wait for a group's verdict until too late, so it is promised nothing.
+    pub waitlisted: bool,
+}
+
+/// Stored in the priority's byte.
+const WAITLISTED: u8 = 4;
+
+impl Serialize for Inbound {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (&self.message, self.priority as u8 | if self.waitlisted { WAITLISTED } else { 0 })
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Inbound {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (message, byte) = <(Message, u8)>::deserialize(deserializer)?;
+        let priority = Priority::ALL.get(usize::from(byte & !WAITLISTED));
+        let priority = *priority.ok_or_else(|| D::Error::custom("no such priority"))?;
+        Ok(Self { message, priority, waitlisted: byte & WAITLISTED != 0 })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +64,7 @@ impl Slot {
 pub(crate) fn runs(window: &Window<Slot>, range: Range<u64>, index: u64, out: &mut Vec<Run>) {
     for (seq, slot) in window.range(range).filter(|(_, slot)| slot.index() <= index) {
         let status = match slot {
+            Slot::Pending { inbound, .. } if inbound.waitlisted => &Status::Waitlisted,
             Slot::Pending { .. } => &Status::Accepted,
             Slot::Done { status, .. } => status,
         };

@@ -196,3 +196,44 @@ fn a_message_with_no_time_to_wait_for_its_sender_s_group_is_refused_and_not_miss
         }
     });
 }
+
+/// The group needs about 60 ms, since its members are slow and run one after another.
+#[test]
+fn a_message_that_a_slow_group_may_hold_up_is_never_accepted_and_then_missed() {
+    in_lab(|lab| {
+        let (mut refused, mut delivered) = (0, 0);
+        for (deadline, from_itself) in
+            (35..130).step_by(7).flat_map(|deadline| [(deadline, true), (deadline, false)])
+        {
+            let letters = (0..6).map(|home| lab.work(carrier(home, 0), ms(8), ms(8))).collect();
+            let group = lab.send_all(letters, Together::Ordered, control(300));
+            let other = lab.add_client(Grant::everything());
+            lab.run_for(ms(if from_itself { 0 } else { 15 }));
+            let behind = lab.note(carrier(0, 0));
+            let sender = if from_itself { lab.client } else { other };
+            let ticket = World::send(lab, sender, [behind], Together::Independent, control(deadline));
+            lab.run_for(ms(300));
+            let reports = lab.journal(sender).reports.clone();
+            let mut outcomes =
+                reports.iter().filter(|(_, it)| it.ticket == ticket).map(|(_, it)| &it.outcome);
+            match outcomes.clone().next_back() {
+                Some(Outcome::Delivered(_)) => delivered += 1,
+                Some(Outcome::Refused(_)) if outcomes.all(|it| *it != Outcome::Accepted) => refused += 1,
+                _ => panic!("{deadline} ms: {reports:?}"),
+            }
+            lab.expect_delivered(&group);
+        }
+        assert!(refused >= 4 && delivered >= 4, "{refused} refused, {delivered} delivered");
+    });
+}
+
+#[test]
+fn a_message_that_outlasts_a_group_is_accepted_behind_it() {
+    in_lab(|lab| {
+        let letters = members(lab, &[0, 1, 4]);
+        lab.send_all(letters, Together::Atomic, window(100, 150));
+        let behind = lab.send_note(carrier(0, 0), control(200));
+        lab.await_acceptance(&behind);
+        lab.expect_delivered(&behind);
+    });
+}

@@ -159,6 +159,29 @@ fn a_watchdog_watches_members_and_its_alarm_goes_to_the_members_of_the_moment() 
     assert_eq!(told, [ROVER, 3, 4, 5]);
 }
 
+#[test]
+fn a_message_that_missed_behind_a_held_one_names_the_rule() {
+    let mut trial = under(0, "'a0'", ["requires = { message = 'A', after = 'B' }"]);
+    let (client, deadline) = (trial.clients[0], Span::millis(100));
+    let terms = Terms {
+        priority: Priority::Control,
+        deadline,
+        release: Span::ZERO,
+        backdate: Span::ZERO,
+        report_success: false,
+    };
+    trial.world.send(
+        client,
+        [letter(0, "A", 0, 0)],
+        Together::Independent,
+        Terms { deadline: deadline * 2, ..terms },
+    );
+    let behind = trial.world.send(client, [letter(0, "C", 1, 0)], Together::Independent, terms);
+    trial.tickets.push((client, behind));
+    trial.world.run_for(deadline * 3);
+    assert_eq!(trial.holder(0).as_deref(), Some("r0/requires"));
+}
+
 fn interlocks(count: usize, after: &str, until: &str, shared: bool) -> Vec<String> {
     let kept = if shared { ", shared = true, kept_by = 'a3'" } else { "" };
     let rule = format!("{{ message = 'A', after = '{after}', until = '{until}', paired_by = 'key'{kept} }}");

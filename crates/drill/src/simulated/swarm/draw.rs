@@ -110,6 +110,11 @@ fn kinds(rng: &mut Rng, in_storm: bool) -> Vec<(&'static str, u32, String)> {
                 60,
                 table("group", "client", "planner", "normal", 100, "members = 3; zipf = 1.0"),
             ),
+            (
+                "gathered",
+                30,
+                table("group", "planner", "carrier", "control", 150, "members = 3; gathered = true"),
+            ),
             ("large", 4, table("message", "planner", "planner", "bulk", 400, "bytes = [20000, 600000]")),
             (
                 "flood",
