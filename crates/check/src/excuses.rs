@@ -124,7 +124,12 @@ fn in_zone<'a>(plan: &Plan, run: &'a Run, zone: u32) -> impl Iterator<Item = &'a
 /// When a shard of this zone may have had no leader, no quorum, or no time for its mailboxes.
 fn upsets(plan: &Plan, run: &Run, zone: u32) -> Vec<Range<Nanos>> {
     let nodes = plan.scenario.nodes_of(zone);
-    let upsets_nodes = |it: &&FaultEvent| !matches!(it.effect, Effect::ClockStep { .. } | Effect::KillClient);
+    let upsets_nodes = |it: &&FaultEvent| {
+        !matches!(
+            it.effect,
+            Effect::ClockStep { .. } | Effect::KillClient | Effect::Add | Effect::Move { .. }
+        )
+    };
     let faults: Vec<_> = in_zone(plan, run, zone).filter(upsets_nodes).collect();
     let mut periods = Vec::new();
     for fault in &faults {
