@@ -3,7 +3,7 @@
 //! A note counts once its entry is committed. A leader that wakes from a pause finds messages expired which
 //! its successor has delivered, and must not report those.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use rustc_hash::FxHashSet;
 
@@ -12,10 +12,10 @@ use super::{
     agenda::{Item, Stage},
 };
 use crate::{
-    Address, Fast, Kind, Part, Priority, Reason, Span, Terms,
+    Address, Fast, Instant, Kind, Part, Priority, Reason, Span, Terms,
     net::frame::Submit,
     observe::{Failure, Fate, Hold, Route, Trace},
-    stream::{Message, MessageId, Party, Slot, Status},
+    stream::{Message, MessageId, Party, Slot, Status, StreamKey},
 };
 
 /// Beyond this many uncommitted failures, a further one is only counted with the last of its sort.
@@ -114,8 +114,13 @@ impl Leading<'_> {
     }
 
     /// Stops that the last leader ran and could not commit are the slow ones, so its successor times them.
-    /// Their entries do not carry them; the frames that this node was watching do.
-    pub(crate) fn note_inherited(&mut self, waiting: &[Submit]) {
+    /// Their entries do not carry them; the frames that this node was watching do. One that it vouched for
+    /// in time was finished then, however long the takeover took.
+    pub(crate) fn note_inherited(
+        &mut self,
+        waiting: &[Submit],
+        vouchings: &[(StreamKey, Range<u64>, Instant)],
+    ) {
         let mut timed = FxHashSet::default();
         for submit in waiting.iter().filter(|submit| submit.stream.track.is_safety()) {
             let stream = submit.stream.at_receiver();
@@ -126,6 +131,14 @@ impl Leading<'_> {
                     Some(Slot::Done { status: Status::Delivered { .. }, index }) if *index > self.replica.committed());
                 if is_inherited && timed.insert(id) {
                     let sent = self.now.before(theirs.since(item.message.sent));
+                    let vouched =
+                        vouchings.iter().find(|(of, range, _)| *of == stream && range.contains(&seq));
+                    let took =
+                        vouched.map(|&(.., at)| self.now.fast - sent.fast - (self.host.net.now() - at));
+                    if let Some(took) = took.filter(|&took| took <= item.message.deadline) {
+                        self.host.observer.stops.record(took);
+                        continue;
+                    }
                     let message = Message { sent, ..item.message.clone() };
                     let (route, trace) = (
                         Some(self.inbound_route(id, &message)),

@@ -340,7 +340,7 @@ impl Shard {
         });
         host.note(Happening::TookLead { shard: self.id, cause });
         host.net.learn_leader(Party::Shard(self.id), Some(leadership));
-        let waiting = self.vigil.take_waiting();
+        let (vouchings, waiting) = (self.vigil.vouchings(), self.vigil.take_waiting());
         let lane = if waiting.iter().any(|submit| submit.stream.track.is_safety()) {
             Lane::Safety
         } else {
@@ -350,7 +350,7 @@ impl Shard {
             leading.begin(lane);
             // Nothing may be said on the strength of older entries until one of this term commits.
             leading.seal();
-            leading.note_inherited(&waiting);
+            leading.note_inherited(&waiting, &vouchings);
             waiting
                 .into_iter()
                 .for_each(|submit| leading.handle(Peer::Node(leadership.node), Frame::Submit(submit)));

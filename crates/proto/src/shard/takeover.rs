@@ -35,6 +35,8 @@ struct Watch {
     expires: Instant,
     forwarded: bool,
     vouched: bool,
+    /// In any term.
+    first_vouched: Option<Instant>,
 }
 
 /// How far the log has got with some messages.
@@ -137,6 +139,21 @@ impl Vigil {
         now - self.bid_at < STALLED_AFTER
     }
 
+    /// When this follower vouched for these messages. A sender that went on asking had no second voucher.
+    pub(super) fn vouchings(&self) -> Vec<(StreamKey, Range<u64>, Instant)> {
+        let repeats = |stream| {
+            self.watches
+                .iter()
+                .filter(|it| it.submit.stream == stream && it.submit.path == Path::Again)
+                .count()
+        };
+        let vouching = |Watch { submit, first_vouched, .. }: &Watch| {
+            let at = first_vouched.filter(|_| repeats(submit.stream) < 2)?;
+            Some((submit.stream.at_receiver(), submit.range(), at))
+        };
+        self.watches.iter().filter_map(vouching).collect()
+    }
+
     pub(super) fn take_waiting(&mut self) -> Vec<Submit> {
         self.wake = Instant::NEVER;
         self.watches.drain(..).map(|watch| watch.submit).collect()
@@ -182,7 +199,14 @@ impl Shard {
                 None => return,
             }
         }
-        self.vigil.watches.push(Watch { submit, since: now, expires, forwarded, vouched: false });
+        self.vigil.watches.push(Watch {
+            submit,
+            since: now,
+            expires,
+            forwarded,
+            vouched: false,
+            first_vouched: None,
+        });
     }
 
     pub(super) fn keep_vigil(&mut self, host: &mut Host) {
@@ -286,6 +310,7 @@ impl Shard {
             .filter(|&synced| !watch.vouched && self.is_decided(stream, range.clone(), synced))
         {
             watch.vouched = true;
+            watch.first_vouched.get_or_insert(now);
             self.answer(host, &watch.submit, range.clone(), Some(synced));
         }
         let delay = self.vigil.backed_off(self.takeover_delay(host));

@@ -115,6 +115,21 @@ fn a_stop_that_one_leader_ran_and_the_next_committed_is_timed() {
 }
 
 #[test]
+fn a_stop_that_vouchers_finished_is_not_called_late_after_a_slow_takeover() {
+    in_lab(|lab| {
+        let stop = lab.stop(carrier(0, 0));
+        let sent = lab.send(&stop, terms(Priority::Safety, 10));
+        assert!(lab.run_until(ms(10), |world| world.status(HOME).unwrap().counters.delivered[0] == 1));
+        lab.run_for(Span::micros(100));
+        lab.kill(node(0));
+        lab.expect_on_time(&sent);
+        let seen = [1, 2].map(|n| observation(lab, NodeId(n)));
+        assert!(seen.iter().all(|seen| seen.failures.is_empty()), "{seen:?}");
+        lab.restart(HOME);
+    });
+}
+
+#[test]
 fn a_flood_is_counted_exactly_and_hides_no_other_failure() {
     Lab::new(1, |_| {}).run(|lab| {
         let hurried = lab.send_note(carrier(0, 0), Terms { deadline: Span::micros(100), ..control(0) });
