@@ -47,7 +47,7 @@ pub(crate) struct Drill {
     #[command(flatten)]
     setup: Setup,
     /// Run in the seeded simulator, in virtual time, instead of on real processes
-    #[arg(long = "virtual", conflicts_with_all = ["live", "open"])]
+    #[arg(long = "virtual", conflicts_with_all = ["live", "open", "watched"])]
     is_virtual: bool,
     #[command(flatten)]
     live: Live,

@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use tidegate::observe::LiveOptions;
+use tidegate_drill::real::Show;
 
 #[derive(clap::Args)]
 pub(crate) struct Live {
@@ -12,11 +13,15 @@ pub(crate) struct Live {
     /// Serve the live page, and open it in a browser
     #[arg(long)]
     open: bool,
+    /// Serve the live page, and read it, every node's metrics and the status up to ten times a second
+    #[arg(long)]
+    watched: bool,
 }
 
 impl Live {
-    pub(crate) fn options(&self) -> Option<LiveOptions> {
+    pub(crate) fn options(&self) -> Option<Show> {
         let listen = self.live.flatten().unwrap_or((Ipv4Addr::LOCALHOST, 0).into());
-        (self.live.is_some() || self.open).then_some(LiveOptions { listen, open: self.open })
+        let show = Show { page: LiveOptions { listen, open: self.open }, onlookers: self.watched };
+        (self.live.is_some() || self.open || self.watched).then_some(show)
     }
 }

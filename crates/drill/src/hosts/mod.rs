@@ -105,6 +105,7 @@ pub fn run(scenario: &Scenario, seat: Seat, places: Places, result: &Path) -> Re
     }
 
     let stage = Stage {
+        serves_metrics: false,
         scenario: scenario.clone(),
         addresses: hosts.node_addresses(),
         keys,

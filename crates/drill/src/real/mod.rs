@@ -4,6 +4,7 @@ pub(crate) mod conductor;
 mod disks;
 pub(crate) mod fleet;
 mod loopback;
+mod onlookers;
 pub(crate) mod orders;
 pub(crate) mod party;
 mod process;
@@ -26,7 +27,10 @@ use tidegate_check::{Plan, Run};
 use tidegate_node::link::NodeKeys;
 use tidegate_scenario::Scenario;
 
-use self::{conductor::Conductor, fleet::Fleet, loopback::Block, orders::Stage, scratch::Scratch};
+use self::{
+    conductor::Conductor, fleet::Fleet, loopback::Block, onlookers::Onlookers, orders::Stage,
+    scratch::Scratch,
+};
 use crate::report::{Mode, Report};
 
 pub(crate) const SECOND: i64 = 1_000_000_000;
@@ -46,9 +50,17 @@ pub struct Places<'a> {
     pub record: Option<&'a Path>,
 }
 
+/// The live page of a drill.
+#[derive(Clone, Debug)]
+pub struct Show {
+    pub page: LiveOptions,
+    /// Whether the drill also reads the page, every node's metrics and the cluster's status all the time.
+    pub onlookers: bool,
+}
+
 /// Runs the scenario and checks it. The program that calls this must [`serve`] when it is started
 /// with [`PARTY_SUBCOMMAND`].
-pub fn run(scenario: &Scenario, places: Places, live: Option<LiveOptions>) -> Result<Report> {
+pub fn run(scenario: &Scenario, places: Places, show: Option<Show>) -> Result<Report> {
     let plan = Plan::new(scenario)?;
     places.record.map_or(Ok(()), scratch::ensure_unused)?;
     let data = Scratch::inside(places.data.unwrap_or(scratch::DISK.as_ref()))?;
@@ -60,11 +72,17 @@ pub fn run(scenario: &Scenario, places: Places, live: Option<LiveOptions>) -> Re
         keys: NodeKeys::generate(),
         data: data.path().into(),
         records: records.path().into(),
+        serves_metrics: show.as_ref().is_some_and(|show| show.onlookers),
     };
-    let page = live.map(|options| show(&stage, &options)).transpose()?;
+    let page = show.map(|show| anyhow::Ok(show.page.serve(watcher(&stage)?)?)).transpose()?;
+    let look_on = |page: &Server| {
+        anyhow::Ok(Onlookers::start(watcher(&stage)?, stage.addresses.clone(), page.address()))
+    };
+    let onlookers = page.as_ref().filter(|_| stage.serves_metrics).map(look_on).transpose()?;
     let fleet = Fleet::new(stage, &scenario.parties().collect::<Vec<_>>());
     let mut conductor = Conductor::new(fleet, Box::new(|_| Ok(())))?;
     let played = play(&mut conductor, &plan);
+    let watched = onlookers.map(Onlookers::finish);
     // So the page keeps its last picture of a running cluster.
     drop(page);
     conductor.fleet.stop();
@@ -78,14 +96,14 @@ pub fn run(scenario: &Scenario, places: Places, live: Option<LiveOptions>) -> Re
     let mode = Mode::Real { data_file_system: scratch::file_system(data.path())? };
     let mut report = Report::new(scenario, mode, verdict, &conductor.fleet.usage);
     report.crashes = std::mem::take(&mut conductor.fleet.crashes);
-    report.notes.extend(notes);
+    report.notes.extend(notes.into_iter().chain(watched));
     Ok(report)
 }
 
-fn show(stage: &Stage, options: &LiveOptions) -> Result<Server> {
+fn watcher(stage: &Stage) -> Result<Watcher> {
     let layout = keelhaven::layout(&stage.scenario, |node| stage.addresses[node as usize])?;
     let key = stage.keys.issue("live-page", Grant::everything())?;
-    Ok(options.serve(Watcher::start(&layout, key)?)?)
+    Ok(Watcher::start(&layout, key)?)
 }
 
 fn play(conductor: &mut Conductor, plan: &Plan) -> Result<(Run, Vec<String>)> {

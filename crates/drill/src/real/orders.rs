@@ -18,6 +18,8 @@ pub(crate) struct Stage {
     pub(crate) keys: NodeKeys,
     pub(crate) data: PathBuf,
     pub(crate) records: PathBuf,
+    /// Whether each node serves HTTP at its address.
+    pub(crate) serves_metrics: bool,
 }
 
 impl Stage {

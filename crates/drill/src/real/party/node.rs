@@ -5,7 +5,10 @@ use std::{sync::Arc, thread};
 use anyhow::Result;
 use keelhaven::Terminal;
 use signal_hook::{consts::SIGTERM, iterator::Signals};
-use tidegate::{Deployment, Layout};
+use tidegate::{
+    Deployment, Layout,
+    observe::{Server, serve_metrics},
+};
 use tidegate_node::{Error, Faults, NodeHandle, NodeSetup, run_node};
 use tidegate_proto::{NodeId, Role, ShardStatus};
 use tidegate_scenario::Effect;
@@ -23,6 +26,7 @@ pub(super) struct Node {
     handle: Arc<NodeHandle>,
     /// The whole layout and its first spare, until the spares are added.
     awaited: Option<(Layout, u32)>,
+    _metrics: Option<Server>,
 }
 
 pub(super) fn start(
@@ -46,7 +50,9 @@ pub(super) fn start(
     thread::spawn(move || terminations.forever().for_each(|_| _ = signalled.shutdown()));
     let watched = node.clone();
     thread::spawn(move || exit_with(&watched));
-    Ok(Node { handle: node, awaited: Some((terminal.layout().clone(), listed)) })
+    let serve = || serve_metrics(node.clone(), terminal.layout(), stage.addresses[id as usize]);
+    let _metrics = stage.serves_metrics.then(serve).transpose()?;
+    Ok(Node { _metrics, handle: node, awaited: Some((terminal.layout().clone(), listed)) })
 }
 
 /// Ends the process when the node stops.
