@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
@@ -16,7 +16,10 @@ test("the demo's pages", async (t) => {
   const args = ["--disable-background-networking", "--disable-component-update", "--disable-quic"];
   const browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args });
   const directory = mkdtempSync(`${tmpdir()}/tidegate-pages-`);
-  const demo = spawn(process.env.TIDEGATE, ["demo", "--live", "--html", `${directory}/report.html`], {
+  // Stands in for the desktop's opener, and notes what it was given.
+  writeFileSync(`${directory}/xdg-open`, `#!/bin/sh\nprintf %s "$1" >${directory}/opened\n`, { mode: 0o755 });
+  const demo = spawn(process.env.TIDEGATE, ["demo", "--open", "--html", `${directory}/report.html`], {
+    env: { ...process.env, PATH: `${directory}:${process.env.PATH}` },
     stdio: ["ignore", "ignore", "pipe"],
   });
   const ended = once(demo, "exit");
@@ -46,6 +49,28 @@ test("the demo's pages", async (t) => {
   await t.test("it says so when its server has gone", async () => {
     await ended;
     await page.locator("#health", { hasText: "Not live" }).waitFor();
+  });
+
+  await t.test("--open gave the desktop its address", () => {
+    assert.equal(readFileSync(`${directory}/opened`, "utf8"), url);
+  });
+
+  await t.test("with 200 nodes, the zone in trouble is on the first screen and a click away", async () => {
+    const zones = Array.from({ length: 20 }, (_, n) => ({ name: `zone-${n}`, points: [], stops: { delivered: 0, failed: 0 } }));
+    const node = (_, n) => ({ ...state.nodes[0], name: `node-${n}`, zone: `zone-${Math.floor(n / 10)}`, state: "ready" });
+    const troubled_shards = [{ shard: 7, members: ["node-140"], leader: null, trouble: "stopped" }];
+    const body = JSON.stringify({ ...state, zones, nodes: Array.from({ length: 200 }, node), troubled_shards });
+    await page.route("**/state", (route) => route.fulfill({ contentType: "application/json", body }));
+    await page.locator("#index a.bad", { hasText: "zone-14" }).waitFor();
+    const isInView = (selector) => {
+      const { top } = document.querySelector(selector).getBoundingClientRect();
+      return -1 <= top && top < innerHeight;
+    };
+    assert.ok(await page.evaluate(isInView, "#index a.bad"));
+    assert.ok(!(await page.evaluate(isInView, "#zone-14")));
+    await page.locator("#index a.bad").click();
+    await page.waitForFunction(isInView, "#zone-14");
+    assert.equal(await page.locator("#zones td", { hasText: /^node-\d+$/ }).count(), 200);
   });
 
   await t.test("text stays text", async () => {

@@ -2,6 +2,7 @@
 
 const STOP_LIMIT_MS = 20;
 const CHART = { width: 380, left: 44, right: 366, top: 10, topMs: 25 };
+const ZONES_AT_A_GLANCE = 3;
 const NODE_CLASSES = { ready: "good", waiting: "warn", silent: "bad" };
 
 function fill(element, attributes, children) {
@@ -33,8 +34,9 @@ function chart(points, height) {
     points
       .filter((point) => point[column] !== null)
       .map((point, at, drawn) => {
-        const pen = at > 0 && drawn[at - 1][0] - point[0] < 1300 ? "L" : "M";
-        return `${pen}${x(point[0])} ${y(point[column])}h0`;
+        const joins = (other) => other && Math.abs(other[0] - point[0]) < 1300;
+        const dot = joins(drawn[at - 1]) || joins(drawn[at + 1]) ? "" : "m-1 0a1 1 0 1 0 2 0a1 1 0 1 0-2 0";
+        return `${joins(drawn[at - 1]) ? "L" : "M"}${x(point[0])} ${y(point[column])}${dot}`;
       })
       .join("");
   const level = (ms) => {
@@ -74,18 +76,35 @@ function nodeRow(node) {
   );
 }
 
-function zoneCard(zone, state) {
+function zoneCard(zone, at, state) {
   const nodes = state.nodes.filter((node) => node.zone === zone.name);
   const { delivered, failed, p99_ms, max_ms } = zone.stops;
   const summary = delivered ? `p99 ${bound(p99_ms)} · slowest ${bound(max_ms)}` : "no stop delivered";
   const heads = ["Leads", "Backlog", "Clock bound"].map((name) => html("th", { class: "number" }, name));
   return html(
     "article",
-    { class: "card" },
+    { class: "card", id: `zone-${at}` },
     html("h3", {}, zone.name, html("small", {}, summary, failed ? html("b", { class: "bad" }, ` · ${count(failed)} failed`) : "")),
     chart(zone.points, state.zones.length > 2 ? 160 : 300),
     html("table", {}, html("tr", {}, html("th", {}, "Node"), html("th", {}, "State"), heads), nodes.map(nodeRow)),
   );
+}
+
+// With many zones, the one in trouble may be screens away.
+function zoneLink(zone, at, state) {
+  const nodes = state.nodes.filter((node) => node.zone === zone.name);
+  const isMember = (name) => nodes.some((node) => node.name === name);
+  const isStopped = state.troubled_shards.some((shard) => !shard.leader && shard.members.some(isMember));
+  const away = nodes.filter((node) => node.state !== "ready").length;
+  const { delivered, failed, max_ms } = zone.stops;
+  const [tone, text] = isStopped
+    ? ["bad", "not serving"]
+    : failed
+      ? ["bad", `${count(failed)} failed`]
+      : away
+        ? ["warn", `${away} not ready`]
+        : ["good", delivered ? bound(max_ms) : "ready"];
+  return html("a", { class: `card ${tone}`, href: `#zone-${at}` }, html("b", {}, zone.name), text);
 }
 
 function outcomeRow(outcome, recent) {
@@ -134,7 +153,8 @@ function draw(state) {
   showHealth(...(state.healthy ? ["good", "Healthy"] : stopped ? ["bad", "Shards not serving"] : ["warn", "Degraded"]));
   show("figures", figures.map(([name, value, tone]) => html("div", {}, html("dt", {}, name), html("dd", { class: tone || "" }, value))));
   show("troubles", troubles(state));
-  show("zones", state.zones.map((zone) => zoneCard(zone, state)));
+  show("index", state.zones.length > ZONES_AT_A_GLANCE ? state.zones.map((zone, at) => zoneLink(zone, at, state)) : []);
+  show("zones", state.zones.map((zone, at) => zoneCard(zone, at, state)));
   show("outcomes", state.outcomes.map((outcome) => outcomeRow(outcome, state.recent)));
   show(
     "events",
