@@ -160,6 +160,7 @@ pub(crate) struct Submit {
     pub closed: u64,
     /// The items start this many after the floor.
     pub skipped: u64,
+    #[serde(with = "super::copies")]
     pub items: Vec<Item>,
     /// Messages whose outcome is overdue.
     pub asks: Vec<Range<u64>>,

@@ -1,6 +1,7 @@
 //! A node's or client's links, and its best guess of who leads each shard.
 
 mod clock_bound;
+mod copies;
 pub(crate) mod download;
 pub(crate) mod frame;
 mod haste;

@@ -23,6 +23,8 @@ const INLINE_BYTES_MAX: usize = 16 << 10;
 const FRAME_BYTES_MAX: usize = 24 << 10;
 /// Unanswered bytes that a stream may have on the wire, by priority.
 const WINDOW_BYTES: [usize; 4] = [4 << 20, 4 << 20, 1 << 20, 512 << 10];
+/// About what it takes to send one frame and read its receipts.
+const STREAM_COST: Span = Span::micros(25);
 const RETRY_WAIT_MAX: Span = Span::millis(200);
 
 pub(crate) struct Outbound {
@@ -43,6 +45,8 @@ pub(crate) struct Outbound {
     affordable: Priority,
     /// Each step towards a report is slower when processor time is short, so they start this much sooner.
     head_start: Span,
+    /// While a wide stop leaves: how long its frames and their receipts will queue at this sender.
+    queueing: Span,
 }
 
 impl Outbound {
@@ -61,6 +65,7 @@ impl Outbound {
             bytes: 0,
             affordable: Priority::Bulk,
             head_start: Span::ZERO,
+            queueing: Span::ZERO,
         }
     }
 
@@ -285,9 +290,12 @@ impl Outbound {
         self.head_start = (net.lag() * 3).min(net.cluster.settings.give_up_after() * 5 / 6);
         if net.pace.on_tick || self.send_at <= net.now() {
             self.send_at = Instant::NEVER;
+            let stops = self.listed.iter().filter(|stream| stream.track.is_safety()).count();
+            self.queueing = STREAM_COST * stops as i64;
             for stream in std::mem::take(&mut self.listed) {
                 self.send_if_due(net, stream);
             }
+            self.queueing = Span::ZERO;
         }
         for heap in usize::from(!net.pace.on_tick)..2 {
             while let Some(&Reverse((at, stream))) =
@@ -395,7 +403,8 @@ impl Outbound {
                 item.large = std::mem::take(&mut item.message.payload).len() as u32;
             }
             let slack = flight.message.expires() - stamp.moment.fast;
-            flight.resend_at = net.now() + patience(net.pace, stream.track.priority(), slack, round_trip);
+            flight.resend_at =
+                net.now() + self.queueing + patience(net.pace, stream.track.priority(), slack, round_trip);
             resend_at = resend_at.min(flight.resend_at);
             bytes += item.message.payload.len() + MESSAGE_OVERHEAD / 2 * (1 + item.after.len());
             items.push(item);
