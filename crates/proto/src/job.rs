@@ -15,7 +15,7 @@ use std::{
 
 use crate::{
     ActorId, ActorType, Address, BYTES_MAX, Blob, Clock, Fast, Input, Instant, Kind, LATCH_BYTES_MAX, Lane,
-    Live, Part, Position, Program, Report, ShardId, Snapshot, Span, Term, Timeline, Turn, codec,
+    Live, Part, Position, Priority, Program, Report, ShardId, Snapshot, Span, Term, Timeline, Turn, codec,
     leader::Leader,
     net::frame::Stamp,
     program::Effect,
@@ -98,6 +98,8 @@ pub(crate) struct Seat {
     /// It takes no further turn in this batch.
     pub closed: bool,
     pub retires: bool,
+    /// The batch ends with that turn, so that the stop can leave.
+    pub sends_stop: bool,
     /// Whether it may hear of refusals in this batch, and when it last did.
     pub may_shed: bool,
     pub shed_at: Instant,
@@ -211,6 +213,9 @@ impl Batch {
             }
             self.turns[at].end = self.run_turn(at, clock, &mut now);
             self.shed_sends(at, clock, &mut now, cut_off);
+            if self.part == Part::Body && self.seats[self.turns[at].seat].sends_stop {
+                break;
+            }
         }
         let mut scratch = [Vec::new(), Vec::new()];
         for seat in 0..self.seats.len() {
@@ -278,6 +283,9 @@ impl Seat {
         for effect in effects {
             match effect {
                 Effect::SetTimer { key, .. } | Effect::CancelTimer { key } => self.timers.push(*key),
+                Effect::Send { terms, .. } | Effect::Broadcast { terms, .. } => {
+                    self.sends_stop |= terms.priority == Priority::Safety
+                }
                 Effect::Retire => (self.closed, self.retires) = (true, true),
                 _ => {}
             }

@@ -80,7 +80,7 @@ impl Commands {
         }
         let inbox = self.inbox.entry(stream).or_default();
         // One that still waits has expired, or its sender would not have given up on it.
-        while inbox.base < submit.floor && inbox.items.pop_front().is_some() {
+        while inbox.base < submit.floor && inbox.items.pop_front_if(|_| true).is_some() {
             inbox.base += 1;
         }
         if inbox.items.is_empty() {

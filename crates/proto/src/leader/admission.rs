@@ -8,6 +8,7 @@ use super::{
     commits::AfterCommit,
     demand::Capacity,
     entry::{Holds, UNIT_BYTES_MAX},
+    headroom::{FAR_OFF, PILED_UP},
 };
 use crate::{
     BYTES_MAX, Fast, HORIZON, Part, Priority, Reason, SAFETY_BYTES_MAX, Span,
@@ -37,6 +38,22 @@ const PASSES_MAX: usize = 1024;
 const EXPIRED_PER_ARRIVAL: usize = 64;
 /// The most messages that one frame may ask about.
 const ASKED_MAX: u64 = 4096;
+/// The share of the log's allowance that each priority may fill, in percent.
+const LOG_SHARE: [usize; 4] = [100, 100, 80, 60];
+
+/// The time that a message asks for.
+struct Claim {
+    slot: u32,
+    part: Part,
+    priority: Priority,
+    /// When a worker can take it, and when it can start.
+    free: Fast,
+    start: Fast,
+    expires: Fast,
+    cost: Span,
+    /// Booked work that must now be done before it.
+    ahead: Span,
+}
 
 impl Leading<'_> {
     pub(super) fn handle_submit(&mut self, mut submit: Submit) {
@@ -59,11 +76,15 @@ impl Leading<'_> {
 
     pub(super) fn admit_arrivals(&mut self) {
         let mut budget = SLICE;
+        if self.host.net.pace.on_tick {
+            self.leader.headroom.paced.clear();
+        }
         // Further passes serve the streams that waited for another.
         for _ in 0..PASSES_MAX {
             let before = budget;
-            for stream in self.leader.intake.waiting() {
-                self.admit_stream(stream, &mut budget);
+            let waiting = self.leader.intake.waiting();
+            for &stream in &waiting {
+                self.admit_stream(stream, waiting.len(), &mut budget);
             }
             if !self.leader.intake.take_deferred() && budget == before {
                 self.leader.unfinished |= budget == 0;
@@ -73,8 +94,17 @@ impl Leading<'_> {
         self.leader.unfinished = true;
     }
 
-    fn admit_stream(&mut self, stream: StreamKey, budget: &mut usize) {
-        let slice = if self.host.is_safety(stream) { SAFETY_SLICE } else { *budget };
+    fn admit_stream(&mut self, stream: StreamKey, streams: usize, budget: &mut usize) {
+        let is_paced = stream.track.priority() == Priority::Bulk
+            && self.leader.agenda.demand[Part::Body as usize].total() > PILED_UP
+            && !self.leader.intake.is_awaited(stream);
+        let slice = match self.host.is_safety(stream) {
+            true => SAFETY_SLICE,
+            false if is_paced => {
+                self.leader.headroom.bulk_left(stream, streams, self.host.net.pace.tick).min(*budget)
+            }
+            false => *budget,
+        };
         if slice == 0
             || !self.is_open_to(stream)
             || self.leader.staged.iter().any(|staged| staged.holds == Holds::Stream(stream))
@@ -96,20 +126,26 @@ impl Leading<'_> {
         let mut left = slice;
         self.within_quota(stream, |this, room| this.admit_messages(stream, room, &mut left));
         *budget = budget.saturating_sub(slice - left);
+        if is_paced {
+            *self.leader.headroom.paced.entry(stream).or_default() += slice - left;
+        }
     }
 
     fn is_open_to(&self, stream: StreamKey) -> bool {
-        self.has_log_room() && self.leader.unresumed.is_empty() || self.host.is_safety(stream)
+        let priority = stream.track.priority();
+        // Less urgent traffic waits until a new leader knows all that has been promised.
+        let may_enter = self.leader.unresumed.is_empty() || priority <= Priority::Control;
+        may_enter && self.has_log_share(LOG_SHARE[priority as usize]) || self.host.is_safety(stream)
     }
 
     fn admit_messages(&mut self, stream: StreamKey, room: u64, budget: &mut usize) {
-        let mut seq = self.state.inbox.end(stream);
+        let (mut seq, mut unanswered) = (self.state.inbox.end(stream), 0);
         let end = seq.saturating_add(room);
         while seq < end && *budget > 0 && self.is_open_to(stream) {
             let (id, inbox) = (MessageId { stream, seq }, &self.state.inbox);
             let next = |track: Track| inbox.end(StreamKey { track, ..stream });
             let Some(arrival) = self.leader.intake.pull(&mut self.host.net, id, self.now, next) else {
-                return;
+                break;
             };
             *budget = budget.saturating_sub(1);
             match arrival {
@@ -121,12 +157,18 @@ impl Leading<'_> {
                     *budget = budget.saturating_sub(count as usize / EXPIRED_PER_ARRIVAL);
                 }
                 Arrival::Message { message, overtaken } => {
+                    unanswered += message.window_bytes();
                     if !self.admit(id, message, &overtaken) {
-                        return;
+                        break;
                     }
                     seq += 1;
                 }
             }
+        }
+        if unanswered > 0 && self.leader.intake.fills_window(stream, unanswered) {
+            // Its sender must not stall for receipts that wait for company.
+            self.report(stream, seq.saturating_sub(1)..seq, self.now.fast);
+            self.after_commit(AfterCommit::Hurry { stream });
         }
     }
 
@@ -252,40 +294,32 @@ impl Leading<'_> {
                 Reason::DeadlineTooShort { shortest }
             });
         }
-        let settings = &self.host.net.cluster.settings;
-        let (workers, free) =
-            (self.workers(part) as i64, now.fast + self.in_the_way(slot, part, cost) + START_UP);
-        let fits_in = |mut share| {
-            if priority == Priority::Bulk {
-                share = self.leader.efficiency.discount(share);
-            }
-            let (demand, capacity) = (&self.leader.agenda.demand[part as usize], Capacity(share * workers));
-            demand.fits(free, start.max(free), expires, cost, ahead, capacity)
-                && (workers == 1
-                    || free + Capacity(share).time_for(self.queued(slot, priority)) + cost <= expires)
-        };
+        let free = now.fast + self.in_the_way(slot, part, cost) + START_UP;
+        let claim = Claim { slot, part, priority, free, start: start.max(free), expires, cost, ahead };
         let few = (self.leader.agenda.messages as usize / 8).min(MODEST_MESSAGES_MAX);
-        let is_modest = || self.leader.agenda.length(queue) <= few;
         let share = SHARE[priority as usize];
         let fits = priority <= self.host.net.strain.affordable()
-            && (fits_in(share) || is_modest() && fits_in(share + MODEST_SHARE))
             && self.leader.agenda.bytes + message.bytes() <= self.memory_share(priority)
-            && (part == Part::Latch || self.keeps_up(cost, expires));
-        if fits { Ok(priority) } else { Err(Reason::Overloaded { retry_after: settings.retry_after() }) }
+            && (self.fits(&claim, share)
+                || self.leader.agenda.length(queue) <= few && self.fits(&claim, share + MODEST_SHARE));
+        let retry_after = self.host.net.cluster.settings.retry_after();
+        if fits { Ok(priority) } else { Err(Reason::Overloaded { retry_after }) }
     }
 
-    /// Whether the node's own thread gets through the turns that are due first.
-    fn keeps_up(&self, cost: Span, expires: Fast) -> bool {
-        let (agenda, slack) = (&self.leader.agenda, expires - self.now.fast - START_UP - cost);
-        let (demand, workers) = (&agenda.demand[Part::Body as usize], self.workers(Part::Body) as i64);
-        let overhead = self.leader.tempo.allowance(agenda.messages);
-        if overhead == Span::ZERO || demand.total() + overhead <= slack {
-            return true;
+    /// Whether it ends in time, and lets all that is booked end in time, within this share of the workers.
+    fn fits(&mut self, claim: &Claim, share: i64) -> bool {
+        let &Claim { slot, part, priority, free, start, expires, cost, ahead } = claim;
+        let (workers, tempo) = (self.workers(part) as i64, &self.leader.tempo);
+        let demand = &self.leader.agenda.demand[part as usize];
+        let own = if part == Part::Latch { share } else { tempo.discount(share, expires - free) };
+        if !demand.fits(free, start, expires, cost, ahead, Capacity(own * workers))
+            || workers > 1 && free + Capacity(own).time_for(self.queued(slot, priority)) + cost > expires
+        {
+            return false;
         }
-        let work = demand.due_by(expires);
-        // Turns are not counted by deadline, so their share of the work stands for their number.
-        let thousandths = ((work + cost) * 1000).0 / (demand.total() + cost).0;
-        work / workers + overhead * thousandths / 1000 <= slack
+        demand.displaces(free, expires, cost, Capacity(share * workers)).is_none_or(|deadline| {
+            deadline > free + FAR_OFF && self.leader.headroom.draw(priority, cost, self.now.fast)
+        })
     }
 
     fn memory_share(&self, priority: Priority) -> usize {

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::{ActorType, Instant, Kind, Part, Program, Span};
+use crate::{ActorType, Kind, Part, Program, Span};
 
 /// The runtime's own share of a turn on the worker.
 const OVERHEAD: Span = Span(400);
@@ -21,41 +21,9 @@ struct Cost {
 #[derive(Debug, Default)]
 pub(super) struct Costs(FxHashMap<(ActorType, Kind), Cost>);
 
-/// How much of the workers' time goes into turns while there is a backlog. The rest is lost between batches,
-/// and to other threads.
-#[derive(Debug)]
-pub(super) struct Efficiency {
-    planned: Span,
-    elapsed: Span,
-    /// The last batch's start and cost, if more work was waiting behind it.
-    last: Option<(Instant, Span)>,
-}
-
-impl Default for Efficiency {
-    fn default() -> Self {
-        Self { planned: Self::MEMORY / 4, elapsed: Self::MEMORY / 4, last: None }
-    }
-}
-
-impl Efficiency {
-    const MEMORY: Span = Span::millis(500);
-    /// What the shares of the priorities already allow for, in thousandths.
-    const EXPECTED: i64 = 880;
-
-    pub(super) fn batch_started(&mut self, now: Instant, cost: Span, more_waits: bool, workers: i64) {
-        if let Some((started, planned)) = std::mem::replace(&mut self.last, more_waits.then_some((now, cost)))
-        {
-            self.planned += planned;
-            self.elapsed += ((now - started) * workers).min(Self::MEMORY / 10);
-        }
-        if self.elapsed > Self::MEMORY {
-            (self.planned, self.elapsed) = (self.planned / 2, self.elapsed / 2);
-        }
-    }
-
-    pub(super) fn discount(&self, share: i64) -> i64 {
-        share * (self.planned.0 * 1000 / self.elapsed.0).clamp(100, Self::EXPECTED) / Self::EXPECTED
-    }
+/// What it takes to serialize a state of this size, compare it with the last and keep it, once in each batch.
+pub(super) fn saving(bytes: usize) -> Span {
+    Span(bytes as i64 / 3)
 }
 
 impl Costs {

@@ -48,13 +48,8 @@ impl Demand {
         self.add(bucket, Span::ZERO - work);
     }
 
-    pub(super) fn due_by(&self, due: Fast) -> Span {
-        let earlier = self.buckets.iter().take_while(|&&(bucket, _)| bucket <= due);
-        earlier.fold(Span::ZERO, |sum, &(_, work)| sum + work)
-    }
-
-    /// Whether `own` more work, which can start at `start` and not before, ends by `due` without making
-    /// any later deadline miss. `ahead` is booked work that must now be done before it.
+    /// Whether `own` more work, which can start at `start` and not before, ends by `due`.
+    /// `ahead` is booked work that must now be done before it.
     pub(super) fn fits(
         &self,
         now: Fast,
@@ -67,8 +62,7 @@ impl Demand {
         if start + capacity.time_for(self.total + own) <= due {
             return true;
         }
-        let (earlier, later) =
-            self.buckets.split_at(self.buckets.partition_point(|&(bucket, _)| bucket <= due));
+        let earlier = &self.buckets[..self.buckets.partition_point(|&(bucket, _)| bucket <= due)];
         let sum = |from: Fast| {
             earlier
                 .iter()
@@ -77,16 +71,21 @@ impl Demand {
         };
         let (by_then, in_window) =
             (sum(Fast::LONG_AGO), sum(Self::bucket(now, start).min(Self::bucket(now, due))));
-        if now + capacity.time_for(by_then + ahead) + own > due
-            || start + capacity.time_for(in_window) + own > due
-        {
-            return false;
+        now + capacity.time_for(by_then + ahead) + own <= due
+            && start + capacity.time_for(in_window) + own <= due
+    }
+
+    /// The first deadline after `due` that would miss because of `own` more work.
+    pub(super) fn displaces(&self, now: Fast, due: Fast, own: Span, capacity: Capacity) -> Option<Fast> {
+        if now + capacity.time_for(self.total + own) <= due {
+            return None;
         }
-        let mut work = by_then + own;
-        later.iter().all(|&(bucket, more)| {
+        let mut work = own;
+        let misses = |&(bucket, more): &(Fast, Span)| {
             work += more;
-            now + capacity.time_for(work) <= bucket
-        })
+            (bucket > due && now + capacity.time_for(work) > bucket).then_some(bucket)
+        };
+        self.buckets.iter().find_map(misses)
     }
 }
 
@@ -102,7 +101,7 @@ mod tests {
             let (now, mut demand, mut admitted) = (Fast(123_456_789), Demand::default(), Vec::new());
             for (deadline, cost) in offers {
                 let (due, cost) = (now + Span::micros(deadline), Span::micros(cost));
-                if demand.fits(now, now, due, cost, Span::ZERO, Capacity(1000)) {
+                if demand.fits(now, now, due, cost, Span::ZERO, Capacity(1000)) && demand.displaces(now, due, cost, Capacity(1000)).is_none() {
                     demand.add(Demand::bucket(now, due), cost);
                     admitted.push((due, cost));
                 }
@@ -123,5 +122,7 @@ mod tests {
         demand.add(Demand::bucket(now, late), Span::secs(3));
         assert!(!demand.fits(now, now, late, cost, Span::ZERO, Capacity(600)));
         assert!(demand.fits(now, now, soon, cost, Span::ZERO, Capacity(800)));
+        assert_eq!(demand.displaces(now, soon, cost, Capacity(800)), None);
+        assert!(demand.displaces(now, soon, cost, Capacity(500)).is_some());
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::{
     Leading,
     agenda::{Stage, Work},
+    costs::saving,
     entry::UNIT_BYTES_MAX,
     workers::{Class, LONG_TURN, Running, class_of},
 };
@@ -18,7 +19,11 @@ use crate::{
 /// A turn that is due within this many ticks starts at the next.
 const PATIENT_TICKS: i64 = 10;
 /// A batch of tiny turns stays brief, so that the node can run it on its own thread.
-pub(super) const BATCH_TURNS_MAX: usize = 256;
+const BATCH_TURNS_MAX: usize = 256;
+/// The worker rests between batches, so those of patient planning work are long. They stay short for a
+/// while after any that was not.
+const PATIENT_BATCH: Span = Span::millis(6);
+const PRESSED_FOR: Span = Span::millis(20);
 /// Items looked at for one batch, however few of them can run.
 const CONSIDERED_MAX: usize = 1280;
 
@@ -31,7 +36,11 @@ struct Draft {
     rule_bytes: Vec<usize>,
     turns: Vec<PlannedTurn>,
     rounds: Vec<(u64, u32)>,
+    /// Of its turns, and of saving its seats.
     cost: Span,
+    saving: Span,
+    /// The earliest deadline of its messages. Their outcomes wait for its end.
+    expires: Option<Fast>,
     class: Option<Class>,
     first_due: Option<Fast>,
     full: bool,
@@ -83,9 +92,8 @@ impl Leading<'_> {
     /// False if there was nothing to start.
     fn start_batch(&mut self, part: Part) -> bool {
         let (mut draft, job) = (Draft::default(), self.leader.jobs_started + 1);
-        let batch_cost = Span::millis(if self.leader.pool == Pool::Planning { 2 } else { 1 });
         let mut considered = 0;
-        while !draft.full && draft.cost < batch_cost && draft.turns.len() < BATCH_TURNS_MAX {
+        while !draft.full && !self.is_long_enough(&draft) {
             let Some(number) = self.leader.agenda.take(part) else { break };
             self.consider(number, job, &mut draft);
             considered += 1;
@@ -108,11 +116,12 @@ impl Leading<'_> {
         self.leader.jobs_started = job;
         if part == Part::Body {
             self.leader.batched_at = now;
-            let planned = draft.cost / self.workers(part) as i64;
-            self.leader.tempo.start_batch(now, planned, draft.turns.len());
-            let (full, workers) = (more && draft.cost >= batch_cost, self.workers(part) as i64);
-            self.leader.efficiency.batch_started(now, draft.cost, full, workers);
         }
+        if class == Class::Short {
+            let (full, workers) = (more && self.is_long_enough(&draft), self.workers(part) as i64);
+            self.leader.tempo.start_batch(now, draft.cost, full, workers);
+        }
+        draft.cost += draft.saving;
         self.leader.jobs.push(Running {
             number: job,
             class,
@@ -151,11 +160,25 @@ impl Leading<'_> {
         true
     }
 
+    fn is_long_enough(&self, draft: &Draft) -> bool {
+        let shortest = Span::millis(if self.leader.pool == Pool::Planning { 2 } else { 1 });
+        if draft.turns.len() >= BATCH_TURNS_MAX {
+            return true;
+        } else if draft.cost.max(draft.saving) < shortest {
+            return false;
+        }
+        let slack = draft.expires.map_or(Span::ZERO, |expires| expires - self.now.fast);
+        self.leader.pool == Pool::Equipment
+            || self.host.net.now() - self.leader.pressed_at < PRESSED_FOR
+            || draft.cost.max(draft.saving) >= (slack / 10).min(PATIENT_BATCH)
+    }
+
     /// Adds an item to the batch, or leaves it blocked with someone to wake it.
     fn consider(&mut self, number: u64, job: u64, draft: &mut Draft) {
         let Some(cleared) = self.clear(number, job) else { return };
         let Some(item) = self.leader.agenda.get(number) else { return };
         let (slot, part, cost, due) = (item.slot, item.part, item.cost, item.due);
+        let expires = item.message().map(|_| due);
         let rule_bytes = if part == Part::Latch { self.rule_bytes(item) } else { 0 };
         let class = class_of(part, cost);
         if class == Class::Long && !self.has_worker(Class::Long) {
@@ -180,6 +203,7 @@ impl Leading<'_> {
         }
         let seat = seat.unwrap_or_else(|| {
             draft.seats.push(self.seat(slot, part, job, draft.seats.len()));
+            draft.saving += saving(draft.seats[draft.seats.len() - 1].saved.len());
             draft.limits.push((false, cleared.round.is_some()));
             draft.rule_bytes.push(0);
             draft.seats.len() - 1
@@ -198,6 +222,7 @@ impl Leading<'_> {
         draft.turns.push(PlannedTurn { item: number, seat, cause, until, gate, end, shedding });
         (draft.cost, draft.class, draft.full) = (draft.cost + cost, Some(class), alone);
         draft.first_due.get_or_insert(due);
+        draft.expires = draft.expires.into_iter().chain(expires).min();
         self.leader.agenda.start(number, Stage::Running);
     }
 
@@ -220,6 +245,7 @@ impl Leading<'_> {
             ran: false,
             closed: false,
             retires: false,
+            sends_stop: false,
             may_shed: !actor.fails_reports,
             shed_at: Instant::LONG_AGO,
             shedding_failed: false,

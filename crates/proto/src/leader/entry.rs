@@ -189,7 +189,11 @@ impl Leading<'_> {
 
     /// Whether anything but safety work may add to the log.
     pub(super) fn has_log_room(&self) -> bool {
-        !self.leader.draining && self.uncommitted_share() < 100
+        self.has_log_share(100)
+    }
+
+    pub(super) fn has_log_share(&self, percent: usize) -> bool {
+        !self.leader.draining && self.uncommitted_share() < percent
     }
 
     pub(super) fn stage(&mut self, ops: &[Op], holds: Holds) {

@@ -63,8 +63,11 @@ impl Leading<'_> {
                 } else {
                     self.report(id.stream, id.seq..id.seq + 1, self.outcome_needed(expires));
                 }
-                self.leader.eager |= !pace.is_lazy(expires - self.now.fast)
-                    || self.host.rules.is_perishable(inbound.message.kind);
+                if !pace.is_lazy(expires - self.now.fast)
+                    || self.host.rules.is_perishable(inbound.message.kind)
+                {
+                    self.press();
+                }
                 self.schedule_message(id, inbound, arrival);
             }
             Event::Decided { id, arrival, status } => self.on_decided(id, arrival, &status),
@@ -111,7 +114,9 @@ impl Leading<'_> {
             match item.stage {
                 Stage::Provisional => {}
                 _ if late_by < Span::ZERO => {
-                    self.leader.eager |= exact;
+                    if exact {
+                        self.press();
+                    }
                     self.leader.agenda.wake(number);
                 }
                 // Its turn may have ended in time, with the result still on its way here.

@@ -15,6 +15,7 @@ mod dispatch;
 mod entry;
 mod events;
 mod findings;
+mod headroom;
 mod lives;
 mod members;
 mod quotas;
@@ -36,10 +37,11 @@ use self::{
     across::Across,
     agenda::Agenda,
     commits::AfterCommit,
-    costs::{Costs, Efficiency},
+    costs::Costs,
     decider::Tally,
     entry::{OpenEntry, Staged},
     findings::Findings,
+    headroom::Headroom,
     lives::Lives,
     members::Members,
     sets::Sets,
@@ -70,7 +72,7 @@ pub(crate) struct Leader {
     agenda: Agenda,
     /// The parties whose backlog is not on the agenda yet.
     unresumed: BTreeSet<Party>,
-    efficiency: Efficiency,
+    headroom: Headroom,
     costs: Costs,
     tempo: Tempo,
     actors: FxHashMap<u32, Occupancy>,
@@ -80,6 +82,8 @@ pub(crate) struct Leader {
     jobs: Vec<Running>,
     jobs_started: u64,
     batched_at: Instant,
+    /// When work last came that could not wait for a tick.
+    pressed_at: Instant,
     /// Ordinary turns should start without waiting for the tick.
     eager: bool,
     /// A bounded slice of work was cut short.
@@ -126,7 +130,7 @@ impl Leader {
             outbound: Outbound::new(Party::Shard(shard), Some(leadership), timeline),
             agenda: Agenda::default(),
             unresumed: BTreeSet::new(),
-            efficiency: Efficiency::default(),
+            headroom: Headroom::default(),
             costs: Costs::default(),
             tempo: Tempo::default(),
             actors: FxHashMap::default(),
@@ -135,6 +139,7 @@ impl Leader {
             jobs: Vec::new(),
             jobs_started: 0,
             batched_at: Instant::LONG_AGO,
+            pressed_at: Instant::LONG_AGO,
             eager: true,
             unfinished: false,
             open: OpenEntry::default(),
@@ -274,6 +279,11 @@ impl Leading<'_> {
             if let Status::Unconfirmed { .. } = status {
                 // Little of the bound is left for the turn that gets the report.
                 (self.leader.eager, self.leader.unfinished) = (true, true);
+            }
+            if first.stream.track.is_safety() {
+                // The actor may be waiting to hear that its stop has landed.
+                self.press();
+                self.leader.unfinished = true;
             }
             self.record(Op::Settle { first, count, status });
         }

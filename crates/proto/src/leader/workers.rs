@@ -142,6 +142,14 @@ impl Leading<'_> {
         ends.max().map_or(Span::ZERO, |end| (end - self.host.net.now()).max(Span::ZERO))
     }
 
+    /// Work has come that cannot wait for a tick, so batches that are out end with the turn that they are in.
+    pub(super) fn press(&mut self) {
+        let (now, leader) = (self.host.net.now(), &mut *self.leader);
+        (leader.eager, leader.pressed_at) = (true, now);
+        let lasts = |job: &&Running| job.class == Class::Short && job.cost > LONG_TURN * 5 / 4;
+        leader.jobs.iter().filter(lasts).for_each(|job| job.cancelled.store(true, Ordering::Relaxed));
+    }
+
     pub(super) fn runs_alone(&self, item: u64) -> bool {
         self.leader.jobs.iter().any(|job| job.items == [item])
     }

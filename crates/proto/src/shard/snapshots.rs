@@ -1,6 +1,6 @@
 //! Snapshots keep the log short, and bring back a follower that is too far behind for it.
 //!
-//! The state is copied, which costs little since its bytes are shared. Another thread steps the copy back to
+//! The state is copied, which costs little since its bytes and long queues are shared. Another thread steps the copy back to
 //! the last committed entry and encodes it. A later entry would not do: the follower that needs the
 //! snapshot may be the only one left to commit it.
 
@@ -124,7 +124,7 @@ impl Shard {
             self.catch_up();
             self.snapshots.compact_from = now + COMPACT_EVERY_MIN;
             (self.snapshots.making, self.snapshots.logged_bytes) = (Some(position.index), 0);
-            self.start_in_background(host, Task::Encode(position, self.state.copy()));
+            self.start_in_background(host, Task::Encode(position, Box::new(self.state.clone())));
         }
         if now - self.snapshots.marked_at >= KEPT_FOR {
             self.trim_log(now);

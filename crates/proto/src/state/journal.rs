@@ -8,7 +8,7 @@ use std::{collections::VecDeque, hash::Hash, ops::Range};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::Unreadable;
+use super::{Unreadable, chunks::Chunks};
 use crate::{
     Fast,
     rules::{Cell, CellKey, Cells},
@@ -159,12 +159,12 @@ pub(super) fn counted<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Resu
 pub(crate) struct Window<T> {
     #[serde(deserialize_with = "counted")]
     pub base: u64,
-    pub items: VecDeque<T>,
+    pub items: Chunks<T>,
 }
 
 impl<T> Default for Window<T> {
     fn default() -> Self {
-        Self { base: 0, items: VecDeque::new() }
+        Self { base: 0, items: Chunks::default() }
     }
 }
 
@@ -177,7 +177,10 @@ impl<T> Window<T> {
         self.items.get(seq.checked_sub(self.base)? as usize)
     }
 
-    pub(crate) fn get_mut(&mut self, seq: u64) -> Option<&mut T> {
+    pub(crate) fn get_mut(&mut self, seq: u64) -> Option<&mut T>
+    where
+        T: Clone,
+    {
         self.items.get_mut(seq.checked_sub(self.base)? as usize)
     }
 
@@ -194,7 +197,7 @@ impl<T> Window<T> {
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (u64, &T)> {
-        (self.base..).zip(&self.items)
+        (self.base..).zip(self.items.iter())
     }
 }
 
@@ -227,7 +230,7 @@ impl<K, T> std::ops::Deref for Windows<K, T> {
     }
 }
 
-impl<K: Hash + Eq + Copy, T> Windows<K, T> {
+impl<K: Hash + Eq + Copy, T: Clone> Windows<K, T> {
     pub(crate) fn end(&self, key: K) -> u64 {
         self.windows.get(&key).map_or(0, Window::end)
     }
@@ -249,13 +252,13 @@ impl<K: Hash + Eq + Copy, T> Windows<K, T> {
     }
 }
 
-impl<K: Hash + Eq + Copy, T> Journaled for Windows<K, T> {
+impl<K: Hash + Eq + Copy, T: Clone> Journaled for Windows<K, T> {
     fn undo(&mut self, index: u64) {
         while let Some((key, change)) = self.journal.pop_after(index) {
             let window = self.windows.entry(key).or_default();
             match change {
                 Change::Pushed => drop(window.items.pop_back()),
-                Change::Replaced(seq, old) => window.items[(seq - window.base) as usize] = old,
+                Change::Replaced(seq, old) => *window.get_mut(seq).expect("it was replaced") = old,
                 Change::Popped(old) => {
                     window.items.push_front(old);
                     window.base -= 1;
@@ -284,7 +287,7 @@ impl<K, T> std::ops::Deref for Editor<'_, K, T> {
     }
 }
 
-impl<K: Copy, T> Editor<'_, K, T> {
+impl<K: Copy, T: Clone> Editor<'_, K, T> {
     /// Gives the new item's number.
     pub(super) fn push(&mut self, item: T) -> u64 {
         self.window.items.push_back(item);
@@ -302,9 +305,6 @@ impl<K: Copy, T> Editor<'_, K, T> {
         while let Some(old) = self.window.items.pop_front_if(|item| done(self.window.base, item)) {
             self.window.base += 1;
             self.note(Change::Popped(old));
-        }
-        if self.window.items.capacity() > 4 * self.window.items.len() + 1024 {
-            self.window.items.shrink_to(2 * self.window.items.len());
         }
     }
 

@@ -1,5 +1,6 @@
 //! A shard's replicated state, which is the same function of the log on every replica.
 
+mod chunks;
 mod delta;
 mod journal;
 mod lives;
@@ -202,17 +203,6 @@ impl State {
         self.counter + 1
     }
 
-    /// A copy that shares its messages and bytes with this state.
-    pub(crate) fn copy(&self) -> Box<Self> {
-        // Counting a reference waits for its cache miss, while plain reads miss many at a time.
-        for slot in self.inbox.values().flat_map(|inbox| &inbox.items) {
-            if let Slot::Pending { inbound, .. } = slot {
-                std::hint::black_box(Arc::strong_count(inbound));
-            }
-        }
-        Box::new(self.clone())
-    }
-
     pub(crate) fn time(&self) -> Moment {
         self.time.get(&()).copied().unwrap_or_default()
     }
@@ -383,7 +373,7 @@ impl State {
                     .pieces
                     .get(&part)
                     .iter()
-                    .flat_map(|pile| &pile.items)
+                    .flat_map(|pile| pile.items.iter())
                     .map(|piece| &piece[..])
                     .collect();
                 let ops: Vec<Op> = postcard::from_bytes(&pieces.concat())?;

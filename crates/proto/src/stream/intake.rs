@@ -48,6 +48,8 @@ pub(crate) struct Inflow {
     /// The safety message that has let other streams go first once.
     deferred: Option<u64>,
     listed: bool,
+    /// What has been pulled since its receipts were last hurried.
+    pulled_bytes: usize,
 }
 
 pub(crate) struct Intake {
@@ -170,6 +172,24 @@ impl Intake {
         self.listed.clone()
     }
 
+    /// Whether a message of another stream waits for this one.
+    pub(crate) fn is_awaited(&self, stream: StreamKey) -> bool {
+        let others = Track::all().filter(|&track| track != stream.track);
+        let mut flows = others.filter_map(|track| self.flows.get(&StreamKey { track, ..stream }));
+        flows.any(|flow| flow.missing.as_ref().is_some_and(|(track, ..)| *track == stream.track))
+    }
+
+    /// Counts what was pulled. True each time that a shard has used half of its window.
+    pub(crate) fn fills_window(&mut self, stream: StreamKey, bytes: usize) -> bool {
+        let (Party::Shard(_), Some(flow)) = (stream.party, self.flows.get_mut(&stream)) else { return false };
+        flow.pulled_bytes += bytes;
+        let fills = flow.pulled_bytes >= stream.track.window(stream.party) / 2;
+        if fills {
+            flow.pulled_bytes = 0;
+        }
+        fills
+    }
+
     /// Whether a safety message has stood back for one pass over the streams, and must be pulled again.
     pub(crate) fn take_deferred(&mut self) -> bool {
         std::mem::take(&mut self.deferred)
@@ -232,6 +252,7 @@ impl Intake {
             }
             return None;
         }
+        flow.missing = None;
         // Its predecessors may be here already, on a stream that is pulled later.
         if !item.after.is_empty() && flow.deferred.replace(id.seq) != Some(id.seq) {
             self.deferred = true;

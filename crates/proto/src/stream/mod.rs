@@ -96,6 +96,18 @@ impl Track {
         self.priority() == Priority::Safety
     }
 
+    /// The unanswered bytes that this sender may have on the wire. Shards are many, and what they all send to
+    /// one node must not bury its urgent traffic.
+    fn window(self, from: Party) -> usize {
+        match (self.priority(), from) {
+            (Priority::Safety | Priority::Control, _) => 4 << 20,
+            (Priority::Normal, Party::Client(_)) => 1 << 20,
+            (Priority::Bulk, Party::Client(_)) => 512 << 10,
+            (Priority::Normal, Party::Shard(_)) => 256 << 10,
+            (Priority::Bulk, Party::Shard(_)) => 128 << 10,
+        }
+    }
+
     fn bit(self) -> u8 {
         1 << (self.0 & 7)
     }
@@ -161,6 +173,11 @@ impl Message {
 
     pub(crate) fn bytes(&self) -> usize {
         self.payload.len() + MESSAGE_OVERHEAD
+    }
+
+    /// What it takes of a stream's window. A large payload waits until it is fetched.
+    pub(crate) fn window_bytes(&self) -> usize {
+        self.bytes().min(32 << 10)
     }
 }
 

@@ -21,8 +21,6 @@ use crate::{
 /// A larger payload is fetched in chunks, so that nothing waits behind it on the wire.
 const INLINE_BYTES_MAX: usize = 16 << 10;
 const FRAME_BYTES_MAX: usize = 24 << 10;
-/// Unanswered bytes that a stream may have on the wire, by priority.
-const WINDOW_BYTES: [usize; 4] = [4 << 20, 4 << 20, 1 << 20, 512 << 10];
 /// About what it takes to send one frame and read its receipts.
 const STREAM_COST: Span = Span::micros(25);
 const RETRY_WAIT_MAX: Span = Span::millis(200);
@@ -37,7 +35,7 @@ pub(crate) struct Outbound {
     /// Streams with something to send.
     listed: Vec<StreamKey>,
     send_at: Instant,
-    /// Streams that had a throttle lately.
+    /// Streams that had a throttle or a jam lately.
     throttled: Vec<StreamKey>,
     /// Checks that can wait for a tick, and those of safety streams, which cannot.
     checks: [BinaryHeap<Reverse<(Instant, StreamKey)>>; 2],
@@ -92,12 +90,13 @@ impl Outbound {
             return overloaded;
         }
         // It would wait behind messages that have already waited too long for the window to open.
-        let stuck_since = flow
-            .flight(flow.sent)
-            .filter(|_| flow.bytes_in_flight >= WINDOW_BYTES[stream.track.priority() as usize]);
-        if stuck_since.is_some_and(|first| message.sent.slow - first.message.sent.slow > message.deadline / 8)
-            && !stream.track.is_safety()
-        {
+        let stuck_for = flow.stuck_since(stream.track, self.me).map(|since| message.sent.slow - since);
+        if stuck_for.is_some_and(|waited| waited > message.deadline / 8) {
+            return overloaded;
+        } else if self.leader.is_some() && flow.is_jammed(stream.track, self.me, message.sent.slow) {
+            if !self.throttled.contains(&stream) {
+                self.throttled.push(stream);
+            }
             return overloaded;
         }
         // A stream that has been idle has had no receipt to lift its throttle.
@@ -117,6 +116,9 @@ impl Outbound {
         }
         let room = |stream: &StreamKey| {
             let flow = self.flows.get(stream)?;
+            if flow.is_jammed(stream.track, self.me, self.timeline.at(net.now()).slow) {
+                return Some((*stream, 0));
+            }
             let throttle = flow.throttle.as_ref().filter(|throttle| !throttle.is_over(net.now()))?;
             Some((*stream, throttle.room(flow.unanswered..flow.end())))
         };
@@ -350,17 +352,21 @@ impl Outbound {
     /// Sends what has not been sent, as far as the window allows.
     fn send(&mut self, net: &mut Net, stream: StreamKey, haste: Haste) {
         let Some(flow) = self.flows.get_mut(&stream) else { return };
-        let haste = haste.sooner(std::mem::replace(&mut flow.haste, Haste::NONE));
+        let mut haste = haste.sooner(std::mem::replace(&mut flow.haste, Haste::NONE));
         let (first, mut end, mut bytes, mut lenders) = (flow.sent, flow.sent, flow.bytes_in_flight, 0);
         for (_, flight) in flow.range_mut(flow.sent..flow.published) {
-            if bytes >= WINDOW_BYTES[stream.track.priority() as usize] {
+            if bytes >= stream.track.window(self.me) {
                 break;
             }
-            bytes += flight.message.bytes();
+            bytes += flight.message.window_bytes();
             lenders |= flight.after.iter().fold(0, |tracks, (track, _)| tracks | track.bit());
             end += 1;
         }
         (flow.sent, flow.bytes_in_flight) = (end, bytes);
+        if first < end && bytes >= stream.track.window(self.me) {
+            // Nothing more can join them until they are answered.
+            haste = haste.no_later_than(net.now());
+        }
         // A safety frame brings its predecessors, so that one lost packet cannot hold it up.
         let (mut next, path) =
             if stream.track.is_safety() { (flow.unanswered, Path::All) } else { (first, Path::Leader) };

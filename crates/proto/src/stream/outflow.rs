@@ -4,13 +4,16 @@ use std::{collections::VecDeque, ops::Range};
 
 use rustc_hash::FxHashMap;
 
-use super::{Message, Status, Track, throttle::Throttle};
+use super::{Message, Party, Status, Track, throttle::Throttle};
 use crate::{Fast, Instant, Moment, NodeId, Settings, Slow, Span, Term, Ticket, net::Haste};
 
 /// The most messages that one frame asks about.
 const ASKED_MAX: usize = 1024;
 /// Bounds what a stop's look for its predecessors can cost.
 const UNINDEXED_MAX: u64 = 4096;
+/// A burst may queue for a window. More than this many messages for longer than this are a flood.
+const JAM_MESSAGES: u64 = 2048;
+const JAM_LASTS: Span = Span::millis(50);
 
 #[derive(Debug)]
 pub(crate) struct Flight {
@@ -125,6 +128,18 @@ impl Outflow {
         self.indexed = self.indexed.max(end);
     }
 
+    /// When the first message was sent that waits for the window to open.
+    pub(super) fn stuck_since(&self, track: Track, from: Party) -> Option<Slow> {
+        let is_shut = !track.is_safety() && self.bytes_in_flight >= track.window(from);
+        self.flight(self.sent).filter(|_| is_shut).map(|first| first.message.sent.slow)
+    }
+
+    /// All that an actor queues is replicated, and whatever it sends next to the same actors waits behind it.
+    pub(super) fn is_jammed(&self, track: Track, from: Party, now: Slow) -> bool {
+        self.end() - self.sent > JAM_MESSAGES
+            && self.stuck_since(track, from).is_some_and(|since| now - since > JAM_LASTS)
+    }
+
     /// Takes everything unanswered to be lost.
     pub(super) fn rewind(&mut self) {
         (self.sent, self.bytes_in_flight) = (self.unanswered, 0);
@@ -139,7 +154,7 @@ impl Outflow {
             self.flight(self.unanswered).filter(|flight| flight.answered || self.unanswered < self.closed)
         {
             if self.unanswered < self.sent {
-                self.bytes_in_flight = self.bytes_in_flight.saturating_sub(flight.message.bytes());
+                self.bytes_in_flight = self.bytes_in_flight.saturating_sub(flight.message.window_bytes());
             }
             self.unanswered += 1;
         }

@@ -1,0 +1,176 @@
+//! A queue that is quick to copy however long it is.
+//!
+//! A snapshot copies a shard's state on the node's own thread, where a stop may be waiting. So the middle of
+//! a long queue is kept in chunks that copies share until one of them writes. A short queue is a plain one.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
+
+const CHUNK: usize = 64;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Chunks<T> {
+    /// Empty only if the whole queue is.
+    head: VecDeque<T>,
+    rest: Option<Box<Rest<T>>>,
+}
+
+#[derive(Clone, Debug)]
+struct Rest<T> {
+    /// Each has exactly [`CHUNK`] items, and the tail has fewer.
+    middle: VecDeque<Arc<Vec<T>>>,
+    tail: Vec<T>,
+}
+
+impl<T> Default for Chunks<T> {
+    fn default() -> Self {
+        Self { head: VecDeque::new(), rest: None }
+    }
+}
+
+impl<T> Chunks<T> {
+    pub(crate) fn len(&self) -> usize {
+        self.head.len() + self.rest.as_ref().map_or(0, |rest| rest.middle.len() * CHUNK + rest.tail.len())
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.head.is_empty()
+    }
+
+    pub(crate) fn front(&self) -> Option<&T> {
+        self.head.front()
+    }
+
+    pub(crate) fn get(&self, at: usize) -> Option<&T> {
+        let Some(at) = at.checked_sub(self.head.len()) else { return self.head.get(at) };
+        let rest = self.rest.as_ref()?;
+        match rest.middle.get(at / CHUNK) {
+            Some(chunk) => chunk.get(at % CHUNK),
+            None => rest.tail.get(at - rest.middle.len() * CHUNK),
+        }
+    }
+
+    pub(crate) fn range(&self, range: Range<usize>) -> impl Iterator<Item = &T> {
+        range.map_while(|at| self.get(at))
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &T> {
+        self.range(0..usize::MAX)
+    }
+
+    pub(crate) fn push_front(&mut self, item: T) {
+        self.head.push_front(item);
+    }
+
+    pub(crate) fn push_back(&mut self, item: T) {
+        if self.rest.is_none() && self.head.len() < 2 * CHUNK {
+            return self.head.push_back(item);
+        }
+        let new = || Box::new(Rest { middle: VecDeque::new(), tail: Vec::with_capacity(CHUNK) });
+        let rest = self.rest.get_or_insert_with(new);
+        rest.tail.push(item);
+        if rest.tail.len() == CHUNK {
+            rest.middle.push_back(Arc::new(std::mem::replace(&mut rest.tail, Vec::with_capacity(CHUNK))));
+        }
+    }
+}
+
+impl<T: Clone> Chunks<T> {
+    pub(crate) fn get_mut(&mut self, at: usize) -> Option<&mut T> {
+        let Some(at) = at.checked_sub(self.head.len()) else { return self.head.get_mut(at) };
+        let rest = self.rest.as_mut()?;
+        let in_middle = rest.middle.len() * CHUNK;
+        match rest.middle.get_mut(at / CHUNK) {
+            Some(chunk) => Arc::make_mut(chunk).get_mut(at % CHUNK),
+            None => rest.tail.get_mut(at - in_middle),
+        }
+    }
+
+    pub(crate) fn pop_front_if(&mut self, wanted: impl FnOnce(&mut T) -> bool) -> Option<T> {
+        let item = self.head.pop_front_if(wanted)?;
+        if self.head.is_empty()
+            && let Some(rest) = &mut self.rest
+        {
+            match rest.middle.pop_front() {
+                Some(chunk) => self.head = Arc::unwrap_or_clone(chunk).into(),
+                None => {
+                    self.head = std::mem::take(&mut rest.tail).into();
+                    self.rest = None;
+                }
+            }
+        }
+        Some(item)
+    }
+
+    pub(crate) fn pop_back(&mut self) -> Option<T> {
+        if let Some(rest) = &mut self.rest {
+            if rest.tail.is_empty() {
+                rest.tail = rest.middle.pop_back().map(Arc::unwrap_or_clone).unwrap_or_default();
+            }
+            match rest.tail.pop() {
+                None => self.rest = None,
+                last => return last,
+            }
+        }
+        self.head.pop_back()
+    }
+}
+
+impl<T> Extend<T> for Chunks<T> {
+    fn extend<I: IntoIterator<Item = T>>(&mut self, items: I) {
+        items.into_iter().for_each(|item| self.push_back(item));
+    }
+}
+
+impl<T: Serialize> Serialize for Chunks<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut list = serializer.serialize_seq(Some(self.len()))?;
+        self.iter().try_for_each(|item| list.serialize_element(item))?;
+        list.end()
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Chunks<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut chunks = Self::default();
+        chunks.extend(Vec::deserialize(deserializer)?);
+        Ok(chunks)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn it_acts_as_a_plain_queue_and_its_copies_never_change(
+            steps in prop::collection::vec((0u8..6, 0usize..300), 1..40),
+        ) {
+            let (mut chunks, mut plain, mut copies) = (Chunks::default(), VecDeque::new(), Vec::new());
+            for (step, count) in steps {
+                for item in 0..count {
+                    match step {
+                        0 | 1 => _ = (chunks.push_back(item), plain.push_back(item)),
+                        2 => _ = (chunks.push_front(item), plain.push_front(item)),
+                        3 => prop_assert_eq!(chunks.pop_front_if(|_| true), plain.pop_front()),
+                        4 => prop_assert_eq!(chunks.pop_back(), plain.pop_back()),
+                        _ => prop_assert_eq!(
+                            chunks.get_mut(item * 7).map(|old| std::mem::replace(old, count)),
+                            plain.get_mut(item * 7).map(|old| std::mem::replace(old, count))
+                        ),
+                    }
+                }
+                prop_assert_eq!((chunks.is_empty(), chunks.front()), (plain.is_empty(), plain.front()));
+                copies.push((chunks.clone(), postcard::to_stdvec(&plain).unwrap()));
+            }
+            for (copy, bytes) in copies {
+                prop_assert_eq!(&postcard::to_stdvec(&copy).unwrap(), &bytes);
+                prop_assert!(postcard::from_bytes::<Chunks<usize>>(&bytes).unwrap().iter().eq(copy.iter()));
+            }
+        }
+    }
+}
