@@ -77,6 +77,7 @@ def summary(reports: list[Table]) -> str:
     rest = [traffic for traffic in traffics if traffic["kind"] != "stop"]
     failed = [stop["valid"] - stop["on_time"] for stop in stops]
     reasons = sum((Counter(stop["reasons"]) for stop in stops), Counter[str]())
+    violations = sum((Counter(report["violations"]) for report in reports), Counter[str]())
     outages = [fault["stop_outage_ms"] or 0 for report in reports for fault in report["faults"]]
     return "; ".join(
         [
@@ -91,7 +92,7 @@ def summary(reports: list[Table]) -> str:
             f"cores {mean('cores'):.2f}",
             f"median and busiest node {mean('median_node_cores'):.3f}, {mean('max_node_cores'):.3f}",
             f"MB {mean('peak_node_rss_mb'):.0f}",
-            f"violations {sum(sum(report['violations'].values()) for report in reports)}",
+            f"violations {dict(violations)}",
         ]
     )
 
