@@ -32,3 +32,16 @@ surviving sender's word is not used to do better.
 A wrong guess: when reports were late in takeover storms, we suspected that the two clocks had drifted tens of
 milliseconds apart. The cause lay elsewhere (delivered.md). A link's bound rests on its *best* sample, so a burst of
 congestion does not widen it.
+
+## Keeping a bound fresh
+
+A bound loses 0.2 ms a second to drift, so links that a stop may need are sampled every 2 s. At first those samples went
+on the lazy lane, and a link whose best sample was over 4 s old answered every envelope. Both were mistakes, which
+showed as 800,000 nearly empty datagrams a second among 1,000 idle nodes.
+
+A lazy envelope lies unread until the tick, so it rarely beats the old sample. Both ends then stayed stale, and answered
+each other at every tick: an idle client sent six nodes 9,110 datagrams in 30 s. The bound was no better for it, and was
+7 ms wide after 100 s without a stop. That also sets the takeover delay, so the first stop after a quiet spell had the
+least chance of surviving a fault. Drills had not shown it, because their stops never pause that long.
+
+Answers are now prompt, and nothing is answered unasked. The question wakes a node only once the bound passes 2 ms.

@@ -24,11 +24,6 @@ impl ClockBound {
         Some(theirs + (elapsed - elapsed.ppm(2 * drift_ppm)))
     }
 
-    /// How old the sample behind the bound is.
-    pub(crate) fn staleness(&self, now: Instant) -> Option<Span> {
-        self.best.map(|(at, _)| now - at)
-    }
-
     /// Takes in an envelope's timestamps, and gives its age if the peer has heard from this end.
     pub(crate) fn observe(
         &mut self,

@@ -26,8 +26,10 @@ use crate::{
 };
 
 const CONNECT_EVERY: Span = Span::millis(50);
-/// A link that has been silent for this long is asked for a fresh clock sample.
+/// A link that a stop may need is asked for a fresh clock sample this often.
 const WARM_FOR: Span = Span::secs(2);
+/// With more doubt than this, the question wakes the peer, so that it is a good sample too.
+const WIDTH_WANTED: Span = Span::millis(2);
 /// How long a contradiction between clocks is held against this one.
 const SUSPICION: Span = Span::secs(10);
 /// When every stream is overdue at once, the cause is not loss, and retries must not add to it.
@@ -157,7 +159,6 @@ impl Net {
         if header.contradicted {
             link.clock = ClockBound::default();
         }
-        let stale = link.clock.staleness(now).is_some_and(|staleness| staleness > WARM_FOR * 2);
         let observed = link.clock.observe(now, header.sent, header.yours_at_least, drift_ppm);
         link.contradicted |= observed.is_err();
         let first_word = link.heard == Instant::LONG_AGO;
@@ -166,9 +167,9 @@ impl Net {
             // A peer with false timestamps can invert the bounds, and every timeout is made from this.
             link.width = Some(age.width().max(Span::ZERO));
         }
-        if header.wants_reply || observed.is_err() || first_word || stale {
-            let lane = if first_word || observed.is_err() { Lane::Prompt } else { Lane::Lazy };
-            self.schedule(from, self.pace.at_once(lane));
+        if header.wants_reply || observed.is_err() || first_word {
+            // A lazy envelope lies unread for up to a tick, which spoils it as a sample.
+            self.schedule(from, self.pace.at_once(Lane::Prompt));
         }
         if header.contradicted || observed.is_err() {
             self.contradictions += 1;
@@ -264,17 +265,18 @@ impl Net {
         Some(link)
     }
 
-    /// Opens a link, or renews its clock sample if it has been silent.
+    /// Opens a link, or renews its clock sample.
     pub(crate) fn keep_warm(&mut self, node: NodeId) {
         let (now, peer) = (self.now(), Peer::Node(node));
         let link = self.links.entry(peer).or_insert_with(Link::new);
         let expected = link.asked.is_some_and(|asked| now - asked > CONNECT_EVERY);
-        if now - link.heard < WARM_FOR && !expected || now - link.pinged < CONNECT_EVERY * 4 {
+        let unanswered = link.pinged > link.heard || !link.is_open();
+        if now - link.pinged < if unanswered || expected { CONNECT_EVERY * 4 } else { WARM_FOR } {
             return;
         }
-        let unanswered = link.pinged > link.heard || !link.is_open();
         (link.pinged, link.wants_reply) = (now, true);
-        self.schedule(peer, self.pace.at_once(Lane::Lazy));
+        let lane = if link.width > Some(WIDTH_WANTED) { Lane::Prompt } else { Lane::Lazy };
+        self.schedule(peer, self.pace.at_once(lane));
         if unanswered {
             self.doubt(node);
         }

@@ -188,6 +188,20 @@ fn a_kill_on_a_network_with_jitter_loses_no_stop() {
     }
 }
 
+/// Lazy packets lie unread for up to a tick, so a clock bound that rests on them is too wide for a stop.
+#[test]
+fn a_kill_after_minutes_without_a_stop_loses_none() {
+    for seed in 1..=6 {
+        Lab::new(seed, |_| {}).run(|lab| {
+            lab.run_for(Span::secs(100));
+            let width = lab.nodes().map(|node| lab.status(node).unwrap().clock_width).max().unwrap();
+            assert!(width < ms(2), "{width:?}");
+            lab.kill(node(0));
+            lab.keep_stopping(0, ms(50));
+        });
+    }
+}
+
 #[test]
 fn the_leader_and_one_follower_confirm_a_stop_in_three_hops() {
     let network = Conditions { delay: ms(2), ..Conditions::PERFECT };

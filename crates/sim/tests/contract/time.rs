@@ -72,3 +72,13 @@ fn a_node_whose_clock_runs_wild_stops_leading() {
         lab.keep_stopping(0, ms(500));
     });
 }
+
+#[test]
+fn an_idle_client_sends_a_node_less_than_a_datagram_a_second() {
+    in_lab(|lab| {
+        let sent = |lab: &Lab| lab.datagrams_of(Peer::Client(lab.client)).unwrap();
+        let before = sent(lab);
+        lab.run_for(Span::secs(30));
+        assert!(sent(lab) - before < 30 * lab.nodes().count() as u64, "{}", sent(lab) - before);
+    });
+}
