@@ -111,7 +111,6 @@ impl Leading<'_> {
         {
             return;
         }
-        self.resume_party(stream.party);
         let floor = self.leader.intake.flow(stream).map_or(0, |flow| flow.floor);
         let can_rise =
             |inbox: &Window<Slot>| inbox.base < floor && inbox.items.front().is_none_or(Slot::is_done);
@@ -174,6 +173,7 @@ impl Leading<'_> {
 
     /// False if the stream must wait while the message is logged in pieces.
     fn admit(&mut self, id: MessageId, mut message: Message, overtaken: &[(Track, u64)]) -> bool {
+        self.resume_sender(id.stream.party, message.sender);
         let vetted = self.vet(id, &mut message).and_then(|priority| self.reserve(id, &message, priority));
         let priority =
             match vetted.and_then(|it| self.reserve_fences(id.stream.party, overtaken.len()).map(|()| it)) {

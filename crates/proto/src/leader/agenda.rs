@@ -10,11 +10,14 @@ use std::{
 
 use rustc_hash::FxHashMap;
 
-use super::demand::Demand;
+use super::{
+    demand::Demand,
+    lines::{Awaited, Lines},
+};
 use crate::{
     Fast, Instant, Moment, Part, Reason, Span,
     net::Pace,
-    stream::{Inbound, MessageId, Party},
+    stream::{Inbound, Message, MessageId, Party},
 };
 
 /// Messages are numbered by arrival; the leader numbers other work from here.
@@ -65,6 +68,10 @@ pub(super) struct Item {
     pub held: Span,
     /// Where its cost is booked.
     bucket: Option<Fast>,
+    /// For a message with a release, the scale of its window.
+    scale: Option<u8>,
+    /// The line that let it go, and lets the next go once it is looked at.
+    line: Option<Awaited>,
 }
 
 impl Item {
@@ -84,6 +91,8 @@ impl Item {
             remembered,
             held,
             bucket,
+            scale: None,
+            line: None,
         }
     }
 
@@ -122,6 +131,7 @@ pub(super) struct Agenda {
     alarms: [BinaryHeap<Reverse<(Instant, u64)>>; 2],
     /// Most messages are gone by the next tick, so only then do their deadlines become alarms.
     expiries: Vec<(Instant, u64)>,
+    lines: Lines,
     pub demand: [Demand; 2],
     internal: u64,
     pub messages: u64,
@@ -177,6 +187,8 @@ impl Agenda {
             self.messages += 1;
             self.safety_messages += u64::from(item.part == Part::Latch);
             self.bytes += inbound.message.bytes();
+            let Message { deadline, release, .. } = inbound.message;
+            item.scale = (release > Span::ZERO).then(|| Demand::scale(deadline - release));
             book(&mut self.demand, &mut item, Some(now));
         }
         if ready && item.previous.is_none() {
@@ -199,9 +211,13 @@ impl Agenda {
     pub(super) fn lend(&mut self, now: Fast, mut from: Option<u64>, due: Fast) {
         while let Some(number) = from {
             let Some(item) = self.items.get_mut(&number).filter(|item| item.due > due) else { return };
+            let booked = item.bucket.map(|_| now);
+            book(&mut self.demand, item, None);
             item.due = due;
-            if item.bucket.is_some() {
-                book(&mut self.demand, item, Some(now));
+            book(&mut self.demand, item, booked);
+            if item.stage == Stage::Blocked && !self.lines.is_empty() {
+                // It may be far back in one.
+                item.stage = Stage::Ready;
             }
             if item.stage == Stage::Ready {
                 self.ready[item.part as usize].push(Reverse((due, number)));
@@ -226,6 +242,9 @@ impl Agenda {
         if let Some(previous) = item.previous.and_then(|previous| self.items.get_mut(&previous)) {
             previous.next = item.next;
         }
+        if let Some(line) = item.line {
+            self.advance_line(line);
+        }
         if let Some(next) = item.next {
             self.items.entry(next).and_modify(|next| next.previous = item.previous);
             self.wake(next);
@@ -246,6 +265,35 @@ impl Agenda {
         }
     }
 
+    /// For an item that was just taken.
+    pub(super) fn wait_in_line(&mut self, awaited: Awaited, number: u64) {
+        if let Some(item) = self.items.get(&number) {
+            self.lines.join(awaited, item.due, number);
+        }
+    }
+
+    /// True if anything waited.
+    pub(super) fn open_line(&mut self, awaited: Awaited) -> bool {
+        let opened = self.lines.open(awaited);
+        if opened {
+            self.advance_line(awaited);
+        }
+        opened
+    }
+
+    fn advance_line(&mut self, awaited: Awaited) {
+        while let Some(number) = self.lines.next(awaited) {
+            if let Some(item) = self.items.get_mut(&number).filter(|item| item.stage == Stage::Blocked) {
+                item.line = Some(awaited);
+                return self.wake(number);
+            }
+        }
+    }
+
+    pub(super) fn tidy_lines(&mut self) {
+        self.lines.retain(|number| self.items.contains_key(&number));
+    }
+
     /// When the most urgent ready item may be due.
     pub(super) fn first_due(&self, part: Part) -> Option<Fast> {
         self.ready[part as usize].peek().map(|first| first.0.0)
@@ -258,6 +306,9 @@ impl Agenda {
                 self.items.get_mut(&number).filter(|item| item.stage == Stage::Ready && item.due == due)
             {
                 item.stage = Stage::Blocked;
+                if let Some(line) = item.line.take() {
+                    self.advance_line(line);
+                }
                 return Some(number);
             }
         }
@@ -326,11 +377,12 @@ impl Agenda {
 /// Books an item's cost at its deadline as seen from `now`, or nowhere.
 fn book(demand: &mut [Demand; 2], item: &mut Item, now: Option<Fast>) {
     let demand = &mut demand[item.part as usize];
-    if let Some(bucket) = item.bucket {
-        demand.remove(bucket, item.cost);
-    }
-    item.bucket = now.map(|now| Demand::bucket(now, item.due));
-    if let Some(bucket) = item.bucket {
-        demand.add(bucket, item.cost);
+    let before = std::mem::replace(&mut item.bucket, now.map(|now| Demand::bucket(now, item.due)));
+    for (bucket, work) in [(before, Span::ZERO - item.cost), (item.bucket, item.cost)] {
+        let Some(bucket) = bucket else { continue };
+        demand.add(bucket, work);
+        if let Some(scale) = item.scale {
+            demand.add_held(scale, item.due, work);
+        }
     }
 }

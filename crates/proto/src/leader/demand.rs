@@ -1,17 +1,24 @@
 //! The work that is due by each deadline, against which new work is admitted.
 //!
 //! Deadlines are rounded down to buckets whose width grows with their distance, so there are a few dozen
-//! however many messages wait.
+//! however many messages wait. That is too coarse for a narrow window that opens minutes from now, so messages
+//! with a release are also booked in buckets that are as fine as their windows.
+
+use std::collections::BTreeMap;
 
 use crate::{Fast, Span};
 
 const BUCKET_BITS_MIN: u32 = 17;
+/// A window that covers more fine buckets than this is judged by the coarse ones.
+const HELD_BUCKETS_MAX: usize = 256;
 
 #[derive(Debug, Default)]
 pub(super) struct Demand {
     /// Sorted by deadline.
     buckets: Vec<(Fast, Span)>,
     total: Span,
+    /// By scale, and then by deadline at that scale.
+    held: BTreeMap<u8, BTreeMap<i64, Span>>,
 }
 
 /// The processor time that some priority may fill, as thousandths of one worker.
@@ -27,8 +34,13 @@ impl Capacity {
 impl Demand {
     /// At most a sixteenth of the slack earlier than `due`.
     pub(super) fn bucket(now: Fast, due: Fast) -> Fast {
-        let bits = ((due - now).0 / 16).max(1).ilog2().max(BUCKET_BITS_MIN);
+        let bits = Self::scale(due - now);
         Fast(due.0 >> bits << bits)
+    }
+
+    /// The width of the buckets that divide this span into sixteen or more, as a power of two.
+    pub(super) fn scale(span: Span) -> u8 {
+        (span.0 / 16).max(1).ilog2().max(BUCKET_BITS_MIN) as u8
     }
 
     pub(super) fn total(&self) -> Span {
@@ -44,8 +56,28 @@ impl Demand {
         }
     }
 
-    pub(super) fn remove(&mut self, bucket: Fast, work: Span) {
-        self.add(bucket, Span::ZERO - work);
+    pub(super) fn add_held(&mut self, scale: u8, due: Fast, work: Span) {
+        let buckets = self.held.entry(scale).or_default();
+        let booked = buckets.entry(due.0 >> scale).or_default();
+        *booked += work;
+        if *booked == Span::ZERO {
+            buckets.remove(&(due.0 >> scale));
+        }
+    }
+
+    /// The held work that is due in this window. A bucket that is wider than the window counts in proportion.
+    fn held_within(&self, start: Fast, due: Fast) -> Option<Span> {
+        let (mut sum, mut looked_at) = (Span::ZERO, 0);
+        for (&scale, buckets) in &self.held {
+            let thousandths = (((due - start).0 * 1000) >> scale).min(1000);
+            for (_, &work) in buckets.range(start.min(due).0 >> scale..=due.0 >> scale) {
+                (sum, looked_at) = (sum + work * thousandths / 1000, looked_at + 1);
+                if looked_at > HELD_BUCKETS_MAX {
+                    return None;
+                }
+            }
+        }
+        Some(sum)
     }
 
     /// Whether `own` more work, which can start at `start` and not before, ends by `due`.
@@ -71,8 +103,11 @@ impl Demand {
         };
         let (by_then, in_window) =
             (sum(Fast::LONG_AGO), sum(Self::bucket(now, start).min(Self::bucket(now, due))));
+        let fits_beside = |work| start + capacity.time_for(work) + own <= due;
+        // Work without a release need not wait for this window, however near to it its deadline lies.
         now + capacity.time_for(by_then + ahead) + own <= due
-            && start + capacity.time_for(in_window) + own <= due
+            && (fits_beside(in_window)
+                || start > now && self.held_within(start, due).is_some_and(fits_beside))
     }
 
     /// The first deadline after `due` that would miss because of `own` more work.
@@ -113,6 +148,22 @@ mod tests {
                 prop_assert!(time <= due);
             }
         }
+    }
+
+    #[test]
+    fn narrow_windows_minutes_away_take_a_steady_stream_but_no_more_than_fits_in_one() {
+        let (mut demand, cost, window) = (Demand::default(), Span::micros(100), Span::millis(20));
+        let mut offer = |now: Fast| {
+            let due = now + Span::secs(120);
+            let fits = demand.fits(now, due - window, due, cost, Span::ZERO, Capacity(600));
+            if fits {
+                demand.add(Demand::bucket(now, due), cost);
+                demand.add_held(Demand::scale(window), due, cost);
+            }
+            fits
+        };
+        assert!((0..10_000).all(|at| offer(Fast(0) + Span::micros(250) * at)));
+        assert_eq!((0..1_000).filter(|_| offer(Fast(0) + Span::secs(3))).count(), 120);
     }
 
     #[test]

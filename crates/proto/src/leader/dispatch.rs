@@ -7,7 +7,8 @@ use super::{
     agenda::{Stage, Work},
     costs::saving,
     entry::UNIT_BYTES_MAX,
-    workers::{Class, LONG_TURN, Running, class_of},
+    lines::Awaited,
+    workers::{Class, Running, class_of},
 };
 use crate::{
     ActorId, Fast, Instant, Job, Lane, Output, Part, Pool, Reason, Report, Slow, Span,
@@ -47,6 +48,8 @@ struct Draft {
     isolated: bool,
     /// Items that could run, but not in this batch.
     later: Vec<u64>,
+    /// Actors that are left to another batch.
+    passed: Vec<u32>,
 }
 
 /// A turn that may start.
@@ -61,6 +64,9 @@ struct Cleared {
 impl Leading<'_> {
     pub(super) fn dispatch(&mut self) {
         self.dispatch_safety();
+        if self.has_worker(Class::Long) {
+            self.leader.eager |= self.leader.agenda.open_line(Awaited::LongWorker);
+        }
         let pace = self.host.net.pace;
         // Fewer, fuller batches cost less, so turns with time to spare sit out a few ticks.
         let worthwhile = |due: Fast| {
@@ -103,6 +109,7 @@ impl Leading<'_> {
             }
         }
         draft.later.iter().for_each(|&number| self.leader.agenda.wake(number));
+        draft.passed.iter().for_each(|&slot| _ = self.leader.agenda.open_line(Awaited::Actor(slot)));
         let more = self.leader.agenda.first_due(part).is_some();
         if part == Part::Body {
             self.leader.eager = more;
@@ -182,10 +189,15 @@ impl Leading<'_> {
         let rule_bytes = if part == Part::Latch { self.rule_bytes(item) } else { 0 };
         let class = class_of(part, cost);
         if class == Class::Long && !self.has_worker(Class::Long) {
-            let holder =
-                self.leader.jobs.iter().find(|job| job.class == Class::Long).map_or(slot, |job| job.slots[0]);
-            self.leader.agenda.set_alarm(number, self.host.net.now() + LONG_TURN * 10, false);
-            return self.occupancy(holder).parked.push(number);
+            return self.leader.agenda.wait_in_line(Awaited::LongWorker, number);
+        }
+        // With several workers, a batch that took every actor would leave the others nothing to do.
+        let workers = self.workers(part);
+        let has_its_share =
+            workers > 1 && draft.cost > Job::BRIEF && draft.seats.len() >= self.state.actors.len() / workers;
+        if has_its_share && self.occupancy(slot).job[part as usize].is_none() {
+            draft.passed.push(slot);
+            return self.leader.agenda.wait_in_line(Awaited::Actor(slot), number);
         }
         let actor = self.occupancy(slot);
         let alone = class == Class::Long || actor.suspect_turns[part as usize] > 0;
@@ -281,7 +293,8 @@ impl Leading<'_> {
             return None;
         };
         let actor = self.occupancy(slot);
-        let mut waits = actor.job[part as usize].is_some_and(|other| other != job) || actor.is_stuck(part);
+        let is_taken = actor.job[part as usize].is_some_and(|other| other != job);
+        let mut waits = is_taken || actor.is_stuck(part);
         if part == Part::Body {
             // An ordinary turn that starts after a stop has arrived sees that stop, unless it was sent first.
             let behind_stop =
@@ -293,7 +306,11 @@ impl Leading<'_> {
         }
         if waits || part == Part::Latch && !self.make_way_for(number) {
             self.note_contention(number, slot);
-            self.occupancy(slot).parked.push(number);
+            if is_taken && part == Part::Body {
+                self.leader.agenda.wait_in_line(Awaited::Actor(slot), number);
+            } else {
+                self.occupancy(slot).parked.push(number);
+            }
             return None;
         }
         let cause = match work {

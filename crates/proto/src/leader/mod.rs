@@ -16,6 +16,7 @@ mod entry;
 mod events;
 mod findings;
 mod headroom;
+mod lines;
 mod lives;
 mod members;
 mod quotas;
@@ -29,7 +30,7 @@ mod upkeep;
 mod waits;
 mod workers;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::FxHashMap;
 
@@ -44,6 +45,7 @@ use self::{
     headroom::Headroom,
     lives::Lives,
     members::Members,
+    resume::Unresumed,
     sets::Sets,
     tempo::Tempo,
     upkeep::Upkeep,
@@ -71,7 +73,7 @@ pub(crate) struct Leader {
     outbound: Outbound,
     agenda: Agenda,
     /// The parties whose backlog is not on the agenda yet.
-    unresumed: BTreeSet<Party>,
+    unresumed: BTreeMap<Party, Unresumed>,
     headroom: Headroom,
     costs: Costs,
     tempo: Tempo,
@@ -129,7 +131,7 @@ impl Leader {
             intake: Intake::new(Party::Shard(shard), Some(leadership), timeline),
             outbound: Outbound::new(Party::Shard(shard), Some(leadership), timeline),
             agenda: Agenda::default(),
-            unresumed: BTreeSet::new(),
+            unresumed: BTreeMap::new(),
             headroom: Headroom::default(),
             costs: Costs::default(),
             tempo: Tempo::default(),

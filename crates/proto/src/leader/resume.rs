@@ -1,66 +1,105 @@
-//! A new leader puts its predecessor's backlog on its own agenda, one sender's shard at a time.
+//! A new leader puts its predecessor's backlog on its own agenda, a slice at a time.
 //!
 //! Fifty thousand messages take tens of milliseconds, and the stop that caused the takeover cannot wait for
-//! that. Order only binds messages from one party, so a stop needs only that party's backlog.
+//! that. Order only binds messages from one sender, so a stop needs its party's backlog only if its own
+//! sender has a share in it.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashSet;
 
 use super::Leading;
-use crate::stream::{MessageId, Party, Slot, StreamKey, Track};
+use crate::{
+    state::State,
+    stream::{MessageId, Party, Slot, StreamKey, Track},
+};
 
 /// Slots looked at in one step.
-const SLICE: usize = 2048;
+const SLICE: usize = 1024;
+
+/// What one party has in the inbox and not yet on the agenda.
+#[derive(Debug, Default)]
+pub(super) struct Unresumed {
+    streams: Vec<(StreamKey, Range<u64>)>,
+    /// Of its ordinary messages, once someone has asked.
+    senders: Option<FxHashSet<u32>>,
+}
+
+impl Unresumed {
+    /// The senders of the messages that wait on its safety streams, or on the others.
+    fn senders(&self, state: &State, safety: bool) -> FxHashSet<u32> {
+        let streams = self.streams.iter().filter(|(stream, _)| stream.track.is_safety() == safety);
+        let slots = streams
+            .filter_map(|(stream, range)| Some(state.inbox.get(stream)?.range(range.clone())))
+            .flatten();
+        let sender = |(_, slot): (u64, &Slot)| match slot {
+            Slot::Pending { inbound, .. } => Some(inbound.message.sender),
+            Slot::Done { .. } => None,
+        };
+        slots.filter_map(sender).collect()
+    }
+}
 
 impl Leading<'_> {
-    /// Provisional turns hold their actors, so their messages cannot wait.
     pub(super) fn begin_backlog(&mut self) {
-        let parties = &mut self.leader.unresumed;
-        parties.extend(
-            self.state
-                .inbox
-                .iter()
-                .filter(|(_, inbox)| !inbox.items.is_empty())
-                .map(|(stream, _)| stream.party),
-        );
-        let pressing = self
-            .state
-            .inbox
-            .iter()
-            .filter(|(stream, inbox)| stream.track.is_safety() && !inbox.items.iter().all(Slot::is_done));
-        let pressing = pressing
-            .map(|(stream, _)| stream.party)
-            .chain(self.state.provisionals.keys().map(|id| id.stream.party));
-        for party in pressing.collect::<Vec<_>>() {
-            self.resume_party(party);
+        for (&stream, inbox) in self.state.inbox.iter().filter(|(_, inbox)| !inbox.items.is_empty()) {
+            let unresumed = self.leader.unresumed.entry(stream.party).or_default();
+            unresumed.streams.push((stream, inbox.base..inbox.end()));
+        }
+        // Provisional turns hold their actors, so their messages cannot wait.
+        for party in self.state.provisionals.keys().map(|id| id.stream.party).collect::<Vec<_>>() {
+            self.resume(party, |_| true, usize::MAX);
+        }
+        let stopping = self.leader.unresumed.iter().map(|(&party, it)| (party, it.senders(self.state, true)));
+        for (party, senders) in stopping.filter(|(_, senders)| !senders.is_empty()).collect::<Vec<_>>() {
+            senders.into_iter().for_each(|sender| self.resume_sender(party, sender));
+            self.resume(party, Track::is_safety, usize::MAX);
         }
     }
 
     pub(super) fn resume_backlog(&mut self) {
-        let mut looked_at = 0;
-        while let Some(&party) = self.leader.unresumed.first() {
-            if looked_at >= SLICE {
+        let mut left = SLICE;
+        while let Some((&party, _)) = self.leader.unresumed.first_key_value() {
+            if left == 0 {
                 self.leader.unfinished = true;
                 return;
             }
-            looked_at += self.resume_party(party);
+            left = self.resume(party, |_| true, left);
         }
     }
 
-    /// Gives the number of slots that it looked at.
-    pub(super) fn resume_party(&mut self, party: Party) -> usize {
-        if !self.leader.unresumed.remove(&party) {
-            return 0;
+    /// Call it before taking on a message from this sender.
+    pub(super) fn resume_sender(&mut self, party: Party, sender: u32) {
+        let Some(unresumed) = self.leader.unresumed.get_mut(&party) else { return };
+        let senders = unresumed.senders.take().unwrap_or_else(|| unresumed.senders(self.state, false));
+        if unresumed.senders.insert(senders).contains(&sender) {
+            self.resume(party, |_| true, usize::MAX);
         }
-        let (mut pending, mut looked_at) = (Vec::new(), 0);
-        for stream in Track::all().map(|track| StreamKey { party, track }) {
-            for (seq, slot) in self.state.inbox.get(&stream).into_iter().flat_map(|inbox| inbox.iter()) {
-                looked_at += 1;
-                if let Slot::Pending { inbound, arrival, .. } = slot {
-                    pending.push((*arrival, MessageId { stream, seq }, inbound.clone()));
-                }
+    }
+
+    /// Takes on the messages of some tracks in order of arrival. Gives what is left of its allowance of slots.
+    fn resume(&mut self, party: Party, wanted: impl Fn(Track) -> bool, mut left: usize) -> usize {
+        let Some(mut unresumed) = self.leader.unresumed.remove(&party) else { return left };
+        while left > 0 {
+            let inbox = &self.state.inbox;
+            let next = unresumed.streams.iter_mut().filter(|(stream, _)| wanted(stream.track)).min_by_key(
+                |(stream, range)| match inbox.item(*stream, range.start) {
+                    Some(Slot::Pending { arrival, .. }) => *arrival,
+                    _ => 0,
+                },
+            );
+            let Some((stream, range)) = next else { break };
+            let id = MessageId { stream: *stream, seq: range.start };
+            (range.start, left) = (range.start + 1, left - 1);
+            unresumed.streams.retain(|(_, range)| !range.is_empty());
+            if let Some(Slot::Pending { inbound, arrival, .. }) = inbox.item(id.stream, id.seq) {
+                self.schedule_message(id, inbound.clone(), *arrival);
             }
         }
-        pending.sort_unstable_by_key(|(arrival, ..)| *arrival);
-        pending.into_iter().for_each(|(arrival, id, inbound)| self.schedule_message(id, inbound, arrival));
+        if !unresumed.streams.is_empty() {
+            self.leader.unresumed.insert(party, unresumed);
+        }
         self.leader.eager = true;
-        looked_at
+        left
     }
 }

@@ -86,6 +86,7 @@ impl Leading<'_> {
         ops.into_iter().for_each(|op| self.record(op));
         self.leader.upkeep.usage = None;
         self.leader.intake.forget_silent(now - settle_within, |stream| self.state.inbox.contains_key(stream));
+        self.leader.agenda.tidy_lines();
         for actor in self.leader.actors.values_mut() {
             for waiting in [&mut actor.gated, &mut actor.parked] {
                 waiting.retain(|&number| self.leader.agenda.get(number).is_some());

@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering},
 };
 
-use super::{Leader, Leading, agenda::Stage};
+use super::{Leader, Leading, agenda::Stage, lines::Awaited};
 use crate::{
     Blob, Instant, Live, Part, Pool, Span,
     group::GroupId,
@@ -223,6 +223,9 @@ impl Leading<'_> {
         actor.job[part as usize] = None;
         if !actor.parked.is_empty() {
             self.unpark(slot);
+        }
+        if part == Part::Body {
+            self.leader.eager |= self.leader.agenda.open_line(Awaited::Actor(slot));
         }
     }
 
