@@ -95,7 +95,8 @@ impl Checkpoint {
         if let Some((name, bytes)) = snapshot_name.as_ref().zip(snapshot) {
             write_sealed(directory, name, bytes)?;
         }
-        write_sealed(directory, &name, &postcard::to_stdvec(self).expect("plain data"))?;
+        let bytes = postcard::to_extend(self, Vec::with_capacity(self.size() + 4096)).expect("plain data");
+        write_sealed(directory, &name, &bytes)?;
         remove_files(directory, self.shard, |file| file != name && Some(file) != snapshot_name.as_deref())
     }
 

@@ -37,3 +37,4 @@ pub use faults::Faults;
 pub use identity::{FORMAT_VERSION, Identity};
 pub use store::{BACKLOG_BYTES_MAX, Event, Store};
 pub use tampering::{copy_live, damage};
+pub use writer::BriefWrite;

@@ -19,7 +19,7 @@ use crate::{
 /// A frame with a safety write takes other shards' records only up to this size.
 const SAFETY_FRAME_BYTES: usize = 256 << 10;
 /// A shard's records are carried forward into a checkpoint once they are this many segments old...
-const CARRY_AGE: u64 = 3;
+const CARRY_AGE: u64 = 6;
 /// ...and keep this many times their size from reuse. That bounds both the waste and the rewriting.
 const CARRY_GAIN: usize = 4;
 
@@ -49,7 +49,7 @@ impl Request {
 pub(crate) struct Synced {
     /// The most urgent among them.
     pub(crate) lane: Option<Lane>,
-    pub(crate) numbers: BTreeMap<ShardId, u64>,
+    pub(crate) numbers: Vec<(ShardId, u64)>,
     /// The sum of their [`Request::size`].
     pub(crate) bytes: usize,
 }
@@ -57,7 +57,8 @@ pub(crate) struct Synced {
 impl Synced {
     fn add(&mut self, shard: ShardId, number: u64, lane: Lane) {
         self.lane = Some(self.lane.map_or(lane, |other| other.min(lane)));
-        self.numbers.insert(shard, number);
+        self.numbers.retain(|(other, _)| *other != shard);
+        self.numbers.insert(self.numbers.partition_point(|(other, _)| *other < shard), (shard, number));
     }
 }
 

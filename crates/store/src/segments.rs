@@ -12,7 +12,9 @@ use crate::{
 
 pub(crate) const SEGMENT_BYTES: usize = 2 << 20;
 /// Free segments kept ready.
-const SPARES: usize = 2;
+const SPARES: usize = 1;
+/// Enough for a busy pool between two snapshots, so that few are prepared under load.
+const FIRST_SEGMENTS: u32 = 5;
 /// Any further free segment is removed once this many others have been started without it.
 const SURPLUS_AGE: u64 = 512;
 const ZEROING_BYTES: usize = 256 << 10;
@@ -77,8 +79,8 @@ impl Segments {
         mut existing: Vec<SegmentId>,
     ) -> Result<Self, DiskError> {
         if existing.is_empty() {
-            prepare(&directory, SegmentId(0), segment_bytes)?;
-            existing.push(SegmentId(0));
+            existing.extend((0..FIRST_SEGMENTS).map(SegmentId));
+            existing.iter().try_for_each(|&id| prepare(&directory, id, segment_bytes))?;
         }
         existing.sort();
         let (id, last) = (existing[0], existing[existing.len() - 1]);

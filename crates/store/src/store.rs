@@ -18,7 +18,7 @@ use crate::{
     log::{Log, Request},
     recovery,
     segments::SEGMENT_BYTES,
-    writer::{Reporter, Writer},
+    writer::{BriefWrite, Reporter, Writer},
 };
 
 /// A store fails once this much waits to be written, before a stalled disk can use up the memory.
@@ -112,18 +112,22 @@ impl Store {
         self.gather(shard, Request::Forget);
     }
 
-    /// Hands over all that has gathered, waking at most one thread for each pool.
-    pub fn submit(&mut self) {
-        for pool in self.pools.values_mut().filter(|pool| !pool.gathered.is_empty()) {
-            let requests = std::mem::take(&mut pool.gathered);
-            let bytes = requests.iter().map(|(_, request)| request.size()).sum();
+    /// Hands over all that has gathered. Gives the pools whose disk is so fast that the caller may do the
+    /// writing, and wakes at most one thread for each of the others.
+    pub fn submit(&mut self) -> [Option<BriefWrite>; 2] {
+        let mut brief = [None, None];
+        for (&pool, handle) in self.pools.iter_mut().filter(|(_, handle)| !handle.gathered.is_empty()) {
+            let bytes = handle.gathered.iter().map(|(_, request)| request.size()).sum();
             if self.reporter.backlog_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes > BACKLOG_BYTES_MAX {
                 self.reporter.fail(DiskError::Backlog);
             }
-            if !self.reporter.has_failed() {
-                pool.writer.submit(requests);
+            if self.reporter.has_failed() {
+                handle.gathered.clear();
+            } else {
+                brief[pool as usize] = handle.writer.submit(&mut handle.gathered, bytes);
             }
         }
+        brief
     }
 
     fn gather(&mut self, shard: ShardId, request: Request) {

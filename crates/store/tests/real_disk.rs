@@ -105,6 +105,25 @@ fn shards_come_back_as_written_on_disk_and_on_tmpfs() {
 }
 
 #[test]
+fn writes_keep_their_order_whether_the_caller_or_the_thread_makes_them() {
+    let scratch = tempfile::tempdir_in("/dev/shm").unwrap();
+    let mut node = Node::open(scratch.path(), None);
+    let small = |index| Entry { position: position(index), bytes: vec![index as u8; 100].into() };
+    let (mut index, mut made_here) = (0, 0);
+    while made_here < 100 {
+        index += 1;
+        assert!(index < 100_000, "the caller was never offered a write");
+        node.store.write(YARD, Pool::Planning, index, Lane::Prompt, Write::Entry(small(index)));
+        let offered = node.store.submit().into_iter().flatten().next().filter(|_| index % 3 > 0);
+        let event = offered.and_then(|write| write.run()).inspect(|_| made_here += 1);
+        let event = event.unwrap_or_else(|| node.next_event());
+        assert!(matches!(&event, Event::Synced { writes, .. } if writes == &[(YARD, index)]), "{event:?}");
+    }
+    node.close();
+    assert_eq!(Node::open(scratch.path(), None).found[0].entries, (1..=index).map(small).collect::<Vec<_>>());
+}
+
+#[test]
 fn one_submission_gets_one_event_with_its_most_urgent_lane() {
     let scratch = tempfile::tempdir().unwrap();
     let mut node = Node::open(scratch.path(), None);

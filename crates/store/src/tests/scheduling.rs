@@ -49,7 +49,7 @@ fn a_safety_write_passes_the_backlog_of_another_shard() {
     log.handle_request(B, append(2, 10, Lane::Safety));
     let before = disk.bytes_written();
     let synced = log.commit().unwrap();
-    assert_eq!((synced.lane, synced.numbers[&B]), (Some(Lane::Safety), 2));
+    assert_eq!((synced.lane, synced.numbers.contains(&(B, 2))), (Some(Lane::Safety), true));
     assert!(disk.bytes_written() - before <= 260 << 10);
     assert_eq!(log.commit().unwrap().lane, Some(Lane::Lazy));
 }
