@@ -2,6 +2,7 @@
 
 mod demo;
 mod drill;
+mod heap;
 mod live;
 mod output;
 
@@ -9,9 +10,6 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use tidegate_drill::real;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A drill exits with 0 if no promise was broken, 1 if one was, and this if it could not run.
 const COULD_NOT_RUN: u8 = 2;
@@ -35,6 +33,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    heap::keep_free_pages();
     let result = match Command::parse() {
         Command::Demo(command) => demo::run(command),
         Command::Drill(command) => command.run(),
