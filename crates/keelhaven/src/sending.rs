@@ -27,7 +27,7 @@ impl Pace {
             _ if traffic.priority == scenario::Priority::Safety => (0, 0),
             // A client has few wake-ups to save.
             Kind::Message { .. } if traffic.from == Sender::Client => ((tenth / 4).min(MILLISECOND), 0),
-            Kind::Message { .. } => (tenth, tenth),
+            Kind::Message { .. } => (0, tenth * 2),
             Kind::Group { .. } | Kind::Sequence { .. } => (0, tenth),
             // A late send would move a lift across its margins.
             Kind::Lift { .. } | Kind::Stop { .. } => (0, tenth.min(MILLISECOND)),

@@ -15,18 +15,21 @@ use std::{
 
 use rustix::{
     event::{EventfdFlags, PollFd, PollFlags, eventfd, poll},
-    process::{Pid, getpid, getpriority_process, setpriority_process},
+    process::{Pid, setpriority_process},
     thread::gettid,
 };
 
 use crate::{
     Error,
-    sys::{Rank, spawn},
+    sys::{Rank, RealTime, spawn},
 };
 
 const NICENESS: i32 = -15;
 /// About as long as a stop takes.
-const LASTS: Duration = Duration::from_millis(8);
+const LASTS: Duration = Duration::from_millis(6);
+/// After this many in a row, other threads get a moment. The raised one may be spinning in a handler.
+const IN_A_ROW_MAX: u32 = 8;
+const BREAK: Duration = Duration::from_millis(1);
 
 struct Shared {
     /// The I/O thread, which changes when a job holds it up.
@@ -44,13 +47,12 @@ pub(crate) struct Boost {
 }
 
 impl Boost {
-    pub(crate) fn start(safety: impl AsFd) -> Result<Self, Error> {
-        let socket = safety.as_fd().try_clone_to_owned().map_err(Error::system("share a socket"))?;
+    pub(crate) fn start(safety: Arc<OwnedFd>) -> Result<Self, Error> {
         let bell = eventfd(0, EventfdFlags::CLOEXEC).map_err(Error::system("create an event"))?;
         let (thread, seen, raised, closed) = Default::default();
         let shared = Arc::new(Shared { thread, seen, raised, closed, bell });
         let watched = shared.clone();
-        let watcher = spawn("tidegate-boost", Rank::Urgent, move || watched.watch(&socket))?;
+        let watcher = spawn("tidegate-boost", Rank::Urgent, move || watched.watch(safety))?;
         Ok(Self { shared, watcher: Some(watcher) })
     }
 
@@ -82,32 +84,33 @@ impl Shared {
         let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
     }
 
-    fn watch(&self, socket: &OwnedFd) {
-        if !raise_this_thread() {
+    fn watch(&self, socket: impl AsFd) {
+        // Above the thread that it raises, so that it can always lower that again.
+        let Ok(_own) = RealTime::raise(gettid(), 2).inspect_err(|error| note_refusal(error)) else {
             return self.raised.store(true, Relaxed);
-        }
+        };
         while !self.closed.load(Relaxed) {
-            let mut watched = [PollFd::new(socket, PollFlags::IN), PollFd::new(&self.bell, PollFlags::IN)];
+            let mut watched = [PollFd::new(&socket, PollFlags::IN), PollFd::new(&self.bell, PollFlags::IN)];
             let _ = poll(&mut watched, None);
             if !watched[1].revents().is_empty() {
                 let _ = rustix::io::read(&self.bell, &mut [0; 8]);
             }
-            let thread = Pid::from_raw(self.thread.load(Relaxed));
             self.raised.store(true, Relaxed);
-            let _ = thread.map(|thread| setpriority_process(Some(thread), NICENESS));
+            let thread = self.thread.load(Relaxed);
+            let raised = Pid::from_raw(thread).map(|thread| RealTime::raise(thread, 1));
             // Stops that follow each other closely keep it raised, as long as it is the I/O thread.
-            loop {
-                self.seen.store(false, Relaxed);
+            let mut periods = 0;
+            while periods < IN_A_ROW_MAX && self.thread.load(Relaxed) == thread && !self.closed.load(Relaxed)
+            {
                 thread::sleep(LASTS);
-                let same = Pid::from_raw(self.thread.load(Relaxed)) == thread;
-                if !self.seen.load(Relaxed) || !same || self.closed.load(Relaxed) {
+                if !self.seen.swap(false, Relaxed) {
                     break;
                 }
+                periods += 1;
             }
-            // One that was demoted meanwhile stays so.
-            if let Some(thread) = thread.filter(|&thread| getpriority_process(Some(thread)) == Ok(NICENESS)) {
-                let _ =
-                    getpriority_process(Some(getpid())).map(|usual| setpriority_process(Some(thread), usual));
+            drop(raised);
+            if periods == 0 || periods == IN_A_ROW_MAX {
+                thread::sleep(BREAK);
             }
             self.raised.store(false, Relaxed);
             self.seen.store(false, Relaxed);
@@ -115,14 +118,13 @@ impl Shared {
     }
 }
 
-/// For a thread that does little, and only what a stop waits for. False if that is not allowed.
-pub(crate) fn raise_this_thread() -> bool {
-    static WARNING: Once = Once::new();
-    let result = setpriority_process(Some(gettid()), NICENESS);
-    if let Err(error) = result {
-        WARNING.call_once(|| {
-            tracing::info!("without CAP_SYS_NICE, stops queue for a core like all else: {error}")
-        });
-    }
-    result.is_ok()
+/// For a thread that stops wait for, and that the watcher cannot see them coming to.
+pub(crate) fn raise_this_thread() {
+    thread_local!(static RAISED: () = setpriority_process(Some(gettid()), NICENESS).unwrap_or_else(note_refusal));
+    RAISED.with(|()| ());
+}
+
+fn note_refusal(error: impl std::fmt::Display) {
+    static NOTE: Once = Once::new();
+    NOTE.call_once(|| tracing::info!("without CAP_SYS_NICE, stops queue for a core like all else: {error}"));
 }

@@ -107,6 +107,10 @@ fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
         drop(locked);
 
         let now = clock.now();
+        if transmits.iter().any(|it| matches!(it, Transmit::Envelope { lane: Lane::Safety, .. })) {
+            // The next stop will begin on this thread, with no packet to announce it.
+            crate::boost::raise_this_thread();
+        }
         transmits.drain(..).for_each(|transmit| wire.link.transmit(now, transmit));
         wire.link.expire(now);
         if is_stopping {

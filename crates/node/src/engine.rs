@@ -9,7 +9,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidegate_link::{LANES, NodeKeys, Received};
 use tidegate_proto::{Clock, Instant, Job, JobResult, Lane, Node, NodeId, Output, ShardId, Span};
-use tidegate_store::Store;
+use tidegate_store::{BriefWrite, Event, Store};
 
 use crate::{
     Error, Status,
@@ -26,6 +26,7 @@ use crate::{
 /// Handing a job to another thread costs two wake-ups, and moves its data between caches. So this
 /// thread runs jobs up to this cost itself, and reads its sockets again once it has run this much.
 const INLINE_COST_MAX: Span = Job::BRIEF;
+const WARM_HEAP_BYTES: usize = 20 << 20;
 /// How long a shutdown waits for other nodes to take the lead.
 const HAND_OVER_PATIENCE: Span = Span::secs(1);
 
@@ -65,6 +66,15 @@ impl Inbox {
     }
 }
 
+impl Notice {
+    pub(crate) fn of_disk(event: Event) -> (Lane, Self) {
+        match event {
+            Event::Synced { lane, writes } => (lane, Self::Synced(writes)),
+            Event::Failed(error) => (Lane::Prompt, Self::Stop(Err(Error::Disk(error.into())))),
+        }
+    }
+}
+
 pub(crate) type Outcome = Arc<OnceLock<Result<(), Error>>>;
 
 /// Announces the outcome when it is dropped, which a panic does too.
@@ -84,6 +94,12 @@ impl Drop for Ending {
 
 type Stop = Result<(), Error>;
 
+/// Work that the I/O thread does itself, though it may not return.
+enum Errand {
+    Job(Job),
+    Write(BriefWrite),
+}
+
 pub(crate) struct Engine {
     id: NodeId,
     node: Node,
@@ -95,6 +111,9 @@ pub(crate) struct Engine {
     /// The jobs that this thread has yet to run itself, and the cost of those that this cycle has run.
     inline_jobs: Vec<Job>,
     inline_cost: Span,
+    brief_writes: Vec<BriefWrite>,
+    /// The last errand was for a stop.
+    is_hurried: bool,
     runner: Arc<Runner>,
     standby: Standby<Box<Engine>>,
     urgent_workers: Workers<Job, (Lane, Notice)>,
@@ -140,6 +159,7 @@ impl Engine {
             Arc::new(Runner { clock: wire.clock.clone(), inbox, overruns: Overruns::default() }),
             Outcome::default(),
         );
+        let standby = Standby::start(wire.safety_socket(), Self::take_over)?;
         let engine = Box::new(Self {
             id,
             node,
@@ -149,7 +169,9 @@ impl Engine {
             early_outputs: Vec::new(),
             inline_jobs: Vec::new(),
             inline_cost: Span::ZERO,
-            standby: Standby::start(Self::take_over)?,
+            brief_writes: Vec::new(),
+            is_hurried: false,
+            standby,
             urgent_workers: runner.workers("tidegate-urgent", Rank::Urgent),
             background_workers: runner.workers("tidegate-work", Rank::Background),
             runner,
@@ -157,19 +179,24 @@ impl Engine {
             stop_by: None,
             ending: Ending { result: Err(Error::Panicked), outcome: outcome.clone() },
         });
-        spawn("tidegate-io", Rank::Urgent, || engine.drive())?;
+        spawn("tidegate-io", Rank::Urgent, || {
+            // A page's first use costs up to 10 µs on a virtual machine, which is better paid before the load comes.
+            let pages: Vec<_> = (0..WARM_HEAP_BYTES / 4096).map(|_| vec![1_u8; 4096]).collect();
+            drop(std::hint::black_box(pages));
+            engine.drive();
+        })?;
         Ok(outcome)
     }
 
     fn take_over(mut self: Box<Self>) {
         self.jobs.overtaken += 1;
-        match Standby::start(Self::take_over) {
+        match Standby::start(self.wire.safety_socket(), Self::take_over) {
             Ok(standby) => self.standby = standby,
             Err(error) => return self.ending.result = Err(error),
         }
         // What was sealed before the job must not wait for a whole cycle more.
         self.wire.wait(Instant::LONG_AGO);
-        self.read();
+        self.read(Instant::LONG_AGO);
         self.drive();
     }
 
@@ -178,42 +205,39 @@ impl Engine {
         let runner = self.runner.clone();
         self.wire.boost.follow_this_thread();
         loop {
-            let job = match self.work() {
-                ControlFlow::Continue(job) => job,
+            let errand = match self.work() {
+                ControlFlow::Continue(errand) => errand,
                 ControlFlow::Break(result) => return self.ending.result = result,
             };
-            let ((lane, notice), engine) = self.standby.arm().lend(self, || runner.run(job));
-            let Some(engine) = engine else { return runner.inbox.post(lane, notice) };
+            let (notice, engine) = self.standby.arm().lend(self, || match errand {
+                Errand::Job(job) => Some(runner.run(job)),
+                Errand::Write(write) => write.run().map(Notice::of_disk),
+            });
+            let Some(engine) = engine else {
+                return notice.into_iter().for_each(|(lane, notice)| runner.inbox.post(lane, notice));
+            };
             self = engine;
-            if let ControlFlow::Break(result) = self.handle(notice) {
+            if let Some(ControlFlow::Break(result)) = notice.map(|(_, notice)| self.handle(notice)) {
                 return self.ending.result = result;
             }
         }
     }
 
-    /// Goes through cycles until there is a job for this thread.
-    fn work(&mut self) -> ControlFlow<Stop, Job> {
+    /// Goes through cycles until there is an errand for this thread.
+    fn work(&mut self) -> ControlFlow<Stop, Errand> {
         loop {
-            while let Ok(notice) = self.notices.try_recv() {
-                self.handle(notice)?;
+            // Errands that are ready run back to back, since each step of the protocol has a cost of its own.
+            if let Some(errand) = self.next_errand(false) {
+                return ControlFlow::Continue(errand);
             }
+            self.take_notices()?;
             let now = self.wire.clock.now();
             self.node.advance(now);
-            if self.carry_out(now)? != Lane::Lazy {
-                self.store.submit();
+            self.carry_out(now)?;
+            self.brief_writes.extend(self.store.submit().into_iter().flatten());
+            if let Some(errand) = self.next_errand(true) {
+                return ControlFlow::Continue(errand);
             }
-            let most_urgent = (0..self.inline_jobs.len()).min_by_key(|&at| self.inline_jobs[at].lane());
-            if let Some(at) = most_urgent.filter(|&at| self.has_time_for(&self.inline_jobs[at])) {
-                // Even a job that costs nothing is charged, so that every cycle ends.
-                self.inline_cost += self.inline_jobs[at].cost().max(INLINE_COST_MAX / 16);
-                // Lazy traffic and writes wait for what the job will add to them.
-                self.wire.flush(Lane::Safety);
-                self.wire.flush(Lane::Prompt);
-                self.jobs.on_io_thread += 1;
-                return ControlFlow::Continue(self.inline_jobs.remove(at));
-            }
-            self.wire.flush(Lane::Safety);
-            self.store.submit();
             self.standby.disarm();
             self.runner.overruns.demote();
             std::iter::from_fn(|| self.node.poll_event()).for_each(|event| log_event(event.what));
@@ -226,19 +250,32 @@ impl Engine {
                 return ControlFlow::Break(Ok(()));
             }
             let wake = if self.inline_jobs.is_empty() { self.node.next_wake() } else { now };
-            if let Some(overslept) = self.wire.wait(wake.min(self.stop_by.unwrap_or(Instant::NEVER))) {
+            self.await_input(wake.min(self.stop_by.unwrap_or(Instant::NEVER)))?;
+        }
+    }
+
+    /// Waits until `wake`, or until there is news for the protocol.
+    fn await_input(&mut self, wake: Instant) -> ControlFlow<Stop> {
+        loop {
+            if let Some(overslept) = self.wire.wait(wake) {
                 self.node.handle_wake_up(overslept);
             }
             if let Some((slept, during)) = self.wire.take_rest() {
                 self.node.handle_rest(slept, during);
             }
-            self.read();
+            if self.read(wake) | self.take_notices()? {
+                return ControlFlow::Continue(());
+            }
         }
     }
 
-    fn read(&mut self) {
+    /// False if nothing came and `wake` is still ahead. Lazy traffic is cheaper to handle all at once, so it
+    /// is left for later unless something waits for it.
+    fn read(&mut self, wake: Instant) -> bool {
         let Self { wire, node, early_outputs, .. } = self;
-        wire.read(|now, Received { session, envelope }| {
+        let mut has_news = false;
+        let mut handle = |node: &mut Node, now, Received { session, envelope }: Received| {
+            has_news = true;
             if let Some(session) = session {
                 early_outputs.extend(std::iter::from_fn(|| node.poll_output()));
                 early_outputs
@@ -248,8 +285,24 @@ impl Engine {
             if let Some((from, bytes)) = envelope {
                 node.handle_envelope(now, from, &bytes);
             }
-        });
-        wire.link.expire(wire.clock.now()).into_iter().for_each(|peer| node.handle_session_end(peer));
+        };
+        wire.read_urgent(|now, received| handle(node, now, received));
+        let now = wire.clock.now();
+        if wake <= now || wire.is_lazy_busy() || node.lacks_lazy_traffic() {
+            wire.read_lazy(|now, received| handle(node, now, received));
+        }
+        wire.link.expire(now).into_iter().for_each(|peer| node.handle_session_end(peer));
+        has_news || wake <= now
+    }
+
+    /// True if there were any.
+    fn take_notices(&mut self) -> ControlFlow<Stop, bool> {
+        let mut any = false;
+        while let Ok(notice) = self.notices.try_recv() {
+            any = true;
+            self.handle(notice)?;
+        }
+        ControlFlow::Continue(any)
     }
 
     fn handle(&mut self, notice: Notice) -> ControlFlow<Stop> {
@@ -282,15 +335,36 @@ impl Engine {
         ControlFlow::Continue(())
     }
 
-    /// Gives the lane of the most urgent write.
-    fn carry_out(&mut self, now: Instant) -> ControlFlow<Stop, Lane> {
-        let mut most_urgent = Lane::Lazy;
+    /// Without `advanced`, the protocol has yet to see the last errand's result, which a stop may be waiting for.
+    fn next_errand(&mut self, advanced: bool) -> Option<Errand> {
+        if !advanced && self.is_hurried {
+            return None;
+        }
+        let most_urgent = (0..self.inline_jobs.len()).min_by_key(|&at| self.inline_jobs[at].lane());
+        let job = most_urgent.filter(|&at| self.has_time_for(&self.inline_jobs[at]));
+        let errand = if let Some(at) = job.filter(|_| self.brief_writes.is_empty()) {
+            // Even a job that costs nothing is charged, so that every cycle ends.
+            self.inline_cost += self.inline_jobs[at].cost().max(INLINE_COST_MAX / 16);
+            self.is_hurried = self.inline_jobs[at].lane() == Lane::Safety;
+            self.jobs.on_io_thread += 1;
+            Errand::Job(self.inline_jobs.remove(at))
+        } else {
+            Errand::Write((!self.brief_writes.is_empty()).then(|| self.brief_writes.remove(0))?)
+        };
+        // Lazy traffic waits for what the errand will add to it.
+        self.wire.flush(Lane::Safety);
+        self.wire.flush(Lane::Prompt);
+        Some(errand)
+    }
+
+    fn carry_out(&mut self, now: Instant) -> ControlFlow<Stop> {
+        self.is_hurried = false;
         let mut early = std::mem::take(&mut self.early_outputs).into_iter();
         while let Some(output) = early.next().or_else(|| self.node.poll_output()) {
             match output {
                 Output::Transmit(transmit) => self.wire.link.transmit(now, transmit),
                 Output::Write { shard, pool, number, lane, write } => {
-                    most_urgent = most_urgent.min(lane);
+                    self.is_hurried |= lane == Lane::Safety;
                     self.store.write(shard, pool, number, lane, write);
                 }
                 Output::Compact { shard, snapshot } => self.store.compact(shard, snapshot),
@@ -301,11 +375,11 @@ impl Engine {
                 }
             }
         }
-        ControlFlow::Continue(most_urgent)
+        ControlFlow::Continue(())
     }
 
     fn has_time_for(&self, job: &Job) -> bool {
-        self.inline_cost + job.cost() <= INLINE_COST_MAX * if job.lane() == Lane::Safety { 3 } else { 1 }
+        self.inline_cost + job.cost() <= INLINE_COST_MAX * if job.lane() == Lane::Safety { 2 } else { 1 }
     }
 
     fn place(&mut self, job: Job) -> Result<(), Error> {

@@ -11,7 +11,7 @@ use tidegate_link::{Link, Network, NodeKeys, lane_address};
 use tidegate_proto::{
     Clock, Cluster, Lane, Node, NodeId, NodeStatus, Program, observe::Observation, rules::Rules,
 };
-use tidegate_store::{Event, Identity, Store};
+use tidegate_store::{Identity, Store};
 
 use crate::{
     Error, Faults, IoCounters, JobCounters,
@@ -61,15 +61,12 @@ pub fn run_node(setup: NodeSetup) -> Result<NodeHandle, Error> {
     let (sender, notices) = mpsc::channel();
     let inbox = Inbox { notices: sender, alarm: wire.alarm.clone() };
     let disk_inbox = inbox.clone();
-    let report = move |event| match event {
-        Event::Synced { lane, writes } => {
-            thread_local!(static RAISED: bool = crate::boost::raise_this_thread());
-            if lane == Lane::Safety {
-                RAISED.with(|_| ());
-            }
-            disk_inbox.post(lane, Notice::Synced(writes));
+    let report = move |event| {
+        let (lane, notice) = Notice::of_disk(event);
+        if lane == Lane::Safety {
+            crate::boost::raise_this_thread();
         }
-        Event::Failed(error) => disk_inbox.post(Lane::Prompt, Notice::Stop(Err(Error::Disk(error.into())))),
+        disk_inbox.post(lane, notice);
     };
     let identity = Identity { cluster: cluster_name, node: cluster.nodes[id.0 as usize].name.clone() };
     let (store, stored) =

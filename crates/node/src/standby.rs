@@ -3,9 +3,13 @@
 //! The thread puts the node's state down while the job runs. A standby thread sleeps on a timer, and
 //! picks the state up if it has lain too long. That thread is the I/O thread from then on.
 
-use std::{os::fd::OwnedFd, sync::Arc};
+use std::{
+    os::fd::OwnedFd,
+    sync::{Arc, Weak},
+};
 
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
 };
@@ -20,8 +24,10 @@ use crate::{
 
 /// How often the standby looks, while it is armed.
 const PERIOD: Span = Span::millis(2);
-/// It takes over from a job that has run this long. That costs a new thread, so being preempted once must not do.
+/// It takes over from a job that has run this long, if a stop is waiting.
 const PATIENCE: Span = Span::micros(1500);
+/// Taking over costs a new thread, so without a stop, having to queue for a core must not be enough.
+const PATIENCE_WITHOUT_STOP: Span = Span::millis(12);
 
 /// Dropping it ends the standby thread.
 pub(crate) struct Standby<S> {
@@ -45,12 +51,14 @@ enum Slot<S> {
 
 impl<S: Send + 'static> Standby<S> {
     /// A standby takes over at most once, by calling `take_over`. The state then needs a new one.
-    pub(crate) fn start(take_over: fn(S)) -> Result<Self, Error> {
+    pub(crate) fn start(safety_socket: Weak<OwnedFd>, take_over: fn(S)) -> Result<Self, Error> {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC);
         let timer = timer.map_err(Error::system("create a timer"))?;
         let shared = Arc::new(Shared { slot: Mutex::new(Slot::Empty), timer });
         let watched = shared.clone();
-        spawn("tidegate-io", Rank::Urgent, move || watched.watch().into_iter().for_each(take_over))?;
+        spawn("tidegate-io", Rank::Urgent, move || {
+            watched.watch(safety_socket).into_iter().for_each(take_over)
+        })?;
         Ok(Self { post: Post(shared), is_armed: false })
     }
 
@@ -80,14 +88,22 @@ impl<S> Post<S> {
 }
 
 impl<S> Shared<S> {
-    fn watch(&self) -> Option<S> {
+    fn watch(&self, safety_socket: Weak<OwnedFd>) -> Option<S> {
+        let is_overdue = |since| {
+            let has_stop = |socket: Arc<OwnedFd>| {
+                poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&timespec(Span::ZERO))) == Ok(1)
+            };
+            let taken = host_now() - since;
+            taken >= PATIENCE_WITHOUT_STOP
+                || taken >= PATIENCE && safety_socket.upgrade().is_some_and(has_stop)
+        };
         loop {
             // A signal only makes it look early.
             let _ = rustix::io::read(&self.timer, &mut [0; 8]);
             let mut slot = self.slot.lock();
             match std::mem::replace(&mut *slot, Slot::Empty) {
                 Slot::Closed => return None,
-                Slot::Lent { state, since } if host_now() - since >= PATIENCE => {
+                Slot::Lent { state, since } if is_overdue(since) => {
                     self.set_timer(Span::ZERO);
                     return Some(state);
                 }
@@ -117,7 +133,8 @@ mod tests {
 
     #[test]
     fn the_standby_takes_the_state_from_a_job_that_does_not_return() {
-        let mut standby = Standby::start(|state: mpsc::Sender<()>| state.send(()).unwrap()).unwrap();
+        let mut standby =
+            Standby::start(Weak::new(), |state: mpsc::Sender<()>| state.send(()).unwrap()).unwrap();
         let (state, taken_over) = mpsc::channel();
         let hang = || taken_over.recv_timeout(Duration::from_secs(30));
         let (result, state) = standby.arm().lend(state, hang);

@@ -1,6 +1,11 @@
 //! The network half of a cycle, which nodes and clients share: wait, read, and at last flush.
 
-use std::{mem, net::SocketAddr, sync::Arc};
+use std::{
+    mem,
+    net::SocketAddr,
+    os::fd::{AsFd, OwnedFd},
+    sync::{Arc, Weak},
+};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use serde::{Deserialize, Serialize};
@@ -18,7 +23,7 @@ use crate::{
 };
 
 /// How long one cycle may read one lane, so that no flood holds up the others or the timers.
-const READ_SLICE: Span = Span::micros(400);
+const READ_SLICE: Span = Span::micros(700);
 /// After reading other lanes for this long, the safety lane is read again.
 const SAFETY_RECHECK: Span = Span::micros(200);
 /// About what the kernel charges a socket's buffer for a datagram, on top of its bytes.
@@ -26,7 +31,7 @@ const DATAGRAM_CHARGE_BYTES: usize = 1024;
 /// The lazy lane wakes the thread while one cycle finds more than this share of its buffer in use.
 const LAZY_SHARE_DIVISOR: usize = 8;
 const BUFFER_BYTES_WANTED: usize = 2 << 20;
-/// The protocol leaves out ticks when processor time is short. Lazy traffic must not wake it then.
+/// Lazy traffic wakes only a thread that means to sleep for longer than this.
 const TICKS_ASLEEP_MAX: i64 = 2;
 const SLEEP_MAX: Span = Span::secs(1);
 
@@ -63,11 +68,13 @@ pub(crate) struct Wire {
     pub(crate) alarm: Arc<Alarm>,
     pub(crate) boost: Boost,
     ports: [Port; 3],
+    safety_socket: Arc<OwnedFd>,
     shaper: Option<Shaper>,
     tick: Span,
     lazy_bytes_read: usize,
     lazy_bytes_max: usize,
     woke: Instant,
+    safety_read: Instant,
     /// How long it has slept, and since when.
     rest: (Span, Instant),
     counters: IoCounters,
@@ -96,17 +103,21 @@ impl Wire {
                  run: sysctl -w net.core.rmem_max=4194304 net.core.wmem_max=4194304"
             );
         }
+        let safety_socket = ports[Lane::Safety as usize].socket.as_fd().try_clone_to_owned();
+        let safety_socket = Arc::new(safety_socket.map_err(Error::system("share a socket"))?);
         Ok(Self {
             shaper: faults.clone().map(|faults| Shaper::new(faults, &link.network().nodes)),
             link,
             clock: LocalClock(faults),
             alarm: Arc::new(Alarm::new()?),
-            boost: Boost::start(&ports[Lane::Safety as usize].socket)?,
+            boost: Boost::start(safety_socket.clone())?,
+            safety_socket,
             ports,
             tick: cluster.settings.tick,
             lazy_bytes_read: 0,
             lazy_bytes_max: capacity / LAZY_SHARE_DIVISOR,
             woke: host_now(),
+            safety_read: host_now(),
             rest: (Span::ZERO, host_now()),
             counters: IoCounters::default(),
         })
@@ -117,6 +128,11 @@ impl Wire {
         self.shaper.iter_mut().for_each(|shaper| shaper.add_node(address));
     }
 
+    /// For another thread to see whether a stop is waiting.
+    pub(crate) fn safety_socket(&self) -> Weak<OwnedFd> {
+        Arc::downgrade(&self.safety_socket)
+    }
+
     pub(crate) fn counters(&self) -> IoCounters {
         let overflowed_datagrams = self.ports.each_ref().map(|port| port.socket.overflowed());
         IoCounters { link: self.link.counters(), overflowed_datagrams, ..self.counters.clone() }
@@ -124,13 +140,29 @@ impl Wire {
 
     /// Reads every lane, the most urgent first. Each input comes with a time read after it arrived.
     pub(crate) fn read(&mut self, mut handle: impl FnMut(Instant, Received)) {
+        self.read_urgent(&mut handle);
+        self.read_lazy(handle);
+    }
+
+    pub(crate) fn read_urgent(&mut self, mut handle: impl FnMut(Instant, Received)) {
+        self.safety_read = self.read_lane(Lane::Safety, &mut handle);
+        self.read_after_safety(Lane::Prompt, &mut handle);
+    }
+
+    pub(crate) fn read_lazy(&mut self, mut handle: impl FnMut(Instant, Received)) {
         self.lazy_bytes_read = 0;
-        let mut safety_read = self.read_lane(Lane::Safety, &mut handle);
-        for lane in [Lane::Prompt, Lane::Lazy] {
-            if self.read_lane(lane, &mut handle) - safety_read > SAFETY_RECHECK {
-                self.ports[Lane::Safety as usize].may_have_more = true;
-                safety_read = self.read_lane(Lane::Safety, &mut handle);
-            }
+        self.read_after_safety(Lane::Lazy, &mut handle);
+    }
+
+    /// Whether the lazy lane is so busy that it cannot be left until the tick.
+    pub(crate) fn is_lazy_busy(&self) -> bool {
+        self.lazy_bytes_read > self.lazy_bytes_max || self.ports[Lane::Lazy as usize].is_behind
+    }
+
+    fn read_after_safety(&mut self, lane: Lane, handle: &mut impl FnMut(Instant, Received)) {
+        if self.read_lane(lane, handle) - self.safety_read > SAFETY_RECHECK {
+            self.ports[Lane::Safety as usize].may_have_more = true;
+            self.safety_read = self.read_lane(Lane::Safety, handle);
         }
     }
 
@@ -174,7 +206,7 @@ impl Wire {
     /// Every few ticks, how long the thread has slept and in what time.
     pub(crate) fn take_rest(&mut self) -> Option<(Span, Span)> {
         let during = self.woke - self.rest.1;
-        (during >= self.tick * 4).then(|| (mem::replace(&mut self.rest, (Span::ZERO, self.woke)).0, during))
+        (during >= self.tick * 2).then(|| (mem::replace(&mut self.rest, (Span::ZERO, self.woke)).0, during))
     }
 
     /// Sends what the link has sealed for this lane.

@@ -105,7 +105,7 @@ impl Default for Settings {
             drift_ppm: 100,
             report_bound: Span::millis(50),
             settle_within: Span::secs(60),
-            tick: Span::millis(5),
+            tick: Span::millis(10),
             takeover_delay: Span::millis(4),
             planning_workers: 1,
             shard_memory: 256 << 20,

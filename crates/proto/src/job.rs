@@ -159,7 +159,7 @@ impl TurnEnd {
 
 impl Job {
     /// Up to this cost, handing a job to another thread costs more than it saves.
-    pub const BRIEF: Span = Span::micros(300);
+    pub const BRIEF: Span = Span::micros(800);
 
     /// How soon the result is needed.
     pub fn lane(&self) -> Lane {

@@ -33,6 +33,7 @@ mod state;
 mod status;
 mod stream;
 mod time;
+mod writes;
 
 pub use blob::Blob;
 pub use client::{Client, ClientEvent, Command};

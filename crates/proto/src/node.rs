@@ -19,10 +19,25 @@ use crate::{
     screen,
     shard::Shard,
     stream::Party,
+    writes::Writes,
 };
 
-/// How long a tick's packets wait for the turns that it started, so that their entries ride along.
-const TICK_OPEN_FOR: Span = Span::millis(1);
+/// How long a tick waits for each of its stages.
+const STAGE_PATIENCE: Span = Span::micros(1500);
+
+/// A tick runs its turns, syncs their entries together with those that have arrived, and only then sends.
+/// So one packet to each peer carries the new entries and the acknowledgements.
+#[derive(Clone, Copy)]
+enum Stage {
+    Turns {
+        began: Instant,
+    },
+    /// Its packets leave by then in any case. Acknowledgements follow when the disk is done.
+    Writes {
+        until: Instant,
+    },
+    Over,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -38,8 +53,8 @@ pub struct Node {
     /// Equipment comes first.
     shards: Vec<Shard>,
     frames: Vec<Frame>,
-    /// When the tick began whose packets have not left yet.
-    open_tick: Option<Instant>,
+    stage: Stage,
+    writes: Writes,
     /// The nodes that it has yet to tell of its restart. Until told, they would speak into a dead session.
     untold: Range<u32>,
 }
@@ -76,7 +91,7 @@ impl Node {
             addresses: Vec::new(),
         };
         shards.iter().for_each(|shard| shard.share_seats(&mut host));
-        Ok(Self { host, shards, frames: Vec::new(), open_tick: None, untold })
+        Ok(Self { host, shards, frames: Vec::new(), stage: Stage::Over, writes: Writes::default(), untold })
     }
 
     /// A session has begun. `run` is the random number that the peer's process drew when it started.
@@ -115,6 +130,7 @@ impl Node {
 
     pub fn handle_synced(&mut self, now: Instant, shard: ShardId, number: u64) {
         self.host.net.set_now(now);
+        self.writes.handle_synced(shard, number);
         if let Some(shard) = self.shards.iter_mut().find(|own| own.id == shard) {
             shard.handle_synced(&mut self.host, number);
         }
@@ -153,31 +169,66 @@ impl Node {
     /// Does all that is due.
     pub fn advance(&mut self, now: Instant) {
         self.host.net.begin_step(now);
-        let (now, tick) = (self.host.net.now(), self.host.net.pace.on_tick);
-        if tick {
-            self.open_tick = Some(now);
+        let (now, begins) = (self.host.net.now(), self.host.net.pace.on_tick);
+        if begins {
+            self.stage = Stage::Turns { began: now };
             if let Some(node) = self.untold.next().map(NodeId).filter(|&node| node != self.host.id) {
                 self.host.net.keep_warm(node);
             }
         }
         self.deliver_own_frames();
         self.shards.iter_mut().for_each(|shard| shard.work(&mut self.host));
-        let closes = self.open_tick.take_if(|&mut began| {
-            let until = began + TICK_OPEN_FOR;
-            now >= until || !self.shards.iter().any(|shard| shard.expects_batch(began, until))
-        });
-        self.host.net.pace.on_tick = closes.is_some();
+        if begins && self.shards.iter().any(Shard::awaits_last_tick) {
+            self.host.net.shorten_tick();
+        }
+
+        let seals = matches!(self.stage, Stage::Turns { began } if self.has_run_turns(began));
+        self.host.net.pace.on_tick = seals;
         self.shards.iter_mut().for_each(|shard| shard.flush(&mut self.host));
-        if closes.is_some() {
+        self.hold_writes();
+        if seals {
+            self.writes.release();
+            self.stage = Stage::Writes { until: now + STAGE_PATIENCE };
             let roles =
                 self.shards.iter().filter(|shard| shard.is_seated()).map(|shard| (shard.id, shard.role()));
             self.host.tend_observers(roles, |host| status(host, &self.shards));
         }
-        self.host.net.flush(closes.is_some());
+
+        let synced = self.writes.are_synced();
+        let sends = matches!(self.stage, Stage::Writes { until } if synced || until <= now);
+        if sends {
+            self.stage = if synced { Stage::Over } else { Stage::Writes { until: Instant::NEVER } };
+        }
+        self.host.net.pace.on_tick = sends;
+        self.shards.iter_mut().for_each(|shard| shard.acknowledge(&mut self.host));
+        self.host.net.flush(sends);
+    }
+
+    fn has_run_turns(&self, began: Instant) -> bool {
+        let until = began + STAGE_PATIENCE;
+        self.host.net.now() >= until || !self.shards.iter().any(|shard| shard.expects_batch(began, until))
+    }
+
+    /// Leaves only jobs among the outputs.
+    fn hold_writes(&mut self) {
+        for _ in 0..self.host.outputs.len() {
+            match self.host.outputs.pop_front() {
+                Some(job @ Output::Job(_)) => self.host.outputs.push_back(job),
+                write => write.into_iter().for_each(|write| self.writes.hold(write)),
+            }
+        }
+    }
+
+    /// Whether something urgent has overtaken lazy traffic that it needs, which should be read before the tick.
+    pub fn lacks_lazy_traffic(&self) -> bool {
+        self.shards.iter().any(Shard::has_gap)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.host.net.poll_transmit().map(Output::Transmit).or_else(|| self.host.outputs.pop_front())
+        self.host.net.poll_transmit().map(Output::Transmit).or_else(|| {
+            self.hold_writes();
+            self.writes.poll().or_else(|| self.host.outputs.pop_front())
+        })
     }
 
     pub fn next_wake(&self) -> Instant {
@@ -185,12 +236,15 @@ impl Node {
         if net.has_to_self() {
             return net.now();
         }
-        let open_tick = self.open_tick.map(|began| began + TICK_OPEN_FOR);
+        let stage_ends = match self.stage {
+            Stage::Turns { began } => began + STAGE_PATIENCE,
+            Stage::Writes { until } => until,
+            Stage::Over => Instant::NEVER,
+        };
         self.shards
             .iter()
             .map(Shard::next_wake)
-            .chain(open_tick)
-            .fold(net.next_wake(), Instant::min)
+            .fold(net.next_wake().min(stage_ends), Instant::min)
             .max(net.now())
     }
 

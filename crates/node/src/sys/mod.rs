@@ -4,5 +4,5 @@
 mod priority;
 mod socket;
 
-pub(crate) use priority::{Rank, spawn};
+pub(crate) use priority::{Rank, RealTime, spawn};
 pub(crate) use socket::{Inbound, Socket};

@@ -1,4 +1,4 @@
-//! Which of a process's threads gets a contested core. None of this needs a privilege.
+//! Which of a process's threads gets a contested core.
 
 use std::{io, sync::Once, thread};
 
@@ -10,6 +10,7 @@ use crate::Error;
 const URGENT_SLICE_NANOSECONDS: u64 = 300_000;
 const BACKGROUND_NICENESS: i32 = 5;
 
+/// Neither needs a privilege.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Rank {
     Urgent,
@@ -36,22 +37,73 @@ impl Rank {
             }
             Self::Background => (libc::SCHED_BATCH, 0, (niceness + BACKGROUND_NICENESS).min(19), 0),
         };
-        let attributes = libc::sched_attr {
-            size: size_of::<libc::sched_attr>() as u32,
-            sched_policy: policy as u32,
-            sched_flags: flags as u64,
-            sched_nice: niceness,
-            sched_priority: 0,
-            sched_runtime: slice,
-            sched_deadline: 0,
-            sched_period: 0,
-        };
-        // SAFETY: the kernel only reads `attributes`, which states its own size.
-        match unsafe { libc::syscall(libc::SYS_sched_setattr, thread.as_raw_pid(), &raw const attributes, 0) }
-        {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
+        let (sched_policy, sched_flags) = (policy as u32, flags as u64);
+        set(
+            thread,
+            libc::sched_attr {
+                sched_policy,
+                sched_flags,
+                sched_nice: niceness,
+                sched_runtime: slice,
+                ..BLANK
+            },
+        )
+    }
+}
+
+/// A thread that preempts all ordinary ones, until this is dropped. Threads that it starts do not.
+pub(crate) struct RealTime {
+    thread: Pid,
+    before: libc::sched_attr,
+}
+
+impl RealTime {
+    /// Needs `CAP_SYS_NICE`.
+    pub(crate) fn raise(thread: Pid, priority: u32) -> io::Result<Self> {
+        let before = get(thread)?;
+        let (sched_policy, sched_flags) = (libc::SCHED_FIFO as u32, libc::SCHED_FLAG_RESET_ON_FORK as u64);
+        let sched_priority = before.sched_priority + priority;
+        set(thread, libc::sched_attr { sched_policy, sched_flags, sched_priority, ..BLANK })?;
+        Ok(Self { thread, before })
+    }
+}
+
+impl Drop for RealTime {
+    fn drop(&mut self) {
+        // One that has ended, or was sent to the background meanwhile, stays so.
+        if get(self.thread).is_ok_and(|now| now.sched_policy == libc::SCHED_FIFO as u32) {
+            let _ = set(self.thread, self.before);
         }
+    }
+}
+
+const BLANK: libc::sched_attr = libc::sched_attr {
+    size: size_of::<libc::sched_attr>() as u32,
+    sched_policy: 0,
+    sched_flags: 0,
+    sched_nice: 0,
+    sched_priority: 0,
+    sched_runtime: 0,
+    sched_deadline: 0,
+    sched_period: 0,
+};
+
+fn get(thread: Pid) -> io::Result<libc::sched_attr> {
+    let mut attributes = BLANK;
+    // SAFETY: the kernel writes no more than the size given.
+    match unsafe {
+        libc::syscall(libc::SYS_sched_getattr, thread.as_raw_pid(), &raw mut attributes, BLANK.size, 0)
+    } {
+        0 => Ok(attributes),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+fn set(thread: Pid, attributes: libc::sched_attr) -> io::Result<()> {
+    // SAFETY: the kernel only reads `attributes`, which states its own size.
+    match unsafe { libc::syscall(libc::SYS_sched_setattr, thread.as_raw_pid(), &raw const attributes, 0) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 

@@ -16,7 +16,7 @@ use crate::{
     Address, ClientId, Cluster, EndpointId, Instant, Lane, Letter, Moment, NodeId, Order, Outcome, Peer,
     Reason, Report, Seating, SetId, ShardId, Span, Terms, Ticket, Timeline, Together, Transmit,
     net::{
-        Net, download,
+        Net, Pace, download,
         frame::{Download, Frame},
     },
     observe::{Answer, Question},
@@ -227,7 +227,8 @@ impl Client {
     fn post(&mut self, ticket: Ticket, Posting { stream, message }: Posting) {
         let seq = self.outbound.end(stream);
         self.outbound.push(MessageId { stream, seq }, message, ticket, &self.net.cluster.settings);
-        self.outbound.publish(self.net.pace, stream, seq + 1);
+        // Its tick may have passed by the time that this is flushed.
+        self.outbound.publish(Pace { on_tick: false, ..self.net.pace }, stream, seq + 1);
     }
 
     fn refuse(&mut self, ticket: Ticket, Letter { to, kind, payload }: Letter, reason: Reason) {

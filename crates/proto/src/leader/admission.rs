@@ -180,7 +180,7 @@ impl Leading<'_> {
                 Ok(priority) => priority,
                 Err(reason) => {
                     // A sender that hears of overload soon stops sending more.
-                    let soon = self.now.fast + self.host.net.pace.tick * 6;
+                    let soon = self.now.fast + self.host.net.pace.tick * 3;
                     self.reject(
                         id,
                         1,
@@ -269,7 +269,8 @@ impl Leading<'_> {
         let cost = self.plan(slot, message.kind).1;
         let opens = |message: &Message| now.fast + (message.opens() - now.slow).max(Span::ZERO);
         let clears = |earlier: &Message| {
-            opens(earlier) + if earlier.group.is_some() { VERDICT_WAIT } else { Span::ZERO }
+            opens(earlier)
+                + if earlier.group.is_some() { self.host.net.pace.tick + VERDICT_WAIT } else { Span::ZERO }
         };
         // Its predecessors run first, so they must be released, and fit, within its deadline too.
         let queue = Queue::Channel { party: id.stream.party, sender: message.sender, slot, part };

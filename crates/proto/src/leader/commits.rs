@@ -141,7 +141,7 @@ impl Leading<'_> {
             runs(inbox, range.start.max(covered)..range.end, index, &mut found);
             (covered, needed) = (covered.max(range.end), needed.min(*also));
         }
-        let mut haste = net.pace.haste(stream.track.priority(), needed - self.now.fast);
+        let mut haste = net.pace.frame_haste(stream.track.priority(), needed - self.now.fast);
         if let Party::Client(_) = stream.party {
             // Clients are few, and a program may be waiting.
             haste = haste.no_later_than(net.now());

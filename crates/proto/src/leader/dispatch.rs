@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A turn that is due within this many ticks starts at the next.
-const PATIENT_TICKS: i64 = 10;
+const PATIENT_TICKS: i64 = 4;
 /// A batch of tiny turns stays brief, so that the node can run it on its own thread.
 const BATCH_TURNS_MAX: usize = 256;
 /// The worker rests between batches, so those of patient planning work are long. They stay short for a
@@ -71,7 +71,7 @@ impl Leading<'_> {
         // Fewer, fuller batches cost less, so turns with time to spare sit out a few ticks.
         let worthwhile = |due: Fast| {
             due - self.now.fast < pace.tick * PATIENT_TICKS
-                || pace.now - self.leader.batched_at > pace.tick * 5 / 2
+                || pace.now - self.leader.batched_at > pace.tick * 3 / 2
         };
         let wanted = self.leader.eager
             || pace.on_tick && self.leader.agenda.first_due(Part::Body).is_some_and(worthwhile);

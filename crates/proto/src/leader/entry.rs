@@ -14,7 +14,7 @@ const ENTRY_BYTES_MAX: usize = 60 << 10;
 pub(super) const UNIT_BYTES_MAX: usize = 40 << 10;
 const PIECE_BYTES: usize = 24 << 10;
 /// Nothing waits in the open entry for more ticks than this.
-const LINGER_TICKS_MAX: i64 = 4;
+const LINGER_TICKS_MAX: i64 = 3;
 
 #[derive(Debug)]
 pub(super) struct OpenEntry {

@@ -124,7 +124,7 @@ impl Leading<'_> {
                     self.leader.agenda.set_alarm(number, pace.now + pace.tick / 2, false)
                 }
                 // An alarm that rings much later says that the whole node stood still.
-                Stage::Running if late_by < pace.tick * 3 && self.runs_alone(number) => {
+                Stage::Running if late_by < pace.tick * 5 / 2 && self.runs_alone(number) => {
                     self.miss(number, Reason::HandlerFailed("it was still running at the deadline".into()))
                 }
                 _ => self.expire(number),
@@ -219,7 +219,12 @@ impl Leading<'_> {
     fn schedule_soon(&mut self, slot: u32, notice: Option<u64>) {
         let work = notice.map_or(Work::Start, |seq| Work::Notice { seq });
         let (number, cost) = (self.leader.agenda.internal_number(), self.plan(slot, Costs::OTHER).1);
-        let item = Item::new(slot, Part::Body, work, cost, self.now.fast + NOTICE_WITHIN);
+        // Most of the bound on such a report has gone already, so it does not queue behind what is overdue.
+        let is_last_resort = notice
+            .and_then(|seq| self.state.notices.item(slot, seq)?.as_ref())
+            .is_some_and(|notice| notice.status == Status::Unconfirmed { last: false });
+        let within = if is_last_resort { Span::secs(-1) } else { NOTICE_WITHIN };
+        let item = Item::new(slot, Part::Body, work, cost, self.now.fast + within);
         self.leader.agenda.insert(self.now.fast, number, item, true);
         self.leader.notices.insert((slot, notice), number);
     }
@@ -231,17 +236,16 @@ impl Leading<'_> {
         let Some(timer) = self.state.timers.get(&(slot, key)) else { return };
         let (wait, slack, kind, tick) =
             (timer.due - self.now.slow, timer.slack, timer.kind, self.host.net.pace.tick);
-        // Ringing at the last tick that its slack allows lets one turn do more.
-        let spare = (slack - tick).max(Span::ZERO);
-        let mut at = self.leader.timeline.when_slow(timer.due) + spare;
-        if spare >= tick * 2 {
-            // Timers on a common grid share their batch.
-            at = Instant(at.0 - at.0.rem_euclid(tick.0 << (spare.0 / tick.0).ilog2().min(2)));
-        }
+        // Ringing as late as its slack allows lets one turn do more, and timers on a common grid share a batch.
+        let (exact, due) = (slack < tick, self.leader.timeline.when_slow(timer.due));
+        let spare = if exact { slack * 3 / 4 } else { slack - tick };
+        let grid =
+            if exact { 1 << spare.0.max(1).ilog2() } else { (tick.0 * (spare.0 / tick.0).min(2)).max(1) };
+        let at = Instant((due + spare).0 - (due + spare).0.rem_euclid(grid));
         let (number, cost) = (self.leader.agenda.internal_number(), self.plan(slot, kind).1);
         let item = Item::new(slot, Part::Body, Work::Timer { key }, cost, self.now.fast + wait + slack);
         self.leader.agenda.insert(self.now.fast, number, item, false);
-        self.leader.agenda.set_alarm(number, at, slack < tick);
+        self.leader.agenda.set_alarm(number, at, exact);
         self.leader.timers.insert((slot, key), number);
     }
 

@@ -52,7 +52,7 @@ use self::{
     workers::{Occupancy, Running},
 };
 use crate::{
-    EndpointId, Instant, Lane, Moment, Peer, Pool, ShardId, Span, Timeline,
+    EndpointId, Instant, Lane, Moment, Peer, Pool, Priority, ShardId, Span, Timeline,
     group::{GroupId, GroupMessage},
     host::Host,
     net::{
@@ -164,6 +164,10 @@ impl Leader {
 
     pub(crate) fn reroute(&mut self, pace: Pace, shard: ShardId) {
         self.outbound.reroute(pace, shard);
+    }
+
+    pub(crate) fn has_arrivals(&self) -> bool {
+        self.intake.has_waiting()
     }
 
     pub(crate) fn backlog(&self) -> u64 {
@@ -281,6 +285,7 @@ impl Leading<'_> {
             if let Status::Unconfirmed { .. } = status {
                 // Little of the bound is left for the turn that gets the report.
                 (self.leader.eager, self.leader.unfinished) = (true, true);
+                self.hasten(self.host.net.pace.haste(Priority::Control, Span::ZERO));
             }
             if first.stream.track.is_safety() {
                 // The actor may be waiting to hear that its stop has landed.

@@ -44,7 +44,7 @@ impl Downloader {
         if self.bytes.len() == self.total {
             return Some(std::mem::take(&mut self.bytes));
         }
-        if net.now() - self.progressed > net.pace.tick * 2 + net.width(from).unwrap_or_default() * 2 {
+        if net.now() - self.progressed > net.pace.tick * 3 / 2 + net.width(from).unwrap_or_default() * 2 {
             (self.asked, self.progressed) = (self.bytes.len(), net.now());
         }
         while self.asked < self.total.min(self.bytes.len() + CHUNKS_IN_FLIGHT * CHUNK_BYTES) {

@@ -2,8 +2,6 @@
 
 use crate::{Instant, Lane, Priority, Span};
 
-/// With less slack than this many ticks, a message cannot afford to wait for one at each step.
-const LAZY_TICKS_MIN: i64 = 5;
 const LINGER_MAX: Span = Span::millis(400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,19 +47,29 @@ impl Pace {
         Haste { lane: Lane::Lazy, by: self.now + linger }
     }
 
+    /// A tick here and one at the receiver, and some to spare.
+    fn lazy_from(self) -> Span {
+        self.tick * 5 / 2
+    }
+
     /// Whether something with this much time left can wait for ticks.
     pub(crate) fn is_lazy(self, slack: Span) -> bool {
-        self.strained || slack >= self.tick * LAZY_TICKS_MIN
+        self.strained || slack >= self.lazy_from()
     }
 
     pub(crate) fn haste(self, priority: Priority, slack: Span) -> Haste {
         if priority == Priority::Safety {
             self.at_once(Lane::Safety)
         } else if self.is_lazy(slack) {
-            self.within(((slack - self.tick * LAZY_TICKS_MIN) / 5).clamp(Span::ZERO, LINGER_MAX))
+            self.within(((slack - self.lazy_from()) / 5).clamp(Span::ZERO, LINGER_MAX))
         } else {
             Haste { lane: Lane::Prompt, by: self.now + slack.max(Span::ZERO) / 16 }
         }
+    }
+
+    /// The same for a frame, which need not wait for this process's tick if that has come.
+    pub(crate) fn frame_haste(self, priority: Priority, slack: Span) -> Haste {
+        self.haste(priority, if self.on_tick { slack + self.tick } else { slack })
     }
 
     /// A deadline that still leaves `needed` after the batching that it allows.

@@ -33,7 +33,7 @@ const WIDTH_WANTED: Span = Span::millis(2);
 /// How long a contradiction between clocks is held against this one.
 const SUSPICION: Span = Span::secs(10);
 /// When every stream is overdue at once, the cause is not loss, and retries must not add to it.
-const RETRIES_PER_TICK: u32 = 2;
+const RETRIES_PER_TICK: u32 = 4;
 const RETRIES_SAVED_MAX: u32 = 128;
 const ROUND_TRIP_GUESS: Span = Span::millis(1);
 
@@ -112,12 +112,19 @@ impl Net {
         if self.next_tick <= now {
             self.pace.on_tick = true;
             self.strain.observe_tick(now - self.next_tick, self.pace.tick);
-            self.pace.strained = self.strain.stride() > 1;
-            let earned = if self.pace.strained { RETRIES_PER_TICK / 2 } else { RETRIES_PER_TICK };
-            self.retries_left = (self.retries_left + earned).min(RETRIES_SAVED_MAX);
+            self.pace.strained = self.strain.is_high(self.pace.tick);
+            let share = if self.pace.strained { 4 } else { 1 };
+            self.retries_left = (self.retries_left + RETRIES_PER_TICK / share).min(RETRIES_SAVED_MAX / share);
             // Keeping the phase keeps nodes that were paused together from ticking together.
-            self.next_tick +=
-                self.pace.tick * ((now - self.next_tick).0 / self.pace.tick.0 + self.strain.stride());
+            self.next_tick += self.pace.tick * ((now - self.next_tick).0 / self.pace.tick.0 + 1);
+        }
+    }
+
+    /// Answers that came just too late for this tick need not wait a whole one more. That also shifts the
+    /// phase, until it no longer coincides with the followers'.
+    pub(crate) fn shorten_tick(&mut self) {
+        if !self.pace.strained {
+            self.next_tick = self.next_tick.min(self.now() + self.pace.tick * 2 / 5);
         }
     }
 
@@ -354,13 +361,19 @@ impl Net {
         self.links.get(&peer)?.width
     }
 
+    /// Whether the process that speaks for a party has been heard lately.
+    pub(crate) fn has_heard(&self, party: Party, within: Span) -> bool {
+        let link = self.peer_of(party).and_then(|peer| self.links.get(&peer));
+        link.is_some_and(|link| self.now() - link.heard < within)
+    }
+
     pub(crate) fn round_trip(&self, party: Party) -> Span {
         self.peer_of(party).and_then(|peer| self.width(peer)).unwrap_or(ROUND_TRIP_GUESS) + self.lag()
     }
 
-    /// Whether an ordinary stream may be retried now. Bulk leaves half of the allowance to the rest.
+    /// Whether an ordinary stream may be retried now. Bulk leaves some of the allowance to the rest.
     pub(crate) fn may_retry(&mut self, priority: Priority) -> bool {
-        let allowed = self.retries_left > if priority == Priority::Bulk { RETRIES_SAVED_MAX / 2 } else { 0 };
+        let allowed = self.retries_left > if priority == Priority::Bulk { RETRIES_SAVED_MAX / 8 } else { 0 };
         self.retries_left -= u32::from(allowed);
         allowed
     }
@@ -368,6 +381,11 @@ impl Net {
     /// What to add to any wait for an answer.
     pub(crate) fn lag(&self) -> Span {
         self.strain.lag(self.pace.tick)
+    }
+
+    /// What to add besides, where only ordinary traffic waits.
+    pub(crate) fn unease(&self) -> Span {
+        self.strain.unease(self.pace.tick)
     }
 
     pub(crate) fn route(&self, shard: ShardId) -> Option<Route> {

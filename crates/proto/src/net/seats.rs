@@ -46,7 +46,8 @@ impl Net {
         members.into_iter().for_each(|node| self.doubt(node));
         // A client has a session with every node, and is told without asking.
         if matches!(self.me, Peer::Node(_)) && members.iter().all(|&node| now - self.heard(node) > WARM_FOR) {
-            let zone: Vec<_> = self.cluster.zone_of(members[0]).collect();
+            let zone: Vec<_> =
+                self.cluster.zone_of(members[0]).filter(|node| !members.contains(node)).collect();
             if let Some(&neighbour) = zone.get(self.retransmissions as usize % zone.len().max(1)) {
                 self.send_route(Peer::Node(neighbour), shard);
             }

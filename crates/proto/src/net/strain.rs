@@ -16,12 +16,12 @@ const RESTS_ONE_IN: i64 = 10;
 const SATURATION_RISE: i32 = 200;
 const SATURATION_FALL: i32 = 100;
 /// With fewer turns than this in that many ticks, the load is somebody else's, and refusing would not help.
-const TRAFFIC_TICKS: usize = 64;
+const TRAFFIC_TICKS: usize = 32;
 const TURNS_MIN: usize = 256;
 const LATENESS_MAX: Span = Span::millis(500);
 
-/// From these levels on: every second tick is left out; then ever more bulk is refused; then normal traffic too.
-const COARSE: i32 = 400;
+/// From these levels on: ordinary traffic waits for ticks; then ever more bulk is refused; then normal traffic too.
+const HIGH: i32 = 400;
 const SHEDS_BULK: i32 = 1000;
 const SHEDS_NORMAL: i32 = 2000;
 
@@ -30,10 +30,12 @@ const LEVEL_MAX: i32 = 3500;
 #[derive(Debug, Default)]
 pub(crate) struct Strain {
     level: i32,
-    /// The same scale, for a thread that has a core to itself and fills it. Leaving out ticks would not help.
+    /// The same scale, for a thread that has a core to itself and fills it. Waiting for ticks would not help.
     saturation: i32,
     /// How late its recent ticks have been, for whatever reason.
     lateness: Span,
+    /// The latest of them, slowly forgotten.
+    worst: Span,
     ticks: i32,
     /// Its turns in about the last [`TRAFFIC_TICKS`].
     turns: usize,
@@ -63,6 +65,7 @@ impl Strain {
         self.ticks = self.ticks.wrapping_add(1);
         self.turns -= self.turns.div_ceil(TRAFFIC_TICKS);
         self.lateness += (late.min(self.lateness * 4 + tick * 2).min(LATENESS_MAX) - self.lateness) / 8;
+        self.worst = (self.worst - self.worst / 64).max(late.min(self.worst * 2 + tick / 2).min(tick * 3));
         // A thread that is this far behind never gets to sleep.
         self.shift(if self.lateness > tick { RISE * (self.lateness.0 / tick.0) as i32 } else { -1 });
     }
@@ -70,12 +73,17 @@ impl Strain {
     /// What to add to any wait for an answer. The neighbours of a process that is short of processor time
     /// probably are too, and then every retry and takeover makes matters worse.
     pub(super) fn lag(&self, tick: Span) -> Span {
-        (self.lateness - tick / 4).max(Span::ZERO) * 6 + tick * (self.stride() - 1)
+        (self.lateness - tick / 8).max(Span::ZERO) * 6
     }
 
-    /// Ticks between two wake-ups. With cold caches a wake-up costs about the same whatever it finds to do.
-    pub(super) fn stride(&self) -> i64 {
-        1 + i64::from(self.level >= COARSE)
+    /// What to add where only ordinary traffic waits. It rises at once, so that a stall of the whole machine
+    /// is not met by a storm of retries and takeovers.
+    pub(super) fn unease(&self, tick: Span) -> Span {
+        (self.worst - tick / 5).max(Span::ZERO) * 8
+    }
+
+    pub(super) fn is_high(&self, tick: Span) -> bool {
+        self.level >= HIGH || self.worst > tick / 2
     }
 
     /// The least urgent priority that there is time to send in this tick.
@@ -128,7 +136,10 @@ mod tests {
             seen.push(strain.affordable());
         }
         seen.dedup();
-        assert_eq!((seen, strain.stride()), (vec![Priority::Bulk, Priority::Normal, Priority::Control], 1));
+        assert_eq!(
+            (seen, strain.is_high(TICK)),
+            (vec![Priority::Bulk, Priority::Normal, Priority::Control], false)
+        );
     }
 
     #[test]

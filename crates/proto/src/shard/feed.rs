@@ -11,7 +11,7 @@ const SAFETY_HEARTBEAT: Span = Span::millis(2);
 /// Lazy entries leave before the tick once there are this many bytes of them.
 const EARLY_BYTES: usize = 24 << 10;
 /// A leader that waits for a commit and hears no follower for this many ticks lets them elect another.
-const ALONE_TICKS: i64 = 8;
+const ALONE_TICKS: i64 = 5;
 /// Home must sync each entry within one check, this many times in a row, before it leads again.
 const HOME_CHECKS: u32 = 12;
 /// A follower that is only slow to read sees gaps too, and sending again slows it further. So each byte that
@@ -43,6 +43,8 @@ pub(super) struct Feed {
     first_index: u64,
     sealed_at: Instant,
     announced: u64,
+    /// Where the log ended at the last tick.
+    tick_index: u64,
     /// When it last had nothing uncommitted.
     settled_at: Instant,
     /// The last entry with safety work, until its commit has been announced.
@@ -118,16 +120,21 @@ impl Shard {
             self.feed.safety_index = Some(self.replica.log().last().index);
         }
         let idle = pace.now - self.feed.sealed_at > IDLE_AFTER;
+        // One follower makes a quorum. Waking both is a second chance, which a busy machine cannot afford.
+        let spared = self.replica.others().filter(|_| pace.strained && sealed == Some(Lane::Prompt));
+        let spared =
+            spared.min_by_key(|&node| self.replica.progress(node).and_then(|progress| progress.synced));
         for node in self.replica.others() {
             let Some(rank) = self.replica.rank(node) else { continue };
-            if self.send_entries(host, node, sealed.unwrap_or(Lane::Lazy)) {
+            let lane = sealed.filter(|_| Some(node) != spared).unwrap_or(Lane::Lazy);
+            if self.send_entries(host, node, lane) {
                 continue;
             }
             let quiet = pace.now - self.feed.followers[rank].sent_at;
             let heartbeat = if pace.now - self.feed.sealed_at > IDLE_AFTER + IDLE_HEARTBEAT {
                 IDLE_HEARTBEAT
             } else {
-                pace.tick * 2
+                pace.tick
             };
             if announce || safety_work && quiet >= SAFETY_HEARTBEAT {
                 self.append(host, node, Lane::Prompt, false, idle);
@@ -135,9 +142,17 @@ impl Shard {
                 self.append(host, node, Lane::Lazy, false, idle);
             }
         }
+        if pace.on_tick {
+            self.feed.tick_index = self.replica.log().last().index;
+        }
         if pace.on_tick || self.feed.draining_since.is_some() {
             self.consider_leaving(host);
         }
+    }
+
+    /// Whether it leads, and what it sealed by the last tick is not committed yet.
+    pub(crate) fn awaits_last_tick(&self) -> bool {
+        self.leader.is_some() && self.replica.committed() < self.feed.tick_index
     }
 
     /// Whether a follower that lacks what follows `matched` is sent it again now.
@@ -245,7 +260,7 @@ impl Shard {
         let (now, tick, last) = (host.net.now(), host.net.pace.tick, self.replica.log().last().index);
         let home = self.home();
         let mut ranks = self.replica.others().filter_map(|node| self.replica.rank(node));
-        let alone_since = now - (tick * ALONE_TICKS + self.round_trip(host) * 2);
+        let alone_since = now - (tick * ALONE_TICKS + self.round_trip(host) * 2 + host.net.unease());
         if self.feed.settled_at < alone_since
             && ranks.all(|rank| self.feed.followers[rank].acknowledged_at < alone_since)
         {
@@ -279,14 +294,14 @@ impl Shard {
         let draining_for = now - *self.feed.draining_since.get_or_insert(now);
         // With everything committed and reported, nobody has to ask the successor again.
         let busy = self.replica.committed() < last || leader.has_open_entry() || leader.has_jobs();
-        let wait = busy && draining_for < tick || leader.has_safety_work() && draining_for < tick * 2;
+        let wait = busy && draining_for < tick / 2 || leader.has_safety_work() && draining_for < tick;
         self.seal(host);
         if wait {
             return;
         }
         if self.replica.hand_over(successor) {
             host.counters.hand_overs += 1;
-        } else if draining_for > tick * 3 {
+        } else if draining_for > tick * 2 {
             (self.feed.good_checks, self.feed.draining_since) = (0, None);
         }
     }

@@ -83,7 +83,7 @@ impl Shard {
         let following = &mut self.following;
         following.asked = true;
         if effect == Effect::Gap {
-            let at = now + if answer == Lane::Lazy { host.net.pace.tick / 2 } else { URGENT_GAP };
+            let at = now + if answer == Lane::Lazy { host.net.pace.tick / 4 } else { URGENT_GAP };
             let at = at.max(following.asked_again_at);
             following.gap =
                 Some(following.gap.map_or((at, answer), |(was, lane)| (at.min(was), lane.min(answer))));
@@ -99,14 +99,21 @@ impl Shard {
         }
     }
 
-    pub(super) fn acknowledge(&mut self, host: &mut Host) {
+    /// Whether it may have been given something before what must precede it.
+    pub(crate) fn has_gap(&self) -> bool {
+        self.leader.as_ref().map_or(self.following.gap.is_some(), |leader| leader.has_arrivals())
+    }
+
+    pub(crate) fn acknowledge(&mut self, host: &mut Host) {
+        if self.leader.is_some() {
+            return;
+        }
         let (pace, following) = (host.net.pace, &mut self.following);
         if let Some((_, lane)) =
             following.gap.take_if(|&mut (at, lane)| at <= pace.now && (pace.on_tick || lane != Lane::Lazy))
         {
             // The next message that does not fit asks again, once the answer has had time to come.
-            following.asked_again_at =
-                pace.now + if lane == Lane::Lazy { pace.tick * 2 } else { URGENT_GAP * 5 };
+            following.asked_again_at = pace.now + if lane == Lane::Lazy { pace.tick } else { URGENT_GAP * 5 };
             following.early.retain(
                 |(_, message, _)| matches!(message, Message::Append { entries, .. } if !entries.is_empty()),
             );
@@ -117,7 +124,8 @@ impl Shard {
             .map(|(_, lane)| lane)
             .min();
         let due = pace.on_tick
-            && (following.news || following.asked && pace.now - following.acknowledged_at > pace.tick * 5);
+            && (following.news
+                || following.asked && pace.now - following.acknowledged_at > pace.tick * 3 / 2);
         if urgent.is_some() || due {
             self.send_ack(host, urgent.unwrap_or(Lane::Lazy), false);
         }

@@ -27,7 +27,7 @@ use crate::{
 /// When nobody knows how long a shard was down, its fast clock jumps past every deadline and freshness.
 const BLACKOUT: Span = Span(HORIZON.0 * 2);
 
-const CHORES_EVERY: Span = Span::millis(30);
+const CHORES_EVERY: Span = Span::millis(45);
 
 pub(crate) struct Shard {
     pub id: ShardId,
@@ -171,17 +171,14 @@ impl Shard {
         self.settle(host, Lane::Prompt);
     }
 
-    /// The second half: sends what can wait no longer.
+    /// The second half: a leader seals and sends what can wait no longer.
     pub(crate) fn flush(&mut self, host: &mut Host) {
-        match self.leading(host) {
-            Some(mut leading) => {
-                leading.flush();
-                self.settle(host, Lane::Prompt);
-                self.feed_followers(host);
-            }
-            None => self.acknowledge(host),
+        if let Some(mut leading) = self.leading(host) {
+            leading.flush();
+            self.settle(host, Lane::Prompt);
+            self.feed_followers(host);
+            self.settle(host, Lane::Prompt);
         }
-        self.settle(host, Lane::Prompt);
     }
 
     pub(crate) fn next_wake(&self) -> Instant {
@@ -375,6 +372,9 @@ impl Shard {
         let mut peers: Vec<_> = streams
             .filter_map(|stream| Some((host.net.peer_of(stream.party)?, lane(stream.track.priority()))))
             .collect();
+        // A client's first message to this shard may be on its way to the old leader.
+        let clients = host.permits.keys().filter(|_| self.vigil.has_bid(host.net.now()));
+        peers.extend(clients.map(|&client| (Peer::Client(client), Lane::Prompt)));
         peers.sort_unstable();
         peers.dedup_by_key(|(peer, _)| *peer);
         for (peer, lane) in peers {

@@ -4,6 +4,10 @@
 //! the last committed entry and encodes it. A later entry would not do: the follower that needs the
 //! snapshot may be the only one left to commit it.
 
+use std::hash::BuildHasher;
+
+use rustc_hash::FxBuildHasher;
+
 use super::Shard;
 use crate::{
     Instant, Job, Lane, NodeId, Output, Peer, Snapshot, Span, StoredShard, Write,
@@ -16,8 +20,8 @@ use crate::{
     state::{State, Unreadable},
 };
 
-/// The log is compacted after this many bytes, or twice the last snapshot if that is more.
-const COMPACT_BYTES: usize = 4 << 20;
+/// The log is compacted after about this many bytes, or twice the last snapshot if that is more.
+const COMPACT_BYTES: usize = 1 << 20;
 /// A busy shard would otherwise spend more on its snapshots than on its log.
 const COMPACT_EVERY_MIN: Span = Span::secs(1);
 /// Entries stay in memory for at least this long, so that the next leader can feed the other follower.
@@ -112,8 +116,8 @@ impl Shard {
         snapshots
             .offer
             .take_if(|(snapshot, used)| now - *used > OFFER_LASTS || snapshot.position.index < base);
-        // The replicas take turns, so that two are always free for a stop.
-        let eighths = 8 + self.replica.rank(host.id).unwrap_or(0) * 3;
+        // Replicas that started together must not all be busy with a snapshot at once.
+        let eighths = 2 + FxBuildHasher.hash_one((self.id, host.id, snapshots.last_index)) as usize % 17;
         let due = snapshots.logged_bytes > COMPACT_BYTES.max(2 * snapshots.last_bytes) / 8 * eighths
             && snapshots.compact_from <= now
             || wanted && snapshots.offer.is_none();

@@ -219,21 +219,21 @@ impl Shard {
         let mut watches = std::mem::take(&mut self.vigil.watches);
         watches.retain_mut(|watch| watch.expires > pace.now && self.tend(host, watch));
         self.vigil.watches = watches;
-        if !pace.on_tick {
-            return;
-        }
         if self.replica.role() == Role::Recovering {
-            if self.vigil.probe_at <= pace.now {
+            if pace.on_tick && self.vigil.probe_at <= pace.now {
                 self.vigil.probe_at = pace.now + PROBE_EVERY + self.round_trip(host) * 2;
                 self.replica.probe();
             }
-        } else if pace.now - self.vigil.heard.min(self.vigil.progressed) > pace.tick * 3
+        } else if pace.now - self.vigil.heard.min(self.vigil.progressed) > pace.tick * 3 / 4
             && (!self.replica.in_full_election() || self.vigil.probe_at <= pace.now)
         {
-            let rested =
-                pace.now - self.vigil.bid_at >= self.vigil.backed_off(pace.tick * 2) + self.round_trip(host);
-            if rested && self.leader_is_gone(host, pace.tick * (1 + 2 * self.place_in_line(host))) {
+            let rested = self.vigil.bid_at + self.vigil.backed_off(pace.tick) + self.round_trip(host);
+            let bid_at =
+                rested.max(self.leader_is_gone_at(host) + pace.tick / 2 * (1 + 2 * self.place_in_line(host)));
+            if bid_at <= pace.now {
                 self.bid(host, Note::Silence);
+            } else {
+                self.vigil.wake = self.vigil.wake.min(bid_at);
             }
         }
     }
@@ -260,8 +260,8 @@ impl Shard {
             },
             // A node that can send but not hear would take every vote and use none.
             _ => {
-                !self.has_unused_vote(host, candidate, self.vigil.backed_off(host.net.pace.tick * 12))
-                    && self.leader_is_gone(host, Span::ZERO)
+                !self.has_unused_vote(host, candidate, self.vigil.backed_off(host.net.pace.tick * 6))
+                    && self.leader_is_gone_at(host) < host.net.now()
             }
         }
     }
@@ -273,11 +273,11 @@ impl Shard {
             && host.net.now() - self.vigil.heard < age
     }
 
-    fn leader_is_gone(&self, host: &Host, margin: Span) -> bool {
-        let (pace, vigil) = (host.net.pace, &self.vigil);
-        let heartbeat = if vigil.idle { IDLE_HEARTBEAT * 2 } else { pace.tick * 3 };
-        pace.now - vigil.heard > vigil.backed_off(heartbeat + self.round_trip(host)) + margin
-            || pace.now - vigil.progressed > vigil.backed_off(STALLED_AFTER) + margin
+    fn leader_is_gone_at(&self, host: &Host) -> Instant {
+        let vigil = &self.vigil;
+        let heartbeat = if vigil.idle { IDLE_HEARTBEAT * 2 } else { host.net.pace.tick * 3 / 2 };
+        (vigil.heard + vigil.backed_off(heartbeat + self.round_trip(host)) + host.net.unease())
+            .min(vigil.progressed + vigil.backed_off(STALLED_AFTER))
     }
 
     /// False if there is no leader to pass it to.

@@ -164,6 +164,10 @@ impl Intake {
         }
     }
 
+    pub(crate) fn has_waiting(&self) -> bool {
+        !self.listed.is_empty()
+    }
+
     /// The streams that may have something to pull, the most urgent first.
     pub(crate) fn waiting(&mut self) -> Vec<StreamKey> {
         self.listed.retain(|stream| self.flows.get(stream).is_some_and(|flow| flow.listed));
@@ -234,7 +238,7 @@ impl Intake {
             match &mut flow.missing {
                 Some((was, range, ask_at)) if (*was, range.start) == (track, wanted.start) => {
                     if *ask_at <= net.now() {
-                        *ask_at = net.now() + net.pace.tick * 2 + net.round_trip(stream.from);
+                        *ask_at = net.now() + net.pace.tick + net.round_trip(stream.from);
                         let (stream, stamp) =
                             (StreamId { track, ..stream }, Stamp::of(&self.timeline, net.now()));
                         let receipt = Receipt {
@@ -248,7 +252,7 @@ impl Intake {
                         net.send_to(stream.from, net.pace.at_once(Lane::Prompt), Frame::Receipt(receipt));
                     }
                 }
-                other => *other = Some((track, wanted, net.now() + net.pace.tick / 2)),
+                other => *other = Some((track, wanted, net.now() + net.pace.tick / 4)),
             }
             return None;
         }

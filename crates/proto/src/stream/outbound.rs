@@ -171,7 +171,7 @@ impl Outbound {
         let Some(expires) = fresh.map(|(_, flight)| flight.message.expires()).min() else { return };
         flow.published = end;
         self.bytes -= flow.tidy();
-        self.list(stream, pace.haste(stream.track.priority(), expires - now.fast));
+        self.list(stream, pace.frame_haste(stream.track.priority(), expires - now.fast));
     }
 
     /// Sends what is published now, behind whatever of the stream already waits on the link.
@@ -398,7 +398,8 @@ impl Outbound {
         asks: Vec<Range<u64>>,
     ) -> u64 {
         let stamp = Stamp::of(&self.timeline, net.now());
-        let round_trip = net.round_trip(stream.party);
+        let unease = if stream.track.is_safety() { Span::ZERO } else { net.unease() / 2 };
+        let round_trip = net.round_trip(stream.party) + unease;
         let Some(flow) = self.flows.get_mut(&stream) else { return range.end };
         let first = range.start.max(flow.closed);
         let mut items = Vec::with_capacity(range.end.saturating_sub(first).min(256) as usize);
@@ -461,24 +462,22 @@ impl Outbound {
         }
         let resend = flow.resend_at <= local;
         let (due, safety) = ((ask || resend) && flow.quiet_until <= local, stream.track.is_safety());
+        // Asking the followers as well costs eight packets. On a busy machine the leader is probably just slow.
+        let is_alive = || net.has_heard(stream.party, net.unease() + net.pace.tick * 4);
+        let spares_followers = !safety && net.pace.strained && (flow.tries < 2 || is_alive());
+        let path = if due && spares_followers { Path::Leader } else { Path::Again };
         if due && !safety && !net.may_retry(stream.track.priority()) {
-            flow.quiet_until = local + net.pace.tick * 4 + net.lag();
+            flow.quiet_until = local + net.pace.tick * 2 + net.unease() / 2;
         } else if due {
-            let wait = net.round_trip(stream.party) + if safety { Span::millis(2) } else { net.pace.tick };
+            let wait = net.round_trip(stream.party)
+                + if safety { Span::millis(2) } else { net.pace.tick + net.unease() / 4 };
             flow.quiet_until = local + (wait * (1 << (flow.tries / 2).min(8))).min(RETRY_WAIT_MAX.max(wait));
             flow.tries += 1;
             let (asks, range) =
                 (if ask { flow.overdue(now) } else { Vec::new() }, flow.unanswered..flow.sent);
             let stalled = flow.sent < flow.published;
             net.retransmissions += 1;
-            self.submit(
-                net,
-                stream,
-                range,
-                net.pace.haste(stream.track.priority(), Span::ZERO),
-                Path::Again,
-                asks,
-            );
+            self.submit(net, stream, range, net.pace.haste(stream.track.priority(), Span::ZERO), path, asks);
             if stalled {
                 self.list(stream, net.pace.within(Span::ZERO));
             }
@@ -523,8 +522,8 @@ fn patience(pace: Pace, priority: Priority, slack: Span, round_trip: Span) -> Sp
     if priority == Priority::Safety {
         round_trip * 2 + Span::millis(3)
     } else if pace.is_lazy(slack) {
-        (slack * 6 / 10).clamp(pace.tick * 7, (pace.tick * 7).max(Span::millis(1200))) + round_trip * 2
+        (slack * 6 / 10).min(Span::millis(1200)).max(pace.tick * 9 / 2) + round_trip * 2
     } else {
-        pace.tick * 5 + round_trip * 2
+        pace.tick * 7 / 2 + round_trip * 2
     }
 }

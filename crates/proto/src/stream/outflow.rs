@@ -235,7 +235,7 @@ impl Outflow {
 impl Settings {
     /// When a sender that was refused as overloaded should try again.
     pub(crate) fn retry_after(&self) -> Span {
-        self.tick * 4
+        self.tick * 2
     }
 
     /// How long after the deadline a sender asks for an outcome that has not come.

@@ -51,7 +51,8 @@ fn a_crowd_of_watchers_costs_no_stop_and_gets_one_answer_a_tick() {
         };
         let answers: Vec<_> = watchers.iter().map(|&watcher| lab.with_client(watcher, from_home)).collect();
         assert!(
-            answers.iter().all(|&count| count >= 5) && answers.iter().sum::<usize>() <= ticks + 1,
+            answers.iter().all(|&count| count + 1 >= ticks / watchers.len())
+                && answers.iter().sum::<usize>() <= ticks + 1,
             "{answers:?}"
         );
         lab.restart(NodeId(1));

@@ -175,7 +175,7 @@ impl Sender {
     /// The parcel is already encoded, so a large one does not hold the lock against a stop.
     fn post(&self, parcel: Parcel<'_>, terms: Terms) -> Broadcast {
         let connection = self.connection().clone();
-        let can_wait = terms.0.deadline - terms.0.backdate > connection.layout.cluster().settings.tick * 20;
+        let can_wait = terms.0.deadline - terms.0.backdate > connection.layout.cluster().settings.tick * 10;
         let lane = match terms.0.priority {
             Priority::Safety => Lane::Safety,
             Priority::Bulk if can_wait => Lane::Lazy,

@@ -274,7 +274,8 @@ fn a_stop_that_runs_beside_the_last_turn_is_delivered_or_told_of_the_retirement(
         let behind = sim.deliver(visit, &Halt, Terms::safety(millis(20)));
         assert!(behind.is_delivered() || behind.failure() == Some(&Reason::Retired), "{behind:?}");
         overtaken += usize::from(behind.outcome == Outcome::Missed(Reason::Retired));
-        assert!(sim.outcome(depart).is_delivered());
+        let departed = sim.outcome(depart);
+        assert!(departed.is_delivered(), "{step}: {departed:?}");
     }
     assert!(overtaken > 0);
 }
