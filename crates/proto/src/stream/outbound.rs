@@ -23,6 +23,7 @@ const INLINE_BYTES_MAX: usize = 16 << 10;
 const FRAME_BYTES_MAX: usize = 24 << 10;
 /// About what it takes to send one frame and read its receipts.
 const STREAM_COST: Span = Span::micros(25);
+const TAKEN_ALONG_BYTES_MAX: usize = 1 << 10;
 const RETRY_WAIT_MAX: Span = Span::millis(200);
 
 pub(crate) struct Outbound {
@@ -373,7 +374,15 @@ impl Outbound {
         if first < end {
             if lenders != 0 {
                 for track in Track::all().filter(|track| lenders & track.bit() != 0) {
-                    self.send(net, StreamKey { track, ..stream }, haste);
+                    let lender = StreamKey { track, ..stream };
+                    // A stop would supersede what it overtakes on the way, so it takes a few along again.
+                    let is_few = |flow: &&mut Outflow| flow.bytes_in_flight <= TAKEN_ALONG_BYTES_MAX;
+                    if let Some(flow) =
+                        self.flows.get_mut(&lender).filter(is_few).filter(|_| stream.track.is_safety())
+                    {
+                        flow.rewind();
+                    }
+                    self.send(net, lender, haste);
                 }
                 net.hurry(stream.party, haste);
             }
