@@ -4,7 +4,7 @@ use super::{Leader, Leading};
 use crate::{
     Lane, Part, Pool, codec,
     net::Haste,
-    state::{Events, Op, Record},
+    state::{Events, Op, Record, pack_cells},
     stream::{MessageId, Slot, StreamKey},
 };
 
@@ -164,6 +164,7 @@ impl Leading<'_> {
                 message.take_if(|_| inbox.get(seq).is_none_or(Slot::is_done));
             }
         }
+        pack_cells(&mut open.ops);
         let changes_seats = open.ops.iter().any(|op| matches!(op, Op::Seats(_)));
         let mut record = Record { changes_seats, now: self.now, ops: std::mem::take(&mut open.ops) };
         let mut bytes = Vec::with_capacity(std::mem::take(&mut open.bytes));

@@ -48,9 +48,25 @@ impl Cell {
         self.due
     }
 
+    /// Its main times, with those that tend to move together next to each other.
+    pub(crate) fn times_mut(&mut self) -> impl Iterator<Item = &mut i64> {
+        // Holders can be too many to copy, and have hardly any times.
+        let memory = (!matches!(*self.memory, Memory::Holders(_))).then(|| Arc::make_mut(&mut self.memory));
+        let [first, second, third] = match memory {
+            Some(Memory::Permits(permits)) => permits.times_mut(),
+            Some(Memory::Demands(demands)) => demands.times_mut(),
+            Some(Memory::Latest { started, ended }) => [Some(&mut ended.0), Some(&mut started.0), None],
+            Some(Memory::Holders(_)) | None => [None, None, None],
+        };
+        [Some(&mut self.due.0), first, second, third].into_iter().flatten()
+    }
+
     #[cfg(test)]
-    pub(super) fn due_at(due: Fast) -> Self {
-        Self { due, memory: Arc::new(Memory::Permits(Permits::default())) }
+    pub(crate) fn due_at(due: Fast) -> Self {
+        Self {
+            due,
+            memory: Arc::new(Memory::Latest { started: due - Span::secs(1), ended: Slow(due.0 / 3) }),
+        }
     }
 }
 

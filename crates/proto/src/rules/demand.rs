@@ -22,6 +22,13 @@ struct Interval {
 }
 
 impl Demands {
+    pub(super) fn times_mut(&mut self) -> [Option<&mut i64>; 3] {
+        let Some(Interval { started, ended }) = self.unanswered.first_mut() else {
+            return [None, None, None];
+        };
+        [Some(&mut started.0), Some(&mut ended.0), None]
+    }
+
     /// Returns whether a demand has turned out unmet.
     pub(super) fn record(&mut self, within: Span, role: Role, turn: &Timing, out_of_order: bool) -> bool {
         let turn = Interval { started: turn.started.fast, ended: turn.ended.fast };

@@ -43,6 +43,13 @@ fn after(time: Fast, limit: Option<Span>) -> Fast {
 }
 
 impl Permits {
+    pub(super) fn times_mut(&mut self) -> [Option<&mut i64>; 3] {
+        let Some(Permit { sent, started, ended, .. }) = self.live.last_mut() else {
+            return [None, None, None];
+        };
+        [&mut started.0, &mut ended.0, &mut sent.0].map(Some)
+    }
+
     pub(super) fn verdict(&self, limits: &Requires, now: Moment) -> Verdict {
         let fresh = || self.live.iter().filter(|permit| now.fast < permit.expires(limits));
         let ripe = fresh().filter(|permit| permit.ripens(limits) <= now.slow);

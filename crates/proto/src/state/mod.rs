@@ -6,6 +6,7 @@ mod journal;
 mod lives;
 mod op;
 mod outboxes;
+mod packed;
 mod sets;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ pub(crate) use self::{
     journal::Window,
     lives::Life,
     op::*,
+    packed::{PackedCells, pack_cells},
     sets::{Enrolment, Place, SetChange, Standing},
 };
 use crate::{
@@ -346,6 +348,7 @@ impl State {
                 self.cells.set(index, key.clone(), cell.clone());
                 events.emit(|| Event::Cell { slot: key.slot });
             }
+            Op::Cells(ref packed) => packed.unpack(|key, cell| self.cells.set(index, key, cell))?,
             Op::Attach { endpoint, client } => self.attachments.set(index, endpoint, Some(client)),
             Op::Provisional { id, ref turn } => {
                 self.provisionals.set(index, id, Some(turn.clone()));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Delta, Life, SetChange};
+use super::{Delta, Life, PackedCells, SetChange};
 use crate::{
     Address, Blob, ClientId, EndpointId, Kind, Moment, Part, ShardId, Slow, Span, Ticket,
     group::{GroupId, Membership, Verdict},
@@ -160,6 +160,8 @@ pub(crate) enum Op {
     ForgetOutbox {
         stream: StreamKey,
     },
+    /// Stands for several [`Op::Cell`]s that a leader has already applied.
+    Cells(Box<PackedCells>),
 }
 
 impl Record {
