@@ -16,7 +16,6 @@ use std::{
 use crate::{
     ActorId, ActorType, Address, BYTES_MAX, Blob, Clock, Fast, Input, Instant, Kind, LATCH_BYTES_MAX, Lane,
     Live, Part, Position, Priority, Program, Report, ShardId, Snapshot, Span, Term, Timeline, Turn, codec,
-    leader::Leader,
     net::frame::Stamp,
     program::Effect,
     rations::Rations,
@@ -47,7 +46,7 @@ pub(crate) enum Task {
     Encode(Position, Box<State>),
     Decode(Received),
     /// Freeing a long backlog takes longer than a stop can wait.
-    Discard(Box<Leader>),
+    Discard(Box<dyn Send>),
 }
 
 pub(crate) enum Done {
@@ -189,8 +188,8 @@ impl Job {
                 codec::append(&state, &mut bytes);
                 Done::Encoded(Snapshot { position, bytes: bytes.into() })
             }
-            Task::Discard(leader) => {
-                drop(leader);
+            Task::Discard(garbage) => {
+                drop(garbage);
                 Done::Discarded
             }
             Task::Decode(received) => {

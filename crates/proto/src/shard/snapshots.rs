@@ -206,7 +206,8 @@ impl Shard {
                 state.declare(spec);
             }
             self.discard_after(0);
-            self.state = *state;
+            std::mem::swap(&mut self.state, &mut state);
+            self.start_in_background(host, Task::Discard(state));
             self.note_logged_seats();
             self.timeline = Some(received.stamp.timeline(host.net.drift_ppm()));
         }
