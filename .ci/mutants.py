@@ -45,6 +45,14 @@ def first_failure(program: str, checks: list[str]) -> str | None:
     return None
 
 
+def failed_test(tests: str) -> str | None:
+    build = cargo("test", f"{tests} --no-run")
+    if build.returncode != 0:
+        sys.exit(build.stderr)
+    run = cargo("test", tests)
+    return None if run.returncode == 0 else run.stdout.split("failures:")[-1].split()[0]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("file", type=Path, help="crates/model/mutants.toml or crates/sim/mutants.toml")
@@ -64,7 +72,8 @@ def main() -> None:
         path = COPY / "crates" / mutant["file"]
         source = path.read_text()
         path.write_text(source.replace(mutant["old"], mutant["new"]))
-        found = first_failure(plan["program"], plan["checks"])
+        tests = mutant.get("tests")
+        found = failed_test(tests) if tests else first_failure(plan["program"], plan["checks"])
         path.write_text(source)
         survivors += found is None
         print(f"{mutant['rule']}\n    {found or 'NOT FOUND'}", flush=True)
