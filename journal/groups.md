@@ -35,3 +35,18 @@ could never finish; members now say how long they need.
 
 The rules that keep this safe (what must be committed before each message, how long a verdict is kept) are in
 model-check.md. The ready step came later and is not in that model; it only delays turns.
+
+## Messages that wait for a verdict
+
+Admission allowed 30 ms for the verdict of a sender's own group, and nothing for another's. A slow ordered group then
+made accepted messages miss with no fault.
+
+| option | why not |
+|---|---|
+| refuse whatever is due before the group's deadline | True to the promise, but most such messages fit, and one of them is a planner's lift just after its hand-over. |
+| abort the group when its successor's time runs out | The group was accepted too. |
+| hold the message's stream until the verdict | That holds every other actor's messages from that shard. |
+| **log it without accepting it** | Chosen. It runs if it can, and is otherwise refused. The refusal comes only at the deadline. |
+
+Only the last was built. The mark is stored with the message, because followers answer senders too, and one that said
+`Accepted` would make the later refusal false.

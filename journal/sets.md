@@ -26,7 +26,7 @@ A message for a member is an ordinary message whose kind and payload are wrapped
 
 In the simulator, with six nodes and three members, 200 stops each took a mean of 1.870 ms to a changing set and 1.855 ms to a fixed one (`a_stop_goes_to_the_members_alone..`, with `--nocapture`). Nothing was measured on real processes: not the roll calls, nor a stop that falls back to thousands of candidates.
 
-Rules cannot follow a changing set. A carrier that entered a scope halfway would have no history in its cells, and the keepers of a shared rule are chosen from its scope.
+How rules follow these sets is in [synchronizers.md](synchronizers.md#scopes-that-change).
 
 ## Spawning
 

@@ -30,7 +30,7 @@ bug is kept as a scripted test, and the seeds that found them stay in the fixed 
 | Found by | Bug | Now held by |
 |---|---|---|
 | 4 of 1,000 seeds, once payloads were heavy enough for snapshots | A snapshot was taken at the log's tip and offered once that was committed. If every reachable follower needed it, the shard stood still for good. | `a_leader_whose_only_follower_needs_a_snapshot…` |
-| 14 of 600 seeds (two traced) | A message behind its sender's group was accepted with no time for the verdict, and missed with no fault. Admission now allows 30 ms for it. That is an estimate: a group that needs several rounds can still make its successor miss. | `a_message_with_no_time_to_wait…` |
+| 14 of 600 seeds (two traced) | A message behind its sender's group was accepted with no time for the verdict, and missed with no fault. Admission now allows 30 ms for it. That is an estimate, so what passes it is only [waitlisted](groups.md#messages-that-wait-for-a-verdict). | `a_message_with_no_time_to_wait…` |
 | 1 of 2,000 seeds, then 1 of 3,000 | A sender's throttle was lifted only by a receipt, and then only after a second. It now ends 300 ms after the last refusal; the virtual `overload` drill gave 75,436 and 75,438 messages a second before and after. | `a_sender_that_was_pushed_back…` |
 | Real drills on a starved machine | A new leader ran timers at once, but looked at its overdue sends only after its first commit: `Unconfirmed` came 115 ms after the deadline in a scripted case. Stutter in the swarm did not reproduce the real reports, so this may not be their only cause. | `a_new_leader_tells_an_actor_of_silence…` |
 | A virtual drill with two nodes paused | A node that woke voted for every bid in its socket: 865 takeovers, and 6 now. | `bids_that_piled_up…` |
@@ -63,7 +63,9 @@ the swarm's own bug above. `mayhem.rs` passed 450 seeds, spread over three commi
 At 03446ed, the same range (the seeds now draw other runs): **one failed**, seed 8836, with one `late_report`. A trace
 showed the report logged 31 ms after the deadline, as promised. Its actor was held by a group whose verdict waited for
 three slow disks, so the turn that took the report ran 62 ms later, and that turn is all that the checker can see. The
-checker was left as it is, so the seed still fails. Letting the actor record when a report was logged would settle it.
+promise ends at the mailbox, and a held actor cannot run, so the check was wrong. A report now says how long a group held
+its actor, and the checker takes that off, but no further back than that actor's own last turn in a group. Any other
+wait in the mailbox still counts. With only that change on the same commit, the seed passes.
 
 ## Planted bugs
 

@@ -27,9 +27,26 @@ interlock rejects safety triggers.
 Wrong guess: a demand first kept only its first and last open trigger. A property test found two alarms for one
 trigger, and reading it again showed that a trigger in the middle could be reported late. It now keeps a list.
 
-Cells were first indexed by expiry in a tree that each new leader built before its first turn. They are now in a heap
-that is built at the next tick, and cells are cheap to copy for a snapshot. The time that this saves a takeover has
-not been measured.
+Cells were first one hash table, with an index by expiry that each new leader built. Four things then took time in
+proportion to their number on the node's own thread: that index, the copy for a snapshot, the table's growth, and
+freeing a state that a snapshot replaced. They are now in buckets of about 64 that a copy shares, each with the time
+of its first expiry, and the table splits one bucket at a time. A persistent map from a library would have solved the
+copy and the growth but not the index; none was tried.
+
+### Bytes
+
+One rule doubled a shard's datagrams at 10,000 lifts a second, and added none at 500. Counting the log's bytes by kind
+of change showed why: granting a permit took 45 bytes and spending it 20, against 17 for the two turns' own state. A
+rule's id and four full timestamps were repeated in every cell. An entry with eight or more cells now writes each as
+its difference from the last, which takes 23 bytes for both. Nothing at all is not possible: a permit that only the
+leader knew would be safe to lose, but each takeover would then fail valid lifts.
+
+### More than an entry holds
+
+A turn and what the rules remember of it must count together. The cells followed the turn into its entry, so enough
+full interlocks made an entry that no envelope could carry. Splitting an entry when it is sealed was rejected: its
+changes have been applied under one index by then. Logging only the changed holder would raise the limit and not
+remove it. Instead, a turn whose cells might not fit has them worked out first, and all is logged in pieces.
 
 A recurring window is anchored to a message. The alternatives were the wall clock, which may do anything, and the
 shard's own timeline, whose two clocks part for ever and differ between shards.
@@ -76,6 +93,27 @@ their leader.
 
 Five planted bugs were each caught within 40 seeds: no lock on a cell (19 seeds), loans forgotten at a takeover (3),
 a used pass given back as unused (2), permits never spent (14), and a limit 5 ms too late (1).
+
+A 5-member group missed with no fault, in one seed. The first guess, that the keeper took a member's deadline to be
+nearer than it was, was wrong, although the change made the seed pass. A trace showed the other direction: over a cold
+link, a group formed 1 ms ago looked 29 ms old to a member. Its age is now also bounded by that member's own claim.
+
+## Scopes that change
+
+These were first rejected for two reasons: a newcomer would have no history in its cells, and a shared rule's keepers
+are chosen from its scope.
+
+| Option | Why not |
+|---|---|
+| Start a newcomer's cells empty | A carrier that was stopped, and then joined, would drive. |
+| Let every candidate's turns count, in shared rules too | A carrier on the quay would take a place in the yard, and need the yard's keeper to be up. |
+| **On one actor, remember for all candidates and hold back members. Across actors, see members only** | Chosen. Keys stay with the first members. |
+
+No protocol was needed, since an actor's place is in the log of its own turns. What needed care was everything decided
+before the turn: terms given at admission, the refusal of a sender's own group, and passes already claimed. Each is
+looked at again at dispatch. The random trials cannot reach those, as their deadlines are shorter than a join, so
+`cases.rs` does. The judge knows membership only from the actors' own turns, and reads a turn that falls in between
+in the runtime's favour when it looks for violations, and against it when it looks for messages held without reason.
 
 ## Replacing rules
 

@@ -1,7 +1,4 @@
-//! A carrier moves between zones, and at every moment one of their stops reaches it.
-//!
-//! Each zone's members are in the latch of an actor that passes stops on. A carrier joins the new zone
-//! before it parts from the old one.
+//! A carrier moves between zones. At every moment one of their stops reaches it, and its zone's rules hold.
 //!
 //! `cargo run -p tidegate-examples --example roaming [RULES]`
 
@@ -11,49 +8,13 @@ use serde::{Deserialize, Serialize};
 use tidegate::{Error, prelude::*, testing::Simulation};
 use tidegate_examples::{message, tell};
 
-message!("join", Join { carrier: Addr<Carrier>, zone: u32, previous: Option<u32> });
-message!("joined", Joined { zone: u32, previous: Option<u32> });
-message!("part", Part { carrier: Addr<Carrier> });
+message!("cross", Cross { from: Set, to: Set });
 message!("stop", Stop { number: u32 });
-message!("drive", Drive { zone: u32 });
+message!("clearance", Clearance);
+message!("drive", Drive);
 
 #[derive(Default, Serialize, Deserialize)]
-struct Zone;
-
-impl Actor for Zone {
-    const NAME: &str = "zone";
-    type Latch = BTreeSet<Addr<Carrier>>;
-}
-
-impl HandleSafety<Join> for Zone {
-    const BUDGET: Duration = micros(20);
-    fn handle(members: &mut Self::Latch, join: Join, cx: &mut SafetyContext) -> Handled {
-        members.insert(join.carrier);
-        cx.send(join.carrier, &Joined { zone: join.zone, previous: join.previous }, Terms::safety(secs(1)));
-        Ok(())
-    }
-}
-
-impl HandleSafety<Part> for Zone {
-    const BUDGET: Duration = micros(20);
-    fn handle(members: &mut Self::Latch, part: Part, _: &mut SafetyContext) -> Handled {
-        members.remove(&part.carrier);
-        Ok(())
-    }
-}
-
-impl HandleSafety<Stop> for Zone {
-    const BUDGET: Duration = micros(100);
-    fn handle(members: &mut Self::Latch, stop: Stop, cx: &mut SafetyContext) -> Handled {
-        members.iter().for_each(|&carrier| _ = cx.send(carrier, &stop, Terms::safety(millis(20))));
-        Ok(())
-    }
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Carrier {
-    driven_in: Vec<u32>,
-}
+struct Carrier;
 
 impl Actor for Carrier {
     const NAME: &str = "carrier";
@@ -61,21 +22,24 @@ impl Actor for Carrier {
     type Latch = BTreeSet<u32>;
 }
 
-impl HandleSafety<Joined> for Carrier {
+impl Handle<Cross> for Carrier {
     const BUDGET: Duration = micros(20);
-    fn handle(_: &mut Self::Latch, joined: Joined, cx: &mut SafetyContext) -> Handled {
-        if let Some(previous) = joined.previous {
-            let (zone, carrier) = (cx.directory().nth::<Zone>(previous)?, Addr::assume(cx.id()));
-            cx.send(zone, &Part { carrier }, Terms::safety(secs(1)));
-        }
+    fn handle(&mut self, Cross { from, to }: Cross, cx: &mut Context<Self>) -> Handled {
+        cx.join(to)?;
+        cx.leave(from)
+    }
+}
+
+impl Handle<Clearance> for Carrier {
+    const BUDGET: Duration = micros(20);
+    fn handle(&mut self, _: Clearance, _: &mut Context<Self>) -> Handled {
         Ok(())
     }
 }
 
 impl Handle<Drive> for Carrier {
     const BUDGET: Duration = micros(20);
-    fn handle(&mut self, drive: Drive, _: &mut Context<Self>) -> Handled {
-        self.driven_in.push(drive.zone);
+    fn handle(&mut self, _: Drive, _: &mut Context<Self>) -> Handled {
         Ok(())
     }
 }
@@ -88,40 +52,40 @@ impl HandleSafety<Stop> for Carrier {
     }
 }
 
-const MOMENTS: u32 = 100;
+const ENTRIES: &str = r#"
+    actors = [{ type = "carrier", count = 2, equipment = true }]
+    set = [{ name = "quay", members = ["carrier/0"], may_join = ["carrier"] },
+           { name = "yard", members = ["carrier/1"], may_join = ["carrier"] }]"#;
+const MOMENTS: u32 = 200;
 
-/// Returns the zones that it drove in, and for each moment of its move which zones' stops reached it.
-fn story(rules: &str) -> Result<(Vec<u32>, Vec<[bool; 2]>), Error> {
-    let zone = ActorDef::<Zone>::default().handles_safety::<Join>().handles_safety::<Part>();
-    let carrier = ActorDef::<Carrier>::default().handles_safety::<Joined>().handles::<Drive>();
-    let app = App::new().actor(zone.handles_safety::<Stop>()).actor(carrier.handles_safety::<Stop>());
-    let actors = r#"actors = [{ type = "zone", count = 2, equipment = true },
-                              { type = "carrier", count = 1, equipment = true }]"#;
-    let mut sim = Simulation::new(&app, actors, rules)?;
-    let (zones, carrier) = (["zone/0", "zone/1"].map(|name| sim.find::<Zone>(name)), sim.find("carrier/0"));
-    let (urgent, terms) = (Terms::safety(millis(20)), Terms::control(millis(50)));
+/// Returns which drives were delivered, and for each moment of its move which zones' stops reached it.
+fn story(rules: &str) -> Result<([bool; 4], Vec<[bool; 2]>), Error> {
+    let carrier = ActorDef::<Carrier>::default().handles::<Cross>().handles::<Clearance>().handles::<Drive>();
+    let mut sim = Simulation::new(&App::new().actor(carrier.handles_safety::<Stop>()), ENTRIES, rules)?;
+    let (zones, carrier) = (["quay", "yard"].map(|name| sim.set(name)), sim.find::<Carrier>("carrier/0"));
+    let (urgent, terms) = (Terms::safety(millis(20)), Terms::control(millis(100)));
 
-    sim.deliver(zones[0], &Join { carrier, zone: 0, previous: None }, urgent);
-    sim.run_for(millis(500));
-    tell("drive in zone 0", sim.deliver(carrier, &Drive { zone: 0 }, terms));
-    tell("drive in zone 1, before joining it", sim.deliver(carrier, &Drive { zone: 1 }, terms));
+    let first = tell("drive on the quay", sim.deliver(carrier, &Drive {}, terms));
+    let again = tell("drive again at once", sim.deliver(carrier, &Drive {}, terms));
     for moment in 0..MOMENTS {
         if moment == 5 {
-            sim.send(zones[1], &Join { carrier, zone: 1, previous: Some(0) }, urgent);
+            sim.send(carrier, &Cross { from: zones[0], to: zones[1] }, terms);
         }
-        (0..).zip(zones).for_each(|(n, zone)| _ = sim.send(zone, &Stop { number: 2 * moment + n }, urgent));
-        sim.run_for(millis(1 + u64::from(moment) / 10));
+        for (n, zone) in (0..).zip(zones) {
+            sim.send_broadcast(zone, &Stop { number: 2 * moment + n }, urgent);
+        }
+        sim.run_for(millis(10));
     }
-    tell("drive in zone 1, after joining it", sim.deliver(carrier, &Drive { zone: 1 }, terms));
-    tell("drive in zone 0, after leaving it", sim.deliver(carrier, &Drive { zone: 0 }, terms));
-
     let stops = sim.latch(carrier);
     let cover: Vec<_> =
         (0..MOMENTS).map(|moment| [0, 1].map(|n| stops.contains(&(2 * moment + n)))).collect();
     for moments in cover.chunk_by(|a, b| a == b) {
-        println!("{} times, the stops of zones 0 and 1 reached it: {:?}", moments.len(), moments[0]);
+        println!("{} times, the stops of the quay and the yard reached it: {:?}", moments.len(), moments[0]);
     }
-    Ok((sim.state(carrier).driven_in, cover))
+    let uncleared = tell("drive in the yard", sim.deliver(carrier, &Drive {}, terms));
+    sim.deliver(carrier, &Clearance {}, terms);
+    let cleared = tell("drive in the yard, with clearance", sim.deliver(carrier, &Drive {}, terms));
+    Ok(([first, again, uncleared, cleared], cover))
 }
 
 fn main() -> std::process::ExitCode {
@@ -129,9 +93,10 @@ fn main() -> std::process::ExitCode {
 }
 
 #[test]
-fn it_is_always_covered_and_drives_only_where_it_is() {
-    let (driven_in, mut cover) = story(&tidegate_examples::rules("roaming")).unwrap();
+fn it_is_always_covered_and_under_the_rules_of_the_zone_that_it_is_in() {
+    let (driven, mut cover) = story(&tidegate_examples::rules("roaming")).unwrap();
     cover.dedup();
-    assert_eq!((driven_in, cover), (vec![0, 1], vec![[true, false], [true, true], [false, true]]));
-    assert_eq!(story("").unwrap().0, [0, 1, 1, 0]);
+    assert_eq!(cover, [[true, false], [true, true], [false, true]]);
+    assert_eq!(driven, [true, false, false, true]);
+    assert_eq!(story("").unwrap().0, [true; 4]);
 }
