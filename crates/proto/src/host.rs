@@ -52,10 +52,9 @@ impl Host {
 
     pub(crate) fn answer_census(&mut self, from: Peer, known: u32) {
         let listed = self.net.cluster.nodes.get(known as usize).zip(self.addresses.get(known as usize));
-        if let Some((spec, &address)) = listed {
-            let newcomer = Newcomer { id: NodeId(known), spec: spec.clone(), address };
-            self.net.send(from, self.net.pace.at_once(Lane::Lazy), Frame::Newcomer(Box::new(newcomer)));
-        }
+        let newcomer = listed
+            .map(|(spec, &address)| Box::new(Newcomer { id: NodeId(known), spec: spec.clone(), address }));
+        self.net.send(from, self.net.pace.at_once(Lane::Lazy), Frame::Newcomer(newcomer));
     }
 
     pub(crate) fn answer_invitation(&mut self, from: Peer, shard: ShardId) {

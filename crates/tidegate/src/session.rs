@@ -122,8 +122,9 @@ impl<'a> Session<'a> {
         parcel.ledger(|set| self.client.recipients(self.now, set).len())
     }
 
-    pub(crate) fn has_rolls(&self) -> bool {
-        self.client.has_rolls(self.now)
+    /// Whether it has reached every node, and knows the members of every set.
+    pub(crate) fn is_settled(&self) -> bool {
+        self.client.has_reached_all() && self.client.has_rolls(self.now)
     }
 
     /// Asks for what actors send to this endpoint.

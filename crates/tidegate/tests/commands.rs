@@ -334,12 +334,17 @@ fn a_node_is_added_while_running_and_shards_move_on_command(site: &Site) {
 fn a_node_is_added_with_no_restart_of_any_node_or_client(site: &Site) {
     let nodes = site.nodes();
     let old_client = site.client("operator").unwrap();
+    fs::copy(site.path("cluster.toml"), site.path("old.toml")).unwrap();
     site.append_fourth_node();
     nodes.iter().for_each(|node| node.signal(Signal::HUP));
     let mut added = site.node(3);
     added.says("is ready");
     eventually(|| old_client.nodes_connected() == 4);
     site.run("move crane/0 --to node-3").unwrap();
+    let connect = || Client::open(site.path("old.toml"), site.path("keys/operator.key")).unwrap();
+    eventually(|| connect().nodes_connected() == 4);
+    let status = site.command("status --cluster old.toml").output().unwrap().stdout;
+    assert!(String::from_utf8(status).unwrap().contains("use the newest file"));
     // An answer comes from the leader alone.
     assert_eq!(note(&old_client, 1), [1]);
     nodes[1].signal(Signal::KILL);

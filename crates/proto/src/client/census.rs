@@ -12,11 +12,13 @@ pub(super) struct Census {
     ask_at: Instant,
     asked: NodeId,
     addresses: VecDeque<SocketAddr>,
+    /// The last answer named no further node.
+    is_complete: bool,
 }
 
 impl Census {
     pub(super) fn new() -> Self {
-        Self { ask_at: Instant::LONG_AGO, asked: NodeId(0), addresses: VecDeque::new() }
+        Self { ask_at: Instant::LONG_AGO, asked: NodeId(0), addresses: VecDeque::new(), is_complete: false }
     }
 }
 
@@ -24,6 +26,11 @@ impl Client {
     /// The address of the next node that has been added. Take these before any transmit.
     pub fn poll_newcomer(&mut self) -> Option<SocketAddr> {
         self.census.addresses.pop_front()
+    }
+
+    /// Whether a node has said that it knows of no more, and the client has reached them all.
+    pub fn has_reached_all(&self) -> bool {
+        self.census.is_complete && self.nodes_connected() == self.net.cluster.nodes.len()
     }
 
     /// Asks the nodes that have been heard of late, in turn.
@@ -39,8 +46,11 @@ impl Client {
         }
     }
 
-    pub(super) fn handle_newcomer(&mut self, Newcomer { id, spec, address }: Newcomer) {
-        if id.0 as usize == self.net.cluster.nodes.len() {
+    pub(super) fn handle_newcomer(&mut self, newcomer: Option<Newcomer>) {
+        self.census.is_complete = newcomer.is_none();
+        if let Some(Newcomer { id, spec, address }) = newcomer
+            && id.0 as usize == self.net.cluster.nodes.len()
+        {
             Arc::make_mut(&mut self.net.cluster).nodes.push(spec);
             self.census.addresses.push_back(address);
             // There may be more.

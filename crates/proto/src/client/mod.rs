@@ -273,7 +273,7 @@ impl Client {
             Frame::Chunk { what, offset, bytes } => {
                 self.commands.handle_chunk(self.net.now(), what, offset, bytes)
             }
-            Frame::Newcomer(newcomer) => self.handle_newcomer(*newcomer),
+            Frame::Newcomer(newcomer) => self.handle_newcomer(newcomer.map(|boxed| *boxed)),
             Frame::Roll { set, asked, bits } => self.handle_roll(set, asked, &bits),
             Frame::Attached { shard, endpoint } => {
                 let waiting = self

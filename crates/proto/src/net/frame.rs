@@ -90,7 +90,7 @@ pub(crate) enum Frame {
     Census {
         known: u32,
     },
-    Newcomer(Box<Newcomer>),
+    Newcomer(Option<Box<Newcomer>>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -78,8 +78,8 @@ impl Client {
         let handle = tidegate_node::run_client(setup, Hub::new(layout.directory().clone()))?;
         let client = Self { first: Sender::new(Arc::new(Connection { handle, layout: layout.clone() })) };
         let (mut connected, mut give_up) = (0, Instant::now() + FIRST_NODE);
-        let has_rolls = || client.connection().with(Lane::Lazy, |_, session| session.has_rolls());
-        while (connected < layout.addresses().len() || !has_rolls()) && Instant::now() < give_up {
+        let is_settled = || client.connection().with(Lane::Lazy, |_, session| session.is_settled());
+        while (connected == 0 || !is_settled()) && Instant::now() < give_up {
             async_io::Timer::after(millis(2)).await;
             let count = client.nodes_connected();
             if count > connected {

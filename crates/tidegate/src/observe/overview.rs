@@ -252,6 +252,9 @@ fn shard_view(
     let (all, any) = (waiting_for.join(" and "), waiting_for.join(" or "));
     let has_spare = cluster.zone_of(spec.members[0]).nth(3).is_some();
     let trouble = match (leader, waiting_for.len()) {
+        _ if members.iter().any(|node| node.0 as usize >= cluster.nodes.len()) => {
+            Some("on a node that this cluster file lacks; use the newest file".into())
+        }
         (Some(_), 0) => None,
         (Some(_), _) if silent.is_empty() => Some(format!("serving, while {all} catches up")),
         (Some(_), _) if !has_spare => Some(format!("serving on two nodes; start {all} before another fails")),
