@@ -33,6 +33,14 @@ freeing a state that a snapshot replaced. They are now in buckets of about 64 th
 of its first expiry, and the table splits one bucket at a time. A persistent map from a library would have solved the
 copy and the growth but not the index; none was tried.
 
+### A backlog at one actor
+
+At first an actor had one ruled turn in each batch, every change to its cells woke all its waiting messages, and each
+look at a message parsed its key again. `scenarios/many-keys.toml`, with 12,500 lifts a second to four cranes, then had
+4% of lifts on time. A message's cells are now found once. Turns share a batch unless one changes a cell of the other,
+and a change wakes only the messages that wait for that cell. Many messages that wait for one cell still cost a look
+each whenever it changes.
+
 ### Bytes
 
 One rule doubled a shard's datagrams at 10,000 lifts a second, and added none at 500. Counting the log's bytes by kind

@@ -80,12 +80,12 @@ fn live_keys(sim: &mut Simulation) -> u64 {
     shards.map(|shard| shard.rule_keys).sum::<u64>() / 3
 }
 
-fn measure(label: &str, rules: &str, unused_permits: u32, rate: u32) -> Result<(), Error> {
+fn measure(label: &str, rules: &str, cranes: u32, unused_permits: u32, rate: u32) -> Result<(), Error> {
     let app = App::new().actor(ActorDef::<Crane>::default().handles::<Locked>().handles::<Lift>());
     let mut sim =
-        Simulation::new(&app, &format!("actors = [{{ type = 'crane', count = {CRANES} }}]"), rules)?;
+        Simulation::new(&app, &format!("actors = [{{ type = 'crane', count = {cranes} }}]"), rules)?;
     let cranes: Vec<_> = sim.directory().all::<Crane>().collect();
-    let (crane, terms) = (|container| cranes[(container % CRANES) as usize], Terms::control(millis(100)));
+    let (crane, terms) = (|container| cranes[container as usize % cranes.len()], Terms::control(millis(100)));
     let confirm =
         |sim: &mut Simulation, container| _ = sim.send(crane(container), &Locked { container }, terms);
     let (lifts, behind) = (rate * SECONDS, rate * GAP / 1_000);
@@ -115,11 +115,12 @@ fn main() -> Result<(), Error> {
             "\n{:<24}   lifts  us/message  datagrams  live keys  61 s later",
             format!("{rate} lifts a second")
         );
-        measure("no rule", "", 0, rate)?;
-        measure("1 rule", &rule("crane", false), 0, rate)?;
-        measure("1,000 rules", &one_each, 0, rate)?;
-        measure("1 rule, 100,000 keys", &rule("crane", false), 100_000, rate)?;
-        measure("1 rule across actors", &rule("crane", true), 0, rate)?;
+        measure("no rule", "", CRANES, 0, rate)?;
+        measure("1 rule", &rule("crane", false), CRANES, 0, rate)?;
+        measure("1,000 rules", &one_each, CRANES, 0, rate)?;
+        measure("1 rule, 100,000 keys", &rule("crane", false), CRANES, 100_000, rate)?;
+        measure("1 rule, 3 cranes", &rule("crane", false), 3, 0, rate)?;
+        measure("1 rule across actors", &rule("crane", true), CRANES, 0, rate)?;
     }
     Ok(())
 }

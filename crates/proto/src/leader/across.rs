@@ -97,7 +97,7 @@ impl Leading<'_> {
             }
         }
         if roams {
-            self.occupancy(actor.slot).gated.push(number);
+            self.occupancy(actor.slot).gated.insert((0, number));
         }
         None
     }

@@ -17,6 +17,7 @@ use super::{
 use crate::{
     Fast, Instant, Moment, Part, Reason, Span,
     net::Pace,
+    rules::Footprint,
     stream::{Inbound, Message, MessageId, Party},
 };
 
@@ -60,6 +61,8 @@ pub(super) struct Item {
     pub next: Option<u64>,
     /// The rule that last held it back.
     pub held_by: Option<Box<Reason>>,
+    /// For a message that rules watch, once it has been up for a turn.
+    pub footprint: Option<Box<Footprint>>,
     /// When its turn started and ended, once that is being logged.
     pub ran: Option<(Moment, Moment)>,
     /// What rules remember of that turn is being logged with it.
@@ -76,7 +79,7 @@ pub(super) struct Item {
 
 impl Item {
     pub(super) fn new(slot: u32, part: Part, work: Work, cost: Span, due: Fast) -> Self {
-        let (previous, next, held_by, ran, remembered, held, bucket) = Default::default();
+        let (previous, next, held_by, footprint, ran, remembered, held, bucket) = Default::default();
         Self {
             slot,
             part,
@@ -87,6 +90,7 @@ impl Item {
             previous,
             next,
             held_by,
+            footprint,
             ran,
             remembered,
             held,

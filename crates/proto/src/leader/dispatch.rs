@@ -13,7 +13,7 @@ use super::{
 use crate::{
     ActorId, Fast, Instant, Job, Lane, Output, Part, Pool, Reason, Report, Slow, Span,
     job::{Batch, Cause, PlannedTurn, Seat, Task, TurnEnd},
-    rules::Gate,
+    rules::Mark,
     stream::{Inbound, MessageId, Status},
 };
 
@@ -31,8 +31,10 @@ const CONSIDERED_MAX: usize = 1280;
 #[derive(Default)]
 struct Draft {
     seats: Vec<Seat>,
-    /// For each seat: whether it has a turn that rules watch, and whether it takes no other turn.
-    limits: Vec<(bool, bool)>,
+    /// For each seat, whether it takes no other turn.
+    exclusive: Vec<bool>,
+    /// The cells of its turns.
+    marks: Vec<Mark>,
     /// For each seat, the most that rules will log for its safety turns. All of that goes in one entry.
     rule_bytes: Vec<usize>,
     turns: Vec<PlannedTurn>,
@@ -57,7 +59,6 @@ struct Cleared {
     cause: Cause,
     until: Fast,
     gate: Fast,
-    watched: bool,
     round: Option<u32>,
 }
 
@@ -187,6 +188,7 @@ impl Leading<'_> {
         let (slot, part, cost, due) = (item.slot, item.part, item.cost, item.due);
         let expires = item.message().map(|_| due);
         let rule_bytes = if part == Part::Latch { self.rule_bytes(item) } else { 0 };
+        let marks = item.footprint.as_ref().map_or_else(Vec::new, |footprint| footprint.marks.clone());
         let class = class_of(part, cost);
         if class == Class::Long && !self.has_worker(Class::Long) {
             return self.leader.agenda.wait_in_line(Awaited::LongWorker, number);
@@ -204,9 +206,9 @@ impl Leading<'_> {
         let seat = (actor.job[part as usize] == Some(job)).then_some(actor.seat);
         // A gate is judged on the cells as they are now, and a provisional turn must be undoable alone.
         let shares_badly = |seat: usize| {
-            draft.limits[seat].1
+            draft.exclusive[seat]
                 || cleared.round.is_some()
-                || cleared.watched && draft.limits[seat].0
+                || marks.iter().any(|mark| draft.marks.iter().any(|other| mark.clashes_with(*other)))
                 || draft.rule_bytes[seat] + rule_bytes > UNIT_BYTES_MAX
         };
         if alone && !draft.turns.is_empty() || seat.is_some_and(shares_badly) {
@@ -216,7 +218,7 @@ impl Leading<'_> {
         let seat = seat.unwrap_or_else(|| {
             draft.seats.push(self.seat(slot, part, job, draft.seats.len()));
             draft.saving += saving(draft.seats[draft.seats.len() - 1].saved.len());
-            draft.limits.push((false, cleared.round.is_some()));
+            draft.exclusive.push(cleared.round.is_some());
             draft.rule_bytes.push(0);
             draft.seats.len() - 1
         });
@@ -225,12 +227,12 @@ impl Leading<'_> {
             *suspect = suspect.saturating_sub(1);
             draft.isolated = class == Class::Safety;
         }
-        draft.limits[seat].0 |= cleared.watched;
+        draft.marks.extend(marks);
         draft.rule_bytes[seat] += rule_bytes;
         draft.rounds.extend(cleared.round.map(|round| (number, round)));
         let Cleared { cause, until, gate, .. } = cleared;
         let (end, shedding) = (TurnEnd::NotRun, Span::ZERO);
-        draft.seats[seat].may_shed &= !draft.limits[seat].1;
+        draft.seats[seat].may_shed &= !draft.exclusive[seat];
         draft.turns.push(PlannedTurn { item: number, seat, cause, until, gate, end, shedding });
         (draft.cost, draft.class, draft.full) = (draft.cost + cost, Some(class), alone);
         draft.first_due.get_or_insert(due);
@@ -335,7 +337,7 @@ impl Leading<'_> {
                 }))
             }
         };
-        Some(Cleared { cause, until: Fast::NEVER, gate: Fast::NEVER, watched: false, round: None })
+        Some(Cleared { cause, until: Fast::NEVER, gate: Fast::NEVER, round: None })
     }
 
     fn clear_message(
@@ -348,30 +350,14 @@ impl Leading<'_> {
         let message = &inbound.message;
         let round =
             if message.group.is_some() { Some(self.clear_member(number, id, message)?) } else { None };
-        let (watched, mut gate) = (part == Part::Body && self.host.rules.watches(message.kind), Fast::NEVER);
-        if watched {
-            match self.host.rules.gate(
-                &*self.host.program,
-                &self.state.cells,
-                &self.subject(id, message),
-                self.now,
-            ) {
-                Gate::Open { until } => gate = until.min(self.claim(number, id, message)?),
-                Gate::Closed { retry, reason } => {
-                    self.end_claim(number, None);
-                    self.leader.agenda.get_mut(number)?.held_by = Some(Box::new(reason));
-                    self.occupancy(message.target).gated.push(number);
-                    self.wake_at(number, retry, message.expires());
-                    return None;
-                }
-            }
-        }
+        let watched = part == Part::Body && self.host.rules.watches(message.kind);
+        let gate = if watched { self.pass_gates(number, id, message)? } else { Fast::NEVER };
         let (from, until) = (id.stream.party.address(message.sender), gate.min(message.expires()));
-        Some(Cleared { cause: Cause::Message { from, inbound }, until, gate, watched, round })
+        Some(Cleared { cause: Cause::Message { from, inbound }, until, gate, round })
     }
 
     /// The alarm waits for a tick if that leaves the message time enough.
-    fn wake_at(&mut self, number: u64, at: Slow, expires: Fast) {
+    pub(super) fn wake_at(&mut self, number: u64, at: Slow, expires: Fast) {
         let left = (expires - self.now.fast) - (at - self.now.slow);
         if left > Span::ZERO {
             self.leader.agenda.set_alarm(

@@ -99,7 +99,7 @@ impl Leading<'_> {
             Event::Restless { slot } => _ = self.leader.sets.restless.insert(slot),
             Event::Spawned { slot } => self.schedule_soon(slot, None),
             Event::Joined { id } => self.on_joined(id),
-            Event::Cell { slot } => self.wake_gated(slot),
+            Event::Cell { slot, fingerprint } => self.wake_gated(slot, fingerprint..=fingerprint),
             Event::Provisional { id } => self.on_provisional(id),
         }
     }

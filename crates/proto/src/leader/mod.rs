@@ -15,6 +15,7 @@ mod dispatch;
 mod entry;
 mod events;
 mod findings;
+mod gates;
 mod headroom;
 mod lines;
 mod lives;

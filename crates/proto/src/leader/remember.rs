@@ -4,7 +4,7 @@ use super::{Leading, agenda::Item, entry::UNIT_BYTES_MAX};
 use crate::{
     Fast, Letter, Span, Terms, Ticket,
     program::Effect,
-    rules::{Change, Recipient},
+    rules::{Change, Footprint, Recipient, Timing},
     sets,
     state::{Author, Op},
 };
@@ -22,7 +22,7 @@ impl Leading<'_> {
     /// Logs changes that deliver these items of one actor.
     ///
     /// What rules remember of a turn usually follows it into its entry. If it might not fit, it is worked out
-    /// beforehand, which is sound because dispatch gives that actor no other such turn in the same batch.
+    /// beforehand, which is sound because no other turn of that batch changes the same cells.
     pub(super) fn log_deliveries(&mut self, mut ops: Vec<Op>, items: &[u64]) {
         let to_follow: usize = items
             .iter()
@@ -53,8 +53,12 @@ impl Leading<'_> {
         else {
             return Vec::new();
         };
-        let subject = self.subject(id, &inbound.message);
-        self.host.rules.delivered(&*self.host.program, &self.state.cells, &subject, started, ended)
+        let (rules, timing) = (&self.host.rules, Timing { sent: inbound.message.sent, started, ended });
+        let delivered = |footprint: &Footprint| rules.delivered(&self.state.cells, footprint, &timing);
+        match &item.footprint {
+            Some(footprint) => delivered(footprint),
+            None => delivered(&rules.footprint(&*self.host.program, &self.subject(id, &inbound.message))),
+        }
     }
 
     pub(super) fn compile_changes(&mut self, changes: Vec<Change>) -> Vec<Op> {

@@ -143,7 +143,7 @@ impl Leading<'_> {
                 if next != place {
                     self.leader.sets.errands.remove(&(slot, place.set));
                     self.record(Op::Set(SetChange::Place { slot, place: next }));
-                    self.wake_gated(slot);
+                    self.wake_gated(slot, 0..=u64::MAX);
                 }
             }
         }

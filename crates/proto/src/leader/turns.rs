@@ -171,13 +171,11 @@ impl Leading<'_> {
         let stands = |turn: &PlannedTurn| {
             let TurnEnd::Ran { started, ended, .. } = turn.end else { return true };
             let Some(item) = self.leader.agenda.get(turn.item) else { return false };
-            let gate_holds = match item.message() {
-                Some((id, inbound))
-                    if stopped_at != Instant::NEVER && self.host.rules.watches(inbound.message.kind) =>
-                {
+            let gate_holds = match item.message().zip(item.footprint.as_deref()) {
+                Some(((id, inbound), footprint)) if stopped_at != Instant::NEVER => {
                     let (subject, at) =
                         (self.subject(id, &inbound.message), self.leader.timeline.at(started));
-                    let gate = self.host.rules.gate(&*self.host.program, &self.state.cells, &subject, at);
+                    let gate = self.host.rules.gate(&self.state.cells, &subject, footprint, at);
                     matches!(gate, Gate::Open { until } if until >= self.leader.timeline.at(ended).fast)
                 }
                 _ => true,

@@ -22,14 +22,6 @@ pub(super) struct Upkeep {
 }
 
 impl Leading<'_> {
-    /// Something that rules judge this actor's messages by has changed.
-    pub(super) fn wake_gated(&mut self, slot: u32) {
-        for number in std::mem::take(&mut self.occupancy(slot).gated) {
-            self.leader.agenda.wake(number);
-            self.leader.eager = true;
-        }
-    }
-
     fn review_cells(&mut self) {
         for key in self.state.cells.take_due(self.now.fast) {
             let changes = match self.state.cells.get(&key) {
@@ -88,9 +80,8 @@ impl Leading<'_> {
         self.leader.intake.forget_silent(now - settle_within, |stream| self.state.inbox.contains_key(stream));
         self.leader.agenda.tidy_lines();
         for actor in self.leader.actors.values_mut() {
-            for waiting in [&mut actor.gated, &mut actor.parked] {
-                waiting.retain(|&number| self.leader.agenda.get(number).is_some());
-            }
+            actor.parked.retain(|&number| self.leader.agenda.get(number).is_some());
+            actor.gated.retain(|&(_, number)| self.leader.agenda.get(number).is_some());
         }
     }
 }

@@ -1,8 +1,11 @@
 //! The jobs that are out, and what to do about one that does not come back.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use super::{Leader, Leading, agenda::Stage, lines::Awaited};
@@ -68,8 +71,8 @@ pub(super) struct Occupancy {
     pub live: [Option<(Blob, Box<dyn Live>)>; 2],
     /// Items to wake when anything about it changes.
     pub parked: Vec<u64>,
-    /// Items to wake when one of its cells changes.
-    pub gated: Vec<u64>,
+    /// Items to wake when it joins or leaves a set, or when the cell with that fingerprint changes.
+    pub gated: BTreeSet<(u64, u64)>,
     /// Its safety messages.
     pub stops: Vec<u64>,
     /// When a safety turn was first dispatched beside the ordinary job that has it.

@@ -4,8 +4,9 @@
 //! one. A lower limit runs on the slow clock from the end of the earlier turn to the start of the
 //! later one. Where two turns overlap, the reading that permits less is taken.
 
-use std::sync::Arc;
+use std::{hash::BuildHasher, sync::Arc};
 
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -32,6 +33,11 @@ pub struct CellKey {
 impl CellKey {
     pub fn actor(&self) -> ActorId {
         ActorId { shard: self.shard, slot: self.slot }
+    }
+
+    /// Two cells that share one only cost each other time.
+    pub(crate) fn fingerprint(&self) -> u64 {
+        FxBuildHasher.hash_one(self)
     }
 }
 

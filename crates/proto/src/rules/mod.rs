@@ -128,7 +128,7 @@ pub struct Tightened {
 pub enum Gate {
     /// The turn may run if it ends by `until`. What it sends to an endpoint expires by `until` too.
     Open { until: Fast },
-    /// Asked again at `retry`, and whenever one of the actor's cells changes.
+    /// Asked again at `retry`, and whenever one of the message's cells changes.
     Closed { retry: Slow, reason: Reason },
 }
 
@@ -159,6 +159,30 @@ pub(crate) struct Touch {
     role: Role,
     /// In whose name it closes or opens an interlock.
     holder: Box<str>,
+}
+
+/// What one message has to do with the rules on its own actor.
+#[derive(Debug)]
+pub struct Footprint {
+    binding: Vec<Touch>,
+    /// With those of rules that only remember it, if there are any.
+    all: Option<Vec<Touch>>,
+    keyless: Option<Reason>,
+    pub(crate) marks: Vec<Mark>,
+}
+
+/// A cell that a message depends on or changes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Mark {
+    pub cell: u64,
+    changes: bool,
+}
+
+impl Mark {
+    /// Whether one of the two turns has to be logged before the other is judged.
+    pub(crate) fn clashes_with(self, other: Self) -> bool {
+        self.cell == other.cell && (self.changes || other.changes)
+    }
 }
 
 impl Rules {
@@ -195,12 +219,26 @@ impl Rules {
         all
     }
 
+    /// Reads the message's keys. The result holds until its target joins or leaves a set.
+    pub fn footprint(&self, program: &dyn Program, subject: &Subject<'_>) -> Footprint {
+        let matches = |reach| self.matching(&self.local, subject).filter(move |found| found.reach == reach);
+        let (binding, keyless) = touches(matches(Reach::Binds), program, subject);
+        let noted = self.follow_sets(subject.kind) && matches(Reach::Notes).next().is_some();
+        let all = noted.then(|| touches(self.matching(&self.local, subject), program, subject).0);
+        let mark = |touch: &Touch| {
+            let spends = |rule: &Rule| matches!(rule.form, Form::Requires(Requires { once: true, .. }));
+            let changes = touch.role != Role::Gated || self.rule(touch.cell.rule).is_some_and(spends);
+            Mark { cell: touch.cell.fingerprint(), changes }
+        };
+        let marks = all.as_ref().unwrap_or(&binding).iter().map(mark).collect();
+        Footprint { binding, all, keyless, marks }
+    }
+
     /// What the rules on its own actor say. Never asked of a safety message.
-    pub fn gate(&self, program: &dyn Program, cells: &Cells, subject: &Subject<'_>, now: Moment) -> Gate {
-        let binding = self.matching(&self.local, subject).filter(|found| found.reach == Reach::Binds);
-        let gate = match touches(binding, program, subject) {
-            (touches, None) => self.judge(cells, &touches, now),
-            (_, Some(reason)) => Gate::Closed { retry: Slow::NEVER, reason },
+    pub fn gate(&self, cells: &Cells, subject: &Subject<'_>, footprint: &Footprint, now: Moment) -> Gate {
+        let gate = match &footprint.keyless {
+            None => self.judge(cells, &footprint.binding, now),
+            Some(reason) => Gate::Closed { retry: Slow::NEVER, reason: reason.clone() },
         };
         match gate {
             Gate::Open { until } if self.follow_sets(subject.kind) => self.catch_up(subject, until, now),
@@ -225,16 +263,8 @@ impl Rules {
     }
 
     /// A turn counts. A safety turn may come here before an ordinary one that started earlier.
-    pub fn delivered(
-        &self,
-        program: &dyn Program,
-        cells: &Cells,
-        subject: &Subject<'_>,
-        started: Moment,
-        ended: Moment,
-    ) -> Vec<Change> {
-        let timing = Timing { sent: subject.sent, started, ended };
-        self.record(cells, &touches(self.matching(&self.local, subject), program, subject).0, &timing)
+    pub fn delivered(&self, cells: &Cells, footprint: &Footprint, timing: &Timing) -> Vec<Change> {
+        self.record(cells, footprint.all.as_ref().unwrap_or(&footprint.binding), timing)
     }
 
     /// The time that [`Cell::due`] named has come. The changes must remove the cell or move that time.

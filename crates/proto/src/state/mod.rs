@@ -111,6 +111,7 @@ pub(crate) enum Event {
     /// One of the cells that are kept under this actor has changed.
     Cell {
         slot: u32,
+        fingerprint: u64,
     },
     /// An actor wants to join or leave a set.
     Restless {
@@ -346,7 +347,7 @@ impl State {
             }
             Op::Cell { ref key, ref cell } => {
                 self.cells.set(index, key.clone(), cell.clone());
-                events.emit(|| Event::Cell { slot: key.slot });
+                events.emit(|| Event::Cell { slot: key.slot, fingerprint: key.fingerprint() });
             }
             Op::Cells(ref packed) => packed.unpack(|key, cell| self.cells.set(index, key, cell))?,
             Op::Attach { endpoint, client } => self.attachments.set(index, endpoint, Some(client)),

@@ -102,7 +102,7 @@ impl Shard {
     }
 
     pub(crate) fn gate(&self, subject: Subject<'_>, now: Moment) -> Gate {
-        self.rules.gate(&Plain, &self.cells, &subject, now)
+        self.rules.gate(&self.cells, &subject, &self.rules.footprint(&Plain, &subject), now)
     }
 
     /// Until which millisecond the gate is open, if it is.
@@ -114,7 +114,8 @@ impl Shard {
     }
 
     pub(crate) fn deliver(&mut self, subject: Subject<'_>, started: i64, ended: i64) {
-        self.apply(self.rules.delivered(&Plain, &self.cells, &subject, at(started), at(ended)));
+        let timing = Timing { sent: subject.sent, started: at(started), ended: at(ended) };
+        self.apply(self.rules.delivered(&self.cells, &self.rules.footprint(&Plain, &subject), &timing));
     }
 
     pub(crate) fn turn(&mut self, kind: &str, container: &str, started: i64, ended: i64) {
