@@ -98,6 +98,10 @@ impl Leading<'_> {
         let is_paced = stream.track.priority() == Priority::Bulk
             && self.leader.agenda.demand[Part::Body as usize].total() > PILED_UP
             && !self.leader.intake.is_awaited(stream);
+        if is_paced && self.leader.returned {
+            // The worker's next batch leaves at the end of this step, and should not wait for more of the same.
+            return self.leader.unfinished = true;
+        }
         let slice = match self.host.is_safety(stream) {
             true => SAFETY_SLICE,
             false if is_paced => {

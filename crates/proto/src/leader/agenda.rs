@@ -309,10 +309,13 @@ impl Agenda {
             if let Some(item) =
                 self.items.get_mut(&number).filter(|item| item.stage == Stage::Ready && item.due == due)
             {
-                item.stage = Stage::Blocked;
-                if let Some(line) = item.line.take() {
-                    self.advance_line(line);
-                }
+                let Some(line) = item.line.take() else {
+                    item.stage = Stage::Blocked;
+                    return Some(number);
+                };
+                // It may stand in the line twice, and must not be let go again.
+                self.advance_line(line);
+                self.items.get_mut(&number)?.stage = Stage::Blocked;
                 return Some(number);
             }
         }

@@ -23,7 +23,7 @@ const PATIENT_TICKS: i64 = 4;
 const BATCH_TURNS_MAX: usize = 256;
 /// The worker rests between batches, so those of patient planning work are long. They stay short for a
 /// while after any that was not.
-const PATIENT_BATCH: Span = Span::millis(6);
+const PATIENT_BATCH: Span = Span::millis(10);
 const PRESSED_FOR: Span = Span::millis(20);
 /// Items looked at for one batch, however few of them can run.
 const CONSIDERED_MAX: usize = 1280;
@@ -178,7 +178,7 @@ impl Leading<'_> {
         let slack = draft.expires.map_or(Span::ZERO, |expires| expires - self.now.fast);
         self.leader.pool == Pool::Equipment
             || self.host.net.now() - self.leader.pressed_at < PRESSED_FOR
-            || draft.cost.max(draft.saving) >= (slack / 10).min(PATIENT_BATCH)
+            || draft.cost.max(draft.saving) >= (slack / 6).min(PATIENT_BATCH)
     }
 
     /// Adds an item to the batch, or leaves it blocked with someone to wake it.

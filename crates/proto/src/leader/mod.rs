@@ -89,6 +89,8 @@ pub(crate) struct Leader {
     pressed_at: Instant,
     /// Ordinary turns should start without waiting for the tick.
     eager: bool,
+    /// A batch has come back since the last step.
+    returned: bool,
     /// A bounded slice of work was cut short.
     unfinished: bool,
     open: OpenEntry,
@@ -144,6 +146,7 @@ impl Leader {
             batched_at: Instant::LONG_AGO,
             pressed_at: Instant::LONG_AGO,
             eager: true,
+            returned: false,
             unfinished: false,
             open: OpenEntry::default(),
             staged: VecDeque::new(),
@@ -247,6 +250,7 @@ impl Leading<'_> {
         self.watch_jobs();
         self.resume_backlog();
         self.admit_arrivals();
+        self.leader.returned = false;
         self.work_across();
         self.dispatch();
         self.feed_staged();

@@ -8,7 +8,7 @@ use super::{
     agenda::{Item, Queue, Stage},
 };
 use crate::{
-    Fast, HORIZON, Lane, Part, Reason, Span,
+    Fast, HORIZON, Job, Lane, Part, Reason, Span,
     state::{Channel, Fence, Op},
     stream::{Message, MessageId, SHORT_DEADLINE_MAX},
 };
@@ -25,6 +25,9 @@ impl Leading<'_> {
         if last.is_some() {
             self.leader.agenda.lend(self.now.fast, last, give_up);
             self.leader.eager = true;
+        } else if self.occupancy(slot).job[Part::Body as usize].is_some() {
+            // Any turn of this actor that begins from now on would be undone, with its earlier ones.
+            self.cut_short(Job::BRIEF);
         }
     }
 

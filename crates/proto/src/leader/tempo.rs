@@ -48,6 +48,13 @@ impl Tempo {
         }
     }
 
+    /// A turn was planned, but did not run or does not count.
+    pub(super) fn undo(&mut self, cost: Span) {
+        if let Some((_, planned)) = &mut self.last {
+            *planned = (*planned - cost).max(Span::ZERO);
+        }
+    }
+
     /// No turn was waiting for the worker, so the time until the next batch means nothing.
     pub(super) fn idle(&mut self) {
         self.last = None;

@@ -145,12 +145,15 @@ impl Leading<'_> {
         ends.max().map_or(Span::ZERO, |end| (end - self.host.net.now()).max(Span::ZERO))
     }
 
-    /// Work has come that cannot wait for a tick, so batches that are out end with the turn that they are in.
+    /// Work has come that cannot wait for a tick, so long batches end with the turn that they are in.
     pub(super) fn press(&mut self) {
-        let (now, leader) = (self.host.net.now(), &mut *self.leader);
-        (leader.eager, leader.pressed_at) = (true, now);
-        let lasts = |job: &&Running| job.class == Class::Short && job.cost > LONG_TURN * 5 / 4;
-        leader.jobs.iter().filter(lasts).for_each(|job| job.cancelled.store(true, Ordering::Relaxed));
+        (self.leader.eager, self.leader.pressed_at) = (true, self.host.net.now());
+        self.cut_short(LONG_TURN * 5 / 4);
+    }
+
+    pub(super) fn cut_short(&self, longer_than: Span) {
+        let lasts = |job: &&Running| job.class == Class::Short && job.cost > longer_than;
+        self.leader.jobs.iter().filter(lasts).for_each(|job| job.cancelled.store(true, Ordering::Relaxed));
     }
 
     pub(super) fn runs_alone(&self, item: u64) -> bool {
@@ -213,7 +216,8 @@ impl Leading<'_> {
     /// Those of these items whose turns were not logged may be tried again.
     pub(super) fn put_back_running(&mut self, items: &[u64]) {
         for &number in items {
-            if self.leader.agenda.get(number).is_some_and(|item| item.stage == Stage::Running) {
+            if let Some(item) = self.leader.agenda.get(number).filter(|item| item.stage == Stage::Running) {
+                self.leader.tempo.undo(item.cost);
                 self.leader.agenda.put_back(self.now.fast, number);
                 self.leader.eager = true;
             }
@@ -228,6 +232,7 @@ impl Leading<'_> {
             self.unpark(slot);
         }
         if part == Part::Body {
+            self.leader.returned = true;
             self.leader.eager |= self.leader.agenda.open_line(Awaited::Actor(slot));
         }
     }

@@ -24,6 +24,8 @@ const FRAME_BYTES_MAX: usize = 24 << 10;
 /// About what it takes to send one frame and read its receipts.
 const STREAM_COST: Span = Span::micros(25);
 const TAKEN_ALONG_BYTES_MAX: usize = 1 << 10;
+/// A receipt that was hurried may pass an earlier one by this much.
+const RECEIPTS_CROSS_WITHIN: Span = Span::millis(50);
 const RETRY_WAIT_MAX: Span = Span::millis(200);
 
 pub(crate) struct Outbound {
@@ -92,9 +94,9 @@ impl Outbound {
         }
         // It would wait behind messages that have already waited too long for the window to open.
         let stuck_for = flow.stuck_since(stream.track, self.me).map(|since| message.sent.slow - since);
-        if stuck_for.is_some_and(|waited| waited > message.deadline / 8) {
+        if stuck_for.is_some_and(|waited| waited > message.deadline / 4) {
             return overloaded;
-        } else if self.leader.is_some() && flow.is_jammed(stream.track, self.me, message.sent.slow) {
+        } else if self.leader.is_some() && flow.is_jammed(self.timeline.when_fast(now)) {
             if !self.throttled.contains(&stream) {
                 self.throttled.push(stream);
             }
@@ -117,7 +119,7 @@ impl Outbound {
         }
         let room = |stream: &StreamKey| {
             let flow = self.flows.get(stream)?;
-            if flow.is_jammed(stream.track, self.me, self.timeline.at(net.now()).slow) {
+            if flow.is_jammed(net.now()) {
                 return Some((*stream, 0));
             }
             let throttle = flow.throttle.as_ref().filter(|throttle| !throttle.is_over(net.now()))?;
@@ -218,7 +220,7 @@ impl Outbound {
         let now = self.timeline.at(net.now());
         let theirs = receipt.stamp.timeline(net.drift_ppm()).at(net.now());
         let settle_within = net.cluster.settings.settle_within;
-        let (unanswered, mut refused) = (flow.unanswered, None);
+        let (unanswered, mut refused, mut answered_until) = (flow.unanswered, None, 0);
         for mut run in receipt.runs {
             run.status.convert(theirs, now);
             let range = run.range();
@@ -247,7 +249,7 @@ impl Outbound {
                 } else {
                     !flight.answered && flight.told == Told::Nothing && run.status != Status::Waitlisted
                 };
-                flight.answered = true;
+                (flight.answered, answered_until) = (true, seq);
                 if news && !forgotten {
                     if run.status.is_final() {
                         flight.told = Told::Final;
@@ -258,6 +260,7 @@ impl Outbound {
         }
         let base = flow.base;
         self.bytes -= flow.tidy();
+        flow.doubt_hole(answered_until, net.now() + RECEIPTS_CROSS_WITHIN);
         if flow.unanswered > unanswered || flow.base > base {
             (flow.tries, flow.quiet_until) = (0, Instant::LONG_AGO);
         }
@@ -364,6 +367,7 @@ impl Outbound {
             end += 1;
         }
         (flow.sent, flow.bytes_in_flight) = (end, bytes);
+        flow.queueing = (end < flow.published).then(|| flow.queueing.unwrap_or((net.now(), end)));
         if first < end && bytes >= stream.track.window(self.me) {
             // Nothing more can join them until they are answered.
             haste = haste.no_later_than(net.now());

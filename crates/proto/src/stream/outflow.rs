@@ -11,9 +11,11 @@ use crate::{Fast, Instant, Moment, NodeId, Settings, Slow, Span, Term, Ticket, n
 const ASKED_MAX: usize = 1024;
 /// Bounds what a stop's look for its predecessors can cost.
 const UNINDEXED_MAX: u64 = 4096;
-/// A burst may queue for a window. More than this many messages for longer than this are a flood.
+/// A burst may queue for the window. Once this many messages have done so for this long, the queue is a flood
+/// if at the pace so far it will take longer than [`JAM_CLEARS_WITHIN`].
 const JAM_MESSAGES: u64 = 2048;
-const JAM_LASTS: Span = Span::millis(50);
+const JAM_LASTS: Span = Span::millis(40);
+const JAM_CLEARS_WITHIN: Span = Span::millis(400);
 
 #[derive(Debug)]
 pub(crate) struct Flight {
@@ -51,6 +53,8 @@ pub(super) struct Outflow {
     /// Below this, each may be sent.
     pub published: u64,
     pub bytes_in_flight: usize,
+    /// Since when published messages have waited for the window, and where `sent` was then.
+    pub queueing: Option<(Instant, u64)>,
     /// Each channel's latest message below `indexed`. Entries below `unanswered` mean nothing.
     latest: FxHashMap<(u32, u32), u64>,
     indexed: u64,
@@ -80,6 +84,7 @@ impl Outflow {
             sent: base,
             published: base,
             bytes_in_flight: 0,
+            queueing: None,
             latest: FxHashMap::default(),
             indexed: base,
             throttle: None,
@@ -135,9 +140,22 @@ impl Outflow {
     }
 
     /// All that an actor queues is replicated, and whatever it sends next to the same actors waits behind it.
-    pub(super) fn is_jammed(&self, track: Track, from: Party, now: Slow) -> bool {
-        self.end() - self.sent > JAM_MESSAGES
-            && self.stuck_since(track, from).is_some_and(|since| now - since > JAM_LASTS)
+    pub(super) fn is_jammed(&self, now: Instant) -> bool {
+        let Some((since, sent)) = self.queueing else { return false };
+        let (queued, left) = (self.end() - self.sent, self.sent.saturating_sub(sent));
+        queued > JAM_MESSAGES
+            && now - since > JAM_LASTS
+            && (now - since) / (left as i64 + 1) * queued as i64 > JAM_CLEARS_WITHIN
+    }
+
+    /// If a later message is answered first, a receipt is lost or late, and the window must not wait long for it.
+    pub(super) fn doubt_hole(&mut self, answered_until: u64, at: Instant) {
+        if self.unanswered < answered_until
+            && let Some(flight) = self.flights.get_mut((self.unanswered - self.base) as usize)
+        {
+            flight.resend_at = flight.resend_at.min(at);
+            self.resend_at = self.resend_at.min(at);
+        }
     }
 
     /// Takes everything unanswered to be lost.
