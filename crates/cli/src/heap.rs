@@ -1,18 +1,28 @@
 //! The allocator. Huge pages are off, since the first use of one can stall a thread for milliseconds.
 #![allow(unsafe_code)]
 
-use libmimalloc_sys::{mi_option_set, mi_option_t};
+use std::{thread, time::Duration};
+
+use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
-const KEPT_MILLISECONDS: std::ffi::c_long = 60_000;
+const KEPT_FOR: Duration = Duration::from_secs(60);
 
-/// Memory that is given back to the system costs page faults when the next burst comes. Call this before
+/// Memory that is given back to the system costs page faults when the next burst comes, and giving it back
+/// stalls the thread that does so. So a thread of its own does, before any other finds it due. Call this before
 /// starting any thread.
 pub(crate) fn keep_free_pages() {
     // SAFETY: no other thread is reading the options.
-    unsafe { mi_option_set(PURGE_DELAY, KEPT_MILLISECONDS) }
+    unsafe { mi_option_set(PURGE_DELAY, 2 * KEPT_FOR.as_millis() as std::ffi::c_long) }
+    thread::spawn(|| {
+        loop {
+            thread::sleep(KEPT_FOR);
+            // SAFETY: any thread may collect at any time.
+            unsafe { mi_collect(true) }
+        }
+    });
 }

@@ -5,6 +5,7 @@
 //! a pair of actors needs no state of its own. Where one sender uses several streams to one target, a
 //! message names its predecessors on the others.
 
+mod echo;
 mod intake;
 mod outbound;
 mod outflow;

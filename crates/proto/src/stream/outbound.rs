@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     MEMORY_SHARE, MESSAGE_OVERHEAD, Message, MessageId, Party, Status, StreamKey, Track,
+    echo::Echoes,
     outflow::{Flight, Outflow, Told},
     throttle::{THROTTLE_LASTS, Throttle},
 };
@@ -26,6 +27,9 @@ const STREAM_COST: Span = Span::micros(25);
 const TAKEN_ALONG_BYTES_MAX: usize = 1 << 10;
 /// A receipt that was hurried may pass an earlier one by this much.
 const RECEIPTS_CROSS_WITHIN: Span = Span::millis(50);
+/// With more time left than this, a lost message can wait for its timeout.
+const ECHO_SLACK_MAX: Span = Span::millis(100);
+const ECHO_BYTES_MAX: usize = 4 << 10;
 const RETRY_WAIT_MAX: Span = Span::millis(200);
 
 pub(crate) struct Outbound {
@@ -40,6 +44,7 @@ pub(crate) struct Outbound {
     send_at: Instant,
     /// Streams that had a throttle or a jam lately.
     throttled: Vec<StreamKey>,
+    echoes: Echoes,
     /// Checks that can wait for a tick, and those of safety streams, which cannot.
     checks: [BinaryHeap<Reverse<(Instant, StreamKey)>>; 2],
     bytes: usize,
@@ -62,6 +67,7 @@ impl Outbound {
             listed,
             send_at: Instant::NEVER,
             throttled: Vec::new(),
+            echoes: Echoes::default(),
             checks,
             bytes: 0,
             affordable: Priority::Bulk,
@@ -281,6 +287,7 @@ impl Outbound {
             self.list(stream, net.pace.at_once(Lane::Prompt));
         }
         if let Some(wanted) = receipt.wanted {
+            self.echoes.note_loss();
             net.retransmissions += 1;
             self.submit(net, stream, wanted, net.pace.at_once(Lane::Prompt), Path::Leader, Vec::new());
         }
@@ -294,6 +301,13 @@ impl Outbound {
             self.affordable = net.strain.affordable();
         }
         self.head_start = (net.lag() * 3).min(net.cluster.settings.give_up_after() * 5 / 6);
+        while net.pace.on_tick
+            && let Some((stream, range)) = self.echoes.poll(net.now())
+        {
+            if self.flows.get(&stream).is_some_and(|flow| flow.unanswered < range.end) {
+                self.submit(net, stream, range, net.pace.within(Span::ZERO), Path::Leader, Vec::new());
+            }
+        }
         if net.pace.on_tick || self.send_at <= net.now() {
             self.send_at = Instant::NEVER;
             let stops = self.listed.iter().filter(|stream| stream.track.is_safety()).count();
@@ -358,19 +372,31 @@ impl Outbound {
         let Some(flow) = self.flows.get_mut(&stream) else { return };
         let mut haste = haste.sooner(std::mem::replace(&mut flow.haste, Haste::NONE));
         let (first, mut end, mut bytes, mut lenders) = (flow.sent, flow.sent, flow.bytes_in_flight, 0);
+        let (before, mut expires) = (bytes, Fast::NEVER);
         for (_, flight) in flow.range_mut(flow.sent..flow.published) {
             if bytes >= stream.track.window(self.me) {
                 break;
             }
             bytes += flight.message.window_bytes();
             lenders |= flight.after.iter().fold(0, |tracks, (track, _)| tracks | track.bit());
-            end += 1;
+            (end, expires) = (end + 1, expires.min(flight.message.expires()));
         }
         (flow.sent, flow.bytes_in_flight) = (end, bytes);
-        flow.queueing = (end < flow.published).then(|| flow.queueing.unwrap_or((net.now(), end)));
+        flow.backed_up = (end < flow.published).then(|| flow.backed_up.unwrap_or((net.now(), end)));
         if first < end && bytes >= stream.track.window(self.me) {
             // Nothing more can join them until they are answered.
             haste = haste.no_later_than(net.now());
+        }
+        // Where time is short the losses may be the load's own doing, and more packets would add to them.
+        if first < end
+            && !stream.track.is_safety()
+            && self.echoes.note_frame()
+            && expires - self.timeline.at(net.now()).fast < ECHO_SLACK_MAX
+            && bytes - before <= ECHO_BYTES_MAX
+            && net.lag() == Span::ZERO
+        {
+            haste = haste.no_later_than(net.now());
+            self.echoes.add(net.now() + net.pace.tick / 4, stream, first..end);
         }
         // A safety frame brings its predecessors, so that one lost packet cannot hold it up.
         let (mut next, path) =
@@ -485,6 +511,9 @@ impl Outbound {
             let wait = net.round_trip(stream.party)
                 + if safety { Span::millis(2) } else { net.pace.tick + net.unease() / 4 };
             flow.quiet_until = local + (wait * (1 << (flow.tries / 2).min(8))).min(RETRY_WAIT_MAX.max(wait));
+            if flow.tries == 0 && resend && !safety {
+                self.echoes.note_loss();
+            }
             flow.tries += 1;
             let (asks, range) =
                 (if ask { flow.overdue(now) } else { Vec::new() }, flow.unanswered..flow.sent);

@@ -54,7 +54,7 @@ pub(super) struct Outflow {
     pub published: u64,
     pub bytes_in_flight: usize,
     /// Since when published messages have waited for the window, and where `sent` was then.
-    pub queueing: Option<(Instant, u64)>,
+    pub backed_up: Option<(Instant, u64)>,
     /// Each channel's latest message below `indexed`. Entries below `unanswered` mean nothing.
     latest: FxHashMap<(u32, u32), u64>,
     indexed: u64,
@@ -84,7 +84,7 @@ impl Outflow {
             sent: base,
             published: base,
             bytes_in_flight: 0,
-            queueing: None,
+            backed_up: None,
             latest: FxHashMap::default(),
             indexed: base,
             throttle: None,
@@ -141,7 +141,7 @@ impl Outflow {
 
     /// All that an actor queues is replicated, and whatever it sends next to the same actors waits behind it.
     pub(super) fn is_jammed(&self, now: Instant) -> bool {
-        let Some((since, sent)) = self.queueing else { return false };
+        let Some((since, sent)) = self.backed_up else { return false };
         let (queued, left) = (self.end() - self.sent, self.sent.saturating_sub(sent));
         queued > JAM_MESSAGES
             && now - since > JAM_LASTS

@@ -1,0 +1,37 @@
+//! On a network that loses packets, sends a message twice if a timeout would come too late for it.
+
+use std::{collections::VecDeque, ops::Range};
+
+use super::StreamKey;
+use crate::Instant;
+
+/// Each frame takes one from the level and each loss adds this, so it rises above one loss in 256.
+const LOSS: u32 = 256;
+const LOSSY: u32 = 3 * LOSS;
+const LEVEL_MAX: u32 = 8 * LOSS;
+
+#[derive(Debug, Default)]
+pub(super) struct Echoes {
+    level: u32,
+    waiting: VecDeque<(Instant, StreamKey, Range<u64>)>,
+}
+
+impl Echoes {
+    pub(super) fn note_loss(&mut self) {
+        self.level = (self.level + LOSS).min(LEVEL_MAX);
+    }
+
+    /// Counts a first transmission, and says whether such frames are being lost.
+    pub(super) fn note_frame(&mut self) -> bool {
+        self.level = self.level.saturating_sub(1);
+        self.level > LOSSY
+    }
+
+    pub(super) fn add(&mut self, at: Instant, stream: StreamKey, range: Range<u64>) {
+        self.waiting.push_back((at, stream, range));
+    }
+
+    pub(super) fn poll(&mut self, now: Instant) -> Option<(StreamKey, Range<u64>)> {
+        self.waiting.pop_front_if(|(at, ..)| *at <= now).map(|(_, stream, range)| (stream, range))
+    }
+}
