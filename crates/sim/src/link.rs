@@ -8,7 +8,7 @@ use tidegate_proto::{Lane, Peer, Span};
 
 /// A `Connect` is ignored this soon after the last one.
 const HELLO_GAP: Span = Span::millis(2);
-/// A node ends a session over which nothing has come for this long.
+/// A node ends a client's session over which nothing has come for this long.
 pub(crate) const IDLE_LIMIT: Span = Span::secs(60);
 
 /// One run of a process. A later run compares greater.
@@ -118,7 +118,9 @@ impl Links {
     }
 
     pub(crate) fn end_idle(&mut self, now: Span) -> Vec<Peer> {
-        let idle = self.0.iter_mut().filter(|(_, link)| link.open && now - link.heard > IDLE_LIMIT);
+        let idle = self.0.iter_mut().filter(|(peer, link)| {
+            matches!(peer, Peer::Client(_)) && link.open && now - link.heard > IDLE_LIMIT
+        });
         idle.map(|(peer, link)| {
             link.open = false;
             *peer

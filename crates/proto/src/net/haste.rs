@@ -79,6 +79,10 @@ impl Pace {
     }
 
     pub(crate) fn is_due(self, haste: Haste) -> bool {
-        if self.on_tick { haste.by < self.now + self.tick } else { haste.wake() <= self.now }
+        if self.on_tick && haste.lane != Lane::Safety {
+            haste.by < self.now + self.tick
+        } else {
+            haste.wake() <= self.now
+        }
     }
 }

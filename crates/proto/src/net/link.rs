@@ -63,6 +63,10 @@ impl Link {
         self.run.is_some() && self.heard != Instant::LONG_AGO
     }
 
+    pub(super) fn holds_stop(&self) -> bool {
+        !self.queues[Lane::Safety as usize].bytes.is_empty()
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         self.queues.iter().all(|queue| queue.by == Instant::NEVER)
     }

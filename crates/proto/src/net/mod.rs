@@ -1,6 +1,7 @@
 //! A node's or client's links, and its best guess of who leads each shard.
 
 mod clock_bound;
+mod cold;
 mod copies;
 pub(crate) mod download;
 pub(crate) mod frame;
@@ -174,6 +175,9 @@ impl Net {
             // A peer with false timestamps can invert the bounds, and every timeout is made from this.
             link.width = Some(age.width().max(Span::ZERO));
         }
+        if link.holds_stop() {
+            self.schedule(from, self.pace.at_once(Lane::Safety));
+        }
         if header.wants_reply || observed.is_err() || first_word {
             // A lazy envelope lies unread for up to a tick, which spoils it as a sample.
             self.schedule(from, self.pace.at_once(Lane::Prompt));
@@ -212,6 +216,7 @@ impl Net {
     /// Sends to all three replicas of a shard.
     pub(crate) fn send_to_replicas(&mut self, shard: ShardId, haste: Haste, frame: &Frame) {
         for node in self.route(shard).into_iter().flat_map(|route| route.seats.members) {
+            let haste = if haste.lane == Lane::Safety { self.warm_up(node, haste) } else { haste };
             self.send_shared(Peer::Node(node), haste, frame);
             if let Some(link) = self.links.get_mut(&Peer::Node(node)) {
                 link.asked.get_or_insert(self.pace.now);

@@ -82,3 +82,24 @@ fn an_idle_client_sends_a_node_less_than_a_datagram_a_second() {
         assert!(sent(lab) - before < 30 * lab.nodes().count() as u64, "{}", sent(lab) - before);
     });
 }
+
+/// Nothing keeps the link between two zones warm, and two minutes of drift are longer than the deadline.
+#[test]
+fn an_actors_stop_crosses_a_link_that_has_long_been_silent() {
+    for leader_is_dead in [false, true] {
+        Lab::new(1, |_| {}).run(|lab| {
+            for round in 0..2 {
+                lab.run_for(Span::secs(120 * round));
+                if round == 1 && leader_is_dead {
+                    lab.kill(node(4));
+                }
+                let (trigger, stop) = (lab.stop(carrier(0, 0)), lab.stop(carrier(4, 0)));
+                lab.relay(&trigger, &stop, terms(Priority::Safety, 20));
+                lab.send(&trigger, terms(Priority::Safety, 20));
+                lab.run_for(ms(100));
+                assert!(lab.turn_of(&stop).is_some(), "round {round}");
+            }
+            lab.restart(NodeId(4));
+        });
+    }
+}
