@@ -241,7 +241,7 @@ impl Shard {
         }
         match message {
             Message::Append { .. } => return self.handle_append(host, from, message, note),
-            Message::Bid { .. } if !self.agrees_to_takeover(host, from, note) => return,
+            Message::Bid { last, .. } if !self.agrees_to_takeover(host, from, last, note) => return,
             Message::Ack { matched, ref mut gap, .. } => {
                 self.feed.acknowledged(host.net.now(), self.replica.rank(from), note);
                 *gap = *gap && self.may_resend(host.net.now(), from, matched);

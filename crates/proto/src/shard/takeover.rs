@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use super::{Shard, feed::IDLE_HEARTBEAT};
 use crate::{
-    Instant, Lane, NodeId, Peer, Role, Span,
+    Instant, Lane, NodeId, Peer, Position, Role, Span,
     host::Host,
     net::frame::{Frame, Note, Path, Receipt, Stamp, Submit},
     state::Window,
@@ -54,6 +54,8 @@ pub(super) struct Vigil {
     /// Why this replica last bid.
     pub cause: Note,
     bid_at: Instant,
+    /// When its present series of bids began, until a new term ends that.
+    bidding_since: Instant,
     term_began: Instant,
     heard: Instant,
     idle: bool,
@@ -77,6 +79,7 @@ impl Vigil {
             watches: Vec::new(),
             cause: Note::Silence,
             bid_at: Instant::LONG_AGO,
+            bidding_since: Instant::LONG_AGO,
             term_began: Instant::LONG_AGO,
             heard: now,
             idle: false,
@@ -109,7 +112,7 @@ impl Vigil {
 
     pub(super) fn new_term(&mut self, now: Instant) {
         (self.heard, self.progressed, self.idle) = (now, now, false);
-        self.term_began = now;
+        (self.term_began, self.bidding_since) = (now, Instant::LONG_AGO);
         self.fruitless += 1;
         self.cool_at = (self.cool_at.max(now) + COOLING).min(now + COOLING * 8);
         // An election of all three needs a sync on each, and a probe would start another.
@@ -239,7 +242,13 @@ impl Shard {
     }
 
     /// Whether to vote for a follower that wants to take over. One that is merely cut off finds no taker.
-    pub(super) fn agrees_to_takeover(&mut self, host: &mut Host, candidate: NodeId, cause: Note) -> bool {
+    pub(super) fn agrees_to_takeover(
+        &mut self,
+        host: &mut Host,
+        candidate: NodeId,
+        last: Position,
+        cause: Note,
+    ) -> bool {
         self.vigil.cause = cause;
         self.catch_up();
         if self.leader.is_some() {
@@ -249,6 +258,7 @@ impl Shard {
         match cause {
             // A node that wakes from a pause finds hundreds of bids in its socket. One vote answers them all.
             _ if self.has_unused_vote(host, candidate, host.net.cluster.settings.takeover_delay / 4) => false,
+            _ if self.is_about_to_win(host) && last <= self.replica.log().last() => false,
             Note::Waiting { stream, seq } => match self.headway(stream, seq..seq.saturating_add(1)) {
                 Headway::Unseen => true,
                 // The leader has done its part, and its voucher and this one's should be on their way.
@@ -264,6 +274,12 @@ impl Shard {
                     && self.leader_is_gone_at(host) < host.net.now()
             }
         }
+    }
+
+    /// When two bids cross, the rival's vote is already on its way, and voting back would only start again.
+    fn is_about_to_win(&self, host: &Host) -> bool {
+        self.place_in_line(host) == 0
+            && host.net.now() - self.vigil.bidding_since < self.takeover_delay(host) * 3 / 2
     }
 
     /// Whether this term is the candidate's, has had no leader, and is younger than `age`.
@@ -357,6 +373,9 @@ impl Shard {
     }
 
     fn bid(&mut self, host: &Host, cause: Note) {
+        if !self.vigil.has_bid(host.net.now()) || self.vigil.bidding_since == Instant::LONG_AGO {
+            self.vigil.bidding_since = host.net.now();
+        }
         (self.vigil.bid_at, self.vigil.cause) = (host.net.now(), cause);
         self.replica.bid();
     }
