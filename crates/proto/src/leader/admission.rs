@@ -32,6 +32,8 @@ pub(super) const VERDICT_WAIT: Span = Span::millis(30);
 const SLICE: usize = 384;
 /// Likewise for each safety stream in one pass, whatever the others have used.
 const SAFETY_SLICE: usize = 512;
+/// A message that joins a long backlog finds nothing in the cache, and counts as this many.
+const PACED_WEIGHT: usize = 3;
 /// A stop that overtakes its sender's other messages can take a pass for each recipient.
 const PASSES_MAX: usize = 1024;
 /// Turning away this many messages that never came costs about as much as one arrival.
@@ -104,9 +106,11 @@ impl Leading<'_> {
         }
         let slice = match self.host.is_safety(stream) {
             true => SAFETY_SLICE,
-            false if is_paced => {
-                self.leader.headroom.bulk_left(stream, streams, self.host.net.pace.tick).min(*budget)
-            }
+            false if is_paced => self
+                .leader
+                .headroom
+                .bulk_left(stream, streams, self.host.net.pace.tick)
+                .min(*budget / PACED_WEIGHT),
             false => *budget,
         };
         if slice == 0
@@ -128,8 +132,9 @@ impl Leading<'_> {
         }
         let mut left = slice;
         self.within_quota(stream, |this, room| this.admit_messages(stream, room, &mut left));
-        *budget = budget.saturating_sub(slice - left);
+        *budget = budget.saturating_sub((slice - left) * if is_paced { PACED_WEIGHT } else { 1 });
         if is_paced {
+            self.leader.unfinished |= *budget < PACED_WEIGHT;
             *self.leader.headroom.paced.entry(stream).or_default() += slice - left;
         }
     }

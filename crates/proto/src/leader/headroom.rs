@@ -10,8 +10,8 @@ const RESERVED_ONE_IN: i64 = 32;
 pub(super) const FAR_OFF: Span = Span::millis(500);
 /// With this much work waiting, more bulk gains nothing from being admitted quickly.
 pub(super) const PILED_UP: Span = Span::millis(50);
-/// The streams then share this many messages, which take about a third of the node's own thread.
-const PILED_PER_MILLISECOND: i64 = 100;
+/// The streams then share this many messages, which take about a quarter of the node's own thread.
+const PILED_PER_MILLISECOND: i64 = 60;
 const PILED_PER_STREAM_MIN: usize = 16;
 
 #[derive(Debug, Default)]

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Slots looked at in one step.
-const SLICE: usize = 1024;
+const SLICE: usize = 512;
 
 /// What one party has in the inbox and not yet on the agenda.
 #[derive(Debug, Default)]

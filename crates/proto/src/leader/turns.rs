@@ -217,7 +217,7 @@ impl Leading<'_> {
             if part == Part::Latch { Author::Latch } else { Author::Body { saw: seat.latch_version } };
         for turn in turns {
             let TurnEnd::Ran { started, ended, effects: Range { start, end } } = turn.end else { continue };
-            self.host.counters.handler_time[self.leader.pool as usize] += ended - started;
+            self.host.counters.handler_time[self.leader.pool as usize] += ended - started + turn.shedding;
             let (started, ended) = (self.leader.timeline.at(started), self.leader.timeline.at(ended));
             unit.items.push(turn.item);
             unit.rule_bytes += self.rule_bytes(self.leader.agenda.get(turn.item)?);

@@ -280,7 +280,9 @@ impl Shard {
             self.feed.good_checks = if good { self.feed.good_checks + 1 } else { 0 };
             (self.feed.checked_at, self.feed.check_index) = (now, last);
         }
-        let successor = if self.feed.good_checks >= HOME_CHECKS {
+        // Its successor must take on the whole backlog, so a long one is not worth moving soon.
+        let backlog = self.leader.as_ref().map_or(0, |leader| leader.backlog());
+        let successor = if u64::from(self.feed.good_checks / HOME_CHECKS) > backlog / 1000 {
             Some(home)
         } else {
             best.filter(|_| !host.is_fit_to_lead())

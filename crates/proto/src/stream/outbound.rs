@@ -278,7 +278,7 @@ impl Outbound {
         if let Some(throttle) = &mut flow.throttle {
             throttle.adjust(net.now(), end, answered, refused);
         } else if refused.is_some() && !stream.track.is_safety() {
-            flow.throttle = Some(Throttle::new(net.now(), unanswered..end));
+            flow.throttle = Some(Throttle::new(net.now(), stream.track.priority(), unanswered..end));
             if !self.throttled.contains(&stream) {
                 self.throttled.push(stream);
             }

@@ -15,7 +15,7 @@ const UNINDEXED_MAX: u64 = 4096;
 /// if at the pace so far it will take longer than [`JAM_CLEARS_WITHIN`].
 const JAM_MESSAGES: u64 = 2048;
 const JAM_LASTS: Span = Span::millis(40);
-const JAM_CLEARS_WITHIN: Span = Span::millis(400);
+const JAM_CLEARS_WITHIN: Span = Span::millis(500);
 
 #[derive(Debug)]
 pub(crate) struct Flight {

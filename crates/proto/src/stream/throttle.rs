@@ -2,14 +2,17 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::{Instant, Span};
+use crate::{Instant, Priority, Span};
 
 /// How long a refusal holds a sender back.
 pub(super) const THROTTLE_LASTS: Span = Span::millis(300);
+/// By priority, a window that is never too much. One refusal must not cost a modest stream many more.
+const WINDOW_MIN: [u64; 4] = [32, 32, 16, 1];
 
 #[derive(Debug)]
 pub(super) struct Throttle {
     window: u64,
+    window_min: u64,
     refused_at: Instant,
     /// Refusals of messages below this have already narrowed the window.
     recovering_until: u64,
@@ -24,9 +27,10 @@ pub(super) type Open = std::ops::Range<u64>;
 
 impl Throttle {
     /// `open` is as it was before the first refusal.
-    pub(super) fn new(now: Instant, open: Open) -> Self {
+    pub(super) fn new(now: Instant, priority: Priority, open: Open) -> Self {
         Self {
             window: (open.end - open.start) / 2 + 1,
+            window_min: WINDOW_MIN[priority as usize],
             refused_at: now,
             recovering_until: open.end,
             granted_until: 0,
@@ -39,7 +43,7 @@ impl Throttle {
     }
 
     pub(super) fn room(&self, open: Open) -> u64 {
-        self.window.saturating_sub(open.end.max(self.granted_until) - open.start)
+        self.window.max(self.window_min).saturating_sub(open.end.max(self.granted_until) - open.start)
     }
 
     /// Whether this sender may add one message.
