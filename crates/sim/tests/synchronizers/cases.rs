@@ -199,10 +199,10 @@ fn a_burst_of_stops_at_one_actor_with_full_interlocks_is_delivered() {
     assert_eq!(trial.finish().len(), 800);
 }
 
-/// Sixteen interlocks with this many holders take more than an envelope.
+/// Two hundred interlocks with this many holders take more than an envelope.
 #[test]
 fn what_rules_remember_of_one_turn_counts_with_it_however_large_it_is() {
-    const HOLDERS: u32 = 650;
+    const HOLDERS: u32 = 70;
     let ways: [(_, _, _, &[u32]); 4] = [
         ("S", "T", false, &[0]),
         ("B", "C", false, &[0]),
@@ -210,7 +210,7 @@ fn what_rules_remember_of_one_turn_counts_with_it_however_large_it_is() {
         ("B", "C", true, &[0]),
     ];
     for (after, until, shared, actors) in ways {
-        let mut trial = under(0, "'a0'", interlocks(16, after, until, shared));
+        let mut trial = under(0, "'a0'", interlocks(200, after, until, shared));
         for key in 0..HOLDERS {
             trial.post(if key < HOLDERS - 20 { &[0] } else { actors }, after, u32::MAX - key, (0, 5_000));
             trial.world.run_for(Span::millis(if shared { 10 } else { 4 }));
