@@ -30,6 +30,8 @@ use crate::{
 const OVERHEAD: usize = 192;
 /// A reason quotes no more of a key than this.
 const QUOTED_CHARS_MAX: usize = 64;
+/// A permit that lasts this long loses little to the batching of its messages.
+const PERISHABLE_BELOW: Span = Span::secs(10);
 /// What one message claims from keepers must fit a frame and an entry.
 const CLAIM_BYTES_MAX: usize = 48 << 10;
 
@@ -42,7 +44,7 @@ pub struct Rules {
     watched: FxHashSet<Kind>,
     /// Those that some rule takes only while their target is in a changing set.
     roaming: FxHashSet<Kind>,
-    /// Those that grant or need a permit that goes stale.
+    /// Those that grant or need a permit that soon goes stale.
     perishable: Vec<Kind>,
     /// The patterns of rules on one actor, of rules across actors, and of those that only change terms.
     local: Index,
@@ -70,7 +72,8 @@ impl From<Vec<Rule>> for Rules {
                 if matches!(role, Role::Member(first) if usize::from(*first) != place) {
                     continue;
                 }
-                if matches!(rule.form, Form::Requires(limits) if limits.within.or(limits.sent_within).is_some())
+                let is_short = |limit: Option<Span>| limit.is_some_and(|limit| limit < PERISHABLE_BELOW);
+                if matches!(rule.form, Form::Requires(limits) if is_short(limits.within) || is_short(limits.sent_within))
                 {
                     new.perishable.push(pattern.kind);
                 }
