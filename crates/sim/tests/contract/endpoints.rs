@@ -142,7 +142,8 @@ fn a_gateway_that_was_forgotten_while_away_gets_each_later_command_once() {
         for away in [false, true, true, false] {
             if away {
                 lab.pause(Peer::Client(gateway));
-                lab.run_for(Span::secs(70));
+                // Long enough for its session to end, and for the next sweep.
+                lab.run_for(Span::secs(90));
                 lab.resume(Peer::Client(gateway));
                 lab.run_for(Span::secs(5));
             }

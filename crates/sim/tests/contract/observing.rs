@@ -117,9 +117,14 @@ fn a_stop_that_one_leader_ran_and_the_next_committed_is_timed() {
 
 #[test]
 fn a_stop_that_vouchers_finished_is_not_called_late_after_a_slow_takeover() {
+    // For some of these, the takeover comes just after the deadline.
+    (8..=20).for_each(expect_no_false_alarm);
+}
+
+fn expect_no_false_alarm(deadline_ms: i64) {
     in_lab(|lab| {
         let stop = lab.stop(carrier(0, 0));
-        let sent = lab.send(&stop, terms(Priority::Safety, 10));
+        let sent = lab.send(&stop, terms(Priority::Safety, deadline_ms));
         assert!(lab.run_until(ms(10), |world| world.status(HOME).unwrap().counters.delivered[0] == 1));
         lab.run_for(Span::micros(100));
         lab.kill(node(0));
