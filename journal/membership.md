@@ -49,3 +49,11 @@ The simulator's storms replace, drain and terminate nodes: 1,000 seeds passed at
 | `rolling-terminate` | 4,832 of 4,832 | 4,830 | 95.7% at 610e72a |
 
 The ext4 run of `drain` broke a promise: 314 reports came late, amid 1,276 takeovers. No other run broke one. The busy disk is the suspected cause, since the same build lost no stop on tmpfs; that was not isolated. In the two runs with 4,830, both stops reached every recipient but were confirmed late.
+
+## Adding a node
+
+At first a new node needed a restart of every node in turn, and then of every client. A gateway that restarts misses stops, and one that was forgotten never hears from a shard that moves to the new node. Now nodes read the file again on SIGHUP, and each client asks one node twice a second for the entry after its last. Nodes do not pass entries to each other: a wrong one could then be removed only by stopping them all.
+
+Trying it by hand showed a fault that the drill did not: a new client with an old file sent its first stop before it knew the leader's node, which caused a takeover. `connect` now waits for that answer.
+
+`add-node`, `move-hot`, `drain`, `replace-dead`, `rolling-terminate` and `rolling-restart` each lost no stop in three runs on tmpfs, at d519b67 and 50e30dd. Three runs that shared their cores with compilers lost 14, 19 and 22 stops. No run broke a promise.

@@ -18,6 +18,8 @@ An operator needs to know why a message failed and how near stops come to their 
 ## What was wrong at first
 
 - The page showed no failed stop in a demo in which the checker found two confirmed late. Stops that one leader runs and the next commits were timed by nobody, and they are the slow ones; that is the likely cause, though that run was not traced. The successor now times them from the frames that it was watching. In a later demo with three late zone stops, the page had shown four late recipients by its tenth second. The two count different things, and the sender's word stands.
+- That overshot. A demo's page showed five failed stops while the sender had every one within 5 ms: two vouchers had finished the stop, and the successor timed it until its own first commit. It now takes the time at which it vouched, unless the sender went on asking.
+- With 200 nodes the page was almost four screens long, and the zone that was down was on the third. It now has an index of zones.
 - Takeover marks were drawn from the last hundred events, which in a storm cover one second. They now come from the counter.
 - The drill report drew each second's figure at the second's start, so latency seemed to rise before the fault. It now draws steps.
 
@@ -39,6 +41,12 @@ Three nodes, 700 stops of one carrier through `send`, four pairs. Watched means 
 | alone | 1, 0, 0, 0, 1 | 15.2, 9.7, 8.7, 8.9, 11.1 | 3.95 to 4.06 |
 | `--live` | 0, 0, 0, 2, 0 | 11.0, 4.4, 11.5, 13.1, 5.3 | 3.67 to 4.26 |
 
-`overload` cut to 8 s is **not settled**. Alone, 98.2% of stops were on time, twice. With `--live`, 97.6% and 93.9%, and the second of those did not end with all promises kept; its report was not saved. A 12 s run with a browser on the same machine collapsed to 9%, with `late_report` violations. No mechanism is known, since a node gives four answers a second, and the machine was oversubscribed in all five runs. The pair should be repeated on a quiet one.
+`overload` was first tried on a busy machine, where it seemed worse with `--live`: 97.6% and 93.9% of stops against 98.2%, and once 9%. Later pairs ran at the same moment on 15 cores each, so that both met the same disturbance. `--watched` made 3,100 to 4,300 scrapes, about 300 page updates, and 116 to 148 rounds of `status` and `explain`.
+
+| stops on time, of 1,961 | alone | `--watched` |
+|---|---|---|
+| d519b67, beside a compiler; both had late reports | 1,279 | 1,273 |
+| d519b67 | 1,958 | 1,960 |
+| 50e30dd | 1,961 | 1,961 |
 
 In the simulator, twenty watchers that ask every millisecond make no stop late across a kill. It does not charge for the time that an answer takes, so that shows only that the protocol is not disturbed.
