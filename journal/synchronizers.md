@@ -33,10 +33,15 @@ freeing a state that a snapshot replaced. They are now in buckets of about 64 th
 of its first expiry, and the table splits one bucket at a time. A persistent map from a library would have solved the
 copy and the growth but not the index; none was tried.
 
+`scenarios/many-keys.toml` checks this on real processes. Its first form kept the keys alive with 12,500 lifts a second
+to one shard, which kept the nodes' own threads over 60% busy. It lost 0, 6, 18, 26 and 60 of about 9,700 stops in five runs,
+mostly as a node came back. With few keys it lost 6 of 6,902, and a profile showed no stall that grew with the keys, so that
+form measured a takeover near saturation. The present one fills the table first, and lost no stop in three runs.
+
 ### A backlog at one actor
 
 At first an actor had one ruled turn in each batch, every change to its cells woke all its waiting messages, and each
-look at a message parsed its key again. `scenarios/many-keys.toml`, with 12,500 lifts a second to four cranes, then had
+look at a message parsed its key again. A drill with 12,500 lifts a second to four cranes then had
 4% of lifts on time. A message's cells are now found once. Turns share a batch unless one changes a cell of the other,
 and a change wakes only the messages that wait for that cell. Many messages that wait for one cell still cost a look
 each whenever it changes.
