@@ -24,6 +24,7 @@ use crate::{
 /// Messages are numbered by arrival; the leader numbers other work from here.
 const INTERNAL: u64 = 1 << 63;
 const SPARE_MAX: usize = 2048;
+const DEADLINES_SLICE: usize = 1024;
 
 #[derive(Clone, Debug)]
 pub(super) enum Work {
@@ -135,6 +136,12 @@ pub(super) struct Agenda {
     alarms: [BinaryHeap<Reverse<(Instant, u64)>>; 2],
     /// Most messages are gone by the next tick, so only then do their deadlines become alarms.
     expiries: Vec<(Instant, u64)>,
+    /// Those alarms. Most ring for a message that has gone, and a burst's all ring at once, so they are kept
+    /// apart and rung in slices.
+    deadlines: BinaryHeap<Reverse<(Instant, u64)>>,
+    /// The last tick, and how many more of its deadlines this step may look at.
+    ticked_at: Instant,
+    deadlines_left: usize,
     lines: Lines,
     pub demand: [Demand; 2],
     internal: u64,
@@ -362,12 +369,31 @@ impl Agenda {
         self.expiries.push((at, number));
     }
 
+    /// Call it once in each step, before polling.
+    pub(super) fn wind_alarms(&mut self, pace: Pace) {
+        self.deadlines_left = DEADLINES_SLICE;
+        if !pace.on_tick {
+            return;
+        }
+        self.ticked_at = pace.now;
+        if self.messages == 0 {
+            self.deadlines.clear();
+        } else if self.deadlines.len() > 8 * self.items.len() + 4096 {
+            self.deadlines.retain(|alarm| self.items.contains_key(&alarm.0.1));
+        }
+        let waiting = self.expiries.drain(..).filter(|(_, number)| self.items.contains_key(number));
+        self.deadlines.extend(waiting.map(Reverse));
+    }
+
+    fn has_deadline_due(&self) -> bool {
+        self.deadlines.peek().is_some_and(|alarm| alarm.0.0 <= self.ticked_at)
+    }
+
     /// An item whose alarm has rung, and whether that was an exact one.
     pub(super) fn poll_alarm(&mut self, pace: Pace) -> Option<(u64, bool)> {
-        while let Some((at, number)) = self.expiries.pop_if(|_| pace.on_tick) {
-            if self.items.contains_key(&number) {
-                self.set_alarm(number, at, false);
-            }
+        if self.deadlines_left > 0 && self.has_deadline_due() {
+            self.deadlines_left -= 1;
+            return self.deadlines.pop().map(|alarm| (alarm.0.1, false));
         }
         let exact = [true, false].into_iter().find(|&exact| {
             (exact || pace.on_tick)
@@ -377,6 +403,9 @@ impl Agenda {
     }
 
     pub(super) fn next_alarm(&self) -> Instant {
+        if self.has_deadline_due() {
+            return Instant::LONG_AGO;
+        }
         self.alarms[1].peek().map_or(Instant::NEVER, |alarm| alarm.0.0)
     }
 }
@@ -391,5 +420,25 @@ fn book(demand: &mut [Demand; 2], item: &mut Item, now: Option<Fast>) {
         if let Some(scale) = item.scale {
             demand.add_held(scale, item.due, work);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_line_lets_all_its_items_go_by_deadline_even_if_one_stands_in_it_twice() {
+        let (mut agenda, awaited) = (Agenda::default(), Awaited::Actor(0));
+        for number in [3, 1, 2] {
+            let item = Item::new(0, Part::Body, Work::Timer { key: number }, Span::ZERO, Fast(number as i64));
+            agenda.insert(Fast(0), number, item, false);
+            agenda.wait_in_line(awaited, number);
+        }
+        agenda.wait_in_line(awaited, 1);
+        assert_eq!(agenda.take(Part::Body), None);
+        assert!(agenda.open_line(awaited));
+        let start = || agenda.take(Part::Body).inspect(|&number| agenda.start(number, Stage::Running));
+        assert_eq!(std::iter::from_fn(start).collect::<Vec<_>>(), [1, 2, 3]);
     }
 }

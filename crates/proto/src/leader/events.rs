@@ -107,6 +107,7 @@ impl Leading<'_> {
     /// Wakes items whose time has come, and misses those whose time has gone.
     pub(super) fn ring_alarms(&mut self) {
         let pace = self.host.net.pace;
+        self.leader.agenda.wind_alarms(pace);
         while let Some((number, exact)) = self.leader.agenda.poll_alarm(pace) {
             let Some(item) = self.leader.agenda.get(number) else { continue };
             let late_by =
