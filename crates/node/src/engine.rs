@@ -18,7 +18,7 @@ use crate::{
     logging::log_event,
     overruns::Overruns,
     standby::Standby,
-    sys::{Rank, spawn},
+    sys::{Rank, spawn, warm_heap},
     wire::Wire,
     workers::Workers,
 };
@@ -26,7 +26,6 @@ use crate::{
 /// Handing a job to another thread costs two wake-ups, and moves its data between caches. So this
 /// thread runs jobs up to this cost itself, and reads its sockets again once it has run this much.
 const INLINE_COST_MAX: Span = Job::BRIEF;
-const WARM_HEAP_BYTES: usize = 20 << 20;
 /// How long a shutdown waits for other nodes to take the lead.
 const HAND_OVER_PATIENCE: Span = Span::secs(1);
 
@@ -180,9 +179,7 @@ impl Engine {
             ending: Ending { result: Err(Error::Panicked), outcome: outcome.clone() },
         });
         spawn("tidegate-io", Rank::Urgent, || {
-            // A page's first use costs up to 10 µs on a virtual machine, which is better paid before the load comes.
-            let pages: Vec<_> = (0..WARM_HEAP_BYTES / 4096).map(|_| vec![1_u8; 4096]).collect();
-            drop(std::hint::black_box(pages));
+            warm_heap();
             engine.drive();
         })?;
         Ok(outcome)

@@ -1,8 +1,10 @@
 //! The system calls that no safe library offers in the shape needed. All `unsafe` code is here.
 #![allow(unsafe_code)]
 
+mod heap;
 mod priority;
 mod socket;
 
+pub(crate) use heap::warm_heap;
 pub(crate) use priority::{Rank, RealTime, spawn};
 pub(crate) use socket::{Inbound, Socket};
