@@ -30,7 +30,6 @@ const RECEIPTS_CROSS_WITHIN: Span = Span::millis(50);
 /// With more time left than this, a lost message can wait for its timeout.
 const ECHO_SLACK_MAX: Span = Span::millis(100);
 const ECHO_BYTES_MAX: usize = 4 << 10;
-const GATHERED_MAX: u64 = 12;
 const RETRY_WAIT_MAX: Span = Span::millis(200);
 
 pub(crate) struct Outbound {
@@ -40,8 +39,8 @@ pub(crate) struct Outbound {
     flows: FxHashMap<StreamKey, Outflow>,
     /// The tracks in use to each party, as bits.
     tracks: FxHashMap<Party, u8>,
-    /// Streams with something to send, and from when. An entry is stale unless its flow has that time too.
-    listed: Vec<(Instant, StreamKey)>,
+    /// Streams with something to send.
+    listed: Vec<StreamKey>,
     send_at: Instant,
     /// Streams that had a throttle or a jam lately.
     throttled: Vec<StreamKey>,
@@ -180,16 +179,8 @@ impl Outbound {
         let fresh = flow.range_mut(flow.published..end);
         let Some(expires) = fresh.map(|(_, flight)| flight.message.expires()).min() else { return };
         flow.published = end;
-        let may_gather = end.saturating_sub(flow.sent) < GATHERED_MAX && flow.throttle.is_none();
         self.bytes -= flow.tidy();
-        let haste = pace.frame_haste(stream.track.priority(), expires - now.fast);
-        // Each frame has a cost of its own at both ends, so a shard's messages with time to spare gather first.
-        let gathers = may_gather && self.leader.is_some() && haste.by - pace.now > pace.tick * 2;
-        self.list_from(
-            if gathers { haste.by - (haste.by - pace.now) / 4 - pace.tick } else { Instant::LONG_AGO },
-            stream,
-            haste,
-        );
+        self.list(stream, pace.frame_haste(stream.track.priority(), expires - now.fast));
     }
 
     /// Sends what is published now, behind whatever of the stream already waits on the link.
@@ -319,11 +310,10 @@ impl Outbound {
         }
         if net.pace.on_tick || self.send_at <= net.now() {
             self.send_at = Instant::NEVER;
-            let stops = self.listed.iter().filter(|(_, stream)| stream.track.is_safety()).count();
+            let stops = self.listed.iter().filter(|stream| stream.track.is_safety()).count();
             self.queueing = STREAM_COST * stops as i64;
-            let due: Vec<_> = self.listed.extract_if(.., |(from, _)| *from <= net.now()).collect();
-            for (from, stream) in due {
-                self.send_if_due(net, from, stream);
+            for stream in std::mem::take(&mut self.listed) {
+                self.send_if_due(net, stream);
             }
             self.queueing = Span::ZERO;
         }
@@ -344,23 +334,18 @@ impl Outbound {
     }
 
     fn list(&mut self, stream: StreamKey, haste: Haste) {
-        self.list_from(Instant::LONG_AGO, stream, haste);
-    }
-
-    fn list_from(&mut self, from: Instant, stream: StreamKey, haste: Haste) {
         let Some(flow) = self.flows.get_mut(&stream) else { return };
         flow.haste = flow.haste.sooner(haste);
         self.send_at = self.send_at.min(flow.haste.wake());
-        if from < flow.listed_from {
-            flow.listed_from = from;
-            self.listed.push((from, stream));
+        if !std::mem::replace(&mut flow.listed, true) {
+            self.listed.push(stream);
         }
     }
 
-    fn send_if_due(&mut self, net: &mut Net, from: Instant, stream: StreamKey) {
+    fn send_if_due(&mut self, net: &mut Net, stream: StreamKey) {
         let now = self.timeline.at(net.now());
-        let Some(flow) = self.flows.get_mut(&stream).filter(|flow| flow.listed_from == from) else { return };
-        flow.listed_from = Instant::NEVER;
+        let Some(flow) = self.flows.get_mut(&stream) else { return };
+        flow.listed = false;
         let mut haste = flow.haste;
         // Lazy frames wait on the link, where they can ride along with any other.
         if !net.pace.on_tick && !net.pace.is_due(haste) {

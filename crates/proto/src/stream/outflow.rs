@@ -62,7 +62,7 @@ pub(super) struct Outflow {
     /// Until then, the receiver is taken to have no use for a message whose time is nearly up.
     pub sheds_until: Fast,
     pub haste: Haste,
-    pub listed_from: Instant,
+    pub listed: bool,
     /// No open flight's outcome is overdue before this.
     pub review_at: Slow,
     /// No unanswered flight is overdue before this.
@@ -90,7 +90,7 @@ impl Outflow {
             throttle: None,
             sheds_until: Fast::LONG_AGO,
             haste: Haste::NONE,
-            listed_from: Instant::NEVER,
+            listed: false,
             review_at: Slow::NEVER,
             resend_at: Instant::NEVER,
             tries: 0,
