@@ -89,6 +89,8 @@ block with a failure. All thirteen were found, each as a violation and not merel
 | vote-before-commit | 0 to 99 | 4 | torn group |
 
 Five of them show in 3 seeds of 100 or fewer, so the 60 seeds in `cargo test` could miss a bug like those.
+At 8240df6 all thirteen were found again, twelve of them in the first 100 seeds, and so were six new ones in rules and
+waitlisting, by the tests that they name. With none planted, seeds 0 to 1,999 passed.
 Run the long search after any change to replication, groups or clocks.
 
 ## What it cannot see

@@ -111,6 +111,9 @@ A 5-member group missed with no fault, in one seed. The first guess, that the ke
 nearer than it was, was wrong, although the change made the seed pass. A trace showed the other direction: over a cold
 link, a group formed 1 ms ago looked 29 ms old to a member. Its age is now also bounded by that member's own claim.
 
+On real processes (`scenarios/wide-rule.toml`), 2 of 340 groups of 300 were aborted, each at a pause. The likely cause is
+that the paused leader's claim had already been given a seat, which its successor cannot take up. That was not traced.
+
 ## Scopes that change
 
 These were first rejected for two reasons: a newcomer would have no history in its cells, and a shared rule's keepers
