@@ -60,8 +60,11 @@ impl Leading<'_> {
         let sent = self.now.before(vote.stamp.timeline(net.drift_ppm()).at(net.now()).since(vote.sent));
         let (closes, keep) = (sent.fast + vote.deadline + VOTE_GRACE, sent.slow + vote.deadline + VOTE_GRACE);
         let tally = self.leader.tallies.entry(group).or_insert_with(|| Tally::new(net.now(), closes, keep));
-        let review_at =
-            net.now() + VOTING_TIME + tally.needs * 2 + net.round_trip(Party::Shard(vote.shard)) * 3;
+        let review_at = net.now()
+            + VOTING_TIME
+            + tally.needs * 2
+            + net.round_trip(Party::Shard(vote.shard)) * 3
+            + net.unease() / 4;
         let is_whole = |counts: &FxHashMap<ShardId, u16>| {
             counts.values().map(|&count| u32::from(count)).sum::<u32>() == u32::from(vote.size)
         };

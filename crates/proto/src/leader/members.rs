@@ -8,12 +8,16 @@ use super::{
 use crate::{
     ActorId, Instant, Lane, Moment, Reason, ShardId, Span,
     group::{Ballot, GroupId, GroupMessage, Membership, Verdict, Vote, precedence, scatter},
-    net::frame::{Frame, Stamp},
+    net::{
+        Net,
+        frame::{Frame, Stamp},
+    },
     state::Op,
     stream::{Message, MessageId, Party, Slot, Status},
 };
 
 const CHASE_AFTER: Span = Span::millis(12);
+const CHASE_PER_MEMBER: Span = Span::micros(50);
 const CHASE_WAIT_MAX: Span = Span::millis(200);
 /// Most groups are decided sooner than this, so one that is in the way is first waited for.
 const GIVE_WAY_AFTER: Span = Span::millis(4);
@@ -37,6 +41,14 @@ pub(super) struct Members {
     chases: u32,
     /// Since when a group that takes precedence has been waiting for one of these actors.
     in_the_way_since: Option<Instant>,
+}
+
+impl Members {
+    /// All the shards of a wide group ask the same decider, which on a busy machine is only slowed by that.
+    fn next_chase(&self, net: &Net) -> Instant {
+        let wait = CHASE_AFTER + CHASE_PER_MEMBER * i64::from(self.membership.size) + net.unease();
+        net.now() + (wait * i64::from(self.chases + 1)).min(CHASE_WAIT_MAX)
+    }
 }
 
 fn group_of(id: MessageId, message: &Message) -> Option<(GroupId, Membership)> {
@@ -117,7 +129,7 @@ impl Leading<'_> {
             return Some(members.round);
         }
         if members.cleared.is_none() && members.ready < members.items.len() {
-            (members.ready, members.chase_at) = (members.items.len(), self.host.net.now() + CHASE_AFTER);
+            (members.ready, members.chase_at) = (members.items.len(), members.next_chase(&self.host.net));
             self.send_vote(group, false);
         }
         self.leader.agenda.get_mut(number)?.held_by = Some(Box::new(votes_missing()));
@@ -163,7 +175,8 @@ impl Leading<'_> {
     pub(super) fn count_committed(&mut self, group: GroupId, round: u32, member: u64) {
         if let Some(members) = self.leader.groups.get_mut(&group).filter(|members| members.round == round) {
             members.voted.push(member);
-            (members.chase_at, members.chases) = (self.host.net.now() + CHASE_AFTER, 0);
+            members.chases = 0;
+            members.chase_at = members.next_chase(&self.host.net);
             if !self.leader.new_votes.contains(&group) {
                 self.leader.new_votes.push(group);
             }
@@ -182,8 +195,8 @@ impl Leading<'_> {
         let (mut overdue, mut in_the_way) = (Vec::new(), Vec::new());
         for (&group, members) in &mut self.leader.groups {
             if members.chase_at <= now {
+                members.chase_at = members.next_chase(&self.host.net);
                 members.chases += 1;
-                members.chase_at = now + (CHASE_AFTER * i64::from(members.chases)).min(CHASE_WAIT_MAX);
                 overdue.push(group);
             }
             if members.in_the_way_since.take_if(|since| now - *since >= GIVE_WAY_AFTER).is_some() {

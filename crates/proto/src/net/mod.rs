@@ -53,6 +53,8 @@ pub(crate) struct Net {
     pub pace: Pace,
     pub contradictions: u64,
     pub retransmissions: u64,
+    /// When lazy frames last left.
+    pub flushed_at: Instant,
     next_tick: Instant,
     pub strain: Strain,
     retries_left: u32,
@@ -79,6 +81,7 @@ impl Net {
             pace: Pace { now, tick: cluster.settings.tick, on_tick: false, strained: false },
             contradictions: 0,
             retransmissions: 0,
+            flushed_at: now,
             next_tick: now,
             strain: Strain::default(),
             retries_left: RETRIES_SAVED_MAX,
@@ -251,8 +254,13 @@ impl Net {
 
     /// Lends this haste to everything that already waits to go to a party.
     pub(crate) fn hurry(&mut self, party: Party, haste: Haste) {
-        let peer = self.peer_of(party).filter(|&peer| peer != self.me);
-        if let Some(link) = peer.and_then(|peer| self.listed(peer, haste)) {
+        self.peer_of(party).into_iter().for_each(|peer| self.hurry_to(peer, haste));
+    }
+
+    pub(crate) fn hurry_to(&mut self, peer: Peer, haste: Haste) {
+        if peer != self.me
+            && let Some(link) = self.listed(peer, haste)
+        {
             link.hurry(haste);
         }
     }
@@ -325,6 +333,9 @@ impl Net {
         let (pace, drift_ppm) = (Pace { on_tick: lazy, ..self.pace }, self.drift_ppm());
         if !lazy && self.flush_at > pace.now {
             return;
+        }
+        if lazy {
+            self.flushed_at = pace.now;
         }
         let first = self.transmits.len();
         self.flush_at = Instant::NEVER;

@@ -1,7 +1,7 @@
 //! A leader keeps its followers fed, and gives the shard back to its home.
 
 use super::Shard;
-use crate::{Instant, Lane, NodeId, Pool, Span, host::Host, leader::Leader, net::frame::Note};
+use crate::{Instant, Lane, NodeId, Peer, Pool, Span, host::Host, leader::Leader, net::frame::Note};
 
 /// A shard that has logged nothing for this long sends few heartbeats.
 const IDLE_AFTER: Span = Span::secs(1);
@@ -244,6 +244,10 @@ impl Shard {
             return;
         };
         let follower = &mut self.feed.followers[rank];
+        if lane != Lane::Lazy && with_entries && follower.sent_at > host.net.flushed_at {
+            // The tick's entries still wait on the link, and these must not overtake them.
+            host.net.hurry_to(Peer::Node(node), host.net.pace.at_once(lane));
+        }
         follower.sent_at = host.net.now();
         follower.sent_until =
             self.replica.progress(node).map_or(0, |progress| progress.sent).max(follower.sent_until);
