@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Blob, Job, NodeId, Peer, Pool, ShardId};
 
 /// Version of the envelopes. Peers that differ must not open a session.
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
 /// Version of log entries and snapshots.
 pub const STATE_VERSION: u16 = 1;
 /// No envelope is larger.
