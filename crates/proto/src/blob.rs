@@ -9,6 +9,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Visitor};
 pub struct Blob(Arc<[u8]>);
 
 impl Blob {
+    pub(crate) fn zeroed(length: usize) -> Self {
+        Self(std::iter::repeat_n(0, length).collect())
+    }
+
     /// Whether both are the very same allocation.
     pub(crate) fn is(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)

@@ -1,7 +1,9 @@
-//! Encoding into a buffer that already exists.
+//! Encoding without needless copies.
 
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
+
+use crate::Blob;
 
 /// postcard's own flavour for this copies slices byte by byte.
 struct Appender<'a>(&'a mut Vec<u8>);
@@ -26,4 +28,14 @@ impl Flavor for Appender<'_> {
 
 pub(crate) fn append(value: &impl Serialize, out: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Appender(out)).expect("the protocol's own types always encode");
+}
+
+/// For something large, where a buffer that grows and is then copied would take four times its size.
+pub(crate) fn exactly(value: &impl Serialize) -> Blob {
+    let encode = || {
+        let mut bytes = Blob::zeroed(postcard::experimental::serialized_size(value)?);
+        postcard::to_slice(value, bytes.make_mut())?;
+        postcard::Result::Ok(bytes)
+    };
+    encode().expect("the protocol's own types always encode")
 }

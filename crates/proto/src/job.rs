@@ -184,9 +184,7 @@ impl Job {
             }
             Task::Encode(position, mut state) => {
                 state.undo(position.index);
-                let mut bytes = Vec::new();
-                codec::append(&state, &mut bytes);
-                Done::Encoded(Snapshot { position, bytes: bytes.into() })
+                Done::Encoded(Snapshot { position, bytes: codec::exactly(&state) })
             }
             Task::Discard(garbage) => {
                 drop(garbage);

@@ -137,7 +137,7 @@ impl Leader {
             unresumed: BTreeMap::new(),
             headroom: Headroom::default(),
             costs: Costs::default(),
-            tempo: Tempo::default(),
+            tempo: Tempo::new(pool),
             actors: FxHashMap::default(),
             timers: FxHashMap::default(),
             notices: FxHashMap::default(),

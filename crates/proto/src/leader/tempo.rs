@@ -4,7 +4,7 @@
 //! which also reads, admits, logs and follows other shards. All of that shows in the time from one full batch
 //! to the next.
 
-use crate::{Instant, Span};
+use crate::{Instant, Pool, Span};
 
 /// A short deadline is met or missed at the pace of the moment, and a long one at the average.
 const MEMORIES: [Span; 2] = [Span::millis(30), Span::millis(500)];
@@ -12,8 +12,10 @@ const MEMORIES: [Span; 2] = [Span::millis(30), Span::millis(500)];
 const CAUTION: [i64; 2] = [3, 1];
 /// The part of the workers' time that the priorities' shares take to go into turns, in thousandths.
 const EXPECTED: i64 = 880;
+/// Equipment's batches are short and give way to stops. A flood fills its far deadlines before that is measured.
+const EQUIPMENT_USUAL: i64 = 620;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Record {
     planned: Span,
     elapsed: Span,
@@ -23,19 +25,21 @@ struct Record {
 pub(super) struct Tempo {
     /// One for each of [`MEMORIES`].
     records: [Record; 2],
+    /// What each takes for granted until it has measured, in thousandths.
+    usual: [i64; 2],
     /// The last batch's start and cost, if it was full and more work was waiting behind it.
     last: Option<(Instant, Span)>,
     measured: bool,
 }
 
-impl Default for Tempo {
-    fn default() -> Self {
-        let records = MEMORIES.map(|memory| Record { planned: memory / 4, elapsed: memory / 4 });
-        Self { records, last: None, measured: false }
-    }
-}
-
 impl Tempo {
+    pub(super) fn new(pool: Pool) -> Self {
+        let usual = [1000, if pool == Pool::Equipment { EQUIPMENT_USUAL } else { 1000 }];
+        let mut tempo = Self { records: Default::default(), usual, last: None, measured: false };
+        tempo.fade();
+        tempo
+    }
+
     pub(super) fn start_batch(&mut self, now: Instant, cost: Span, more_waits: bool, workers: i64) {
         let Some((started, planned)) = std::mem::replace(&mut self.last, more_waits.then_some((now, cost)))
         else {
@@ -63,7 +67,9 @@ impl Tempo {
     /// An estimate so low that no backlog forms would never be measured again.
     pub(super) fn fade(&mut self) {
         if !std::mem::take(&mut self.measured) {
-            self.records.iter_mut().zip(MEMORIES).for_each(|(record, all)| record.add(all / 4, all / 4, all));
+            for ((record, memory), usual) in self.records.iter_mut().zip(MEMORIES).zip(self.usual) {
+                record.add(memory / 4 * usual / 1000, memory / 4, memory);
+            }
         }
     }
 
@@ -94,7 +100,7 @@ mod tests {
 
     /// Starts a full batch, planned at 1 ms, after each of these gaps.
     fn after(gaps_ms: impl IntoIterator<Item = i64>) -> Tempo {
-        let (mut tempo, mut now) = (Tempo::default(), Instant(0));
+        let (mut tempo, mut now) = (Tempo::new(Pool::Planning), Instant(0));
         for gap in gaps_ms {
             now += Span::millis(gap);
             tempo.start_batch(now, Span::millis(1), true, 1);
