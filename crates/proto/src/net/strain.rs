@@ -6,8 +6,10 @@
 use crate::{Priority, Span};
 
 /// A wake-up later than this had to queue for a core.
-const LATE: Span = Span::micros(500);
-/// The level holds steady when one wake-up in seven is late.
+const QUEUED: Span = Span::micros(500);
+/// When more than a few are later than this, messages with 50 ms begin to miss.
+const LATE: Span = Span::micros(900);
+/// A level holds steady when one wake-up in seven is late.
 const RISE: i32 = 24;
 const FALL: i32 = 4;
 /// A thread that sleeps for less than this share of the time cannot absorb a burst, and falls behind.
@@ -20,8 +22,9 @@ const TRAFFIC_TICKS: usize = 32;
 const TURNS_MIN: usize = 256;
 const LATENESS_MAX: Span = Span::millis(500);
 
-/// From these levels on: ordinary traffic waits for ticks; then ever more bulk is refused; then normal traffic too.
-const HIGH: i32 = 400;
+const CROWDED: i32 = 400;
+const CROWDING_MAX: i32 = 1000;
+/// From these levels on, ever more bulk is refused, and then normal traffic too.
 const SHEDS_BULK: i32 = 1000;
 const SHEDS_NORMAL: i32 = 2000;
 
@@ -29,6 +32,9 @@ const LEVEL_MAX: i32 = 3500;
 
 #[derive(Debug, Default)]
 pub(crate) struct Strain {
+    /// How often it queues for a core at all.
+    crowding: i32,
+    /// How often it queues for long.
     level: i32,
     /// The same scale, for a thread that has a core to itself and fills it. Waiting for ticks would not help.
     saturation: i32,
@@ -43,13 +49,13 @@ pub(crate) struct Strain {
 
 impl Strain {
     pub(crate) fn observe_wake_up(&mut self, overslept: Span) {
-        self.shift(if overslept > LATE * 4 {
-            RISE * 2
-        } else if overslept > LATE {
-            RISE
-        } else {
-            -FALL
-        });
+        let step = |limit| match overslept {
+            late if late > limit * 4 => RISE * 2,
+            late if late > limit => RISE,
+            _ => -FALL,
+        };
+        self.crowding = (self.crowding + step(QUEUED)).clamp(0, CROWDING_MAX);
+        self.shift(step(LATE));
     }
 
     pub(crate) fn observe_turns(&mut self, count: usize) {
@@ -83,7 +89,12 @@ impl Strain {
     }
 
     pub(super) fn is_high(&self, tick: Span) -> bool {
-        self.level >= HIGH || self.worst > tick / 2
+        self.crowding.max(self.level) >= CROWDED || self.worst > tick / 2
+    }
+
+    /// Whether work that wakes many nodes at once would have to queue for cores.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.turns >= TURNS_MIN && self.crowding >= CROWDED * 2
     }
 
     /// The least urgent priority that there is time to send in this tick.
@@ -157,6 +168,7 @@ mod tests {
     fn queueing_for_a_core_sheds_low_priorities_until_it_ends() {
         let mut strain = Strain::default();
         run(&mut strain, 400, |_| Span::millis(1));
+        assert!(strain.is_crowded());
         assert_eq!(strain.affordable(), Priority::Control);
         run(&mut strain, 800, |_| Span::ZERO);
         assert_eq!((strain.affordable(), strain.lag(TICK)), (Priority::Bulk, Span::ZERO));

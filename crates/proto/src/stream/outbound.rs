@@ -300,7 +300,9 @@ impl Outbound {
             // A client's lateness may be its own program's doing, and says nothing of the cluster.
             self.affordable = net.strain.affordable();
         }
-        self.head_start = (net.lag() * 3).max(net.unease() / 4 - net.pace.tick / 2).min(net.cluster.settings.give_up_after() * 5 / 6);
+        self.head_start = (net.lag() * 3)
+            .max(net.unease() / 4 - net.pace.tick / 2)
+            .min(net.cluster.settings.give_up_after() * 5 / 6);
         while net.pace.on_tick
             && let Some((stream, range)) = self.echoes.poll(net.now())
         {
