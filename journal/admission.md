@@ -12,7 +12,7 @@ One node is offered six cores of bulk. It must hold 50,000 accepted messages, mi
   backlog is, not how busy the worker is; 62% of 5 s is 60,000 messages of 50 µs.
 - **Push-back is a window on unanswered messages**, narrowed by refusals. A fixed pause after each refusal was
   rejected on paper: with a pause as long as the round trip, half of any flood gets through.
-- **Turns run in batches of 1 to 2 ms.** A batch that does not come back is forgotten, and its turns run again one to a
+- **Turns run in batches of 1 to 2 ms,** and up to 10 ms for patient planning work, which urgent work cuts short. A batch that does not come back is forgotten, and its turns run again one to a
   job, which finds the one that hangs without looking into another thread.
 
 ## Following the bottleneck
@@ -30,8 +30,63 @@ The last step came from looking for stretches of 3 ms or more in which the I/O t
 in them. We expected snapshots. It was mostly dispatch: while a stop had an actor, each of its 300 waiting channels
 was taken, set aside and woken again, *before* the stop's own job had left the cycle.
 
+## A refusal that costs nothing
+
+A refusal at an actor's own shard was logged with its payload, scheduled, and run as a turn of its own, so it cost about
+as much as the send. Leaving the payload out of the entry would have saved only the bytes, and was not built. Instead a
+batch carries *rations*, and the job runs the report straight after the turn that sent. Only the actor's state is
+logged, as it would have been anyway. A lone turn is exempt, so that a report that hangs cannot get a message blamed.
+
+## The flood's first second
+
+With that alone, ten times the flood still failed, and the profile showed why. Before the first refusal came back, each
+of 19 senders had logged and queued 600 ms of flood, and the receiver then had to refuse all of it one by one. Each
+takeover in that time moved those queues again.
+
+- Windows between shards are a quarter of what they were, and a receiver hurries its receipts at half a window.
+- A sender refuses once its queue is *not clearing*. The first rule, 2,048 messages for 50 ms, refused 38,651 of 140,000
+  in bursts of 20,000 that there was room for. So it now goes by the pace at which the queue drains.
+- Piled-up bulk is admitted at a fixed rate and in small slices. At 100,000 a second a short run had 12 takeovers, and at
+  60,000 it had 1; hand-overs were put off in the same change.
+
+`overload.toml` and its tenfold copy, 20 processes on 32 cores, logs in memory, one run each. The first three rows ran
+beside other work. Runs marked * last 9 s.
+
+| after | flood | stops failed | stop p99.9, ms | accepted, then missed | worker busy | takeovers |
+|---|---|---|---|---|---|---|
+| rations | 1× | 0 | 11.9 | 3 | 77% | 16 |
+| rations | 10× | 46 | failed | over 11,000 | 60% | 239 |
+| shared chunks, windows, one estimate of pace | 10×* | 0 | 14.4 | 15 | 77% | 15 |
+| batches of 10 ms, sliced intake and alarms (0ec425b) | 1× | 0 | 9.7 | 0 | 88% | 2 |
+| | 10× | 0 | 8.2 | 0 | 88% | 6 |
+| snapshots encoded in place (c35b4c8) | 1× | 0 | 7.3 | 1 | 85% | 3 |
+| | 10× | 0 | 18.5 | 5 | 84% | 27 |
+
+Lifts that their rule held are not counted as missed. `two-zones` had a p99.9 of 4.6 ms at 0ec425b.
+
+## What held the node's own thread
+
+We expected the snapshot's copy to be the last of it. Timing every step found these too:
+
+| | stall | now |
+|---|---|---|
+| copying 60,000 messages for a snapshot | up to 22 ms | long queues share chunks of 64 |
+| the allocator giving pages back | about 10 ms | another thread does it |
+| alarms of a burst's messages, long gone, all due together | 7 ms | rung in slices |
+| a new leader taking on one client's whole backlog | grows with the backlog | sliced, unless the stop's own sender has a share in it |
+
+An incremental copy, patched from the undo journal, would cost the ordinary path nothing, but followers keep no journal of
+committed entries. Chunks cost a short queue one branch.
+
+## One estimate of pace
+
+Two estimates learnt the same loss, one as a ratio and one for each turn. One ratio with two memories replaces them.
+On `plain` at 1,000,000 a second, counting lost time once had 79,675 accepted messages miss in 4 s, and twice 10,785. Three
+times had 152 and 346 at a later commit, against 1,634 and 1,496 for the two estimates. Less caution bought no throughput.
+
 ## Still there
 
-Copying a state of 60,000 messages for a snapshot takes several milliseconds on the I/O thread, and the longest
-stretch seen was 22 ms. The three replicas do it at different times, so a takeover covers it. Copy-on-write chunks
-would remove it.
+- The p99.9 of stops is 3 to 5 ms above that of `two-zones`. The slowest stops seem to be those that meet a takeover.
+- A follower of the flooded shard applies 200 ms of outcomes in one step of 3 ms.
+- About one message with 50 ms in 10,000 is refused as too late, flood or no flood. That is the rate at which packets are lost.
+- Memory rises for about 12 s after the backlog is full, to 220 to 340 MB, and then stays. The cause was not traced.
