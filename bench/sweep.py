@@ -23,7 +23,7 @@ from typing import Any
 Table = dict[str, Any]
 
 
-def parse_value(text: str) -> Any:
+def parse_value(text: str) -> object:
     try:
         return json.loads(text)
     except ValueError:
@@ -47,7 +47,7 @@ def with_settings(scenario: Table, settings: Table) -> Table:
 
 
 def as_toml(scenario: Table) -> str:
-    def inline(value: Any) -> str:
+    def inline(value: object) -> str:
         if isinstance(value, dict):
             return "{" + ", ".join(f"{key} = {inline(it)}" for key, it in value.items()) + "}"
         if isinstance(value, list):

@@ -45,3 +45,7 @@ each other at every tick: an idle client sent six nodes 9,110 datagrams in 30 s.
 least chance of surviving a fault. Drills had not shown it, because their stops never pause that long.
 
 Answers are now prompt, and nothing is answered unasked. The question wakes a node only once the bound passes 2 ms.
+
+Nothing keeps the link between two zones' nodes fresh. After two silent minutes an actor's stop seemed expired on
+arrival, and the simulator hid that by ending idle sessions, which a real link does only for clients. Such a stop now
+waits for one sample, or 6 ms, on each link separately, so that a dead replica holds back no other.

@@ -65,8 +65,9 @@ processes, with one node dead.
 | spread | 1.32 | 1.25, 1.25 | 5.21, 5.16 | 1.07, 1.10 |
 
 The third runs of ring and spread are left out of the table. They failed 58 and 126 of 330 stops, with outages of 0.4
-and 0.9 s and handlers that ran past their deadlines, which points to a stall of the shared machine. No other run
-failed a stop.
+and 0.9 s and handlers that ran past their deadlines, which points to a stall of the shared machine. They also had
+257 and 6 violations, whose kind was not kept; the same scenario, starved on two cores, gave only late reports. No other
+run failed a stop.
 
 Triples stay: 11% fewer packets all the time, against a survivor with 30% more work, not 10%, during a fault. The
 guess was that its work would double. But it was already following those shards, and most of a node's cost is waking.

@@ -37,6 +37,13 @@ Each cell below gives failed stops, takeovers, and datagrams a message. The tick
 - **A voter did not wait for its own candidate.** Its delay ran from the vote, which leaves no time for a round trip.
 - **Only followers vouched.** After a takeover there is one follower, so the receipt took a sixth hop.
 
+Two more showed later. When both followers' bids crossed, each voted for the other, and the later bid won a round trip
+after the first could have. The one that is first in line now keeps its vote. And after minutes without a stop, the clock
+bound had grown so wide that it lengthened the delay ([clocks.md](clocks.md)).
+
+On real processes with a shared ext4 disk, each of the three late stops that were traced had waited 15 ms or more for
+the followers' syncs. No takeover helps with that.
+
 ## The delay
 
 | `takeover_delay` | stalls | rough | rougher |

@@ -1,0 +1,62 @@
+# A thousand nodes
+
+## The problem
+
+`thousand` passed in the simulator at the first try. As 1,000 processes on 32 cores, at a fiftieth of its rate, it had
+2 of 55 stops on time, sent 23 datagrams a message, and broke the report bound.
+
+Real runs below are single runs on 32-core AMD EPYC virtual machines, with data on tmpfs.
+
+## What grew with the cluster
+
+**Empty envelopes.** Any two processes whose clock samples were old answered each other at every tick
+([clocks.md](clocks.md)). With 100 clients that was four fifths of all datagrams.
+
+**Clock samples.** Each client still asks each node every 2 s. That is 50 datagrams a second for a node, against 10 with
+20 clients, and the one cost left that grows with both. Asking less often would widen the bound.
+
+**Sparse links.** Traffic to any zone shares fewer packets when there are more nodes.
+
+| | 200 nodes | 1,000 nodes | ratio |
+|---|---|---|---|
+| simulated at the full rate, efe894e: datagrams a message | 1.09 | 1.40 | 1.28 |
+| real at 0.5% of the rate, a tick of 20 ms, a59bdb2: datagrams a message | 13.2 | 17.2 | 1.30 |
+| cores per 200 nodes, with clients | 2.71 | 3.91 | 1.44 |
+| largest node, MB | 44 | 53 | 1.20 |
+
+In that pair the 1,000 nodes had every stop on time but failed 6.7% of the rest, and the 200 failed nothing. The
+simulator itself took 1.95 times the CPU a message, with its start; that was not traced.
+
+## What one machine can carry
+
+An idle node wakes 120 times a second, for about 120 µs each, whatever the cluster's size. The profile is flat, since
+every cache is cold. So 1,000 nodes take 14 to 23 cores before any message, and only a longer tick makes room.
+
+| tick | share of the rate | stops on time | others failed | cores | violations |
+|---|---|---|---|---|---|
+| 10 ms | 1% | 56 of 103 | 40% | 28.2 | 15,523 late reports; the host withheld much CPU time |
+| 20 ms | 2% | 306 of 312 | 14% | 29.3 | 157 late reports |
+| 20 ms | 0.5% | 312 of 312 | 6.7% | 19.5 | none |
+| 15 ms | 0.2% | 312 of 312 | 8 of 23,484 | 16.8 | none |
+
+A repeat of the third row, and a run at 4%, did not end in the time allowed. The first start of 1,000 processes on a
+fresh machine was always the slow one.
+
+**Not built: an idle node that sleeps through its ticks.** It would have to wake for every lazy packet. By count, idle
+heartbeats and their answers alone make 40 to 60 of those a second, and 100 clients add 50. Rarer heartbeats would
+lengthen the time for which an idle shard's dead leader goes unnoticed, and any traffic at all brings the ticks back.
+
+## A stop to the whole terminal
+
+`terminal-stop` sends one stop to 6,300 actors. It is on time in the simulator, which charges nothing for the sender's
+work. On real processes none is.
+
+The sender took about 10 ms to make the letters, 12 ms to code them, and over 30 ms to send 1,000 datagrams, since
+waking an idle virtual core costs it about 40 µs. Then it repeated them all, because its first answers were overdue.
+Now a further recipient in a shard costs one byte, not sixty, and a wide stop allows for its own queue. For 1,260 actors
+on 200 nodes, 30 of 48 stops are on time, with a median of 17.6 ms. For 6,300 on 1,000, still none of 17.
+
+A relay in each zone would take most of the sending off the client. To find the most that it could gain here, all 100
+clients stopped their own zones at the same instant, which is a perfect fan-out. Only 106 of 800 zone stops were on
+time, in one run on a shared machine: 32 cores cannot wake 1,000 nodes often enough in 20 ms. So no relay was built. On
+separate machines the sender would be the limit, and that has not been measured.
