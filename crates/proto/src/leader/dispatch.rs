@@ -17,8 +17,6 @@ use crate::{
     stream::{Inbound, MessageId, Status},
 };
 
-/// A turn that is due within this many ticks starts at the next.
-const PATIENT_TICKS: i64 = 4;
 /// A batch of tiny turns stays brief, so that the node can run it on its own thread.
 const BATCH_TURNS_MAX: usize = 256;
 /// The worker rests between batches, so those of patient planning work are long. They stay short for a
@@ -68,14 +66,7 @@ impl Leading<'_> {
         if self.has_worker(Class::Long) {
             self.leader.eager |= self.leader.agenda.open_line(Awaited::LongWorker);
         }
-        let pace = self.host.net.pace;
-        // Fewer, fuller batches cost less, so turns with time to spare sit out a few ticks.
-        let worthwhile = |due: Fast| {
-            due - self.now.fast < pace.tick * PATIENT_TICKS
-                || pace.now - self.leader.batched_at > pace.tick * 3 / 2
-        };
-        let wanted = self.leader.eager
-            || pace.on_tick && self.leader.agenda.first_due(Part::Body).is_some_and(worthwhile);
+        let wanted = self.leader.eager || self.host.net.pace.on_tick;
         self.leader.eager = wanted && self.leader.agenda.first_due(Part::Body).is_some();
         // A stop is back in microseconds, and meanwhile its actors' whole backlog would only be set aside.
         while self.leader.eager
@@ -122,9 +113,7 @@ impl Leading<'_> {
             _ => ((first_due - self.now.fast) / 4).clamp(Span::millis(10), Span::millis(25)),
         };
         self.leader.jobs_started = job;
-        if part == Part::Body {
-            self.leader.batched_at = now;
-        }
+
         if class == Class::Short {
             let (full, workers) = (more && self.is_long_enough(&draft), self.workers(part) as i64);
             self.leader.tempo.start_batch(now, draft.cost, full, workers);

@@ -84,7 +84,7 @@ pub(crate) struct Leader {
     notices: FxHashMap<(u32, Option<u64>), u64>,
     jobs: Vec<Running>,
     jobs_started: u64,
-    batched_at: Instant,
+
     /// When work last came that could not wait for a tick.
     pressed_at: Instant,
     /// Ordinary turns should start without waiting for the tick.
@@ -143,7 +143,7 @@ impl Leader {
             notices: FxHashMap::default(),
             jobs: Vec::new(),
             jobs_started: 0,
-            batched_at: Instant::LONG_AGO,
+
             pressed_at: Instant::LONG_AGO,
             eager: true,
             returned: false,
