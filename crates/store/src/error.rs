@@ -7,7 +7,7 @@ use std::{
 
 use tidegate_proto::{STATE_VERSION, ShardId};
 
-use crate::{BACKLOG_BYTES_MAX, FORMAT_VERSION, Identity};
+use crate::{BACKLOG_BYTES_MAX, FORMAT_VERSION, Identity, identity::OLDEST_STATE_VERSION};
 
 /// Ends a store's run. The write that met it is never acknowledged, nor is any later one.
 #[derive(Debug, thiserror::Error)]
@@ -28,7 +28,7 @@ pub enum OpenError {
     Foreign { directory: PathBuf, found: Identity, wanted: Identity },
     #[error(
         "{} has disk format {format} and state version {state}, but this build reads only format \
-         {FORMAT_VERSION} and version {STATE_VERSION}",
+         {FORMAT_VERSION} and versions {OLDEST_STATE_VERSION} to {STATE_VERSION}",
         directory.display()
     )]
     Version { directory: PathBuf, format: u32, state: u32 },

@@ -9,6 +9,8 @@ use crate::{DiskError, OpenError, disk::Directory, store::POOLS};
 
 /// Version of the files and their framing. [`STATE_VERSION`] covers what entries and snapshots hold.
 pub const FORMAT_VERSION: u32 = 1;
+/// Later versions have only appended to what this one could write, so its data needs no conversion.
+pub(crate) const OLDEST_STATE_VERSION: u32 = 1;
 pub(crate) const FILE: &str = "identity.toml";
 
 /// A store opens only for the identity that created it.
@@ -42,13 +44,17 @@ pub(crate) fn claim(directory: &Directory, path: &Path, wanted: &Identity) -> Re
         return if has_data { Err(unidentified()) } else { Ok(write(directory, wanted)?) };
     };
     let versions: Versions = toml::from_slice(&bytes).map_err(|_| unidentified())?;
-    if versions != VERSIONS {
-        let Versions { format, state } = versions;
+    let Versions { format, state } = versions;
+    if format != VERSIONS.format || !(OLDEST_STATE_VERSION..=VERSIONS.state).contains(&state) {
         return Err(OpenError::Version { directory: path.into(), format, state });
     }
     let found: Identity = toml::from_slice(&bytes).map_err(|_| unidentified())?;
     if found != *wanted {
         return Err(OpenError::Foreign { directory: path.into(), found, wanted: wanted.clone() });
+    }
+    if versions != VERSIONS {
+        // Before anything new is written, so that an older program refuses what it would misread.
+        return Ok(write(directory, wanted)?);
     }
     // A run that was killed just after it wrote the file may not have synced its name.
     Ok(directory.sync()?)

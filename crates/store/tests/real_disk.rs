@@ -299,3 +299,22 @@ fn with_write_through_a_write_leaves_the_process_before_its_sync() {
     });
     assert!(reached_the_kernel);
 }
+
+#[test]
+fn a_directory_of_an_earlier_state_version_opens_and_is_marked_as_this_one() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (path, file) = (scratch.path(), scratch.path().join("identity.toml"));
+    let mut node = Node::open(path, None);
+    node.append(YARD, 1);
+    node.close();
+    let current = fs::read_to_string(&file).unwrap();
+    let earlier = current.replace(&format!("state = {}", tidegate_proto::STATE_VERSION), "state = 1");
+    assert_ne!(earlier, current);
+    fs::write(&file, &earlier).unwrap();
+
+    assert!(matches!(refusal(path, &identity("port", "b")), OpenError::Foreign { .. }));
+    assert_eq!(fs::read_to_string(&file).unwrap(), earlier);
+    let node = Node::open(path, None);
+    assert_eq!(fs::read_to_string(&file).unwrap(), current);
+    assert_eq!(node.found[0].entries, [entry(1)]);
+}

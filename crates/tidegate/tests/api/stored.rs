@@ -4,6 +4,7 @@
 
 use std::{
     fs::{self, File},
+    ops::Range,
     path::{Path, PathBuf},
 };
 
@@ -12,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use tidegate::{Client, ClusterFile, Deployment, Grant, NodeHandle, NodeId, NodeKeys, prelude::*};
 
 const ENTRIES: &str = "[[actors]]\ntype = 'ledger'\ncount = 1\nequipment = true\n";
+/// Since 0.2.0, these are permitted in one burst, which the log holds in a packed form.
+const BURST: Range<u32> = 100..132;
 const RULES: &str = r#"
 [[synchronizer]]
 name = "stored"
@@ -216,6 +219,9 @@ fn write_this_versions_directory() {
         cluster.deliver(&Line { padding: " ".repeat(100_000), ..line("") });
     }
     cluster.deliver(&Permit { token: 4 });
+    let permit = |token| cluster.client.send(cluster.ledger, &Permit { token }, Terms::bulk(secs(30)));
+    let burst: Vec<_> = BURST.map(permit).collect();
+    assert!(burst.into_iter().all(|sent| sent.unwrap().blocking_outcome().is_delivered()));
     cluster.deliver(&Spend { token: 2 });
     cluster.deliver(&Postpone);
     cluster.deliver(&line("in the log"));
@@ -246,6 +252,9 @@ fn expect_whole(archive: &Path) {
     assert_eq!(contents.halts, 1);
 
     [3, 4].into_iter().for_each(|token| cluster.deliver(&Spend { token }));
+    if !archive.ends_with("0.1.0.tar.gz") {
+        BURST.for_each(|token| cluster.deliver(&Spend { token }));
+    }
     [1, 2].into_iter().for_each(|token| cluster.expect_withheld(&Spend { token }));
     cluster.expect_withheld(&Drive);
     cluster.deliver(&Resume);
@@ -256,5 +265,5 @@ fn expect_whole(archive: &Path) {
 fn the_directories_of_every_release_open_whole() {
     let archives: Vec<_> = fs::read_dir(archives()).unwrap().map(|file| file.unwrap().path()).collect();
     assert!(!archives.is_empty());
-    archives.iter().for_each(|archive| expect_whole(archive));
+    std::thread::scope(|scope| archives.iter().for_each(|archive| _ = scope.spawn(|| expect_whole(archive))));
 }
