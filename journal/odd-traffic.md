@@ -3,8 +3,8 @@
 ## The problem
 
 Every decision had been measured on the peak's mix. So we wrote [scenarios](../docs/overload.md#scenarios-to-try) for other
-traffic, on 12 nodes, and ran them in the simulator and as processes. We expected broken promises and found none in those
-files. The faults were wasted time, and refusals where there was room.
+traffic, on 12 nodes, and ran them in the simulator and as processes. Only the two heaviest broke a promise, with
+late reports. The other faults were wasted time, and refusals where there was room.
 
 ## Found and changed
 
@@ -29,9 +29,11 @@ Lines gained nothing that these runs show. They stay because the work that they 
 
 ## Still there
 
-- Large payloads pass through the node's own thread, where copying and encryption fill it. 60 messages of 1 MB a second for one
-  equipment shard, beside about 200 MB a second elsewhere, lost a third of them and about 1% of control messages. Stops failed in
-  three of four runs, and one, on a busy machine, had five late reports. That was before pages were freed on another thread.
+- Large payloads pass through the node's own thread, where copying and encryption fill it. At c35b4c8 `heavy-payloads` lost 2 of
+  422 stops, 5% of small control messages, and two thirds of the megabytes meant for one equipment shard. An earlier run on a
+  busy machine lost 20 stops and had five late reports.
+- `huge-bursts` is refused although its workers have room: 8% and 51% of bursts of 20,000 in two runs, and about 40% of bursts
+  of 100,000. It lost 0 and 3 stops. At eeb65a9 those figures were 65%, 79% and 19 stops, with a late report.
 - A client that sends bursts of 10,000 messages loses a few of its own stops: 2 to 4 of 422 in `bursts`.
 - A message for an actor that is in a handler of 60 ms, or waits for a group's verdict, fails if its deadline is shorter.
 - `hot-actors` loses one or two of 131 valid lifts. The cause was not traced.
