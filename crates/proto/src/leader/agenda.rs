@@ -28,9 +28,18 @@ const DEADLINES_SLICE: usize = 1024;
 
 #[derive(Clone, Debug)]
 pub(super) enum Work {
-    Message { id: MessageId, inbound: Arc<Inbound> },
-    Timer { key: u64 },
-    Notice { seq: u64 },
+    Message {
+        id: MessageId,
+        inbound: Arc<Inbound>,
+    },
+    Timer {
+        key: u64,
+    },
+    /// `logged` is when it reached the mailbox, or this leader.
+    Notice {
+        seq: u64,
+        logged: Fast,
+    },
     Start,
 }
 

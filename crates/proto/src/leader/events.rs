@@ -218,7 +218,7 @@ impl Leading<'_> {
 
     /// Schedules this notice, or with none the actor's first turn.
     fn schedule_soon(&mut self, slot: u32, notice: Option<u64>) {
-        let work = notice.map_or(Work::Start, |seq| Work::Notice { seq });
+        let work = notice.map_or(Work::Start, |seq| Work::Notice { seq, logged: self.now.fast });
         let (number, cost) = (self.leader.agenda.internal_number(), self.plan(slot, Costs::OTHER).1);
         // Most of the bound on such a report has gone already, so it does not queue behind what is overdue.
         let is_last_resort = notice

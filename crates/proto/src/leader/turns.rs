@@ -80,6 +80,7 @@ impl Leading<'_> {
             return self.forgive(&batch);
         };
         let job = self.leader.jobs.remove(at);
+
         self.host.net.strain.observe_turns(batch.turns.len());
         batch.turns.sort_by_cached_key(|turn| turn.seat as u32);
         let (mut changes, mut unit) = (Changes::default(), Unit::default());
@@ -158,7 +159,7 @@ impl Leading<'_> {
         match item.work {
             Work::Message { .. } => None,
             Work::Timer { key } => Some(Op::Timer { slot: item.slot, key, timer: None }),
-            Work::Notice { seq } => Some(Op::Told { slot: item.slot, seq }),
+            Work::Notice { seq, .. } => Some(Op::Told { slot: item.slot, seq }),
             Work::Start => Some(Op::Started { slot: item.slot }),
         }
     }

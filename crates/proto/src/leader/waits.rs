@@ -8,8 +8,7 @@
 use super::{
     Leading,
     admission::VERDICT_WAIT,
-    agenda::{Item, Queue},
-    events::NOTICE_WITHIN,
+    agenda::{Item, Queue, Work},
 };
 use crate::{
     Fast, Reason, Span,
@@ -63,8 +62,10 @@ impl Leading<'_> {
     pub(super) fn note_held(&mut self, slot: u32, since: Fast) {
         let reports = self.leader.agenda.backwards(Queue::Notices { slot }).map(|(number, _)| number);
         for number in reports.collect::<Vec<_>>() {
-            if let Some(item) = self.leader.agenda.get_mut(number) {
-                item.held += (self.now.fast - since.max(item.due - NOTICE_WITHIN)).max(Span::ZERO);
+            if let Some(item) = self.leader.agenda.get_mut(number)
+                && let Work::Notice { logged, .. } = item.work
+            {
+                item.held += (self.now.fast - since.max(logged)).max(Span::ZERO);
             }
         }
     }

@@ -186,6 +186,7 @@ impl Leading<'_> {
 
     fn write_off(&mut self, job: &Running) {
         job.cancelled.store(true, Ordering::Relaxed);
+
         self.host.counters.abandoned_jobs += 1;
         if let ([item], [slot]) = (&job.items[..], &job.slots[..]) {
             self.occupancy(*slot).hung.push((job.number, job.part()));

@@ -115,6 +115,7 @@ impl Net {
         self.set_now(now);
         if self.next_tick <= now {
             self.pace.on_tick = true;
+
             self.strain.observe_tick(now - self.next_tick, self.pace.tick);
             self.pace.strained = self.strain.is_high(self.pace.tick);
             let share = if self.pace.strained { 4 } else { 1 };

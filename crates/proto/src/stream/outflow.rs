@@ -227,6 +227,7 @@ impl Outflow {
                 next = next.min(expired + settings.give_up_after());
             } else {
                 flight.told = Told::Unconfirmed;
+
                 tell(seq, flight, &Status::Unconfirmed { last: false });
             }
         }
