@@ -59,6 +59,11 @@ networks. 4 ms stays: it is the middle of the range that loses next to nothing. 
 would cost stops. They hardly do: on the rougher network twenty times as many cost none. There five hops and the delay
 average 19 ms, and no setting helps.
 
+A node whose ticks run late adds to every timeout, and added to this one too. With 200 processes at the peak, healthy
+followers were seen to hold a stop for 18 to 34 ms without a bid. That addition now ends at a quarter of the stop's
+deadline. In `peak` for 17 s, with 200 stops a second and three nodes down for 10 s, 38 of 3,472 stops failed at c6bd208
+and 6 with the limit, in one run each. It cost 241 takeovers for 164, and 41% of bulk messages were on time for 66%.
+
 ## The paths
 
 35def8d chooses these by environment variables, and the next commit reverts it. A repeat always goes to all three.

@@ -33,6 +33,8 @@ struct Watch {
     /// When the present leader's chance began.
     since: Instant,
     expires: Instant,
+    /// The longest delay after which a takeover still has time to save it.
+    affords: Span,
     forwarded: bool,
     vouched: bool,
     /// In any term.
@@ -193,6 +195,7 @@ impl Shard {
         let Some(last) = submit.items.iter().map(|item| item.message.expires()).max() else { return };
         // A recipient that was stopped just in time still owes its sender a receipt.
         let expires = now + (last - theirs.fast).clamp(Span::ZERO, Span::secs(1)) + host.net.pace.tick;
+        let affords = submit.items.iter().map(|item| item.message.deadline).min().unwrap_or_default() / 4;
         if self.vigil.watches.len() == WATCHES_MAX {
             let ordinary =
                 self.vigil.watches.iter().position(|it| !host.is_safety(it.submit.stream.at_receiver()));
@@ -206,6 +209,7 @@ impl Shard {
             submit,
             since: now,
             expires,
+            affords,
             forwarded,
             vouched: false,
             first_vouched: None,
@@ -329,7 +333,9 @@ impl Shard {
             watch.first_vouched.get_or_insert(now);
             self.answer(host, &watch.submit, range.clone(), Some(synced));
         }
-        let delay = self.vigil.backed_off(self.takeover_delay(host));
+        // A node that is short of processor time waits longer, but never so long that the stop is lost.
+        let delay = self.takeover_delay(host).min(self.least_delay(host).max(watch.affords));
+        let delay = self.vigil.backed_off(delay);
         let (forward_at, bid_at) = match headway {
             Headway::Unseen => (watch.since + delay / 2, watch.since + delay),
             // Any two vouchers suffice, so the sender is probably content.
@@ -434,7 +440,12 @@ impl Shard {
     }
 
     fn takeover_delay(&self, host: &Host) -> Span {
-        host.net.cluster.settings.takeover_delay.max(self.round_trip(host) * 3 / 2)
+        self.least_delay(host).max(self.round_trip(host) * 3 / 2)
+    }
+
+    /// What the network alone calls for.
+    fn least_delay(&self, host: &Host) -> Span {
+        host.net.cluster.settings.takeover_delay.max((self.round_trip(host) - host.net.lag()) * 3 / 2)
     }
 
     /// To the nearer of the other two: a slow link to one of them is a reason to act, not to wait.

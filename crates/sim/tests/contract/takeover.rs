@@ -203,6 +203,20 @@ fn a_kill_after_minutes_without_a_stop_loses_none() {
 }
 
 #[test]
+fn followers_that_keep_waking_late_still_take_over_in_time() {
+    in_lab(|lab| {
+        for _ in 0..20 {
+            [1, 2].into_iter().for_each(|n| lab.pause(node(n)));
+            lab.run_for(ms(18));
+            [1, 2].into_iter().for_each(|n| lab.resume(node(n)));
+            lab.run_for(ms(1));
+        }
+        lab.kill(node(0));
+        lab.keep_stopping(0, ms(50));
+    });
+}
+
+#[test]
 fn the_leader_and_one_follower_confirm_a_stop_in_three_hops() {
     let network = Conditions { delay: ms(2), ..Conditions::PERFECT };
     Lab::new(1, |setup| setup.network = network).run(|lab| {
