@@ -138,12 +138,7 @@ impl Writer {
         let (desk, requests, slowness) = (Mutex::new(Some(desk)), Mutex::default(), SLOWNESS_MAX.into());
         let pool = Arc::new(Pool { desk, requests, slowness, inputs, reporter });
         let own = pool.clone();
-        threads.push(spawn(format!("log-{name}"), move || {
-            if let Err(error) = own.run(received) {
-                own.reporter.fail(error);
-            }
-            own.desk.lock().take();
-        }));
+        threads.push(spawn(format!("log-{name}"), move || own.run(received)));
         Self { pool, threads }
     }
 
@@ -167,29 +162,41 @@ impl Drop for Writer {
 }
 
 impl Pool {
-    fn run(&self, inputs: Receiver<Input>) -> Result<(), DiskError> {
+    fn run(&self, inputs: Receiver<Input>) {
         let (mut stopping, mut awaited) = (false, None);
         loop {
             let mut locked = self.desk.lock();
             let desk = locked.as_mut().expect("only this thread ends the log");
-            for input in awaited.into_iter().chain(inputs.try_iter()) {
-                match input {
-                    Input::Requests => {}
-                    Input::Done(done) => self.reporter.acknowledge(desk.log.handle_done(done?)),
-                    Input::Stop => stopping = true,
-                }
+            // Under the lock, or a caller could sync a later write, and so acknowledge the one that failed.
+            if let Err(error) = self.step(desk, awaited.into_iter().chain(inputs.try_iter()), &mut stopping) {
+                self.reporter.fail(error);
             }
-            if self.reporter.has_failed() {
-                return Ok(());
-            }
-            self.reporter.acknowledge(self.commit(desk)?);
-            if stopping && desk.log.is_settled() {
-                return Ok(());
+            if self.reporter.has_failed() || stopping && desk.log.is_settled() {
+                return *locked = None;
             }
             let is_ready = desk.log.is_ready();
             drop(locked);
             awaited = if is_ready { None } else { inputs.recv().ok() };
         }
+    }
+
+    fn step(
+        &self,
+        desk: &mut Desk,
+        inputs: impl Iterator<Item = Input>,
+        stopping: &mut bool,
+    ) -> Result<(), DiskError> {
+        for input in inputs {
+            match input {
+                Input::Requests => {}
+                Input::Done(done) => self.reporter.acknowledge(desk.log.handle_done(done?)),
+                Input::Stop => *stopping = true,
+            }
+        }
+        if !self.reporter.has_failed() {
+            self.reporter.acknowledge(self.commit(desk)?);
+        }
+        Ok(())
     }
 
     /// Writes and syncs one frame, and starts the chores that follow from it.
@@ -215,4 +222,34 @@ impl Pool {
 
 fn spawn(name: String, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
     thread::Builder::new().name(name).spawn(work).expect("the system can start a thread")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{OnceLock, Weak};
+
+    use tidegate_proto::{Lane, Write};
+
+    use super::*;
+    use crate::tests::{SEGMENT_BYTES, SimulatedDisk, directory, entry, open};
+
+    #[test]
+    fn no_caller_can_write_between_a_failed_write_and_its_report() {
+        let (disk, (failures, failed)) = (SimulatedDisk::default(), mpsc::channel());
+        let pool = Arc::new(OnceLock::<Weak<Pool>>::new());
+        let watched = pool.clone();
+        let report = move |event| {
+            if let Event::Failed(_) = event {
+                failures.send(watched.wait().upgrade().unwrap().desk.is_locked()).unwrap();
+            }
+        };
+        let (log, ..) = open(&disk, SEGMENT_BYTES).unwrap();
+        let writer = Writer::start("test", log, &directory(&disk), Reporter::new(Box::new(report)).into());
+        pool.set(Arc::downgrade(&writer.pool)).unwrap();
+        disk.fail_after(Some(0));
+        let write =
+            Request::Write { number: 1, lane: Lane::Prompt, write: Write::Entry(entry(1, 1, vec![])) };
+        writer.submit(&mut vec![(ShardId(0), write)], 0);
+        assert_eq!(failed.recv_timeout(Duration::from_secs(30)), Ok(true));
+    }
 }

@@ -15,16 +15,16 @@ use crate::{
     log::Log,
     recovery::{self, Damage},
 };
-use simulated_disk::SimulatedDisk;
+pub(crate) use simulated_disk::SimulatedDisk;
 
 /// Small, so that short runs recycle many.
-const SEGMENT_BYTES: usize = 8 * BLOCK;
+pub(crate) const SEGMENT_BYTES: usize = 8 * BLOCK;
 
-fn directory(disk: &SimulatedDisk) -> Directory {
+pub(crate) fn directory(disk: &SimulatedDisk) -> Directory {
     Directory::new(Arc::new(disk.clone()), "pool".into())
 }
 
-fn open(
+pub(crate) fn open(
     disk: &SimulatedDisk,
     segment_bytes: usize,
 ) -> Result<(Log, Vec<StoredShard>, Vec<Damage>), DiskError> {
@@ -34,6 +34,6 @@ fn open(
     Ok((log, shards, found.damage))
 }
 
-fn entry(term: u64, index: u64, bytes: Vec<u8>) -> Entry {
+pub(crate) fn entry(term: u64, index: u64, bytes: Vec<u8>) -> Entry {
     Entry { position: Position { term: Term(term), index }, bytes: bytes.into() }
 }

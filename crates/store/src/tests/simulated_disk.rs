@@ -15,7 +15,7 @@ use crate::disk::{BLOCK, Disk, DiskFile, Mode};
 const SECTOR: usize = 512;
 
 #[derive(Clone, Default)]
-pub(super) struct SimulatedDisk(Arc<Mutex<State>>);
+pub(crate) struct SimulatedDisk(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
@@ -66,7 +66,7 @@ fn name(path: &Path) -> String {
 
 impl SimulatedDisk {
     /// After this many more calls every call fails, as if the process had died.
-    pub(super) fn fail_after(&self, calls: Option<usize>) {
+    pub(crate) fn fail_after(&self, calls: Option<usize>) {
         self.state().calls_left = calls;
     }
 
