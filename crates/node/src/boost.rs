@@ -2,6 +2,8 @@
 //!
 //! A thread that is queueing for a core cannot raise its own priority, so a second one, which does nothing
 //! else, watches the safety socket. This needs `CAP_SYS_NICE`; without it, nothing changes.
+//!
+//! The raised thread may be spinning in a handler. So its standby is raised above it, and the watcher above both.
 
 use std::{
     os::fd::{AsFd, OwnedFd},
@@ -18,22 +20,29 @@ use rustix::{
     process::{Pid, setpriority_process},
     thread::gettid,
 };
+use tidegate_proto::Span;
 
 use crate::{
     Error,
+    clock::timespec,
     sys::{Rank, RealTime, spawn},
 };
 
 const NICENESS: i32 = -15;
+/// Real-time priorities.
+const IO_THREAD: u32 = 1;
+const STANDBY: u32 = 2;
+const WATCHER: u32 = 3;
 /// About as long as a stop takes.
-const LASTS: Duration = Duration::from_millis(6);
-/// After this many in a row, other threads get a moment. The raised one may be spinning in a handler.
+const LASTS: Span = Span::millis(6);
+/// After this many in a row, other threads get a moment.
 const IN_A_ROW_MAX: u32 = 8;
 const BREAK: Duration = Duration::from_millis(1);
 
 struct Shared {
     /// The I/O thread, which changes when a job holds it up.
     thread: AtomicI32,
+    standby: AtomicI32,
     seen: AtomicBool,
     raised: AtomicBool,
     closed: AtomicBool,
@@ -49,8 +58,8 @@ pub(crate) struct Boost {
 impl Boost {
     pub(crate) fn start(safety: Arc<OwnedFd>) -> Result<Self, Error> {
         let bell = eventfd(0, EventfdFlags::CLOEXEC).map_err(Error::system("create an event"))?;
-        let (thread, seen, raised, closed) = Default::default();
-        let shared = Arc::new(Shared { thread, seen, raised, closed, bell });
+        let (thread, standby, seen, raised, closed) = Default::default();
+        let shared = Arc::new(Shared { thread, standby, seen, raised, closed, bell });
         let watched = shared.clone();
         let watcher = spawn("tidegate-boost", Rank::Urgent, move || watched.watch(safety))?;
         Ok(Self { shared, watcher: Some(watcher) })
@@ -59,6 +68,15 @@ impl Boost {
     /// The calling thread is the I/O thread from now on.
     pub(crate) fn follow_this_thread(&self) {
         self.shared.thread.store(gettid().as_raw_pid(), Relaxed);
+        if self.shared.raised.load(Relaxed) {
+            self.shared.ring();
+        }
+    }
+
+    /// For the I/O thread's standby to call as it starts.
+    pub(crate) fn enlist_standby(&self) -> impl FnOnce() + Send + use<> {
+        let shared = self.shared.clone();
+        move || shared.standby.store(gettid().as_raw_pid(), Relaxed)
     }
 
     /// The I/O thread has read or written safety traffic, perhaps before the watcher saw it.
@@ -84,37 +102,48 @@ impl Shared {
         let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
     }
 
+    fn hush(&self, bell: &PollFd<'_>) {
+        if !bell.revents().is_empty() {
+            let _ = rustix::io::read(&self.bell, &mut [0; 8]);
+        }
+    }
+
     fn watch(&self, socket: impl AsFd) {
-        // Above the thread that it raises, so that it can always lower that again.
-        let Ok(_own) = RealTime::raise(gettid(), 2).inspect_err(|error| note_refusal(error)) else {
+        let Ok(_own) = RealTime::raise(gettid(), WATCHER).inspect_err(|error| note_refusal(error)) else {
             return self.raised.store(true, Relaxed);
         };
         while !self.closed.load(Relaxed) {
             let mut watched = [PollFd::new(&socket, PollFlags::IN), PollFd::new(&self.bell, PollFlags::IN)];
             let _ = poll(&mut watched, None);
-            if !watched[1].revents().is_empty() {
-                let _ = rustix::io::read(&self.bell, &mut [0; 8]);
-            }
+            self.hush(&watched[1]);
             self.raised.store(true, Relaxed);
-            let thread = self.thread.load(Relaxed);
-            let raised = Pid::from_raw(thread).map(|thread| RealTime::raise(thread, 1));
-            // Stops that follow each other closely keep it raised, as long as it is the I/O thread.
-            let mut periods = 0;
-            while periods < IN_A_ROW_MAX && self.thread.load(Relaxed) == thread && !self.closed.load(Relaxed)
-            {
-                thread::sleep(LASTS);
-                if !self.seen.swap(false, Relaxed) {
-                    break;
-                }
-                periods += 1;
-            }
-            drop(raised);
+            let periods = self.hold_raised();
             if periods == 0 || periods == IN_A_ROW_MAX {
                 thread::sleep(BREAK);
             }
             self.raised.store(false, Relaxed);
             self.seen.store(false, Relaxed);
         }
+    }
+
+    /// Stops that follow each other closely keep the thread raised, as long as it is the I/O thread. Gives the
+    /// number of periods in which it saw one.
+    fn hold_raised(&self) -> u32 {
+        let raise = |thread, priority| Pid::from_raw(thread).map(|thread| RealTime::raise(thread, priority));
+        let (thread, standby) = (self.thread.load(Relaxed), self.standby.load(Relaxed));
+        // A standby that has just taken over has no successor yet.
+        let _raised = (raise(thread, IO_THREAD), (standby != thread).then(|| raise(standby, STANDBY)));
+        let mut periods = 0;
+        while periods < IN_A_ROW_MAX && self.thread.load(Relaxed) == thread && !self.closed.load(Relaxed) {
+            let mut bell = [PollFd::new(&self.bell, PollFlags::IN)];
+            let _ = poll(&mut bell, Some(&timespec(LASTS)));
+            self.hush(&bell[0]);
+            if !self.seen.swap(false, Relaxed) {
+                break;
+            }
+            periods += 1;
+        }
+        periods
     }
 }
 
@@ -126,5 +155,38 @@ pub(crate) fn raise_this_thread() {
 
 fn note_refusal(error: impl std::fmt::Display) {
     static NOTE: Once = Once::new();
-    NOTE.call_once(|| tracing::info!("without CAP_SYS_NICE, stops queue for a core like all else: {error}"));
+    NOTE.call_once(|| tracing::info!("no right to raise threads, so stops queue for a core: {error}"));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{net::UdpSocket, time::Instant};
+
+    use super::*;
+    use crate::sys::real_time_priority;
+
+    #[test]
+    fn the_standby_goes_ahead_of_a_raised_thread_and_takes_its_place() {
+        if RealTime::raise(gettid(), WATCHER).is_err() {
+            return eprintln!("no thread may be raised here");
+        }
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.send_to(b"an unread stop", socket.local_addr().unwrap()).unwrap();
+        let (boost, stuck) = (&Boost::start(Arc::new(socket.into())).unwrap(), gettid());
+        boost.follow_this_thread();
+        let standby = move || {
+            let expect = |priorities| {
+                let began = Instant::now();
+                while [stuck, gettid()].map(real_time_priority) != priorities {
+                    assert!(began.elapsed() < Duration::from_secs(30), "never {priorities:?}");
+                    thread::sleep(Duration::from_micros(300));
+                }
+            };
+            boost.enlist_standby()();
+            expect([IO_THREAD, STANDBY]);
+            boost.follow_this_thread();
+            expect([0, IO_THREAD]);
+        };
+        thread::scope(|scope| _ = scope.spawn(standby));
+    }
 }

@@ -158,7 +158,7 @@ impl Engine {
             Arc::new(Runner { clock: wire.clock.clone(), inbox, overruns: Overruns::default() }),
             Outcome::default(),
         );
-        let standby = Standby::start(wire.safety_socket(), Self::take_over)?;
+        let standby = Self::standby_for(&wire)?;
         let engine = Box::new(Self {
             id,
             node,
@@ -185,9 +185,13 @@ impl Engine {
         Ok(outcome)
     }
 
+    fn standby_for(wire: &Wire) -> Result<Standby<Box<Self>>, Error> {
+        Standby::start(wire.safety_socket(), wire.boost.enlist_standby(), Self::take_over)
+    }
+
     fn take_over(mut self: Box<Self>) {
         self.jobs.overtaken += 1;
-        match Standby::start(self.wire.safety_socket(), Self::take_over) {
+        match Self::standby_for(&self.wire) {
             Ok(standby) => self.standby = standby,
             Err(error) => return self.ending.result = Err(error),
         }

@@ -51,12 +51,17 @@ enum Slot<S> {
 
 impl<S: Send + 'static> Standby<S> {
     /// A standby takes over at most once, by calling `take_over`. The state then needs a new one.
-    pub(crate) fn start(safety_socket: Weak<OwnedFd>, take_over: fn(S)) -> Result<Self, Error> {
+    pub(crate) fn start(
+        safety_socket: Weak<OwnedFd>,
+        enlist: impl FnOnce() + Send + 'static,
+        take_over: fn(S),
+    ) -> Result<Self, Error> {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC);
         let timer = timer.map_err(Error::system("create a timer"))?;
         let shared = Arc::new(Shared { slot: Mutex::new(Slot::Empty), timer });
         let watched = shared.clone();
         spawn("tidegate-io", Rank::Urgent, move || {
+            enlist();
             watched.watch(safety_socket).into_iter().for_each(take_over)
         })?;
         Ok(Self { post: Post(shared), is_armed: false })
@@ -134,7 +139,7 @@ mod tests {
     #[test]
     fn the_standby_takes_the_state_from_a_job_that_does_not_return() {
         let mut standby =
-            Standby::start(Weak::new(), |state: mpsc::Sender<()>| state.send(()).unwrap()).unwrap();
+            Standby::start(Weak::new(), || (), |state: mpsc::Sender<()>| state.send(()).unwrap()).unwrap();
         let (state, taken_over) = mpsc::channel();
         let hang = || taken_over.recv_timeout(Duration::from_secs(30));
         let (result, state) = standby.arm().lend(state, hang);

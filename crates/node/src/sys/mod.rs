@@ -6,5 +6,7 @@ mod priority;
 mod socket;
 
 pub(crate) use heap::warm_heap;
+#[cfg(test)]
+pub(crate) use priority::real_time_priority;
 pub(crate) use priority::{Rank, RealTime, spawn};
 pub(crate) use socket::{Inbound, Socket};

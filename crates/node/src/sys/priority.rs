@@ -9,6 +9,8 @@ use crate::Error;
 /// Since Linux 6.12, a thread that wakes with a shorter slice preempts one with a longer slice.
 const URGENT_SLICE_NANOSECONDS: u64 = 300_000;
 const BACKGROUND_NICENESS: i32 = 5;
+/// `RLIMIT_RTPRIO` lets a thread be raised, but only `CAP_SYS_NICE` clears this flag. So lowering keeps it.
+const RESET_ON_FORK: i32 = libc::SCHED_FLAG_RESET_ON_FORK;
 
 /// Neither needs a privilege.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,7 +37,9 @@ impl Rank {
             Self::Urgent => {
                 (libc::SCHED_OTHER, libc::SCHED_FLAG_KEEP_POLICY, niceness, URGENT_SLICE_NANOSECONDS)
             }
-            Self::Background => (libc::SCHED_BATCH, 0, (niceness + BACKGROUND_NICENESS).min(19), 0),
+            Self::Background => {
+                (libc::SCHED_BATCH, RESET_ON_FORK, (niceness + BACKGROUND_NICENESS).min(19), 0)
+            }
         };
         let (sched_policy, sched_flags) = (policy as u32, flags as u64);
         set(
@@ -58,10 +62,10 @@ pub(crate) struct RealTime {
 }
 
 impl RealTime {
-    /// Needs `CAP_SYS_NICE`.
+    /// Needs `CAP_SYS_NICE` or an `RLIMIT_RTPRIO`.
     pub(crate) fn raise(thread: Pid, priority: u32) -> io::Result<Self> {
         let before = get(thread)?;
-        let (sched_policy, sched_flags) = (libc::SCHED_FIFO as u32, libc::SCHED_FLAG_RESET_ON_FORK as u64);
+        let (sched_policy, sched_flags) = (libc::SCHED_FIFO as u32, RESET_ON_FORK as u64);
         let sched_priority = before.sched_priority + priority;
         set(thread, libc::sched_attr { sched_policy, sched_flags, sched_priority, ..BLANK })?;
         Ok(Self { thread, before })
@@ -71,10 +75,19 @@ impl RealTime {
 impl Drop for RealTime {
     fn drop(&mut self) {
         // One that has ended, or was sent to the background meanwhile, stays so.
-        if get(self.thread).is_ok_and(|now| now.sched_policy == libc::SCHED_FIFO as u32) {
-            let _ = set(self.thread, self.before);
+        if get(self.thread).is_ok_and(|now| now.sched_policy == libc::SCHED_FIFO as u32)
+            && let Ok(sched_nice) = getpriority_process(Some(self.thread))
+        {
+            let sched_flags = self.before.sched_flags | RESET_ON_FORK as u64;
+            let _ = set(self.thread, libc::sched_attr { sched_nice, sched_flags, ..self.before });
         }
     }
+}
+
+/// Zero for an ordinary thread.
+#[cfg(test)]
+pub(crate) fn real_time_priority(thread: Pid) -> u32 {
+    get(thread).unwrap().sched_priority
 }
 
 const BLANK: libc::sched_attr = libc::sched_attr {
@@ -117,4 +130,39 @@ pub(crate) fn spawn(
         body();
     };
     thread::Builder::new().name(name.into()).spawn(ranked).map_err(Error::system("start a thread"))
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::{
+        process::setpriority_process,
+        thread::{CapabilitySet, capabilities, gettid, set_capabilities},
+    };
+
+    use super::*;
+
+    /// Gives the policy and niceness that `lower` leaves, or `None` where no thread may be raised at all.
+    fn lowered_without_privilege(lower: fn(RealTime)) -> Option<(i32, i32)> {
+        let test = move || {
+            let raised = RealTime::raise(gettid(), 1).ok()?;
+            let mut sets = capabilities(None).unwrap();
+            sets.effective.remove(CapabilitySet::SYS_NICE);
+            set_capabilities(None, sets).unwrap();
+            lower(raised);
+            get(gettid()).ok().map(|now| (now.sched_policy as i32, now.sched_nice))
+        };
+        thread::spawn(test).join().unwrap()
+    }
+
+    #[test]
+    fn a_raised_thread_comes_down_without_a_privilege_and_keeps_its_latest_niceness() {
+        let lowered = lowered_without_privilege(|_raised| setpriority_process(Some(gettid()), 19).unwrap());
+        assert!(lowered.is_none_or(|it| it == (libc::SCHED_OTHER, 19)), "{lowered:?}");
+    }
+
+    #[test]
+    fn a_raised_thread_that_is_sent_to_the_background_stays_there() {
+        let lowered = lowered_without_privilege(|_raised| Rank::Background.apply(gettid()));
+        assert!(lowered.is_none_or(|(policy, _)| policy == libc::SCHED_BATCH), "{lowered:?}");
+    }
 }
