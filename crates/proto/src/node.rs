@@ -39,6 +39,17 @@ enum Stage {
     Over,
 }
 
+impl Stage {
+    /// When it gives up waiting.
+    fn ends(self) -> Instant {
+        match self {
+            Self::Turns { began } => began + STAGE_PATIENCE,
+            Self::Writes { until } => until,
+            Self::Over => Instant::NEVER,
+        }
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
     #[error("the stored data of shard {} cannot be read: {why}", shard.0)]
@@ -170,6 +181,8 @@ impl Node {
     pub fn advance(&mut self, now: Instant) {
         self.host.net.begin_step(now);
         let (now, begins) = (self.host.net.now(), self.host.net.pace.on_tick);
+        // A tick that finds the last one waiting waits for nothing, or short ticks might never get to send.
+        let is_behind = begins && self.stage.ends() != Instant::NEVER;
         if begins {
             self.stage = Stage::Turns { began: now };
             if let Some(node) = self.untold.next().map(NodeId).filter(|&node| node != self.host.id) {
@@ -182,7 +195,7 @@ impl Node {
             self.host.net.shorten_tick();
         }
 
-        let seals = matches!(self.stage, Stage::Turns { began } if self.has_run_turns(began));
+        let seals = is_behind || matches!(self.stage, Stage::Turns { began } if self.has_run_turns(began));
         self.host.net.pace.on_tick = seals;
         self.shards.iter_mut().for_each(|shard| shard.flush(&mut self.host));
         self.hold_writes();
@@ -195,7 +208,7 @@ impl Node {
         }
 
         let synced = self.writes.are_synced();
-        let sends = matches!(self.stage, Stage::Writes { until } if synced || until <= now);
+        let sends = is_behind || matches!(self.stage, Stage::Writes { until } if synced || until <= now);
         if sends {
             self.stage = if synced { Stage::Over } else { Stage::Writes { until: Instant::NEVER } };
         }
@@ -236,15 +249,10 @@ impl Node {
         if net.has_to_self() {
             return net.now();
         }
-        let stage_ends = match self.stage {
-            Stage::Turns { began } => began + STAGE_PATIENCE,
-            Stage::Writes { until } => until,
-            Stage::Over => Instant::NEVER,
-        };
         self.shards
             .iter()
             .map(Shard::next_wake)
-            .fold(net.next_wake().min(stage_ends), Instant::min)
+            .fold(net.next_wake().min(self.stage.ends()), Instant::min)
             .max(net.now())
     }
 

@@ -103,3 +103,22 @@ fn an_actors_stop_crosses_a_link_that_has_long_been_silent() {
         });
     }
 }
+
+#[test]
+fn a_tick_that_is_shorter_than_a_sync_still_sends_what_waits_for_it() {
+    for tick in [Span::micros(100), Span::micros(500), ms(1), ms(2)] {
+        let adjust = |setup: &mut tidegate_sim::Setup| {
+            std::sync::Arc::make_mut(&mut setup.cluster).settings.tick = tick;
+            setup.hardware.sync_latency = ms(2);
+        };
+        Lab::new(1, adjust).run(|lab| {
+            let mut notes = Vec::new();
+            for turn in 0..1_500 {
+                notes.push(lab.send_note(planner(turn % 3, 0), terms(Priority::Normal, 60)));
+                lab.run_for(Span::micros(200));
+            }
+            notes.iter().for_each(|sent| lab.expect_delivered(sent));
+            assert!(lab.nodes().all(|node| lab.status(node).unwrap().counters.takeovers == 0));
+        });
+    }
+}
