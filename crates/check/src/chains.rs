@@ -21,8 +21,9 @@ pub(crate) struct Dossier {
     pub(crate) counted: Vec<Vec<Packed>>,
     /// Turns of its messages that do not count.
     pub(crate) undone: Vec<Packed>,
-    /// When its own turns as a member of a group ended, whether they count or not.
-    pub(crate) group_turns: Vec<Nanos>,
+    /// When a group may have held it: from the end of each of its turns in one, whether that counts or not, to
+    /// the next turn that counts.
+    pub(crate) holds: Vec<Range<Nanos>>,
 }
 
 /// An actor's answer at the end.
@@ -50,7 +51,10 @@ struct Sorted {
     /// A client's own records all count, so they need no copying.
     of_clients: Vec<(u32, Vec<Packed>)>,
     undone: Vec<(u32, Packed)>,
-    group_turns: Vec<(u32, Nanos)>,
+    holds: Vec<(u32, Range<Nanos>)>,
+    /// Of the chain in hand: when its turns in groups ended, and when its turns that count began.
+    group_turns: Vec<Nanos>,
+    turns: Vec<Nanos>,
     confirmations: Vec<(MessageId, Range<Nanos>)>,
     stalls: Vec<(Host, Range<Nanos>)>,
     findings: Findings,
@@ -90,6 +94,7 @@ impl Evidence {
             match author {
                 Author::Actor(actor, part) if plan.roster.actors().contains(&actor) => {
                     of_actor(&mut sorted, actor, part, pieces.concat());
+                    sorted.note_holds(actor);
                 }
                 Author::ClientSender(sender) if plan.senders().contains(&sender) => {
                     sorted.of_clients.extend(pieces.into_iter().map(|piece| (sender, piece)));
@@ -109,8 +114,8 @@ impl Evidence {
             for (sender, record) in sorted.undone {
                 self.by_sender[sender as usize].undone.push(record);
             }
-            for (actor, ended) in sorted.group_turns {
-                self.by_sender[actor as usize].group_turns.push(ended);
+            for (actor, hold) in sorted.holds {
+                self.by_sender[actor as usize].holds.push(hold);
             }
             self.confirmations.extend(sorted.confirmations);
             self.stalls.extend(sorted.stalls);
@@ -216,8 +221,22 @@ impl Sorted {
         }
     }
 
+    fn note_holds(&mut self, actor: u32) {
+        self.turns.sort_unstable();
+        for ended in self.group_turns.drain(..) {
+            let next = self.turns.get(self.turns.partition_point(|&began| began <= ended));
+            self.holds.push((actor, ended..next.copied().unwrap_or(ended)));
+        }
+        self.turns.clear();
+    }
+
     fn file(&mut self, plan: &Plan, actor: u32, packed: &Packed, counts: bool) {
         let Some(Record { at, event, .. }) = packed.unpack() else { return };
+        if counts
+            && matches!(event, Event::Delivery { .. } | Event::Report { .. } | Event::TicketReport { .. })
+        {
+            self.turns.push(at);
+        }
         let (sender, stall) = match event {
             Event::Delivery { message, took, .. } => {
                 let Some(sender) = plan.sender(message) else {
@@ -226,7 +245,7 @@ impl Sorted {
                     return self.findings.add(Violation::FalseOutcome, example);
                 };
                 if matches!(plan.traffic(message).kind, Kind::Group { .. } | Kind::Sequence { .. }) {
-                    self.group_turns.push((actor, at + took));
+                    self.group_turns.push(at + took);
                 }
                 if !counts {
                     return self.undone.push((sender, *packed));

@@ -62,8 +62,8 @@ pub(crate) struct Ledger {
     pub(crate) hand_overs: FxHashMap<MessageId, Vec<(Nanos, u32)>>,
     /// Into `entries`, by stream and number.
     index: FxHashMap<u32, Vec<u32>>,
-    /// When the sender's own turns as a member of a group ended. Sorted.
-    group_turns: Vec<Nanos>,
+    /// When a group may have held the sender. Sorted by their start.
+    holds: Vec<Range<Nanos>>,
 }
 
 impl Ledger {
@@ -75,8 +75,8 @@ impl Ledger {
             records
         };
         let (mut ledger, records) = rayon::join(|| Self::planned(plan, sender), sorted);
-        ledger.group_turns = dossier.group_turns;
-        ledger.group_turns.sort_unstable();
+        ledger.holds = dossier.holds;
+        ledger.holds.sort_unstable_by_key(|hold| hold.start);
         let mut tickets = FxHashMap::default();
         let mut by_ticket = Vec::new();
         let mut stray = |record: &Record| {
@@ -138,10 +138,10 @@ impl Ledger {
     }
 
     /// When a report that an actor took at `at` was in its mailbox. The runtime's word for how long a group
-    /// held the actor counts only as far back as the actor's last turn in one.
+    /// held the actor counts only as far as the actor stood still after its last turn in one.
     fn in_mailbox(&self, at: Nanos, held_us: u32) -> Nanos {
-        let earlier = &self.group_turns[..self.group_turns.partition_point(|&ended| ended <= at)];
-        earlier.last().map_or(at, |&ended| ended.max(at - Nanos::from(held_us) * 1000))
+        let last = self.holds[..self.holds.partition_point(|hold| hold.start <= at)].last();
+        at - last.map_or(0, |hold| (hold.end.min(at) - hold.start).min(Nanos::from(held_us) * 1000))
     }
 
     /// `None` if the record fits nothing in the plan.

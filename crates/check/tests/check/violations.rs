@@ -217,7 +217,7 @@ fn an_actor_is_excused_only_while_its_own_shard_may_lack_a_leader_or_a_quorum() 
 #[test]
 fn an_actor_s_report_may_lie_in_its_mailbox_only_while_a_group_holds_it() {
     // The report is taken 200 ms after its message was due, and is promised in the mailbox by 150 ms.
-    let late_with = |held_ms: u32, group_turn_ms: Option<Nanos>| {
+    let late_with = |held_ms: u32, group_turn_ms: Option<Nanos>, other_turn_ms: Option<Nanos>| {
         let mut drill = Drill::new();
         let (id, due) = quiet_position(&drill);
         drill.fail(id, MISSED, due + 200 * MS);
@@ -234,12 +234,15 @@ fn an_actor_s_report_may_lie_in_its_mailbox_only_while_a_group_holds_it() {
         let turn = *drill.drafts.iter().find(|draft| is_own_group_turn(&drill.plan, draft)).unwrap();
         drill.drafts.retain(|draft| !is_own_group_turn(&drill.plan, draft));
         drill.drafts.extend(group_turn_ms.map(|at| Draft { at: due + at * MS, counts: false, ..turn }));
+        let other = Event::TicketReport { ticket: 8, target: 0, outcome: MISSED, waited_us: 0 };
+        drill.drafts.extend(other_turn_ms.map(|at| Draft { at: due + at * MS, event: other, ..turn }));
         drill.verdict().violations[&LateReport]
     };
-    assert_eq!(late_with(70, Some(120)), 0);
-    assert_eq!(late_with(20, Some(120)), 1, "it was logged late");
-    assert_eq!(late_with(70, Some(180)), 1, "the group came too late to explain it");
-    assert_eq!(late_with(70, None), 1, "it was in no group");
+    assert_eq!(late_with(70, Some(120), None), 0);
+    assert_eq!(late_with(20, Some(120), None), 1, "it was logged late");
+    assert_eq!(late_with(70, Some(180), None), 1, "the group came too late to explain it");
+    assert_eq!(late_with(70, None, None), 1, "it was in no group");
+    assert_eq!(late_with(70, Some(120), Some(125)), 1, "the group had long let it go");
 }
 
 #[test]

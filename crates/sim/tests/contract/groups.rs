@@ -237,3 +237,28 @@ fn a_message_that_outlasts_a_group_is_accepted_behind_it() {
         lab.expect_delivered(&behind);
     });
 }
+
+/// The group takes the actor soon after it has sent, but no report can be there before the message's deadline.
+#[test]
+fn a_report_is_held_only_from_when_it_reached_the_mailbox() {
+    let longest = std::cell::Cell::new(Span::ZERO);
+    in_lab(|lab| {
+        let (trigger, onward) = (lab.note(carrier(0, 0)), lab.note(planner(4, 0)));
+        lab.relay(&trigger, &onward, window(150, 200));
+        lab.send(&trigger, control(50));
+        let (letters, (ran, has_run)) = (members(lab, &[4, 0]), std::sync::mpsc::channel());
+        lab.script(&letters[1], move |_, _| _ = ran.send(()));
+        lab.send_all(letters, Together::Atomic, window(60, 700));
+        assert!(lab.run_until(ms(120), |_| has_run.try_recv().is_ok()));
+        let cut = lab.partition([3, 4, 5].map(node));
+        lab.run_for(Span::secs(1));
+        lab.heal(cut);
+        lab.run_for(Span::secs(2));
+        let body = lab.history(carrier(0, 0)).body;
+        let told = body.iter().find(|seen| matches!(seen.cause, Cause::Report { .. })).unwrap();
+        let arrived = told.started - told.held - lab.turn_of(&trigger).unwrap().started;
+        assert!((ms(200)..ms(250)).contains(&arrived), "{arrived:?}: {told:?}");
+        longest.set(told.held.max(longest.get()));
+    });
+    assert!(longest.get() > ms(500), "the decider was never behind the cut");
+}

@@ -47,6 +47,8 @@ pub(crate) struct Seen {
     pub(crate) timeline: Fast,
     pub(crate) payload_bytes: usize,
     pub(crate) latched: bool,
+    /// For a report, how long a group kept it waiting.
+    pub(crate) held: Span,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -115,6 +117,7 @@ impl Puppet {
 impl Live for Puppet {
     fn run(&mut self, input: Input<'_>, turn: &mut Turn<'_>) -> Result<(), String> {
         let started = self.program.true_clock.now();
+        let held = if let Input::Report(report) = input { report.held } else { Span::ZERO };
         let (cause, payload_bytes) = match input {
             Input::Message { from, kind: QUERY, .. } => {
                 self.answer(from, turn);
@@ -140,7 +143,7 @@ impl Live for Puppet {
         };
         // Noted before the script runs, so that a turn that panics and is not undone shows.
         let (timeline, latched) = (turn.now(), !turn.latch().is_empty());
-        self.state.seen.push(Seen { cause, started, ended: started, timeline, payload_bytes, latched });
+        self.state.seen.push(Seen { cause, started, ended: started, timeline, payload_bytes, latched, held });
         if let Some(script) = script {
             script(turn, &mut self.state);
         }
