@@ -311,7 +311,7 @@ impl Leading<'_> {
                 let timer = self.state.timers.get(&(slot, key))?;
                 Cause::Timer { key, kind: timer.kind, payload: timer.payload.clone() }
             }
-            Work::Notice { seq, logged } => {
+            Work::Notice { seq, .. } => {
                 let notice = self.state.notices.item(slot, seq)?.as_ref()?;
                 let payload =
                     (!matches!(notice.status, Status::Delivered { .. })).then(|| notice.payload.clone());
