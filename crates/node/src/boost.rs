@@ -36,7 +36,7 @@ const WATCHER: u32 = 3;
 /// About as long as a stop takes.
 const LASTS: Span = Span::millis(6);
 /// After this many in a row, other threads get a moment.
-const IN_A_ROW_MAX: u32 = 8;
+const IN_A_ROW_MAX: u32 = 16;
 const BREAK: Duration = Duration::from_millis(1);
 
 struct Shared {

@@ -4,8 +4,9 @@
 //! actor hears of it straight after the turn that sent, and both turns count together or not at all.
 
 use crate::{
-    Address, Clock, Input, Instant, Outcome, Priority, Reason, Report, Span, Turn,
+    Address, Clock, Input, Instant, Outcome, Reason, Report, Span, Turn,
     job::{Batch, guarded},
+    net::Affordable,
     program::Effect,
     stream::{Party, StreamKey, Track, check_terms},
 };
@@ -13,7 +14,7 @@ use crate::{
 /// What a shard could still send when a batch started. Whatever passes is judged again as it is logged.
 #[derive(Debug)]
 pub(crate) struct Rations {
-    pub affordable: Priority,
+    pub affordable: Affordable,
     /// How many more messages each throttled stream takes.
     pub streams: Vec<(StreamKey, u64)>,
     pub retry_after: Span,
@@ -27,7 +28,7 @@ impl Rations {
         let Address::Actor(to) = letter.to else { return false };
         if to.shard.0 >= self.shards || check_terms(letter, terms, Span::ZERO).is_err() {
             return false;
-        } else if terms.priority > self.affordable {
+        } else if !self.affordable.allows(terms.priority, terms.deadline - terms.backdate) {
             return true;
         }
         let stream =

@@ -220,10 +220,16 @@ impl Leading<'_> {
     fn schedule_soon(&mut self, slot: u32, notice: Option<u64>) {
         let work = notice.map_or(Work::Start, |seq| Work::Notice { seq, logged: self.now.fast });
         let (number, cost) = (self.leader.agenda.internal_number(), self.plan(slot, Costs::OTHER).1);
-        // Most of the bound on such a report has gone already, so it does not queue behind what is overdue.
-        let is_last_resort = notice
-            .and_then(|seq| self.state.notices.item(slot, seq)?.as_ref())
-            .is_some_and(|notice| notice.status == Status::Unconfirmed { last: false });
+        // A failure's report has a bound, so it does not queue behind what is overdue if much of that may be gone.
+        let strained = self.host.net.pace.strained;
+        let is_last_resort =
+            notice.and_then(|seq| self.state.notices.item(slot, seq)?.as_ref()).is_some_and(|notice| {
+                match notice.status {
+                    Status::Unconfirmed { last } => !last,
+                    Status::Delivered { .. } => false,
+                    _ => strained,
+                }
+            });
         let within = if is_last_resort { Span::secs(-1) } else { NOTICE_WITHIN };
         let item = Item::new(slot, Part::Body, work, cost, self.now.fast + within);
         self.leader.agenda.insert(self.now.fast, number, item, true);

@@ -14,12 +14,15 @@ use std::{collections::VecDeque, sync::Arc};
 
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::haste::{Haste, Pace};
 use self::{
     clock_bound::ClockBound,
     frame::{Frame, Header, Leadership},
     link::Link,
     strain::Strain,
+};
+pub(crate) use self::{
+    haste::{Haste, Pace},
+    strain::Affordable,
 };
 use crate::{
     Cluster, Instant, Lane, NodeId, Peer, Priority, ShardId, Span, Term, Transmit, replication::Seats,

@@ -30,6 +30,22 @@ const SHEDS_NORMAL: i32 = 2000;
 
 const LEVEL_MAX: i32 = 3500;
 
+/// What there is processor time to send.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Affordable {
+    least_urgent: Priority,
+    shortest: Span,
+}
+
+impl Affordable {
+    pub(crate) const ALL: Self = Self { least_urgent: Priority::Bulk, shortest: Span::ZERO };
+
+    pub(crate) fn allows(self, priority: Priority, time_left: Span) -> bool {
+        priority == Priority::Safety
+            || priority <= self.least_urgent && time_left.max(Span::ZERO) >= self.shortest
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Strain {
     /// How often it queues for a core at all.
@@ -97,6 +113,17 @@ impl Strain {
         self.turns >= TURNS_MIN && self.crowding >= CROWDED * 2
     }
 
+    pub(crate) fn affordable_sends(&self, tick: Span) -> Affordable {
+        Affordable { least_urgent: self.affordable(), shortest: self.shortest_affordable(tick) }
+    }
+
+    /// With less time left than this, an ordinary message would probably miss. That costs more than a delivery,
+    /// so once all else is being refused, these are too.
+    fn shortest_affordable(&self, tick: Span) -> Span {
+        let is_spent = self.turns >= TURNS_MIN && self.level > SHEDS_NORMAL && self.lateness > tick / 5;
+        if is_spent { tick * 2 + self.lateness * 6 } else { Span::ZERO }
+    }
+
     /// The least urgent priority that there is time to send in this tick.
     pub(crate) fn affordable(&self) -> Priority {
         if self.turns < TURNS_MIN {
@@ -151,6 +178,15 @@ mod tests {
             (seen, strain.is_high(TICK)),
             (vec![Priority::Bulk, Priority::Normal, Priority::Control], false)
         );
+    }
+
+    #[test]
+    fn a_starved_node_refuses_only_the_control_messages_that_would_miss() {
+        let mut strain = Strain::default();
+        run(&mut strain, 400, |_| TICK * 2);
+        let affordable = strain.affordable_sends(TICK);
+        assert!(!affordable.allows(Priority::Control, TICK * 8));
+        assert!(affordable.allows(Priority::Control, TICK * 20) && affordable.allows(Priority::Safety, TICK));
     }
 
     #[test]

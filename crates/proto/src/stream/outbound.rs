@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Fast, Instant, Lane, Peer, Priority, Reason, Settings, ShardId, Span, Ticket, Timeline,
     net::{
-        Haste, Net, Pace,
+        Affordable, Haste, Net, Pace,
         frame::{Frame, Item, Leadership, Path, Receipt, Stamp, StreamId, Submit},
     },
     rations::Rations,
@@ -48,7 +48,7 @@ pub(crate) struct Outbound {
     /// Checks that can wait for a tick, and those of safety streams, which cannot.
     checks: [BinaryHeap<Reverse<(Instant, StreamKey)>>; 2],
     bytes: usize,
-    affordable: Priority,
+    affordable: Affordable,
     /// Each step towards a report is slower when processor time is short, so they start this much sooner.
     head_start: Span,
     /// While a wide stop leaves: how long its frames and their receipts will queue at this sender.
@@ -70,7 +70,7 @@ impl Outbound {
             echoes: Echoes::default(),
             checks,
             bytes: 0,
-            affordable: Priority::Bulk,
+            affordable: Affordable::ALL,
             head_start: Span::ZERO,
             queueing: Span::ZERO,
         }
@@ -86,7 +86,8 @@ impl Outbound {
     ) -> Result<(), Reason> {
         let overloaded = Err(Reason::Overloaded { retry_after: settings.retry_after() });
         // An answer or command is the end of work that is already done, and a client would only see silence.
-        let sheds = matches!(stream.party, Party::Shard(_)) && stream.track.priority() > self.affordable;
+        let sheds = matches!(stream.party, Party::Shard(_))
+            && !self.affordable.allows(stream.track.priority(), message.expires() - now);
         if sheds
             || self.bytes + message.bytes()
                 > settings.shard_memory / 16 * MEMORY_SHARE[stream.track.priority() as usize]
@@ -120,7 +121,7 @@ impl Outbound {
 
     /// What a batch that starts now may send, if anything is being held back.
     pub(crate) fn rations(&mut self, net: &Net) -> Option<Box<Rations>> {
-        if self.throttled.is_empty() && self.affordable == Priority::Bulk {
+        if self.throttled.is_empty() && self.affordable == Affordable::ALL {
             return None;
         }
         let room = |stream: &StreamKey| {
@@ -298,7 +299,7 @@ impl Outbound {
     pub(crate) fn advance(&mut self, net: &mut Net, tell: &mut impl FnMut(MessageId, &Flight, &Status)) {
         if self.leader.is_some() {
             // A client's lateness may be its own program's doing, and says nothing of the cluster.
-            self.affordable = net.strain.affordable();
+            self.affordable = net.strain.affordable_sends(net.pace.tick);
         }
         self.head_start = (net.lag() * 3)
             .max(net.unease() / 4 - net.pace.tick / 2)
