@@ -26,10 +26,15 @@ impl Rations {
     fn refuses(&mut self, effect: &Effect, tried: &mut Vec<StreamKey>) -> bool {
         let Effect::Send { letter, terms, .. } = effect else { return false };
         let Address::Actor(to) = letter.to else { return false };
-        if to.shard.0 >= self.shards || check_terms(letter, terms, Span::ZERO).is_err() {
+        let checked = check_terms(letter, terms, Span::ZERO);
+        // A sender that has fallen behind sends much that is overdue already.
+        let is_sound = matches!(checked, Ok(()) | Err(Reason::DeadlineTooShort { .. }));
+        if to.shard.0 >= self.shards || !is_sound {
             return false;
         } else if !self.affordable.allows(terms.priority, terms.deadline - terms.backdate) {
             return true;
+        } else if checked.is_err() {
+            return false;
         }
         let stream =
             StreamKey { party: Party::Shard(to.shard), track: Track::of(terms.priority, terms.deadline) };
