@@ -112,3 +112,7 @@ copy gave 19.8 s; the cost was cache misses, and sorting the sender's records by
 Before that sort `peak-faults` took 12.6 s and 7.2 s. The digest of a zone of `peak` is 9 kB.
 
 The load adds 34 to 71 ns a message for planning, and 48 to 64 ns a record on a tmpfs (122 ns on a disk).
+
+## Reports that a group holds
+
+An actor's report is promised in its mailbox, but the records show only when the actor took it. The runtime says how long a group held it. At first the checker believed that figure back to the actor's last turn in a group, however long ago, and the runtime overstated it by up to a second for `Unconfirmed` reports. Together they could hide a late report. The figure now counts only as far as the actor's own records show it standing still after that turn. Within that time it is still the runtime's word, which a contract test pins.

@@ -56,3 +56,7 @@ Thirteen safeguards were removed one at a time, and the default seeds run:
 
 - Twelve made the tests fail: the frame checksum; the syncs of a draft, of its rename, of a frame, of a new segment's name (two places) and of an erased checkpoint; freeing a segment one record early; the new lineage; the lineage comparison; and holding a shard during an install (two places).
 - One survived: the directory sync at the start of recovery. It matters only if a kill, a partial recovery and a power cut follow each other at exact points. It stays, on the argument alone.
+
+## Two writers, one failure
+
+Once the I/O thread could sync too, the log's thread still reported a failed write only after it had unlocked the log. A later write could be synced in between, and an acknowledgement stands for all earlier writes. It was found by reading, and never seen in a run. The store now fails under the lock.

@@ -54,3 +54,8 @@ One `ppoll` a cycle. The set of sockets changes from cycle to cycle, since the l
 ## Injected delay
 
 Holding a datagram at its sender costs a timer wake-up each. Stamping it with a due time changes the wire format, and fails between hosts. So the receiver holds it, counting from the kernel's time of arrival. On the lazy lane that is free. An urgent datagram wakes its receiver twice, on arrival and when due, so a drill overstates what stops cost.
+
+## Real-time priority, read against sched(7)
+
+- The first form restored the thread's old attributes, which clears the reset-on-fork flag. Only `CAP_SYS_NICE` may do that, while `RLIMIT_RTPRIO` is enough to be raised. Such a process would have stayed real-time for good, a spinning handler included. Lowering now keeps the flag.
+- A stop raised the I/O thread even while that spun in a handler, and so above the standby that should replace it. The standby is now raised one step higher, and a takeover lowers the old thread at once. Keeping the standby real-time always would save four system calls a stop, but it must come down as it takes over, and the spinner would then pass it again.
