@@ -2,28 +2,35 @@
 
 mod chunks;
 mod delta;
+mod event;
 mod journal;
 mod lives;
 mod op;
 mod outboxes;
 mod packed;
+mod sends;
 mod sets;
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use self::journal::{CellTable, Journaled, Table, Windows, counted};
 pub(crate) use self::{
     delta::Delta,
+    event::{Event, Events},
     journal::Window,
     lives::Life,
     op::*,
     packed::{PackedCells, pack_cells},
+    sends::Unsettled,
     sets::{Enrolment, Place, SetChange, Standing},
 };
+use self::{
+    journal::{CellTable, Journaled, Table, Windows, counted},
+    sends::LatchSends,
+};
 use crate::{
-    ActorId, ActorType, Address, Blob, ClientId, EndpointId, Moment, Part, Reason, SetId, ShardSpec, Span,
+    ActorId, ActorType, Blob, ClientId, EndpointId, Moment, Part, SetId, ShardSpec,
     group::{GroupId, Membership},
     operations::Wishes,
     replication::Seats,
@@ -31,12 +38,8 @@ use crate::{
         Timing,
         across::{Loan, Serial},
     },
-    sets::as_written,
     stream::{Inbound, MessageId, REJECTED_MAX, SEQ_MAX, Slot, Status, StreamKey},
 };
-
-/// The targets of safety turns that an actor remembers one by one.
-const LATCH_TARGETS_MAX: usize = 256;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Actor {
@@ -54,88 +57,6 @@ pub(crate) struct Actor {
 impl Actor {
     fn new(actor_type: ActorType) -> Self {
         Self { actor_type, tickets: [0, 1], ..Self::default() }
-    }
-}
-
-/// Where safety turns have sent. What an earlier ordinary turn sends there must not follow.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct LatchSends {
-    /// Each target, with the version that its latest message came from.
-    targets: Vec<(Address, u64)>,
-    /// Versions up to this may have sent anywhere.
-    forgotten: u64,
-}
-
-/// A sent message whose outcome is not final.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Unsettled {
-    pub outgoing: Outgoing,
-    /// Orders it among the messages of all streams.
-    pub order: u64,
-    pub unconfirmed: bool,
-}
-
-/// What a change means for a leader.
-#[derive(Debug)]
-pub(crate) enum Event {
-    Admitted {
-        id: MessageId,
-        inbound: Arc<Inbound>,
-        arrival: u64,
-    },
-    Decided {
-        id: MessageId,
-        arrival: u64,
-        status: Status,
-    },
-    Posted {
-        id: MessageId,
-    },
-    OutboxFloor {
-        stream: StreamKey,
-        floor: u64,
-    },
-    Noticed {
-        slot: u32,
-        seq: u64,
-    },
-    /// An actor has had its first turn, or this notice.
-    Finished {
-        slot: u32,
-        notice: Option<u64>,
-    },
-    Timer {
-        slot: u32,
-        key: u64,
-    },
-    /// One of the cells that are kept under this actor has changed.
-    Cell {
-        slot: u32,
-        fingerprint: u64,
-    },
-    /// An actor wants to join or leave a set.
-    Restless {
-        slot: u32,
-    },
-    Spawned {
-        slot: u32,
-    },
-    Joined {
-        id: MessageId,
-    },
-    Provisional {
-        id: MessageId,
-    },
-}
-
-/// Collects events on a leader, and drops them on a follower.
-pub(crate) struct Events<'a>(pub Option<&'a mut Vec<Event>>);
-
-impl Events<'_> {
-    fn emit(&mut self, event: impl FnOnce() -> Event) {
-        if let Some(events) = &mut self.0 {
-            events.push(event());
-        }
     }
 }
 
@@ -439,118 +360,5 @@ impl State {
         };
         self.inbox.edit(index, id.stream).replace(id.seq, slot);
         events.emit(|| Event::Joined { id });
-    }
-
-    fn send(
-        &mut self,
-        index: u64,
-        author: Author,
-        whole: bool,
-        posts: &[(StreamKey, Outgoing)],
-        events: &mut Events<'_>,
-    ) -> Result<(), Unreadable> {
-        let Some(slot) = posts.first().map(|(_, outgoing)| outgoing.message.sender) else { return Ok(()) };
-        let to = |(stream, outgoing): &(StreamKey, Outgoing)| stream.party.address(outgoing.message.target);
-        if let Author::Latch = author {
-            let actor = self.actor(index, slot)?;
-            Arc::make_mut(actor.latch_sends.get_or_insert_default())
-                .note(posts.iter().map(to), actor.latch_version);
-        }
-        let overtaken_by = match (author, self.actors.get(&slot)) {
-            (Author::Body { saw }, Some(actor)) if saw < actor.latch_version => {
-                actor.latch_sends.clone().map(|sends| (sends, saw))
-            }
-            _ => None,
-        };
-        let overtaken = |post| overtaken_by.as_ref().is_some_and(|(sends, saw)| sends.since(*saw, to(post)));
-        let all_overtaken = whole && posts.iter().any(overtaken);
-        for post @ (stream, outgoing) in posts {
-            if all_overtaken || overtaken(post) {
-                if outgoing.reports != Reports::None {
-                    self.notify(
-                        index,
-                        slot,
-                        outgoing.notice(*stream, Status::missed(Reason::Superseded)),
-                        events,
-                    );
-                }
-                continue;
-            }
-            self.counter += 1;
-            let unsettled = Unsettled { outgoing: outgoing.clone(), order: self.counter, unconfirmed: false };
-            self.open_outbox(index, *stream, events);
-            let seq = self.outbox.edit(index, *stream).push(Some(unsettled));
-            events.emit(|| Event::Posted { id: MessageId { stream: *stream, seq } });
-        }
-        Ok(())
-    }
-
-    fn settle(&mut self, index: u64, first: MessageId, count: u32, status: &Status, events: &mut Events<'_>) {
-        let (stream, mut notices) = (first.stream, Vec::new());
-        let mut outbox = self.outbox.edit(index, stream);
-        for seq in outbox.clamp(first.seq..first.seq.saturating_add(count.into())) {
-            let Some(Some(unsettled)) = outbox.get(seq) else { continue };
-            let outgoing = &unsettled.outgoing;
-            // After a takeover, a new leader hears again what the old one had already logged.
-            let repeated = unsettled.unconfirmed && !status.is_final();
-            let expected = matches!(status, Status::Delivered { .. }) && !unsettled.unconfirmed;
-            // A candidate that is not in the set was never among the recipients that the actor meant.
-            let bystander = matches!(status, Status::Refused(why) if **why == Reason::NotAMember);
-            if !repeated
-                && (!bystander || unsettled.unconfirmed)
-                && outgoing.reports != Reports::None
-                && (!expected || outgoing.reports == Reports::All)
-            {
-                notices.push((outgoing.message.sender, outgoing.notice(stream, status.clone())));
-            }
-            let still = (!status.is_final()).then(|| Unsettled { unconfirmed: true, ..unsettled.clone() });
-            outbox.replace(seq, still);
-        }
-        outbox.pop_while(|_, unsettled| unsettled.is_none());
-        events.emit(|| Event::OutboxFloor { stream, floor: outbox.base });
-        notices.into_iter().for_each(|(slot, notice)| self.notify(index, slot, notice, events));
-    }
-
-    fn notify(&mut self, index: u64, slot: u32, notice: Notice, events: &mut Events<'_>) {
-        if self.actors.contains_key(&slot) {
-            let seq = self.notices.edit(index, slot).push(Some(notice));
-            events.emit(|| Event::Noticed { slot, seq });
-        }
-    }
-}
-
-impl Outgoing {
-    fn notice(&self, stream: StreamKey, mut status: Status) -> Notice {
-        let Self { message, ticket, .. } = self;
-        if let (Status::Delivered { from, until }, Some(_)) = (&mut status, &message.group) {
-            // One report speaks for all members, whose turns may lie anywhere in the window.
-            (*from, *until) = (message.sent.fast + message.release.max(Span::ZERO), message.expired());
-        }
-        let (kind, payload) =
-            as_written(message.kind, &message.payload, !matches!(status, Status::Delivered { .. }));
-        Notice {
-            ticket: *ticket,
-            to: stream.party.address(message.target),
-            kind,
-            status,
-            payload: payload.unwrap_or_default(),
-        }
-    }
-}
-
-impl LatchSends {
-    fn note(&mut self, targets: impl Iterator<Item = Address>, version: u64) {
-        for target in targets {
-            self.targets.retain(|(known, _)| *known != target);
-            self.targets.push((target, version));
-            if self.targets.len() > LATCH_TARGETS_MAX {
-                self.forgotten = self.targets.remove(0).1;
-            }
-        }
-    }
-
-    fn since(&self, version: u64, target: Address) -> bool {
-        self.forgotten > version
-            || self.targets.iter().any(|&(known, sent)| known == target && sent > version)
     }
 }

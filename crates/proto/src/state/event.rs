@@ -1,0 +1,69 @@
+//! What applying an op tells a leader, which has to act on it.
+
+use std::sync::Arc;
+
+use crate::stream::{Inbound, MessageId, Status, StreamKey};
+
+/// What a change means for a leader.
+#[derive(Debug)]
+pub(crate) enum Event {
+    Admitted {
+        id: MessageId,
+        inbound: Arc<Inbound>,
+        arrival: u64,
+    },
+    Decided {
+        id: MessageId,
+        arrival: u64,
+        status: Status,
+    },
+    Posted {
+        id: MessageId,
+    },
+    OutboxFloor {
+        stream: StreamKey,
+        floor: u64,
+    },
+    Noticed {
+        slot: u32,
+        seq: u64,
+    },
+    /// An actor has had its first turn, or this notice.
+    Finished {
+        slot: u32,
+        notice: Option<u64>,
+    },
+    Timer {
+        slot: u32,
+        key: u64,
+    },
+    /// One of the cells that are kept under this actor has changed.
+    Cell {
+        slot: u32,
+        fingerprint: u64,
+    },
+    /// An actor wants to join or leave a set.
+    Restless {
+        slot: u32,
+    },
+    Spawned {
+        slot: u32,
+    },
+    Joined {
+        id: MessageId,
+    },
+    Provisional {
+        id: MessageId,
+    },
+}
+
+/// Collects events on a leader, and drops them on a follower.
+pub(crate) struct Events<'a>(pub Option<&'a mut Vec<Event>>);
+
+impl Events<'_> {
+    pub(super) fn emit(&mut self, event: impl FnOnce() -> Event) {
+        if let Some(events) = &mut self.0 {
+            events.push(event());
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! What actors send: it stays in an outbox until it settles, and then its sender is told.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Author, Event, Events, Notice, Outgoing, Reports, State, Unreadable};
+use crate::{
+    Address, Reason, Span,
+    sets::as_written,
+    stream::{MessageId, Status, StreamKey},
+};
+
+/// The targets of safety turns that an actor remembers one by one.
+const LATCH_TARGETS_MAX: usize = 256;
+
+/// A sent message whose outcome is not final.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Unsettled {
+    pub outgoing: Outgoing,
+    /// Orders it among the messages of all streams.
+    pub order: u64,
+    pub unconfirmed: bool,
+}
+
+/// Where safety turns have sent. What an earlier ordinary turn sends there must not follow.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct LatchSends {
+    /// Each target, with the version that its latest message came from.
+    targets: Vec<(Address, u64)>,
+    /// Versions up to this may have sent anywhere.
+    forgotten: u64,
+}
+
+impl State {
+    pub(super) fn send(
+        &mut self,
+        index: u64,
+        author: Author,
+        whole: bool,
+        posts: &[(StreamKey, Outgoing)],
+        events: &mut Events<'_>,
+    ) -> Result<(), Unreadable> {
+        let Some(slot) = posts.first().map(|(_, outgoing)| outgoing.message.sender) else { return Ok(()) };
+        let to = |(stream, outgoing): &(StreamKey, Outgoing)| stream.party.address(outgoing.message.target);
+        if let Author::Latch = author {
+            let actor = self.actor(index, slot)?;
+            Arc::make_mut(actor.latch_sends.get_or_insert_default())
+                .note(posts.iter().map(to), actor.latch_version);
+        }
+        let overtaken_by = match (author, self.actors.get(&slot)) {
+            (Author::Body { saw }, Some(actor)) if saw < actor.latch_version => {
+                actor.latch_sends.clone().map(|sends| (sends, saw))
+            }
+            _ => None,
+        };
+        let overtaken = |post| overtaken_by.as_ref().is_some_and(|(sends, saw)| sends.since(*saw, to(post)));
+        let all_overtaken = whole && posts.iter().any(overtaken);
+        for post @ (stream, outgoing) in posts {
+            if all_overtaken || overtaken(post) {
+                if outgoing.reports != Reports::None {
+                    self.notify(
+                        index,
+                        slot,
+                        outgoing.notice(*stream, Status::missed(Reason::Superseded)),
+                        events,
+                    );
+                }
+                continue;
+            }
+            self.counter += 1;
+            let unsettled = Unsettled { outgoing: outgoing.clone(), order: self.counter, unconfirmed: false };
+            self.open_outbox(index, *stream, events);
+            let seq = self.outbox.edit(index, *stream).push(Some(unsettled));
+            events.emit(|| Event::Posted { id: MessageId { stream: *stream, seq } });
+        }
+        Ok(())
+    }
+
+    pub(super) fn settle(
+        &mut self,
+        index: u64,
+        first: MessageId,
+        count: u32,
+        status: &Status,
+        events: &mut Events<'_>,
+    ) {
+        let (stream, mut notices) = (first.stream, Vec::new());
+        let mut outbox = self.outbox.edit(index, stream);
+        for seq in outbox.clamp(first.seq..first.seq.saturating_add(count.into())) {
+            let Some(Some(unsettled)) = outbox.get(seq) else { continue };
+            let outgoing = &unsettled.outgoing;
+            // After a takeover, a new leader hears again what the old one had already logged.
+            let repeated = unsettled.unconfirmed && !status.is_final();
+            let expected = matches!(status, Status::Delivered { .. }) && !unsettled.unconfirmed;
+            // A candidate that is not in the set was never among the recipients that the actor meant.
+            let bystander = matches!(status, Status::Refused(why) if **why == Reason::NotAMember);
+            if !repeated
+                && (!bystander || unsettled.unconfirmed)
+                && outgoing.reports != Reports::None
+                && (!expected || outgoing.reports == Reports::All)
+            {
+                notices.push((outgoing.message.sender, outgoing.notice(stream, status.clone())));
+            }
+            let still = (!status.is_final()).then(|| Unsettled { unconfirmed: true, ..unsettled.clone() });
+            outbox.replace(seq, still);
+        }
+        outbox.pop_while(|_, unsettled| unsettled.is_none());
+        events.emit(|| Event::OutboxFloor { stream, floor: outbox.base });
+        notices.into_iter().for_each(|(slot, notice)| self.notify(index, slot, notice, events));
+    }
+
+    pub(super) fn notify(&mut self, index: u64, slot: u32, notice: Notice, events: &mut Events<'_>) {
+        if self.actors.contains_key(&slot) {
+            let seq = self.notices.edit(index, slot).push(Some(notice));
+            events.emit(|| Event::Noticed { slot, seq });
+        }
+    }
+}
+
+impl Outgoing {
+    fn notice(&self, stream: StreamKey, mut status: Status) -> Notice {
+        let Self { message, ticket, .. } = self;
+        if let (Status::Delivered { from, until }, Some(_)) = (&mut status, &message.group) {
+            // One report speaks for all members, whose turns may lie anywhere in the window.
+            (*from, *until) = (message.sent.fast + message.release.max(Span::ZERO), message.expired());
+        }
+        let (kind, payload) =
+            as_written(message.kind, &message.payload, !matches!(status, Status::Delivered { .. }));
+        Notice {
+            ticket: *ticket,
+            to: stream.party.address(message.target),
+            kind,
+            status,
+            payload: payload.unwrap_or_default(),
+        }
+    }
+}
+
+impl LatchSends {
+    fn note(&mut self, targets: impl Iterator<Item = Address>, version: u64) {
+        for target in targets {
+            self.targets.retain(|(known, _)| *known != target);
+            self.targets.push((target, version));
+            if self.targets.len() > LATCH_TARGETS_MAX {
+                self.forgotten = self.targets.remove(0).1;
+            }
+        }
+    }
+
+    fn since(&self, version: u64, target: Address) -> bool {
+        self.forgotten > version
+            || self.targets.iter().any(|&(known, sent)| known == target && sent > version)
+    }
+}
