@@ -7,14 +7,15 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidegate_link::{LANES, NodeKeys, Received};
-use tidegate_proto::{Clock, Instant, Job, JobResult, Lane, Node, NodeId, Output, ShardId, Span};
-use tidegate_store::{BriefWrite, Event, Store};
+use tidegate_link::{LANES, Received};
+use tidegate_proto::{Clock, Instant, Job, Lane, Node, NodeId, Output, Span};
+use tidegate_store::Store;
 
 use crate::{
     Error, Status,
-    alarm::Alarm,
     clock::LocalClock,
+    errands::{Errand, Errands},
+    inbox::{Inbox, Notice},
     logging::log_event,
     overruns::Overruns,
     standby::Standby,
@@ -23,9 +24,6 @@ use crate::{
     workers::Workers,
 };
 
-/// Handing a job to another thread costs two wake-ups, and moves its data between caches. So this
-/// thread runs jobs up to this cost itself, and reads its sockets again once it has run this much.
-const INLINE_COST_MAX: Span = Job::BRIEF;
 /// How long a shutdown waits for other nodes to take the lead.
 const HAND_OVER_PATIENCE: Span = Span::secs(1);
 
@@ -36,42 +34,6 @@ pub struct JobCounters {
     pub on_workers: u64,
     /// Jobs on the I/O thread that took so long that another thread took over the I/O.
     pub overtaken: u64,
-}
-
-/// What other threads tell the I/O thread.
-pub(crate) enum Notice {
-    Synced(Vec<(ShardId, u64)>),
-    Job(JobResult),
-    Status(mpsc::Sender<Status>),
-    Keys(NodeKeys),
-    Nodes(Arc<tidegate_proto::Cluster>, Vec<std::net::SocketAddr>),
-    Resign,
-    Shutdown,
-    Stop(Result<(), Error>),
-}
-
-#[derive(Clone)]
-pub(crate) struct Inbox {
-    pub(crate) notices: mpsc::Sender<Notice>,
-    pub(crate) alarm: Arc<Alarm>,
-}
-
-impl Inbox {
-    /// Has no effect on a node that has stopped.
-    pub(crate) fn post(&self, lane: Lane, notice: Notice) {
-        if self.notices.send(notice).is_ok() {
-            self.alarm.ring(lane);
-        }
-    }
-}
-
-impl Notice {
-    pub(crate) fn of_disk(event: Event) -> (Lane, Self) {
-        match event {
-            Event::Synced { lane, writes } => (lane, Self::Synced(writes)),
-            Event::Failed(error) => (Lane::Prompt, Self::Stop(Err(Error::Disk(error.into())))),
-        }
-    }
 }
 
 pub(crate) type Outcome = Arc<OnceLock<Result<(), Error>>>;
@@ -93,12 +55,6 @@ impl Drop for Ending {
 
 type Stop = Result<(), Error>;
 
-/// Work that the I/O thread does itself, though it may not return.
-enum Errand {
-    Job(Job),
-    Write(BriefWrite),
-}
-
 pub(crate) struct Engine {
     id: NodeId,
     node: Node,
@@ -107,12 +63,7 @@ pub(crate) struct Engine {
     notices: mpsc::Receiver<Notice>,
     /// Taken from the node ahead of their turn, when a session began.
     early_outputs: Vec<Output>,
-    /// The jobs that this thread has yet to run itself, and the cost of those that this cycle has run.
-    inline_jobs: Vec<Job>,
-    inline_cost: Span,
-    brief_writes: Vec<BriefWrite>,
-    /// The last errand was for a stop.
-    is_hurried: bool,
+    errands: Errands,
     runner: Arc<Runner>,
     standby: Standby<Box<Engine>>,
     urgent_workers: Workers<Job, (Lane, Notice)>,
@@ -166,10 +117,7 @@ impl Engine {
             store,
             notices,
             early_outputs: Vec::new(),
-            inline_jobs: Vec::new(),
-            inline_cost: Span::ZERO,
-            brief_writes: Vec::new(),
-            is_hurried: false,
+            errands: Errands::default(),
             standby,
             urgent_workers: runner.workers("tidegate-urgent", Rank::Urgent),
             background_workers: runner.workers("tidegate-work", Rank::Background),
@@ -235,14 +183,13 @@ impl Engine {
             let now = self.wire.clock.now();
             self.node.advance(now);
             self.carry_out(now)?;
-            self.brief_writes.extend(self.store.submit().into_iter().flatten());
+            self.errands.add_writes(self.store.submit().into_iter().flatten());
             if let Some(errand) = self.next_errand(true) {
                 return ControlFlow::Continue(errand);
             }
             self.standby.disarm();
             self.runner.overruns.demote();
             std::iter::from_fn(|| self.node.poll_event()).for_each(|event| log_event(event.what));
-            self.inline_cost = Span::ZERO;
             if self
                 .stop_by
                 .is_some_and(|limit| now >= limit || self.node.status(now).has_handed_over(self.id))
@@ -250,7 +197,7 @@ impl Engine {
                 LANES.into_iter().for_each(|lane| self.wire.flush(lane));
                 return ControlFlow::Break(Ok(()));
             }
-            let wake = if self.inline_jobs.is_empty() { self.node.next_wake() } else { now };
+            let wake = if self.errands.end_cycle() { now } else { self.node.next_wake() };
             self.await_input(wake.min(self.stop_by.unwrap_or(Instant::NEVER)))?;
         }
     }
@@ -338,20 +285,11 @@ impl Engine {
 
     /// Without `advanced`, the protocol has yet to see the last errand's result, which a stop may be waiting for.
     fn next_errand(&mut self, advanced: bool) -> Option<Errand> {
-        if !advanced && self.is_hurried {
+        if !advanced && self.errands.is_hurried {
             return None;
         }
-        let most_urgent = (0..self.inline_jobs.len()).min_by_key(|&at| self.inline_jobs[at].lane());
-        let job = most_urgent.filter(|&at| self.has_time_for(&self.inline_jobs[at]));
-        let errand = if let Some(at) = job.filter(|_| self.brief_writes.is_empty()) {
-            // Even a job that costs nothing is charged, so that every cycle ends.
-            self.inline_cost += self.inline_jobs[at].cost().max(INLINE_COST_MAX / 16);
-            self.is_hurried = self.inline_jobs[at].lane() == Lane::Safety;
-            self.jobs.on_io_thread += 1;
-            Errand::Job(self.inline_jobs.remove(at))
-        } else {
-            Errand::Write((!self.brief_writes.is_empty()).then(|| self.brief_writes.remove(0))?)
-        };
+        let errand = self.errands.next()?;
+        self.jobs.on_io_thread += u64::from(matches!(errand, Errand::Job(_)));
         // Lazy traffic waits for what the errand will add to it.
         self.wire.flush(Lane::Safety);
         self.wire.flush(Lane::Prompt);
@@ -359,13 +297,13 @@ impl Engine {
     }
 
     fn carry_out(&mut self, now: Instant) -> ControlFlow<Stop> {
-        self.is_hurried = false;
+        self.errands.is_hurried = false;
         let mut early = std::mem::take(&mut self.early_outputs).into_iter();
         while let Some(output) = early.next().or_else(|| self.node.poll_output()) {
             match output {
                 Output::Transmit(transmit) => self.wire.link.transmit(now, transmit),
                 Output::Write { shard, pool, number, lane, write } => {
-                    self.is_hurried |= lane == Lane::Safety;
+                    self.errands.is_hurried |= lane == Lane::Safety;
                     self.store.write(shard, pool, number, lane, write);
                 }
                 Output::Compact { shard, snapshot } => self.store.compact(shard, snapshot),
@@ -379,15 +317,8 @@ impl Engine {
         ControlFlow::Continue(())
     }
 
-    fn has_time_for(&self, job: &Job) -> bool {
-        self.inline_cost + job.cost() <= INLINE_COST_MAX * if job.lane() == Lane::Safety { 2 } else { 1 }
-    }
-
     fn place(&mut self, job: Job) -> Result<(), Error> {
-        if !job.is_background() && job.cost() <= INLINE_COST_MAX {
-            self.inline_jobs.push(job);
-            return Ok(());
-        }
+        let Some(job) = self.errands.offer(job) else { return Ok(()) };
         self.jobs.on_workers += 1;
         if job.is_background() { &self.background_workers } else { &self.urgent_workers }.start(job)
     }

@@ -15,7 +15,8 @@ use tidegate_store::{Identity, Store};
 
 use crate::{
     Error, Faults, IoCounters, JobCounters,
-    engine::{Engine, Inbox, Notice, Outcome},
+    engine::{Engine, Outcome},
+    inbox::{Inbox, Notice},
     wire::Wire,
 };
 

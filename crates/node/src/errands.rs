@@ -1,0 +1,62 @@
+//! Which jobs and syncs the I/O thread does itself, and in what order.
+
+use tidegate_proto::{Job, Lane, Span};
+use tidegate_store::BriefWrite;
+
+/// Handing a job to another thread costs two wake-ups, and moves its data between caches. So the I/O
+/// thread runs jobs up to this cost itself, and reads its sockets again once it has run this much.
+const INLINE_COST_MAX: Span = Job::BRIEF;
+
+/// Work that should be brief, though it may not return.
+pub(crate) enum Errand {
+    Job(Job),
+    Write(BriefWrite),
+}
+
+#[derive(Default)]
+pub(crate) struct Errands {
+    jobs: Vec<Job>,
+    writes: Vec<BriefWrite>,
+    /// Of the jobs that this cycle has run.
+    cost: Span,
+    /// The last errand was for a stop.
+    pub(crate) is_hurried: bool,
+}
+
+impl Errands {
+    /// Gives back a job that needs a thread of its own.
+    pub(crate) fn offer(&mut self, job: Job) -> Option<Job> {
+        if job.is_background() || job.cost() > INLINE_COST_MAX {
+            return Some(job);
+        }
+        self.jobs.push(job);
+        None
+    }
+
+    pub(crate) fn add_writes(&mut self, writes: impl IntoIterator<Item = BriefWrite>) {
+        self.writes.extend(writes);
+    }
+
+    /// Writes come first, and then the most urgent job, if this cycle has time for it.
+    pub(crate) fn next(&mut self) -> Option<Errand> {
+        if !self.writes.is_empty() {
+            return Some(Errand::Write(self.writes.remove(0)));
+        }
+        let most_urgent = (0..self.jobs.len()).min_by_key(|&at| self.jobs[at].lane());
+        let job = self.jobs.remove(most_urgent.filter(|&at| self.has_time_for(&self.jobs[at]))?);
+        // Even a job that costs nothing is charged, so that every cycle ends.
+        self.cost += job.cost().max(INLINE_COST_MAX / 16);
+        self.is_hurried = job.lane() == Lane::Safety;
+        Some(Errand::Job(job))
+    }
+
+    /// Says whether jobs are left for the next.
+    pub(crate) fn end_cycle(&mut self) -> bool {
+        self.cost = Span::ZERO;
+        !self.jobs.is_empty()
+    }
+
+    fn has_time_for(&self, job: &Job) -> bool {
+        self.cost + job.cost() <= INLINE_COST_MAX * if job.lane() == Lane::Safety { 2 } else { 1 }
+    }
+}

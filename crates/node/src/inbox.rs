@@ -1,0 +1,48 @@
+//! How other threads reach a node's I/O thread.
+
+use std::{
+    net::SocketAddr,
+    sync::{Arc, mpsc},
+};
+
+use tidegate_link::NodeKeys;
+use tidegate_proto::{Cluster, JobResult, Lane, ShardId};
+use tidegate_store::Event;
+
+use crate::{Error, Status, alarm::Alarm};
+
+/// What other threads tell the I/O thread.
+pub(crate) enum Notice {
+    Synced(Vec<(ShardId, u64)>),
+    Job(JobResult),
+    Status(mpsc::Sender<Status>),
+    Keys(NodeKeys),
+    Nodes(Arc<Cluster>, Vec<SocketAddr>),
+    Resign,
+    Shutdown,
+    Stop(Result<(), Error>),
+}
+
+#[derive(Clone)]
+pub(crate) struct Inbox {
+    pub(crate) notices: mpsc::Sender<Notice>,
+    pub(crate) alarm: Arc<Alarm>,
+}
+
+impl Inbox {
+    /// Has no effect on a node that has stopped.
+    pub(crate) fn post(&self, lane: Lane, notice: Notice) {
+        if self.notices.send(notice).is_ok() {
+            self.alarm.ring(lane);
+        }
+    }
+}
+
+impl Notice {
+    pub(crate) fn of_disk(event: Event) -> (Lane, Self) {
+        match event {
+            Event::Synced { lane, writes } => (lane, Self::Synced(writes)),
+            Event::Failed(error) => (Lane::Prompt, Self::Stop(Err(Error::Disk(error.into())))),
+        }
+    }
+}
