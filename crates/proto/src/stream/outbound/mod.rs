@@ -1,11 +1,13 @@
 //! All that a client or a shard's leader has sent and not yet seen settled.
 
-use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
+mod frames;
+
+use std::{cmp::Reverse, collections::BinaryHeap};
 
 use rustc_hash::FxHashMap;
 
 use super::{
-    MEMORY_SHARE, MESSAGE_OVERHEAD, Message, MessageId, Party, Status, StreamKey, Track,
+    MEMORY_SHARE, Message, MessageId, Party, Status, StreamKey, Track,
     echo::Echoes,
     outflow::{Flight, Outflow, Told},
     throttle::{THROTTLE_LASTS, Throttle},
@@ -13,23 +15,16 @@ use super::{
 use crate::{
     Fast, Instant, Lane, Peer, Priority, Reason, Settings, ShardId, Span, Ticket, Timeline,
     net::{
-        Affordable, Haste, Net, Pace,
-        frame::{Frame, Item, Leadership, Path, Receipt, Stamp, StreamId, Submit},
+        Affordable, Net, Pace,
+        frame::{Leadership, Path, Receipt},
     },
     rations::Rations,
 };
 
-/// A larger payload is fetched in chunks, so that nothing waits behind it on the wire.
-const INLINE_BYTES_MAX: usize = 16 << 10;
-const FRAME_BYTES_MAX: usize = 24 << 10;
 /// About what it takes to send one frame and read its receipts.
 const STREAM_COST: Span = Span::micros(25);
-const TAKEN_ALONG_BYTES_MAX: usize = 1 << 10;
 /// A receipt that was hurried may pass an earlier one by this much.
 const RECEIPTS_CROSS_WITHIN: Span = Span::millis(50);
-/// With more time left than this, a lost message can wait for its timeout.
-const ECHO_SLACK_MAX: Span = Span::millis(100);
-const ECHO_BYTES_MAX: usize = 4 << 10;
 const RETRY_WAIT_MAX: Span = Span::millis(200);
 
 pub(crate) struct Outbound {
@@ -336,151 +331,6 @@ impl Outbound {
         self.checks[1].peek().map_or(Instant::NEVER, |check| check.0.0).min(self.send_at)
     }
 
-    fn list(&mut self, stream: StreamKey, haste: Haste) {
-        let Some(flow) = self.flows.get_mut(&stream) else { return };
-        flow.haste = flow.haste.sooner(haste);
-        self.send_at = self.send_at.min(flow.haste.wake());
-        if !std::mem::replace(&mut flow.listed, true) {
-            self.listed.push(stream);
-        }
-    }
-
-    fn send_if_due(&mut self, net: &mut Net, stream: StreamKey) {
-        let now = self.timeline.at(net.now());
-        let Some(flow) = self.flows.get_mut(&stream) else { return };
-        flow.listed = false;
-        let mut haste = flow.haste;
-        // Lazy frames wait on the link, where they can ride along with any other.
-        if !net.pace.on_tick && !net.pace.is_due(haste) {
-            return self.list(stream, haste);
-        }
-        if let Some(flight) = flow.flight(flow.sent).filter(|_| flow.sent < flow.published)
-            && !stream.track.is_safety()
-            && net.needs_sample(stream.party, flight.message.expires() - now.fast)
-        {
-            flow.haste = Haste::NONE;
-            return self.list(
-                stream,
-                Haste { lane: Lane::Prompt, by: net.now() + net.pace.tick + net.round_trip(stream.party) },
-            );
-        }
-        if self.leader.is_none() || flow.throttle.is_some() {
-            haste = haste.no_later_than(net.now());
-        }
-        self.send(net, stream, haste);
-    }
-
-    /// Sends what has not been sent, as far as the window allows.
-    fn send(&mut self, net: &mut Net, stream: StreamKey, haste: Haste) {
-        let Some(flow) = self.flows.get_mut(&stream) else { return };
-        let mut haste = haste.sooner(std::mem::replace(&mut flow.haste, Haste::NONE));
-        let (first, mut end, mut bytes, mut lenders) = (flow.sent, flow.sent, flow.bytes_in_flight, 0);
-        let (before, mut expires) = (bytes, Fast::NEVER);
-        for (_, flight) in flow.range_mut(flow.sent..flow.published) {
-            if bytes >= stream.track.window(self.me) {
-                break;
-            }
-            bytes += flight.message.window_bytes();
-            lenders |= flight.after.iter().fold(0, |tracks, (track, _)| tracks | track.bit());
-            (end, expires) = (end + 1, expires.min(flight.message.expires()));
-        }
-        (flow.sent, flow.bytes_in_flight) = (end, bytes);
-        flow.backed_up = (end < flow.published).then(|| flow.backed_up.unwrap_or((net.now(), end)));
-        if first < end && bytes >= stream.track.window(self.me) {
-            // Nothing more can join them until they are answered.
-            haste = haste.no_later_than(net.now());
-        }
-        // Where time is short the losses may be the load's own doing, and more packets would add to them.
-        if first < end
-            && !stream.track.is_safety()
-            && self.echoes.note_frame()
-            && expires - self.timeline.at(net.now()).fast < ECHO_SLACK_MAX
-            && bytes - before <= ECHO_BYTES_MAX
-            && net.lag() == Span::ZERO
-        {
-            haste = haste.no_later_than(net.now());
-            self.echoes.add(net.now() + net.pace.tick / 4, stream, first..end);
-        }
-        // A safety frame brings its predecessors, so that one lost packet cannot hold it up.
-        let (mut next, path) =
-            if stream.track.is_safety() { (flow.unanswered, Path::All) } else { (first, Path::Leader) };
-        if first < end {
-            if lenders != 0 {
-                for track in Track::all().filter(|track| lenders & track.bit() != 0) {
-                    let lender = StreamKey { track, ..stream };
-                    // A stop would supersede what it overtakes on the way, so it takes a few along again.
-                    let is_few = |flow: &&mut Outflow| flow.bytes_in_flight <= TAKEN_ALONG_BYTES_MAX;
-                    if let Some(flow) =
-                        self.flows.get_mut(&lender).filter(is_few).filter(|_| stream.track.is_safety())
-                    {
-                        flow.rewind();
-                    }
-                    self.send(net, lender, haste);
-                }
-                net.hurry(stream.party, haste);
-            }
-            if stream.track.is_safety() && first - next > SAFETY_REPEATS_MAX {
-                next = first;
-            }
-            while next < end {
-                next = self.submit(net, stream, next..end, haste, path, Vec::new());
-            }
-        }
-        self.schedule_check(stream);
-    }
-
-    /// Sends one frame with as much of `range` as fits, and says where it ended.
-    fn submit(
-        &mut self,
-        net: &mut Net,
-        stream: StreamKey,
-        range: Range<u64>,
-        haste: Haste,
-        path: Path,
-        asks: Vec<Range<u64>>,
-    ) -> u64 {
-        let stamp = Stamp::of(&self.timeline, net.now());
-        let unease = if stream.track.is_safety() { Span::ZERO } else { net.unease() / 2 };
-        let round_trip = net.round_trip(stream.party) + unease;
-        let Some(flow) = self.flows.get_mut(&stream) else { return range.end };
-        let first = range.start.max(flow.closed);
-        let mut items = Vec::with_capacity(range.end.saturating_sub(first).min(256) as usize);
-        let (mut bytes, mut resend_at) = (0, flow.resend_at);
-        for (_, flight) in flow.range_mut(first..range.end.min(flow.sent)) {
-            let mut item = Item { message: flight.message.clone(), after: flight.after.clone(), large: 0 };
-            if item.message.payload.len() > INLINE_BYTES_MAX {
-                item.large = std::mem::take(&mut item.message.payload).len() as u32;
-            }
-            let slack = flight.message.expires() - stamp.moment.fast;
-            flight.resend_at =
-                net.now() + self.queueing + patience(net.pace, stream.track.priority(), slack, round_trip);
-            resend_at = resend_at.min(flight.resend_at);
-            bytes += item.message.payload.len() + MESSAGE_OVERHEAD / 2 * (1 + item.after.len());
-            items.push(item);
-            if bytes >= FRAME_BYTES_MAX {
-                break;
-            }
-        }
-        flow.resend_at = resend_at;
-        let end = if items.is_empty() { range.end } else { first + items.len() as u64 };
-        let frame = Frame::Submit(Submit {
-            stream: StreamId { from: self.me, to: stream.party, track: stream.track },
-            leader: self.leader,
-            stamp,
-            floor: flow.floor,
-            closed: flow.closed.min(flow.published).saturating_sub(flow.floor),
-            skipped: first - flow.floor,
-            items,
-            asks,
-            path,
-        });
-        match stream.party {
-            Party::Shard(shard) if path != Path::Leader => net.send_to_replicas(shard, haste, &frame),
-            party => net.send_to(party, haste, frame),
-        }
-        end
-    }
-
     fn check(
         &mut self,
         net: &mut Net,
@@ -556,19 +406,5 @@ impl Outbound {
             flow.check_at = at;
             self.checks[usize::from(stream.track.is_safety())].push(Reverse((at, stream)));
         }
-    }
-}
-
-/// A longer run of unanswered safety messages is not repeated with each new one.
-const SAFETY_REPEATS_MAX: u64 = 512;
-
-/// How long to wait for a receipt: past the time that batching may take, but early enough for a second try.
-fn patience(pace: Pace, priority: Priority, slack: Span, round_trip: Span) -> Span {
-    if priority == Priority::Safety {
-        round_trip * 2 + Span::millis(3)
-    } else if pace.is_lazy(slack) {
-        (slack * 6 / 10).min(Span::millis(1200)).max(pace.tick * 9 / 2) + round_trip * 2
-    } else {
-        pace.tick * 7 / 2 + round_trip * 2
     }
 }
