@@ -65,11 +65,6 @@ impl InForce {
         self.on(node).map(|e| if let Effect::ClockDrift { ppm } = e { ppm } else { 0.0 }).sum()
     }
 
-    pub fn wall_step_ns(&self, node: u32) -> i64 {
-        let steps = self.on(node).map(|e| if let Effect::ClockStep { by_ns } = e { by_ns } else { 0 });
-        steps.fold(0, i64::saturating_add)
-    }
-
     pub fn link(&self, scenario: &Scenario, from: Party, to: Party) -> Link {
         scenario.network.then(self.harm(scenario, from, to))
     }

@@ -43,7 +43,7 @@ pub enum Standard {
     Check(check::Check),
     /// Run every node of the cluster on this machine, until Ctrl-C
     Up(up::Up),
-    /// Run one node. SIGTERM hands its actors over first; SIGHUP reloads its keys
+    /// Run one node. SIGTERM hands its actors over first; SIGHUP reloads its keys and takes new nodes
     Node(node::Node),
     /// Issue, revoke and rotate keys
     Key(key::Key),
