@@ -13,7 +13,7 @@ use super::{
     throttle::{THROTTLE_LASTS, Throttle},
 };
 use crate::{
-    Fast, Instant, Lane, Peer, Priority, Reason, Settings, ShardId, Span, Ticket, Timeline,
+    Fast, Instant, Lane, Peer, Reason, Settings, ShardId, Span, Ticket, Timeline,
     net::{
         Affordable, Net, Pace,
         frame::{Leadership, Path, Receipt},
