@@ -3,14 +3,16 @@
 
 use crate::clock::{MS, duration, now};
 use crate::mix::Mix;
-use crate::order::{Actuate, Alarm, Dispatch, Droplet, Inspect, Letter, Party, Post, Shape, Verb};
+use crate::order::{
+    Actuate, Alarm, Dispatch, Droplet, Inspect, Letter, Party, Post, Shape, Verb, given_back, yard,
+};
 use crate::record::{Cause, Event, Link, Run, Statement, record};
-use crate::site::Site;
+use crate::site::{Site, first_yard};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use strum::IntoEnumIterator;
 use tidegate::prelude::*;
-use tidegate::{Address, Message, Priority, Report, Timer, Turn};
+use tidegate::{Address, Message, Priority, Report, Set, Timer, Turn};
 
 const BUDGET: Duration = micros(50);
 const FLOODS_REMEMBERED: usize = 4;
@@ -20,6 +22,8 @@ pub(crate) struct Ledger<const EQUIPMENT: bool> {
     statement: Statement,
     /// The latest floods, and the last number seen of each.
     floods: VecDeque<(u32, u32)>,
+    crossings: u32,
+    is_crossing: bool,
 }
 
 pub(crate) type Winch = Ledger<true>;
@@ -71,12 +75,23 @@ impl<const EQUIPMENT: bool> Actor for Ledger<EQUIPMENT> {
     fn outcome(&mut self, report: Report, cx: &mut Context<Self>) -> Handled {
         let cause = match report.to {
             Address::Client { .. } => return Ok(()),
+            _ if report.kind == (Droplet { flood: 0, number: 0 }).kind() => {
+                self.statement.spray.add(&report.outcome);
+                return Ok(());
+            }
             _ if report.kind == (Alarm {}).kind() => Cause::Alarm,
             to => {
                 let to = Party::at(to, cx.directory());
-                Cause::Report { ticket: report.ticket.0, to, word: (&report.outcome).into() }
+                let (word, given_back) = ((&report.outcome).into(), given_back(&report));
+                Cause::Report { ticket: report.ticket.0, to, word, given_back }
             }
         };
+        finish(begin(cx, &mut self.statement.head, cx.latch()?, cause))
+    }
+
+    fn joined(&mut self, set: Set, cx: &mut Context<Self>) -> Handled {
+        (self.crossings, self.is_crossing) = (self.crossings + 1, false);
+        let cause = Cause::Joined(u32::from(set == yard(1, cx.directory())));
         finish(begin(cx, &mut self.statement.head, cx.latch()?, cause))
     }
 }
@@ -87,7 +102,8 @@ impl<const EQUIPMENT: bool> Handle<Letter> for Ledger<EQUIPMENT> {
     fn handle(&mut self, letter: Letter, cx: &mut Context<Self>) -> Handled {
         let order = letter.open();
         let mut run = begin(cx, &mut self.statement.head, cx.latch()?, Cause::Order(order));
-        let mix = Mix::even(Site::of(cx.directory()));
+        let site = Site::of(cx.directory());
+        let mix = Mix::even(site);
         match order.verb {
             Verb::Pay => self.statement.balance += i64::from(order.amount),
             Verb::Dawdle => cx.spend(micros(order.amount as u64)),
@@ -105,6 +121,23 @@ impl<const EQUIPMENT: bool> Handle<Letter> for Ledger<EQUIPMENT> {
                 run.sends.push((u64::MAX, timer));
             }
             Verb::Relay => mix.for_actor().into_iter().for_each(|dispatch| send(cx, &mut run, dispatch)),
+            Verb::Spray => {
+                let partner = site.partner(run.actor);
+                let (to, note) = (partner.address(cx.directory()), mix.note(partner));
+                // The note shares the droplets' fate, and is recorded in full.
+                let (terms, flood) = (note.terms(), 2 * cx.index() + u32::from(EQUIPMENT));
+                for _ in 0..order.amount {
+                    cx.send(to, &Droplet { flood, number: self.statement.sprayed as u32 }, terms);
+                    self.statement.sprayed += 1;
+                }
+                send(cx, &mut run, note);
+            }
+            Verb::Roam if !self.is_crossing => {
+                self.is_crossing = true;
+                let from = (first_yard(cx.index()) + self.crossings) % 2;
+                cx.join(yard(1 - from, cx.directory()))?;
+                cx.leave(yard(from, cx.directory()))?;
+            }
             Verb::Fail => {
                 self.statement.balance += 1;
                 send(cx, &mut run, mix.note(mix.actor()));

@@ -2,7 +2,7 @@
 
 use crate::clock::{Stamp, now};
 use crate::process::{Pace, Process, Role};
-use crate::site::Site;
+use crate::site::{NODES_A_ZONE, Site};
 use anyhow::{Context, ensure};
 use std::fs::{self, Permissions};
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -10,7 +10,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-/// Keeps a host's record under 2 MB, however long the run.
+/// Keeps a host's record under 3 MB, however long the run.
 const SCRIPTS_A_HOST: f64 = 2_000.0;
 /// How long a node goes on after its own load, for the loads that started later.
 const LINGER: Duration = Duration::from_secs(15);
@@ -68,15 +68,20 @@ impl Host {
             beacons: self.addresses(self.port + 3)?,
         };
         let mut node = Process::new(Role::Node(self.index), cluster.clone(), &self.record, self.index);
+        let mut visitor =
+            Process::new(Role::Visitor(pace.clone()), cluster.clone(), &self.record, self.index);
         let mut load = Process::new(Role::Load(self.index, pace), cluster, &self.record, self.index);
         load.run()?;
+        if self.index.is_multiple_of(NODES_A_ZONE) {
+            visitor.run()?;
+        }
         let mut last_load = Instant::now();
         while last_load.elapsed() < LINGER {
             if !node.is_running()? {
                 node.run()?;
             }
             std::thread::sleep(Duration::from_millis(500));
-            if load.is_running()? {
+            if load.is_running()? | visitor.is_running()? {
                 last_load = Instant::now();
             }
         }

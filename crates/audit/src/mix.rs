@@ -7,6 +7,7 @@ use tidegate::Priority;
 
 /// No dispatch has a longer deadline, in milliseconds.
 pub(crate) const LONGEST_DEADLINE: i64 = 1_500;
+pub(crate) const LARGEST_SAFETY_PAYLOAD: u32 = 8 << 10;
 /// A load has this many senders.
 pub(crate) const SENDERS: u8 = 8;
 
@@ -56,6 +57,10 @@ impl Mix {
         Party::Winch(self.number())
     }
 
+    fn roamer(self) -> Party {
+        pick(&self.site.roamers())
+    }
+
     pub(crate) fn actor(self) -> Party {
         pick(&[Party::Winch, Party::Vault])(self.number())
     }
@@ -103,10 +108,13 @@ impl Mix {
     /// What an actor sends in one turn.
     pub(crate) fn for_actor(self) -> Vec<Dispatch> {
         let (to, winch) = (self.actor(), self.winch());
-        match die(..8) {
-            0..3 => vec![self.transfer()],
-            3 => vec![self.note(winch), self.safety(winch, Verb::Resume), self.note(winch)],
-            4 => self.lift().into_iter().map(|step| step.dispatch).collect(),
+        let at_once = |steps: Vec<Step>| steps.into_iter().map(|step| step.dispatch).collect();
+        match die(..80) {
+            0..28 => vec![self.transfer()],
+            28..38 => vec![self.note(winch), self.safety(winch, Verb::Resume), self.note(winch)],
+            38..48 => at_once(self.lift()),
+            48..50 => at_once(self.zone_stop()),
+            50..52 => at_once(self.yard_call()),
             _ => (0..die(1..5)).map(|_| self.note(to)).collect(),
         }
     }
@@ -150,19 +158,54 @@ impl Mix {
         let all = |verb, deadline| {
             Dispatch::new(Shape::Broadcast(zone), &winches, verb, Priority::Safety, deadline)
         };
-        vec![any(0, all(Verb::Halt, 20)), any(50, all(Verb::Resume, 200))]
+        let size = pick(&[0, 50, 3_000]);
+        let notice = Dispatch::new(Shape::Broadcast(zone), &winches, Verb::Note, priority(), deadline());
+        vec![
+            any(0, notice.with(|order| order.size = size)),
+            any(0, all(Verb::Halt, 20)),
+            any(50, all(Verb::Resume, 200)),
+        ]
+    }
+
+    /// Broadcasts to one yard, the other, and the first again, under one key. Whichever way a winch is
+    /// crossing, one of them is for it.
+    fn yard_call(self) -> Vec<Step> {
+        let (verb, priority) = pick(&[(Verb::Resume, Priority::Safety), (Verb::Note, Priority::Control)]);
+        let (key, sender, deadline) = (fastrand::u32(..), die(..SENDERS), pick(&[20, 100, 300]));
+        let call = |yard| {
+            let all = Dispatch::new(Shape::Yard(yard), &self.site.roamers(), verb, priority, deadline);
+            Step { wait: 0, sender, dispatch: all.with(|order| order.key = key) }
+        };
+        pick(&[[0, 1, 0], [1, 0, 1]]).map(call).into()
+    }
+
+    /// Many turns of one actor that each send more than its partner can take.
+    fn spray(self) -> Vec<Step> {
+        let (actor, amount) = (self.actor(), fastrand::i32(10..150));
+        let spray = || Dispatch::one(actor, Verb::Spray, Priority::Normal, 1_000);
+        let step = |_| any(pick(&[0, 0, 0, 10]), spray().with(|order| order.amount = amount));
+        (0..die(5..40)).map(step).collect()
+    }
+
+    /// A safety message that passes a limit.
+    fn outsized(self) -> Dispatch {
+        let resume = self.safety(self.winch(), Verb::Resume);
+        if fastrand::bool() {
+            return Dispatch { release: 5, ..resume };
+        }
+        resume.with(|order| order.size = LARGEST_SAFETY_PAYLOAD + 1)
     }
 
     /// Two winches want one place, which other loads want too.
-    fn contest(self) -> Vec<Step> {
+    fn contest(self, winch: fn(Mix) -> Party, enter: Verb, leave: Verb) -> Vec<Step> {
         let key = self.second.unwrap_or(0) * self.site.zones() + fastrand::u32(..self.site.zones());
-        let (first, second) = (self.winch(), self.winch());
+        let (first, second) = (winch(self), winch(self));
         let mut steps = vec![
-            keyed(0, first, Verb::Enter, key),
-            keyed(between(0..5), second, Verb::Enter, key),
-            keyed(between(0..40), second, Verb::Leave, key),
-            keyed(between(0..40), first, Verb::Leave, key),
-            keyed(between(20..100), second, Verb::Leave, key),
+            keyed(0, first, enter, key),
+            keyed(between(0..5), second, enter, key),
+            keyed(between(0..40), second, leave, key),
+            keyed(between(0..40), first, leave, key),
+            keyed(between(20..100), second, leave, key),
         ];
         steps[3].dispatch.deadline = LONGEST_DEADLINE;
         steps[4].dispatch.deadline = LONGEST_DEADLINE;
@@ -177,7 +220,8 @@ impl Mix {
         let working = |verb, amount| {
             vec![any(0, Dispatch::one(to, verb, priority(), deadline()).with(|order| order.amount = amount))]
         };
-        match die(..100) {
+        let roamer = self.roamer();
+        match die(..112) {
             0..15 => {
                 let sender = die(..SENDERS);
                 let count = pick(&[1, 2, 3, 4, 6, 20]);
@@ -194,13 +238,23 @@ impl Mix {
             77..80 => vec![at_winch(0, Verb::Timed)],
             80..83 => vec![at_winch(0, Verb::Cycle), at_winch(between(0..300), Verb::Tick)],
             83..85 => vec![at_winch(0, Verb::Ping), at_winch(between(50..150), Verb::Pong)],
-            85..89 => self.contest(),
+            85..89 => self.contest(Mix::winch, Verb::Enter, Verb::Leave),
             89..93 => vec![
                 at_any_winch(0, Verb::Clear),
                 at_any_winch(pick(&[between(0..50), between(130..170)]), Verb::Cross),
                 at_any_winch(0, Verb::Cross),
             ],
             93..97 => vec![at_any_winch(0, Verb::Tandem), at_any_winch(between(0..80), Verb::Tandem)],
+            97..99 => vec![keyed(0, roamer, Verb::Roam, 0)],
+            99..101 => self.yard_call(),
+            101..104 => self.contest(Mix::roamer, Verb::Dock, Verb::Undock),
+            104..106 => vec![keyed(0, roamer, Verb::Berth, key)],
+            106..108 => vec![
+                keyed(0, roamer, Verb::Permit, key),
+                keyed(pick(&[between(0..100), between(135..165)]), roamer, Verb::Berth, key),
+            ],
+            108 if die(..4) == 0 => self.spray(),
+            108 => vec![any(0, self.outsized())],
             _ => vec![
                 at_winch(0, Verb::Pass),
                 keyed(between(0..80), Party::Vault(self.number()), Verb::Open, key),

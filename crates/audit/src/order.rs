@@ -2,7 +2,7 @@
 
 use crate::clock::{MS, duration};
 use serde::{Deserialize, Serialize};
-use tidegate::{Address, Directory, Group, Kind, Message, Priority, Set, Terms};
+use tidegate::{Address, Directory, Group, Kind, Message, Priority, Report, Set, Terms};
 
 /// A winch is equipment, a vault is a planner, and a hoist is a winch's endpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -53,6 +53,10 @@ pub(crate) enum Verb {
     Dawdle,
     /// Changes the state and sends, then fails or panics.
     Fail,
+    /// Makes the actor send `amount` droplets to its partner.
+    Spray,
+    /// Makes a winch cross to the other yard, unless it is crossing already.
+    Roam,
     /// Comes from a timer.
     Ring,
     Locked,
@@ -74,6 +78,10 @@ pub(crate) enum Verb {
     Tandem,
     Open,
     Pass,
+    Permit,
+    Berth,
+    Dock,
+    Undock,
 }
 
 impl Verb {
@@ -159,9 +167,21 @@ pub(crate) enum Shape {
     Single,
     /// To the winches of this zone.
     Broadcast(u32),
+    /// To this yard, a set that changes. Its members are listed as all who may join.
+    Yard(u32),
     Atomic,
     Ordered,
     Timer,
+}
+
+impl Shape {
+    pub(crate) fn is_broadcast(self) -> bool {
+        matches!(self, Shape::Broadcast(_) | Shape::Yard(_))
+    }
+}
+
+pub(crate) fn yard(number: u32, directory: &Directory) -> Set {
+    directory.set(&format!("yard-{number}")).expect("there are two yards")
 }
 
 /// One call that sends. Its times are in milliseconds.
@@ -173,6 +193,12 @@ pub(crate) struct Dispatch {
     pub deadline: i64,
     pub release: i64,
     pub backdate: i64,
+}
+
+/// The order that a report gives back.
+pub(crate) fn given_back(report: &Report) -> Option<Order> {
+    let letter = report.message::<Letter>().map(|letter| letter.open());
+    letter.or_else(|| report.message::<Actuate>().map(|command| command.order))
 }
 
 /// A dispatch in the terms of the runtime's API.
@@ -223,6 +249,7 @@ impl Dispatch {
                 let set = directory.set(&format!("quay-{zone}")).expect("each zone has a set");
                 Post::All(set, Letter::new(order))
             }
+            Shape::Yard(number) => Post::All(yard(number, directory), Letter::new(order)),
             Shape::Atomic => Post::Group(self.members.iter().fold(Group::atomic(), add)),
             Shape::Ordered => Post::Group(self.members.iter().fold(Group::ordered(), add)),
         }

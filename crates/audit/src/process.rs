@@ -2,6 +2,7 @@
 
 use crate::clock::{HOST, MS, Stamp, now};
 use crate::record::{DIRECTORY, record_crash};
+use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs::File;
 use std::net::SocketAddr;
@@ -19,9 +20,23 @@ pub(crate) struct Pace {
     pub beacons: Vec<SocketAddr>,
 }
 
+impl Pace {
+    fn arguments(&self, index: u32) -> Vec<String> {
+        let Pace { began, seconds, rate, flood, loads, beacons } = self;
+        let elapsed = (now().ns - began.ns) / MS;
+        let load = format!(
+            "load --index={index} --of={loads} --seconds={seconds} --rate={rate} --flood={flood} --elapsed={elapsed}"
+        );
+        let beacons = beacons.iter().map(|address| format!("--beacons={address}"));
+        load.split(' ').map(String::from).chain(beacons).collect()
+    }
+}
+
 pub(crate) enum Role {
     Node(u32),
     Load(u32, Pace),
+    /// A load that comes and goes.
+    Visitor(Pace),
 }
 
 /// A process that can be started again and again. Dropping it kills it.
@@ -42,6 +57,7 @@ impl Process {
         match self.role {
             Role::Node(index) => format!("n{index}"),
             Role::Load(index, _) => format!("load-{index}"),
+            Role::Visitor(_) => "visitor".into(),
         }
     }
 
@@ -53,11 +69,8 @@ impl Process {
         let mut command = Command::new(std::env::current_exe()?);
         match &self.role {
             Role::Node(_) => command.arg("node").arg(self.name()),
-            Role::Load(index, Pace { began, seconds, rate, flood, loads, beacons }) => command
-                .args(["load", &format!("--index={index}"), &format!("--of={loads}")])
-                .args([format!("--seconds={seconds}"), format!("--rate={rate}"), format!("--flood={flood}")])
-                .arg(format!("--elapsed={}", (now().ns - began.ns) / MS))
-                .args(beacons.iter().map(|address| format!("--beacons={address}"))),
+            Role::Load(index, pace) => command.args(pace.arguments(*index)),
+            Role::Visitor(pace) => command.args(pace.arguments(pace.loads)).arg("--visitor"),
         };
         let log = File::options().append(true).create(true).open(self.records.join(self.name() + ".log"))?;
         command.arg("--cluster").arg(&self.cluster).env(DIRECTORY, &self.records);
@@ -80,6 +93,16 @@ impl Process {
 
     pub(crate) fn signal(&self, signal: Signal) -> anyhow::Result<()> {
         Ok(self.child.iter().try_for_each(|child| kill_process(Pid::from_child(child), signal))?)
+    }
+
+    /// Has a node read its files again. One that has only just started would die of the signal, so it is
+    /// killed, and reads them when it next starts.
+    pub(crate) fn reload(&mut self) -> anyhow::Result<()> {
+        let Some(child) = &self.child else { return Ok(()) };
+        let status = std::fs::read_to_string(format!("/proc/{}/status", child.id()))?;
+        let caught = status.lines().find_map(|line| line.strip_prefix("SigCgt:")).context("no SigCgt")?;
+        let is_ready = u64::from_str_radix(caught.trim(), 16)? >> (Signal::HUP.as_raw() - 1) & 1 == 1;
+        if is_ready { self.signal(Signal::HUP) } else { self.kill() }
     }
 
     pub(crate) fn kill(&mut self) -> anyhow::Result<()> {

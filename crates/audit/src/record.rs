@@ -13,7 +13,7 @@ use tidegate::{Outcome, Priority, Reason};
 
 /// The variable that names the directory in which a process writes its record.
 pub(crate) const DIRECTORY: &str = "AUDIT_RECORD";
-const HEADER: &[u8] = b"tidegate audit 1\n";
+const HEADER: &[u8] = b"tidegate audit 2\n";
 
 /// A turn's place in its actor's history. The state keeps the latest, and each run names the one before,
 /// so the final state picks out exactly the runs that counted.
@@ -53,7 +53,10 @@ pub(crate) enum Cause {
         ticket: u64,
         to: Party,
         word: Word,
+        given_back: Option<Order>,
     },
+    /// The join of this yard is confirmed.
+    Joined(u32),
     /// A demand's alarm, or the report that it failed.
     Alarm,
 }
@@ -83,6 +86,9 @@ pub(crate) struct Statement {
     pub balance: i64,
     pub drops: u64,
     pub drops_out_of_order: u64,
+    /// The droplets that it sent itself, and what it has heard of them.
+    pub sprayed: u64,
+    pub spray: FloodTally,
 }
 
 /// What became of a flood, whose messages are too many to record one by one.
@@ -91,6 +97,23 @@ pub(crate) struct FloodTally {
     pub delivered: u64,
     pub refused: u64,
     pub missed: u64,
+    pub unconfirmed: u64,
+}
+
+impl FloodTally {
+    pub(crate) fn add(&mut self, outcome: &Outcome) {
+        match outcome {
+            Outcome::Delivered(_) => self.delivered += 1,
+            Outcome::Refused(_) => self.refused += 1,
+            Outcome::Missed(_) => self.missed += 1,
+            Outcome::Unconfirmed { last: true } => self.unconfirmed += 1,
+            Outcome::Accepted | Outcome::Unconfirmed { last: false } => {}
+        }
+    }
+
+    pub(crate) fn total(self) -> u64 {
+        self.delivered + self.refused + self.missed + self.unconfirmed
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,9 +125,15 @@ pub(crate) enum Event {
         hoists: Vec<Party>,
         actors: Vec<Party>,
     },
+    /// A visitor has a new connection, whose key may or may not allow safety messages.
+    Connected {
+        may_stop: bool,
+    },
+    /// Its `disconnect` has returned.
+    Disconnected,
     Calling {
         at: Stamp,
-        sender: u8,
+        sender: u32,
         dispatch: Dispatch,
     },
     /// The call of the last `Calling` had returned this long after it.
@@ -117,7 +146,7 @@ pub(crate) enum Event {
         id: u64,
         to: Option<Party>,
         word: Word,
-        given_back: bool,
+        given_back: Option<Order>,
     },
     /// `left` is what the client said remained of the command's life, at `at` or later.
     Commanded {
@@ -125,6 +154,11 @@ pub(crate) enum Event {
         hoist: Party,
         order: Order,
         left: Option<i64>,
+    },
+    /// A gateway waited this long for a signal, and had not been told of silence since its last command.
+    Waited {
+        from: Stamp,
+        to: Stamp,
     },
     Flooding {
         to: Party,

@@ -12,6 +12,13 @@ const ACTORS_A_NODE: u32 = 2;
 /// One more than a shard needs, so that a node that is away can be replaced. The last zone takes the rest.
 pub(crate) const NODES_A_ZONE: u32 = 4;
 
+const ROAMERS_APART: usize = 3;
+
+/// The yard in which the winch of this number starts, if it roams.
+pub(crate) fn first_yard(number: u32) -> u32 {
+    number % 2
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Site {
     pub nodes: u32,
@@ -22,11 +29,15 @@ impl Site {
         Site { nodes: directory.all::<crate::actors::Vault>().len() as u32 / ACTORS_A_NODE }
     }
 
+    pub(crate) fn with_actors(winches_and_vaults: usize) -> Site {
+        Site { nodes: (winches_and_vaults as u32).div_ceil(2 * ACTORS_A_NODE) }
+    }
+
     pub(crate) fn zones(self) -> u32 {
         (self.nodes / NODES_A_ZONE).max(1)
     }
 
-    fn nodes_in(self, zone: u32) -> Range<u32> {
+    pub(crate) fn nodes_in(self, zone: u32) -> Range<u32> {
         zone * NODES_A_ZONE..if zone + 1 == self.zones() { self.nodes } else { (zone + 1) * NODES_A_ZONE }
     }
 
@@ -39,12 +50,31 @@ impl Site {
         self.numbers().flat_map(|n| [Party::Winch(n), Party::Vault(n)]).collect()
     }
 
-    pub(crate) fn winches_in(self, zone: u32) -> Vec<Party> {
+    pub(crate) fn numbers_in(self, zone: u32) -> Range<u32> {
         let nodes = self.nodes_in(zone);
-        (nodes.start * ACTORS_A_NODE..nodes.end * ACTORS_A_NODE).map(Party::Winch).collect()
+        nodes.start * ACTORS_A_NODE..nodes.end * ACTORS_A_NODE
     }
 
-    /// Writes `NAME.toml` and the rules, beside `cluster.key` and `data`.
+    pub(crate) fn winches_in(self, zone: u32) -> Vec<Party> {
+        self.numbers_in(zone).map(Party::Winch).collect()
+    }
+
+    /// The winches that cross between the two yards. With the others, they would make the record too large.
+    pub(crate) fn roamers(self) -> Vec<Party> {
+        self.numbers().step_by(ROAMERS_APART).map(Party::Winch).collect()
+    }
+
+    /// Where an actor's sprays go: to another node's actor of the same type.
+    pub(crate) fn partner(self, actor: Party) -> Party {
+        let across = |n| (n + self.numbers().end / 2 + 1) % self.numbers().end;
+        match actor {
+            Party::Winch(n) => Party::Winch(across(n)),
+            Party::Vault(n) | Party::Hoist(n) => Party::Vault(across(n)),
+        }
+    }
+
+    /// Writes `NAME.toml` and the rules, beside `cluster.key` and `data`. Addresses beyond the site's
+    /// own are those of nodes that were added to the first zone.
     pub(crate) fn write(
         self,
         directory: &Path,
@@ -66,9 +96,28 @@ impl Site {
             writeln!(text, "[[actors]]\ntype = 'vault'\n{place}")?;
         }
         text += "[[endpoint]]\nname = 'hoist'\neach = 'winch'\n";
+        let roamers = self.numbers().step_by(ROAMERS_APART);
+        let name_of = |n| format!("winch/{n}");
+        let all: Vec<String> = roamers.clone().map(name_of).collect();
+        for yard in 0..2 {
+            let first: Vec<String> =
+                roamers.clone().filter(|&n| first_yard(n) == yard).map(name_of).collect();
+            writeln!(text, "[[set]]\nname = 'yard-{yard}'\nmembers = {first:?}\nmay_join = {all:?}")?;
+            writeln!(text, "kept_by = ['winch/{yard}', 'winch/{}']", self.numbers().end - 1 - yard)?;
+        }
+        for (node, address) in addresses.iter().enumerate().skip(self.nodes as usize) {
+            writeln!(text, "[[node]]\nname = 'n{node}'\naddress = '{address}'\nzone = 'z0'")?;
+        }
         let path = directory.join(format!("{name}.toml"));
-        std::fs::write(directory.join("rules.toml"), include_str!("rules.toml"))?;
-        std::fs::write(&path, text)?;
+        write_whole(&directory.join("rules.toml"), include_str!("rules.toml"))?;
+        write_whole(&path, &text)?;
         Ok(path)
     }
+}
+
+/// A node may be reading the file.
+fn write_whole(path: &Path, text: &str) -> std::io::Result<()> {
+    let draft = path.with_extension("draft");
+    std::fs::write(&draft, text)?;
+    std::fs::rename(draft, path)
 }

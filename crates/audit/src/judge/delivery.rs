@@ -1,8 +1,11 @@
 //! The promises about single messages, their order and their groups.
 
-use super::history::{Delivery, History, Message, Origin};
+use super::history::{Connection, Delivery, History, Message, Origin};
+use super::yards::is_member;
 use super::{Check, Verdict};
 use crate::clock::{MS, SECOND, Stamp};
+use crate::load::QUIET;
+use crate::mix::LARGEST_SAFETY_PAYLOAD;
 use crate::order::{Party, Shape, Verb};
 use crate::record::Word;
 use std::collections::HashMap;
@@ -17,6 +20,14 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
         timing(history, message, verdict);
         truth(history, message, verdict);
         reporting(history, message, verdict);
+        refusals(message, verdict);
+    }
+    for session in history.sessions.values() {
+        for &(from, to) in &session.waits {
+            let told = to.ns - from.ns <= QUIET + session.stalled(from, to) + GRACE;
+            verdict
+                .check(Check::Silence, told, || format!("a gateway heard nothing from {from:?} to {to:?}"));
+        }
     }
     send_order(history, verdict);
     stop_order(history, verdict);
@@ -78,7 +89,9 @@ fn truth(history: &History, message: &Message, verdict: &mut Verdict) {
                 verdict.check(Check::WrongAge, !history.clocks.before(told.at - *least_age, turn.end), story);
                 !history.clocks.before(told.at, turn.end)
             }
-            (Word::Refused(_), None) => !accepted && (told.given_back || message.shape != Shape::Single),
+            (Word::Refused(_), None) => {
+                !accepted && (told.given_back == Some(message.order) || message.shape != Shape::Single)
+            }
             (Word::Missed(_), None) => true,
             (Word::Unconfirmed { .. }, turn) => turn
                 .is_none_or(|turn| message.to.is_endpoint() || !history.clocks.before(told.at, turn.start)),
@@ -87,36 +100,52 @@ fn truth(history: &History, message: &Message, verdict: &mut Verdict) {
     }
 }
 
+/// The messages that must never be accepted.
+fn refusals(message: &Message, verdict: &mut Verdict) {
+    let story = || format!("{message:?}");
+    let mut words = message.told.iter().map(|told| &told.word);
+    let kept_out = message.deliveries.is_empty() && words.clone().all(|word| *word != Word::Accepted);
+    let outsized = message.order.size > LARGEST_SAFETY_PAYLOAD || message.release > 0;
+    if message.connection == Connection::Ended {
+        let refused = words.all(|word| *word == Word::Refused("Disconnected".into()));
+        verdict.check(Check::AfterDisconnect, kept_out && refused, story);
+    }
+    if message.forbidden {
+        verdict.check(Check::Forbidden, kept_out, story);
+    }
+    if message.order.verb.is_safety() && outsized {
+        verdict.check(Check::PastLimit, kept_out, story);
+    }
+}
+
 fn reporting(history: &History, message: &Message, verdict: &mut Verdict) {
     if message.shape == Shape::Timer {
         return;
     }
     let story = || format!("{message:?}");
-    let bound = message.due() + REPORT_BOUND + message.deadline / 5_000;
     let first = message.told.iter().find(|told| told.word != Word::Accepted);
-    let (listened, to_the_end) = match message.origin {
-        Origin::Client { process, .. } => {
-            let session = &history.sessions[&process];
-            if let Some(first) = first.filter(|first| first.at.ns < session.last_sign.ns) {
-                let excuse = session.stalled(message.due(), first.at) + GRACE;
-                let overdue = first.at.ns - bound.ns;
-                let story = || format!("{} ms over, {} ms excused: {message:?}", overdue / MS, excuse / MS);
-                let excused = (1..=excuse).contains(&overdue);
-                verdict.count(
-                    "late reports that are excused, since their client was not running",
-                    excused.into(),
-                );
-                verdict.check(Check::LateReport, overdue <= excuse, story);
-            }
-            let ran = session.last_sign.ns - bound.ns - session.stalled(message.due(), session.last_sign);
-            (session.ended || ran > SECOND, session.ended)
+    if let Origin::Client { process, .. } = message.origin {
+        let session = &history.sessions[&process];
+        if let Some(first) = first.filter(|first| first.at.ns < session.last_sign.ns) {
+            let excuse = session.stalled(message.due(), first.at) + GRACE;
+            let overdue = first.at.ns - report_bound(message).ns;
+            let story = || format!("{} ms over, {} ms excused: {message:?}", overdue / MS, excuse / MS);
+            let excused = (1..=excuse).contains(&overdue);
+            verdict
+                .count("late reports that are excused, since their client was not running", excused.into());
+            verdict.check(Check::LateReport, overdue <= excuse, story);
         }
-        Origin::Actor { actor, .. } => {
-            let closed = history.is_closed_after(actor, bound);
-            (closed, closed)
+    }
+    let (listened, to_the_end) = listening(history, message);
+    // Only a yard's members are owed an outcome, and only theirs settle.
+    if let Shape::Yard(yard) = message.shape {
+        if !is_member(history, message.to, yard, message.sent) {
+            return;
         }
-    };
-    if listened {
+        if listened {
+            verdict.check(Check::LeftOut, first.is_some(), story);
+        }
+    } else if listened {
         verdict.check(Check::SilentLoss, first.is_some(), story);
     }
     let doubted = message.told.iter().any(|told| matches!(told.word, Word::Unconfirmed { .. }));
@@ -124,6 +153,7 @@ fn reporting(history: &History, message: &Message, verdict: &mut Verdict) {
         let settled = match last.word {
             // What was on its way to an endpoint that restarted stays unconfirmed.
             Word::Unconfirmed { .. } if history.gateways(message.to).any(|gateway| !gateway.ended) => return,
+            Word::Unconfirmed { last: true } if message.connection == Connection::EndedLater => true,
             Word::Unconfirmed { last: true } => {
                 !history.clocks.before(last.at, message.sent.0 + SETTLE_WITHIN)
             }
@@ -131,6 +161,26 @@ fn reporting(history: &History, message: &Message, verdict: &mut Verdict) {
             _ => true,
         };
         verdict.check(Check::Unsettled, settled, story);
+    }
+}
+
+fn report_bound(message: &Message) -> Stamp {
+    message.due() + REPORT_BOUND + message.deadline / 5_000
+}
+
+/// Whether its sender certainly lived to hear the first outcome, and the last.
+pub(super) fn listening(history: &History, message: &Message) -> (bool, bool) {
+    let bound = report_bound(message);
+    match message.origin {
+        Origin::Client { process, .. } => {
+            let session = &history.sessions[&process];
+            let ran = session.last_sign.ns - bound.ns - session.stalled(message.due(), session.last_sign);
+            (session.ended || ran > SECOND, session.ended)
+        }
+        Origin::Actor { actor, .. } => {
+            let closed = history.is_closed_after(actor, bound);
+            (closed, closed)
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Turns the records into what happened: the turns that counted, and the story of each message.
 
 use super::clocks::Clocks;
+use super::yards::{Stay, stays};
 use super::{Check, Verdict};
 use crate::clock::{MS, SECOND, Stamp};
 use crate::order::{Dispatch, Order, Party, Shape};
@@ -27,7 +28,7 @@ pub(super) struct Delivery {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Origin {
-    Client { process: usize, sender: u8 },
+    Client { process: usize, sender: u32 },
     Actor { actor: Party, safety: bool },
 }
 
@@ -35,7 +36,15 @@ pub(super) enum Origin {
 pub(super) struct Told {
     pub word: Word,
     pub at: Stamp,
-    pub given_back: bool,
+    pub given_back: Option<Order>,
+}
+
+/// The state of the connection on which a message was sent.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Connection {
+    Lasting,
+    EndedLater,
+    Ended,
 }
 
 #[derive(Debug)]
@@ -51,6 +60,9 @@ pub(super) struct Message {
     pub sent: (Stamp, Stamp),
     pub release: i64,
     pub deadline: i64,
+    pub connection: Connection,
+    /// Whether its sender's key rules it out.
+    pub forbidden: bool,
     pub told: Vec<Told>,
     pub deliveries: Vec<Delivery>,
 }
@@ -66,6 +78,7 @@ impl Message {
 pub(super) struct Life<'a> {
     pub turns: Vec<&'a Run>,
     pub safety_turns: Vec<&'a Run>,
+    pub stays: Vec<Stay<'a>>,
     pub last: Statement,
     /// The history holds everything that was due before any of these.
     pub closings: Vec<Stamp>,
@@ -85,6 +98,8 @@ pub(super) struct Session {
     pub last_sign: Stamp,
     pub ended: bool,
     pub stalls: Vec<(Stamp, Stamp, i64)>,
+    /// When its gateways waited for a command or for word of silence.
+    pub waits: Vec<(Stamp, Stamp)>,
 }
 
 impl Session {
@@ -181,6 +196,8 @@ impl<'a> History<'a> {
             sent: (sent.0 - backdate, sent.1 - backdate),
             release: dispatch.release * MS,
             deadline: dispatch.deadline * MS,
+            connection: Connection::Lasting,
+            forbidden: false,
             told: Vec::new(),
             deliveries: Vec::new(),
         }));
@@ -191,9 +208,9 @@ impl<'a> History<'a> {
         &mut self.messages[self.index.get(&id).cloned().unwrap_or_default()]
     }
 
-    fn tell(&mut self, id: u64, to: Option<Party>, word: &Word, at: Stamp, given_back: bool) {
+    fn tell(&mut self, id: u64, to: Option<Party>, word: &Word, at: Stamp, given_back: Option<Order>) {
         for message in self.members(id) {
-            if to == Some(message.to) || !matches!(message.shape, Shape::Broadcast(_)) {
+            if to == Some(message.to) || !message.shape.is_broadcast() {
                 message.told.push(Told { word: word.clone(), at, given_back });
             }
         }
@@ -201,6 +218,7 @@ impl<'a> History<'a> {
 
     fn add_session(&mut self, process: usize, events: &[Event], verdict: &mut Verdict) {
         let mut calling = 0;
+        let (mut connection, mut its_first, mut may_stop) = (Connection::Lasting, self.messages.len(), true);
         for event in events {
             match (event, self.sessions.get_mut(&process)) {
                 (Event::Beacon { sent, heard }, _) => self.clocks.add(*sent, *heard),
@@ -208,17 +226,32 @@ impl<'a> History<'a> {
                 (&Event::Began { at, ref hoists, ref actors }, _) => {
                     verdict.check(Check::Crash, true, String::new);
                     self.actors.extend(actors);
-                    let (hoists, stalls) = (hoists.clone(), Vec::new());
-                    self.sessions
-                        .insert(process, Session { hoists, began: at, last_sign: at, ended: false, stalls });
+                    let (hoists, stalls, waits) = (hoists.clone(), Vec::new(), Vec::new());
+                    self.sessions.insert(
+                        process,
+                        Session { hoists, began: at, last_sign: at, ended: false, stalls, waits },
+                    );
                 }
                 (&Event::Stalled { from, to, lost }, Some(session)) => session.stalls.push((from, to, lost)),
+                (&Event::Waited { from, to }, Some(session)) => session.waits.push((from, to)),
+                (&Event::Connected { may_stop: may }, _) => {
+                    (connection, its_first, may_stop) = (Connection::Lasting, self.messages.len(), may);
+                }
+                (Event::Disconnected, _) => {
+                    connection = Connection::Ended;
+                    let sent = &mut self.messages[its_first..];
+                    sent.iter_mut().for_each(|message| message.connection = Connection::EndedLater);
+                }
                 (&Event::Alive { at }, Some(session)) => session.last_sign = at,
                 (&Event::Ended { at }, Some(session)) => (session.last_sign, session.ended) = (at, true),
                 (&Event::Calling { at, sender, ref dispatch }, _) => {
                     calling = dispatch.id();
                     // Until the call is known to have returned, it may have been made at any later time.
                     self.add(Origin::Client { process, sender }, None, dispatch, (at, at + 3_600 * SECOND));
+                    for message in self.members(calling) {
+                        message.connection = connection;
+                        message.forbidden = !may_stop && message.priority == Priority::Safety;
+                    }
                 }
                 (&Event::Returned { after }, _) => {
                     self.members(calling)
@@ -248,8 +281,9 @@ impl<'a> History<'a> {
         for &actor in &self.actors {
             let reads = reads.remove(&actor).unwrap_or_default();
             let closing_reads = reads.iter().filter(|read| read.1.is_some()).map(|read| read.0);
-            let last = closing_reads.max_by_key(|read| (read.head.serial, read.latch.serial, read.drops));
-            if self.sessions.values().any(|session| session.ended) {
+            let last = closing_reads
+                .max_by_key(|read| (read.head.serial, read.latch.serial, read.drops, read.spray.total()));
+            if self.sessions.values().any(|session| session.ended && !session.hoists.is_empty()) {
                 let answered = reads.iter().filter(|read| read.1.is_some()).count();
                 verdict.check(Check::Stuck, answered > 0, || format!("{actor:?} was not read at the end"));
             }
@@ -265,8 +299,10 @@ impl<'a> History<'a> {
             };
             let closings = reads.iter().filter_map(|read| read.1).collect();
             let life = last.and_then(|last| {
+                let turns = trace(false, last.head)?;
                 Some(Life {
-                    turns: trace(false, last.head)?,
+                    stays: stays(actor, &turns),
+                    turns,
                     safety_turns: trace(true, last.latch)?,
                     last,
                     closings,
@@ -311,12 +347,12 @@ impl<'a> History<'a> {
                 self.add(origin, delivery(run), dispatch, (run.start - run.lead, run.start));
                 tickets.insert((run.actor, *ticket), dispatch.id());
             }
-            if let Cause::Report { ticket, to, word } = &run.cause {
+            if let Cause::Report { ticket, to, word, given_back } = &run.cause {
                 let id = tickets.get(&(run.actor, *ticket));
                 verdict.check(Check::Phantom, id.is_some(), || {
                     format!("{run:?} reports on nothing that was sent")
                 });
-                id.into_iter().for_each(|&id| self.tell(id, Some(*to), word, run.start, true));
+                id.into_iter().for_each(|&id| self.tell(id, Some(*to), word, run.start, *given_back));
             }
         }
     }

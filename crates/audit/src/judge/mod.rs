@@ -7,8 +7,9 @@ mod rules;
 mod state;
 #[cfg(test)]
 mod tests;
+mod yards;
 
-use crate::order::Party;
+use crate::order::{Party, Shape};
 use crate::record::{Event, Word};
 use history::History;
 use std::collections::BTreeMap;
@@ -54,6 +55,17 @@ enum Check {
     RuleSharedInterlock,
     RuleAtomic,
     RuleOrdered,
+    RuleRoaming,
+    RuleYardInterlock,
+    LeftOut,
+    InNeither,
+    NotAMember,
+    LostJoin,
+    Spray,
+    AfterDisconnect,
+    Forbidden,
+    PastLimit,
+    Silence,
     Stuck,
     Crash,
 }
@@ -79,6 +91,7 @@ pub(crate) fn judge(processes: &[Vec<Event>]) -> Verdict {
     let history = History::new(processes, &mut verdict);
     delivery::check(&history, &mut verdict);
     rules::check(&history, &mut verdict);
+    yards::check(&history, &mut verdict);
     state::check(&history, processes, &mut verdict);
     for message in &history.messages {
         let outcome = match message.told.last().map(|told| &told.word) {
@@ -86,6 +99,7 @@ pub(crate) fn judge(processes: &[Vec<Event>]) -> Verdict {
             Some(Word::Refused(why)) => format!("Refused({why})"),
             Some(Word::Missed(why)) => format!("Missed({why})"),
             Some(Word::Unconfirmed { .. }) => "Unconfirmed".into(),
+            None if matches!(message.shape, Shape::Yard(_)) => "none (not in that yard)".into(),
             Some(Word::Accepted) | None => "none (a timer, or its sender was killed)".into(),
         };
         verdict.count(format!("{:?}: {outcome}", message.priority), 1);

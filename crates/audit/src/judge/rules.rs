@@ -33,7 +33,8 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
         }
     }
     for messages in by_key(history, [Verb::Enter, Verb::Leave]) {
-        exclusion(history, &messages, verdict);
+        let (enters, leaves) = (turns(&messages, Verb::Enter), turns(&messages, Verb::Leave));
+        exclusion(history, &enters, &leaves, Check::RuleSharedInterlock, verdict);
     }
     for messages in by_key(history, [Verb::Clear, Verb::Cross]) {
         let (clears, crosses) = (turns(&messages, Verb::Clear), turns(&messages, Verb::Cross));
@@ -54,7 +55,7 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
 }
 
 /// The messages of these kinds for each key, except for keys that went to an actor of unknown history.
-fn by_key<'a>(history: &'a History, verbs: [Verb; 2]) -> impl Iterator<Item = Vec<&'a Message>> {
+pub(super) fn by_key<'a>(history: &'a History, verbs: [Verb; 2]) -> impl Iterator<Item = Vec<&'a Message>> {
     let mut keys: HashMap<u32, Vec<&Message>> = HashMap::new();
     for message in history.messages.iter().filter(|message| verbs.contains(&message.order.verb)) {
         keys.entry(message.order.key).or_default().push(message);
@@ -63,12 +64,12 @@ fn by_key<'a>(history: &'a History, verbs: [Verb; 2]) -> impl Iterator<Item = Ve
         .filter(|messages| messages.iter().all(|message| history.lives.contains_key(&message.to)))
 }
 
-fn turns(messages: &[&Message], verb: Verb) -> Vec<Delivery> {
+pub(super) fn turns(messages: &[&Message], verb: Verb) -> Vec<Delivery> {
     messages.iter().filter(|message| message.order.verb == verb).flat_map(|m| m.deliveries.clone()).collect()
 }
 
 /// Whether `turn` may have come at least this long after `permit`, and while that was fresh.
-fn follows(history: &History, permit: &Delivery, turn: &Delivery, at_least: i64) -> bool {
+pub(super) fn follows(history: &History, permit: &Delivery, turn: &Delivery, at_least: i64) -> bool {
     !history.clocks.before(turn.start, permit.end + at_least)
         && !history.clocks.before(permit.start + FRESH, turn.end)
 }
@@ -187,8 +188,13 @@ fn demand(history: &History, actor: Party, life: &Life, verdict: &mut Verdict) {
 }
 
 /// Of any two that entered, one had left before the other came.
-fn exclusion(history: &History, messages: &[&Message], verdict: &mut Verdict) {
-    let (enters, leaves) = (turns(messages, Verb::Enter), turns(messages, Verb::Leave));
+pub(super) fn exclusion(
+    history: &History,
+    enters: &[Delivery],
+    leaves: &[Delivery],
+    check: Check,
+    verdict: &mut Verdict,
+) {
     let left_before = |holder: &Delivery, next: &Delivery| {
         let own = leaves.iter().filter(|leave| leave.to == holder.to && history.precedes(holder, leave));
         own.into_iter().any(|leave| !history.clocks.before(next.start, leave.end))
@@ -196,7 +202,7 @@ fn exclusion(history: &History, messages: &[&Message], verdict: &mut Verdict) {
     for (at, a) in enters.iter().enumerate() {
         for b in &enters[..at] {
             let apart = left_before(a, b) || left_before(b, a);
-            verdict.check(Check::RuleSharedInterlock, apart, || format!("{a:?} and {b:?}, with {leaves:?}"));
+            verdict.check(check, apart, || format!("{a:?} and {b:?}, with {leaves:?}"));
         }
     }
 }

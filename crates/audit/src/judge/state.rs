@@ -3,24 +3,39 @@
 use super::history::History;
 use super::{Check, Verdict};
 use crate::order::{Party, Verb};
-use crate::record::Event;
+use crate::record::{Event, FloodTally};
+use crate::site::Site;
 use std::collections::HashMap;
 
 pub(super) fn check(history: &History, processes: &[Vec<Event>], verdict: &mut Verdict) {
     // The least and the most droplets that each actor can have had.
     let mut drops: HashMap<Party, (u64, u64)> = HashMap::new();
+    let mut settle = |to, sent: u64, tally: FloodTally, what: &str, verdict: &mut Verdict| {
+        let (least, most) = drops.entry(to).or_default();
+        *least += tally.delivered;
+        *most = (*most + sent).saturating_sub(tally.refused + tally.missed);
+        let counts = [("Delivered", tally.delivered), ("Refused", tally.refused), ("Missed", tally.missed)];
+        for (outcome, count) in counts.into_iter().filter(|count| count.1 > 0) {
+            verdict.count(format!("{what}: {outcome}"), count);
+        }
+    };
     for event in processes.iter().flatten() {
         match *event {
-            Event::Flooding { to, count } => drops.entry(to).or_default().1 += count,
+            Event::Flooding { to, count } => settle(to, count, FloodTally::default(), "", verdict),
             Event::Flooded { to, priority, tally } => {
-                let (least, most) = drops.entry(to).or_default();
-                *least += tally.delivered;
-                *most -= tally.refused + tally.missed;
-                verdict.count(format!("flood, {priority:?}: Delivered"), tally.delivered);
-                verdict.count(format!("flood, {priority:?}: Refused"), tally.refused);
-                verdict.count(format!("flood, {priority:?}: Missed"), tally.missed);
+                settle(to, 0, tally, &format!("flood, {priority:?}"), verdict)
             }
             _ => {}
+        }
+    }
+    for (&actor, life) in &history.lives {
+        let sprays = life.deliveries().filter(|turn| turn.order.verb == Verb::Spray);
+        let sent: u64 = sprays.map(|turn| turn.order.amount as u64).sum();
+        if sent + life.last.sprayed + life.last.spray.total() > 0 {
+            let right = life.last.sprayed == sent && life.last.spray.total() == sent;
+            verdict.check(Check::Spray, right, || format!("{actor:?} sent {sent}: {:?}", life.last));
+            let partner = Site::with_actors(history.actors.len()).partner(actor);
+            settle(partner, sent, life.last.spray, "flood by an actor", verdict);
         }
     }
     for (actor, life) in &history.lives {

@@ -4,7 +4,7 @@
 use super::{Check, judge};
 use crate::clock::{MS, Stamp};
 use crate::order::Party::{Hoist, Vault, Winch};
-use crate::order::{Dispatch, Party, Shape, Verb};
+use crate::order::{Dispatch, Order, Party, Shape, Verb};
 use crate::record::{Cause, Event, FloodTally, Link, Run, Statement, Word};
 use std::collections::BTreeMap;
 use std::process::ExitCode;
@@ -45,13 +45,15 @@ impl Story {
     }
 
     fn tell(&mut self, ms: i64, dispatch: &Dispatch, word: Word) {
-        self.events.push(Event::Reported { at: at(ms), id: dispatch.id(), to: None, word, given_back: true });
+        let (to, order) = dispatch.members[0];
+        let (to, given_back) = (Some(to).filter(|_| dispatch.shape.is_broadcast()), Some(order));
+        self.events.push(Event::Reported { at: at(ms), id: dispatch.id(), to, word, given_back });
     }
 
     fn turn(&mut self, ms: i64, actor: Party, cause: Cause) -> &mut Run {
         let safety = matches!(cause, Cause::Order(order) if order.verb.is_safety());
         let state = self.state(actor);
-        if let Cause::Order(order) = cause {
+        if let Cause::Order(order @ Order { verb: Verb::Pay, .. }) = cause {
             state.balance += i64::from(order.amount);
         }
         let latch = state.latch;
@@ -98,7 +100,7 @@ impl Story {
         self.deliver(ms, A, verb).sends.push((ticket, command.clone()));
         let (order, left) = (command.members[0].1, Some((expiry - taken) * MS));
         self.events.push(Event::Commanded { at: at(taken), hoist: Hoist(0), order, left });
-        self.turn(taken + 1, A, Cause::Report { ticket, to: Hoist(0), word: DELIVERED });
+        self.turn(taken + 1, A, Cause::Report { ticket, to: Hoist(0), word: DELIVERED, given_back: None });
     }
 
     fn record(mut self) -> Vec<Vec<Event>> {
@@ -144,7 +146,7 @@ fn story(check: Check, kept: bool) -> Story {
             s.deliver(0, B, Verb::Note);
             s.turn(1, V, Cause::Alarm).sends.push((0, note.clone()));
             s.run(2, &note, 0);
-            s.turn(3, V, Cause::Report { ticket: 0, to: A, word: DELIVERED });
+            s.turn(3, V, Cause::Report { ticket: 0, to: A, word: DELIVERED, given_back: None });
             if !kept {
                 *s.state(V) = Statement::default();
             }
@@ -208,7 +210,7 @@ fn story(check: Check, kept: bool) -> Story {
             s.state(V).balance += i64::from(check == Check::Money && !kept);
         }
         Check::Flood => {
-            let tally = FloodTally { delivered: 6, refused: 2, missed: 1 };
+            let tally = FloodTally { delivered: 6, refused: 2, missed: 1, unconfirmed: 1 };
             s.events.push(Event::Flooding { to: V, count: 10 });
             s.events.push(Event::Flooded { to: V, priority: Priority::Bulk, tally });
             s.state(V).drops = either(7, 8) as u64;
@@ -255,13 +257,94 @@ fn story(check: Check, kept: bool) -> Story {
         }
         Check::RuleAtomic => s.pair((A, Verb::Tandem), either(49, 51), (B, Verb::Tandem)),
         Check::RuleOrdered => s.pair((V, Verb::Open), either(1, -1), (A, Verb::Pass)),
+        Check::RuleRoaming => {
+            s.deliver(0, A, Verb::Roam);
+            s.pair((A, Verb::Permit), either(149, 151), (A, Verb::Berth));
+            s.turn(1_000, A, Cause::Joined(1));
+        }
+        Check::RuleYardInterlock => {
+            s.cross(B, 0);
+            s.deliver(1_600, B, Verb::Dock);
+            s.deliver(either(1_610, 1_630), B, Verb::Undock);
+            s.deliver(1_620, A, Verb::Dock);
+        }
+        Check::LeftOut => {
+            s.cross(A, 1);
+            s.call(900, &yard_call(1));
+            let call = yard_call(1);
+            s.call(1_001, &call);
+            if kept {
+                s.tell(1_100, &call, missed());
+            }
+        }
+        Check::InNeither => {
+            s.cross(A, 1);
+            let calls = [0, 1, 0].map(yard_call);
+            calls.iter().for_each(|call| s.call(900, call));
+            if kept {
+                s.tell(950, &calls[1], missed());
+            }
+        }
+        Check::NotAMember => {
+            s.cross(A, 1);
+            s.call(1_500, &yard_call(0).with(|order| order.key = 1));
+            let (call, ms) = (yard_call(0), either(990, 1_300));
+            s.call(ms, &call);
+            s.run(ms + 20, &call, 0);
+            s.tell(ms + 30, &call, DELIVERED);
+        }
+        Check::LostJoin => {
+            s.deliver(0, A, Verb::Roam);
+            if kept {
+                s.turn(1_000, A, Cause::Joined(1));
+            }
+        }
+        Check::Spray => {
+            let spray = one(V, Verb::Spray).with(|order| order.amount = 10);
+            s.call(0, &spray);
+            s.run(1, &spray, 0);
+            s.tell(2, &spray, DELIVERED);
+            s.state(V).sprayed = 10;
+            s.state(V).spray =
+                FloodTally { delivered: 4, refused: either(6, 5) as u64, ..FloodTally::default() };
+            s.state(V).drops = 4;
+        }
+        Check::AfterDisconnect => {
+            let earlier = one(A, Verb::Note);
+            s.call(0, &earlier);
+            s.events.push(Event::Disconnected);
+            s.call(1, &note);
+            s.tell(2, &note, if kept { Word::Refused("Disconnected".into()) } else { missed() });
+            s.tell(200, &earlier, Word::Unconfirmed { last: true });
+        }
+        Check::Forbidden | Check::PastLimit => {
+            let size = if check == Check::PastLimit { 9_000 } else { 0 };
+            let halt = Dispatch::one(A, Verb::Halt, Priority::Safety, 20).with(|order| order.size = size);
+            s.events.push(Event::Connected { may_stop: check == Check::PastLimit });
+            s.call(0, &halt);
+            if !kept {
+                s.run(1, &halt, 0);
+            }
+            s.tell(2, &halt, if kept { Word::Refused("Forbidden".into()) } else { DELIVERED });
+        }
+        Check::Silence => s.events.push(Event::Waited { from: at(0), to: at(either(301, 310)) }),
         Check::Stuck => s.states.retain(|&actor, _| kept || actor != V),
         Check::Crash => s.events.extend((!kept).then(|| Event::Crashed { what: "n0".into() })),
     }
     s
 }
 
+fn yard_call(yard: u32) -> Dispatch {
+    Dispatch::new(Shape::Yard(yard), &[A], Verb::Note, Priority::Control, 200)
+}
+
 impl Story {
+    /// Asks at once, and has joined after a second.
+    fn cross(&mut self, winch: Party, yard: u32) {
+        self.deliver(0, winch, Verb::Roam);
+        self.turn(1_000, winch, Cause::Joined(yard));
+    }
+
     fn pair(&mut self, first: (Party, Verb), apart: i64, second: (Party, Verb)) {
         self.deliver(10, first.0, first.1);
         self.deliver(10 + apart, second.0, second.1);

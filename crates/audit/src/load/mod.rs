@@ -1,10 +1,11 @@
 //! A client that sends the mix, stands for some hoists, and at the end reads every actor's state.
 
 mod stalls;
+mod visits;
 
 use crate::clock::{MS, SECOND, Stamp, duration, exchange_beacons, now};
 use crate::mix::{LONGEST_DEADLINE, Mix, SENDERS, Step};
-use crate::order::{Actuate, Droplet, Inspect, Letter, Party, Post, Shape};
+use crate::order::{Actuate, Droplet, Inspect, Party, Post, given_back};
 use crate::record::{Event, FloodTally, Word, record};
 use crate::site::Site;
 use async_executor::{LocalExecutor, Task};
@@ -13,10 +14,12 @@ use futures_lite::future::{or, yield_now};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use tidegate::prelude::*;
-use tidegate::{Client, ClusterFile, Grant, NodeKeys, Priority, Report, Sender, Signal};
+use tidegate::{Client, ClientKey, ClusterFile, Grant, NodeKeys, Priority, Report, Sender, Signal};
 
 /// How long the actors have to answer once the load has ended, and with it the faults.
 const PATIENCE: i64 = 40 * SECOND;
+/// A gateway asks to be told of a silence this long.
+pub(crate) const QUIET: i64 = 300 * MS;
 
 #[derive(clap::Args)]
 pub(crate) struct Load {
@@ -40,6 +43,9 @@ pub(crate) struct Load {
     /// The most messages in one flood
     #[arg(long)]
     flood: u32,
+    /// Stand for no hoist, and connect and disconnect again and again
+    #[arg(long)]
+    visitor: bool,
     /// Where each load exchanges clock readings, this one too
     #[arg(long, value_delimiter = ',')]
     beacons: Vec<SocketAddr>,
@@ -49,9 +55,26 @@ async fn sleep(ns: i64) {
     Timer::after(duration(ns)).await;
 }
 
+/// A connection's senders. No two senders of one process have the same number.
+struct Senders {
+    client: Client,
+    senders: Vec<Sender>,
+    first: u32,
+}
+
+impl Senders {
+    fn new(client: Client, connection: u32) -> Senders {
+        let senders = (0..SENDERS).map(|_| client.new_sender()).collect();
+        Senders { client, senders, first: connection * u32::from(SENDERS) }
+    }
+}
+
 impl Load {
     pub(crate) fn run(self) -> anyhow::Result<()> {
         let began = now() - self.elapsed * MS;
+        if self.visitor {
+            return self.visit(began);
+        }
         if let Some(&own) = self.beacons.get(self.index as usize) {
             exchange_beacons(own, self.beacons.iter().copied().filter(|&peer| peer != own).collect())?;
         }
@@ -61,8 +84,8 @@ impl Load {
         let parties = hoists.iter().copied().map(Party::Hoist).collect();
         record(&Event::Began { at: now(), hoists: parties, actors: site.actors() });
 
-        let senders: Vec<Sender> = (0..SENDERS).map(|_| client.new_sender()).collect();
-        let (client, senders, tasks) = (&client, &senders[..], LocalExecutor::new());
+        let senders = Senders::new(client.clone(), 0);
+        let (client, senders, tasks) = (&client, &senders, LocalExecutor::new());
         tasks.spawn(stalls::watch()).detach();
         hoists.into_iter().for_each(|hoist| tasks.spawn(gateway(client, hoist)).detach());
         async_io::block_on(tasks.run(async {
@@ -71,7 +94,7 @@ impl Load {
                 let mix = Mix::at(site, ((now().ns - began.ns) / SECOND) as u32);
                 let scripts = if fastrand::u8(..40) == 0 { 20 } else { 1 };
                 for step in (0..scripts).flat_map(|_| timetable(mix.script())) {
-                    pending.push(tasks.spawn(perform(client, senders, step)));
+                    pending.push(tasks.spawn(perform(senders, step)));
                 }
                 if self.flood > 0 && fastrand::f64() < 0.4 / self.rate {
                     pending.push(tasks.spawn(flood(client, mix.actor(), fastrand::u32(1..=self.flood))));
@@ -81,7 +104,7 @@ impl Load {
                     tasks.spawn(async move { read(client, actor, None).await }).detach();
                 }
                 pending.retain(|task| !task.is_finished());
-                sleep((-(1.0 - fastrand::f64()).ln() * 1.5 / self.rate * SECOND as f64) as i64).await;
+                self.pause().await;
             }
             or(close(client, site, &tasks, pending), sleep(PATIENCE)).await;
         }));
@@ -89,9 +112,18 @@ impl Load {
         Ok(())
     }
 
+    /// The wait between scripts, which allows for the bursts.
+    async fn pause(&self) {
+        sleep((-(1.0 - fastrand::f64()).ln() * 1.5 / self.rate * SECOND as f64) as i64).await;
+    }
+
+    fn key(&self, file: &ClusterFile, grant: Grant) -> anyhow::Result<ClientKey> {
+        Ok(NodeKeys::load(&file.keys)?.issue(&format!("load-{}", self.index), grant)?)
+    }
+
     fn connect(&self, until: Stamp) -> anyhow::Result<Client> {
         let file = ClusterFile::load(&self.cluster)?;
-        let key = NodeKeys::load(&file.keys)?.issue(&format!("load-{}", self.index), Grant::everything())?;
+        let key = self.key(&file, Grant::everything())?;
         loop {
             match Client::blocking_connect(&file.layout, key.clone()) {
                 Err(tidegate::Error::Unreachable(why)) if now().ns < until.ns => eprintln!("{why}"),
@@ -110,22 +142,28 @@ fn timetable(script: Vec<Step>) -> impl Iterator<Item = Step> {
     })
 }
 
-async fn perform(client: &Client, senders: &[Sender], Step { wait, sender, dispatch }: Step) {
+async fn perform(senders: &Senders, Step { wait, sender, dispatch }: Step) {
     if wait > 0 {
         sleep(wait * MS).await;
     }
-    let (id, shape, terms, directory) = (dispatch.id(), dispatch.shape, dispatch.terms(), client.directory());
-    let (post, order) = (dispatch.post(directory), dispatch.members[0].1);
+    let directory = senders.client.directory();
+    let (id, shape, terms, post) =
+        (dispatch.id(), dispatch.shape, dispatch.terms(), dispatch.post(directory));
     let tell = |report: &Report| {
-        let to = matches!(shape, Shape::Broadcast(_)).then(|| Party::at(report.to, directory));
+        let to = shape.is_broadcast().then(|| Party::at(report.to, directory));
         let at = now();
-        let given_back = report.message::<Letter>().is_some_and(|letter| letter.open() == order);
-        record(&Event::Reported { at, id, to, word: (&report.outcome).into(), given_back });
+        record(&Event::Reported {
+            at,
+            id,
+            to,
+            word: (&report.outcome).into(),
+            given_back: given_back(report),
+        });
     };
     let at = now();
     let returned = || record(&Event::Returned { after: now().ns - at.ns });
-    record(&Event::Calling { at, sender, dispatch });
-    let sender = &senders[usize::from(sender)];
+    record(&Event::Calling { at, sender: senders.first + u32::from(sender), dispatch });
+    let sender = &senders.senders[usize::from(sender)];
     let sent = match post {
         Post::One(to, letter) => sender.send(to, &letter, terms),
         Post::Command(to, command) => sender.send(to, &command, terms),
@@ -144,7 +182,7 @@ async fn perform(client: &Client, senders: &[Sender], Step { wait, sender, dispa
     let sent = sent.expect("a letter encodes");
     returned();
     if sent.accepted().await.is_ok() {
-        record(&Event::Reported { at: now(), id, to: None, word: Word::Accepted, given_back: false });
+        record(&Event::Reported { at: now(), id, to: None, word: Word::Accepted, given_back: None });
     }
     let report = sent.outcome().await;
     tell(&report);
@@ -167,21 +205,21 @@ async fn flood(client: &Client, to: Party, count: u32) {
     }
     let mut tally = FloodTally::default();
     for sent in tickets {
-        match sent.settled().await.outcome {
-            Outcome::Delivered(_) => tally.delivered += 1,
-            Outcome::Refused(_) => tally.refused += 1,
-            Outcome::Missed(_) => tally.missed += 1,
-            Outcome::Accepted | Outcome::Unconfirmed { .. } => {}
-        }
+        tally.add(&sent.settled().await.outcome);
     }
     record(&Event::Flooded { to, priority, tally });
 }
 
 async fn gateway(client: &Client, number: u32) {
     let endpoint = client.directory().endpoint(&format!("hoist/{number}")).expect("each winch has a hoist");
-    let mut attachment = client.attach(endpoint);
-    while let Ok(Signal::Command(command)) = attachment.next().await {
+    let mut attachment = client.attach(endpoint).silence_after(duration(QUIET));
+    let mut listening = None;
+    while let Ok(signal) = attachment.next().await {
         let at = now();
+        if let Some(from) = listening.take().filter(|from: &Stamp| at.ns - from.ns > QUIET / 2) {
+            record(&Event::Waited { from, to: at });
+        }
+        let Signal::Command(command) = signal else { continue };
         let left = client.time_left(&command).map(|left| left.as_nanos() as i64);
         let Actuate { order } = command.message().expect("hoists are sent nothing else");
         record(&Event::Commanded { at, hoist: Party::Hoist(number), order, left });
@@ -189,6 +227,7 @@ async fn gateway(client: &Client, number: u32) {
             // A slow gateway lets commands expire in its queue.
             sleep(fastrand::i64(0..500 * MS)).await;
         }
+        listening = Some(now());
     }
     record(&Event::Crashed { what: format!("the gateway of hoist/{number}, which was detached") });
 }

@@ -1,5 +1,6 @@
 //! Rounds of faults: a few at once, then all are healed.
 
+use super::operator::Operator;
 use super::relay::{Relay, Weather};
 use crate::process::Process;
 use fastrand::Rng;
@@ -30,13 +31,20 @@ pub(super) enum Fault {
     Blackout,
     KillLoad,
     PauseLoad,
+    /// Kills a node and the next, which mostly share shards.
+    KillTwo,
+    /// Adds a node with no restart, and gives it a shard. From then on, kills that node.
+    AddNode,
+    Move,
+    Drain,
 }
 
 pub(super) struct Cluster {
-    /// The nodes, and then the loads.
+    /// The nodes, the loads, and last the visitor.
     pub processes: Vec<Process>,
     pub nodes: usize,
     pub relay: Relay,
+    pub operator: Operator,
     pub work: PathBuf,
     /// The one node whose disk fails. From outside nobody knows when a node has caught up, and until
     /// then a second bad disk would be outside the fault model.
@@ -47,7 +55,7 @@ pub(super) struct Cluster {
 impl Cluster {
     pub(super) fn heal(&mut self) -> anyhow::Result<()> {
         self.relay.heal();
-        self.processes.iter_mut().try_for_each(Process::run)
+        self.processes.iter_mut().chain(&mut self.operator.added).try_for_each(Process::run)
     }
 
     /// Returns the processes that it struck.
@@ -60,14 +68,27 @@ impl Cluster {
             Fault::Isolate | Fault::OneWay | Fault::Lopsided => vec![self.rng.usize(..all)],
             Fault::Split | Fault::Flaky => (0..all).filter(|_| self.rng.bool()).collect(),
             Fault::Blackout => (0..self.nodes).collect(),
-            Fault::Kill | Fault::Pause | Fault::Stutter | Fault::Terminate => vec![node],
+            Fault::Kill | Fault::Pause | Fault::Stutter | Fault::Terminate | Fault::Drain => vec![node],
+            Fault::KillTwo => vec![node, (node + 1) % self.nodes],
+            Fault::AddNode | Fault::Move => Vec::new(),
         };
         let cut = Weather { loss: 1.0, ..Weather::default() };
         let outward = self.rng.bool();
         match fault {
-            Fault::Kill | Fault::KillLoad | Fault::Blackout => {
+            Fault::Kill | Fault::KillTwo | Fault::KillLoad | Fault::Blackout => {
                 struck.iter().try_for_each(|&index| self.processes[index].kill())?;
+                self.operator
+                    .added
+                    .iter_mut()
+                    .filter(|_| fault == Fault::Blackout)
+                    .try_for_each(Process::kill)?;
             }
+            Fault::AddNode => match &mut self.operator.added {
+                Some(added) => added.kill()?,
+                None => self.operator.add_node(&self.relay, &mut self.processes[..self.nodes])?,
+            },
+            Fault::Move => self.operator.move_shard(&mut self.rng)?,
+            Fault::Drain => self.operator.drain(node as u32)?,
             Fault::Pause | Fault::PauseLoad => self.processes[struck[0]].signal(Signal::STOP)?,
             Fault::Terminate => self.processes[node].signal(Signal::TERM)?,
             Fault::Stutter => {

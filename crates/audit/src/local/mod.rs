@@ -1,6 +1,7 @@
 //! A whole audit on one machine.
 
 mod faults;
+mod operator;
 mod relay;
 
 use crate::clock::{MS, SECOND, now};
@@ -9,6 +10,7 @@ use crate::site::Site;
 use anyhow::ensure;
 use clap::ValueEnum;
 use faults::{Cluster, Fault};
+use operator::Operator;
 use relay::Relay;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -45,6 +47,9 @@ pub(crate) struct Local {
     /// Judge as if the processes had no clock in common. Needs as many loads as nodes
     #[arg(long)]
     separate_clocks: bool,
+    /// Where the nodes keep their data while they run
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    data: PathBuf,
     /// A new directory in which to keep the record and the logs [default: kept only on failure]
     #[arg(long)]
     pub record: Option<PathBuf>,
@@ -55,7 +60,7 @@ impl Local {
         ensure!(!self.separate_clocks || self.loads == self.nodes, "give as many --loads as --nodes");
         let seed = self.seed.unwrap_or_else(|| fastrand::u64(..1_000_000));
         println!("seed {seed}");
-        let work = tempfile::tempdir()?;
+        let work = tempfile::tempdir_in(&self.data)?;
         let began = now();
         let mut cluster = self.start(work.path(), records, seed)?;
         let mut log = std::fs::File::create(records.join("faults.log"))?;
@@ -93,7 +98,7 @@ impl Local {
         }
         loop {
             let (nodes, loads) = cluster.processes.split_at_mut(cluster.nodes);
-            nodes.iter_mut().try_for_each(Process::run)?;
+            nodes.iter_mut().chain(&mut cluster.operator.added).try_for_each(Process::run)?;
             if !loads.iter_mut().map(Process::is_running).collect::<Result<Vec<_>, _>>()?.contains(&true) {
                 return Ok(());
             }
@@ -104,13 +109,14 @@ impl Local {
     fn start(&self, work: &Path, records: &Path, seed: u64) -> anyhow::Result<Cluster> {
         let (site, nodes) = (Site { nodes: self.nodes }, self.nodes as usize);
         NodeKeys::generate().save(&work.join("cluster.key"))?;
-        let relay = Relay::start(nodes, self.loads as usize)?;
+        let relay = Relay::start(nodes, self.loads as usize + 1)?;
         let mut beacons = if self.separate_clocks { relay.view(0) } else { Vec::new() };
         beacons.iter_mut().for_each(|address| address.set_port(address.port() - 1));
         let (seconds, flood, loads) = (self.seconds, self.flood, self.loads);
         let pace = Pace { began: now(), seconds, rate: self.rate.into(), flood, loads, beacons };
-        let roles =
-            (0..self.nodes).map(Role::Node).chain((0..loads).map(|load| Role::Load(load, pace.clone())));
+        let clients =
+            (0..loads).map(|load| Role::Load(load, pace.clone())).chain([Role::Visitor(pace.clone())]);
+        let roles = (0..self.nodes).map(Role::Node).chain(clients);
         let mut processes = Vec::new();
         for (index, role) in roles.enumerate() {
             let file = site.write(work, &format!("view-{index}"), &relay.view(index), self.replace_after)?;
@@ -118,8 +124,16 @@ impl Local {
             processes.push(Process::new(role, file, records, host as u32));
         }
         let mut rng = fastrand::Rng::with_seed(seed);
-        let mut cluster =
-            Cluster { processes, nodes, relay, work: work.into(), bad_disk: rng.usize(..nodes), rng };
+        let operator = Operator::new(site, &relay, work, records, self.replace_after)?;
+        let mut cluster = Cluster {
+            processes,
+            nodes,
+            relay,
+            operator,
+            work: work.into(),
+            bad_disk: rng.usize(..nodes),
+            rng,
+        };
         cluster.heal()?;
         Ok(cluster)
     }

@@ -42,6 +42,7 @@ type Delayed = (Instant, Arc<End>, Vec<u8>);
 #[derive(Clone)]
 pub(super) struct Relay {
     nodes: usize,
+    loads: usize,
     /// A random part of the loopback range, so that runs do not meet.
     subnet: [u8; 2],
     weather: Arc<RwLock<HashMap<(usize, usize), Weather>>>,
@@ -52,8 +53,13 @@ impl Relay {
     pub(super) fn start(nodes: usize, loads: usize) -> std::io::Result<Relay> {
         let (later, delayed) = channel();
         spawn(move || deliver_when_due(&delayed));
-        let relay =
-            Relay { nodes, subnet: [fastrand::u8(1..255), fastrand::u8(..)], weather: Arc::default(), later };
+        let relay = Relay {
+            nodes,
+            loads,
+            subnet: [fastrand::u8(1..255), fastrand::u8(..)],
+            weather: Arc::default(),
+            later,
+        };
         for node in 0..nodes {
             for other in node + 1..nodes + loads {
                 for lane in 0..LANES {
@@ -76,6 +82,13 @@ impl Relay {
     /// The nodes' addresses, as one process is to know them.
     pub(super) fn view(&self, viewer: usize) -> Vec<SocketAddr> {
         (0..self.nodes).map(|node| self.address(viewer, node, 0)).collect()
+    }
+
+    /// Where the nodes really listen, with the one that is added last. Clients learn its address from the
+    /// nodes, so that is the same for all, and not a socket of the relay.
+    pub(super) fn direct(&self) -> Vec<SocketAddr> {
+        let added = self.address(0, self.nodes + self.loads, 0);
+        (0..self.nodes).map(|node| self.address(node, node, 0)).chain([added]).collect()
     }
 
     fn end(&self, process: usize, peer: usize, lane: u16) -> std::io::Result<Arc<End>> {

@@ -1,0 +1,59 @@
+//! A client that connects, sends, disconnects with messages on their way, and goes on sending.
+
+use super::{Load, Senders, perform, sleep, stalls, timetable};
+use crate::clock::{MS, SECOND, Stamp, now};
+use crate::mix::Mix;
+use crate::record::{Event, record};
+use crate::site::Site;
+use async_executor::LocalExecutor;
+use std::rc::Rc;
+use tidegate::{Client, ClusterFile, Grant, Priority};
+
+impl Load {
+    pub(super) fn visit(&self, began: Stamp) -> anyhow::Result<()> {
+        let file = ClusterFile::load(&self.cluster)?;
+        record(&Event::Began { at: now(), hoists: Vec::new(), actors: Vec::new() });
+        let tasks = LocalExecutor::new();
+        tasks.spawn(stalls::watch()).detach();
+        async_io::block_on(tasks.run(async {
+            for connection in (0..).take_while(|_| now().ns - began.ns < (self.seconds - 1) * SECOND) {
+                let may_stop = fastrand::u8(..3) > 0;
+                let priority = if may_stop { Priority::Safety } else { Priority::Control };
+                let key = self.key(&file, Grant { priority, ..Grant::everything() })?;
+                match Client::connect(&file.layout, key).await {
+                    Err(tidegate::Error::Unreachable(_)) => sleep(100 * MS).await,
+                    connected => {
+                        record(&Event::Connected { may_stop });
+                        self.stay(Rc::new(Senders::new(connected?, connection)), &tasks).await?;
+                    }
+                }
+            }
+            record(&Event::Ended { at: now() });
+            Ok(())
+        }))
+    }
+
+    async fn stay(&self, senders: Rc<Senders>, tasks: &LocalExecutor<'_>) -> anyhow::Result<()> {
+        let mix = Mix::even(Site::of(senders.client.directory()));
+        let mut pending = Vec::new();
+        let mut start = |scripts| {
+            for step in (0..scripts).flat_map(|_| timetable(mix.script())) {
+                let senders = senders.clone();
+                pending.push(tasks.spawn(async move { perform(&senders, step).await }));
+            }
+        };
+        for _ in 0..fastrand::u8(..20) {
+            start(1);
+            self.pause().await;
+        }
+        start(5);
+        sleep(fastrand::i64(0..15 * MS)).await;
+        senders.client.disconnect()?;
+        record(&Event::Disconnected);
+        start(1);
+        for task in pending {
+            task.await;
+        }
+        Ok(())
+    }
+}

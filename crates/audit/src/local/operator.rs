@@ -1,0 +1,96 @@
+//! What an operator does while the cluster serves: adds a node, drains one, and moves shards.
+
+use super::relay::Relay;
+use crate::process::{Process, Role};
+use crate::site::Site;
+use fastrand::Rng;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+/// Its commands and the node that it adds do not pass through the relay.
+pub(super) struct Operator {
+    site: Site,
+    work: PathBuf,
+    records: PathBuf,
+    replace_after: u32,
+    /// The cluster file with the nodes' real addresses.
+    file: PathBuf,
+    drained: Option<u32>,
+    commands: Vec<Child>,
+    pub added: Option<Process>,
+}
+
+impl Operator {
+    pub(super) fn new(
+        site: Site,
+        relay: &Relay,
+        work: &Path,
+        records: &Path,
+        replace_after: u32,
+    ) -> anyhow::Result<Operator> {
+        let file = site.write(work, "direct", &relay.direct()[..site.nodes as usize], replace_after)?;
+        let (work, records, commands) = (work.into(), records.into(), Vec::new());
+        let operator =
+            Operator { site, work, records, replace_after, file, drained: None, commands, added: None };
+        let issued = operator.start("key issue operator --operator")?.wait()?;
+        anyhow::ensure!(issued.success(), "no operator's key was issued; see operator.log");
+        Ok(operator)
+    }
+
+    fn start(&self, arguments: &str) -> anyhow::Result<Child> {
+        let log = File::options().append(true).create(true).open(self.records.join("operator.log"))?;
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(arguments.split(' ')).arg("--cluster").arg(&self.file);
+        Ok(command.stdout(log.try_clone()?).stderr(log).spawn()?)
+    }
+
+    /// Under faults an order may not be carried out in time, or at all. No promise depends on that.
+    fn order(&mut self, arguments: &str) -> anyhow::Result<()> {
+        let command = self.start(&format!("{arguments} --timeout 5"))?;
+        self.commands.push(command);
+        Ok(())
+    }
+
+    /// The loads keep their old files.
+    pub(super) fn add_node(&mut self, relay: &Relay, nodes: &mut [Process]) -> anyhow::Result<()> {
+        let (site, direct) = (self.site, relay.direct());
+        for (index, node) in nodes.iter_mut().enumerate() {
+            let view = [&relay.view(index), &direct[site.nodes as usize..]].concat();
+            site.write(&self.work, &format!("view-{index}"), &view, self.replace_after)?;
+            node.reload()?;
+        }
+        site.write(&self.work, "direct", &direct, self.replace_after)?;
+        self.added.insert(Process::new(Role::Node(site.nodes), self.file.clone(), &self.records, 0)).run()?;
+        self.order(&format!("move winch/0 --to n{}", site.nodes))
+    }
+
+    pub(super) fn move_shard(&mut self, rng: &mut Rng) -> anyhow::Result<()> {
+        let zone = rng.u32(..self.site.zones());
+        let added = self.added.iter().filter(|_| zone == 0).map(|_| self.site.nodes);
+        let nodes: Vec<u32> = self.site.nodes_in(zone).chain(added).collect();
+        let (sort, number) = (["winch", "vault"][rng.usize(..2)], rng.u32(self.site.numbers_in(zone)));
+        self.order(&format!("move {sort}/{number} --to n{}", nodes[rng.usize(..nodes.len())]))
+    }
+
+    /// Drains a node, or else undrains the last.
+    pub(super) fn drain(&mut self, node: u32) -> anyhow::Result<()> {
+        match self.drained.take() {
+            Some(drained) => self.order(&format!("undrain n{drained}")),
+            None => {
+                self.drained = Some(node);
+                self.order(&format!("drain n{node}"))
+            }
+        }
+    }
+}
+
+impl Drop for Operator {
+    fn drop(&mut self) {
+        for command in &mut self.commands {
+            if let Err(error) = command.kill().and_then(|()| command.wait()) {
+                eprintln!("an operator's command may still be running: {error}");
+            }
+        }
+    }
+}
