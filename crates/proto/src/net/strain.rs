@@ -12,6 +12,8 @@ const LATE: Span = Span::micros(900);
 /// A level holds steady when one wake-up in seven is late.
 const RISE: i32 = 24;
 const FALL: i32 = 4;
+/// In quarters of a tick.
+const BEHIND_MAX: i64 = 10;
 /// A thread that sleeps for less than this share of the time cannot absorb a burst, and falls behind.
 const RESTS_ONE_IN: i64 = 10;
 /// Bulk begins to be refused after five such reports in a row.
@@ -88,8 +90,9 @@ impl Strain {
         self.turns -= self.turns.div_ceil(TRAFFIC_TICKS);
         self.lateness += (late.min(self.lateness * 4 + tick * 2).min(LATENESS_MAX) - self.lateness) / 8;
         self.worst = (self.worst - self.worst / 64).max(late.min(self.worst * 2 + tick / 2).min(tick * 3));
-        // A thread that is this far behind never gets to sleep.
-        self.shift(if self.lateness > tick { RISE * (self.lateness.0 / tick.0) as i32 } else { -1 });
+        // A thread that is this far behind seldom gets to sleep, and has few ticks in which to react.
+        let behind = late.min(self.lateness * 2).0 * 4 / tick.0;
+        self.shift(if behind >= 2 { RISE * behind.min(BEHIND_MAX) as i32 } else { -1 });
     }
 
     /// What to add to any wait for an answer. The neighbours of a process that is short of processor time
