@@ -34,7 +34,7 @@ const IO_THREAD: u32 = 1;
 const STANDBY: u32 = 2;
 const WATCHER: u32 = 3;
 /// About as long as a stop takes.
-const LASTS: Span = Span::millis(6);
+const LASTS: Span = Span::millis(3);
 /// After this many in a row, other threads get a moment.
 const IN_A_ROW_MAX: u32 = 16;
 const BREAK: Duration = Duration::from_millis(1);
