@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Leading, commits::AfterCommit};
 use crate::{
-    ActorId, Blob, ChangingSet, Instant, JOINED, Moment, Peer, Reason, SetId, ShardId, Slow, Span,
+    ActorId, Blob, ChangingSet, HORIZON, Instant, JOINED, Moment, Peer, Reason, SetId, ShardId, Slow, Span,
     group::GroupMessage,
     net::frame::Frame,
     sets::{self, LEASE, SetWord},
@@ -65,6 +65,12 @@ impl Leading<'_> {
         let Some((set, kind, payload)) = sets::unwrap(message.kind, &message.payload) else { return Ok(()) };
         if !self.is_member(set, message) {
             return Err(Reason::NotAMember);
+        }
+        // After a blackout, a leave can seem recent however long ago it was.
+        if let Some(Place { standing: Standing::Left { at, .. }, .. }) = self.state.place(message.target, set)
+            && self.now.since(at).width() > HORIZON
+        {
+            return Err(Reason::ClockTooUncertain { width: self.now.since(at).width() });
         }
         (message.kind, message.payload) = (kind, payload.into());
         Ok(())

@@ -353,6 +353,25 @@ fn a_move_survives_a_blackout_and_a_change_of_mind() {
     }
 }
 
+/// The time that it was down is lost to a shard, so the leave can seem more recent than the broadcast.
+#[test]
+fn a_blackout_does_not_bring_a_carrier_the_broadcasts_of_a_zone_that_it_has_left() {
+    let mut port = Port::new(0);
+    port.cross(0, 1);
+    while port.confirmed.lock().unwrap().is_none() {
+        port.sim.run_for(millis(10));
+    }
+    port.sim.run_for(millis(100));
+    (0..6).for_each(|node| Fault::CutPower.plan(&mut port.sim, NodeId(node), Span::ZERO, Span::secs(5)));
+    port.sim.run_for(secs(3));
+    let stop = port.sim.send_broadcast(port.zones[0], &Stop(7), Terms::safety(secs(10)));
+    port.sim.run_for(secs(11));
+    let reports = port.sim.outcomes(stop);
+    assert_eq!(reports.iter().filter(|report| report.is_delivered()).count(), 2, "{reports:?}");
+    let mine = reports.iter().find(|report| report.to == port.carrier.into()).unwrap();
+    assert!(matches!(mine.outcome, Outcome::Refused(Reason::ClockTooUncertain { .. })), "{mine:?}");
+}
+
 #[test]
 fn a_move_in_an_aborted_group_does_not_count() {
     let mut port = Port::new(0);
