@@ -64,12 +64,13 @@ the host; a rule that excused any silence could never fail. A report is late unl
 | An actor's turn starts a little after the report is logged | 20 ms |
 | A client that asked to run every 5 ms did not run for 10 ms | the gap and 20 ms |
 | A timer on the actor's shard fired 10 ms later than it allowed, or a turn there took that long | the delay and 20 ms |
+| The I/O thread of the actor's home node was off the processor for 10 ms without meaning to sleep | the gap and 20 ms |
 | A fault in the actor's zone began or ended | 1 s |
 | A slow link or slow handlers in its zone | the fault |
 | Two nodes of its zone were struck at once | until 3 s after both are back |
 | The client was killed | for good |
 
-The weak spot: a runtime that stalls its own client, or is late with timers and reports alike, is excused.
+The weak spot: a runtime that stalls its own client, blocks its own I/O thread, fills the machine, or is late with timers and reports alike, is excused.
 It pays in operations that are not on time, and the report counts every excused case.
 
 ## Across hosts

@@ -1,4 +1,6 @@
-//! For drills: notices when the I/O thread wanted to run and was not run. Time that it spent working never counts.
+//! For drills: notices when the I/O thread did not mean to sleep and was not run.
+//!
+//! Time that it spent working never counts. Time that it was blocked within a cycle, as in a sync, does.
 
 use std::thread::{self, ThreadId};
 

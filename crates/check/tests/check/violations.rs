@@ -215,6 +215,25 @@ fn an_actor_is_excused_only_while_its_own_shard_may_lack_a_leader_or_a_quorum() 
 }
 
 #[test]
+fn an_actor_is_excused_by_a_stall_only_of_its_own_node_and_just_then() {
+    // The report is taken 200 ms after its message was due, and is expected by 170 ms.
+    let late_with = |nodes_on: u32, since_ms: Nanos, until_ms: Nanos| {
+        let mut drill = Drill::new();
+        let (id, due) = quiet_position(&drill);
+        drill.fail(id, MISSED, due + 200 * MS);
+        let author = Author::Node((drill.plan.roster.home(drill.plan.sender(id).unwrap()) + nodes_on) % 6);
+        let event = Event::Stall { since: due + since_ms * MS };
+        drill.drafts.push(Draft { author, at: due + until_ms * MS, event, counts: true });
+        let verdict = drill.verdict();
+        (verdict.violations[&LateReport], verdict.excused_reports)
+    };
+    assert_eq!(late_with(0, 165, 185), (0, 1));
+    assert_eq!(late_with(1, 165, 185), (1, 0), "another node");
+    assert_eq!(late_with(0, 150, 175), (1, 0), "it had time to catch up");
+    assert_eq!(late_with(0, 175, 195), (1, 0), "it was late before the stall");
+}
+
+#[test]
 fn an_actor_s_report_may_lie_in_its_mailbox_only_while_a_group_holds_it() {
     // The report is taken 200 ms after its message was due, and is promised in the mailbox by 150 ms.
     let late_with = |held_ms: u32, group_turn_ms: Option<Nanos>, other_turn_ms: Option<Nanos>| {
