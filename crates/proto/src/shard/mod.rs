@@ -12,7 +12,7 @@ use self::{
     feed::Feed, follow::Following, replay::Replay, snapshots::Snapshots, steward::Steward, takeover::Vigil,
 };
 use crate::{
-    HORIZON, Instant, Lane, Moment, NodeId, Output, Peer, Pool, Priority, Role, ShardId, ShardSpec,
+    HORIZON, Instant, Lane, Moment, NodeId, Output, Peer, Pool, Position, Priority, Role, ShardId, ShardSpec,
     ShardStatus, Span, StoredShard, Timeline,
     host::Host,
     job::{Done, Task},
@@ -44,6 +44,8 @@ pub(crate) struct Shard {
     snapshots: Snapshots,
     steward: Steward,
     chores_at: Instant,
+    /// When it was read from the disk, and where its log ended then.
+    opened: (Instant, Position),
 }
 
 impl Shard {
@@ -58,10 +60,12 @@ impl Shard {
         let mut state: State = snapshot.map_or_else(|| Ok(State::default()), postcard::from_bytes)?;
         state.declare(spec);
         stored.entries.iter().try_for_each(|entry| state.apply_entry(entry.position.index, &entry.bytes))?;
+        let replica = Replica::new(me, spec.members, stored);
         let mut shard = Self {
+            opened: (now, replica.log().last()),
             id: stored.shard,
             pool: spec.pool,
-            replica: Replica::new(me, spec.members, stored),
+            replica,
             state,
             replay: Replay::default(),
             timeline: None,
@@ -322,7 +326,12 @@ impl Shard {
         let moment = match self.timeline.map(|timeline| timeline.at(now)) {
             Some(heard) => Moment { fast: heard.fast.max(logged.fast), slow: heard.slow.max(logged.slow) },
             None if self.replica.log().last().index == 0 => logged,
-            None => Moment { fast: logged.fast + BLACKOUT, slow: logged.slow },
+            None => {
+                // If its last entry was on the disk already, at least the time since it was read has passed.
+                let since = if self.opened.1 == self.replica.log().last() { self.opened.0 } else { now };
+                let slow = Timeline::new(since, logged, host.net.drift_ppm()).at(now).slow;
+                Moment { fast: logged.fast + BLACKOUT, slow }
+            }
         };
         let timeline = Timeline::new(now, moment, host.net.drift_ppm());
         let leadership = Leadership { term: self.replica.term(), node: host.id };

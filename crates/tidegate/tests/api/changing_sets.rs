@@ -373,6 +373,26 @@ fn a_blackout_does_not_bring_a_carrier_the_broadcasts_of_a_zone_that_it_has_left
 }
 
 #[test]
+fn a_broadcast_that_is_sent_after_the_power_is_back_does_not_reach_one_that_left_before() {
+    let mut port = Port::new(0);
+    port.cross(0, 1);
+    while port.confirmed.lock().unwrap().is_none() {
+        port.sim.run_for(millis(10));
+    }
+    port.sim.run_for(millis(100));
+    // The nodes are up again, but cannot reach each other for a while.
+    let cut = port.sim.world().impair_each(lose(|_, _| true));
+    (0..6).for_each(|node| Fault::CutPower.plan(&mut port.sim, NodeId(node), Span::ZERO, Span::millis(200)));
+    port.sim.run_for(secs(1));
+    let stop = port.sim.send_broadcast(port.zones[0], &Stop(7), Terms::safety(secs(5)));
+    port.sim.run_for(millis(1500));
+    port.sim.world().heal(cut);
+    let reports = port.sim.outcomes(stop);
+    let reached: Vec<_> = reports.iter().filter(|report| report.is_delivered()).map(|it| it.to).collect();
+    assert!(reached.len() == 2 && !reached.contains(&port.carrier.into()), "{reports:?}");
+}
+
+#[test]
 fn a_move_in_an_aborted_group_does_not_count() {
     let mut port = Port::new(0);
     let group =
