@@ -1,7 +1,7 @@
 # The baseline
 
 The tag `baseline` was meant for the first commit that runs the whole peak on one machine with no violation. No commit
-has done that: the best still has a few dozen late reports (strain.md). So the tag marks the first release instead,
+of the first release did that: the best still had a few dozen late reports (strain.md). So the tag marks the first release instead,
 and later versions are measured against that. Its protocol is 7c5b9c5's, plus two small changes that were not timed:
 a quiet node no longer sheds, and what a stop waits behind is always sent again.
 

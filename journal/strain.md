@@ -30,7 +30,7 @@ wake-up, not per message. A probe that only sends the packets and syncs, with no
 | an allowance for retries | 112,000 retries instead of 3 million in the collapse |
 | leaving out two ticks in three | no better than one in two |
 
-## What is kept
+## What the first release kept
 
 A node counts how *often* it wakes more than 0.5 ms late, which one long stall hardly moves. As that rises it leaves out
 every second tick and waits longer before retries and takeovers, then refuses its actors' bulk sends, then their
@@ -40,12 +40,7 @@ peak's rate, alternating, that took stops from 52% and 62% to 92% and 83%.
 Wrong guess: that refusing half of all messages at their senders would free about a third of the machine. It freed
 almost nothing (29 to 30 cores), because a refusal is itself a logged turn that gives the message back, and because
 the cost is in the wake-ups. So far more gets through than before, but the full peak does not fit this
-machine. docs/performance.md has the figures.
-
-## What to try next
-
-Fewer wake-ups: one disk thread instead of two; a refusal that is handled in the entry that makes it, and so needs no
-payload in the log; acknowledgements timed so that a 10 ms tick still meets 50 ms deadlines.
+machine.
 
 ## The other way to run out: a full thread
 
@@ -66,4 +61,46 @@ reports a gap, and was sent everything in flight again, which made it slower sti
 That also helped the 200 processes: 92% of stops, with 686 and 980 late reports in two runs. Those that we looked at came in the
 first second of load. A node reviewed its overdue sends only *after* a tick's turns, so on a starved node the report
 was a whole slow cycle behind. Reviewing first, and rising faster on very late wake-ups, gave 98.9% of stops, 99.1% of
-lifts and 64 late reports in one run, with most bulk and normal traffic refused. **The report bound is still broken there.**
+lifts and 64 late reports in one run, with most bulk and normal traffic refused. The report bound was still broken there.
+
+## Why it collapsed, once it nearly fitted
+
+With cheaper ticks (tick.md) the peak took about 26 cores, and failed in episodes of half a second. Failing cost more than
+succeeding, so each episode fed itself. Runs of 5 to 8 s, one each:
+
+| cause | how we knew | change | after it |
+|---|---|---|---|
+| takeovers on silence, and their hand-backs | 1,085 in 5 s | a node that has woken late waits eight times as long again, and forgets that slowly | 68 |
+| the standby took over from threads that were merely preempted | 93% of the profile was in a second I/O thread | it waits 12 ms unless a stop is at the socket | 2,195 to 19 |
+| nice -15 still queues | stops failed in every episode | real-time priority for a few milliseconds | 85% to 97% of stops |
+| a retry went to three replicas, which forwarded and answered it: eight wake-ups | 63,000 retries in one episode | under strain it goes to the leader, and the allowance is a quarter | 100% of stops, 14,600 retries |
+| groups of 300 | without them 99.87% of the 50 ms messages and all lifts were on time; with them 96% and 99% | below | |
+
+A group of 300 spans about 165 shards. On a calm machine it holds a quarter of all carriers for 25 to 45 ms. On a busy
+one, two of them overlap, give way to each other and run again. Chasing the verdict less often did not help (93.7%).
+So groups of 64 or more below control priority are now the first thing refused, as soon as nodes queue for cores. That
+is a real loss: on this machine none of the peak's five such groups a second is delivered.
+
+**When to shed bulk.** One wake-up in seven later than the threshold:
+
+| threshold | bulk on time | 50 ms messages | stops |
+|---|---|---|---|
+| 0.5 ms | 72% | 99.65% | 614 of 614 |
+| 1.2 ms | 98.4% | 97.8% | 614 |
+| 2 ms | 100% | 97.7% | 613 |
+
+We took 0.9 ms, since control traffic must not pay for bulk.
+
+**Starved on purpose**, with the peak confined to 22 cores, 72% of stops were on time and 175 reports were late. A thread
+that never sleeps has no late wake-ups to count, so shedding took two seconds to begin; it now follows late ticks too.
+Once all else is refused, so are control messages that would only miss. Reports of failure no longer queue behind overdue
+timers. That gave 99% of stops.
+
+**The last late reports were the checker's.** It knows that a sender was not running from timers that ring late, and a
+planner's have up to 100 ms of slack. A drill's node now also records when the kernel kept its I/O thread off the
+processor for over 10 ms, the same limit, by the thread's own CPU clock. Time that the runtime spends working is not
+excused by this.
+
+Six mechanisms slow things down under load, and they now divide like this. *Lag* (an average) stretches every timeout;
+*unease* (a peak) stretches only those of ordinary traffic; *crowding* makes traffic wait for ticks and refuses wide
+groups; the *level* and *saturation* shed by priority; and the allowances bound retries and resent bytes.

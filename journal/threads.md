@@ -25,7 +25,7 @@ An earlier round of the calm runs is left out of the table: in three of its four
 
 Short jobs stay on the I/O thread: half the cycles, and 10 to 20% less CPU. One pair of runs points the other way. On `plain`, while the cluster was overloaded and refused most messages, workers alone delivered 137,000 a second on 3.8 cores against 53,000 on 2.6. That was not repeated or explained.
 
-A lazy sync does not wake the thread. It saves 43% of the cycles, but less CPU than expected, and no change in latency showed (median 26.5 ms against 26.8 ms).
+(Since tick.md the limit is 800 µs, and a tick waits for its sync.) A lazy sync did not wake the thread. It saved 43% of the cycles, but less CPU than expected, and no change in latency showed (median 26.5 ms against 26.8 ms).
 
 ## Who gets the core
 
