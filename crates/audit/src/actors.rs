@@ -4,15 +4,16 @@
 use crate::clock::{MS, duration, now};
 use crate::mix::Mix;
 use crate::order::{
-    Actuate, Alarm, Dispatch, Droplet, Inspect, Letter, Party, Post, Shape, Verb, given_back, yard,
+    Actuate, Alarm, Depart, Dispatch, Droplet, Inspect, Letter, Party, Post, Shape, Verb, given_back, yard,
 };
 use crate::record::{Cause, Event, Link, Run, Statement, record};
 use crate::site::{Site, first_yard};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use strum::IntoEnumIterator;
 use tidegate::prelude::*;
-use tidegate::{Address, Message, Priority, Report, Set, Timer, Turn};
+use tidegate::{Address, Message, Priority, QuestionId, Report, Set, Timer, Turn};
 
 const BUDGET: Duration = micros(50);
 const FLOODS_REMEMBERED: usize = 4;
@@ -29,16 +30,49 @@ pub(crate) struct Ledger<const EQUIPMENT: bool> {
 pub(crate) type Winch = Ledger<true>;
 pub(crate) type Vault = Ledger<false>;
 
+/// A spawned actor, which retires at its first message.
+#[derive(Serialize, Deserialize)]
+struct Guest;
+
+impl Actor for Guest {
+    const NAME: &str = "guest";
+    type Latch = ();
+}
+
+impl Handle<Depart> for Guest {
+    const BUDGET: Duration = BUDGET;
+
+    fn handle(&mut self, _: Depart, cx: &mut Context<Self>) -> Handled {
+        cx.retire();
+        Ok(())
+    }
+}
+
+/// A number for an opaque name, the same in every process.
+fn number(name: impl std::fmt::Debug) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(format!("{name:?}"))
+}
+
 pub(crate) fn app() -> App {
     fn ordinary<const E: bool>() -> ActorDef<Ledger<E>> {
-        let def = ActorDef::default().handles::<Droplet>().handles::<Alarm>().handles::<Inspect>();
+        let def = ActorDef::default()
+            .handles::<Droplet>()
+            .handles::<Alarm>()
+            .handles::<Inspect>()
+            .handles::<Statement>();
         let verbs = Verb::iter().filter(|verb| !verb.is_safety());
         verbs.fold(def, |def, verb| def.handles_as::<Letter>(verb.into(), BUDGET))
     }
     let safety = Verb::iter().filter(|verb| verb.is_safety());
     let winch = safety
         .fold(ordinary(), |def: ActorDef<Winch>, verb| def.handles_safety_as::<Letter>(verb.into(), BUDGET));
-    App::new().actor(winch).actor(ordinary::<false>()).command::<Actuate>().command::<Statement>()
+    let guest = ActorDef::<Guest>::spawned().handles::<Depart>();
+    App::new()
+        .actor(guest)
+        .actor(winch)
+        .actor(ordinary::<false>())
+        .command::<Actuate>()
+        .command::<Statement>()
 }
 
 /// Starts the record of a run, and moves the state's link on.
@@ -48,7 +82,19 @@ fn begin(turn: &Turn, head: &mut Link, latch: Link, cause: Cause) -> Run {
     let previous = head.id;
     *head = Link { serial: head.serial + 1, id: fastrand::u32(..) };
     let actor = Party::at(Address::Actor(turn.id()), turn.directory());
-    Run { actor, safety: false, link: *head, previous, latch, cause, start, lead, took: 0, sends: Vec::new() }
+    Run {
+        actor,
+        safety: false,
+        link: *head,
+        previous,
+        latch,
+        cause,
+        start,
+        lead,
+        took: 0,
+        sends: Vec::new(),
+        made: None,
+    }
 }
 
 fn finish(mut run: Run) -> Handled {
@@ -74,10 +120,13 @@ impl<const EQUIPMENT: bool> Actor for Ledger<EQUIPMENT> {
 
     fn outcome(&mut self, report: Report, cx: &mut Context<Self>) -> Handled {
         let cause = match report.to {
-            Address::Client { .. } => return Ok(()),
+            _ if [Inspect.kind(), Statement::default().kind()].contains(&report.kind) => return Ok(()),
             _ if report.kind == (Droplet { flood: 0, number: 0 }).kind() => {
                 self.statement.spray.add(&report.outcome);
                 return Ok(());
+            }
+            to if report.kind == Depart.kind() => {
+                Cause::Departed { guest: number(to), word: (&report.outcome).into() }
             }
             _ if report.kind == (Alarm {}).kind() => Cause::Alarm,
             to => {
@@ -87,6 +136,10 @@ impl<const EQUIPMENT: bool> Actor for Ledger<EQUIPMENT> {
             }
         };
         finish(begin(cx, &mut self.statement.head, cx.latch()?, cause))
+    }
+
+    fn unanswered(&mut self, question: QuestionId, cx: &mut Context<Self>) -> Handled {
+        finish(begin(cx, &mut self.statement.head, cx.latch()?, Cause::Answered(number(question))))
     }
 
     fn joined(&mut self, set: Set, cx: &mut Context<Self>) -> Handled {
@@ -131,6 +184,18 @@ impl<const EQUIPMENT: bool> Handle<Letter> for Ledger<EQUIPMENT> {
                     self.statement.sprayed += 1;
                 }
                 send(cx, &mut run, note);
+            }
+            Verb::Ask => {
+                let partner = site.partner(run.actor);
+                let terms = Terms::control(millis(order.amount as u64));
+                run.made = Some(number(cx.ask(partner.address(cx.directory()), &Inspect, terms)));
+            }
+            Verb::Spawn => {
+                let guest = cx.spawn(&Guest)?;
+                for _ in 0..2 {
+                    cx.send(guest, &Depart, Terms::control(millis(order.amount as u64)).report_success());
+                }
+                run.made = Some(number(Address::from(guest)));
             }
             Verb::Roam if !self.is_crossing => {
                 self.is_crossing = true;
@@ -199,5 +264,14 @@ impl<const EQUIPMENT: bool> Handle<Inspect> for Ledger<EQUIPMENT> {
     fn handle(&mut self, _: Inspect, cx: &mut Context<Self>) -> Handled {
         cx.answer(&Statement { latch: cx.latch()?, ..self.statement })?;
         Ok(())
+    }
+}
+
+impl<const EQUIPMENT: bool> Handle<Statement> for Ledger<EQUIPMENT> {
+    const BUDGET: Duration = BUDGET;
+
+    fn handle(&mut self, _: Statement, cx: &mut Context<Self>) -> Handled {
+        let cause = Cause::Answered(cx.answered().map_or(0, number));
+        finish(begin(cx, &mut self.statement.head, cx.latch()?, cause))
     }
 }

@@ -221,7 +221,7 @@ impl Mix {
             vec![any(0, Dispatch::one(to, verb, priority(), deadline()).with(|order| order.amount = amount))]
         };
         let roamer = self.roamer();
-        match die(..112) {
+        match die(..116) {
             0..15 => {
                 let sender = die(..SENDERS);
                 let count = pick(&[1, 2, 3, 4, 6, 20]);
@@ -255,6 +255,8 @@ impl Mix {
             ],
             108 if die(..4) == 0 => self.spray(),
             108 => vec![any(0, self.outsized())],
+            109..111 => working(Verb::Ask, deadline() as i32),
+            111..113 => working(Verb::Spawn, deadline() as i32),
             _ => vec![
                 at_winch(0, Verb::Pass),
                 keyed(between(0..80), Party::Vault(self.number()), Verb::Open, key),

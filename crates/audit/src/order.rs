@@ -57,6 +57,10 @@ pub(crate) enum Verb {
     Spray,
     /// Makes a winch cross to the other yard, unless it is crossing already.
     Roam,
+    /// Makes the actor ask its partner a question.
+    Ask,
+    /// Makes the actor spawn a guest, and tell it twice to depart.
+    Spawn,
     /// Comes from a timer.
     Ring,
     Locked,
@@ -154,7 +158,11 @@ pub(crate) struct Alarm {}
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Inspect;
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Depart;
+
 tidegate::messages!(
+    Depart = "depart",
     Actuate = "actuate",
     Droplet = "droplet",
     Alarm = "alarm",

@@ -57,6 +57,13 @@ pub(crate) enum Cause {
     },
     /// The join of this yard is confirmed.
     Joined(u32),
+    /// The answer to this question has come, or else word that none will.
+    Answered(u64),
+    /// The outcome of a `Depart` to the guest at this address.
+    Departed {
+        guest: u64,
+        word: Word,
+    },
     /// A demand's alarm, or the report that it failed.
     Alarm,
 }
@@ -76,6 +83,8 @@ pub(crate) struct Run {
     pub lead: i64,
     pub took: i64,
     pub sends: Vec<(u64, Dispatch)>,
+    /// The question that it asked, or the address of the guest that it spawned.
+    pub made: Option<u64>,
 }
 
 /// An actor's state, as it answers when asked.

@@ -62,6 +62,8 @@ enum Check {
     NotAMember,
     LostJoin,
     Spray,
+    Question,
+    Guest,
     AfterDisconnect,
     Forbidden,
     PastLimit,

@@ -1,9 +1,9 @@
 //! What the actors' final states must add up to. These checks do not rest on any clock.
 
-use super::history::History;
+use super::history::{History, Life, delivery};
 use super::{Check, Verdict};
 use crate::order::{Party, Verb};
-use crate::record::{Event, FloodTally};
+use crate::record::{Cause, Event, FloodTally, Word};
 use crate::site::Site;
 use std::collections::HashMap;
 
@@ -39,6 +39,7 @@ pub(super) fn check(history: &History, processes: &[Vec<Event>], verdict: &mut V
         }
     }
     for (actor, life) in &history.lives {
+        errands(life, verdict);
         let payments = life.deliveries().filter(|turn| turn.order.verb == Verb::Pay);
         let paid: i64 = payments.map(|turn| i64::from(turn.order.amount)).sum();
         verdict.check(Check::Money, paid == life.last.balance, || {
@@ -54,4 +55,31 @@ pub(super) fn check(history: &History, processes: &[Vec<Event>], verdict: &mut V
         let total: i64 = history.lives.values().map(|life| life.last.balance).sum();
         verdict.check(Check::Money, total == 0, || format!("the balances add up to {total}"));
     }
+}
+
+/// Each question ends once. Each guest has an address of its own, and takes nothing after it has retired.
+fn errands(life: &Life, verdict: &mut Verdict) {
+    let mut ends: HashMap<u64, Vec<&Cause>> = HashMap::new();
+    for run in &life.turns {
+        match &run.cause {
+            Cause::Departed { word: Word::Unconfirmed { last: false }, .. } => {}
+            Cause::Answered(made) | Cause::Departed { guest: made, .. } => {
+                ends.entry(*made).or_default().push(&run.cause)
+            }
+            _ => {}
+        }
+    }
+    for run in &life.turns {
+        let Some(made) = run.made else { continue };
+        let ends = ends.remove(&made).unwrap_or_default();
+        let story = || format!("{run:?} ended in {ends:?}");
+        if delivery(run).is_some_and(|turn| turn.order.verb == Verb::Ask) {
+            verdict.check(Check::Question, ends.len() == 1, story);
+        } else {
+            let taken =
+                ends.iter().filter(|end| matches!(end, Cause::Departed { word: Word::Delivered { .. }, .. }));
+            verdict.check(Check::Guest, ends.len() == 2 && taken.count() <= 1, story);
+        }
+    }
+    verdict.check(Check::Phantom, ends.is_empty(), || format!("nothing that counted led to {ends:?}"));
 }

@@ -72,6 +72,7 @@ impl Story {
             lead: 0,
             took: 1,
             sends,
+            made: None,
         }));
         let Some(Event::Ran(run)) = self.events.last_mut() else { unreachable!() };
         run
@@ -308,6 +309,16 @@ fn story(check: Check, kept: bool) -> Story {
             s.state(V).spray =
                 FloodTally { delivered: 4, refused: either(6, 5) as u64, ..FloodTally::default() };
             s.state(V).drops = 4;
+        }
+        Check::Question => {
+            s.deliver(0, V, Verb::Ask).made = Some(7);
+            (0..either(1, 2)).for_each(|_| _ = s.turn(5, V, Cause::Answered(7)));
+        }
+        Check::Guest => {
+            s.deliver(0, V, Verb::Spawn).made = Some(7);
+            for word in [DELIVERED, if kept { missed() } else { DELIVERED }] {
+                s.turn(5, V, Cause::Departed { guest: 7, word });
+            }
         }
         Check::AfterDisconnect => {
             let earlier = one(A, Verb::Note);
