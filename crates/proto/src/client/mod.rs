@@ -195,6 +195,7 @@ impl Client {
         self.net.begin_step(now);
         while let Some(shard) = self.net.poll_rerouted() {
             self.outbound.reroute(self.net.pace, shard);
+            self.outbound.ask_new_leader(&mut self.net, shard);
         }
         let now = self.timeline.at(self.net.now());
         self.outbound.advance(&mut self.net, &mut self.events.reporter(now));

@@ -290,3 +290,19 @@ fn bids_that_piled_up_during_a_pause_cause_few_takeovers() {
         lab.keep_stopping(0, Span::secs(1));
     });
 }
+
+#[test]
+fn a_client_does_not_wait_out_the_deadline_for_a_receipt_that_a_dead_leader_owed_it() {
+    in_lab(|lab| {
+        let sent = lab.send_note(planner(0, 0), window(100, 10_000));
+        lab.await_acceptance(&sent);
+        let client = Peer::Client(lab.client);
+        let cut = lab.partition([client]);
+        lab.run_for(ms(3_000));
+        lab.heal(cut);
+        lab.kill(node(0));
+        lab.run_for(ms(3_000));
+        let reports = lab.reports(&sent, 0);
+        assert!(matches!(reports[..], [.., (_, Outcome::Delivered(_))]), "{reports:?}");
+    });
+}

@@ -210,6 +210,16 @@ impl Outbound {
         }
     }
 
+    /// A shard's last leader may have died owing receipts. Otherwise they are asked for only at the deadline.
+    pub(crate) fn ask_new_leader(&mut self, net: &mut Net, shard: ShardId) {
+        for stream in Track::all().map(|track| StreamKey { party: Party::Shard(shard), track }) {
+            if let Some(flow) = self.flows.get(&stream).filter(|flow| flow.base < flow.unanswered) {
+                let (accepted, nothing) = (flow.base..flow.unanswered, flow.unanswered..flow.unanswered);
+                self.submit(net, stream, nothing, net.pace.within(Span::ZERO), Path::Leader, vec![accepted]);
+            }
+        }
+    }
+
     pub(crate) fn handle_receipt(
         &mut self,
         net: &mut Net,
