@@ -79,7 +79,9 @@ succeeding, so each episode fed itself. Runs of 5 to 8 s, one each:
 A group of 300 spans about 165 shards. On a calm machine it holds a quarter of all carriers for 25 to 45 ms. On a busy
 one, two of them overlap, give way to each other and run again. Chasing the verdict less often did not help (93.7%).
 So groups of 64 or more below control priority are now the first thing refused, as soon as nodes queue for cores. That
-is a real loss: on this machine none of the peak's five such groups a second is delivered.
+is a real loss: on this machine none of the peak's five such groups a second is delivered. The refusal had to be
+sticky. A nearly full machine looks calm between bursts, and the groups that got through then (1% to 22% were
+delivered) cost 1% of lifts in each of four runs. With 10 s of memory, three runs had 99.91% to 99.98% of lifts.
 
 **When to shed bulk.** One wake-up in seven later than the threshold:
 
@@ -98,8 +100,9 @@ timers. That gave 99% of stops.
 
 **The last late reports were the checker's.** It knows that a sender was not running from timers that ring late, and a
 planner's have up to 100 ms of slack. A drill's node now also records when the kernel kept its I/O thread off the
-processor for over 10 ms, the same limit, by the thread's own CPU clock. Time that the runtime spends working is not
-excused by this.
+processor for over 10 ms, the same limit, by the kernel's count of its time in the run queue. A first form used the thread's
+CPU clock, and so also excused the runtime's own syncs and locks. Even now it excuses more than the old check did, so
+reports count what is excused.
 
 Six mechanisms slow things down under load, and they now divide like this. *Lag* (an average) stretches every timeout;
 *unease* (a peak) stretches only those of ordinary traffic; *crowding* makes traffic wait for ticks and refuses wide

@@ -14,7 +14,7 @@ use tidegate_proto::{Cluster, Instant, Lane, Span};
 
 use crate::{
     Error, Faults,
-    absence::Absence,
+    absence::absence,
     alarm::Alarm,
     boost::Boost,
     clock::{LocalClock, timespec},
@@ -76,7 +76,7 @@ pub(crate) struct Wire {
     lazy_bytes_max: usize,
     woke: Instant,
     safety_read: Instant,
-    absence: Absence,
+
     /// How long it has slept, and since when.
     rest: (Span, Instant),
     counters: IoCounters,
@@ -120,7 +120,7 @@ impl Wire {
             lazy_bytes_max: capacity / LAZY_SHARE_DIVISOR,
             woke: host_now(),
             safety_read: host_now(),
-            absence: Absence::default(),
+
             rest: (Span::ZERO, host_now()),
             counters: IoCounters::default(),
         })
@@ -276,7 +276,7 @@ impl Wire {
         let overslept = self.woke - began - timeout;
         counters.longest_oversleep = counters.longest_oversleep.max(overslept);
         if let Some(witness) = self.clock.0.as_ref().and_then(Faults::witness) {
-            witness(self.absence.within(began - cycle_began + overslept.max(Span::ZERO), self.woke));
+            witness(absence(began - cycle_began, overslept.max(Span::ZERO), self.woke));
         }
         (may_sleep && overslept >= Span::ZERO).then_some(overslept)
     }
