@@ -273,8 +273,7 @@ impl Sorted {
             if let Event::Stall { since } = record.event
                 && record.at - since > STALL
             {
-                self.stalls
-                    .extend([false, true].map(|planning| (Host::Shard { home, planning }, since..record.at)));
+                self.stalls.push((Host::Node { home }, since..record.at));
             }
         }
     }

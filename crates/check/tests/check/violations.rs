@@ -227,10 +227,11 @@ fn an_actor_is_excused_by_a_stall_only_of_its_own_node_and_just_then() {
         let verdict = drill.verdict();
         (verdict.violations[&LateReport], verdict.excused_reports)
     };
-    assert_eq!(late_with(0, 165, 185), (0, 1));
-    assert_eq!(late_with(1, 165, 185), (1, 0), "another node");
+    assert_eq!(late_with(0, 165, 196), (0, 1));
+    assert_eq!(late_with(0, 165, 185), (1, 0), "later than the stall was long");
+    assert_eq!(late_with(1, 165, 196), (1, 0), "another node");
     assert_eq!(late_with(0, 150, 175), (1, 0), "it had time to catch up");
-    assert_eq!(late_with(0, 175, 195), (1, 0), "it was late before the stall");
+    assert_eq!(late_with(0, 175, 215), (1, 0), "it was late before the stall");
 }
 
 #[test]
