@@ -13,3 +13,5 @@ a quiet node no longer sheds, and what a stop waits behind is always sent again.
 | `peak`, tmpfs, 29.3 cores, nearly all normal and bulk traffic refused | 7c5b9c5 | 97.68%, and 98.44% of lifts | 45 `late_report` |
 
 `plain` carries 500,000 messages a second at 177,000 a core, and 38% of 1,000,000.
+
+Every run of that release is in its own docs/performance.md (`git show baseline:docs/performance.md`).

@@ -101,9 +101,21 @@ timers. That gave 99% of stops.
 **The last late reports were the checker's.** It knows that a sender was not running from timers that ring late, and a
 planner's have up to 100 ms of slack. A drill's node now also records when the kernel kept its I/O thread off the
 processor for over 10 ms, the same limit, by the kernel's count of its time in the run queue. A first form used the thread's
-CPU clock, and so also excused the runtime's own syncs and locks. Even now it excuses more than the old check did, so
-reports count what is excused.
+CPU clock, and so also excused the runtime's own syncs and locks. A second let absences that followed each other
+excuse any lateness; now each excuses only its own length. It is still more lenient than the old check: the kernel does
+not say who held the core, and the excuse goes to the node's home shards even when another node leads them. So reports
+count what is excused.
 
 Six mechanisms slow things down under load, and they now divide like this. *Lag* (an average) stretches every timeout;
 *unease* (a peak) stretches only those of ordinary traffic; *crowding* makes traffic wait for ticks and refuses wide
 groups; the *level* and *saturation* shed by priority; and the allowances bound retries and resent bytes.
+
+## Left as it is
+
+- Late wake-ups cannot tell a full machine from a busy host. Three of six long runs of the peak refused a third or more of
+  the bulk and normal traffic with 8 to 10 cores idle.
+- Past about 40 nodes on one disk, syncs take longer than a stop has, followers take over in vain (800 times in 8 s),
+  and this version loses more stops than the first did. Snapshots four times rarer made no difference below that
+  point; above it we did not try them.
+- Swarm seed 3953 fails, 1 of 5,000: after many pauses of all nodes, one bulk message is still refused in the calm
+  phase. No promise breaks. We suspect that the level falls too slowly, and have not traced it.
