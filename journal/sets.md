@@ -39,3 +39,13 @@ Retiring removes the actor in the turn's own entry, and whatever then finds it g
 Eleven bugs were planted, one at a time: no wait for leases; a lease that never ends; confirming on the first keeper's answer; a roll given without a commit; leaving before the join; turning away a stop sent before leaving; a shard that is no keeper trusting the first members; a new leader dropping moves; a new leader reusing a provisional turn's slot; a safety turn logged after its actor retired; a retired actor's cells kept.
 
 The first tests missed three: the stop sent before leaving, the reused slot and the late safety turn. Sweeping faults over time never held those windows open, so each now has a test that does.
+
+## A blackout just after a leave
+
+The audit saw a broadcast reach an actor 5.8 s after it had left the set. All three nodes had gone down 0.19 s after the
+leave, and no clock had counted the 5.5 s without power, so the broadcast *might* have been sent first. Our guess had
+been that delivering in doubt is the safe side. It is for a stop, and not for a resume.
+
+We could have written the exception into the manual. Instead such a broadcast is now refused as `ClockTooUncertain`
+(1d01e32), and the time since a node restarted counts as surely past if its disk had the last entry (5830430), which
+settles most cases. The audit's check is unchanged.
