@@ -121,7 +121,7 @@ impl Strain {
 
     /// Whether work that wakes many nodes at once would have to queue for cores.
     pub(crate) fn is_crowded(&self) -> bool {
-        self.turns >= TURNS_MIN && self.wary_ticks > 0
+        self.has_own_load() && self.wary_ticks > 0
     }
 
     pub(crate) fn affordable_sends(&self, tick: Span) -> Affordable {
@@ -131,13 +131,13 @@ impl Strain {
     /// With less time left than this, an ordinary message would probably miss. That costs more than a delivery,
     /// so once all else is being refused, these are too.
     fn shortest_affordable(&self, tick: Span) -> Span {
-        let is_spent = self.turns >= TURNS_MIN && self.level > SHEDS_NORMAL && self.lateness > tick / 5;
+        let is_spent = self.has_own_load() && self.level > SHEDS_NORMAL && self.lateness > tick / 5;
         if is_spent { tick * 2 + self.lateness * 6 } else { Span::ZERO }
     }
 
     /// The least urgent priority that there is time to send in this tick.
     pub(crate) fn affordable(&self) -> Priority {
-        if self.turns < TURNS_MIN {
+        if !self.has_own_load() {
             return Priority::Bulk;
         }
         let draw = self.ticks.wrapping_mul(619).rem_euclid(SHEDS_NORMAL - SHEDS_BULK);
@@ -146,6 +146,10 @@ impl Strain {
             level if level <= SHEDS_NORMAL => Priority::Normal,
             _ => Priority::Control,
         }
+    }
+
+    fn has_own_load(&self) -> bool {
+        self.turns >= TURNS_MIN
     }
 
     fn shift(&mut self, by: i32) {
