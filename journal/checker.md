@@ -64,14 +64,22 @@ the host; a rule that excused any silence could never fail. A report is late unl
 | An actor's turn starts a little after the report is logged | 20 ms |
 | A client that asked to run every 5 ms did not run for 10 ms | the gap and 20 ms |
 | A timer on the actor's shard fired 10 ms later than it allowed, or a turn there took that long | the delay and 20 ms |
-| The I/O thread of the actor's home node was off the processor for 10 ms without meaning to sleep | the gap and 20 ms |
 | A fault in the actor's zone began or ended | 1 s |
 | A slow link or slow handlers in its zone | the fault |
 | Two nodes of its zone were struck at once | until 3 s after both are back |
 | The client was killed | for good |
 
-The weak spot: a runtime that stalls its own client, blocks its own I/O thread, fills the machine, or is late with timers and reports alike, is excused.
+The weak spot: a runtime that stalls its own client, or is late with timers and reports alike, is excused.
 It pays in operations that are not on time, and the report counts every excused case.
+
+**An excuse that was dropped.** For a time (7b38da9 to 1f2462c) a node recorded when the kernel kept its I/O thread off a core
+for over 10 ms, and that put off the bound for the actors at home there. It was narrowed twice, and was still wrong:
+
+- A shard whose leader is not run still has a quorum, so the promise stands. A takeover is the runtime's answer to that.
+- The kernel does not say who held the core. In a drill it is nearly always Tidegate.
+- It went to a node's home shards even when another node led them, and could be spent on top of the 50 ms, which already allow for such a wait.
+
+Mending the last point would have left the first two, and a check weaker than the one before it.
 
 ## Across hosts
 

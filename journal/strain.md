@@ -98,13 +98,8 @@ that never sleeps has no late wake-ups to count, so shedding took two seconds to
 Once all else is refused, so are control messages that would only miss. Reports of failure no longer queue behind overdue
 timers. That gave 99% of stops.
 
-**The last late reports were the checker's.** It knows that a sender was not running from timers that ring late, and a
-planner's have up to 100 ms of slack. A drill's node now also records when the kernel kept its I/O thread off the
-processor for over 10 ms, the same limit, by the kernel's count of its time in the run queue. A first form used the thread's
-CPU clock, and so also excused the runtime's own syncs and locks. A second let absences that followed each other
-excuse any lateness; now each excuses only its own length. It is still more lenient than the old check: the kernel does
-not say who held the core, and the excuse goes to the node's home shards even when another node leads them. So reports
-count what is excused.
+**The last late reports** came from nodes that the kernel had kept off the processor. The checker excused those for a time,
+which was [wrong](checker.md#late-reports).
 
 Six mechanisms slow things down under load, and they now divide like this. *Lag* (an average) stretches every timeout;
 *unease* (a peak) stretches only those of ordinary traffic; *crowding* makes traffic wait for ticks and refuses wide

@@ -100,7 +100,6 @@ impl Evidence {
                     sorted.of_clients.extend(pieces.into_iter().map(|piece| (sender, piece)));
                 }
                 Author::Client(zone) => sorted.client(plan, zone, pieces.concat()),
-                Author::Node(home) => sorted.node(home, &pieces.concat()),
                 _ => sorted
                     .findings
                     .add(Violation::LostState, || format!("{author:?} is not of this scenario")),
@@ -265,17 +264,6 @@ impl Sorted {
             self.stalls.push((Host::of(plan, actor), stall));
         }
         self.counted.entry(sender).or_default().push(*packed);
-    }
-
-    /// Planners' timers have so much slack that they seldom show a stall themselves.
-    fn node(&mut self, home: u32, records: &[Packed]) {
-        for record in records.iter().filter_map(Packed::unpack) {
-            if let Event::Stall { since } = record.event
-                && record.at - since > STALL
-            {
-                self.stalls.push((Host::Node { home }, since..record.at));
-            }
-        }
     }
 
     fn client(&mut self, plan: &Plan, zone: u32, mut records: Vec<Packed>) {

@@ -24,17 +24,8 @@ const RECOVERY: Nanos = 3000 * MILLISECOND;
 /// Senders that stall together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Host {
-    Shard {
-        home: u32,
-        planning: bool,
-    },
-    Client {
-        zone: u32,
-    },
-    /// Both shards that have their home there.
-    Node {
-        home: u32,
-    },
+    Shard { home: u32, planning: bool },
+    Client { zone: u32 },
 }
 
 impl Host {
@@ -56,8 +47,6 @@ pub(crate) struct Excuse {
     periods: Vec<Range<Nanos>>,
     /// When each run of a client gave way to the next. Nobody is left to tell of what it had under way.
     deaths: Vec<Nanos>,
-    /// When the system did not run its node. Sorted.
-    absences: Vec<Range<Nanos>>,
 }
 
 impl Excuse {
@@ -68,20 +57,9 @@ impl Excuse {
 
     /// When they must show it all the same.
     pub(crate) fn latest(&self, sent: Nanos, bound: Nanos) -> Nanos {
-        // An absence after the deadline puts the report off by its own length, and no more.
-        let (deadline, expected) = (bound - REPORT_BOUND, self.expected(bound));
-        let mut put_off = expected;
-        for absence in &self.absences[self.absences.partition_point(|absence| absence.end <= deadline)..] {
-            if absence.start > put_off {
-                break;
-            }
-            put_off += absence.end - absence.start.max(deadline);
-        }
-
+        let expected = self.expected(bound);
         let period = self.periods.get(self.periods.partition_point(|period| period.end <= expected));
-        let latest = period
-            .filter(|period| period.start <= expected)
-            .map_or(put_off, |period| period.end.max(put_off));
+        let latest = period.filter(|period| period.start <= expected).map_or(expected, |period| period.end);
         if self.life(sent) == self.life(latest) { latest } else { Nanos::MAX }
     }
 
@@ -100,29 +78,22 @@ impl Excuses {
         for sender in plan.senders() {
             let (host, zone) = (Host::of(plan, sender), plan.zone_of(sender));
             excuses.entry(host).or_insert_with(|| match host {
-                Host::Shard { .. } | Host::Node { .. } => {
-                    Excuse { is_actor: true, periods: upsets[zone as usize].clone(), ..Excuse::default() }
+                Host::Shard { .. } => {
+                    Excuse { is_actor: true, periods: upsets[zone as usize].clone(), deaths: Vec::new() }
                 }
                 Host::Client { .. } => {
                     let kills = in_zone(plan, run, zone).filter(|fault| fault.effect == Effect::KillClient);
                     let (periods, mut deaths): (_, Vec<_>) =
                         kills.map(|kill| (kill.from..kill.until.saturating_add(1), kill.until)).unzip();
                     deaths.sort_unstable();
-                    Excuse { is_actor: false, periods, deaths, absences: Vec::new() }
+                    Excuse { is_actor: false, periods, deaths }
                 }
             });
         }
         for (host, stall) in stalls {
-            if let Host::Node { home } = *host {
-                for planning in [false, true] {
-                    excuses.entry(Host::Shard { home, planning }).or_default().absences.push(stall.clone());
-                }
-            } else {
-                excuses.entry(*host).or_default().periods.push(stall.start..stall.end + CATCH_UP);
-            }
+            excuses.entry(*host).or_default().periods.push(stall.start..stall.end + CATCH_UP);
         }
-        for Excuse { periods, absences, .. } in excuses.values_mut() {
-            absences.sort_unstable_by_key(|absence| absence.start);
+        for Excuse { periods, .. } in excuses.values_mut() {
             periods.sort_unstable_by_key(|period| period.start);
             periods.dedup_by(|next, kept| {
                 let touches = next.start <= kept.end;
@@ -179,16 +150,4 @@ fn upsets(plan: &Plan, run: &Run, zone: u32) -> Vec<Range<Nanos>> {
         }
     }
     periods
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn absences_that_follow_each_other_excuse_only_their_own_length() {
-        let absences = (0..100).map(|at| at * 31 * MILLISECOND..(at * 31 + 11) * MILLISECOND).collect();
-        let excuse = Excuse { is_actor: true, absences, ..Excuse::default() };
-        assert_eq!(excuse.latest(0, REPORT_BOUND), (70 + 4 * 11) * MILLISECOND);
-    }
 }

@@ -7,8 +7,6 @@ use crate::{MessageId, Nanos};
 
 /// A turn's length is stored in these units, rounded down, so it is never overstated.
 const TOOK_UNIT: Nanos = 16;
-/// Tells a node's number from a zone's.
-const NODE: u32 = 1 << 29;
 
 /// The two parts of an actor's state, which commit apart and so have a chain each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -24,8 +22,6 @@ pub enum Author {
     ClientSender(u32),
     /// The client of this zone.
     Client(u32),
-    /// It records only stalls.
-    Node(u32),
 }
 
 /// The innermost reason for a refusal or a miss.
@@ -81,7 +77,7 @@ pub enum Event {
     Head { actor: u32, body: Chain, latch: Chain, intact: bool },
     /// From an actor's answer at the end: one of its [`Moves`].
     Moved { actor: u32, part: Part, chain: Chain },
-    /// The client or node was not run from `since` until [`Record::at`].
+    /// The client was not run from `since` until [`Record::at`].
     Stall { since: Nanos },
 }
 
@@ -204,7 +200,6 @@ impl Record {
             Author::Actor(actor, part) => actor << 2 | part as u32,
             Author::ClientSender(sender) => sender << 2 | 2,
             Author::Client(zone) => zone << 2 | 3,
-            Author::Node(node) => (NODE | node) << 2 | 3,
         };
         let head = pair(author, index << 8 | u32::from(flags) << 4 | u32::from(tag));
         Packed([head, self.after.bits(), self.at as u64, first, second])
@@ -218,7 +213,6 @@ impl Packed {
             0 => Author::Actor(index, Part::Body),
             1 => Author::Actor(index, Part::Latch),
             2 => Author::ClientSender(index),
-            _ if index & NODE != 0 => Author::Node(index & !NODE),
             _ => Author::Client(index),
         }
     }

@@ -25,7 +25,7 @@ use std::{net::SocketAddr, sync::Arc};
 pub use client::{ClientLoad, Phase};
 use site::Site;
 use tidegate::{App, Layout};
-use tidegate_check::{Author, Chain, Event, Nanos, Plan, STALL, Sink};
+use tidegate_check::{Nanos, Plan, Sink};
 use tidegate_scenario::Scenario;
 
 /// Reads the time by which the drill is judged. Injected clock faults must not touch it.
@@ -77,19 +77,6 @@ impl Terminal {
 
     pub fn app(&self) -> App {
         actors::app(&self.site)
-    }
-
-    /// The system has just kept a node from running for this long.
-    pub fn note_absence(&self, node: u32, length: Nanos) {
-        if length > STALL {
-            let at = self.site.now();
-            self.site.record(
-                &mut Chain::default(),
-                Author::Node(node),
-                at,
-                Event::Stall { since: at - length },
-            );
-        }
     }
 
     /// The text of the synchronizer file.

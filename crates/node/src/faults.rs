@@ -1,9 +1,6 @@
 //! Faults for drills and tests. They exist only where a program passes a [`Faults`] in code.
 
-use std::{
-    net::SocketAddr,
-    sync::{Arc, OnceLock},
-};
+use std::{net::SocketAddr, sync::Arc};
 
 use parking_lot::RwLock;
 use tidegate_proto::{Instant, NodeId, Span};
@@ -49,7 +46,6 @@ struct Controls {
     handler_factor: RwLock<f64>,
     links: RwLock<Box<Links>>,
     disk: Arc<tidegate_store::Faults>,
-    witness: OnceLock<Box<dyn Fn(Span) + Send + Sync>>,
 }
 
 struct Oscillator {
@@ -79,7 +75,6 @@ impl Faults {
             handler_factor: RwLock::new(1.0),
             links: RwLock::new(Box::new(|_| LinkFaults::default())),
             disk: Arc::default(),
-            witness: OnceLock::new(),
         }))
     }
 
@@ -98,16 +93,6 @@ impl Faults {
     /// Replaces the faults of every link. The function runs on the I/O thread for each datagram.
     pub fn set_links(&self, links: impl Fn(Remote) -> LinkFaults + Send + Sync + 'static) {
         *self.0.links.write() = Box::new(links);
-    }
-
-    /// The function hears, on the I/O thread, how long the system has just kept that thread from running.
-    /// Only the first one given is used.
-    pub fn on_absence(&self, witness: impl Fn(Span) + Send + Sync + 'static) {
-        self.0.witness.get_or_init(|| Box::new(witness));
-    }
-
-    pub(crate) fn witness(&self) -> Option<&(dyn Fn(Span) + Send + Sync)> {
-        self.0.witness.get().map(Box::as_ref)
     }
 
     pub fn disk(&self) -> &Arc<tidegate_store::Faults> {

@@ -3,7 +3,6 @@
 //! One thread per node or client does all its network I/O, in cycles of bounded length. Wake-ups and
 //! system calls are what a busy machine runs out of, so a cycle makes as few as it can, and counts them.
 
-mod absence;
 mod alarm;
 mod boost;
 mod client;

@@ -14,7 +14,6 @@ use tidegate_proto::{Cluster, Instant, Lane, Span};
 
 use crate::{
     Error, Faults,
-    absence::absence,
     alarm::Alarm,
     boost::Boost,
     clock::{LocalClock, timespec},
@@ -275,9 +274,6 @@ impl Wire {
         self.rest.0 += self.woke - began;
         let overslept = self.woke - began - timeout;
         counters.longest_oversleep = counters.longest_oversleep.max(overslept);
-        if let Some(witness) = self.clock.0.as_ref().and_then(Faults::witness) {
-            witness(absence(began - cycle_began, overslept.max(Span::ZERO), self.woke));
-        }
         (may_sleep && overslept >= Span::ZERO).then_some(overslept)
     }
 }

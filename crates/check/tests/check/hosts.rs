@@ -33,7 +33,7 @@ fn digests(drill: &Drill) -> Vec<Digest> {
                 drill.plan.roster.home(actor) + term % 3
             }
             (Author::ClientSender(sender), _) => drill.plan.as_client(sender).unwrap().0,
-            (Author::Client(host) | Author::Node(host), _) => host,
+            (Author::Client(host), _) => host,
         };
         hosts[host as usize % 6].push(packed);
     }

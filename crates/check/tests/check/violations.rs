@@ -215,23 +215,26 @@ fn an_actor_is_excused_only_while_its_own_shard_may_lack_a_leader_or_a_quorum() 
 }
 
 #[test]
-fn an_actor_is_excused_by_a_stall_only_of_its_own_node_and_just_then() {
+fn an_actor_is_excused_by_a_late_timer_only_on_its_own_shard_and_just_then() {
     // The report is taken 200 ms after its message was due, and is expected by 170 ms.
-    let late_with = |nodes_on: u32, since_ms: Nanos, until_ms: Nanos| {
+    let late_with = |on_own_shard: bool, since_ms: Nanos, until_ms: Nanos| {
         let mut drill = Drill::new();
         let (id, due) = quiet_position(&drill);
         drill.fail(id, MISSED, due + 200 * MS);
-        let author = Author::Node((drill.plan.roster.home(drill.plan.sender(id).unwrap()) + nodes_on) % 6);
-        let event = Event::Stall { since: due + since_ms * MS };
+        let (roster, sender) = (&drill.plan.roster, drill.plan.sender(id).unwrap());
+        let elsewhere = roster.actors().find(|&actor| roster.home(actor) != roster.home(sender)).unwrap();
+        let author = Author::Actor(if on_own_shard { sender } else { elsewhere }, Part::Body);
+        let event = Event::Sent { first: 0, count: 0, stalled_us: (until_ms - since_ms) as u32 * 1000 };
         drill.drafts.push(Draft { author, at: due + until_ms * MS, event, counts: true });
         let verdict = drill.verdict();
         (verdict.violations[&LateReport], verdict.excused_reports)
     };
-    assert_eq!(late_with(0, 165, 196), (0, 1));
-    assert_eq!(late_with(0, 165, 185), (1, 0), "later than the stall was long");
-    assert_eq!(late_with(1, 165, 196), (1, 0), "another node");
-    assert_eq!(late_with(0, 150, 175), (1, 0), "it had time to catch up");
-    assert_eq!(late_with(0, 175, 215), (1, 0), "it was late before the stall");
+    assert_eq!(late_with(true, 165, 185), (0, 1));
+    assert_eq!(late_with(false, 165, 185), (1, 0), "another shard");
+    assert_eq!(late_with(true, 150, 175), (1, 0), "it had time to catch up");
+    assert_eq!(late_with(true, 175, 215), (1, 0), "it was late before the stall");
+    assert_eq!(late_with(true, 170, 180), (1, 0), "too short to be a stall");
+    assert_eq!(late_with(true, 100, 140), (1, 0), "a stall before the bound earns no time");
 }
 
 #[test]

@@ -36,8 +36,6 @@ pub(super) fn start(
     directions: &Directions,
     faults: Faults,
 ) -> Result<Node> {
-    let witness = terminal.clone();
-    faults.on_absence(move |length| witness.note_absence(id, length.0));
     let deployment = Deployment::new(terminal.layout().clone(), &terminal.app(), &terminal.rules())?;
     let mut setup = NodeSetup {
         faults: Some(faults),
