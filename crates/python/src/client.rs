@@ -227,7 +227,7 @@ impl Sender {
     fn next_reply(&self) -> Wait {
         let sender = self.sender.clone();
         self.shared.wait(|shared| async move {
-            Command::new(shared, sender.next_reply_or_end().await.ok_or_else(closed)?)
+            Command::new(shared, sender.next_reply().await.map_err(|_| closed())?)
         })
     }
 }

@@ -56,7 +56,7 @@ pub use actor::{
 pub use address::{Addr, Endpoint, Group, Recipient, Set, via};
 pub use app::{App, AppError};
 pub use catalogue::{ActorInfo, Catalogue, HandlerInfo, KindInfo};
-pub use client::{AskError, Attachment, Broadcast, Client, Detached, Sender, Sent, Signal};
+pub use client::{AskError, Attachment, Broadcast, Client, Detached, Disconnected, Sender, Sent, Signal};
 pub use commands::main;
 pub use deployment::{Deployment, Error};
 pub use directory::{Directory, Unknown};

@@ -20,7 +20,8 @@ use crate::{Command, Endpoint};
 pub enum Signal {
     /// From an actor. Commands come in order, at most once, and never after they have expired.
     Command(Command),
-    /// No command has come for the time given to [`Attachment::silence_after`]. Told once a silence.
+    /// No command has come for the time given to [`Attachment::silence_after`]. Told once a silence,
+    /// and at once if the connection ends.
     Silence,
 }
 
@@ -95,7 +96,7 @@ impl Attachment {
     pub(super) fn new(connection: Arc<Connection>, endpoint: Endpoint) -> Self {
         let post = Arc::<Post>::default();
         connection.with(Lane::Prompt, |hub, session| {
-            if hub.has_ended {
+            if hub.has_ended() {
                 return post.end();
             }
             if let Some(earlier) = hub.endpoints.insert(endpoint, post.clone()) {
@@ -131,7 +132,7 @@ impl Attachment {
 
     /// The next command, or word of silence. Cancelling the wait loses nothing.
     ///
-    /// If the connection ends, a silence that was asked for is still told before `Detached`.
+    /// If the connection ends, a silence that was asked for is told at once, before `Detached`.
     pub async fn next(&mut self) -> Result<Signal, Detached> {
         loop {
             let bell = self.post.bell.listen();
@@ -146,10 +147,11 @@ impl Attachment {
             }
             let silent_at =
                 self.quiet_since.zip(self.silence_after).and_then(|(since, quiet)| since.checked_add(quiet));
-            if silent_at.is_some_and(|at| at <= Instant::now()) {
+            let has_ended = self.post.ended.load(SeqCst);
+            if silent_at.is_some_and(|at| has_ended || at <= Instant::now()) {
                 self.quiet_since = None;
                 return Ok(Signal::Silence);
-            } else if silent_at.is_none() && self.post.ended.load(SeqCst) {
+            } else if has_ended {
                 return Err(Detached);
             }
             bell.or(async { _ = silent_at.map_or_else(Timer::never, Timer::at).await }).await;

@@ -1,6 +1,6 @@
 //! Runs on the client's I/O thread, and passes what arrives to whoever waits for it.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc};
 
 use rustc_hash::FxHashMap;
 use tidegate_node::ClientTask;
@@ -19,12 +19,12 @@ pub(super) struct Hub {
     pub(super) questions: FxHashMap<QuestionId, async_channel::Sender<Command>>,
     pub(super) next_sender: u32,
     pub(super) next_question: u32,
-    /// The I/O thread has ended, so nothing more will arrive.
-    pub(super) has_ended: bool,
+    /// Closed when the I/O thread has ended, so that nothing more will arrive.
+    open: async_channel::Sender<Infallible>,
 }
 
 impl Hub {
-    pub(super) fn new(directory: Arc<Directory>) -> Self {
+    pub(super) fn new(directory: Arc<Directory>, open: async_channel::Sender<Infallible>) -> Self {
         Self {
             directory,
             tickets: FxHashMap::default(),
@@ -33,8 +33,12 @@ impl Hub {
             questions: FxHashMap::default(),
             next_sender: 0,
             next_question: 0,
-            has_ended: false,
+            open,
         }
+    }
+
+    pub(super) fn has_ended(&self) -> bool {
+        self.open.is_closed()
     }
 
     pub(super) fn pass_on_events(&mut self, session: &mut Session<'_>) {
@@ -88,7 +92,7 @@ impl ClientTask for Hub {
     }
 
     fn end(&mut self, client: &mut proto::Client, now: Instant) {
-        self.has_ended = true;
+        self.open.close();
         let directory = self.directory.clone();
         self.pass_on_events(&mut Session::new(client, &directory, now));
         for (due, report) in client.close() {

@@ -7,6 +7,7 @@ mod sender;
 mod sent;
 
 use std::{
+    convert::Infallible,
     ops::Deref,
     path::Path,
     sync::Arc,
@@ -14,8 +15,8 @@ use std::{
 };
 
 pub use attachment::{Attachment, Detached, Signal};
-use futures_lite::future::block_on;
-pub use sender::{AskError, Sender};
+use futures_lite::{FutureExt, future::block_on};
+pub use sender::{AskError, Disconnected, Sender};
 pub use sent::{Broadcast, Sent};
 use tidegate_node::{ClientHandle, ClientSetup, link::ClientKey};
 use tidegate_proto::Lane;
@@ -54,9 +55,14 @@ pub struct Client {
 struct Connection {
     handle: ClientHandle<Hub>,
     layout: Layout,
+    open: async_channel::Receiver<Infallible>,
 }
 
 impl Connection {
+    async fn ended(&self) {
+        _ = self.open.recv().await;
+    }
+
     /// Runs on the caller's thread under the client's lock, so `act` must be brief.
     fn with<R>(&self, lane: Lane, act: impl FnOnce(&mut Hub, &mut Session<'_>) -> R) -> R {
         self.handle
@@ -75,8 +81,10 @@ impl Client {
     pub async fn connect(layout: &Layout, key: ClientKey) -> Result<Self, Error> {
         let setup =
             ClientSetup { cluster: layout.cluster().clone(), network: layout.network(), key, faults: None };
-        let handle = tidegate_node::run_client(setup, Hub::new(layout.directory().clone()))?;
-        let client = Self { first: Sender::new(Arc::new(Connection { handle, layout: layout.clone() })) };
+        let (closer, open) = async_channel::bounded(1);
+        let handle = tidegate_node::run_client(setup, Hub::new(layout.directory().clone(), closer))?;
+        let client =
+            Self { first: Sender::new(Arc::new(Connection { handle, layout: layout.clone(), open })) };
         let (mut connected, mut give_up) = (0, Instant::now() + FIRST_NODE);
         let is_settled = || client.connection().with(Lane::Lazy, |_, session| session.is_settled());
         while (connected == 0 || !is_settled()) && Instant::now() < give_up {
@@ -107,7 +115,7 @@ impl Client {
     /// How many nodes the client has a link and a clock bound with.
     pub fn nodes_connected(&self) -> usize {
         self.connection()
-            .with(Lane::Lazy, |hub, session| if hub.has_ended { 0 } else { session.nodes_connected() })
+            .with(Lane::Lazy, |hub, session| if hub.has_ended() { 0 } else { session.nodes_connected() })
     }
 
     /// A further sender, whose messages do not queue behind those of the others.
@@ -126,13 +134,13 @@ impl Client {
         (now < command.expires).then(|| (command.expires - now).to_duration())
     }
 
-    /// Waits until every send so far has been accepted or has an outcome. One that has neither is lost
-    /// if the program ends.
+    /// Waits until every send so far has been accepted or has an outcome, or the connection has ended. One
+    /// that has neither is lost if the program ends.
     pub async fn flush(&self) {
         let open: Vec<_> =
             self.connection().with(Lane::Prompt, |hub, _| hub.tickets.values().cloned().collect());
         for progress in open {
-            progress.first_words().await;
+            async { _ = progress.first_words().await }.or(self.connection().ended()).await;
         }
     }
 
@@ -144,14 +152,14 @@ impl Client {
     /// Ends the connection now, though other handles exist. A panic of the client's thread does the same.
     ///
     /// A message with no outcome yet may still run, so it is reported `Unconfirmed` at its deadline, for
-    /// good. Later sends are refused as `Disconnected`, and endpoints are [`Detached`].
+    /// good. Other waits end now: endpoints are [`Detached`]. Later sends are refused as `Disconnected`.
     pub fn disconnect(&self) -> Result<(), Error> {
         Ok(self.connection().handle.stop()?)
     }
 
     /// Whether it was [disconnected](Self::disconnect), or its thread has panicked.
     pub fn has_ended(&self) -> bool {
-        self.connection().with(Lane::Lazy, |hub, _| hub.has_ended)
+        self.connection().with(Lane::Lazy, |hub, _| hub.has_ended())
     }
 
     fn connection(&self) -> &Arc<Connection> {

@@ -20,13 +20,18 @@ pub enum AskError {
     /// The question was refused or missed.
     #[error("the question was not delivered: {:?}", .0.outcome)]
     NotDelivered(Box<Report>),
-    /// The question may have been handled, but no answer came by the deadline.
+    /// The question may have been handled, but no answer came by the deadline, or before the connection ended.
     #[error("no answer came by the deadline")]
     Unanswered,
     /// The question could not be encoded, or the answer is of another type.
     #[error(transparent)]
     Codec(#[from] CodecError),
 }
+
+/// The client was [disconnected](super::Client::disconnect), or its thread has panicked.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+#[error("the connection has ended")]
+pub struct Disconnected;
 
 /// Its messages to any one actor are delivered in the order of sending. Clones are the same sender.
 ///
@@ -52,7 +57,7 @@ impl Sender {
         let number = connection.with(Lane::Lazy, |hub, _| {
             let number = hub.next_sender;
             hub.next_sender += 1;
-            if !hub.has_ended {
+            if !hub.has_ended() {
                 hub.replies.insert(number, queue);
             }
             number
@@ -131,21 +136,18 @@ impl Sender {
     /// The next message that an actor has sent to this sender, answers aside. Up to 1,024 wait here, and
     /// count as delivered; while there are that many, further replies and answers are missed.
     ///
-    /// None comes after the connection has ended. [`next_reply_or_end`](Self::next_reply_or_end) says so.
-    pub async fn next_reply(&self) -> Command {
-        match self.next_reply_or_end().await {
-            Some(reply) => reply,
-            None => std::future::pending().await,
-        }
+    /// It fails once the connection has ended and all are read.
+    pub async fn next_reply(&self) -> Result<Command, Disconnected> {
+        self.0.replies.recv().await.map_err(|_| Disconnected)
     }
 
-    /// Like [`next_reply`](Self::next_reply), but `None` once the connection has ended and all are read.
+    /// [`next_reply`](Self::next_reply) as an `Option`.
     pub async fn next_reply_or_end(&self) -> Option<Command> {
-        self.0.replies.recv().await.ok()
+        self.next_reply().await.ok()
     }
 
     /// Blocks for [`next_reply`](Self::next_reply).
-    pub fn blocking_next_reply(&self) -> Command {
+    pub fn blocking_next_reply(&self) -> Result<Command, Disconnected> {
         block_on(self.next_reply())
     }
 
@@ -166,7 +168,7 @@ impl Sender {
             }
         };
         let late = async {
-            deadline.await;
+            self.connection().ended().or(async { _ = deadline.await }).await;
             Err(AskError::Unanswered)
         };
         answered.or(failed).or(late).await
@@ -189,7 +191,7 @@ impl Sender {
             if awaits_reports {
                 hub.tickets.insert(ticket, progress.clone());
             }
-            if hub.has_ended {
+            if hub.has_ended() {
                 hub.pass_on_events(session);
             }
             (ticket, progress)

@@ -2,15 +2,16 @@
 
 use std::{
     fs::File,
+    pin::pin,
     sync::Arc,
     task::{self, Wake, Waker},
     time::Instant,
 };
 
-use futures_lite::future::{block_on, zip};
+use futures_lite::future::{block_on, poll_once, zip};
 use tidegate::{
-    AskError, Client, ClusterFile, Deployment, Detached, Error, Grant, Json, Layout, NodeHandle, NodeId,
-    NodeKeys, Priority, Signal, prelude::*,
+    AskError, Client, ClusterFile, Deployment, Detached, Disconnected, Error, Grant, Json, Layout,
+    NodeHandle, NodeId, NodeKeys, Priority, Signal, prelude::*,
 };
 
 use crate::terminal::*;
@@ -107,7 +108,7 @@ fn questions_replies_and_failures_find_their_own_waiters() {
     let ask = |index| sendable(client.ask::<Notes, _, _>(cluster.crane(index), &Query, patient()));
     let (first, second) = block_on(zip(ask(0), ask(1)));
     assert_eq!((first.unwrap().0, second.unwrap().0), (vec![], vec![5]));
-    assert_eq!(other.blocking_next_reply().message(), Some(Note(9)));
+    assert_eq!(other.blocking_next_reply().unwrap().message(), Some(Note(9)));
 
     let json =
         block_on(client.ask_json(cluster.crane(1).into(), Json { kind: "query", text: "null" }, patient()));
@@ -174,7 +175,7 @@ fn expect_true_outcomes_after(end: impl FnOnce(&Client, Addr<Crane>)) {
     ];
     end(&client, cluster.crane(2));
 
-    assert!(block_on(client.next_reply_or_end()).is_none());
+    assert_eq!(client.blocking_next_reply().err(), Some(Disconnected));
     assert!(client.has_ended());
     assert!(matches!(hoist.blocking_next(), Ok(Signal::Silence)));
     assert_eq!(hoist.blocking_next().err(), Some(Detached));
@@ -208,5 +209,29 @@ fn so_does_a_client_whose_thread_has_panicked() {
         assert!(outcome.as_mut().poll(&mut task::Context::from_waker(&waker)).is_pending());
         assert!(block_on(client.next_reply_or_end()).is_none());
         assert!(client.disconnect().is_err());
+    });
+}
+
+#[test]
+fn a_disconnect_ends_waits_that_have_an_hour_left() {
+    let (cluster, client) = Cluster::start();
+    let (hour, crane) = (secs(3600), cluster.crane(0));
+    let mut hoist = client.attach(client.directory().endpoint("hoist/0").unwrap()).silence_after(hour);
+    cluster.nodes.iter().for_each(|node| node.stop().unwrap());
+    block_on(async {
+        let mut question = pin!(client.ask::<Notes, _, _>(crane, &Query, Terms::control(hour)));
+        let (mut flush, mut reply) = (pin!(client.flush()), pin!(client.next_reply()));
+        assert!(poll_once(&mut question).await.is_none());
+        assert!(poll_once(&mut flush).await.is_none());
+        assert!(poll_once(&mut reply).await.is_none());
+        client.disconnect().unwrap();
+
+        assert!(matches!(poll_once(question).await, Some(Err(AskError::Unanswered))));
+        assert_eq!(poll_once(flush).await, Some(()));
+        assert!(matches!(poll_once(reply).await, Some(Err(Disconnected))));
+        assert!(matches!(poll_once(hoist.next()).await, Some(Ok(Signal::Silence))));
+        assert!(matches!(poll_once(hoist.next()).await, Some(Err(Detached))));
+        let later = poll_once(client.ask::<Notes, _, _>(crane, &Query, Terms::control(hour))).await;
+        assert!(matches!(later, Some(Err(AskError::NotDelivered(_)))), "{later:?}");
     });
 }

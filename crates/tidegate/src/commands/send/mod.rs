@@ -226,9 +226,8 @@ fn write_response(output: &mut Vec<u8>, client: &Client, line: u64, response: Re
     }
 }
 
-fn print_replies(client: &Client) -> ! {
-    loop {
-        let reply = client.blocking_next_reply();
+fn print_replies(client: &Client) {
+    while let Ok(reply) = client.blocking_next_reply() {
         let entry =
             PlainCommand::new(&reply, client).map_or_else(|why| Entry::Error(why.to_string()), Entry::Reply);
         say!("{}", serde_json::to_string(&entry).expect("an entry is plain data"));
