@@ -148,7 +148,7 @@ pub(crate) enum Ballot {
     },
     /// This many of the shard's members have committed provisional turns in this round.
     Yes(u16),
-    /// A group that takes precedence is waiting for one of this group's actors.
+    /// One of this group's actors is needed for something that cannot wait for the verdict.
     GiveWay,
     No {
         member: ActorId,

@@ -219,8 +219,7 @@ impl Leading<'_> {
         let (inbound, number) = (Arc::clone(inbound), *arrival);
         let expires = inbound.message.expires();
         self.join_group(id, &inbound.message, number);
-        let Some(item) = self.leader.agenda.get_mut(number) else { return };
-        item.work = Work::Message { id, inbound };
+        self.leader.agenda.amend(number, Work::Message { id, inbound });
         self.leader.agenda.lend(self.now.fast, Some(number), expires);
         self.leader.agenda.set_alarm(number, self.leader.timeline.when_fast(expires), false);
         self.wake_now(number);

@@ -208,7 +208,7 @@ impl Leading<'_> {
         for &(track, seq) in overtaken {
             self.fence(MessageId { stream: StreamKey { track, ..id.stream }, seq }, &message);
         }
-        let waitlisted = priority != Priority::Safety && self.may_wait_for_verdict(&message);
+        let waitlisted = priority != Priority::Safety && self.is_waitlisted(&message);
         let op = Op::Admit {
             stream: id.stream,
             messages: vec![Some(Arc::new(Inbound { message, priority, waitlisted }))],

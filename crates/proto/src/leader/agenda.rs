@@ -4,7 +4,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BinaryHeap, hash_map::Entry},
+    collections::{BTreeSet, BinaryHeap, hash_map::Entry},
     sync::Arc,
 };
 
@@ -118,7 +118,13 @@ impl Item {
         matches!(self.stage, Stage::Ready | Stage::Blocked)
     }
 
-    fn queue(&self) -> Option<Queue> {
+    /// Its place among the promises, if it is an ordinary message that was accepted.
+    fn promise(&self, number: u64) -> Option<(u32, Fast, u64)> {
+        let (_, inbound) = self.message().filter(|(_, it)| self.part == Part::Body && !it.waitlisted)?;
+        Some((self.slot, inbound.message.expires(), number))
+    }
+
+    pub(super) fn queue(&self) -> Option<Queue> {
         let Self { slot, part, .. } = *self;
         match &self.work {
             Work::Message { id, inbound } => {
@@ -152,6 +158,8 @@ pub(super) struct Agenda {
     ticked_at: Instant,
     deadlines_left: usize,
     lines: Lines,
+    /// Accepted messages by actor and deadline. Only groups need it, so a shard without any does not pay for it.
+    promises: Option<BTreeSet<(u32, Fast, u64)>>,
     pub demand: [Demand; 2],
     internal: u64,
     pub messages: u64,
@@ -174,6 +182,33 @@ impl Agenda {
             self.items.iter().filter(|(_, item)| wanted(item.slot)).map(|(&number, _)| number).collect();
         found.sort_unstable();
         found
+    }
+
+    pub(super) fn index_promises(&mut self) {
+        let all = || self.items.iter().filter_map(|(&number, item)| item.promise(number)).collect();
+        self.promises.get_or_insert_with(all);
+    }
+
+    pub(super) fn drop_index(&mut self) {
+        self.promises = None;
+    }
+
+    /// An actor's accepted messages with their own deadlines, the earliest first. They must have been indexed.
+    pub(super) fn promised(&self, slot: u32) -> impl Iterator<Item = (u64, &Item, Fast)> {
+        let of_actor = (slot, Fast::LONG_AGO, 0)..=(slot, Fast::NEVER, u64::MAX);
+        let promises = self.promises.iter().flat_map(move |promises| promises.range(of_actor.clone()));
+        promises.filter_map(|&(_, expires, number)| Some((number, self.get(number)?, expires)))
+    }
+
+    /// A waiting message has new terms.
+    pub(super) fn amend(&mut self, number: u64, work: Work) {
+        let Some(item) = self.items.get_mut(&number) else { return };
+        let before = item.promise(number);
+        item.work = work;
+        if let (Some(promises), Some(before)) = (&mut self.promises, before) {
+            promises.remove(&before);
+            promises.extend(item.promise(number));
+        }
     }
 
     pub(super) fn internal_number(&mut self) -> u64 {
@@ -211,6 +246,9 @@ impl Agenda {
             item.scale = (release > Span::ZERO).then(|| Demand::scale(deadline - release));
             book(&mut self.demand, &mut item, Some(now));
         }
+        if let Some(promises) = &mut self.promises {
+            promises.extend(item.promise(number));
+        }
         if ready && item.previous.is_none() {
             item.stage = Stage::Ready;
             self.ready[item.part as usize].push(Reverse((item.due, number)));
@@ -235,8 +273,8 @@ impl Agenda {
             book(&mut self.demand, item, None);
             item.due = due;
             book(&mut self.demand, item, booked);
-            if item.stage == Stage::Blocked && !self.lines.is_empty() {
-                // It may be far back in one.
+            if item.stage == Stage::Blocked && (item.scale.is_some() || !self.lines.is_empty()) {
+                // Its release may need a more exact alarm, or it may be far back in a line.
                 item.stage = Stage::Ready;
             }
             if item.stage == Stage::Ready {
@@ -254,6 +292,11 @@ impl Agenda {
             self.spare.push(boxed);
         }
         book(&mut self.demand, &mut item, None);
+        if let Some(promises) = &mut self.promises
+            && let Some(promise) = item.promise(number)
+        {
+            promises.remove(&promise);
+        }
         if let Some((_, inbound)) = item.message() {
             self.messages -= 1;
             self.safety_messages -= u64::from(item.part == Part::Latch);

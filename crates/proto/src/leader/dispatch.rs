@@ -296,7 +296,7 @@ impl Leading<'_> {
                 || behind_stop;
         }
         if waits || part == Part::Latch && !self.make_way_for(number) {
-            self.note_contention(number, slot);
+            self.contend(number, slot);
             if is_taken && part == Part::Body {
                 self.leader.agenda.wait_in_line(Awaited::Actor(slot), number);
             } else {
@@ -337,23 +337,19 @@ impl Leading<'_> {
         part: Part,
     ) -> Option<Cleared> {
         let message = &inbound.message;
-        let round =
-            if message.group.is_some() { Some(self.clear_member(number, id, message)?) } else { None };
+        let round = if message.group.is_some() { Some(self.clear_member(number)?) } else { None };
         let watched = part == Part::Body && self.host.rules.watches(message.kind);
         let gate = if watched { self.pass_gates(number, id, message)? } else { Fast::NEVER };
         let (from, until) = (id.stream.party.address(message.sender), gate.min(message.expires()));
         Some(Cleared { cause: Cause::Message { from, inbound }, until, gate, round })
     }
 
-    /// The alarm waits for a tick if that leaves the message time enough.
+    /// The alarm waits for a tick if that leaves the message, and those behind it, time enough.
     pub(super) fn wake_at(&mut self, number: u64, at: Slow, expires: Fast) {
-        let left = (expires - self.now.fast) - (at - self.now.slow);
-        if left > Span::ZERO {
-            self.leader.agenda.set_alarm(
-                number,
-                self.leader.timeline.when_slow(at),
-                !self.host.net.pace.is_lazy(left),
-            );
+        let wait = at - self.now.slow;
+        if let Some(item) = self.leader.agenda.get(number).filter(|_| wait < expires - self.now.fast) {
+            let exact = !self.host.net.pace.is_lazy(item.due - self.now.fast - wait);
+            self.leader.agenda.set_alarm(number, self.leader.timeline.when_slow(at), exact);
         }
     }
 }

@@ -1,5 +1,7 @@
 //! A shard's side of a group: its members run provisionally, it votes, and it follows the verdict.
 
+use rustc_hash::FxHashSet;
+
 use super::{
     Leading,
     agenda::{Item, Stage},
@@ -7,9 +9,9 @@ use super::{
 };
 use crate::{
     ActorId, Instant, Lane, Moment, Reason, ShardId, Span,
-    group::{Ballot, GroupId, GroupMessage, Membership, Verdict, Vote, precedence, scatter},
+    group::{Ballot, GroupId, GroupMessage, Membership, Verdict, Vote, scatter},
     net::{
-        Net,
+        Haste, Net,
         frame::{Frame, Stamp},
     },
     state::Op,
@@ -19,8 +21,8 @@ use crate::{
 const CHASE_AFTER: Span = Span::millis(12);
 const CHASE_PER_MEMBER: Span = Span::micros(50);
 const CHASE_WAIT_MAX: Span = Span::millis(200);
-/// Most groups are decided sooner than this, so one that is in the way is first waited for.
-const GIVE_WAY_AFTER: Span = Span::millis(4);
+/// With this many ticks left, the word that members are ready waits for one at each end.
+const LAZY_TICKS: i64 = 8;
 
 /// A group's members in this shard.
 #[derive(Debug)]
@@ -31,16 +33,18 @@ pub(super) struct Members {
     round: u32,
     /// The latest [`GroupMessage::Go`] of this round.
     cleared: Option<u16>,
-    /// How many the decider has been told are ready.
-    ready: usize,
+    /// The items that could run in this round.
+    ready: FxHashSet<u64>,
+    /// When one of them first could.
+    eligible_at: Option<Instant>,
     /// After a retry, other work gets the actors first.
     not_before: Instant,
     /// The items whose provisional turns of this round are committed.
     voted: Vec<u64>,
     chase_at: Instant,
     chases: u32,
-    /// Since when a group that takes precedence has been waiting for one of these actors.
-    in_the_way_since: Option<Instant>,
+    /// When it last asked for a new round.
+    gave_way_at: Instant,
 }
 
 impl Members {
@@ -56,7 +60,7 @@ fn group_of(id: MessageId, message: &Message) -> Option<(GroupId, Membership)> {
     Some((membership.group(id.stream.party.address(message.sender)), membership))
 }
 
-fn group_of_item(item: &Item) -> Option<(GroupId, Membership)> {
+pub(super) fn group_of_item(item: &Item) -> Option<(GroupId, Membership)> {
     item.message().and_then(|(id, inbound)| group_of(id, &inbound.message))
 }
 
@@ -69,14 +73,16 @@ impl Leading<'_> {
             items: Vec::new(),
             round: 0,
             cleared: None,
-            ready: 0,
+            ready: FxHashSet::default(),
+            eligible_at: None,
             not_before: Instant::LONG_AGO,
             voted: Vec::new(),
             chase_at: Instant::NEVER,
             chases: 0,
-            in_the_way_since: None,
+            gave_way_at: Instant::LONG_AGO,
         });
         members.items.push(number);
+        self.leader.agenda.index_promises();
         self.occupancy(message.target).members.push(number);
     }
 
@@ -85,6 +91,7 @@ impl Leading<'_> {
         self.occupancy(message.target).members.retain(|&item| item != number);
         if let Some(members) = self.leader.groups.get_mut(&group) {
             members.items.retain(|&item| item != number);
+            members.ready.remove(&number);
             if members.items.is_empty() {
                 self.leader.groups.remove(&group);
             }
@@ -118,34 +125,47 @@ impl Leading<'_> {
     }
 
     /// The round in which this member may run now. Otherwise it is woken when that changes.
-    pub(super) fn clear_member(&mut self, number: u64, id: MessageId, message: &Message) -> Option<u32> {
-        let (group, membership) = group_of(id, message)?;
+    pub(super) fn clear_member(&mut self, number: u64) -> Option<u32> {
+        let (now, item) = (self.host.net.now(), self.leader.agenda.get(number)?);
+        let ((group, membership), slot, due) = (group_of_item(item)?, item.slot, item.due);
         let members = self.leader.groups.get_mut(&group)?;
-        if members.not_before > self.host.net.now() {
+        if members.not_before > now {
             self.leader.agenda.set_alarm(number, members.not_before, true);
             return None;
         }
-        if members.cleared.is_some_and(|cleared| !membership.ordered || membership.index <= cleared) {
-            return Some(members.round);
-        }
-        if members.cleared.is_none() && members.ready < members.items.len() {
-            (members.ready, members.chase_at) = (members.items.len(), members.next_chase(&self.host.net));
-            self.send_vote(group, false);
+        let (round, cleared) = (members.round, members.cleared);
+        let (waited, is_ready) =
+            (now - *members.eligible_at.get_or_insert(now), members.ready.contains(&number));
+        let pressing = self.pressed_by(number);
+        self.leader.agenda.lend(self.now.fast, pressing, due);
+        if pressing.is_some() || cleared.is_none() && !is_ready && self.defers(number, waited) {
+            self.leader.agenda.set_alarm(number, now + self.host.net.pace.tick / 4, false);
+            self.occupancy(slot).parked.push(number);
+        } else if cleared.is_some_and(|cleared| !membership.ordered || membership.index <= cleared) {
+            return Some(round);
+        } else if cleared.is_none() && !is_ready {
+            self.leader.groups.get_mut(&group)?.ready.insert(number);
+            self.vote_soon(group);
         }
         self.leader.agenda.get_mut(number)?.held_by = Some(Box::new(votes_missing()));
         None
     }
 
-    /// An item waits for its actor. If both belong to groups, the one that takes precedence is remembered.
-    pub(super) fn note_contention(&mut self, number: u64, slot: u32) {
-        let Some(holder) = self.leader.actors.get(&slot).and_then(|actor| actor.provisional) else { return };
-        let Some((group, membership)) = self.leader.agenda.get(number).and_then(group_of_item) else {
-            return;
-        };
-        if let Some(held) = self.leader.groups.get_mut(&holder)
-            && precedence(group, membership.size) < precedence(holder, held.membership.size)
-        {
-            held.in_the_way_since.get_or_insert(self.host.net.now());
+    /// If this member is ready, whether its group has begun to run.
+    pub(super) fn is_under_way(&self, number: u64) -> Option<bool> {
+        let (group, _) = group_of_item(self.leader.agenda.get(number)?)?;
+        let members = self.leader.groups.get(&group)?;
+        members.ready.contains(&number).then_some(members.cleared.is_some())
+    }
+
+    /// Asks for a new round of this member's group, which frees all its actors.
+    pub(super) fn give_way(&mut self, number: u64) {
+        let Some((group, _)) = self.leader.agenda.get(number).and_then(group_of_item) else { return };
+        let Some(members) = self.leader.groups.get_mut(&group) else { return };
+        let (&mut Members { membership, sent, round, .. }, pace) = (&mut *members, self.host.net.pace);
+        if pace.now - members.gave_way_at >= pace.tick / 2 {
+            members.gave_way_at = pace.now;
+            self.tell(membership.decider, self.vote(group, membership, sent, round, Ballot::GiveWay), false);
         }
     }
 
@@ -166,7 +186,7 @@ impl Leading<'_> {
         {
             (item.ran, members.round) = (Some(ran), members.round.max(round));
         }
-        self.occupancy(slot).provisional = Some(group);
+        self.occupancy(slot).provisional = Some(member);
         // The actor is held until the verdict, so nothing on the way to that may linger.
         self.hasten(self.host.net.pace.at_once(Lane::Prompt));
         self.after_commit(AfterCommit::Vote { group, round, member });
@@ -175,11 +195,16 @@ impl Leading<'_> {
     pub(super) fn count_committed(&mut self, group: GroupId, round: u32, member: u64) {
         if let Some(members) = self.leader.groups.get_mut(&group).filter(|members| members.round == round) {
             members.voted.push(member);
-            members.chases = 0;
-            members.chase_at = members.next_chase(&self.host.net);
-            if !self.leader.new_votes.contains(&group) {
-                self.leader.new_votes.push(group);
-            }
+            self.vote_soon(group);
+        }
+    }
+
+    fn vote_soon(&mut self, group: GroupId) {
+        let Some(members) = self.leader.groups.get_mut(&group) else { return };
+        members.chases = 0;
+        members.chase_at = members.next_chase(&self.host.net);
+        if !self.leader.new_votes.contains(&group) {
+            self.leader.new_votes.push(group);
         }
     }
 
@@ -189,41 +214,40 @@ impl Leading<'_> {
         }
     }
 
-    /// Members that hear nothing ask again.
+    /// Members that hear nothing ask again, and give way to what cannot wait any longer.
     pub(super) fn chase_verdicts(&mut self) {
         let now = self.host.net.now();
-        let (mut overdue, mut in_the_way) = (Vec::new(), Vec::new());
+        let (mut overdue, mut holding) = (Vec::new(), Vec::new());
         for (&group, members) in &mut self.leader.groups {
             if members.chase_at <= now {
                 members.chase_at = members.next_chase(&self.host.net);
                 members.chases += 1;
                 overdue.push(group);
             }
-            if members.in_the_way_since.take_if(|since| now - *since >= GIVE_WAY_AFTER).is_some() {
-                in_the_way.push((group, members.membership, members.sent, members.round));
-            }
+            holding.extend_from_slice(&members.voted);
         }
         overdue.into_iter().for_each(|group| self.send_vote(group, true));
-        for (group, membership, sent, round) in in_the_way {
-            self.tell(membership.decider, self.vote(group, membership, sent, round, Ballot::GiveWay), false);
-        }
+        holding.retain(|&member| self.pressed_by(member).is_some());
+        holding.into_iter().for_each(|member| self.give_way(member));
     }
 
     fn send_vote(&mut self, group: GroupId, to_all: bool) {
         let Some(members) = self.leader.groups.get(&group) else { return };
-        let Members { membership, sent, round, .. } = *members;
-        let ballot = if members.voted.is_empty() {
-            let costs =
-                members.items.iter().filter_map(|&item| self.leader.agenda.get(item)).map(|item| item.cost);
-            Ballot::Ready {
-                count: members.items.len() as u16,
-                needs: costs.fold(Span::ZERO, |sum, cost| sum + cost),
-            }
-        } else {
-            Ballot::Yes(members.voted.len() as u16)
-        };
-        let vote = self.vote(group, membership, sent, round, ballot);
-        let places = members.voted.iter().filter_map(|&item| group_of_item(self.leader.agenda.get(item)?));
+        let (&Members { membership, sent, round, .. }, pace) = (members, self.host.net.pace);
+        let item = |number: &u64| self.leader.agenda.get(*number);
+        if members.voted.is_empty() {
+            let ready = || members.ready.iter().filter_map(item);
+            let needs = ready().fold(Span::ZERO, |sum, item| sum + item.cost);
+            let steps = if membership.ordered { membership.size.into() } else { 1 };
+            let takes = (needs + self.host.net.round_trip(Party::Shard(membership.decider)) * 4) * steps;
+            let has_time = ready().all(|item| item.due - self.now.fast > pace.tick * LAZY_TICKS + takes);
+            let ballot = Ballot::Ready { count: members.ready.len() as u16, needs };
+            let haste = if has_time { pace.within(Span::ZERO) } else { pace.at_once(Lane::Prompt) };
+            let vote = self.vote(group, membership, sent, round, ballot);
+            return self.tell_with(haste, membership.decider, vote, to_all);
+        }
+        let vote = self.vote(group, membership, sent, round, Ballot::Yes(members.voted.len() as u16));
+        let places = members.voted.iter().filter_map(|number| group_of_item(item(number)?));
         let latest = places.map(|(_, membership)| membership).max_by_key(|membership| membership.index);
         self.tell(membership.decider, vote, to_all);
         if let Some(Membership { next: Some(next), index, .. }) = latest {
@@ -270,9 +294,9 @@ impl Leading<'_> {
             return;
         };
         (members.round, members.cleared, members.not_before) = (round, None, self.host.net.now() + pause);
-        (members.chase_at, members.in_the_way_since) = (Instant::NEVER, None);
+        (members.chase_at, members.gave_way_at) = (Instant::NEVER, Instant::LONG_AGO);
         members.voted.clear();
-        members.ready = 0;
+        members.ready.clear();
         members.items.iter().for_each(|&item| self.leader.agenda.wake(item));
         self.resolve(group, false);
     }
@@ -325,8 +349,11 @@ impl Leading<'_> {
 
     /// With `to_all`, a follower passes it on in case the shard has a new leader.
     pub(super) fn tell(&mut self, shard: ShardId, message: GroupMessage, to_all: bool) {
+        self.tell_with(self.host.net.pace.at_once(Lane::Prompt), shard, message, to_all);
+    }
+
+    fn tell_with(&mut self, haste: Haste, shard: ShardId, message: GroupMessage, to_all: bool) {
         let (net, frame) = (&mut self.host.net, frame(shard, message));
-        let haste = net.pace.at_once(Lane::Prompt);
         if to_all {
             net.send_to_replicas(shard, haste, &frame);
             net.doubt_replicas(shard);

@@ -23,6 +23,7 @@ mod members;
 mod quotas;
 mod remember;
 mod resume;
+mod rivals;
 mod safety;
 mod sets;
 mod tempo;
@@ -98,7 +99,7 @@ pub(crate) struct Leader {
     after_commit: VecDeque<(u64, AfterCommit)>,
     events: Vec<Event>,
     groups: FxHashMap<GroupId, Members>,
-    /// Groups with newly committed turns here.
+    /// Groups that have news for their deciders.
     new_votes: Vec<GroupId>,
     tallies: FxHashMap<GroupId, Tally>,
     across: Across,
@@ -253,6 +254,7 @@ impl Leading<'_> {
         self.leader.returned = false;
         self.work_across();
         self.dispatch();
+        self.send_new_votes();
         self.feed_staged();
         if self.host.net.pace.on_tick {
             self.chase_verdicts();

@@ -79,6 +79,9 @@ impl Leading<'_> {
         self.leader.upkeep.usage = None;
         self.leader.intake.forget_silent(now - settle_within, |stream| self.state.inbox.contains_key(stream));
         self.leader.agenda.tidy_lines();
+        if self.leader.groups.is_empty() {
+            self.leader.agenda.drop_index();
+        }
         for actor in self.leader.actors.values_mut() {
             actor.parked.retain(|&number| self.leader.agenda.get(number).is_some());
             actor.gated.retain(|&(_, number)| self.leader.agenda.get(number).is_some());

@@ -19,9 +19,12 @@ use crate::{
 const MEMBERS_LOOKED_AT_MAX: usize = 64;
 
 impl Leading<'_> {
-    /// Whether a group that is not sure to be over in time may hold this message's actor.
-    pub(super) fn may_wait_for_verdict(&self, message: &Message) -> bool {
-        !self.leader.groups.is_empty() && self.groups_over(message) > message.expires()
+    /// Whether a group that is not sure to be over in time may hold this message's actor, or it is a member that
+    /// may have to give way.
+    pub(super) fn is_waitlisted(&mut self, message: &Message) -> bool {
+        !self.leader.groups.is_empty()
+            && self.groups_over(message) + self.plan(message.target, message.kind).1 > message.expires()
+            || message.group.is_some() && self.may_give_way(message)
     }
 
     /// When the groups that can take the message's actor before its deadline will all have had their verdicts.

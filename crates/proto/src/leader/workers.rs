@@ -11,7 +11,6 @@ use std::{
 use super::{Leader, Leading, agenda::Stage, lines::Awaited};
 use crate::{
     Blob, Instant, Live, Part, Pool, Span,
-    group::GroupId,
     job::{Batch, PlannedTurn},
 };
 
@@ -79,8 +78,8 @@ pub(super) struct Occupancy {
     pub stopped_at: Option<Instant>,
     /// Its items that are members of groups.
     pub members: Vec<u64>,
-    /// The group whose verdict it waits for.
-    pub provisional: Option<GroupId>,
+    /// The member for whose verdict it waits.
+    pub provisional: Option<u64>,
     /// This many more turns run one to a job, to find one that hangs.
     pub suspect_turns: [u32; 2],
     /// Its reports each need a turn that can fail alone.

@@ -262,3 +262,81 @@ fn a_report_is_held_only_from_when_it_reached_the_mailbox() {
     });
     assert!(longest.get() > ms(500), "the decider was never behind the cut");
 }
+
+/// An ordered group that holds `carrier(0, 0)` for about 50 ms, from a client of its own.
+fn send_slow_group(lab: &mut Lab, sender: ClientId, terms: Terms) -> Letter {
+    let letters: Vec<_> = (0..6).map(|home| lab.work(carrier(home, 0), ms(8), ms(8))).collect();
+    World::send(lab, sender, letters.clone(), Together::Ordered, terms);
+    letters[0].clone()
+}
+
+/// `accepted` sends to `carrier(0, 0)` with a release that moves across all the time for which the group holds it.
+fn send_before_a_slow_group(accepted: impl Fn(&mut Lab, i64) -> Vec<Sent>) {
+    in_lab(|lab| {
+        let other = lab.add_client(Grant::everything());
+        lab.await_settled(Span::secs(1));
+        for release in (100..220).step_by(13) {
+            let earlier = accepted(lab, release);
+            earlier.iter().for_each(|sent| lab.await_acceptance(sent));
+            let member = send_slow_group(lab, other, window(60, 500));
+            earlier.iter().for_each(|sent| lab.expect_delivered(sent));
+            lab.run_for(ms(500));
+            assert!(lab.turn_of(&member).is_some(), "{release} ms: {:?}", lab.journal(other).reports);
+        }
+    });
+}
+
+#[test]
+fn a_later_group_never_makes_an_accepted_message_miss() {
+    send_before_a_slow_group(|lab, release| vec![lab.send_note(carrier(0, 0), window(release, release + 8))]);
+}
+
+#[test]
+fn a_later_group_never_makes_a_message_miss_that_waits_for_its_predecessor() {
+    send_before_a_slow_group(|lab, release| {
+        let first = lab.send_note(carrier(0, 0), window(release, 2_000));
+        vec![first, lab.send_note(carrier(0, 0), control(release + 8))]
+    });
+}
+
+#[test]
+fn a_later_group_never_makes_an_accepted_group_miss() {
+    send_before_a_slow_group(|lab, release| {
+        let letters = members(lab, &[0, 4]);
+        vec![lab.send_all(letters, Together::Atomic, window(release, release + 25))]
+    });
+}
+
+#[test]
+fn a_later_group_never_makes_an_accepted_backlog_miss() {
+    in_lab(|lab| {
+        let other = lab.add_client(Grant::everything());
+        lab.await_settled(Span::secs(1));
+        let mut backlog = Vec::new();
+        for _ in 0..100 {
+            let letter = lab.work(carrier(0, 0), ms(1), ms(1));
+            backlog.push(lab.send(&letter, control(170)));
+        }
+        lab.run_for(ms(5));
+        let letters: Vec<_> = (0..6).map(|home| lab.work(carrier(home, 0), ms(16), ms(16))).collect();
+        World::send(lab, other, letters, Together::Ordered, control(155));
+        backlog.iter().for_each(|sent| lab.expect_delivered(sent));
+    });
+}
+
+/// The message leaves the group two pieces of its window, each too short.
+#[test]
+fn a_group_that_may_have_to_give_way_is_not_called_accepted() {
+    in_lab(|lab| {
+        let other = lab.add_client(Grant::everything());
+        lab.await_settled(Span::secs(1));
+        let earlier = lab.send_note(carrier(0, 0), window(150, 158));
+        lab.await_acceptance(&earlier);
+        send_slow_group(lab, other, window(70, 150));
+        lab.expect_delivered(&earlier);
+        lab.run_for(ms(200));
+        let reports = &lab.journal(other).reports;
+        assert_eq!(reports.len(), 6);
+        assert!(reports.iter().all(|(_, it)| matches!(it.outcome, Outcome::Missed(_))), "{reports:?}");
+    });
+}
