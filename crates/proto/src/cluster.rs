@@ -1,6 +1,6 @@
 //! What every node and client must agree on, already checked and resolved from the cluster file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,15 @@ impl Cluster {
     pub fn zone_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         let zone = self.nodes.get(node.0 as usize).map(|spec| &spec.zone);
         (0..).map(NodeId).zip(&self.nodes).filter(move |(_, spec)| Some(&spec.zone) == zone).map(|(id, _)| id)
+    }
+
+    /// The nodes that can come to hold a shard: those of its zone, and of any zone that it borrows a node from.
+    pub fn nodes_near(&self, shard: ShardId) -> BTreeSet<NodeId> {
+        self.shard(shard)
+            .into_iter()
+            .flat_map(|spec| spec.members)
+            .flat_map(|node| self.zone_of(node))
+            .collect()
     }
 }
 

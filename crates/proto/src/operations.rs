@@ -22,7 +22,7 @@ pub enum Order {
         new: NodeId,
     },
     /// A shard that waits for `missing` alone goes on without it. What only its disk still has is lost.
-    /// A new shard that waits for it among others of the zone starts, and ignores `new`.
+    /// A shard with empty replicas that waits for it among others of the zone starts, and ignores `new`.
     GoOnWithout {
         missing: NodeId,
         new: NodeId,

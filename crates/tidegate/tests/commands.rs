@@ -48,6 +48,7 @@ fn main() -> ExitCode {
         a_node_is_added_while_running_and_shards_move_on_command,
         a_node_is_added_with_no_restart_of_any_node_or_client,
         a_shard_goes_on_without_a_lost_node_only_when_told_what_that_risks,
+        a_drain_sees_the_shards_that_another_zone_has_moved_to_the_node,
         rules_are_replaced_while_running,
         a_shared_rule_does_not_forget_when_actors_are_added,
     ];
@@ -363,4 +364,17 @@ fn a_shard_goes_on_without_a_lost_node_only_when_told_what_that_risks(site: &Sit
     site.fails("drain node-0 --timeout 1", "has no leader, and waits for node-0");
     assert!(site.run("go-on-without node-0 --accept-loss").unwrap().contains("may be lost"));
     assert_eq!(note(&site.client("operator").unwrap(), 2), [1, 2]);
+}
+
+fn a_drain_sees_the_shards_that_another_zone_has_moved_to_the_node(site: &Site) {
+    site.append_fourth_node();
+    let mut file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    for line in ["name = \"node-0\"\n", "[[actors]]\n"] {
+        file = file.replace(line, &format!("{line}zone = \"small\"\n"));
+    }
+    fs::write(site.path("cluster.toml"), file).unwrap();
+    let mut nodes = [0, 1, 2, 3].map(|number| site.node(number));
+    nodes.iter_mut().for_each(|node| node.says("is ready"));
+    site.run("replace node-1 --with node-3").unwrap();
+    site.fails("drain node-3", "no running node can take node-3's place");
 }

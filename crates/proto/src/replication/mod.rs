@@ -170,8 +170,10 @@ pub struct Replica {
     synced_version: u32,
     /// Whose welcome a newcomer still needs, by rank.
     unwelcomed: [bool; 3],
-    /// Whether three empty replicas may conclude that the shard is new.
+    /// Whether it may start the shard with two empty replicas, which could be former members that were wiped.
     may_found: bool,
+    /// Its last probe found both others empty.
+    is_alone: bool,
     term: Term,
     office: Office,
     health: Health,
@@ -207,6 +209,7 @@ impl Replica {
             synced_version: seats.version(),
             unwelcomed: Self::welcomers(me, seats),
             may_found: true,
+            is_alone: false,
             term,
             office: Office::Follower { leader: None, matched: base.index },
             health: Health::Lost { voted: None },
@@ -505,7 +508,7 @@ impl Replica {
         self.term = term;
         self.office = Office::Follower { leader: None, matched: self.committed };
         self.full_bid = None;
-        self.heard = [None; 3];
+        (self.heard, self.is_alone) = ([None; 3], false);
         if let Health::CatchingUp { target } = &mut self.health {
             *target = None;
         }

@@ -48,7 +48,7 @@ impl Replica {
     /// A new run of another replica has begun. It remembers nothing that the old one said.
     pub fn handle_restart(&mut self, node: NodeId) {
         let Some(rank) = self.rank(node) else { return };
-        self.heard = [None; 3];
+        (self.heard, self.is_alone) = ([None; 3], false);
         if let Some(FullBid::Candidate(_)) = self.full_bid {
             self.full_bid = None;
         }
@@ -110,7 +110,8 @@ impl Replica {
         if best != own_rank {
             return self.send(self.members()[best], Message::Nominate);
         }
-        if self.waits_to_found() {
+        self.is_alone = (0..3).all(|rank| rank == own_rank || all[rank].last.index == 0);
+        if self.is_alone && !self.may_found {
             return;
         }
         let term = Term::of_epoch(highest.epoch() + 1).next_for(own_rank);

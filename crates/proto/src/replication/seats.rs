@@ -128,7 +128,7 @@ impl Replica {
             self.step_down();
             let empty = Self::with(self.me, Meta { epoch: 0, seats }, &StoredShard::default());
             let (writes, actions) = (self.writes, std::mem::take(&mut self.actions));
-            *self = Self { writes, actions, synced_version: 0, ..empty };
+            *self = Self { writes, actions, synced_version: 0, may_found: self.may_found, ..empty };
         }
         self.write(Unsynced::Seats(seats.version()), Meta { epoch: self.term.epoch(), seats }.write());
         if !stays && holds_data {
@@ -146,12 +146,14 @@ impl Replica {
         seats.filter(|_| self.unheard() == [missing]).map(|seats| self.adopt_and_tell(seats)).is_some()
     }
 
-    /// Whether this replica would start the shard from nothing if the other two were empty too, but may not.
+    /// Whether it would start the shard with two empty replicas. The first of a new shard expects to.
+    pub fn would_found(&self) -> bool {
+        self.is_alone
+            || self.log.last().index == 0 && self.seats.version() == 0 && self.rank(self.me) == Some(0)
+    }
+
     pub fn waits_to_found(&self) -> bool {
-        !self.may_found
-            && self.log.last().index == 0
-            && self.seats.version() == 0
-            && self.rank(self.me) == Some(0)
+        !self.may_found && self.would_found()
     }
 
     pub fn allow_founding(&mut self, allowed: bool) {

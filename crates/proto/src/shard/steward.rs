@@ -31,7 +31,7 @@ pub(super) struct Steward {
     /// The commit at the last review, or the last order's entry. A follower that has synced it is up to date.
     committed: u64,
     willing: Vec<Willing>,
-    /// The nodes that have yet to say whether an empty shard is new.
+    /// The nodes that have yet to say whether a shard with two empty replicas has moved.
     silent: Vec<NodeId>,
     /// When the invitations began.
     inviting_since: Option<Instant>,
@@ -136,24 +136,34 @@ impl Shard {
                 .for_each(|node| host.net.doubt(node));
             self.tell_zone(host);
             self.review_seats(host, inviting_since);
-        } else if self.replica.waits_to_found() {
-            for node in host.net.cluster.clone().zone_of(host.id) {
+        }
+        if self.replica.waits_to_found() {
+            for node in host.net.cluster.nodes_near(self.id) {
                 host.send_operation(Peer::Node(node), self.id, Operation::Invite);
             }
             self.consider_founding(host);
+        } else if !self.replica.would_found() {
+            // What the zone said holds for one start only.
+            self.replica.allow_founding(false);
+            self.steward.silent.clear();
         }
         self.steward.committed =
             self.steward.committed.min(self.replica.log().last().index).max(self.replica.committed());
     }
 
-    /// Three empty disks may mean that the shard has left these nodes, and that they were then wiped. So the
+    /// Two empty disks may mean that the shard has left these nodes, and that they were then wiped. So the
     /// zone is asked first: each answer to an invitation brings the latest seats that its sender knows.
     /// Two other nodes would have the shard on a good disk, so one may stay silent.
     fn consider_founding(&mut self, host: &Host) {
         if !self.replica.waits_to_found() {
             return;
         }
-        let outsiders = host.net.cluster.zone_of(host.id).filter(|&node| self.replica.rank(node).is_none());
+        let outsiders = host
+            .net
+            .cluster
+            .nodes_near(self.id)
+            .into_iter()
+            .filter(|&node| self.replica.rank(node).is_none());
         let silent = outsiders.filter(|&node| !self.steward.has_answered_for(node, Span::ZERO));
         self.steward.silent = silent.collect();
         self.replica.allow_founding(self.steward.silent.len() <= 1);

@@ -294,3 +294,73 @@ fn a_new_shard_starts_with_one_node_of_its_zone_down_and_with_two_only_when_told
         });
     }
 }
+
+#[test]
+fn a_shard_that_has_moved_among_borrowed_nodes_is_not_taken_for_a_new_one() {
+    let lab = Lab::new(1, |setup| {
+        for (number, node) in Arc::make_mut(&mut setup.cluster).nodes.iter_mut().enumerate() {
+            node.zone = if number == 0 { "small" } else { "large" }.into();
+        }
+    });
+    lab.run(|lab| {
+        lab.keep_stopping(0, ms(100));
+        for (old, new) in [(NodeId(1), NodeId(3)), (NodeId(2), NodeId(4))] {
+            lab.order_all(Order::Replace { old, new });
+            lab.keep_stopping(0, CHANGES * 2);
+        }
+        lab.expect_members([0, 3, 4]);
+        let cut =
+            lab.impair(Ends::only((0..3).map(node)), Ends::only((3..6).map(node)), false, Conditions::CUT);
+        for node in (0..3).map(NodeId) {
+            lab.replace_disk(node, DiskImage::default());
+            lab.restart(node);
+        }
+        lab.run_for(CHANGES * 2);
+        assert_eq!(lab.views(SHARD), [[0, 3, 4]; 2]);
+        lab.heal(cut);
+        lab.keep_stopping(0, CHANGES);
+        lab.expect_members([0, 3, 4]);
+    });
+}
+
+#[test]
+fn a_former_member_and_two_that_come_back_empty_do_not_go_on_from_its_old_log() {
+    for restarts in [true, false] {
+        in_one_zone(|lab| {
+            lab.keep_stopping(0, ms(100));
+            let away = lab.partition([node(0)]);
+            lab.keep_stopping(0, REPLACE_AFTER + CHANGES);
+            (1..3).for_each(|dead| lab.replace_dead(dead));
+            let rest = (3..6).map(node).chain([Peer::Client(lab.client)]);
+            let cut = lab.impair(Ends::only((0..3).map(node)), Ends::only(rest), false, Conditions::CUT);
+            for node in (1..3).map(NodeId) {
+                lab.replace_disk(node, DiskImage::default());
+                lab.restart(node);
+            }
+            if restarts {
+                lab.cut_power(NodeId(0));
+                lab.restart(NodeId(0));
+            }
+            lab.heal(away);
+            lab.run_for(CHANGES * 2);
+            // One that has run all along still takes itself for a member, but alone it can commit nothing.
+            assert_eq!(lab.views(SHARD)[usize::from(!restarts)..], [[3, 4, 5]; 3]);
+            lab.heal(cut);
+            lab.keep_stopping(0, CHANGES * 6);
+            lab.expect_members([0, 1, 2]);
+        });
+    }
+}
+
+#[test]
+fn a_shard_with_one_disk_left_goes_on_from_it_once_its_zone_has_answered() {
+    in_one_zone(|lab| {
+        lab.keep_stopping(0, ms(100));
+        (0..3).for_each(|node| lab.cut_power(NodeId(node)));
+        (0..2).for_each(|node| lab.replace_disk(NodeId(node), DiskImage::default()));
+        (0..3).for_each(|node| lab.restart(NodeId(node)));
+        lab.run_for(CHANGES);
+        lab.expect_members([0, 1, 2]);
+        lab.keep_stopping(0, ms(100));
+    });
+}

@@ -182,7 +182,10 @@ impl GoOnWithout {
                 say!("{} waits for its replica on {name}", operator.describe(shard));
                 (any_stored, _) = (true, spares.insert(shard, spare));
             } else if !seated && waiting_for.contains(&missing) {
-                say!("{} is empty, and waits for {name} to say that it is new", operator.describe(shard));
+                say!(
+                    "{} has empty replicas, and waits for {name} to say that it has not moved",
+                    operator.describe(shard)
+                );
                 (any_empty, _) = (true, spares.insert(shard, missing));
             }
         }
@@ -197,7 +200,7 @@ impl GoOnWithout {
         }
         if any_empty {
             say!(
-                "An empty shard would start afresh. That is safe if it has never run. If it has, and had moved to\n\
+                "Such a shard would start from what its nodes have, which may be nothing. If it had moved to\n\
                  nodes that do not answer, its actors would run twice, and one of the two histories would be lost."
             );
         }

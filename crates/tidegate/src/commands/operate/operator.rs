@@ -66,10 +66,9 @@ impl Operator {
 
     /// The shards that can come to have a replica on this node.
     pub(super) fn shards_near(&self, node: NodeId) -> Vec<ShardId> {
-        let zone: Vec<_> = self.layout.cluster().zone_of(node).collect();
-        let shards = (0..).map(ShardId).zip(&self.layout.cluster().shards);
-        let near = shards.filter(|(_, spec)| zone.contains(&spec.members[0]) || spec.members.contains(&node));
-        near.map(|(shard, _)| shard).collect()
+        let cluster = self.layout.cluster();
+        let shards = (0..cluster.shards.len() as u32).map(ShardId);
+        shards.filter(|&shard| cluster.nodes_near(shard).contains(&node)).collect()
     }
 
     /// A running node that could join the shard.
