@@ -91,7 +91,7 @@ impl Summary {
             .map(|(sender, dossier)| reader.sender(sender as u32, dossier))
             .reduce(|| Self::new(plan), Self::add);
         summary.findings.merge(evidence.findings);
-        summary.keep_the_worst();
+        summary.keep_the_worst(slice_length(plan));
         summary
     }
 
@@ -119,9 +119,16 @@ impl Summary {
         self
     }
 
-    fn keep_the_worst(&mut self) {
+    fn keep_the_worst(&mut self, slice: Nanos) {
         self.mistimed.sort_by_key(|it| -it.margin);
         self.overdue.sort_by_key(|it| -it.by.unwrap_or(Nanos::MAX));
+        // The merge may excuse all of one period for a fault from outside, so each slice keeps its own worst.
+        let mut counts = FxHashMap::<Nanos, usize>::default();
+        let mut rank =
+            |it: &Overdue| *counts.entry(it.bound / slice).and_modify(|count| *count += 1).or_default();
+        let mut ranked: Vec<_> = self.overdue.iter().map(|it| (rank(it), *it)).collect();
+        ranked.sort_by_key(|&(rank, _)| rank);
+        self.overdue = ranked.into_iter().map(|(_, it)| it).collect();
         let beyond = |count: usize| count.saturating_sub(SUSPICIONS_MAX) as u64;
         self.dropped += beyond(self.mistimed.len()) + beyond(self.overdue.len());
         self.mistimed.truncate(SUSPICIONS_MAX);

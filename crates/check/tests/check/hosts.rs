@@ -117,6 +117,30 @@ fn times_are_judged_with_room_for_the_clocks() {
 }
 
 #[test]
+fn a_late_report_shows_among_many_later_ones_that_a_fault_from_outside_excuses() {
+    let mut drill = Drill::of(&SCENARIO.replace("rate = 100,", "rate = 3000,"));
+    let (late, due) = drill.last("order");
+    drill.fail(late, Outcome::Missed(Why::Expired), due + 155 * MS);
+    let sender = drill.plan.sender(late).unwrap();
+    let outage = EPOCH + 1000 * MS..EPOCH + 2000 * MS;
+    drill.remove(|it| {
+        it.author == Author::ClientSender(sender)
+            && matches!(it.event, Event::Report { .. })
+            && outage.contains(&it.at)
+    });
+    let digests = digests(&drill);
+    drill.fault(
+        Effect::KillClient,
+        &[3 * drill.plan.as_client(sender).unwrap().0],
+        outage.start,
+        outage.end + 50 * MS,
+    );
+    let (verdict, weaker) = merge(&drill.plan, &drill.run, &digests, MS, true);
+    assert!(weaker.iter().any(|note| note.contains("did not fit")), "{weaker:#?}");
+    assert_found(&verdict, &[(LateReport, 1)]);
+}
+
+#[test]
 fn a_stale_lift_shows_on_its_cranes_host() {
     let mut drill = Drill::new();
     // A confirmation early in a term, so that the crane does not move before the lift.

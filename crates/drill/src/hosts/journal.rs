@@ -22,11 +22,20 @@ pub(super) struct Journal {
     pub(super) clock_error: i64,
     /// When the drill was not running here although it should have been.
     pub(super) outages: Vec<Range<i64>>,
-    /// It started late and found no trace of an earlier run, so it may be a replacement.
+    /// It started late and found no trace of an earlier run, so it may be a replacement. Or it has rebooted.
     pub(super) may_have_lost_records: bool,
     pub(super) usage: BTreeMap<Party, Usage>,
     pub(super) crashes: Vec<Crash>,
     pub(super) notes: Vec<String>,
+}
+
+impl Journal {
+    /// Gives the offset, if it still holds. Records are never synced, so a reboot may have lost the latest.
+    pub(super) fn resume_in(&mut self, boot: &str) -> Option<Offset> {
+        let (then, offset) = self.offset.take()?;
+        self.may_have_lost_records |= then != boot;
+        (then == boot).then_some(offset)
+    }
 }
 
 /// Replaces the file in one step.
@@ -47,4 +56,20 @@ pub(super) fn load<T: DeserializeOwned>(path: &Path) -> Result<T> {
         path.display()
     );
     postcard::from_bytes(&bytes[HEADER.len()..]).with_context(|| format!("{} is damaged", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neither_the_clock_nor_the_records_are_trusted_after_a_reboot() {
+        let resumed = |boot| {
+            let mut journal =
+                Journal { offset: Some(("first".into(), Offset::exactly(7))), ..Journal::default() };
+            (journal.resume_in(boot), journal.may_have_lost_records)
+        };
+        assert_eq!(resumed("first"), (Some(Offset::exactly(7)), false));
+        assert_eq!(resumed("second"), (None, true));
+    }
 }

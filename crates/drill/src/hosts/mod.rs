@@ -97,7 +97,7 @@ pub fn run(scenario: &Scenario, seat: Seat, places: Places, result: &Path) -> Re
     }
     let mut journal = earlier.unwrap_or(Journal { may_have_lost_records: lead < 0, ..Journal::default() });
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
-    let known = journal.offset.take().filter(|(then, _)| *then == boot).map(|(_, offset)| offset);
+    let known = journal.resume_in(&boot);
     let defined = (seat.index == 0 && lead > 0).then(|| Offset::exactly(wall_offset));
     let link = link_clocks(&hosts, seat, &keys, known.or(defined))?;
     for dir in [&data, &records] {
