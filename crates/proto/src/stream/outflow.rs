@@ -38,6 +38,14 @@ pub(super) enum Told {
     Final,
 }
 
+/// Since when published messages have waited for the window, and where two cursors were then.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct BackedUp {
+    pub since: Instant,
+    pub sent: u64,
+    pub closed: u64,
+}
+
 /// Its cursors are sequence numbers, none below `base`.
 #[derive(Debug)]
 pub(super) struct Outflow {
@@ -53,8 +61,7 @@ pub(super) struct Outflow {
     /// Below this, each may be sent.
     pub published: u64,
     pub bytes_in_flight: usize,
-    /// Since when published messages have waited for the window, and where `sent` was then.
-    pub backed_up: Option<(Instant, u64)>,
+    pub backed_up: Option<BackedUp>,
     /// Each channel's latest message below `indexed`. Entries below `unanswered` mean nothing.
     latest: FxHashMap<(u32, u32), u64>,
     indexed: u64,
@@ -141,11 +148,20 @@ impl Outflow {
 
     /// All that an actor queues is replicated, and whatever it sends next to the same actors waits behind it.
     pub(super) fn is_jammed(&self, now: Instant) -> bool {
-        let Some((since, sent)) = self.backed_up else { return false };
+        let Some(BackedUp { since, sent, .. }) = self.backed_up else { return false };
         let (queued, left) = (self.end() - self.sent, self.sent.saturating_sub(sent));
         queued > JAM_MESSAGES
             && now - since > JAM_LASTS
             && (now - since) / (left as i64 + 1) * queued as i64 > JAM_CLEARS_WITHIN
+            && !self.flights.back().is_some_and(|last| self.gets_done_in(now, last.message.deadline))
+    }
+
+    /// Whether the receiver refuses nothing, and at the pace at which it has been finishing this stream's
+    /// messages will be through them well within this deadline. That tells a burst from a flood.
+    pub(super) fn gets_done_in(&self, now: Instant, deadline: Span) -> bool {
+        let Some(BackedUp { since, closed, .. }) = self.backed_up else { return false };
+        let (open, done) = (self.end() - self.closed, self.closed - closed);
+        self.throttle.is_none() && done > 0 && (now - since) / done as i64 * open as i64 <= deadline * 3 / 4
     }
 
     /// If a later message is answered first, a receipt is lost or late, and the window must not wait long for it.

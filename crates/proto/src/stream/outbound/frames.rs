@@ -9,7 +9,10 @@ use crate::{
         Haste, Net, Pace,
         frame::{Frame, Item, Path, Stamp, StreamId, Submit},
     },
-    stream::{MESSAGE_OVERHEAD, Party, StreamKey, Track, outflow::Outflow},
+    stream::{
+        MESSAGE_OVERHEAD, Party, StreamKey, Track,
+        outflow::{BackedUp, Outflow},
+    },
 };
 
 /// A larger payload is fetched in chunks, so that nothing waits behind it on the wire.
@@ -72,7 +75,8 @@ impl Outbound {
             (end, expires) = (end + 1, expires.min(flight.message.expires()));
         }
         (flow.sent, flow.bytes_in_flight) = (end, bytes);
-        flow.backed_up = (end < flow.published).then(|| flow.backed_up.unwrap_or((net.now(), end)));
+        let newly = BackedUp { since: net.now(), sent: end, closed: flow.closed };
+        flow.backed_up = (end < flow.published).then(|| flow.backed_up.unwrap_or(newly));
         if first < end && bytes >= stream.track.window(self.me) {
             // Nothing more can join them until they are answered.
             haste = haste.no_later_than(net.now());

@@ -96,7 +96,9 @@ impl Outbound {
         }
         // It would wait behind messages that have already waited too long for the window to open.
         let stuck_for = flow.stuck_since(stream.track, self.me).map(|since| message.sent.slow - since);
-        if stuck_for.is_some_and(|waited| waited > message.deadline / 4) {
+        if stuck_for.is_some_and(|waited| waited > message.deadline / 4)
+            && !flow.gets_done_in(self.timeline.when_fast(now), message.deadline)
+        {
             return overloaded;
         } else if self.leader.is_some() && flow.is_jammed(self.timeline.when_fast(now)) {
             if !self.throttled.contains(&stream) {
