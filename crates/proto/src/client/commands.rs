@@ -186,6 +186,7 @@ impl Commands {
         let inbox = self.inbox.entry(id.stream).or_default();
         let (message, overtaken) = match arrival {
             Arrival::Message { message, overtaken } => (message, overtaken),
+            Arrival::Outrun(_) => unreachable!("only a shard, which must log a payload, gives one up"),
             Arrival::Expired(count) => {
                 inbox.items.extend(
                     (0..count).map(|_| Slot::Done { status: Status::refused(Reason::Expired), index: 0 }),

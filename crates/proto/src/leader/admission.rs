@@ -7,7 +7,7 @@ use super::{
     agenda::Queue,
     commits::AfterCommit,
     demand::Capacity,
-    entry::{Holds, UNIT_BYTES_MAX},
+    entry::UNIT_BYTES_MAX,
     headroom::{FAR_OFF, PILED_UP},
 };
 use crate::{
@@ -116,10 +116,7 @@ impl Leading<'_> {
                 .min(*budget / PACED_WEIGHT),
             false => *budget,
         };
-        if slice == 0
-            || !self.is_open_to(stream)
-            || self.leader.staged.iter().any(|staged| staged.holds == Holds::Stream(stream))
-        {
+        if slice == 0 || !self.is_open_to(stream) || self.leader.staging.holds_stream(stream) {
             return;
         }
         let floor = self.leader.intake.flow(stream).map_or(0, |flow| flow.floor);
@@ -167,6 +164,11 @@ impl Leading<'_> {
                     seq += u64::from(count);
                     *budget = budget.saturating_sub(count as usize / EXPIRED_PER_ARRIVAL);
                 }
+                Arrival::Outrun(message) => {
+                    let retry_after = self.host.net.cluster.settings.retry_after();
+                    self.refuse(id, &message, Reason::Overloaded { retry_after });
+                    seq += 1;
+                }
                 Arrival::Message { message, overtaken } => {
                     unanswered += message.window_bytes();
                     if !self.admit(id, message, &overtaken) {
@@ -191,16 +193,7 @@ impl Leading<'_> {
             match vetted.and_then(|it| self.reserve_fences(id.stream.party, overtaken.len()).map(|()| it)) {
                 Ok(priority) => priority,
                 Err(reason) => {
-                    // A sender that hears of overload soon stops sending more.
-                    let soon = self.now.fast + self.host.net.pace.tick * 3;
-                    self.reject(
-                        id,
-                        1,
-                        Some(&message),
-                        reason.clone(),
-                        self.outcome_needed(message.expires()).min(soon),
-                    );
-                    self.vote_no(id, &message, reason, true);
+                    self.refuse(id, &message, reason);
                     return true;
                 }
             };
@@ -209,17 +202,33 @@ impl Leading<'_> {
             self.fence(MessageId { stream: StreamKey { track, ..id.stream }, seq }, &message);
         }
         let waitlisted = priority != Priority::Safety && self.is_waitlisted(&message);
-        let op = Op::Admit {
-            stream: id.stream,
-            messages: vec![Some(Arc::new(Inbound { message, priority, waitlisted }))],
-        };
-        let small = op.bytes() <= UNIT_BYTES_MAX;
+        let small = Op::OVERHEAD + message.bytes() <= UNIT_BYTES_MAX;
+        let inbound = Arc::new(Inbound { message, priority, waitlisted });
         if small {
-            self.log(op);
+            self.log(Op::Admit { stream: id.stream, messages: vec![Some(inbound)] });
         } else {
-            self.stage(&[op], Holds::Stream(id.stream));
+            self.leader.staging.add_arrival(id, inbound);
         }
         small
+    }
+
+    /// For a message that was judged before it was logged in pieces.
+    pub(super) fn reserve_again(&mut self, id: MessageId, inbound: &Inbound) -> Result<(), Reason> {
+        if !self.state.actors.contains_key(&inbound.message.target) {
+            return Err(self.state.absence(inbound.message.target));
+        }
+        self.reserve(id, &inbound.message, inbound.priority)?;
+        if !inbound.waitlisted && self.is_close_call(&inbound.message) {
+            return Err(self.too_short(&inbound.message));
+        }
+        Ok(())
+    }
+
+    pub(super) fn refuse(&mut self, id: MessageId, message: &Message, reason: Reason) {
+        // A sender that hears of overload soon stops sending more.
+        let soon = self.now.fast + self.host.net.pace.tick * 3;
+        self.reject(id, 1, Some(message), reason.clone(), self.outcome_needed(message.expires()).min(soon));
+        self.vote_no(id, message, reason, true);
     }
 
     fn reject(&mut self, id: MessageId, count: u32, message: Option<&Message>, reason: Reason, needed: Fast) {

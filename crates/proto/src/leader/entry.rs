@@ -1,18 +1,17 @@
 //! How changes become entries. A change is applied at once, and waits in the open entry for company.
 
-use super::{Leader, Leading};
+use super::{Leader, Leading, staged::PIECE_BYTES};
 use crate::{
-    Lane, Part, Pool, codec,
+    Lane, Pool, codec,
     net::Haste,
-    state::{Events, Op, Record, pack_cells},
-    stream::{MessageId, Slot, StreamKey},
+    state::{Events, Op, Pile, Record, pack_cells},
+    stream::{MessageId, Slot},
 };
 
 /// An entry is sealed before it would pass this size.
 const ENTRY_BYTES_MAX: usize = 60 << 10;
 /// Larger changes are logged in pieces, so that a stop can pass between them.
 pub(super) const UNIT_BYTES_MAX: usize = 40 << 10;
-const PIECE_BYTES: usize = 24 << 10;
 /// Nothing waits in the open entry for more ticks than this.
 const LINGER_TICKS_MAX: i64 = 3;
 
@@ -29,26 +28,6 @@ impl Default for OpenEntry {
     fn default() -> Self {
         Self { ops: Vec::new(), admits: Vec::new(), bytes: 0, haste: Haste::NONE }
     }
-}
-
-/// A large change on its way into the log.
-#[derive(Debug)]
-pub(super) struct Staged {
-    bytes: Vec<u8>,
-    logged: usize,
-    pub holds: Holds,
-}
-
-/// What must wait until a staged change is whole.
-#[derive(Debug, PartialEq)]
-pub(super) enum Holds {
-    Stream(StreamKey),
-    /// An actor, the items whose turns these are, and their group's round.
-    Actor {
-        slot: u32,
-        items: Vec<u64>,
-        round: Option<u32>,
-    },
 }
 
 impl Leader {
@@ -183,9 +162,13 @@ impl Leading<'_> {
     }
 
     /// How much of the allowance for uncommitted bytes is used, in percent. A stop commits only after them.
-    fn uncommitted_share(&self) -> usize {
+    pub(super) fn uncommitted_share(&self) -> usize {
         let allowance = if self.leader.pool == Pool::Equipment { 256 << 10 } else { 4 << 20 };
-        self.replica.log().bytes_after(self.replica.committed()) * 100 / allowance
+        self.uncommitted_bytes() * 100 / allowance
+    }
+
+    pub(super) fn uncommitted_bytes(&self) -> usize {
+        self.replica.log().bytes_after(self.replica.committed())
     }
 
     /// Whether anything but safety work may add to the log.
@@ -195,12 +178,6 @@ impl Leading<'_> {
 
     pub(super) fn has_log_share(&self, percent: usize) -> bool {
         !self.leader.draining && self.uncommitted_share() < percent
-    }
-
-    pub(super) fn stage(&mut self, ops: &[Op], holds: Holds) {
-        let mut bytes = Vec::new();
-        codec::append(&ops, &mut bytes);
-        self.leader.staged.push_back(Staged { bytes, logged: 0, holds });
     }
 
     /// Logs changes of any size at once, to count together with up to `to_follow` bytes that they cause.
@@ -213,44 +190,9 @@ impl Leading<'_> {
         let mut bytes = Vec::new();
         codec::append(&ops, &mut bytes);
         for piece in bytes.chunks(PIECE_BYTES) {
-            self.record(Op::Piece { part: Part::Latch, bytes: piece.into() });
+            self.record(Op::Piece { pile: Pile::AtOnce, bytes: piece.into() });
         }
         self.make_room(Op::OVERHEAD + to_follow);
-        self.log(Op::Assemble { part: Part::Latch });
-    }
-
-    /// Logs the next pieces of staged changes, as fast as they commit.
-    pub(super) fn feed_staged(&mut self) {
-        for _ in 0..8 {
-            if self.leader.staged.is_empty() || self.uncommitted_share() >= 50 {
-                return;
-            }
-            self.hasten(self.host.net.pace.at_once(Lane::Prompt));
-            let staged = &mut self.leader.staged[0];
-            let rest = &staged.bytes[staged.logged..];
-            if rest.is_empty() {
-                self.finish_staged();
-            } else {
-                let bytes = rest[..rest.len().min(PIECE_BYTES)].into();
-                staged.logged += rest.len().min(PIECE_BYTES);
-                self.record(Op::Piece { part: Part::Body, bytes });
-            }
-        }
-        self.leader.unfinished = true;
-    }
-
-    fn finish_staged(&mut self) {
-        let Some(staged) = self.leader.staged.pop_front() else { return };
-        self.leader.unfinished = true;
-        let Holds::Actor { slot, items, round } = staged.holds else {
-            return self.record(Op::Assemble { part: Part::Body });
-        };
-        let stands =
-            items.iter().all(|&item| self.leader.agenda.get(item).is_some() && self.round_of(item) == round);
-        let (op, delivers) =
-            if stands { (Op::Assemble { part: Part::Body }, round.is_none()) } else { (Op::Begin, false) };
-        self.log_deliveries(vec![op], if delivers { &items } else { &[] });
-        self.put_back_running(&items);
-        self.vacate(slot, Part::Body);
+        self.log(Op::Assemble { pile: Pile::AtOnce, whole: None });
     }
 }

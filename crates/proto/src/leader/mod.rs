@@ -26,6 +26,7 @@ mod resume;
 mod rivals;
 mod safety;
 mod sets;
+mod staged;
 mod tempo;
 mod turns;
 mod upkeep;
@@ -36,19 +37,21 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::staged::PIECES_IN_FLIGHT_BYTES;
 use self::{
     across::Across,
     agenda::Agenda,
     commits::AfterCommit,
     costs::Costs,
     decider::Tally,
-    entry::{OpenEntry, Staged},
+    entry::OpenEntry,
     findings::Findings,
     headroom::Headroom,
     lives::Lives,
     members::Members,
     resume::Unresumed,
     sets::Sets,
+    staged::Staging,
     tempo::Tempo,
     upkeep::Upkeep,
     workers::{Occupancy, Running},
@@ -95,7 +98,7 @@ pub(crate) struct Leader {
     /// A bounded slice of work was cut short.
     unfinished: bool,
     open: OpenEntry,
-    staged: VecDeque<Staged>,
+    staging: Staging,
     after_commit: VecDeque<(u64, AfterCommit)>,
     events: Vec<Event>,
     groups: FxHashMap<GroupId, Members>,
@@ -150,7 +153,7 @@ impl Leader {
             returned: false,
             unfinished: false,
             open: OpenEntry::default(),
-            staged: VecDeque::new(),
+            staging: Staging::default(),
             after_commit: VecDeque::new(),
             events: Vec::new(),
             groups: FxHashMap::default(),

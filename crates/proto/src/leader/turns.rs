@@ -3,11 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use super::{
-    Leading,
-    agenda::Work,
-    costs::Costs,
-    entry::{Holds, UNIT_BYTES_MAX},
-    workers::Running,
+    Leading, agenda::Work, costs::Costs, entry::UNIT_BYTES_MAX, staged::HeldActor, workers::Running,
 };
 use crate::{
     Address, Fast, Instant, Letter, Moment, Part, Reason, Span, Terms, Ticket,
@@ -112,7 +108,7 @@ impl Leading<'_> {
             self.vacate(slot, batch.part);
         }
         for Unit { slot, items, ops, round, .. } in staged {
-            self.stage(&ops, Holds::Actor { slot, items, round });
+            self.leader.staging.add_turns(ops, HeldActor { slot, items, round });
         }
     }
 

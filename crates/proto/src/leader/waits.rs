@@ -3,7 +3,7 @@
 //! Nobody knows how many rounds a group will take, only when it will be over. Refusing every message that
 //! is due before then would turn away many that fit, and accepting them would be a false promise. So such a
 //! message is *waitlisted*: it is logged and runs if it can, but is never called accepted, and is refused
-//! if its turn does not come.
+//! if its turn does not come. So is one with so little time left that an everyday delay would make it miss.
 
 use super::{
     Leading,
@@ -17,14 +17,35 @@ use crate::{
 
 /// An actor with more groups waiting than this is taken to be held by one of them.
 const MEMBERS_LOOKED_AT_MAX: usize = 64;
+/// What a worker's wake-up or one long step of the node may take on a calm machine, and the most that is
+/// allowed for on a busy one.
+const DELAY_USUAL: Span = Span::millis(5);
+const DELAY_MAX: Span = Span::millis(20);
+/// What it may take to log an actor's last turn in pieces.
+const STAGING_TAKES: Span = Span::millis(200);
 
 impl Leading<'_> {
+    /// Whether it would fit only if nothing at all were delayed.
+    pub(super) fn is_close_call(&self, message: &Message) -> bool {
+        let (left, net) = (message.expires() - self.now.fast, &self.host.net);
+        let may_be_delayed = left < DELAY_MAX && left < DELAY_USUAL + net.lag() + net.unease()
+            || left < STAGING_TAKES && self.leader.staging.holds_actor(message.target);
+        may_be_delayed && message.group.is_none()
+    }
+
+    /// The refusal of a message that was promised nothing.
+    pub(super) fn too_short(&self, message: &Message) -> Reason {
+        let over = self.groups_over(message).max(self.now.fast + VERDICT_WAIT);
+        Reason::DeadlineTooShort { shortest: (over - message.sent.fast).rounded_up() }
+    }
+
     /// Whether a group that is not sure to be over in time may hold this message's actor, or it is a member that
-    /// may have to give way.
+    /// may have to give way, or it is a close call.
     pub(super) fn is_waitlisted(&mut self, message: &Message) -> bool {
         !self.leader.groups.is_empty()
             && self.groups_over(message) + self.plan(message.target, message.kind).1 > message.expires()
             || message.group.is_some() && self.may_give_way(message)
+            || self.is_close_call(message)
     }
 
     /// When the groups that can take the message's actor before its deadline will all have had their verdicts.
@@ -50,13 +71,7 @@ impl Leading<'_> {
             return Status::missed(Reason::Constraint { rule: rule.clone(), waited_for });
         }
         match item.message().filter(|(_, inbound)| inbound.waitlisted && inbound.message.group.is_none()) {
-            Some((_, inbound)) => {
-                let message = &inbound.message;
-                let over = self.groups_over(message).max(self.now.fast + VERDICT_WAIT);
-                Status::refused(Reason::DeadlineTooShort {
-                    shortest: (over - message.sent.fast).rounded_up(),
-                })
-            }
+            Some((_, inbound)) => Status::refused(self.too_short(&inbound.message)),
             None => Status::missed(Reason::Expired),
         }
     }

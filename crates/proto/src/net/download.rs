@@ -8,6 +8,8 @@ use crate::{Blob, Instant, Lane, Peer};
 
 const CHUNK_BYTES: usize = 24 << 10;
 const CHUNKS_IN_FLIGHT: usize = 8;
+/// What one round trip brings.
+pub(crate) const ROUND_BYTES: usize = CHUNKS_IN_FLIGHT * CHUNK_BYTES;
 
 #[derive(Debug)]
 pub(crate) struct Downloader {
@@ -47,7 +49,7 @@ impl Downloader {
         if net.now() - self.progressed > net.pace.tick * 3 / 2 + net.width(from).unwrap_or_default() * 2 {
             (self.asked, self.progressed) = (self.bytes.len(), net.now());
         }
-        while self.asked < self.total.min(self.bytes.len() + CHUNKS_IN_FLIGHT * CHUNK_BYTES) {
+        while self.asked < self.total.min(self.bytes.len() + ROUND_BYTES) {
             if self.early.iter().all(|(offset, _)| *offset != self.asked) {
                 let fetch = Frame::Fetch { what: self.what, offset: self.asked as u64 };
                 net.send(from, net.pace.at_once(Lane::Prompt), fetch);

@@ -59,7 +59,10 @@ impl Shard {
             stored.snapshot.as_ref().map(|snapshot| &snapshot.bytes[..]).filter(|bytes| !bytes.is_empty());
         let mut state: State = snapshot.map_or_else(|| Ok(State::default()), postcard::from_bytes)?;
         state.declare(spec);
-        stored.entries.iter().try_for_each(|entry| state.apply_entry(entry.position.index, &entry.bytes))?;
+        stored
+            .entries
+            .iter()
+            .try_for_each(|entry| state.apply_entry(entry.position.index, &entry.bytes).map(drop))?;
         let replica = Replica::new(me, spec.members, stored);
         let mut shard = Self {
             opened: (now, replica.log().last()),

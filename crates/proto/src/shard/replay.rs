@@ -9,8 +9,11 @@ use super::Shard;
 use crate::{Entry, Instant, Span, state::Record};
 
 const BYTES_MAX: usize = 48 << 10;
-/// Committed entries are cheaper to apply, so the others are given longer.
-const UNCOMMITTED_BYTES_MAX: usize = 4 * BYTES_MAX;
+/// A flooded shard decides thousands of messages in a few bytes, and finds none of them in the cache. This many
+/// take about half a millisecond, for which a stop may have to wait.
+const MESSAGES_MAX: usize = 512;
+/// Committed entries are cheaper to apply, so the others are given this many times as long.
+const UNCOMMITTED_FACTOR: usize = 4;
 const WAIT_MAX: Span = Span::millis(200);
 
 #[derive(Debug, Default)]
@@ -20,6 +23,16 @@ pub(super) struct Replay {
     since: Instant,
     /// The state's journal has been cut back to here.
     committed: u64,
+    /// The bytes that were last applied together, and the messages that they touched.
+    last_batch: (usize, usize),
+}
+
+impl Replay {
+    /// Whether what waits is this many batches, if it is as dense as the last.
+    fn exceeds(&self, batches: usize) -> bool {
+        let (bytes, messages) = self.last_batch;
+        self.bytes > BYTES_MAX * batches || self.bytes * messages > MESSAGES_MAX * batches * bytes
+    }
 }
 
 impl Shard {
@@ -30,10 +43,10 @@ impl Shard {
         }
         replay.bytes += entry.bytes.len();
         replay.entries.push_back(entry);
-        if replay.bytes > BYTES_MAX {
+        if replay.exceeds(1) {
             self.apply_until(self.replica.committed());
         }
-        if pressing || self.replay.bytes > UNCOMMITTED_BYTES_MAX {
+        if pressing || self.replay.exceeds(UNCOMMITTED_FACTOR) {
             self.catch_up();
         }
     }
@@ -49,12 +62,15 @@ impl Shard {
             return;
         }
         self.commit_state();
+        let (mut bytes, mut messages) = (0, 0);
         while let Some(entry) = self.replay.entries.pop_front_if(|entry| due(entry)) {
-            self.replay.bytes -= entry.bytes.len();
-            if let Err(error) = self.state.apply_entry(entry.position.index, &entry.bytes) {
-                panic!("shard {} cannot apply its leader's entry: {error}", self.id.0);
-            }
+            bytes += entry.bytes.len();
+            messages +=
+                (self.state.apply_entry(entry.position.index, &entry.bytes)).unwrap_or_else(|error| {
+                    panic!("shard {} cannot apply its leader's entry: {error}", self.id.0)
+                });
         }
+        (self.replay.bytes, self.replay.last_batch) = (self.replay.bytes - bytes, (bytes, messages));
         self.note_logged_seats();
     }
 
@@ -78,5 +94,41 @@ impl Shard {
     fn commit_state(&mut self) {
         self.replay.committed = self.replica.committed();
         self.state.commit(self.replay.committed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Moment, NodeId, Pool, Position, Priority, ShardId, ShardSpec, StoredShard, Term,
+        state::Op,
+        stream::{MessageId, Party, Status, StreamKey, Track},
+    };
+
+    /// The most entries that wait once it has settled down, if each decides this many messages in a few bytes.
+    fn most_put_off(count: u32) -> usize {
+        let spec = ShardSpec { pool: Pool::Planning, members: [0, 1, 2].map(NodeId), actors: Vec::new() };
+        let mut shard = Shard::new(Instant(0), NodeId(1), &spec, &StoredShard::default()).unwrap();
+        let stream =
+            StreamKey { party: Party::Shard(ShardId(1)), track: Track::of(Priority::Bulk, Span::ZERO) };
+        let ops = vec![Op::Decide { first: MessageId { stream, seq: 0 }, count, status: Status::Accepted }];
+        let bytes = crate::codec::exactly(&Record { changes_seats: false, now: Moment::default(), ops });
+        let waiting = (1..=400).map(|index| {
+            let now = Instant(0) + Span::millis(2) * index as i64;
+            shard.apply_later(
+                now,
+                Entry { position: Position { term: Term(1), index }, bytes: bytes.clone() },
+            );
+            shard.tend_state(now);
+            shard.replay.entries.len()
+        });
+        waiting.skip(200).max().unwrap()
+    }
+
+    #[test]
+    fn a_flooded_shard_is_applied_in_small_batches_and_a_quiet_one_in_few() {
+        assert!(most_put_off(200) * 200 <= MESSAGES_MAX * UNCOMMITTED_FACTOR);
+        assert!(most_put_off(2) >= 100);
     }
 }

@@ -11,7 +11,7 @@ mod packed;
 mod sends;
 mod sets;
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -93,7 +93,7 @@ pub(crate) struct State {
     pub rules: Table<(), u64>,
     pub loans: Table<Serial, Box<Loan>>,
     pub uses: Table<Serial, Box<Timing>>,
-    pieces: Windows<Part, Blob>,
+    pieces: Windows<Pile, Blob>,
     /// The last seats in the log, and their entry.
     pub seats: Table<(), (u64, Seats)>,
     pub wishes: Table<(), Wishes>,
@@ -195,17 +195,18 @@ impl State {
         ]
     }
 
-    pub(crate) fn apply_entry(&mut self, index: u64, bytes: &[u8]) -> Result<(), Unreadable> {
+    /// Gives about how many messages that touched.
+    pub(crate) fn apply_entry(&mut self, index: u64, bytes: &[u8]) -> Result<usize, Unreadable> {
         let record: Record = postcard::from_bytes(bytes)?;
         self.set_time(index, record.now);
-        record.ops.iter().try_for_each(|op| self.apply(index, op, &mut Events(None)))
+        record.ops.iter().map(|op| self.apply(index, op, &mut Events(None)).map(|()| op.messages())).sum()
     }
 
     pub(crate) fn apply(&mut self, index: u64, op: &Op, events: &mut Events<'_>) -> Result<(), Unreadable> {
         match *op {
-            Op::Begin => {
-                [Part::Body, Part::Latch].into_iter().for_each(|part| self.pieces.remove(index, part))
-            }
+            Op::Begin => [Pile::Turns, Pile::AtOnce, Pile::Arrival]
+                .into_iter()
+                .for_each(|pile| self.pieces.remove(index, pile)),
             Op::Nothing => {}
             Op::Floor { floor, .. } if floor >= SEQ_MAX => return Err(Unreadable::out_of_range()),
             Op::Reject { count, .. } if count > REJECTED_MAX => return Err(Unreadable::out_of_range()),
@@ -292,21 +293,22 @@ impl State {
             Op::Wishes(ref wishes) => self.wishes.set(index, (), Some(wishes.clone())),
             Op::Set(ref change) => self.apply_set_change(index, change, events),
             Op::Life { slot, ref life } => self.apply_life(index, slot, life, events),
-            Op::Piece { part, ref bytes } => _ = self.pieces.edit(index, part).push(bytes.clone()),
-            Op::Assemble { part } => {
-                let pieces: Vec<&[u8]> = self
-                    .pieces
-                    .get(&part)
-                    .iter()
-                    .flat_map(|pile| pile.items.iter())
-                    .map(|piece| &piece[..])
-                    .collect();
-                let ops: Vec<Op> = postcard::from_bytes(&pieces.concat())?;
-                self.pieces.remove(index, part);
+            Op::Piece { pile, ref bytes } => _ = self.pieces.edit(index, pile).push(bytes.clone()),
+            Op::Assemble { pile, ref whole } => {
+                let ops = match whole {
+                    Some(ops) => Cow::Borrowed(ops),
+                    None => Cow::Owned(self.spelled_by(pile)?),
+                };
+                self.pieces.remove(index, pile);
                 ops.iter().try_for_each(|op| self.apply(index, op, events))?;
             }
         }
         Ok(())
+    }
+
+    fn spelled_by(&self, pile: Pile) -> postcard::Result<Vec<Op>> {
+        let pieces = self.pieces.get(&pile).into_iter().flat_map(|pile| pile.items.iter());
+        postcard::from_bytes(&pieces.map(|piece| &piece[..]).collect::<Vec<_>>().concat())
     }
 
     fn actor(&mut self, index: u64, slot: u32) -> Result<&mut Actor, Unreadable> {

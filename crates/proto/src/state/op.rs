@@ -142,14 +142,16 @@ pub(crate) enum Op {
     /// They take effect once this entry is committed.
     Seats(Seats),
     Wishes(Wishes),
-    /// Part of the encoding of changes too large for one entry. Safety changes have their own pile.
+    /// Part of the encoding of changes too large for one entry.
     Piece {
-        part: Part,
+        pile: Pile,
         bytes: Blob,
     },
-    /// Applies the changes that the pieces spell.
+    /// Applies the changes that the pieces spell. `whole` spares the leader from decoding them.
     Assemble {
-        part: Part,
+        pile: Pile,
+        #[serde(skip)]
+        whole: Option<Vec<Op>>,
     },
     Life {
         slot: u32,
@@ -176,6 +178,16 @@ impl Op {
 
     /// What a change to a set takes in all.
     pub(crate) const SET_CHANGE_BYTES: usize = 2 * Self::OVERHEAD;
+
+    /// About how many messages a replica touches to apply it.
+    pub(crate) fn messages(&self) -> usize {
+        match self {
+            Self::Decide { count, .. } | Self::Settle { count, .. } => *count as usize,
+            // They share one status, and nothing of theirs is kept.
+            Self::Reject { count, .. } => *count as usize / 8,
+            _ => 0,
+        }
+    }
 
     /// No less than its encoded size.
     pub(crate) fn bytes(&self) -> usize {
@@ -215,6 +227,15 @@ impl Op {
                 _ => 0,
             }
     }
+}
+
+/// Where pieces gather. Those of different piles may alternate in the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Pile {
+    Turns,
+    /// For changes that cannot wait, such as a stop's. All their pieces are logged in one step.
+    AtOnce,
+    Arrival,
 }
 
 /// Which side of an actor sent something.

@@ -6,10 +6,10 @@ use rustc_hash::FxHashMap;
 
 use super::{Message, MessageId, Party, REJECTED_MAX, StreamKey, Track};
 use crate::{
-    BYTES_MAX, Blob, Instant, Lane, Moment, Timeline,
+    BYTES_MAX, Blob, Instant, Lane, Moment, Span, Timeline,
     net::{
         Net,
-        download::Downloader,
+        download::{Downloader, ROUND_BYTES},
         frame::{Download, Frame, Item, Leadership, Receipt, Stamp, StreamId, Submit},
     },
 };
@@ -18,6 +18,12 @@ use crate::{
 const WAITING_BYTES_MAX: usize = 6 << 20;
 /// What all clients' streams together may have waiting. It is checked whenever a quarter as much has come.
 const CLIENT_BYTES_MAX: usize = 64 << 20;
+/// Chunks share a socket with all that is urgent, so a download waits while this many others go on that are no
+/// less urgent. One whose sender has been silent for a while does not count.
+const DOWNLOADS_MAX: usize = 4;
+const DOWNLOAD_STALLS_AFTER: Span = Span::millis(50);
+/// From its first chunk until it is logged, a payload takes about this many times as long as its download.
+const LOGGING_FACTOR: i64 = 3;
 
 /// The next thing in a stream.
 pub(crate) enum Arrival {
@@ -25,6 +31,8 @@ pub(crate) enum Arrival {
     Message { message: Message, overtaken: Vec<(Track, u64)> },
     /// This many messages never came, and have expired.
     Expired(u32),
+    /// Its payload was not fetched. It would have come too late, and made those behind it late too.
+    Outrun(Message),
 }
 
 #[derive(Debug)]
@@ -43,6 +51,11 @@ pub(crate) struct Inflow {
     /// In order, though they may overlap.
     batches: VecDeque<Batch>,
     download: Option<Downloader>,
+    /// When the download began, and when it last got a chunk.
+    download_began: Instant,
+    chunk_at: Instant,
+    /// What each round trip of the last download took.
+    round_took: Span,
     /// What holds the stream up, and when to ask for it.
     missing: Option<(Track, Range<u64>, Instant)>,
     /// The safety message that has let other streams go first once.
@@ -61,6 +74,16 @@ pub(crate) struct Intake {
     deferred: bool,
     /// Bytes that have come since the last check of their total.
     unchecked: usize,
+}
+
+impl Batch {
+    /// Its first message, moved to the timeline on which it is `now`, and that one's predecessors.
+    fn pop(&mut self, local: Instant, now: Moment) -> Option<(Message, Vec<(Track, u64)>)> {
+        let Item { mut message, after, .. } = self.items.pop_front()?;
+        self.first += 1;
+        message.sent = now.before(self.timeline.at(local).since(message.sent));
+        Some((message, after))
+    }
 }
 
 impl Inflow {
@@ -158,9 +181,10 @@ impl Intake {
 
     pub(crate) fn handle_chunk(&mut self, now: Instant, what: Download, offset: u64, bytes: Blob) {
         let Download::Payload { stream, .. } = what else { return };
-        let download = self.flows.get_mut(&stream.at_receiver()).and_then(|flow| flow.download.as_mut());
-        if let Some(download) = download.filter(|download| download.what == what) {
+        let Some(flow) = self.flows.get_mut(&stream.at_receiver()) else { return };
+        if let Some(download) = flow.download.as_mut().filter(|download| download.what == what) {
             download.handle_chunk(now, offset, bytes);
+            flow.chunk_at = now;
         }
     }
 
@@ -263,17 +287,47 @@ impl Intake {
             return None;
         }
         if item.large > 0 {
-            let (what, bytes) =
-                (Download::Payload { stream, seq: id.seq }, BYTES_MAX.min(item.large as usize));
-            flow.download.take_if(|download| download.what != what);
-            self.unchecked += if flow.download.is_none() { bytes } else { 0 };
-            let download = flow.download.get_or_insert_with(|| Downloader::new(what, bytes, net.now()));
-            item.message.payload = download.advance(net, net.peer_of(stream.from)?)?.into();
-            flow.download = None;
+            return self.pull_large(net, id, stream, now);
         }
-        let Item { mut message, after, .. } = batch.items.pop_front()?;
-        batch.first += 1;
-        message.sent = now.before(batch.timeline.at(net.now()).since(message.sent));
-        Some(Arrival::Message { message, overtaken: after })
+        let (message, overtaken) = batch.pop(net.now(), now)?;
+        Some(Arrival::Message { message, overtaken })
+    }
+
+    /// The same, once it is the turn of a message whose payload must be fetched.
+    fn pull_large(&mut self, net: &mut Net, id: MessageId, stream: StreamId, now: Moment) -> Option<Arrival> {
+        let what = Download::Payload { stream, seq: id.seq };
+        let flow = self.flows.get_mut(&id.stream)?;
+        flow.download.take_if(|download| download.what != what);
+        let batch = flow.batches.front()?;
+        let (item, has_successor) = (batch.items.front()?, batch.items.len() > 1 || flow.batches.len() > 1);
+        let bytes = BYTES_MAX.min(item.large as usize);
+        let rounds = bytes.div_ceil(ROUND_BYTES).max(1) as i64;
+        if flow.download.is_none() {
+            let left = item.message.expires() - batch.timeline.at(net.now()).fast;
+            let is_outrun = has_successor
+                && left < item.message.deadline / 2
+                && left < flow.round_took * rounds * LOGGING_FACTOR;
+            if is_outrun && self.leader.is_some() {
+                return Some(Arrival::Outrun(flow.batches.front_mut()?.pop(net.now(), now)?.0));
+            } else if !self.may_download(id.stream.track, net.now()) {
+                return None;
+            }
+        }
+        let flow = self.flows.get_mut(&id.stream)?;
+        let download = flow.download.get_or_insert_with(|| {
+            (flow.download_began, flow.chunk_at) = (net.now(), net.now());
+            self.unchecked += bytes;
+            Downloader::new(what, bytes, net.now())
+        });
+        let payload = download.advance(net, net.peer_of(stream.from)?)?.into();
+        (flow.download, flow.round_took) = (None, (net.now() - flow.download_began) / rounds);
+        let (message, overtaken) = flow.batches.front_mut()?.pop(net.now(), now)?;
+        Some(Arrival::Message { message: Message { payload, ..message }, overtaken })
+    }
+
+    fn may_download(&self, track: Track, now: Instant) -> bool {
+        let rivals = self.listed.iter().filter(|other| other.track.priority() <= track.priority());
+        let goes_on = |flow: &&Inflow| flow.download.is_some() && now - flow.chunk_at < DOWNLOAD_STALLS_AFTER;
+        rivals.filter_map(|other| self.flows.get(other)).filter(goes_on).nth(DOWNLOADS_MAX - 1).is_none()
     }
 }

@@ -15,3 +15,4 @@ mod safety;
 mod seats;
 mod takeover;
 mod time;
+mod uneven;

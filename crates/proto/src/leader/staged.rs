@@ -1,0 +1,175 @@
+//! Changes too large for one entry are logged in pieces, so that a stop can pass between them.
+//!
+//! Turns and arriving messages each have a pile. A turn holds its actor, its sends and its reports until it is
+//! whole, so it does not queue behind the megabytes that others send to the shard.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use super::{Leader, Leading};
+use crate::{
+    Instant, Lane, Part, Priority, Span, codec,
+    state::{Op, Pile},
+    stream::{Inbound, MessageId, StreamKey},
+};
+
+pub(super) const PIECE_BYTES: usize = 24 << 10;
+const PIECES_PER_STEP: usize = 8;
+/// Pieces share a socket with all that is urgent at each follower, and this much may queue there.
+pub(crate) const PIECES_IN_FLIGHT_BYTES: usize = 768 << 10;
+/// For this long after a piece, a follower that lags is taken to lag by pieces.
+const PIECES_LINGER: Span = Span::secs(1);
+
+/// A large change on its way into the log.
+#[derive(Debug)]
+struct Staged<T> {
+    ops: Vec<Op>,
+    /// Encoded when its first piece is due.
+    bytes: Vec<u8>,
+    logged: usize,
+    holds: T,
+}
+
+/// An actor, the items whose turns these are, and their group's round.
+#[derive(Debug)]
+pub(super) struct HeldActor {
+    pub slot: u32,
+    pub items: Vec<u64>,
+    pub round: Option<u32>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Staging {
+    turns: VecDeque<Staged<HeldActor>>,
+    /// Each holds its stream. The most urgent is first, unless one has been begun.
+    arrivals: VecDeque<Staged<(MessageId, Arc<Inbound>)>>,
+    last_piece_at: Option<Instant>,
+}
+
+impl<T> Staged<T> {
+    fn new(ops: Vec<Op>, holds: T) -> Self {
+        Self { ops, bytes: Vec::new(), logged: 0, holds }
+    }
+
+    fn bytes_left(&self) -> usize {
+        self.ops.iter().map(Op::bytes).sum::<usize>() - self.logged
+    }
+
+    fn next_piece(&mut self, pile: Pile) -> Option<Op> {
+        if self.bytes.is_empty() {
+            self.bytes.reserve_exact(self.bytes_left());
+            codec::append(&self.ops, &mut self.bytes);
+        }
+        let piece = self.bytes[self.logged..].chunks(PIECE_BYTES).next()?;
+        self.logged += piece.len();
+        Some(Op::Piece { pile, bytes: piece.into() })
+    }
+}
+
+impl Staging {
+    pub(super) fn add_turns(&mut self, ops: Vec<Op>, actor: HeldActor) {
+        self.turns.push_back(Staged::new(ops, actor));
+    }
+
+    pub(super) fn add_arrival(&mut self, id: MessageId, inbound: Arc<Inbound>) {
+        let urgency = |inbound: &Inbound| (inbound.priority, inbound.message.expires());
+        let goes_after =
+            |other: &Staged<(_, Arc<_>)>| other.logged == 0 && urgency(&other.holds.1) > urgency(&inbound);
+        let at = self.arrivals.iter().position(goes_after).unwrap_or(self.arrivals.len());
+        let op = Op::Admit { stream: id.stream, messages: vec![Some(inbound.clone())] };
+        self.arrivals.insert(at, Staged::new(vec![op], (id, inbound)));
+    }
+
+    pub(super) fn holds_stream(&self, stream: StreamKey) -> bool {
+        self.arrivals.iter().any(|staged| staged.holds.0.stream == stream)
+    }
+
+    pub(super) fn holds_actor(&self, slot: u32) -> bool {
+        self.turns.iter().any(|staged| staged.holds.slot == slot)
+    }
+
+    /// A control message passes a turn that would take longer.
+    fn next_pile(&self) -> Option<Pile> {
+        match (self.turns.front(), self.arrivals.front()) {
+            (Some(turn), Some(arrival))
+                if arrival.holds.1.priority <= Priority::Control
+                    && arrival.bytes_left() * 2 < turn.bytes_left() =>
+            {
+                Some(Pile::Arrival)
+            }
+            (Some(_), _) => Some(Pile::Turns),
+            (None, arrival) => arrival.map(|_| Pile::Arrival),
+        }
+    }
+}
+
+impl Leader {
+    pub(crate) fn has_logged_pieces_lately(&self, now: Instant) -> bool {
+        self.staging.last_piece_at.is_some_and(|at| now - at < PIECES_LINGER)
+    }
+}
+
+impl Leading<'_> {
+    /// Logs the next pieces of staged changes, as fast as they commit.
+    pub(super) fn feed_staged(&mut self) {
+        for _ in 0..PIECES_PER_STEP {
+            let Some(pile) = self.leader.staging.next_pile() else { return };
+            self.hasten(self.host.net.pace.at_once(Lane::Prompt));
+            if self.uncommitted_share() >= 50 || self.uncommitted_bytes() >= PIECES_IN_FLIGHT_BYTES {
+                return;
+            }
+            let (staging, now) = (&mut self.leader.staging, self.now.fast);
+            staging.last_piece_at = Some(self.host.net.now());
+            let piece = match pile {
+                Pile::Arrival if staging.arrivals[0].holds.1.message.expires() <= now => None,
+                Pile::Arrival => staging.arrivals[0].next_piece(pile),
+                _ => staging.turns[0].next_piece(pile),
+            };
+            match (piece, pile) {
+                (Some(piece), _) => self.record(piece),
+                (None, Pile::Arrival) => self.finish_arrival(),
+                (None, _) => self.finish_turns(),
+            }
+        }
+        self.leader.unfinished = true;
+    }
+
+    /// Logging took time in which nothing was reserved for it, so it is judged again.
+    fn finish_arrival(&mut self) {
+        let Some(Staged { ops, logged, holds: (id, inbound), .. }) = self.leader.staging.arrivals.pop_front()
+        else {
+            return;
+        };
+        self.leader.unfinished = true;
+        match self.reserve_again(id, &inbound) {
+            Ok(()) => self.record(Op::Assemble { pile: Pile::Arrival, whole: Some(ops) }),
+            Err(reason) => {
+                if logged > 0 {
+                    self.drop_pieces();
+                }
+                self.refuse(id, &inbound.message, reason);
+            }
+        }
+    }
+
+    fn finish_turns(&mut self) {
+        let Some(Staged { ops, holds, .. }) = self.leader.staging.turns.pop_front() else { return };
+        let HeldActor { slot, items, round } = holds;
+        self.leader.unfinished = true;
+        if items.iter().all(|&item| self.leader.agenda.get(item).is_some() && self.round_of(item) == round) {
+            let assemble = Op::Assemble { pile: Pile::Turns, whole: Some(ops) };
+            self.log_deliveries(vec![assemble], if round.is_none() { &items } else { &[] });
+        } else {
+            self.drop_pieces();
+        }
+        self.put_back_running(&items);
+        self.vacate(slot, Part::Body);
+    }
+
+    /// Both piles go, so the other starts again.
+    fn drop_pieces(&mut self) {
+        self.record(Op::Begin);
+        let staging = &mut self.leader.staging;
+        staging.turns.iter_mut().for_each(|staged| staged.logged = 0);
+        staging.arrivals.iter_mut().for_each(|staged| staged.logged = 0);
+    }
+}
