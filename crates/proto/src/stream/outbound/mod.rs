@@ -23,6 +23,10 @@ use crate::{
 
 /// About what it takes to send one frame and read its receipts.
 const STREAM_COST: Span = Span::micros(25);
+/// A stop to this many shards has so many receipts that they queue at its sender.
+const WIDE_STOP_STREAMS: usize = 32;
+/// That queue is taken to be read once none has come for this long.
+const RECEIPTS_PAUSE: Span = Span::millis(1);
 /// A receipt that was hurried may pass an earlier one by this much.
 const RECEIPTS_CROSS_WITHIN: Span = Span::millis(50);
 const RETRY_WAIT_MAX: Span = Span::millis(200);
@@ -48,6 +52,9 @@ pub(crate) struct Outbound {
     head_start: Span,
     /// While a wide stop leaves: how long its frames and their receipts will queue at this sender.
     queueing: Span,
+    /// The latest that a wide stop's receipts may still be queueing, and when one was last read before then.
+    wide_until: Instant,
+    wide_receipt_at: Instant,
 }
 
 impl Outbound {
@@ -68,6 +75,8 @@ impl Outbound {
             affordable: Affordable::ALL,
             head_start: Span::ZERO,
             queueing: Span::ZERO,
+            wide_until: Instant::LONG_AGO,
+            wide_receipt_at: Instant::LONG_AGO,
         }
     }
 
@@ -232,6 +241,9 @@ impl Outbound {
         let stream = receipt.stream.at_sender();
         let Some(flow) = self.flows.get_mut(&stream) else { return };
         let now = self.timeline.at(net.now());
+        if net.now() < self.wide_until && stream.track.is_safety() {
+            self.wide_receipt_at = net.now();
+        }
         let theirs = receipt.stamp.timeline(net.drift_ppm()).at(net.now());
         let settle_within = net.cluster.settings.settle_within;
         let (unanswered, mut refused, mut answered_until) = (flow.unanswered, None, 0);
@@ -322,6 +334,9 @@ impl Outbound {
             self.send_at = Instant::NEVER;
             let stops = self.listed.iter().filter(|stream| stream.track.is_safety()).count();
             self.queueing = STREAM_COST * stops as i64;
+            if stops >= WIDE_STOP_STREAMS {
+                self.wide_until = net.now() + self.queueing * 4;
+            }
             for stream in std::mem::take(&mut self.listed) {
                 self.send_if_due(net, stream);
             }
@@ -372,6 +387,9 @@ impl Outbound {
         let path = if due && spares_followers { Path::Leader } else { Path::Again };
         if due && !safety && !net.may_retry(stream.track.priority()) {
             flow.quiet_until = local + net.pace.tick * 2 + net.unease() / 2;
+        } else if due && safety && local - self.wide_receipt_at < RECEIPTS_PAUSE {
+            // Its receipt is probably unread, and each repeat would put three more in front of the rest.
+            flow.quiet_until = self.wide_receipt_at + RECEIPTS_PAUSE;
         } else if due {
             let wait = net.round_trip(stream.party)
                 + if safety { Span::millis(2) } else { net.pace.tick + net.unease() / 4 };
