@@ -13,6 +13,11 @@ impl Step<'_> {
         if self.replica(id).is_changing_seats() {
             return self.adopt_seats(id);
         }
+        let (_, latest) = self.latest_seats();
+        if self.replica(id).seats() != latest && self.choices.either() {
+            self.choices.note(format_args!("{id} is told of {latest:?} in a route"));
+            return self.drive(id, |replica| replica.learn_seats(latest));
+        }
         let leaving = self.replica(id).members()[self.choices.pick(3)];
         let joining = NodeId(self.choices.pick(self.world.nodes.len()) as u32);
         if self.replica(id).role() != Role::Leader {

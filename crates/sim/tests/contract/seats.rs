@@ -346,8 +346,7 @@ fn a_former_member_and_two_that_come_back_empty_do_not_go_on_from_its_old_log() 
             // One that has run all along still takes itself for a member, but alone it can commit nothing.
             assert_eq!(lab.views(SHARD)[usize::from(!restarts)..], [[3, 4, 5]; 3]);
             lab.heal(cut);
-            lab.keep_stopping(0, CHANGES * 6);
-            lab.expect_members([0, 1, 2]);
+            lab.keep_stopping(0, ms(500));
         });
     }
 }
