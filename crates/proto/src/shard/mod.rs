@@ -2,6 +2,8 @@
 
 mod feed;
 mod follow;
+mod founding;
+mod orders;
 mod replay;
 mod reseating;
 mod snapshots;

@@ -6,9 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::Shard;
-use crate::{
-    Instant, NodeId, Order, Peer, Seating, Span, Wishes, host::Host, operations::Operation, state::Op,
-};
+use crate::{Instant, NodeId, Peer, Span, Wishes, host::Host, operations::Operation, state::Op};
 
 const REVIEW_EVERY: Span = Span::millis(100);
 /// A node that has not answered an invitation for this long must start again.
@@ -32,7 +30,7 @@ pub(super) struct Steward {
     committed: u64,
     willing: Vec<Willing>,
     /// The nodes that have yet to say whether a shard with two empty replicas has moved.
-    silent: Vec<NodeId>,
+    pub silent: Vec<NodeId>,
     /// When the invitations began.
     inviting_since: Option<Instant>,
 }
@@ -66,7 +64,14 @@ impl Steward {
         }
     }
 
-    fn has_answered_for(&self, node: NodeId, span: Span) -> bool {
+    pub(super) fn note_willing(&mut self, now: Instant, node: NodeId) {
+        match self.willing.iter_mut().find(|willing| willing.node == node) {
+            Some(willing) => willing.last = now,
+            None => self.willing.push(Willing { node, since: now, last: now }),
+        }
+    }
+
+    pub(super) fn has_answered_for(&self, node: NodeId, span: Span) -> bool {
         self.willing.iter().any(|willing| willing.node == node && willing.last - willing.since >= span)
     }
 }
@@ -81,38 +86,6 @@ impl Shard {
         };
         let fit = |node: &NodeId| members.contains(node) && !drained.contains(node);
         places.into_iter().chain(members).find(fit).unwrap_or(members[0])
-    }
-
-    pub(super) fn handle_operation(&mut self, host: &mut Host, from: Peer, operation: Operation) {
-        match (from, operation) {
-            (Peer::Node(node), Operation::Willing) => {
-                let now = host.net.now();
-                match self.steward.willing.iter_mut().find(|willing| willing.node == node) {
-                    Some(willing) => willing.last = now,
-                    None => self.steward.willing.push(Willing { node, since: now, last: now }),
-                }
-                self.consider_founding(host);
-            }
-            (Peer::Client(client), Operation::Order(order)) => {
-                let operator = host.permits.get(&client).is_some_and(|permit| permit.grant.operator);
-                if operator {
-                    self.obey(host, order);
-                }
-                let seating = Seating {
-                    shard: self.id,
-                    members: self.replica.members(),
-                    home: self.home(),
-                    role: self.replica.role(),
-                    wishes: self.wishes(),
-                    in_step: self.in_step(host),
-                    waiting_for: self.waiting_for(),
-                    forbidden: !operator,
-                };
-                host.net.send_route(from, self.id);
-                host.send_operation(from, self.id, Operation::Seating(seating));
-            }
-            _ => {}
-        }
     }
 
     pub(super) fn tend_seats(&mut self, host: &mut Host) {
@@ -137,68 +110,17 @@ impl Shard {
             self.tell_zone(host);
             self.review_seats(host, inviting_since);
         }
-        if self.replica.waits_to_found() {
-            for node in host.net.cluster.nodes_near(self.id) {
-                host.send_operation(Peer::Node(node), self.id, Operation::Invite);
-            }
-            self.consider_founding(host);
-        } else if !self.replica.would_found() {
-            // What the zone said holds for one start only.
-            self.replica.allow_founding(false);
-            self.steward.silent.clear();
-        }
+        self.tend_founding(host);
         self.steward.committed =
             self.steward.committed.min(self.replica.log().last().index).max(self.replica.committed());
     }
 
-    /// Two empty disks may mean that the shard has left these nodes, and that they were then wiped. So the
-    /// zone is asked first: each answer to an invitation brings the latest seats that its sender knows.
-    /// Two other nodes would have the shard on a good disk, so one may stay silent.
-    fn consider_founding(&mut self, host: &Host) {
-        if !self.replica.waits_to_found() {
-            return;
-        }
-        let outsiders = host
-            .net
-            .cluster
-            .nodes_near(self.id)
-            .into_iter()
-            .filter(|&node| self.replica.rank(node).is_none());
-        let silent = outsiders.filter(|&node| !self.steward.has_answered_for(node, Span::ZERO));
-        self.steward.silent = silent.collect();
-        self.replica.allow_founding(self.steward.silent.len() <= 1);
-    }
-
-    /// The nodes that keep a recovering replica from starting.
-    pub(super) fn waiting_for(&self) -> Vec<NodeId> {
-        if self.replica.waits_to_found() { self.steward.silent.clone() } else { self.replica.unheard() }
-    }
-
-    fn wishes(&self) -> Wishes {
+    pub(super) fn wishes(&self) -> Wishes {
         let first = || Wishes { places: self.steward.places, drained: Vec::new() };
         self.state.wishes.get(&()).cloned().unwrap_or_else(first)
     }
 
-    fn obey(&mut self, host: &mut Host, order: Order) {
-        let known = |node: NodeId| (node.0 as usize) < host.net.cluster.nodes.len();
-        match order {
-            Order::Drain(node) | Order::MoveTo(node) if !known(node) => {}
-            Order::Replace { new, .. } | Order::GoOnWithout { new, .. } if !known(new) => {}
-            Order::GoOnWithout { missing, .. } if self.steward.silent.contains(&missing) => {
-                self.replica.allow_founding(true)
-            }
-            Order::GoOnWithout { missing, new } => _ = self.replica.go_on_without(missing, new),
-            _ => {
-                let mut wishes = self.wishes();
-                wishes.obey(order);
-                if wishes != self.wishes() {
-                    self.record(host, Op::Wishes(wishes));
-                }
-            }
-        }
-    }
-
-    fn record(&mut self, host: &mut Host, op: Op) {
+    pub(super) fn record(&mut self, host: &mut Host, op: Op) {
         if let Some(mut leading) = self.leading(host) {
             leading.record_now(op);
             self.note_logged_seats();
@@ -207,7 +129,7 @@ impl Shard {
     }
 
     /// The members that this leader knows to be healthy and up to date.
-    fn in_step(&self, host: &Host) -> Vec<NodeId> {
+    pub(super) fn in_step(&self, host: &Host) -> Vec<NodeId> {
         let in_step = |&(rank, node): &(usize, NodeId)| {
             let synced = self.replica.progress(node).and_then(|progress| progress.synced);
             node == host.id && self.leader.is_some()

@@ -180,13 +180,15 @@ impl GoOnWithout {
                     );
                 };
                 say!("{} waits for its replica on {name}", operator.describe(shard));
-                (any_stored, _) = (true, spares.insert(shard, spare));
+                spares.insert(shard, spare);
+                any_stored = true;
             } else if !seated && waiting_for.contains(&missing) {
                 say!(
                     "{} has empty replicas, and waits for {name} to say that it has not moved",
                     operator.describe(shard)
                 );
-                (any_empty, _) = (true, spares.insert(shard, missing));
+                spares.insert(shard, missing);
+                any_empty = true;
             }
         }
         ensure!(!spares.is_empty(), "no shard waits for {name} alone");
