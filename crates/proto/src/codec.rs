@@ -5,19 +5,48 @@ use serde::Serialize;
 
 use crate::Blob;
 
-/// postcard's own flavour for this copies slices byte by byte.
-struct Appender<'a>(&'a mut Vec<u8>);
+pub(crate) trait Buffer {
+    fn push_byte(&mut self, byte: u8);
+    fn push_bytes(&mut self, bytes: &[u8]);
+}
 
-impl Flavor for Appender<'_> {
+macro_rules! buffer {
+    ($name:ty) => {
+        impl Buffer for $name {
+            #[inline]
+            fn push_byte(&mut self, byte: u8) {
+                self.push(byte);
+            }
+
+            #[inline]
+            fn push_bytes(&mut self, bytes: &[u8]) {
+                self.extend_from_slice(bytes);
+            }
+        }
+    };
+}
+buffer!(Vec<u8>);
+buffer!(smallvec::SmallVec<[u8; 64]>);
+
+/// postcard's own flavour for this copies slices byte by byte.
+struct Appender<'a, B>(&'a mut B);
+
+impl<B: Buffer> Flavor for Appender<'_, B> {
     type Output = ();
 
+    #[inline]
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
+        self.0.push_byte(byte);
         Ok(())
     }
 
+    #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.0.extend_from_slice(bytes);
+        match *bytes {
+            // Most numbers are this short, and not worth a call to copy them.
+            [byte] => self.0.push_byte(byte),
+            _ => self.0.push_bytes(bytes),
+        }
         Ok(())
     }
 
@@ -26,7 +55,12 @@ impl Flavor for Appender<'_> {
     }
 }
 
-pub(crate) fn append(value: &impl Serialize, out: &mut Vec<u8>) {
+/// Adds a value's postcard to `out`.
+pub fn append_postcard(value: &impl Serialize, out: &mut Vec<u8>) -> postcard::Result<()> {
+    postcard::serialize_with_flavor(value, Appender(out))
+}
+
+pub(crate) fn append(value: &impl Serialize, out: &mut impl Buffer) {
     postcard::serialize_with_flavor(value, Appender(out)).expect("the protocol's own types always encode");
 }
 

@@ -26,6 +26,10 @@ use crate::{
 
 /// A reason quotes no more of a handler's error than this.
 const ERROR_CHARS_MAX: usize = 120;
+/// Most states fit, and then the buffer that they are saved to need not grow.
+const SCRATCH_BYTES: usize = 2 << 10;
+/// A state that a snapshot shares is copied before it is patched, which for a larger one would hold up a stop.
+const PATCHED_BYTES_MAX: usize = 16 << 10;
 
 /// A batch of turns, or the coding of a snapshot.
 pub struct Job {
@@ -82,7 +86,9 @@ pub(crate) struct Batch {
 pub(crate) struct Seat {
     pub actor: ActorId,
     pub actor_type: ActorType,
+    /// As it was before the batch, and its version.
     pub saved: Blob,
+    pub version: u64,
     pub latch: Blob,
     pub latch_version: u64,
     pub tickets: u64,
@@ -91,6 +97,8 @@ pub(crate) struct Seat {
     pub timers: Vec<u64>,
     /// Set once its turns are saved. Without it, none of them counts.
     pub delta: Option<Delta>,
+    /// The new state, unless the old one is to be patched.
+    pub whole: Option<Blob>,
     /// A turn went wrong, which may have left the state half changed.
     pub spoiled: bool,
     pub ran: bool,
@@ -214,7 +222,7 @@ impl Batch {
                 break;
             }
         }
-        let mut scratch = [Vec::new(), Vec::new()];
+        let mut scratch = Vec::with_capacity(SCRATCH_BYTES);
         for seat in 0..self.seats.len() {
             let ran = |turn: &&mut PlannedTurn| turn.seat == seat && matches!(turn.end, TurnEnd::Ran { .. });
             if let Err(error) = self.seats[seat].save(self.part, &mut scratch)
@@ -289,7 +297,7 @@ impl Seat {
         }
     }
 
-    fn save(&mut self, part: Part, [bytes, edits]: &mut [Vec<u8>; 2]) -> Result<(), Box<str>> {
+    fn save(&mut self, part: Part, bytes: &mut Vec<u8>) -> Result<(), Box<str>> {
         let Some(live) = self.live.as_ref().filter(|_| self.ran && !self.spoiled) else { return Ok(()) };
         bytes.clear();
         guarded(|| live.save(bytes))?;
@@ -297,8 +305,9 @@ impl Seat {
         if bytes.len() > limit {
             return Err(format!("its state grew to {} bytes, past the limit of {limit}", bytes.len()).into());
         }
-        if self.delta.insert(Delta::between(&self.saved, bytes, edits)).bytes() > 0 {
-            self.saved = bytes[..].into();
+        let delta = self.delta.insert(Delta::between(&self.saved, bytes));
+        if !delta.is_patch() || delta.bytes() > 0 && bytes.len() > PATCHED_BYTES_MAX {
+            self.whole = Some(bytes[..].into());
         }
         Ok(())
     }

@@ -38,6 +38,8 @@ mod writes;
 pub use blob::Blob;
 pub use client::{Client, ClientEvent, Command};
 pub use cluster::*;
+#[doc(hidden)]
+pub use codec::append_postcard;
 pub use ids::*;
 pub use io::*;
 pub use job::{Job, JobResult};

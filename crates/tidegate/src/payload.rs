@@ -10,7 +10,9 @@ use std::cell::Cell;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::value::RawValue;
-use tidegate_proto::{self as proto, Address, Blob, Kind, Letter, Priority, Span, name_hash};
+use tidegate_proto::{
+    self as proto, Address, Blob, Kind, Letter, Priority, Span, append_postcard, name_hash,
+};
 
 use crate::{Json, Message, Terms};
 
@@ -101,8 +103,8 @@ pub(crate) fn encode<M: Message>(
     let mut bytes = SCRATCH.take();
     bytes.clear();
     match thread {
-        None => append(&(PLAIN, message), &mut bytes),
-        Some(thread) => append(&(THREADED, thread, message), &mut bytes),
+        None => append_postcard(&(PLAIN, message), &mut bytes),
+        Some(thread) => append_postcard(&(THREADED, thread, message), &mut bytes),
     }
     .map_err(|why| failed(&why))?;
     let payload = Blob::from(&bytes[..]);
@@ -169,11 +171,6 @@ fn read_json<M: Message>(payload: &[u8]) -> Result<(M, Option<Thread>), String> 
         serde_json::from_str("null").ok().filter(|_| empty).ok_or(why)
     });
     Ok((decoded.map_err(|why| why.to_string())?, thread))
-}
-
-pub(crate) fn append(value: &impl Serialize, out: &mut Vec<u8>) -> postcard::Result<()> {
-    *out = postcard::to_extend(value, std::mem::take(out))?;
-    Ok(())
 }
 
 /// Postcard does not describe itself, so bytes left over are the sign of a wrong type.

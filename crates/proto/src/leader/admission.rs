@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use smallvec::smallvec;
+
 use super::{
     Leading,
     agenda::Queue,
@@ -41,6 +43,8 @@ const PACED_WEIGHT: usize = 3;
 const PASSES_MAX: usize = 1024;
 /// Turning away this many messages that never came costs about as much as one arrival.
 const EXPIRED_PER_ARRIVAL: usize = 64;
+/// Most frames raise their stream's floor by a message or two, which is not worth a change in the log.
+const FLOOR_STEP: u64 = 8;
 /// The most messages that one frame may ask about.
 const ASKED_MAX: u64 = 4096;
 /// The share of the log's allowance that each priority may fill, in percent.
@@ -120,8 +124,11 @@ impl Leading<'_> {
             return;
         }
         let floor = self.leader.intake.flow(stream).map_or(0, |flow| flow.floor);
-        let can_rise =
-            |inbox: &Window<Slot>| inbox.base < floor && inbox.items.front().is_none_or(Slot::is_done);
+        // A client's outcomes count against its quota.
+        let step = if let Party::Shard(_) = stream.party { FLOOR_STEP } else { 1 };
+        let can_rise = |inbox: &Window<Slot>| {
+            (inbox.base + step).min(inbox.end() + 1) <= floor && inbox.items.front().is_none_or(Slot::is_done)
+        };
         if self.state.inbox.get(&stream).map_or(floor > 0, can_rise) {
             self.within_quota(stream, |this, room| {
                 // A floor frees outcomes, but it also makes a stream that is new.
@@ -205,7 +212,7 @@ impl Leading<'_> {
         let small = Op::OVERHEAD + message.bytes() <= UNIT_BYTES_MAX;
         let inbound = Arc::new(Inbound { message, priority, waitlisted });
         if small {
-            self.log(Op::Admit { stream: id.stream, messages: vec![Some(inbound)] });
+            self.log(Op::Admit { stream: id.stream, messages: smallvec![Some(inbound)] });
         } else {
             self.leader.staging.add_arrival(id, inbound);
         }

@@ -23,7 +23,6 @@ use crate::{
 
 /// Messages are numbered by arrival; the leader numbers other work from here.
 const INTERNAL: u64 = 1 << 63;
-const SPARE_MAX: usize = 2048;
 const DEADLINES_SLICE: usize = 1024;
 
 #[derive(Clone, Debug)]
@@ -140,9 +139,6 @@ impl Item {
 pub(super) struct Agenda {
     /// Boxed, so that the table stays in the cache and grows without a stall.
     items: FxHashMap<u64, Box<Item>>,
-    /// Boxes that were used lately, and are still in the cache.
-    #[expect(clippy::vec_box, reason = "the allocations are what is kept")]
-    spare: Vec<Box<Item>>,
     /// Each queue's last item, and its length.
     tails: FxHashMap<Queue, (u64, usize)>,
     /// By [`Part`]. An entry is stale unless its item is ready and due then.
@@ -229,7 +225,9 @@ impl Agenda {
     }
 
     /// Adds an item at the end of its queue. With `ready`, it is woken unless it has to wait there.
-    pub(super) fn insert(&mut self, now: Fast, number: u64, mut item: Item, ready: bool) {
+    #[inline]
+    pub(super) fn insert(&mut self, now: Fast, number: u64, item: Item, ready: bool) {
+        let mut item = Box::new(item);
         item.previous = item.queue().and_then(|queue| {
             let (last, length) = self.tails.entry(queue).or_default();
             *length += 1;
@@ -254,14 +252,7 @@ impl Agenda {
             self.ready[item.part as usize].push(Reverse((item.due, number)));
         }
         let (previous, due) = (item.previous, item.due);
-        let boxed = match self.spare.pop() {
-            Some(mut spare) => {
-                *spare = item;
-                spare
-            }
-            None => Box::new(item),
-        };
-        self.items.insert(number, boxed);
+        self.items.insert(number, item);
         self.lend(now, previous, due);
     }
 
@@ -284,13 +275,8 @@ impl Agenda {
         }
     }
 
-    pub(super) fn remove(&mut self, number: u64) -> Option<Item> {
-        let mut boxed = self.items.remove(&number)?;
-        let mut item =
-            std::mem::replace(&mut *boxed, Item::new(0, Part::Body, Work::Start, Span::ZERO, Fast::NEVER));
-        if self.spare.len() < SPARE_MAX {
-            self.spare.push(boxed);
-        }
+    pub(super) fn remove(&mut self, number: u64) -> Option<Box<Item>> {
+        let mut item = self.items.remove(&number)?;
         book(&mut self.demand, &mut item, None);
         if let Some(promises) = &mut self.promises
             && let Some(promise) = item.promise(number)
@@ -309,7 +295,7 @@ impl Agenda {
             self.advance_line(line);
         }
         if let Some(next) = item.next {
-            self.items.entry(next).and_modify(|next| next.previous = item.previous);
+            self.items.get_mut(&next).into_iter().for_each(|next| next.previous = item.previous);
             self.wake(next);
         }
         if let Some(Entry::Occupied(mut tail)) = item.queue().map(|queue| self.tails.entry(queue)) {
@@ -355,6 +341,11 @@ impl Agenda {
 
     pub(super) fn tidy_lines(&mut self) {
         self.lines.retain(|number| self.items.contains_key(&number));
+    }
+
+    /// About how many items could start.
+    pub(super) fn ready(&self, part: Part) -> usize {
+        self.ready[part as usize].len()
     }
 
     /// When the most urgent ready item may be due.

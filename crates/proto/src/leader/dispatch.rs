@@ -52,6 +52,18 @@ struct Draft {
     passed: Vec<u32>,
 }
 
+impl Draft {
+    fn with_room(turns: usize) -> Self {
+        Self {
+            seats: Vec::with_capacity(turns),
+            exclusive: Vec::with_capacity(turns),
+            rule_bytes: Vec::with_capacity(turns),
+            turns: Vec::with_capacity(turns),
+            ..Self::default()
+        }
+    }
+}
+
 /// A turn that may start.
 struct Cleared {
     cause: Cause,
@@ -89,7 +101,8 @@ impl Leading<'_> {
 
     /// False if there was nothing to start.
     fn start_batch(&mut self, part: Part) -> bool {
-        let (mut draft, job) = (Draft::default(), self.leader.jobs_started + 1);
+        let room = self.leader.agenda.ready(part).min(BATCH_TURNS_MAX);
+        let (mut draft, job) = (Draft::with_room(room), self.leader.jobs_started + 1);
         let mut considered = 0;
         while !draft.full && !self.is_long_enough(&draft) {
             let Some(number) = self.leader.agenda.take(part) else { break };
@@ -144,7 +157,7 @@ impl Leading<'_> {
             nursery: self.nursery(),
             seats: draft.seats,
             turns: draft.turns,
-            effects: Vec::new(),
+            effects: Vec::with_capacity(room),
         };
         self.host.outputs.push_back(Output::Job(Job {
             shard: self.leader.shard,
@@ -231,19 +244,21 @@ impl Leading<'_> {
 
     fn seat(&mut self, slot: u32, part: Part, job: u64, at: usize) -> Seat {
         let (stored, actor) = (&self.state.actors[&slot], self.leader.actors.entry(slot).or_default());
-        let saved = stored.saved[part as usize].clone();
+        let (saved, version) = (stored.saved[part as usize].clone(), stored.version(part));
         (actor.job[part as usize], actor.seat) = (Some(job), at);
         actor.stopped_at = (part == Part::Latch).then(|| actor.stopped_at.unwrap_or(self.host.net.now()));
         Seat {
             actor: ActorId { shard: self.leader.shard, slot },
             actor_type: stored.actor_type,
-            live: actor.live[part as usize].take().filter(|(of, _)| of.is(&saved)).map(|(_, live)| live),
+            live: actor.live[part as usize].take().filter(|(of, _)| *of == version).map(|(_, live)| live),
             saved,
+            version,
             latch: stored.saved[Part::Latch as usize].clone(),
             latch_version: stored.latch_version,
             tickets: stored.tickets[part as usize],
             timers: Vec::new(),
             delta: None,
+            whole: None,
             spoiled: false,
             ran: false,
             closed: false,

@@ -75,7 +75,7 @@ impl Staging {
         let goes_after =
             |other: &Staged<(_, Arc<_>)>| other.logged == 0 && urgency(&other.holds.1) > urgency(&inbound);
         let at = self.arrivals.iter().position(goes_after).unwrap_or(self.arrivals.len());
-        let op = Op::Admit { stream: id.stream, messages: vec![Some(inbound.clone())] };
+        let op = Op::Admit { stream: id.stream, messages: smallvec::smallvec![Some(inbound.clone())] };
         self.arrivals.insert(at, Staged::new(vec![op], (id, inbound)));
     }
 

@@ -200,11 +200,13 @@ impl Leading<'_> {
             part,
             delta: seat.delta.take()?,
             tickets: seat.tickets,
-            whole: Some(seat.saved.clone()),
+            whole: seat.whole.take(),
         };
-        // An unchanged state keeps its bytes, so a turn that may yet be undone must not leave its object.
+        // Bytes that are shared cannot be patched in place.
+        (seat.saved, seat.latch) = Default::default();
+        // A turn that may yet be undone must not leave its object.
         self.occupancy(slot).live[part as usize] =
-            seat.live.take().filter(|_| round.is_none()).map(|live| (seat.saved.clone(), live));
+            seat.live.take().filter(|_| round.is_none()).map(|live| (seat.version + 1, live));
         (unit.slot, unit.round, unit.rule_bytes) = (slot, round, 0);
         unit.items.clear();
         unit.delivered.clear();

@@ -10,7 +10,7 @@ use std::{
 
 use super::{Leader, Leading, agenda::Stage, lines::Awaited};
 use crate::{
-    Blob, Instant, Live, Part, Pool, Span,
+    Instant, Live, Part, Pool, Span,
     job::{Batch, PlannedTurn},
 };
 
@@ -66,8 +66,8 @@ pub(super) struct Occupancy {
     pub job: [Option<u64>; 2],
     /// Its seat in the batch that is being filled, if that has it.
     pub seat: usize,
-    /// Its deserialized state, and the saved state that this stands for.
-    pub live: [Option<(Blob, Box<dyn Live>)>; 2],
+    /// Its deserialized state, and the version that this stands for.
+    pub live: [Option<(u64, Box<dyn Live>)>; 2],
     /// Items to wake when anything about it changes.
     pub parked: Vec<u64>,
     /// Items to wake when it joins or leaves a set, or when the cell with that fingerprint changes.

@@ -24,27 +24,47 @@ pub(super) trait Journaled {
 
 /// Changes with the index of their entry.
 #[derive(Clone, Debug)]
-struct Journal<U> {
+pub(super) struct Journal<U> {
     changes: VecDeque<(u64, U)>,
     /// An entry that is committed before it is applied needs no way back.
     committed: u64,
 }
 
 impl<U> Journal<U> {
-    fn note(&mut self, index: u64, change: impl FnOnce() -> U) {
-        if index > self.committed {
+    pub(super) fn needs(&self, index: u64) -> bool {
+        index > self.committed
+    }
+
+    pub(super) fn note(&mut self, index: u64, change: impl FnOnce() -> U) {
+        if self.needs(index) {
             self.changes.push_back((index, change()));
         }
     }
 
-    fn pop_after(&mut self, index: u64) -> Option<U> {
+    pub(super) fn pop_after(&mut self, index: u64) -> Option<U> {
         self.committed = self.committed.min(index);
         self.changes.pop_back_if(|(at, _)| *at > index).map(|(_, change)| change)
     }
 
-    fn commit(&mut self, index: u64) {
+    pub(super) fn commit(&mut self, index: u64, mut forget: impl FnMut(U)) {
         self.committed = index;
-        while self.changes.pop_front_if(|(at, _)| *at <= index).is_some() {}
+        while let Some((_, change)) = self.changes.pop_front_if(|(at, _)| *at <= index) {
+            forget(change);
+        }
+    }
+}
+
+/// Gives the row that was there.
+pub(super) fn put<K: Hash + Eq, V>(rows: &mut FxHashMap<K, V>, key: K, value: Option<V>) -> Option<V> {
+    match value {
+        Some(value) => rows.insert(key, value),
+        None => rows.remove(&key),
+    }
+}
+
+pub(super) fn shrink<K: Hash + Eq, V>(rows: &mut FxHashMap<K, V>) {
+    if rows.capacity() > 8 * rows.len() + 4096 {
+        rows.shrink_to(2 * rows.len());
     }
 }
 
@@ -77,36 +97,21 @@ impl<K, V> std::ops::Deref for Table<K, V> {
 
 impl<K: Hash + Eq + Clone, V: Clone> Table<K, V> {
     pub(super) fn set(&mut self, index: u64, key: K, value: Option<V>) {
-        let old = self.put(key.clone(), value);
+        let old = put(&mut self.rows, key.clone(), value);
         self.journal.note(index, || (key, old));
-    }
-
-    pub(super) fn edit(&mut self, index: u64, key: K) -> Option<&mut V> {
-        let value = self.rows.get_mut(&key)?;
-        self.journal.note(index, || (key, Some(value.clone())));
-        Some(value)
-    }
-
-    fn put(&mut self, key: K, value: Option<V>) -> Option<V> {
-        match value {
-            Some(value) => self.rows.insert(key, value),
-            None => self.rows.remove(&key),
-        }
     }
 }
 
 impl<K: Hash + Eq + Clone, V: Clone> Journaled for Table<K, V> {
     fn undo(&mut self, index: u64) {
         while let Some((key, old)) = self.journal.pop_after(index) {
-            self.put(key, old);
+            put(&mut self.rows, key, old);
         }
     }
 
     fn commit(&mut self, index: u64) {
-        self.journal.commit(index);
-        if self.rows.capacity() > 8 * self.rows.len() + 4096 {
-            self.rows.shrink_to(2 * self.rows.len());
-        }
+        self.journal.commit(index, drop);
+        shrink(&mut self.rows);
     }
 }
 
@@ -144,7 +149,7 @@ impl Journaled for CellTable {
     }
 
     fn commit(&mut self, index: u64) {
-        self.journal.commit(index);
+        self.journal.commit(index, drop);
     }
 }
 
@@ -201,11 +206,12 @@ impl<T> Window<T> {
     }
 }
 
-#[derive(Clone, Debug)]
-enum Change<T> {
-    Pushed,
-    Replaced(u64, T),
-    Popped(T),
+/// Neighbouring items share one.
+#[derive(Clone, Copy, Debug)]
+enum Change {
+    Pushed { count: usize },
+    Replaced { first: u64, count: usize },
+    Popped { count: usize },
     Rebased(u64),
 }
 
@@ -214,12 +220,15 @@ enum Change<T> {
 pub(crate) struct Windows<K, T> {
     windows: FxHashMap<K, Window<T>>,
     #[serde(skip)]
-    journal: Journal<(K, Change<T>)>,
+    journal: Journal<(K, Change)>,
+    /// The items that the journal's changes have replaced or popped, in that order.
+    #[serde(skip)]
+    displaced: VecDeque<T>,
 }
 
 impl<K, T> Default for Windows<K, T> {
     fn default() -> Self {
-        Self { windows: FxHashMap::default(), journal: Journal::default() }
+        Self { windows: FxHashMap::default(), journal: Journal::default(), displaced: VecDeque::new() }
     }
 }
 
@@ -240,7 +249,8 @@ impl<K: Hash + Eq + Copy, T: Clone> Windows<K, T> {
     }
 
     pub(super) fn edit(&mut self, index: u64, key: K) -> Editor<'_, K, T> {
-        Editor { window: self.windows.entry(key).or_default(), journal: &mut self.journal, index, key }
+        let Self { windows, journal, displaced } = self;
+        Editor { window: windows.entry(key).or_default(), journal, displaced, index, key }
     }
 
     /// An absent window is the same as an empty one that starts at zero.
@@ -256,12 +266,17 @@ impl<K: Hash + Eq + Copy, T: Clone> Journaled for Windows<K, T> {
     fn undo(&mut self, index: u64) {
         while let Some((key, change)) = self.journal.pop_after(index) {
             let window = self.windows.entry(key).or_default();
+            let mut old = || self.displaced.pop_back().expect("it was displaced");
             match change {
-                Change::Pushed => drop(window.items.pop_back()),
-                Change::Replaced(seq, old) => *window.get_mut(seq).expect("it was replaced") = old,
-                Change::Popped(old) => {
-                    window.items.push_front(old);
-                    window.base -= 1;
+                Change::Pushed { count } => (0..count).for_each(|_| drop(window.items.pop_back())),
+                Change::Replaced { first, count } => {
+                    for seq in (first..first + count as u64).rev() {
+                        *window.get_mut(seq).expect("it was replaced") = old();
+                    }
+                }
+                Change::Popped { count } => {
+                    (0..count).for_each(|_| window.items.push_front(old()));
+                    window.base -= count as u64;
                 }
                 Change::Rebased(base) => window.base = base,
             }
@@ -269,13 +284,20 @@ impl<K: Hash + Eq + Copy, T: Clone> Journaled for Windows<K, T> {
     }
 
     fn commit(&mut self, index: u64) {
-        self.journal.commit(index);
+        let mut gone = 0;
+        self.journal.commit(index, |(_, change)| {
+            if let Change::Replaced { count, .. } | Change::Popped { count } = change {
+                gone += count;
+            }
+        });
+        self.displaced.drain(..gone);
     }
 }
 
 pub(super) struct Editor<'a, K, T> {
     window: &'a mut Window<T>,
-    journal: &'a mut Journal<(K, Change<T>)>,
+    journal: &'a mut Journal<(K, Change)>,
+    displaced: &'a mut VecDeque<T>,
     index: u64,
     key: K,
 }
@@ -287,24 +309,34 @@ impl<K, T> std::ops::Deref for Editor<'_, K, T> {
     }
 }
 
-impl<K: Copy, T: Clone> Editor<'_, K, T> {
+impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
     /// Gives the new item's number.
     pub(super) fn push(&mut self, item: T) -> u64 {
         self.window.items.push_back(item);
-        self.note(Change::Pushed);
+        self.note(Change::Pushed { count: 1 });
         self.window.end() - 1
     }
 
-    pub(super) fn replace(&mut self, seq: u64, item: T) {
-        if let Some(old) = self.window.get_mut(seq).map(|slot| std::mem::replace(slot, item)) {
-            self.note(Change::Replaced(seq, old));
+    /// Replaces the items in this range, but for those that `new` leaves alone.
+    pub(super) fn replace(&mut self, range: Range<u64>, mut new: impl FnMut(u64, &T) -> Option<T>) {
+        for seq in self.window.clamp(range) {
+            let item = self.window.get_mut(seq).expect("it is in the window");
+            if let Some(new) = new(seq, item) {
+                let old = std::mem::replace(item, new);
+                self.displace(old);
+                self.note(Change::Replaced { first: seq, count: 1 });
+            }
         }
     }
 
     pub(super) fn pop_while(&mut self, done: impl Fn(u64, &T) -> bool) {
+        let base = self.window.base;
         while let Some(old) = self.window.items.pop_front_if(|item| done(self.window.base, item)) {
             self.window.base += 1;
-            self.note(Change::Popped(old));
+            self.displace(old);
+        }
+        if self.window.base > base {
+            self.note(Change::Popped { count: (self.window.base - base) as usize });
         }
     }
 
@@ -315,7 +347,28 @@ impl<K: Copy, T: Clone> Editor<'_, K, T> {
         self.note(Change::Rebased(old));
     }
 
-    fn note(&mut self, change: Change<T>) {
-        self.journal.note(self.index, || (self.key, change));
+    #[inline]
+    fn displace(&mut self, old: T) {
+        if self.journal.needs(self.index) {
+            self.displaced.push_back(old);
+        }
+    }
+
+    #[inline]
+    fn note(&mut self, change: Change) {
+        if !self.journal.needs(self.index) {
+            return;
+        }
+        let last =
+            self.journal.changes.back_mut().filter(|(at, (key, _))| (*at, *key) == (self.index, self.key));
+        match (last.map(|(_, (_, last))| last), change) {
+            (Some(Change::Pushed { count }), Change::Pushed { count: more }) => *count += more,
+            (Some(Change::Replaced { first, count }), Change::Replaced { first: next, count: more })
+                if *first + *count as u64 == next =>
+            {
+                *count += more
+            }
+            _ => self.journal.note(self.index, || (self.key, change)),
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! A shard's replicated state, which is the same function of the log on every replica.
 
+mod actors;
 mod chunks;
 mod delta;
 mod event;
@@ -16,6 +17,7 @@ use std::{borrow::Cow, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
+    actors::Actor,
     delta::Delta,
     event::{Event, Events},
     journal::Window,
@@ -26,11 +28,11 @@ pub(crate) use self::{
     sets::{Enrolment, Place, SetChange, Standing},
 };
 use self::{
+    actors::Actors,
     journal::{CellTable, Journaled, Table, Windows, counted},
-    sends::LatchSends,
 };
 use crate::{
-    ActorId, ActorType, Blob, ClientId, EndpointId, Moment, Part, SetId, ShardSpec,
+    ActorId, ActorType, Blob, ClientId, EndpointId, Moment, SetId, ShardSpec,
     group::{GroupId, Membership},
     operations::Wishes,
     replication::Seats,
@@ -40,25 +42,6 @@ use crate::{
     },
     stream::{Inbound, MessageId, REJECTED_MAX, SEQ_MAX, Slot, Status, StreamKey},
 };
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Actor {
-    pub actor_type: ActorType,
-    pub started: bool,
-    /// By [`Part`].
-    pub saved: [Blob; 2],
-    pub tickets: [u64; 2],
-    /// Counts batches of safety turns.
-    #[serde(deserialize_with = "counted")]
-    pub latch_version: u64,
-    latch_sends: Option<Arc<LatchSends>>,
-}
-
-impl Actor {
-    fn new(actor_type: ActorType) -> Self {
-        Self { actor_type, tickets: [0, 1], ..Self::default() }
-    }
-}
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -80,7 +63,7 @@ impl From<postcard::Error> for Unreadable {
 pub(crate) struct State {
     /// The time of the last entry.
     time: Table<(), Moment>,
-    pub actors: Table<u32, Actor>,
+    pub actors: Actors,
     pub inbox: Windows<StreamKey, Slot>,
     pub outbox: Windows<StreamKey, Option<Unsettled>>,
     pub notices: Windows<u32, Option<Notice>>,
@@ -197,9 +180,15 @@ impl State {
 
     /// Gives about how many messages that touched.
     pub(crate) fn apply_entry(&mut self, index: u64, bytes: &[u8]) -> Result<usize, Unreadable> {
-        let record: Record = postcard::from_bytes(bytes)?;
-        self.set_time(index, record.now);
-        record.ops.iter().map(|op| self.apply(index, op, &mut Events(None)).map(|()| op.messages())).sum()
+        // One change at a time, so that each reuses the memory of the last.
+        let mut reader = postcard::Deserializer::from_bytes(bytes);
+        let Record { now, ops: count, .. } = Record::<usize>::deserialize(&mut reader)?;
+        self.set_time(index, now);
+        let apply = |_| {
+            let op = Op::deserialize(&mut reader)?;
+            self.apply(index, &op, &mut Events(None)).map(|()| op.messages())
+        };
+        (0..count).map(apply).sum()
     }
 
     pub(crate) fn apply(&mut self, index: u64, op: &Op, events: &mut Events<'_>) -> Result<(), Unreadable> {
@@ -217,38 +206,42 @@ impl State {
                     inbox.rebase(floor);
                 }
             }
-            Op::Admit { stream, ref messages } => self.admit(index, stream, messages, events),
+            Op::Admit { stream, ref messages } => {
+                let mut inbox = self.inbox.edit(index, stream);
+                for inbound in messages {
+                    let Some(inbound) = inbound else {
+                        inbox.push(Slot::Done { status: Status::Accepted, index });
+                        continue;
+                    };
+                    self.counter += 1;
+                    let arrival = self.counter;
+                    let seq = inbox.push(Slot::Pending { inbound: inbound.clone(), arrival, index });
+                    let id = MessageId { stream, seq };
+                    events.emit(|| Event::Admitted { id, inbound: inbound.clone(), arrival });
+                }
+            }
             Op::Reject { stream, count, ref status } => {
                 let mut inbox = self.inbox.edit(index, stream);
                 (0..count).for_each(|_| _ = inbox.push(Slot::Done { status: status.clone(), index }));
             }
             Op::Decide { first, count, ref status } => {
-                let mut inbox = self.inbox.edit(index, first.stream);
-                for seq in inbox.clamp(first.seq..first.seq.saturating_add(count.into())) {
-                    if let Some(&Slot::Pending { arrival, .. }) = inbox.get(seq) {
-                        events.emit(|| Event::Decided {
-                            id: MessageId { seq, ..first },
-                            arrival,
-                            status: status.clone(),
-                        });
+                let range = first.seq..first.seq.saturating_add(count.into());
+                self.inbox.edit(index, first.stream).replace(range, |seq, slot| {
+                    if let Slot::Pending { arrival, .. } = *slot {
+                        let id = MessageId { seq, ..first };
+                        events.emit(|| Event::Decided { id, arrival, status: status.clone() });
                     }
-                    inbox.replace(seq, Slot::Done { status: status.clone(), index });
-                }
+                    Some(Slot::Done { status: status.clone(), index })
+                });
             }
             Op::Forget { stream } => self.inbox.remove(index, stream),
             Op::ForgetOutbox { stream } => self.forget_outbox(index, stream),
             Op::Fence { channel, fence } => self.fences.set(index, channel, fence),
             Op::State { slot, part, ref delta, tickets, ref whole } => {
-                let actor = self.actor(index, slot)?;
-                let saved = &mut actor.saved[part as usize];
-                match whole {
-                    Some(whole) => *saved = whole.clone(),
-                    None => delta
-                        .apply(saved)
-                        .ok_or_else(|| Unreadable(format!("a change does not fit actor {slot}'s state")))?,
+                if self.actors.save(index, (slot, part), delta, whole.as_ref(), tickets).is_none() {
+                    self.actor(index, slot)?;
+                    return Err(Unreadable(format!("a change does not fit actor {slot}'s state")));
                 }
-                actor.tickets[part as usize] = tickets;
-                actor.latch_version += u64::from(part == Part::Latch);
             }
             Op::Started { slot } => {
                 self.actor(index, slot)?.started = true;
@@ -259,7 +252,7 @@ impl State {
             Op::Notify { slot, ref notice } => self.notify(index, slot, notice.clone(), events),
             Op::Told { slot, seq } => {
                 let mut notices = self.notices.edit(index, slot);
-                notices.replace(seq, None);
+                notices.replace(seq..seq.saturating_add(1), |_, _| Some(None));
                 notices.pop_while(|_, notice| notice.is_none());
                 events.emit(|| Event::Finished { slot, notice: Some(seq) });
             }
@@ -320,30 +313,6 @@ impl State {
         self.actors.edit(index, slot).ok_or_else(missing)
     }
 
-    fn admit(
-        &mut self,
-        index: u64,
-        stream: StreamKey,
-        messages: &[Option<Arc<Inbound>>],
-        events: &mut Events<'_>,
-    ) {
-        let mut inbox = self.inbox.edit(index, stream);
-        for inbound in messages {
-            let Some(inbound) = inbound else {
-                inbox.push(Slot::Done { status: Status::Accepted, index });
-                continue;
-            };
-            self.counter += 1;
-            let arrival = self.counter;
-            let seq = inbox.push(Slot::Pending { inbound: inbound.clone(), arrival, index });
-            events.emit(|| Event::Admitted {
-                id: MessageId { stream, seq },
-                inbound: inbound.clone(),
-                arrival,
-            });
-        }
-    }
-
     fn join(&mut self, index: u64, id: MessageId, membership: &Membership, events: &mut Events<'_>) {
         let Some(&Slot::Pending { ref inbound, arrival, index: admitted }) =
             self.inbox.item(id.stream, id.seq)
@@ -360,7 +329,7 @@ impl State {
             arrival,
             index: admitted,
         };
-        self.inbox.edit(index, id.stream).replace(id.seq, slot);
+        self.inbox.edit(index, id.stream).replace(id.seq..id.seq + 1, |_, _| Some(slot.clone()));
         events.emit(|| Event::Joined { id });
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{Delta, Life, PackedCells, SetChange};
 use crate::{
@@ -17,12 +18,13 @@ use crate::{
     stream::{Inbound, MESSAGE_OVERHEAD, Message, MessageId, Status, StreamKey},
 };
 
+/// A list is coded as its length and then its items, so `Ops` may be either.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Record {
+pub(crate) struct Record<Ops = Vec<Op>> {
     /// First, so that it can be read without decoding the rest.
     pub changes_seats: bool,
     pub now: Moment,
-    pub ops: Vec<Op>,
+    pub ops: Ops,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,7 +40,7 @@ pub(crate) enum Op {
     /// Accepts a stream's next messages. One that this same entry decides is left out.
     Admit {
         stream: StreamKey,
-        messages: Vec<Option<Arc<Inbound>>>,
+        messages: SmallVec<[Option<Arc<Inbound>>; 4]>,
     },
     /// Turns away a stream's next messages.
     Reject {
@@ -60,7 +62,7 @@ pub(crate) enum Op {
         channel: Channel,
         fence: Option<Fence>,
     },
-    /// `whole` spares the leader from applying its own delta.
+    /// `whole` spares the leader from applying its own delta, where that is more than a patch.
     State {
         slot: u32,
         part: Part,

@@ -87,8 +87,8 @@ impl State {
     ) {
         let (stream, mut notices) = (first.stream, Vec::new());
         let mut outbox = self.outbox.edit(index, stream);
-        for seq in outbox.clamp(first.seq..first.seq.saturating_add(count.into())) {
-            let Some(Some(unsettled)) = outbox.get(seq) else { continue };
+        outbox.replace(first.seq..first.seq.saturating_add(count.into()), |_, unsettled| {
+            let unsettled = unsettled.as_ref()?;
             let outgoing = &unsettled.outgoing;
             // After a takeover, a new leader hears again what the old one had already logged.
             let repeated = unsettled.unconfirmed && !status.is_final();
@@ -102,9 +102,8 @@ impl State {
             {
                 notices.push((outgoing.message.sender, outgoing.notice(stream, status.clone())));
             }
-            let still = (!status.is_final()).then(|| Unsettled { unconfirmed: true, ..unsettled.clone() });
-            outbox.replace(seq, still);
-        }
+            Some((!status.is_final()).then(|| Unsettled { unconfirmed: true, ..unsettled.clone() }))
+        });
         outbox.pop_while(|_, unsettled| unsettled.is_none());
         events.emit(|| Event::OutboxFloor { stream, floor: outbox.base });
         notices.into_iter().for_each(|(slot, notice)| self.notify(index, slot, notice, events));

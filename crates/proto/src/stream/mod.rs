@@ -109,6 +109,15 @@ impl Track {
         }
     }
 
+    /// Those whose [bits](Self::bit) are set.
+    fn among(mut bits: u8) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || {
+            let lowest = (bits != 0).then(|| Self(bits.trailing_zeros() as u8))?;
+            bits ^= lowest.bit();
+            Some(lowest)
+        })
+    }
+
     fn bit(self) -> u8 {
         1 << (self.0 & 7)
     }

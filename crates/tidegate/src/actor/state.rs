@@ -1,7 +1,7 @@
 //! Saved state: a version, a fingerprint of the field names, then the value in postcard.
 
 use serde::{Serialize, de::DeserializeOwned};
-use tidegate_proto::name_hash;
+use tidegate_proto::{append_postcard, name_hash};
 
 use crate::{payload, reflect};
 
@@ -40,7 +40,7 @@ impl<T: Serialize + DeserializeOwned> Shapes<T> {
     }
 
     pub(super) fn save(&self, value: &T, out: &mut Vec<u8>) -> Result<(), String> {
-        payload::append(&(self.version, self.fingerprint, value), out)
+        append_postcard(&(self.version, self.fingerprint, value), out)
             .map_err(|why| format!("cannot save {}: {why}", self.what))
     }
 

@@ -97,7 +97,7 @@ impl Outbound {
             if stream.track.is_safety() { (flow.unanswered, Path::All) } else { (first, Path::Leader) };
         if first < end {
             if lenders != 0 {
-                for track in Track::all().filter(|track| lenders & track.bit() != 0) {
+                for track in Track::among(lenders) {
                     let lender = StreamKey { track, ..stream };
                     // A stop would supersede what it overtakes on the way, so it takes a few along again.
                     let is_few = |flow: &&mut Outflow| flow.bytes_in_flight <= TAKEN_ALONG_BYTES_MAX;

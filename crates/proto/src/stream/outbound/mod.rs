@@ -153,7 +153,8 @@ impl Outbound {
         let predecessor = |track: Track| {
             Some((track, self.flows.get_mut(&StreamKey { track, ..id.stream })?.latest(channel)?))
         };
-        let after = Track::all().filter(|track| others & track.bit() != 0).filter_map(predecessor).collect();
+        let mut after = Vec::new();
+        Track::among(others).filter_map(predecessor).for_each(|earlier| after.push(earlier));
         let flow = self.flows.entry(id.stream).or_insert_with(|| Outflow::starting_at(id.seq));
         debug_assert_eq!(flow.end(), id.seq);
         let review_at = message.expired() + settings.ask_after();

@@ -1,0 +1,159 @@
+//! The actors' saved states. A turn changes few of a state's bytes, so those are changed in place.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Delta,
+    journal::{Journal, Journaled, counted, put, shrink},
+    sends::LatchSends,
+};
+use crate::{ActorType, Blob, Part};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Actor {
+    pub actor_type: ActorType,
+    pub started: bool,
+    /// By [`Part`].
+    pub saved: [Blob; 2],
+    pub tickets: [u64; 2],
+    /// Counts batches of safety turns.
+    #[serde(deserialize_with = "counted")]
+    pub latch_version: u64,
+    pub(super) latch_sends: Option<Arc<LatchSends>>,
+    /// Counts batches of ordinary turns, but only since this replica read the state.
+    #[serde(skip)]
+    pub(super) body_version: u64,
+}
+
+impl Actor {
+    pub(super) fn new(actor_type: ActorType) -> Self {
+        Self { actor_type, tickets: [0, 1], ..Self::default() }
+    }
+
+    /// Goes up by one with each change to that part.
+    pub(crate) fn version(&self, part: Part) -> u64 {
+        if part == Part::Latch { self.latch_version } else { self.body_version }
+    }
+
+    fn version_mut(&mut self, part: Part) -> &mut u64 {
+        if part == Part::Latch { &mut self.latch_version } else { &mut self.body_version }
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Undo {
+    Row(Option<Actor>),
+    Patch { part: Part, tickets: u64, back: Delta },
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Actors {
+    rows: FxHashMap<u32, Actor>,
+    #[serde(skip)]
+    journal: Journal<(u32, Undo)>,
+}
+
+impl std::ops::Deref for Actors {
+    type Target = FxHashMap<u32, Actor>;
+    fn deref(&self) -> &Self::Target {
+        &self.rows
+    }
+}
+
+impl Actors {
+    pub(super) fn set(&mut self, index: u64, slot: u32, actor: Option<Actor>) {
+        let old = put(&mut self.rows, slot, actor);
+        self.journal.note(index, || (slot, Undo::Row(old)));
+    }
+
+    pub(super) fn edit(&mut self, index: u64, slot: u32) -> Option<&mut Actor> {
+        let actor = self.rows.get_mut(&slot)?;
+        self.journal.note(index, || (slot, Undo::Row(Some(actor.clone()))));
+        Some(actor)
+    }
+
+    /// Takes `whole` if there is one, and else applies `delta`. `None` if that does not fit.
+    pub(super) fn save(
+        &mut self,
+        index: u64,
+        (slot, part): (u32, Part),
+        delta: &Delta,
+        whole: Option<&Blob>,
+        tickets: u64,
+    ) -> Option<()> {
+        let (actor, side) = (self.rows.get_mut(&slot)?, part as usize);
+        if self.journal.needs(index) {
+            let undo = match whole {
+                None if delta.is_patch() => Undo::Patch {
+                    part,
+                    tickets: actor.tickets[side],
+                    back: delta.reverse(&actor.saved[side])?,
+                },
+                _ => Undo::Row(Some(actor.clone())),
+            };
+            self.journal.note(index, || (slot, undo));
+        }
+        match whole {
+            Some(whole) => actor.saved[side] = whole.clone(),
+            None => delta.apply(&mut actor.saved[side])?,
+        }
+        actor.tickets[side] = tickets;
+        *actor.version_mut(part) += 1;
+        Some(())
+    }
+}
+
+impl Journaled for Actors {
+    fn undo(&mut self, index: u64) {
+        while let Some((slot, undo)) = self.journal.pop_after(index) {
+            match undo {
+                Undo::Row(old) => drop(put(&mut self.rows, slot, old)),
+                Undo::Patch { part, tickets, back } => {
+                    let actor = self.rows.get_mut(&slot).expect("it was patched");
+                    back.apply(&mut actor.saved[part as usize]).expect("it was made for these bytes");
+                    actor.tickets[part as usize] = tickets;
+                    *actor.version_mut(part) -= 1;
+                }
+            }
+        }
+    }
+
+    fn commit(&mut self, index: u64) {
+        self.journal.commit(index, drop);
+        shrink(&mut self.rows);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn undoing_gives_each_earlier_state_and_leaves_copies_alone(
+            saves in prop::collection::vec((prop::collection::vec(0u8..2, 38..41), any::<bool>(), any::<bool>()), 1..20),
+        ) {
+            let (mut actors, mut earlier) = (Actors::default(), Vec::new());
+            actors.set(0, 7, Some(Actor::default()));
+            for (index, (bytes, is_latch, is_whole)) in (1..).zip(saves) {
+                earlier.push(postcard::to_stdvec(&actors).unwrap());
+                let part = if is_latch { Part::Latch } else { Part::Body };
+                let delta = Delta::between(&actors[&7].saved[part as usize], &bytes);
+                let whole = is_whole.then(|| Blob::from(&bytes[..]));
+                actors.save(index, (7, part), &delta, whole.as_ref(), index).unwrap();
+                prop_assert_eq!(&actors[&7].saved[part as usize][..], &bytes[..]);
+            }
+            let (copy, last) = (actors.clone(), postcard::to_stdvec(&actors).unwrap());
+            while let Some(expected) = earlier.pop() {
+                actors.undo(earlier.len() as u64);
+                prop_assert_eq!(postcard::to_stdvec(&actors).unwrap(), expected);
+            }
+            prop_assert_eq!(postcard::to_stdvec(&copy).unwrap(), last);
+        }
+    }
+}
