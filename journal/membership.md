@@ -29,7 +29,7 @@ The model check drives the real code with up to three spare nodes. The node that
 
 | `tidegate-model replication` | Result |
 |---|---|
-| `--spares 1 --swaps 1 --restarts 1 --bad-disks 1 --epochs 1 --instant-syncs` | all 271,420 states |
+| `--spares 1 --swaps 1 --restarts 1 --bad-disks 1 --epochs 1 --instant-syncs` | all 278,448 states |
 | 600,000 walks with up to 6 changes, 4 restarts and 3 bad disks | 65 million steps |
 | 200,000 walks with `--forced` (`go-on-without`) and no bad disk | 27 million steps |
 

@@ -6,7 +6,7 @@ Replication departs from Raft where published protocols have had bugs: votes are
 
 ```sh
 cargo test -p tidegate-model                      # the quick suite: about 30 s on two cores
-cargo run --release -p tidegate-model -- deep     # about 10 minutes on six
+cargo run --release -p tidegate-model -- deep     # about 13 minutes on six
 .ci/mutants.py crates/model/mutants.toml          # disables replication's rules one at a time
 ```
 
@@ -28,15 +28,15 @@ No violation remains in these. The flags are those of `tidegate-model replicatio
 
 | Replication | States |
 |---|---|
-| `--takeovers 2 --proposals 1 --unheard-acks` | 754,022 |
-| `--takeovers 3 --instant-syncs` | 601,982 |
-| `--takeovers 1 --delayed 2` | 675,078 |
-| `--takeovers 2 --restarts 1 --bad-disks 1 --delayed 1 --instant-syncs --unheard-acks` | 10,251,409 |
-| `--takeovers 1 --restarts 3 --bad-disks 2 --epochs 1 --instant-syncs --unheard-acks` | 1,165,605 |
-| `--takeovers 1 --restarts 2 --bad-disks 1 --epochs 1` | 5,261,058 |
-| `--restarts 3 --bad-disks 2 --epochs 2` | 8,586,606 |
-| `--cold --epochs 1 --restarts 1 --bad-disks 1 --delayed 1` | 1,887,033 |
-| `--proposals 1 --restarts 1 --bad-disks 1 --snapshots` | 273,820 |
+| `--takeovers 2 --proposals 1 --unheard-acks` | 370,449 |
+| `--takeovers 3 --instant-syncs` | 214,281 |
+| `--takeovers 1 --delayed 2` | 785,689 |
+| `--takeovers 2 --restarts 1 --bad-disks 1 --delayed 1 --instant-syncs --unheard-acks` | 10,689,791 |
+| `--takeovers 1 --restarts 3 --bad-disks 2 --epochs 1 --instant-syncs --unheard-acks` | 902,038 |
+| `--takeovers 1 --restarts 2 --bad-disks 1 --epochs 1` | 3,870,483 |
+| `--restarts 3 --bad-disks 2 --epochs 2` | 8,652,981 |
+| `--cold --epochs 1 --restarts 1 --bad-disks 1 --delayed 1` | 1,888,415 |
+| `--proposals 1 --restarts 1 --bad-disks 1 --snapshots` | 288,334 |
 | 2,000,000 walks, with up to 12 takeovers, 8 restarts, 4 bad disks and 6 delayed envelopes | 262 million steps |
 
 | Group | States |
@@ -44,7 +44,7 @@ No violation remains in these. The flags are those of `tidegate-model replicatio
 | `--retries 2 --takeovers 1` | 11,916,171 |
 | `--retries 2 --takeovers 1 --ordered` | 4,179,374 |
 
-The counts for replication were taken before the shard's leader was added, which changed where a new leader starts sending.
+The counts are of 397f9dc, where a repeated bid names the same term. A run that was cut short had suggested that this made the states endless. It does not: no count grew by more than a sixth, and the suite took 755 s on six busy cores. Half of that goes to the two largest checks of replication. A profile of a smaller one showed no hot spot.
 
 The check found one bug. A healthy replica that could not vote, because its new epoch was not yet synced, answered a bid with a bid of its own. Two such replicas outbid each other without end until a sync finished. It now stays silent (`on_bid`).
 
@@ -60,6 +60,7 @@ It also showed a duty of the timers. A replica that probes after an election of 
 
 - Anything beyond the bounds, except by sampling.
 - Timers. "Recovery can finish" means that one fair schedule finishes from every state, not that the shard's own timers find it.
+- More than one bad disk among *all* nodes, former members included, and so when a shard may start with empty replicas. Scripted tests found two bugs there.
 - When a shard changes its members. The change itself is checked: see [membership.md](membership.md).
 - Contents of snapshots, and the undoing of entries in a shard's state.
 - Group timing: windows, and the conversion of times that decides when a vote is late. The model assumes that a forgotten group's votes are all late.
