@@ -218,7 +218,9 @@ impl Leading<'_> {
 
     /// Schedules this notice, or with none the actor's first turn.
     fn schedule_soon(&mut self, slot: u32, notice: Option<u64>) {
-        let work = notice.map_or(Work::Start, |seq| Work::Notice { seq, logged: self.now.fast });
+        let logged = |seq| self.state.notices.item(slot, seq)?.as_ref()?.logged;
+        let work = notice
+            .map_or(Work::Start, |seq| Work::Notice { seq, logged: logged(seq).unwrap_or(self.now.fast) });
         let (number, cost) = (self.leader.agenda.internal_number(), self.plan(slot, Costs::OTHER).1);
         // A failure's report has a bound, so it does not queue behind what is overdue if much of that may be gone.
         let strained = self.host.net.pace.strained;

@@ -370,6 +370,7 @@ fn refusal(slot: u32, ticket: Ticket, letter: &Letter, reason: Reason) -> Op {
         kind,
         status: Status::refused(reason),
         payload: payload.unwrap_or_default(),
+        logged: None,
     };
     Op::Notify { slot, notice }
 }

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::{Delta, Life, PackedCells, SetChange};
 use crate::{
-    Address, Blob, ClientId, EndpointId, Kind, Moment, Part, ShardId, Slow, Span, Ticket,
+    Address, Blob, ClientId, EndpointId, Fast, Kind, Moment, Part, ShardId, Slow, Span, Ticket,
     group::{GroupId, Membership, Verdict},
     operations::Wishes,
     replication::Seats,
@@ -274,6 +274,9 @@ pub(crate) struct Notice {
     pub kind: Kind,
     pub status: Status,
     pub payload: Blob,
+    /// The time of its entry, if this replica took it from one. It was in the mailbox by then.
+    #[serde(skip)]
+    pub logged: Option<Fast>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

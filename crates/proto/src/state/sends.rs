@@ -109,8 +109,10 @@ impl State {
         notices.into_iter().for_each(|(slot, notice)| self.notify(index, slot, notice, events));
     }
 
-    pub(super) fn notify(&mut self, index: u64, slot: u32, notice: Notice, events: &mut Events<'_>) {
+    pub(super) fn notify(&mut self, index: u64, slot: u32, mut notice: Notice, events: &mut Events<'_>) {
         if self.actors.contains_key(&slot) {
+            // Only a leader listens, and its open entry has no time yet.
+            notice.logged = events.0.is_none().then(|| self.time().fast);
             let seq = self.notices.edit(index, slot).push(Some(notice));
             events.emit(|| Event::Noticed { slot, seq });
         }
@@ -132,6 +134,7 @@ impl Outgoing {
             kind,
             status,
             payload: payload.unwrap_or_default(),
+            logged: None,
         }
     }
 }

@@ -238,9 +238,18 @@ fn a_message_that_outlasts_a_group_is_accepted_behind_it() {
     });
 }
 
-/// The group takes the actor soon after it has sent, but no report can be there before the message's deadline.
 #[test]
 fn a_report_is_held_only_from_when_it_reached_the_mailbox() {
+    hold_a_report(|_| {});
+}
+
+#[test]
+fn a_new_leader_knows_how_long_a_report_has_been_held() {
+    hold_a_report(|lab| lab.kill(node(0)));
+}
+
+/// The group takes the actor soon after it has sent, but no report can be there before the message's deadline.
+fn hold_a_report(meanwhile: impl Fn(&mut Lab)) {
     let longest = std::cell::Cell::new(Span::ZERO);
     in_lab(|lab| {
         let (trigger, onward) = (lab.note(carrier(0, 0)), lab.note(planner(4, 0)));
@@ -251,7 +260,9 @@ fn a_report_is_held_only_from_when_it_reached_the_mailbox() {
         lab.send_all(letters, Together::Atomic, window(60, 700));
         assert!(lab.run_until(ms(120), |_| has_run.try_recv().is_ok()));
         let cut = lab.partition([3, 4, 5].map(node));
-        lab.run_for(Span::secs(1));
+        lab.run_for(ms(500));
+        meanwhile(lab);
+        lab.run_for(ms(500));
         lab.heal(cut);
         lab.run_for(Span::secs(2));
         let body = lab.history(carrier(0, 0)).body;
