@@ -5,24 +5,31 @@ use std::{collections::VecDeque, net::SocketAddr, sync::Arc};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    ActorId, ActorType, ClientId, Cluster, Counters, EndpointId, Grant, Lane, NodeId, Output, Peer, Priority,
-    Program, SetId, ShardId, name_hash,
+    ActorId, ActorType, ClientId, Cluster, Counters, EndpointId, Grant, Instant, Job, Lane, NodeId, Peer,
+    Priority, Program, SetId, ShardId, Span, name_hash,
     net::{Net, frame::Frame},
     observe::Observer,
     operations::{Newcomer, Operation},
     rules::Rules,
     stream::{Party, StreamKey},
+    writes::Writes,
 };
+
+/// Far longer than an arrival waits to be admitted.
+const INTRODUCTION_LASTS: Span = Span::secs(60);
 
 pub(crate) struct Host {
     pub id: NodeId,
     pub net: Net,
     pub rules: Arc<Rules>,
     pub program: Arc<dyn Program>,
-    pub outputs: VecDeque<Output>,
+    pub jobs: VecDeque<Job>,
+    pub writes: Writes,
     pub counters: Counters,
     pub observer: Observer,
     pub permits: FxHashMap<ClientId, Permit>,
+    /// Clients that other nodes have spoken for, and when one last did.
+    pub introduced: FxHashMap<ClientId, (Permit, Instant)>,
     pub resigned: bool,
     /// Of the nodes, only to tell clients.
     pub addresses: Vec<SocketAddr>,
@@ -34,11 +41,25 @@ impl Host {
         !self.resigned && !self.net.clock_is_suspect()
     }
 
+    /// What a client may send, by its own session or by another node's word.
+    pub(crate) fn permit(&self, client: ClientId) -> Option<&Permit> {
+        self.permits.get(&client).or_else(|| self.introduced.get(&client).map(|(permit, _)| permit))
+    }
+
+    pub(crate) fn handle_introduction(&mut self, client: ClientId, grant: Grant) {
+        let now = self.net.now();
+        if let Some((_, at)) = self.introduced.get_mut(&client).filter(|(permit, _)| permit.grant == grant) {
+            *at = now;
+        } else if !self.permits.contains_key(&client) {
+            self.introduced.retain(|_, (_, at)| now - *at < INTRODUCTION_LASTS);
+            self.introduced.insert(client, (Permit::new(grant, &self.net.cluster), now));
+        }
+    }
+
     /// Whether a stream may go ahead of all budgets and cause takeovers. Its track alone is only a claim.
     pub(crate) fn is_safety(&self, stream: StreamKey) -> bool {
-        let lacks_grant = |client| {
-            self.permits.get(&client).is_some_and(|permit| permit.grant.priority != Priority::Safety)
-        };
+        let lacks_grant =
+            |client| self.permit(client).is_some_and(|permit| permit.grant.priority != Priority::Safety);
         stream.track.is_safety() && !matches!(stream.party, Party::Client(client) if lacks_grant(client))
     }
 

@@ -65,7 +65,6 @@ pub struct Node {
     shards: Vec<Shard>,
     frames: Vec<Frame>,
     stage: Stage,
-    writes: Writes,
     /// The nodes that it has yet to tell of its restart. Until told, they would speak into a dead session.
     untold: Range<u32>,
 }
@@ -94,15 +93,17 @@ impl Node {
             net: Net::new(now, Peer::Node(id), cluster),
             rules,
             program,
-            outputs: VecDeque::new(),
+            jobs: VecDeque::new(),
+            writes: Writes::default(),
             counters: Counters::default(),
             observer: Observer::new(now),
             permits: FxHashMap::default(),
+            introduced: FxHashMap::default(),
             resigned: false,
             addresses: Vec::new(),
         };
         shards.iter().for_each(|shard| shard.share_seats(&mut host));
-        Ok(Self { host, shards, frames: Vec::new(), stage: Stage::Over, writes: Writes::default(), untold })
+        Ok(Self { host, shards, frames: Vec::new(), stage: Stage::Over, untold })
     }
 
     /// A session has begun. `run` is the random number that the peer's process drew when it started.
@@ -141,7 +142,7 @@ impl Node {
 
     pub fn handle_synced(&mut self, now: Instant, shard: ShardId, number: u64) {
         self.host.net.set_now(now);
-        self.writes.handle_synced(shard, number);
+        self.host.writes.handle_synced(shard, number);
         if let Some(shard) = self.shards.iter_mut().find(|own| own.id == shard) {
             shard.handle_synced(&mut self.host, number);
         }
@@ -163,6 +164,11 @@ impl Node {
     /// How long the thread has slept in the last few ticks. One that never does refuses low priorities.
     pub fn handle_rest(&mut self, slept: Span, during: Span) {
         self.host.net.strain.observe_rest(slept, during);
+    }
+
+    /// How long the disk took over one small sync. On a slow disk a node gathers more into each.
+    pub fn handle_sync_time(&mut self, took: Span) {
+        self.host.writes.observe_sync(took);
     }
 
     /// Takes a cluster that differs at most by further nodes, and where all are. Clients are told of those
@@ -191,23 +197,23 @@ impl Node {
         }
         self.deliver_own_frames();
         self.shards.iter_mut().for_each(|shard| shard.work(&mut self.host));
-        if begins && self.shards.iter().any(Shard::awaits_last_tick) {
+        // A commit that waits for disks gains nothing from more ticks, and each would bring another sync.
+        if begins && !self.host.writes.is_slow() && self.shards.iter().any(Shard::awaits_last_tick) {
             self.host.net.shorten_tick();
         }
 
         let seals = is_behind || matches!(self.stage, Stage::Turns { began } if self.has_run_turns(began));
         self.host.net.pace.on_tick = seals;
         self.shards.iter_mut().for_each(|shard| shard.flush(&mut self.host));
-        self.hold_writes();
         if seals {
-            self.writes.release();
+            self.host.writes.handle_tick(now, self.host.net.pace.tick);
             self.stage = Stage::Writes { until: now + STAGE_PATIENCE };
             let roles =
                 self.shards.iter().filter(|shard| shard.is_seated()).map(|shard| (shard.id, shard.role()));
             self.host.tend_observers(roles, |host| status(host, &self.shards));
         }
 
-        let synced = self.writes.are_synced();
+        let synced = self.host.writes.are_synced();
         let sends = is_behind || matches!(self.stage, Stage::Writes { until } if synced || until <= now);
         if sends {
             self.stage = if synced { Stage::Over } else { Stage::Writes { until: Instant::NEVER } };
@@ -222,16 +228,6 @@ impl Node {
         self.host.net.now() >= until || !self.shards.iter().any(|shard| shard.expects_batch(began, until))
     }
 
-    /// Leaves only jobs among the outputs.
-    fn hold_writes(&mut self) {
-        for _ in 0..self.host.outputs.len() {
-            match self.host.outputs.pop_front() {
-                Some(job @ Output::Job(_)) => self.host.outputs.push_back(job),
-                write => write.into_iter().for_each(|write| self.writes.hold(write)),
-            }
-        }
-    }
-
     /// Whether something urgent has overtaken lazy traffic that it needs, which should be read before the tick.
     pub fn lacks_lazy_traffic(&self) -> bool {
         self.shards.iter().any(Shard::has_gap)
@@ -239,8 +235,8 @@ impl Node {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         self.host.net.poll_transmit().map(Output::Transmit).or_else(|| {
-            self.hold_writes();
-            self.writes.poll().or_else(|| self.host.outputs.pop_front())
+            let Host { net, writes, jobs, .. } = &mut self.host;
+            writes.poll(net.now()).or_else(|| jobs.pop_front().map(Output::Job))
         })
     }
 
@@ -252,7 +248,7 @@ impl Node {
         self.shards
             .iter()
             .map(Shard::next_wake)
-            .fold(net.next_wake().min(self.stage.ends()), Instant::min)
+            .fold(net.next_wake().min(self.stage.ends()).min(self.host.writes.next_wake()), Instant::min)
             .max(net.now())
     }
 
@@ -316,6 +312,9 @@ impl Node {
             | Frame::Attach { shard, .. } => Party::Shard(*shard),
             Frame::Question(question) => return self.host.observer.take_question(from, (**question).clone()),
             &Frame::Census { known } => return self.host.answer_census(from, known),
+            Frame::Introduce { client, grant } => {
+                return self.host.handle_introduction(*client, (**grant).clone());
+            }
             Frame::Newcomer(_)
             | Frame::Attached { .. }
             | Frame::Detached { .. }

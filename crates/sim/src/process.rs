@@ -69,7 +69,8 @@ impl Core {
 
 pub(crate) enum Input {
     Packet(Packet),
-    Synced(ShardId, u64),
+    /// With how long the sync took.
+    Synced(ShardId, u64, Span),
     JobDone(Box<JobResult>),
 }
 

@@ -67,7 +67,7 @@ struct Claim {
 impl Leading<'_> {
     pub(super) fn handle_submit(&mut self, mut submit: Submit) {
         let stream = submit.stream.at_receiver();
-        if matches!(stream.party, Party::Client(client) if !self.host.permits.contains_key(&client)) {
+        if matches!(stream.party, Party::Client(client) if self.host.permit(client).is_none()) {
             return;
         }
         // What comes again has lost its receipt.
@@ -261,7 +261,7 @@ impl Leading<'_> {
         let priority = tightened.priority.map_or(asked, |priority| priority.min(asked));
         if let Party::Client(client) = id.stream.party {
             let claimed = if priority == Priority::Safety { priority } else { asked };
-            let permit = self.host.permits.get(&client);
+            let permit = self.host.permit(client);
             if !permit.is_some_and(|permit| {
                 permit.may_send(claimed, subject.to, subject.actor_type, |set| self.is_member(set, message))
             }) {

@@ -11,7 +11,7 @@ use super::{
     workers::{Class, Running, class_of},
 };
 use crate::{
-    ActorId, Fast, Instant, Job, Lane, Output, Part, Pool, Reason, Report, Slow, Span,
+    ActorId, Fast, Instant, Job, Lane, Part, Pool, Reason, Report, Slow, Span,
     job::{Batch, Cause, PlannedTurn, Seat, Task, TurnEnd},
     rules::Mark,
     stream::{Inbound, MessageId, Status},
@@ -159,14 +159,14 @@ impl Leading<'_> {
             turns: draft.turns,
             effects: Vec::with_capacity(room),
         };
-        self.host.outputs.push_back(Output::Job(Job {
+        self.host.jobs.push_back(Job {
             shard: self.leader.shard,
             lane: if class == Class::Safety { Lane::Safety } else { Lane::Prompt },
             cost: draft.cost,
             background: class == Class::Long
                 || self.leader.pool == Pool::Planning && more && draft.cost > Job::BRIEF,
             task: Task::Turns(batch),
-        }));
+        });
         true
     }
 

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::clock_bound::true_span;
 use crate::{
-    Age, Blob, EndpointId, Instant, Lane, Moment, NodeId, Position, SetId, ShardId, Term, Timeline,
+    Age, Blob, ClientId, EndpointId, Grant, Instant, Lane, Moment, NodeId, Position, SetId, ShardId, Term,
+    Timeline,
     group::GroupMessage,
     observe::{Answer, Question},
     operations::{Newcomer, Operation},
@@ -91,6 +92,11 @@ pub(crate) enum Frame {
         known: u32,
     },
     Newcomer(Option<Box<Newcomer>>),
+    /// A follower is passing on this client's stop, and its leader may have no session with the client.
+    Introduce {
+        client: ClientId,
+        grant: Box<Grant>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

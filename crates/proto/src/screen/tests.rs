@@ -348,14 +348,15 @@ fn a_stop_that_no_leader_could_log_causes_no_takeover() {
 }
 
 #[test]
-fn only_a_key_for_safety_messages_can_cause_a_takeover() {
-    for (grant, takes_over) in [(Priority::Safety, true), (Priority::Control, false)] {
+fn a_client_that_speaks_only_to_followers_causes_no_takeover() {
+    for (grant, delivered) in [(Priority::Safety, 1), (Priority::Control, 0)] {
         let mut bench = Bench::new(grant);
-        // The leader does not know the client, and so ignores what the followers pass on.
         bench.nodes[0].handle_session_end(Peer::Client(CLIENT));
         let submit = Submit { path: Path::All, ..bench.submit(Priority::Safety) };
         (1..3).for_each(|node| bench.say(node, submit.clone()));
         bench.run(100);
-        assert_eq!(bench.total(|counters| counters.takeovers) > 0, takes_over);
+        // Only a key for safety messages is introduced to the leader, which ignores the other.
+        assert_eq!((bench.delivered(), bench.refused()), (delivered, 0));
+        assert_eq!(bench.total(|counters| counters.takeovers), 0);
     }
 }

@@ -282,13 +282,10 @@ impl Shard {
                     let lane =
                         self.leader.as_ref().map_or(lane, |leader| leader.sealed.unwrap_or(Lane::Lazy));
                     self.snapshots.wrote(&write);
-                    host.outputs.push_back(Output::Write {
-                        shard: self.id,
-                        pool: self.pool,
-                        number,
-                        lane,
-                        write,
-                    });
+                    host.writes.hold(
+                        host.net.now(),
+                        Output::Write { shard: self.id, pool: self.pool, number, lane, write },
+                    );
                 }
                 Action::Undo(index) => {
                     self.discard_after(index);

@@ -108,7 +108,7 @@ impl Shard {
                 if snapshot.position.index > snapshots.last_index {
                     (snapshots.last_bytes, snapshots.last_index) =
                         (snapshot.bytes.len(), snapshot.position.index);
-                    host.outputs.push_back(Output::Compact { shard: self.id, snapshot });
+                    host.writes.hold(now, Output::Compact { shard: self.id, snapshot });
                 }
             }
         }
@@ -254,12 +254,12 @@ impl Shard {
     }
 
     pub(super) fn start_in_background(&self, host: &mut Host, task: Task) {
-        host.outputs.push_back(Output::Job(Job {
+        host.jobs.push_back(Job {
             shard: self.id,
             lane: Lane::Lazy,
             cost: CODING_COST,
             background: true,
             task,
-        }));
+        });
     }
 }

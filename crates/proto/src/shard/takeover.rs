@@ -4,6 +4,9 @@
 //! then takes over and runs it itself. A crash, a pause and a bad link are thus the same event, and a wrong
 //! guess costs only a few packets. All three vouch for outcomes straight to the sender, so that a
 //! receipt rests on no one node either.
+//!
+//! A new leader needs the same disks as the old one, and one sync more. So a follower holds no wait for a commit
+//! against its leader until it has synced the entry itself.
 
 use std::ops::Range;
 
@@ -36,6 +39,8 @@ struct Watch {
     /// The longest delay after which a takeover still has time to save it.
     affords: Span,
     forwarded: bool,
+    /// Its entry was last seen waiting for this follower's disk.
+    syncing: bool,
     vouched: bool,
     /// In any term.
     first_vouched: Option<Instant>,
@@ -45,6 +50,8 @@ struct Watch {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Headway {
     Unseen,
+    /// This follower has the leader's entry, but not yet on its disk.
+    Syncing,
     Uncommitted,
     Accepted,
     Decided,
@@ -164,12 +171,13 @@ impl Vigil {
         self.watches.drain(..).map(|watch| watch.submit).collect()
     }
 
-    /// When this message came, or else when the leader last got anywhere.
-    fn waiting_since(&self, stream: StreamKey, seq: u64) -> Instant {
+    /// Since when this message has waited for the leader alone, or else when the leader last got anywhere.
+    fn waiting_since(&self, now: Instant, stream: StreamKey, seq: u64) -> Instant {
         let has_it = |watch: &&Watch| {
             watch.submit.stream.at_receiver() == stream && watch.submit.range().contains(&seq)
         };
-        self.watches.iter().find(has_it).map_or(self.progressed, |watch| watch.since)
+        let since = |watch: &Watch| if watch.syncing { now } else { watch.since };
+        self.watches.iter().find(has_it).map_or(self.progressed, since)
     }
 
     fn backed_off(&self, wait: Span) -> Span {
@@ -211,6 +219,7 @@ impl Shard {
             expires,
             affords,
             forwarded,
+            syncing: false,
             vouched: false,
             first_vouched: None,
         });
@@ -234,6 +243,9 @@ impl Shard {
         } else if pace.now - self.vigil.heard.min(self.vigil.progressed) > pace.tick * 3 / 4
             && (!self.replica.in_full_election() || self.vigil.probe_at <= pace.now)
         {
+            if self.is_syncing(self.replica.committed() + 1) {
+                self.vigil.progressed = pace.now;
+            }
             let rested = self.vigil.bid_at + self.vigil.backed_off(pace.tick) + self.round_trip(host);
             let bid_at =
                 rested.max(self.leader_is_gone_at(host) + pace.tick / 2 * (1 + 2 * self.place_in_line(host)));
@@ -265,9 +277,11 @@ impl Shard {
             _ if self.is_about_to_win(host) && last <= self.replica.log().last() => false,
             Note::Waiting { stream, seq } => match self.headway(stream, seq..seq.saturating_add(1)) {
                 Headway::Unseen => true,
+                Headway::Syncing => false,
                 // The leader has done its part, and its voucher and this one's should be on their way.
                 Headway::Uncommitted => {
-                    host.net.now() - self.vigil.waiting_since(stream, seq) > self.takeover_delay(host) * 2
+                    let now = host.net.now();
+                    now - self.vigil.waiting_since(now, stream, seq) > self.takeover_delay(host) * 2
                 }
                 Headway::Accepted => host.net.now() - self.vigil.heard > self.takeover_delay(host),
                 Headway::Decided => false,
@@ -295,7 +309,14 @@ impl Shard {
 
     fn leader_is_gone_at(&self, host: &Host) -> Instant {
         let vigil = &self.vigil;
-        let heartbeat = if vigil.idle { IDLE_HEARTBEAT * 2 } else { host.net.pace.tick * 3 / 2 };
+        let heartbeat = if vigil.idle {
+            IDLE_HEARTBEAT * 2
+        } else if self.is_syncing(self.replica.committed() + 1) {
+            // Haste would gain nothing, and the next heartbeat may be lying unread.
+            host.net.pace.tick * 5 / 2
+        } else {
+            host.net.pace.tick * 3 / 2
+        };
         (vigil.heard + vigil.backed_off(heartbeat + self.round_trip(host)) + host.net.unease())
             .min(vigil.progressed + vigil.backed_off(STALLED_AFTER))
     }
@@ -305,6 +326,14 @@ impl Shard {
         let lane = if submit.stream.track.is_safety() { Lane::Safety } else { Lane::Prompt };
         self.leadership()
             .inspect(|_| {
+                // A leader that ignored a client that it has never met would be deposed for it.
+                if let Party::Client(client) = submit.stream.from
+                    && host.is_safety(submit.stream.at_receiver())
+                    && let Some(permit) = host.permits.get(&client)
+                {
+                    let grant = Box::new(permit.grant.clone());
+                    self.forward(host, lane, Frame::Introduce { client, grant });
+                }
                 self.forward(host, lane, Frame::Submit(Submit { path: Path::Forwarded, ..submit.clone() }))
             })
             .is_some()
@@ -322,6 +351,12 @@ impl Shard {
         }
         if !safety {
             watch.forwarded = watch.forwarded || self.pass_on(host, &watch.submit);
+            return true;
+        }
+        if std::mem::replace(&mut watch.syncing, headway == Headway::Syncing) {
+            watch.since = now;
+        }
+        if watch.syncing {
             return true;
         }
         if let Some(synced) = self
@@ -391,11 +426,19 @@ impl Shard {
             return Headway::Unseen;
         };
         let headway = inbox.range(range).map(|(_, slot)| match slot.index() <= self.replica.committed() {
+            false if self.is_syncing(slot.index()) => Headway::Syncing,
             false => Headway::Uncommitted,
             true if slot.is_done() => Headway::Decided,
             true => Headway::Accepted,
         });
         headway.min().unwrap_or(Headway::Decided)
+    }
+
+    /// Whether only its own disk keeps this follower from counting toward the commit of this entry.
+    fn is_syncing(&self, index: u64) -> bool {
+        self.replica.leader().is_some()
+            && self.replica.synced() < self.replica.log().last().index
+            && self.replica.vouched().is_none_or(|vouched| vouched < index)
     }
 
     fn is_decided(&self, stream: StreamKey, range: Range<u64>, index: u64) -> bool {

@@ -33,7 +33,8 @@ pub(super) enum Local {
     Wake,
     StartJob(Box<Job>),
     FinishJob(Lane, Input),
-    FinishSync(ShardId),
+    /// With when it began.
+    FinishSync(ShardId, Span),
     Pause,
     Resume,
 }
@@ -55,7 +56,7 @@ impl World {
                         self.sign(index, Sign::RanJob);
                         self.deliver(index, lane, result);
                     }
-                    Local::FinishSync(shard) => self.finish_sync(index, shard),
+                    Local::FinishSync(shard, began) => self.finish_sync(index, shard, began),
                     Local::Pause => {
                         self.pause(machine.peer);
                         self.sign(index, Sign::PausedInJob);
@@ -129,7 +130,10 @@ impl World {
         for input in inputs.drain(..) {
             match (input, &mut self.process(index).core) {
                 (Input::Packet(packet), _) => self.receive(index, packet),
-                (Input::Synced(shard, number), Core::Node(node)) => node.handle_synced(now, shard, number),
+                (Input::Synced(shard, number, took), Core::Node(node)) => {
+                    node.handle_sync_time(took);
+                    node.handle_synced(now, shard, number);
+                }
                 (Input::JobDone(result), Core::Node(node)) => node.handle_job(now, *result),
                 (_, Core::Client(..)) => unreachable!("a client has no disk and no jobs"),
             }
@@ -252,23 +256,23 @@ impl World {
             // The disk writes a byte a nanosecond.
             let takes = latency + up_to(&mut self.rng, latency) + disk.extra_latency + Span(bytes as i64);
             self.totals.syncs += 1;
-            self.schedule(index, self.now + takes, Local::FinishSync(shard));
+            self.schedule(index, self.now + takes, Local::FinishSync(shard, self.now));
         }
     }
 
-    fn finish_sync(&mut self, index: usize, shard: ShardId) {
+    fn finish_sync(&mut self, index: usize, shard: ShardId, began: Span) {
         let machine = &mut self.machines[index];
         let (peer, disk) = (machine.peer, &mut machine.disk);
         if disk.stalled_until > self.now {
             let until = disk.stalled_until;
-            return self.schedule(index, until, Local::FinishSync(shard));
+            return self.schedule(index, until, Local::FinishSync(shard, began));
         }
         if disk.failing {
             return self.kill(peer);
         }
         if let Some((number, lane)) = disk.finish_sync(shard) {
             self.sign(index, Sign::Synced);
-            self.deliver(index, lane, Input::Synced(shard, number));
+            self.deliver(index, lane, Input::Synced(shard, number, self.now - began));
         }
         self.start_sync(index, shard);
     }

@@ -1,7 +1,7 @@
 //! Losing one node loses no stop.
 
 use tidegate_proto::*;
-use tidegate_sim::{Conditions, DiskImage, Ends};
+use tidegate_sim::{Conditions, DiskImage, Ends, World};
 
 use crate::lab::*;
 
@@ -304,5 +304,30 @@ fn a_client_does_not_wait_out_the_deadline_for_a_receipt_that_a_dead_leader_owed
         lab.run_for(ms(3_000));
         let reports = lab.reports(&sent, 0);
         assert!(matches!(reports[..], [.., (_, Outcome::Delivered(_))]), "{reports:?}");
+    });
+}
+
+#[test]
+fn a_client_that_reaches_only_followers_has_its_stops_on_time_without_a_takeover() {
+    in_lab(|lab| {
+        let first = Peer::Client(lab.client);
+        let is_newcomer = move |peer| matches!(peer, Peer::Client(_)) && peer != first;
+        lab.impair_each(move |from, to| {
+            let cut = is_newcomer(from) && to == node(0) || is_newcomer(to) && from == node(0);
+            if cut { Conditions::CUT } else { Conditions::PERFECT }
+        });
+        let client = lab.add_client(Grant::everything());
+        lab.run_for(ms(500));
+        for _ in 0..100 {
+            let stop = lab.stop(carrier(0, 0));
+            World::send(lab, client, [stop], Together::Independent, terms(Priority::Safety, 20));
+            lab.run_for(ms(20));
+            let reports = std::mem::take(&mut lab.journal(client).reports);
+            assert!(
+                matches!(reports[..], [.., (_, Report { outcome: Outcome::Delivered(_), .. })]),
+                "{reports:?}"
+            );
+        }
+        assert_eq!((takeovers(lab), lab.leaders(carrier(0, 0).shard)), (0, vec![HOME]));
     });
 }
