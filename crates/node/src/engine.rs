@@ -183,7 +183,7 @@ impl Engine {
             let now = self.wire.clock.now();
             self.node.advance(now);
             self.carry_out(now)?;
-            self.errands.add_writes(self.store.submit().into_iter().flatten());
+            self.errands.add_writes(self.store.submit());
             if let Some(errand) = self.next_errand(true) {
                 return ControlFlow::Continue(errand);
             }
@@ -256,7 +256,8 @@ impl Engine {
     fn handle(&mut self, notice: Notice) -> ControlFlow<Stop> {
         let now = self.wire.clock.now();
         match notice {
-            Notice::Synced(writes) => {
+            Notice::Synced(writes, took) => {
+                took.into_iter().for_each(|took| self.node.handle_sync_time(took));
                 writes.into_iter().for_each(|(shard, number)| self.node.handle_synced(now, shard, number));
             }
             Notice::Job(result) => self.node.handle_job(now, result),

@@ -6,14 +6,15 @@ use std::{
 };
 
 use tidegate_link::NodeKeys;
-use tidegate_proto::{Cluster, JobResult, Lane, ShardId};
+use tidegate_proto::{Cluster, JobResult, Lane, ShardId, Span};
 use tidegate_store::Event;
 
 use crate::{Error, Status, alarm::Alarm};
 
 /// What other threads tell the I/O thread.
 pub(crate) enum Notice {
-    Synced(Vec<(ShardId, u64)>),
+    /// With how long the disk took, if that says something about it.
+    Synced(Vec<(ShardId, u64)>, Option<Span>),
     Job(JobResult),
     Status(mpsc::Sender<Status>),
     Keys(NodeKeys),
@@ -41,7 +42,7 @@ impl Inbox {
 impl Notice {
     pub(crate) fn of_disk(event: Event) -> (Lane, Self) {
         match event {
-            Event::Synced { lane, writes } => (lane, Self::Synced(writes)),
+            Event::Synced { lane, writes, took } => (lane, Self::Synced(writes, took.map(Span::from))),
             Event::Failed(error) => (Lane::Prompt, Self::Stop(Err(Error::Disk(error.into())))),
         }
     }

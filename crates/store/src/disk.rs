@@ -7,7 +7,13 @@ use std::{
     sync::Arc,
 };
 
-use crate::{DiskError, error::Context};
+use tidegate_proto::Pool;
+
+use crate::{
+    DiskError,
+    error::Context,
+    store::{POOLS, name_of},
+};
 
 /// The unit and alignment of direct writes.
 pub(crate) const BLOCK: usize = 4096;
@@ -134,6 +140,19 @@ impl Directory {
         let path = self.path.join(name);
         self.disk.rename(&self.path.join(draft), &path).cannot("replace", &path)?;
         self.sync()
+    }
+}
+
+/// Each pool's directory.
+pub(crate) struct Directories([Directory; 2]);
+
+impl Directories {
+    pub(crate) fn inside(disk: Arc<dyn Disk>, path: &Path) -> Self {
+        Self(POOLS.map(|pool| Directory::new(disk.clone(), path.join(name_of(pool)))))
+    }
+
+    pub(crate) fn of(&self, pool: Pool) -> &Directory {
+        &self.0[pool as usize]
     }
 }
 

@@ -7,7 +7,10 @@ use std::{
 
 use tidegate_proto::{STATE_VERSION, ShardId};
 
-use crate::{BACKLOG_BYTES_MAX, FORMAT_VERSION, Identity, identity::OLDEST_STATE_VERSION};
+use crate::{
+    BACKLOG_BYTES_MAX, FORMAT_VERSION, Identity,
+    identity::{OLDEST_FORMAT_VERSION, OLDEST_STATE_VERSION},
+};
 
 /// Ends a store's run. The write that met it is never acknowledged, nor is any later one.
 #[derive(Debug, thiserror::Error)]
@@ -27,8 +30,8 @@ pub enum OpenError {
     #[error("{} holds the data of {found}, not of {wanted}", directory.display())]
     Foreign { directory: PathBuf, found: Identity, wanted: Identity },
     #[error(
-        "{} has disk format {format} and state version {state}, but this build reads only format \
-         {FORMAT_VERSION} and versions {OLDEST_STATE_VERSION} to {STATE_VERSION}",
+        "{} has disk format {format} and state version {state}, but this build reads only formats \
+         {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION} and versions {OLDEST_STATE_VERSION} to {STATE_VERSION}",
         directory.display()
     )]
     Version { directory: PathBuf, format: u32, state: u32 },

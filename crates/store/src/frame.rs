@@ -24,18 +24,22 @@ pub(crate) enum Change {
     Meta(Blob),
 }
 
-impl Change {
-    /// An upper bound on the size of its record.
-    pub(crate) fn size(&self) -> usize {
-        let (Change::Entry(Entry { bytes, .. }) | Change::Meta(bytes)) = self;
+impl Record {
+    /// An upper bound on its encoded size.
+    fn size(&self) -> usize {
+        let (Change::Entry(Entry { bytes, .. }) | Change::Meta(bytes)) = &self.change;
         bytes.len() + RECORD_OVERHEAD
     }
 }
 
+/// The most that their frame can take.
+pub(crate) fn room_for(records: &[Record]) -> usize {
+    (HEADER_BYTES + records.iter().map(Record::size).sum::<usize>()).next_multiple_of(BLOCK)
+}
+
 /// One frame, padded to whole blocks.
 pub(crate) fn encode<'a>(records: &[Record], buffer: &'a mut AlignedBuffer) -> &'a [u8] {
-    let room = HEADER_BYTES + records.iter().map(|record| record.change.size()).sum::<usize>();
-    let frame = buffer.first(room.next_multiple_of(BLOCK));
+    let frame = buffer.first(room_for(records));
     let (header, body) = frame.split_at_mut(HEADER_BYTES);
     let mut length = 0;
     for record in records {

@@ -5,10 +5,16 @@ use std::{fmt, path::Path};
 use serde::{Deserialize, Serialize};
 use tidegate_proto::STATE_VERSION;
 
-use crate::{DiskError, OpenError, disk::Directory, store::POOLS};
+use crate::{
+    DiskError, OpenError,
+    disk::Directory,
+    store::{POOLS, name_of},
+};
 
 /// Version of the files and their framing. [`STATE_VERSION`] covers what entries and snapshots hold.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
+/// Format 1 had the same files, but each shard's records were all in its own pool's segments.
+pub(crate) const OLDEST_FORMAT_VERSION: u32 = 1;
 /// Later versions have only appended to what this one could write, so its data needs no conversion.
 pub(crate) const OLDEST_STATE_VERSION: u32 = 1;
 pub(crate) const FILE: &str = "identity.toml";
@@ -40,12 +46,14 @@ pub(crate) fn claim(directory: &Directory, path: &Path, wanted: &Identity) -> Re
     let unidentified = || OpenError::Unidentified(path.join(FILE));
     let Some(bytes) = directory.read(FILE)? else {
         let names = directory.list()?;
-        let has_data = POOLS.iter().any(|(_, pool)| names.iter().any(|name| name == pool));
+        let has_data = POOLS.into_iter().any(|pool| names.iter().any(|name| name == name_of(pool)));
         return if has_data { Err(unidentified()) } else { Ok(write(directory, wanted)?) };
     };
     let versions: Versions = toml::from_slice(&bytes).map_err(|_| unidentified())?;
     let Versions { format, state } = versions;
-    if format != VERSIONS.format || !(OLDEST_STATE_VERSION..=VERSIONS.state).contains(&state) {
+    if !(OLDEST_FORMAT_VERSION..=VERSIONS.format).contains(&format)
+        || !(OLDEST_STATE_VERSION..=VERSIONS.state).contains(&state)
+    {
         return Err(OpenError::Version { directory: path.into(), format, state });
     }
     let found: Identity = toml::from_slice(&bytes).map_err(|_| unidentified())?;

@@ -1,8 +1,8 @@
 //! A node's disk.
 //!
 //! Each shard has a *checkpoint*: a file with its meta, its entries and the name of its snapshot, as
-//! they were after some write. Later writes are *records* in the *segments* of the shard's pool, which
-//! all the pool's shards share, so that one sync covers a whole batch.
+//! they were after some write. Later writes are *records* in *segments*, which all shards share,
+//! so that one sync covers a whole batch.
 //!
 //! # Why recovery gives only states that the shard really had
 //!
@@ -14,6 +14,8 @@
 //!   checkpoint with a new lineage. That also makes what was recovered durable.
 //! - A write is acknowledged once its record or checkpoint is synced, and a segment is reused only
 //!   when synced checkpoints cover all its records.
+//! - Two frames can be on their way at once. Each holds all of its shards' records that are not durable yet, so
+//!   neither leaves a hole if the other is lost. A record that is found twice is the same both times.
 //! - Frames start on block boundaries, so a torn write cannot damage an earlier frame.
 
 mod checkpoint;
@@ -24,6 +26,7 @@ mod faults;
 mod frame;
 mod identity;
 mod log;
+mod queue;
 mod recovery;
 mod segments;
 mod store;

@@ -1,273 +1,174 @@
-//! One pool's log: orders the requests of its shards, batches them, and says what is durable.
+//! A node's log: says which shards' requests share a frame, and what is durable.
+//!
+//! Each pool has its own segments, so two frames can be on their way at once. A disk runs out of syncs long before
+//! it runs out of bytes, so both pools' ordinary writes share the planning pool's frames. That leaves the equipment
+//! pool's free for a stop. Only while much is waiting does each pool keep to its own.
 //!
 //! It has no threads of its own, so tests can crash it at any step.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
-use tidegate_proto::{Blob, Lane, ShardId, Snapshot, Write};
+use tidegate_proto::{Pool, ShardId};
 
 use crate::{
     DiskError,
-    checkpoint::Checkpoint,
     chore::{Chore, Done},
-    disk::{AlignedBuffer, Directory},
-    frame::{self, Change, Record},
+    disk::Directories,
+    frame,
+    queue::{Batch, Queue, Request, Synced},
     recovery::Recovered,
-    segments::{Segments, Serials},
+    segments::{Pen, Segments},
+    store::POOLS,
 };
 
-/// A frame with a safety write takes other shards' records only up to this size.
-const SAFETY_FRAME_BYTES: usize = 256 << 10;
+/// Equipment never shares a frame with more than this.
+pub(crate) const SHARED_BYTES_MAX: usize = 256 << 10;
 /// A shard's records are carried forward into a checkpoint once they are this many segments old...
 const CARRY_AGE: u64 = 6;
 /// ...and keep this many times their size from reuse. That bounds both the waste and the rewriting.
 const CARRY_GAIN: usize = 4;
 
-pub(crate) enum Request {
-    Write { number: u64, lane: Lane, write: Write },
-    Compact(Snapshot),
-    Forget,
+/// A frame that is being written. Its pool's segments take no other until [`Log::finish`].
+pub(crate) struct Frame {
+    pool: Pool,
+    batch: Batch,
+    pen: Pen,
 }
 
-impl Request {
-    /// The log bytes that it queues. Snapshots are not counted: the node bounds their number.
-    pub(crate) fn size(&self) -> usize {
-        match self {
-            Request::Write { write: Write::Entry(entry), .. } => entry.bytes.len() + frame::RECORD_OVERHEAD,
-            Request::Write { write: Write::Meta(meta), .. } => meta.len() + frame::RECORD_OVERHEAD,
-            _ => 0,
-        }
-    }
+/// A frame that is on disk.
+pub(crate) struct Written(Frame);
 
-    fn is_safety(&self) -> bool {
-        matches!(self, Request::Write { lane: Lane::Safety, .. })
-    }
-}
-
-/// Writes that have become durable.
-#[derive(Default)]
-pub(crate) struct Synced {
-    /// The most urgent among them.
-    pub(crate) lane: Option<Lane>,
-    pub(crate) numbers: Vec<(ShardId, u64)>,
-    /// The sum of their [`Request::size`].
-    pub(crate) bytes: usize,
-}
-
-impl Synced {
-    fn add(&mut self, shard: ShardId, number: u64, lane: Lane) {
-        self.lane = Some(self.lane.map_or(lane, |other| other.min(lane)));
-        self.numbers.retain(|(other, _)| *other != shard);
-        self.numbers.insert(self.numbers.partition_point(|(other, _)| *other < shard), (shard, number));
-    }
-}
-
-#[derive(Default)]
-struct Shard {
-    /// With the order of their arrival among all shards.
-    queue: VecDeque<(u64, Request)>,
-    safety_queued: usize,
-    /// After every request taken from the queue. `None` if the shard is not, or not to be, on disk.
-    state: Option<Checkpoint>,
-    /// The bytes of the snapshot that `state` names, until a chore takes them.
-    unsaved_snapshot: Option<Blob>,
-    save_wanted: bool,
-    saving: bool,
-    /// Records could not be replayed on the checkpoint that is on disk, so the queue waits for the next.
-    held: bool,
-    /// The number and lane of the `Install` for which it is held.
-    installing: Option<(u64, Lane)>,
-}
-
-#[derive(Default)]
-struct Batch {
-    records: Vec<Record>,
-    serials: Serials,
-    synced: Synced,
-}
-
-impl Shard {
-    fn is_ready(&self) -> bool {
-        !self.held && !self.queue.is_empty()
-    }
-
-    /// Takes requests while the batch stays within `limit` bytes. The first record always fits.
-    fn fill(&mut self, id: ShardId, batch: &mut Batch, limit: usize) -> Result<(), DiskError> {
-        while let Some((_, next)) = self.queue.front().filter(|_| !self.held) {
-            let size = next.size();
-            if !batch.records.is_empty() && batch.synced.bytes + size > limit {
-                break;
-            }
-            if self.state.is_none() && matches!(next, Request::Write { .. }) {
-                self.state = Some(Checkpoint::empty(id));
-                self.hold_until_saved();
-                break;
-            }
-            let (_, request) = self.queue.pop_front().expect("just seen");
-            self.safety_queued -= usize::from(request.is_safety());
-            batch.synced.bytes += size;
-            self.take(id, request, batch)?;
-        }
-        Ok(())
-    }
-
-    fn take(&mut self, id: ShardId, request: Request, batch: &mut Batch) -> Result<(), DiskError> {
-        let (change, number, lane) = match request {
-            Request::Write { write: Write::Entry(entry), number, lane } => {
-                (Change::Entry(entry), number, lane)
-            }
-            Request::Write { write: Write::Meta(meta), number, lane } => (Change::Meta(meta), number, lane),
-            Request::Write { write: Write::Install(snapshot), number, lane } => {
-                self.installing = Some((number, lane));
-                self.install(snapshot);
-                return Ok(());
-            }
-            Request::Compact(snapshot) => {
-                self.compact(snapshot);
-                return Ok(());
-            }
-            Request::Forget => {
-                (self.state, self.unsaved_snapshot) = (None, None);
-                self.hold_until_saved();
-                return Ok(());
-            }
-        };
-        let record = self.state().apply(change)?;
-        batch.serials.insert(id, record.serial);
-        batch.records.push(record);
-        batch.synced.add(id, number, lane);
-        Ok(())
-    }
-
-    fn compact(&mut self, snapshot: Snapshot) {
-        if self.state.as_ref().is_none_or(|state| snapshot.position.index <= state.snapshot_index()) {
-            return;
-        }
-        if self.state().compact(snapshot.position) {
-            self.unsaved_snapshot = Some(snapshot.bytes);
-            self.save_wanted = true;
-        } else {
-            self.install(snapshot);
-        }
-    }
-
-    fn install(&mut self, snapshot: Snapshot) {
-        self.state().install(snapshot.position);
-        self.unsaved_snapshot = Some(snapshot.bytes);
-        self.hold_until_saved();
-    }
-
-    fn state(&mut self) -> &mut Checkpoint {
-        self.state.as_mut().expect("a shard is created before it takes a request")
-    }
-
-    fn hold_until_saved(&mut self) {
-        (self.held, self.save_wanted) = (true, true);
+impl Frame {
+    /// Waits for the disk, and needs nothing of the log.
+    pub(crate) fn write(mut self) -> Result<Written, DiskError> {
+        self.pen.write(&self.batch.records)?;
+        Ok(Written(self))
     }
 }
 
 pub(crate) struct Log {
-    shards: BTreeMap<ShardId, Shard>,
-    segments: Segments,
-    buffer: AlignedBuffer,
+    shards: BTreeMap<ShardId, Queue>,
+    /// By pool.
+    segments: [Segments; 2],
     arrivals: u64,
-    /// A segment has been started since shards were last considered for carrying forward.
-    carry_due: bool,
+    /// Of the requests that are not durable yet.
+    waiting_bytes: usize,
 }
 
 impl Log {
     pub(crate) fn open(
-        directory: Directory,
+        directories: &Directories,
         segment_bytes: usize,
         found: &Recovered,
     ) -> Result<Self, DiskError> {
-        let shard =
-            |state: &Checkpoint| (state.shard, Shard { state: Some(state.clone()), ..Shard::default() });
+        let queues = found.shards.iter().map(|shard| {
+            let id = shard.checkpoint.shard;
+            (id, Queue::new(id, shard.pool, Some(shard.checkpoint.clone())))
+        });
+        let [equipment, planning] = POOLS.map(|pool| {
+            Segments::open(pool, directories.of(pool).clone(), segment_bytes, found.segments_of(pool))
+        });
         Ok(Self {
-            shards: found.shards.iter().map(|(state, _)| shard(state)).collect(),
-            segments: Segments::open(directory, segment_bytes, found.segments.clone())?,
-            buffer: AlignedBuffer::default(),
+            shards: queues.collect(),
+            segments: [equipment?, planning?],
             arrivals: 0,
-            carry_due: false,
+            waiting_bytes: 0,
         })
     }
 
-    pub(crate) fn handle_request(&mut self, id: ShardId, request: Request) {
-        let shard = self.shards.entry(id).or_default();
+    /// A shard must always name the same pool.
+    pub(crate) fn handle_request(&mut self, id: ShardId, pool: Pool, request: Request) {
         self.arrivals += 1;
-        shard.safety_queued += usize::from(request.is_safety());
-        shard.queue.push_back((self.arrivals, request));
+        self.waiting_bytes += request.size();
+        self.shards.entry(id).or_insert_with(|| Queue::new(id, pool, None)).push(self.arrivals, request);
     }
 
-    pub(crate) fn handle_done(&mut self, done: Done) -> Synced {
-        let mut synced = Synced::default();
+    pub(crate) fn handle_done(&mut self, pool: Pool, done: Done) -> Synced {
         match done {
-            Done::SegmentPrepared(id) => self.segments.handle_prepared(id),
+            Done::SegmentPrepared(id) => self.segments[pool as usize].handle_prepared(id),
             Done::SegmentRemoved => {}
-            Done::Covered { shard: id, serial } => {
-                self.segments.release(id, serial);
-                let shard = self.shards.get_mut(&id).expect("shards are never removed");
-                shard.saving = false;
-                if !shard.save_wanted {
-                    shard.held = false;
-                    if let Some((number, lane)) = shard.installing.take() {
-                        synced.add(id, number, lane);
-                    }
-                }
+            Done::Covered { shard, serial } => {
+                self.segments.iter_mut().for_each(|segments| segments.release(shard, serial));
+                return self.queue(shard).handle_saved();
             }
         }
-        synced
+        Synced::default()
     }
 
-    /// Whether [`Self::commit`] has something to do.
-    pub(crate) fn is_ready(&self) -> bool {
-        self.shards.values().any(Shard::is_ready)
+    /// Whether [`Self::begin`] has something to do for this pool.
+    pub(crate) fn is_ready(&self, pool: Pool) -> bool {
+        let goes_there = self.rule_for(pool);
+        self.segments[pool as usize].is_idle() && self.shards.values().any(goes_there)
     }
 
     /// Whether every request so far is on disk.
     pub(crate) fn is_settled(&self) -> bool {
-        self.shards.values().all(|shard| shard.queue.is_empty() && !shard.save_wanted && !shard.saving)
+        self.shards.values().all(Queue::is_settled)
     }
 
-    /// Writes and syncs one frame: shards with a safety write first, then those that have waited longest.
-    pub(crate) fn commit(&mut self) -> Result<Synced, DiskError> {
-        let mut ready: Vec<_> = self.shards.iter_mut().filter(|(_, shard)| shard.is_ready()).collect();
-        ready.sort_by_key(|(_, shard)| (shard.safety_queued == 0, shard.queue[0].0));
-        let full = self.segments.segment_bytes() - frame::HEADER_BYTES;
-        let any_safety = ready.first().is_some_and(|(_, shard)| shard.safety_queued > 0);
-        let mut batch = Batch::default();
-        for (&id, shard) in ready {
-            let yields = any_safety && shard.safety_queued == 0;
-            shard.fill(id, &mut batch, if yields { full.min(SAFETY_FRAME_BYTES) } else { full })?;
+    /// Which shards this pool's next frame would take from.
+    fn rule_for(&self, pool: Pool) -> impl Fn(&Queue) -> bool + use<> {
+        let is_shared = self.waiting_bytes <= SHARED_BYTES_MAX;
+        let has_stop = self.shards.values().any(Queue::has_stop);
+        let shared = if has_stop { Pool::Equipment } else { Pool::Planning };
+        // The others do not wait for a stop that is itself waiting, or a stream of stops could starve them.
+        let is_stop_waiting = has_stop && !self.segments[Pool::Equipment as usize].is_idle();
+        move |queue| {
+            let goes_to = match is_shared {
+                _ if queue.has_stop() => Pool::Equipment,
+                true if is_stop_waiting => Pool::Planning,
+                true => shared,
+                false => queue.pool,
+            };
+            goes_to == pool && queue.ready_since().is_some()
         }
-        if !batch.records.is_empty() {
-            let frame = frame::encode(&batch.records, &mut self.buffer);
-            self.carry_due |= self.segments.append(frame, batch.serials)?;
-        }
-        Ok(batch.synced)
     }
 
-    /// A shard has one chore at a time. Chores may otherwise run in any order, or at once.
-    pub(crate) fn poll_chore(&mut self) -> Option<Chore> {
-        if std::mem::take(&mut self.carry_due) {
-            self.carry_forward();
+    /// The next frame for this pool's segments: shards with a stop first, then those that have waited longest.
+    pub(crate) fn begin(&mut self, pool: Pool) -> Result<Option<Frame>, DiskError> {
+        let (goes_there, segments) = (self.rule_for(pool), &mut self.segments[pool as usize]);
+        if !segments.is_idle() {
+            return Ok(None);
         }
-        let Some((&id, shard)) = self.shards.iter_mut().find(|(_, shard)| shard.save_wanted && !shard.saving)
-        else {
-            return self.segments.poll_chore();
-        };
-        (shard.save_wanted, shard.saving) = (false, true);
-        Some(match &shard.state {
-            Some(state) => Chore::Save { checkpoint: state.clone(), snapshot: shard.unsaved_snapshot.take() },
-            None => Chore::Erase(id),
+        let mut ready: Vec<_> = self.shards.values_mut().filter(|queue| goes_there(queue)).collect();
+        ready.sort_by_key(|queue| (!queue.has_stop(), queue.ready_since()));
+        let full = segments.segment_bytes() - frame::HEADER_BYTES;
+        let (any_stop, mut batch) = (ready.first().is_some_and(|queue| queue.has_stop()), Batch::default());
+        for queue in ready {
+            let yields = any_stop && !queue.has_stop();
+            queue.fill(&mut batch, if yields { full.min(SHARED_BYTES_MAX) } else { full })?;
+        }
+        if batch.records.is_empty() {
+            return Ok(None);
+        }
+        let pen = segments.lend_pen(frame::room_for(&batch.records), &batch.serials);
+        if pen.starts_segment() {
+            for (&id, queue) in &mut self.shards {
+                if let Some((pinned, CARRY_AGE..)) = segments.pinned_by(id) {
+                    queue.carry_forward(pinned / CARRY_GAIN);
+                }
+            }
+        }
+        Ok(Some(Frame { pool, batch, pen }))
+    }
+
+    pub(crate) fn finish(&mut self, Written(Frame { pool, batch, pen }): Written) -> Synced {
+        self.segments[pool as usize].return_pen(pen);
+        let Batch { serials, mut synced, .. } = batch;
+        self.waiting_bytes -= synced.bytes;
+        synced.numbers.retain(|&(shard, _)| self.queue(shard).handle_synced(serials[&shard]));
+        synced
+    }
+
+    /// With the pool in whose directory it works. Chores may run in any order, or at once.
+    pub(crate) fn poll_chore(&mut self) -> Option<(Pool, Chore)> {
+        let of_shard = self.shards.values_mut().find_map(|queue| Some((queue.pool, queue.poll_chore()?)));
+        of_shard.or_else(|| {
+            POOLS.into_iter().find_map(|pool| Some((pool, self.segments[pool as usize].poll_chore()?)))
         })
     }
 
-    fn carry_forward(&mut self) {
-        for (&id, shard) in self.shards.iter_mut().filter(|(_, shard)| !shard.saving) {
-            if let Some((state, (pinned, age))) = shard.state.as_ref().zip(self.segments.pinned_by(id)) {
-                shard.save_wanted |= age >= CARRY_AGE && pinned >= CARRY_GAIN * state.size();
-            }
-        }
+    fn queue(&mut self, shard: ShardId) -> &mut Queue {
+        self.shards.get_mut(&shard).expect("shards are never removed")
     }
 }

@@ -1,34 +1,56 @@
-//! Reads a pool's directory back into shards.
+//! Reads the pools' directories back into shards.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
 };
 
-use tidegate_proto::{Blob, ShardId};
+use tidegate_proto::{Blob, Pool, ShardId, StoredShard};
 
 use crate::{
     DiskError,
     checkpoint::{self, Checkpoint},
-    disk::Directory,
+    disk::Directories,
     frame::{self, Change},
     segments::SegmentId,
+    store::{POOLS, name_of},
 };
 
+pub(crate) struct FoundShard {
+    pub(crate) pool: Pool,
+    /// With all its readable records applied.
+    pub(crate) checkpoint: Checkpoint,
+    pub(crate) snapshot: Option<Blob>,
+}
+
+#[derive(Default)]
 pub(crate) struct Recovered {
-    /// Each with all its readable records applied, and its snapshot's bytes.
-    pub(crate) shards: Vec<(Checkpoint, Option<Blob>)>,
+    pub(crate) shards: Vec<FoundShard>,
     /// Shards that have files, but no usable checkpoint.
-    remains: Vec<ShardId>,
-    pub(crate) segments: Vec<SegmentId>,
+    remains: Vec<(Pool, ShardId)>,
+    segments: Vec<(Pool, SegmentId)>,
     pub(crate) damage: Vec<Damage>,
 }
+
+impl Recovered {
+    pub(crate) fn segments_of(&self, pool: Pool) -> Vec<SegmentId> {
+        self.segments.iter().filter(|(of, _)| *of == pool).map(|&(_, id)| id).collect()
+    }
+
+    pub(crate) fn into_stored(mut self) -> Vec<StoredShard> {
+        self.shards.sort_by_key(|shard| shard.checkpoint.shard);
+        self.shards.into_iter().map(|shard| shard.checkpoint.stored(shard.snapshot)).collect()
+    }
+}
+
+/// For each shard, the records that continue its checkpoint, by serial.
+type Later = Vec<BTreeMap<u64, Change>>;
 
 /// Something that a crash alone cannot cause.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Damage {
     Checkpoint(ShardId),
-    Segment(SegmentId),
+    Segment(Pool, SegmentId),
     Records { shard: ShardId, dropped: usize },
 }
 
@@ -38,7 +60,7 @@ impl fmt::Display for Damage {
             Damage::Checkpoint(ShardId(shard)) => {
                 write!(f, "the checkpoint or snapshot of shard {shard} is damaged; this replica starts empty")
             }
-            Damage::Segment(id) => write!(f, "{} has a damaged frame", id.name()),
+            Damage::Segment(pool, id) => write!(f, "{}/{} has a damaged frame", name_of(*pool), id.name()),
             Damage::Records { shard: ShardId(shard), dropped } => {
                 write!(f, "a write of shard {shard} is unreadable; the {dropped} after it are dropped")
             }
@@ -47,59 +69,89 @@ impl fmt::Display for Damage {
 }
 
 /// Changes nothing on disk.
-pub(crate) fn read(directory: &Directory) -> Result<Recovered, DiskError> {
-    let names = directory.list()?;
-    let mut found = Recovered { shards: vec![], remains: vec![], segments: vec![], damage: vec![] };
-    for shard in names.iter().filter_map(|name| checkpoint::owner(name)).collect::<BTreeSet<_>>() {
-        match Checkpoint::load(directory, shard)? {
-            Some(loaded) => found.shards.push(loaded),
-            None => {
-                found.remains.push(shard);
-                if names.contains(&checkpoint::checkpoint_name(shard)) {
-                    found.damage.push(Damage::Checkpoint(shard));
+pub(crate) fn read(directories: &Directories) -> Result<Recovered, DiskError> {
+    let mut found = Recovered::default();
+    for pool in POOLS {
+        let names = directories.of(pool).list()?;
+        for shard in names.iter().filter_map(|name| checkpoint::owner(name)).collect::<BTreeSet<_>>() {
+            match Checkpoint::load(directories.of(pool), shard)? {
+                Some((checkpoint, snapshot)) => found.shards.push(FoundShard { pool, checkpoint, snapshot }),
+                None => {
+                    found.remains.push((pool, shard));
+                    if names.contains(&checkpoint::checkpoint_name(shard)) {
+                        found.damage.push(Damage::Checkpoint(shard));
+                    }
                 }
             }
         }
     }
 
-    found.segments = directory.list()?.iter().filter_map(|name| SegmentId::parse(name)).collect();
-    let mut later: Vec<BTreeMap<u64, Change>> = vec![BTreeMap::new(); found.shards.len()];
-    for &id in &found.segments {
-        let mut damaged = false;
-        frame::scan(&directory.read(&id.name())?.unwrap_or_default(), |record, after_unreadable| {
-            let continues = |(checkpoint, _): &(Checkpoint, _)| {
-                checkpoint.lineage == record.lineage && checkpoint.serial < record.serial
-            };
-            if let Some(at) = found.shards.iter().position(continues) {
-                damaged |= after_unreadable;
-                later[at].insert(record.serial, record.change);
-            }
-        });
-        found.damage.extend(damaged.then_some(Damage::Segment(id)));
+    let (mut later, damage) = scan_segments(directories, &mut found)?;
+    found.damage.extend(damage);
+    replay(&mut found, &mut later)?;
+    if later.iter().any(|changes| !changes.is_empty()) {
+        // If the node is running, it may have filled the holes since their segments were read.
+        for (changes, mut again) in later.iter_mut().zip(scan_segments(directories, &mut found)?.0) {
+            again.split_off(changes.keys().next_back().unwrap_or(&0));
+            changes.append(&mut again);
+        }
+        replay(&mut found, &mut later)?;
     }
-
-    for ((checkpoint, _), mut changes) in found.shards.iter_mut().zip(later) {
-        while let Some(change) = changes.remove(&(checkpoint.serial + 1)) {
-            checkpoint.apply(change)?;
-        }
-        if !changes.is_empty() {
-            found.damage.push(Damage::Records { shard: checkpoint.shard, dropped: changes.len() });
-        }
+    for (shard, changes) in found.shards.iter().zip(later).filter(|(_, changes)| !changes.is_empty()) {
+        found.damage.push(Damage::Records { shard: shard.checkpoint.shard, dropped: changes.len() });
     }
     Ok(found)
 }
 
-/// Reads, and makes exactly what was read durable. No record in a segment is needed afterwards.
-pub(crate) fn recover(directory: &Directory) -> Result<Recovered, DiskError> {
-    // A killed process may have left a rename unsynced, and the files that it replaces are about to go.
-    directory.sync()?;
-    let mut found = read(directory)?;
-    for (checkpoint, _) in &mut found.shards {
-        checkpoint.start_lineage();
-        checkpoint.save(directory, None)?;
+fn scan_segments(
+    directories: &Directories,
+    found: &mut Recovered,
+) -> Result<(Later, Vec<Damage>), DiskError> {
+    let (mut later, mut damage) = (vec![BTreeMap::new(); found.shards.len()], Vec::new());
+    found.segments.clear();
+    for pool in POOLS {
+        for id in directories.of(pool).list()?.iter().filter_map(|name| SegmentId::parse(name)) {
+            let mut damaged = false;
+            frame::scan(
+                &directories.of(pool).read(&id.name())?.unwrap_or_default(),
+                |record, after_unreadable| {
+                    let continues = |FoundShard { checkpoint, .. }: &FoundShard| {
+                        checkpoint.lineage == record.lineage && checkpoint.serial < record.serial
+                    };
+                    if let Some(at) = found.shards.iter().position(continues) {
+                        damaged |= after_unreadable;
+                        later[at].insert(record.serial, record.change);
+                    }
+                },
+            );
+            found.segments.push((pool, id));
+            damage.extend(damaged.then_some(Damage::Segment(pool, id)));
+        }
     }
-    for &shard in &found.remains {
-        checkpoint::erase(directory, shard)?;
+    Ok((later, damage))
+}
+
+/// Takes each shard's records up to its first hole.
+fn replay(found: &mut Recovered, later: &mut Later) -> Result<(), DiskError> {
+    for (FoundShard { checkpoint, .. }, changes) in found.shards.iter_mut().zip(later) {
+        while let Some(change) = changes.remove(&(checkpoint.serial + 1)) {
+            checkpoint.apply(change)?;
+        }
+    }
+    Ok(())
+}
+
+/// Reads, and makes exactly what was read durable. No record in a segment is needed afterwards.
+pub(crate) fn recover(directories: &Directories) -> Result<Recovered, DiskError> {
+    // A killed process may have left a rename unsynced, and the files that it replaces are about to go.
+    POOLS.into_iter().try_for_each(|pool| directories.of(pool).sync())?;
+    let mut found = read(directories)?;
+    for FoundShard { pool, checkpoint, .. } in &mut found.shards {
+        checkpoint.start_lineage();
+        checkpoint.save(directories.of(*pool), None)?;
+    }
+    for &(pool, shard) in &found.remains {
+        checkpoint::erase(directories.of(pool), shard)?;
     }
     Ok(found)
 }

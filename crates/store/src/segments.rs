@@ -2,19 +2,20 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidegate_proto::ShardId;
+use tidegate_proto::{Pool, ShardId};
 
 use crate::{
     DiskError,
     chore::Chore,
     disk::{AlignedBuffer, Directory, File, Mode},
+    frame::{self, Record},
 };
 
 pub(crate) const SEGMENT_BYTES: usize = 2 << 20;
 /// Free segments kept ready.
 const SPARES: usize = 1;
-/// Enough for a busy pool between two snapshots, so that few are prepared under load.
-const FIRST_SEGMENTS: u32 = 5;
+/// By pool. Enough for a busy node between two snapshots, so that few are prepared under load.
+const FIRST_SEGMENTS: [u32; 2] = [2, 8];
 /// Any further free segment is removed once this many others have been started without it.
 const SURPLUS_AGE: u64 = 512;
 const ZEROING_BYTES: usize = 256 << 10;
@@ -56,11 +57,43 @@ struct Used {
     needed: Serials,
 }
 
-pub(crate) struct Segments {
+/// Writes a pool's next frame.
+pub(crate) struct Pen {
     directory: Directory,
-    segment_bytes: usize,
-    file: File,
+    id: SegmentId,
+    /// `None` until the segment's first frame.
+    file: Option<File>,
+    /// Whether the segment's name is durable.
+    exists: bool,
     offset: usize,
+    buffer: AlignedBuffer,
+}
+
+impl Pen {
+    pub(crate) fn starts_segment(&self) -> bool {
+        self.offset == 0
+    }
+
+    /// Writes and syncs one frame.
+    pub(crate) fn write(&mut self, records: &[Record]) -> Result<(), DiskError> {
+        let file = match &mut self.file {
+            Some(file) => file,
+            none => none.insert(self.directory.open(&self.id.name(), Mode::Segment)?),
+        };
+        if !std::mem::replace(&mut self.exists, true) {
+            self.directory.sync()?;
+        }
+        let frame = frame::encode(records, &mut self.buffer);
+        file.write(frame, self.offset)?;
+        self.offset += frame.len();
+        file.sync()
+    }
+}
+
+pub(crate) struct Segments {
+    segment_bytes: usize,
+    /// `None` while a frame is being written, and for good once one has failed.
+    pen: Option<Pen>,
     current: Used,
     /// Oldest first.
     full: Vec<Used>,
@@ -74,21 +107,27 @@ pub(crate) struct Segments {
 impl Segments {
     /// No record in the `existing` segments may still be needed.
     pub(crate) fn open(
+        pool: Pool,
         directory: Directory,
         segment_bytes: usize,
         mut existing: Vec<SegmentId>,
     ) -> Result<Self, DiskError> {
         if existing.is_empty() {
-            existing.extend((0..FIRST_SEGMENTS).map(SegmentId));
+            existing.extend((0..FIRST_SEGMENTS[pool as usize]).map(SegmentId));
             existing.iter().try_for_each(|&id| prepare(&directory, id, segment_bytes))?;
         }
         existing.sort();
         let (id, last) = (existing[0], existing[existing.len() - 1]);
         Ok(Self {
-            file: directory.open(&id.name(), Mode::Segment)?,
-            directory,
+            pen: Some(Pen {
+                directory,
+                id,
+                file: None,
+                exists: true,
+                offset: 0,
+                buffer: AlignedBuffer::default(),
+            }),
             segment_bytes,
-            offset: 0,
             current: Used { id, start: 0, needed: Serials::new() },
             full: Vec::new(),
             free: existing[1..].iter().rev().map(|&id| (id, 0)).collect(),
@@ -102,33 +141,33 @@ impl Segments {
         self.segment_bytes
     }
 
-    /// Writes and syncs a frame. True if it started another segment.
-    pub(crate) fn append(&mut self, frame: &[u8], serials: Serials) -> Result<bool, DiskError> {
-        let overflows = self.offset > 0 && self.offset + frame.len() > self.segment_bytes;
-        if overflows {
-            self.start_next()?;
-        }
-        self.file.write(frame, self.offset)?;
-        self.file.sync()?;
-        self.offset += frame.len();
-        self.current.needed.extend(serials);
-        Ok(overflows)
+    pub(crate) fn is_idle(&self) -> bool {
+        self.pen.is_some()
     }
 
-    fn start_next(&mut self) -> Result<(), DiskError> {
+    /// For a frame of up to this size, with these records.
+    pub(crate) fn lend_pen(&mut self, bytes: usize, serials: &Serials) -> Pen {
+        let mut pen = self.pen.take().expect("a pool has one frame at a time");
+        if pen.offset > 0 && pen.offset + bytes > self.segment_bytes {
+            self.start_next(&mut pen);
+        }
+        self.current.needed.extend(serials);
+        pen
+    }
+
+    pub(crate) fn return_pen(&mut self, pen: Pen) {
+        self.pen = Some(pen);
+    }
+
+    fn start_next(&mut self, pen: &mut Pen) {
         let spare = self.free.pop_back();
         // Growing a new file costs slower syncs, but less than waiting for a prepared one.
         let id = spare.map_or_else(|| self.new_id(), |(id, _)| id);
-        self.file = self.directory.open(&id.name(), Mode::Segment)?;
-        if spare.is_none() {
-            self.directory.sync()?;
-        }
-        self.offset = 0;
+        (pen.id, pen.file, pen.exists, pen.offset) = (id, None, spare.is_some(), 0);
         self.started += 1;
         let next = Used { id, start: self.started, needed: Serials::new() };
         self.full.push(std::mem::replace(&mut self.current, next));
         self.free_unneeded();
-        Ok(())
     }
 
     /// A durable checkpoint covers the shard's records up to `serial`.

@@ -4,34 +4,44 @@ use std::{
     collections::BTreeMap,
     fs::{self, TryLockError},
     path::Path,
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
+    time::Duration,
 };
 
 use tidegate_proto::{Lane, Pool, ShardId, Snapshot, StoredShard, Write};
 
 use crate::{
     DiskError, Faults, Identity, OpenError,
-    disk::{Directory, Disk, RealDisk},
+    disk::{Directories, Directory, Disk, RealDisk},
     error::Context,
     faults::FaultyDisk,
     identity,
-    log::{Log, Request},
+    log::Log,
+    queue::Request,
     recovery,
     segments::SEGMENT_BYTES,
-    writer::{BriefWrite, Reporter, Writer},
+    writer::{BriefWrite, Requests, Writer},
 };
 
 /// A store fails once this much waits to be written, before a stalled disk can use up the memory.
 pub const BACKLOG_BYTES_MAX: usize = 1 << 30;
 
-/// Each pool's directory.
-pub(crate) const POOLS: [(Pool, &str); 2] = [(Pool::Equipment, "equipment"), (Pool::Planning, "planning")];
+pub(crate) const POOLS: [Pool; 2] = [Pool::Equipment, Pool::Planning];
+
+/// Of its directory.
+pub(crate) fn name_of(pool: Pool) -> &'static str {
+    match pool {
+        Pool::Equipment => "equipment",
+        Pool::Planning => "planning",
+    }
+}
 
 /// Reported on a disk thread, which waits for the callback.
 #[derive(Debug)]
 pub enum Event {
     /// Each of these shards' writes up to this number is durable. `lane` is the most urgent of them.
-    Synced { lane: Lane, writes: Vec<(ShardId, u64)> },
+    /// `took` is the disk's time for them, if they were few. Two threads' events may cross.
+    Synced { lane: Lane, writes: Vec<(ShardId, u64)>, took: Option<Duration> },
     /// Reported once. The store takes no more writes.
     Failed(DiskError),
 }
@@ -40,16 +50,9 @@ pub enum Event {
 ///
 /// Dropping it waits until all that was submitted is on disk.
 pub struct Store {
-    pools: BTreeMap<Pool, PoolHandle>,
     /// A shard stays in the pool where it was first written.
     homes: BTreeMap<ShardId, Pool>,
-    reporter: Arc<Reporter>,
-    /// Last, so that it is released after the threads have ended.
-    _lock: fs::File,
-}
-
-struct PoolHandle {
-    gathered: Vec<(ShardId, Request)>,
+    gathered: Requests,
     writer: Writer,
 }
 
@@ -67,33 +70,19 @@ impl Store {
             None => Arc::new(RealDisk),
         };
         create_directory(path)?;
-        let mut store = Self {
-            pools: BTreeMap::new(),
-            homes: BTreeMap::new(),
-            reporter: Arc::new(Reporter::new(Box::new(report))),
-            _lock: lock(path)?,
-        };
+        let lock = lock(path)?;
         identity::claim(&Directory::new(disk.clone(), path.into()), path, identity)?;
+        POOLS.into_iter().try_for_each(|pool| create_directory(&path.join(name_of(pool))))?;
 
-        let mut shards = Vec::new();
-        for (pool, name) in POOLS {
-            let path = path.join(name);
-            create_directory(&path)?;
-            let directory = Directory::new(disk.clone(), path.clone());
-            let found = recovery::recover(&directory)?;
-            for damage in &found.damage {
-                tracing::warn!("{}: {damage}", path.display());
-            }
-            let log = Log::open(directory.clone(), SEGMENT_BYTES, &found)?;
-            for (checkpoint, snapshot) in found.shards {
-                store.homes.insert(checkpoint.shard, pool);
-                shards.push(checkpoint.stored(snapshot));
-            }
-            let writer = Writer::start(name, log, &directory, store.reporter.clone());
-            store.pools.insert(pool, PoolHandle { gathered: Vec::new(), writer });
+        let directories = Directories::inside(disk, path);
+        let found = recovery::recover(&directories)?;
+        for damage in &found.damage {
+            tracing::warn!("{}: {damage}", path.display());
         }
-        shards.sort_by_key(|stored| stored.shard);
-        Ok((store, shards))
+        let log = Log::open(&directories, SEGMENT_BYTES, &found)?;
+        let homes = found.shards.iter().map(|shard| (shard.checkpoint.shard, shard.pool)).collect();
+        let writer = Writer::start(log, &directories, lock, Box::new(report));
+        Ok((Self { homes, gathered: Vec::new(), writer }, found.into_stored()))
     }
 
     /// Serves [`Output::Write`](tidegate_proto::Output::Write).
@@ -112,28 +101,15 @@ impl Store {
         self.gather(shard, Request::Forget);
     }
 
-    /// Hands over all that has gathered. Gives the pools whose disk is so fast that the caller may do the
-    /// writing, and wakes at most one thread for each of the others.
-    pub fn submit(&mut self) -> [Option<BriefWrite>; 2] {
-        let mut brief = [None, None];
-        for (&pool, handle) in self.pools.iter_mut().filter(|(_, handle)| !handle.gathered.is_empty()) {
-            let bytes = handle.gathered.iter().map(|(_, request)| request.size()).sum();
-            if self.reporter.backlog_bytes.fetch_add(bytes, Ordering::Relaxed) + bytes > BACKLOG_BYTES_MAX {
-                self.reporter.fail(DiskError::Backlog);
-            }
-            if self.reporter.has_failed() {
-                handle.gathered.clear();
-            } else {
-                brief[pool as usize] = handle.writer.submit(&mut handle.gathered, bytes);
-            }
-        }
-        brief
+    /// Hands over all that has gathered. If the disk is fast enough, the caller is offered the writing.
+    pub fn submit(&mut self) -> Option<BriefWrite> {
+        if self.gathered.is_empty() { None } else { self.writer.submit(&mut self.gathered) }
     }
 
     fn gather(&mut self, shard: ShardId, request: Request) {
         // A shard that was never written has nothing to compact or forget.
-        if let Some(pool) = self.homes.get(&shard).and_then(|home| self.pools.get_mut(home)) {
-            pool.gathered.push((shard, request));
+        if let Some(&pool) = self.homes.get(&shard) {
+            self.gathered.push((shard, pool, request));
         }
     }
 }

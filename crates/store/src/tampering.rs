@@ -1,18 +1,13 @@
 //! Makes old and damaged directories for drills.
 
-use std::{
-    fs, io,
-    os::unix::fs::FileExt,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{fs, io, os::unix::fs::FileExt, path::Path, sync::Arc};
 
 use crate::{
     DiskError,
-    disk::{Directory, RealDisk},
+    disk::{Directories, Directory, RealDisk},
     error::Context,
     identity, recovery,
-    store::{POOLS, create_directory},
+    store::{POOLS, create_directory, name_of},
 };
 
 /// A read that races with the node's writes can look damaged, and is repeated this often at most.
@@ -34,17 +29,14 @@ fn copy_pools(from: &Path, to: &Path) -> Result<(), DiskError> {
     let identity = from.join(identity::FILE);
     let identity = fs::read(&identity).cannot("read", &identity)?;
     create_directory(to)?;
-    directory(to.into()).replace(identity::FILE, &identity, &[])?;
-    for (_, pool) in POOLS {
-        let source = directory(from.join(pool));
-        let mut reads = (0..COPY_ATTEMPTS).map(|_| recovery::read(&source));
-        let clean = reads.find(|read| !read.as_ref().is_ok_and(|found| !found.damage.is_empty()));
-        let unsteady = io::Error::other("it is damaged, or changes faster than it can be read");
-        let found = clean.ok_or(unsteady).cannot("copy", &from.join(pool))??;
-        create_directory(&to.join(pool))?;
-        for (checkpoint, snapshot) in found.shards {
-            checkpoint.save(&directory(to.join(pool)), snapshot.as_ref())?;
-        }
+    Directory::new(Arc::new(RealDisk), to.into()).replace(identity::FILE, &identity, &[])?;
+    let mut reads = (0..COPY_ATTEMPTS).map(|_| recovery::read(&directories(from)));
+    let clean = reads.find(|read| !read.as_ref().is_ok_and(|found| !found.damage.is_empty()));
+    let unsteady = io::Error::other("it is damaged, or changes faster than it can be read");
+    let found = clean.ok_or(unsteady).cannot("copy", from)??;
+    POOLS.into_iter().try_for_each(|pool| create_directory(&to.join(name_of(pool))))?;
+    for shard in found.shards {
+        shard.checkpoint.save(directories(to).of(shard.pool), shard.snapshot.as_ref())?;
     }
     Ok(())
 }
@@ -57,25 +49,25 @@ const DAMAGE_ATTEMPTS: usize = 500;
 pub fn damage(path: &Path, seed: u64) -> io::Result<()> {
     let mut rng = fastrand::Rng::with_seed(seed);
     let mut files = Vec::new();
-    for (_, pool) in POOLS {
-        for entry in fs::read_dir(path.join(pool))? {
-            files.push((pool, entry?.path()));
+    for pool in POOLS {
+        for entry in fs::read_dir(path.join(name_of(pool)))? {
+            files.push(entry?.path());
         }
     }
     files.sort();
     for _ in 0..DAMAGE_ATTEMPTS {
-        let Some((pool, file)) = rng.choice(&files) else { break };
+        let Some(file) = rng.choice(&files) else { break };
         let bytes = fs::read(file)?;
         let from = rng.usize(..=bytes.len());
         let Some(at) = (0..from).rfind(|&at| bytes[at] != 0) else { continue };
         fs::File::options().write(true).open(file)?.write_all_at(&[bytes[at] ^ 1], at as u64)?;
-        if !recovery::read(&directory(path.join(pool))).map_err(io::Error::other)?.damage.is_empty() {
+        if !recovery::read(&directories(path)).map_err(io::Error::other)?.damage.is_empty() {
             return Ok(());
         }
     }
     Err(io::Error::other(format!("{} holds no shard data to damage", path.display())))
 }
 
-fn directory(path: PathBuf) -> Directory {
-    Directory::new(Arc::new(RealDisk), path)
+fn directories(path: &Path) -> Directories {
+    Directories::inside(Arc::new(RealDisk), path)
 }

@@ -1,9 +1,10 @@
-//! The threads of one pool: one for the log, one for checkpoints and one for segment files.
+//! The store's threads. Each pool has one for its segments' frames, one for checkpoints and one for segment files.
 //!
-//! Waking the log's thread costs more than a sync on a fast disk. So while syncs are brief, the log is
-//! offered to the caller instead.
+//! Waking a thread costs more than a sync on a fast disk. So while syncs are brief, the next frame is offered to
+//! the caller instead.
 
 use std::{
+    fs,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering},
@@ -13,120 +14,102 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::Mutex;
-use tidegate_proto::ShardId;
+use parking_lot::{Mutex, MutexGuard};
+use tidegate_proto::{Pool, ShardId};
 
 use crate::{
-    DiskError, Event,
+    BACKLOG_BYTES_MAX, DiskError, Event,
     chore::{Chore, Done},
-    disk::Directory,
-    log::{Log, Request, Synced},
+    disk::Directories,
+    log::{Log, SHARED_BYTES_MAX},
+    queue::{Request, Synced},
+    store::{POOLS, name_of},
 };
 
-/// A sync that takes longer is worth another thread.
+/// A sync that takes longer, beyond the time for its bytes, is worth another thread.
 const BRIEF: Duration = Duration::from_micros(150);
+const BRIEF_PER_BYTE: Duration = Duration::from_nanos(2);
 const CHORE_NICENESS: i32 = 10;
-const BRIEF_BYTES_MAX: usize = 64 << 10;
-/// Each slow sync adds this to a pool's slowness, and each brief one takes off 1. One alone may be preemption.
+/// A larger frame is left to a thread, and its time says more of its size than of the disk.
+const SMALL_BYTES_MAX: usize = 128 << 10;
+/// Each slow sync adds this to the disk's slowness, and each brief one takes off 1. One alone may be preemption.
 const SLOW_SYNC: u32 = 4;
 const SLOWNESS_MAX: u32 = 8 * SLOW_SYNC;
 
-/// What the pools of a store share.
-pub(crate) struct Reporter {
-    report: Box<dyn Fn(Event) + Send + Sync>,
-    failed: AtomicBool,
-    pub(crate) backlog_bytes: AtomicUsize,
-}
-
-impl Reporter {
-    pub(crate) fn new(report: Box<dyn Fn(Event) + Send + Sync>) -> Self {
-        Self { report, failed: AtomicBool::new(false), backlog_bytes: AtomicUsize::new(0) }
-    }
-
-    pub(crate) fn has_failed(&self) -> bool {
-        self.failed.load(Ordering::SeqCst)
-    }
-
-    pub(crate) fn fail(&self, error: DiskError) {
-        if !self.failed.swap(true, Ordering::SeqCst) {
-            (self.report)(Event::Failed(error));
-        }
-    }
-
-    fn event(&self, synced: Synced) -> Option<Event> {
-        self.backlog_bytes.fetch_sub(synced.bytes, Ordering::Relaxed);
-        let lane = synced.lane.filter(|_| !self.has_failed())?;
-        Some(Event::Synced { lane, writes: synced.numbers })
-    }
-
-    fn acknowledge(&self, synced: Synced) {
-        self.event(synced).into_iter().for_each(&self.report);
-    }
-}
+pub(crate) type Requests = Vec<(ShardId, Pool, Request)>;
 
 enum Input {
-    Requests,
+    /// There may be something to do.
+    Wake,
     Done(Result<Done, DiskError>),
-    Stop,
 }
 
 pub(crate) struct Writer {
-    pool: Arc<Pool>,
+    shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
 }
 
-struct Pool {
-    /// `None` once the log has ended.
+struct Shared {
+    /// Never held while the disk is waited for. `None` once the threads have ended.
     desk: Mutex<Option<Desk>>,
-    requests: Mutex<Vec<(ShardId, Request)>>,
+    /// Apart from the desk, so that submitting waits for no other thread.
+    requests: Mutex<Requests>,
+    backlog_bytes: AtomicUsize,
     slowness: AtomicU32,
-    inputs: Sender<Input>,
-    reporter: Arc<Reporter>,
+    /// By pool.
+    inputs: [Sender<Input>; 2],
+    report: Box<dyn Fn(Event) + Send + Sync>,
+    failed: AtomicBool,
+    stopping: AtomicBool,
+    /// Of the directory. It is released once no thread can write any more.
+    _lock: fs::File,
 }
 
-/// The chore threads are apart, so that a large snapshot does not leave the log without prepared segments.
+/// The chore threads are apart, so that a large snapshot leaves no pool without prepared segments.
 struct Desk {
     log: Log,
-    checkpoints: Sender<Chore>,
-    segments: Sender<Chore>,
+    checkpoints: [Sender<Chore>; 2],
+    segments: [Sender<Chore>; 2],
 }
 
-/// Requests that the caller may write itself. That will probably be quick, but a disk can stall at any time.
-/// Dropping this leaves them to the disk's thread.
+/// A frame that the caller may write itself. That will probably be quick, but a disk can stall at any time.
+/// Dropping this leaves it to the disk's thread.
 pub struct BriefWrite {
-    pool: Arc<Pool>,
-    is_done: bool,
+    shared: Arc<Shared>,
+    pool: Pool,
+    is_taken_up: bool,
 }
 
 impl BriefWrite {
     /// What it gives is not reported as well.
     pub fn run(mut self) -> Option<Event> {
-        let pool = &*self.pool;
-        let mut desk = pool.desk.try_lock()?;
-        let desk = desk.as_mut().filter(|_| !pool.reporter.has_failed())?;
-        let synced = pool.commit(desk).map_err(|error| pool.reporter.fail(error)).ok()?;
-        self.is_done = !desk.log.is_ready();
-        pool.reporter.event(synced)
+        let desk = self.shared.desk.try_lock()?;
+        self.is_taken_up = true;
+        self.shared.write_frame(desk, self.pool).map_err(|error| self.shared.fail(error)).ok()?
     }
 }
 
 impl Drop for BriefWrite {
     fn drop(&mut self) {
-        if !self.is_done {
-            // A log that has ended has reported why.
-            let _ = self.pool.inputs.send(Input::Requests);
+        if !self.is_taken_up {
+            self.shared.wake(self.pool);
         }
     }
 }
 
 impl Writer {
-    pub(crate) fn start(name: &str, log: Log, directory: &Directory, reporter: Arc<Reporter>) -> Self {
-        let (inputs, received) = mpsc::channel();
-        let mut threads = Vec::new();
-        let mut start_chores = |job: &str| {
+    pub(crate) fn start(
+        log: Log,
+        directories: &Directories,
+        lock: fs::File,
+        report: Box<dyn Fn(Event) + Send + Sync>,
+    ) -> Self {
+        let [(equipment, for_equipment), (planning, for_planning)] = POOLS.map(|_| mpsc::channel());
+        let (inputs, mut threads) = ([equipment, planning], Vec::new());
+        let mut start_chores = |job: &str, pool: Pool| {
             let (chores, queue) = mpsc::channel::<Chore>();
-            let (directory, inputs) = (directory.clone(), inputs.clone());
-            threads.push(spawn(format!("{job}-{name}"), move || {
+            let (directory, inputs) = (directories.of(pool).clone(), inputs[pool as usize].clone());
+            threads.push(spawn(job, pool, move || {
                 // Any thread may lower its own priority.
                 let _ = rustix::process::nice(CHORE_NICENESS);
                 // Once the log has ended, nobody needs the remaining chores.
@@ -134,122 +117,169 @@ impl Writer {
             }));
             chores
         };
-        let desk = Desk { log, checkpoints: start_chores("save"), segments: start_chores("prep") };
-        let (desk, requests, slowness) = (Mutex::new(Some(desk)), Mutex::default(), SLOWNESS_MAX.into());
-        let pool = Arc::new(Pool { desk, requests, slowness, inputs, reporter });
-        let own = pool.clone();
-        threads.push(spawn(format!("log-{name}"), move || own.run(received)));
-        Self { pool, threads }
+        let [checkpoints, segments] = ["save", "prep"].map(|job| POOLS.map(|pool| start_chores(job, pool)));
+        let shared = Arc::new(Shared {
+            desk: Mutex::new(Some(Desk { log, checkpoints, segments })),
+            requests: Mutex::default(),
+            backlog_bytes: AtomicUsize::new(0),
+            slowness: SLOWNESS_MAX.into(),
+            inputs,
+            report,
+            failed: AtomicBool::new(false),
+            stopping: AtomicBool::new(false),
+            _lock: lock,
+        });
+        for (pool, inputs) in POOLS.into_iter().zip([for_equipment, for_planning]) {
+            let own = shared.clone();
+            threads.push(spawn("log", pool, move || own.run(pool, &inputs)));
+        }
+        Self { shared, threads }
     }
 
-    /// Takes the requests, which are this many bytes.
-    pub(crate) fn submit(&self, requests: &mut Vec<(ShardId, Request)>, bytes: usize) -> Option<BriefWrite> {
-        self.pool.requests.lock().append(requests);
-        let is_brief =
-            bytes <= BRIEF_BYTES_MAX && self.pool.slowness.load(Ordering::Relaxed) <= SLOWNESS_MAX / 2;
-        Some(BriefWrite { pool: self.pool.clone(), is_done: false }).filter(|_| is_brief)
+    /// Takes the requests. It only guesses whose frame they will go into; a thread passes on what is not its own.
+    pub(crate) fn submit(&self, requests: &mut Requests) -> Option<BriefWrite> {
+        let shared = &self.shared;
+        let (mut bytes, mut has_stop) = ([0; 2], false);
+        for (_, pool, request) in requests.iter() {
+            bytes[*pool as usize] += request.size();
+            has_stop |= request.is_stop(*pool);
+        }
+        let ([equipment, planning], total) = (bytes, bytes[0] + bytes[1]);
+        let backlog = shared.backlog_bytes.fetch_add(total, Ordering::Relaxed) + total;
+        if backlog > BACKLOG_BYTES_MAX {
+            shared.fail(DiskError::Backlog);
+        }
+        if shared.has_failed() {
+            requests.clear();
+            return None;
+        }
+        shared.requests.lock().append(requests);
+        let (pool, bytes) = if backlog <= SHARED_BYTES_MAX {
+            (if has_stop { Pool::Equipment } else { Pool::Planning }, backlog)
+        } else {
+            shared.wake(Pool::Planning);
+            (Pool::Equipment, if planning == total { return None } else { equipment })
+        };
+        if bytes <= SMALL_BYTES_MAX && shared.slowness.load(Ordering::Relaxed) <= SLOWNESS_MAX / 2 {
+            return Some(BriefWrite { shared: shared.clone(), pool, is_taken_up: false });
+        }
+        shared.wake(pool);
+        None
     }
 }
 
 impl Drop for Writer {
     fn drop(&mut self) {
-        let _ = self.pool.inputs.send(Input::Stop);
-        for thread in self.threads.drain(..) {
-            // A panic has been printed by its own thread.
-            let _ = thread.join();
-        }
+        self.shared.stopping.store(true, Ordering::SeqCst);
+        POOLS.into_iter().for_each(|pool| self.shared.wake(pool));
+        // The log's threads were started last, and the chores' threads end with the desk.
+        let logs = self.threads.split_off(self.threads.len() - POOLS.len());
+        // A panic has been printed by its own thread.
+        logs.into_iter().for_each(|thread| _ = thread.join());
+        *self.shared.desk.lock() = None;
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }
 
-impl Pool {
-    fn run(&self, inputs: Receiver<Input>) {
-        let (mut stopping, mut awaited) = (false, None);
-        loop {
-            let mut locked = self.desk.lock();
-            let desk = locked.as_mut().expect("only this thread ends the log");
-            // Under the lock, or a caller could sync a later write, and so acknowledge the one that failed.
-            if let Err(error) = self.step(desk, awaited.into_iter().chain(inputs.try_iter()), &mut stopping) {
-                self.reporter.fail(error);
+impl Shared {
+    fn run(&self, pool: Pool, inputs: &Receiver<Input>) {
+        for input in inputs {
+            // Read first, so that the step takes the last requests.
+            let stopping = self.stopping.load(Ordering::SeqCst);
+            if let Err(error) = self.step(pool, input) {
+                self.fail(error);
             }
-            if self.reporter.has_failed() || stopping && desk.log.is_settled() {
-                return *locked = None;
+            if self.has_failed() || stopping && self.is_settled() {
+                return;
             }
-            let is_ready = desk.log.is_ready();
-            drop(locked);
-            awaited = if is_ready { None } else { inputs.recv().ok() };
         }
     }
 
-    fn step(
-        &self,
-        desk: &mut Desk,
-        inputs: impl Iterator<Item = Input>,
-        stopping: &mut bool,
-    ) -> Result<(), DiskError> {
-        for input in inputs {
-            match input {
-                Input::Requests => {}
-                Input::Done(done) => self.reporter.acknowledge(desk.log.handle_done(done?)),
-                Input::Stop => *stopping = true,
-            }
+    fn step(&self, pool: Pool, input: Input) -> Result<(), DiskError> {
+        if let Input::Done(done) = input {
+            let done = done?;
+            let synced = self.desk.lock().as_mut().map(|desk| desk.log.handle_done(pool, done));
+            synced.and_then(|synced| self.event(synced, None)).into_iter().for_each(&self.report);
         }
-        if !self.reporter.has_failed() {
-            self.reporter.acknowledge(self.commit(desk)?);
-        }
+        self.write_frame(self.desk.lock(), pool)?.into_iter().for_each(&self.report);
         Ok(())
     }
 
-    /// Writes and syncs one frame, and starts the chores that follow from it.
-    fn commit(&self, desk: &mut Desk) -> Result<Synced, DiskError> {
-        self.requests.lock().drain(..).for_each(|(shard, request)| desk.log.handle_request(shard, request));
+    /// Writes and syncs this pool's next frame, if it has one.
+    fn write_frame(
+        &self,
+        mut locked: MutexGuard<'_, Option<Desk>>,
+        pool: Pool,
+    ) -> Result<Option<Event>, DiskError> {
+        let Some(desk) = locked.as_mut().filter(|_| !self.has_failed()) else { return Ok(None) };
+        self.take_requests(desk);
+        let frame = desk.log.begin(pool)?;
+        self.pass_on(desk);
+        let Some(frame) = frame else { return Ok(None) };
         let began = Instant::now();
-        let synced = desk.log.commit()?;
-        if (1..=BRIEF_BYTES_MAX).contains(&synced.bytes) {
+        let (written, took) = MutexGuard::unlocked(&mut locked, || (frame.write(), began.elapsed()));
+        let Some(desk) = locked.as_mut() else { return Ok(None) };
+        let synced = desk.log.finish(written?);
+        self.take_requests(desk);
+        self.pass_on(desk);
+        drop(locked);
+        let took = (synced.bytes <= SMALL_BYTES_MAX).then_some(took);
+        if let Some(took) = took {
             let was = self.slowness.load(Ordering::Relaxed);
-            let is = if began.elapsed() > BRIEF { was + SLOW_SYNC } else { was.saturating_sub(1) };
+            let is_slow = took > BRIEF + BRIEF_PER_BYTE * synced.bytes as u32;
+            let is = if is_slow { was + SLOW_SYNC } else { was.saturating_sub(1) };
             self.slowness.store(is.min(SLOWNESS_MAX), Ordering::Relaxed);
         }
-        while let Some(chore) = desk.log.poll_chore() {
-            let thread = match chore {
+        Ok(self.event(synced, took))
+    }
+
+    fn take_requests(&self, desk: &mut Desk) {
+        let mut requests = self.requests.lock();
+        requests.drain(..).for_each(|(shard, pool, request)| desk.log.handle_request(shard, pool, request));
+    }
+
+    /// Starts the chores that are due, and wakes each thread that has a frame to write or may end.
+    fn pass_on(&self, desk: &mut Desk) {
+        while let Some((pool, chore)) = desk.log.poll_chore() {
+            let threads = match chore {
                 Chore::Save { .. } | Chore::Erase(_) => &desk.checkpoints,
                 Chore::PrepareSegment { .. } | Chore::RemoveSegment(_) => &desk.segments,
             };
-            thread.send(chore).expect("chore threads outlive the log");
+            // It has ended only if the store is ending too.
+            let _ = threads[pool as usize].send(chore);
         }
-        Ok(synced)
+        let ends = self.stopping.load(Ordering::SeqCst) && desk.log.is_settled();
+        POOLS.into_iter().filter(|&pool| ends || desk.log.is_ready(pool)).for_each(|pool| self.wake(pool));
+    }
+
+    fn is_settled(&self) -> bool {
+        self.desk.lock().as_ref().is_none_or(|desk| desk.log.is_settled())
+    }
+
+    fn wake(&self, pool: Pool) {
+        // A thread that has ended has reported why.
+        let _ = self.inputs[pool as usize].send(Input::Wake);
+    }
+
+    fn event(&self, synced: Synced, took: Option<Duration>) -> Option<Event> {
+        self.backlog_bytes.fetch_sub(synced.bytes, Ordering::Relaxed);
+        let lane = synced.lane.filter(|_| !self.has_failed() && !synced.numbers.is_empty())?;
+        Some(Event::Synced { lane, writes: synced.numbers, took })
+    }
+
+    fn has_failed(&self) -> bool {
+        self.failed.load(Ordering::SeqCst)
+    }
+
+    fn fail(&self, error: DiskError) {
+        if !self.failed.swap(true, Ordering::SeqCst) {
+            (self.report)(Event::Failed(error));
+            POOLS.into_iter().for_each(|pool| self.wake(pool));
+        }
     }
 }
 
-fn spawn(name: String, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+fn spawn(job: &str, pool: Pool, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+    let name = format!("{job}-{}", name_of(pool));
     thread::Builder::new().name(name).spawn(work).expect("the system can start a thread")
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::{OnceLock, Weak};
-
-    use tidegate_proto::{Lane, Write};
-
-    use super::*;
-    use crate::tests::{SEGMENT_BYTES, SimulatedDisk, directory, entry, open};
-
-    #[test]
-    fn no_caller_can_write_between_a_failed_write_and_its_report() {
-        let (disk, (failures, failed)) = (SimulatedDisk::default(), mpsc::channel());
-        let pool = Arc::new(OnceLock::<Weak<Pool>>::new());
-        let watched = pool.clone();
-        let report = move |event| {
-            if let Event::Failed(_) = event {
-                failures.send(watched.wait().upgrade().unwrap().desk.is_locked()).unwrap();
-            }
-        };
-        let (log, ..) = open(&disk, SEGMENT_BYTES).unwrap();
-        let writer = Writer::start("test", log, &directory(&disk), Reporter::new(Box::new(report)).into());
-        pool.set(Arc::downgrade(&writer.pool)).unwrap();
-        disk.fail_after(Some(0));
-        let write =
-            Request::Write { number: 1, lane: Lane::Prompt, write: Write::Entry(entry(1, 1, vec![])) };
-        writer.submit(&mut vec![(ShardId(0), write)], 0);
-        assert_eq!(failed.recv_timeout(Duration::from_secs(30)), Ok(true));
-    }
 }

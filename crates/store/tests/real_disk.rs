@@ -47,7 +47,9 @@ impl Node {
 
     fn submit(&mut self, shard: ShardId, index: u64) {
         let pool = if shard == CRANES { Pool::Equipment } else { Pool::Planning };
-        self.store.write(shard, pool, index, Lane::Prompt, Write::Entry(entry(index)));
+        // So that the equipment's records are spread over both pools' segments.
+        let lane = if shard == CRANES && index.is_multiple_of(2) { Lane::Safety } else { Lane::Prompt };
+        self.store.write(shard, pool, index, lane, Write::Entry(entry(index)));
         self.store.submit();
     }
 
@@ -114,7 +116,7 @@ fn writes_keep_their_order_whether_the_caller_or_the_thread_makes_them() {
         index += 1;
         assert!(index < 100_000, "the caller was never offered a write");
         node.store.write(YARD, Pool::Planning, index, Lane::Prompt, Write::Entry(small(index)));
-        let offered = node.store.submit().into_iter().flatten().next().filter(|_| index % 3 > 0);
+        let offered = node.store.submit().filter(|_| index % 3 > 0);
         let event = offered.and_then(|write| write.run()).inspect(|_| made_here += 1);
         let event = event.unwrap_or_else(|| node.next_event());
         assert!(matches!(&event, Event::Synced { writes, .. } if writes == &[(YARD, index)]), "{event:?}");
@@ -137,11 +139,17 @@ fn one_submission_gets_one_event_with_its_most_urgent_lane() {
     node.store.submit();
     let events = node.close();
     let expected = [(YARD, 3), (ShardId(2), 2)];
-    assert!(matches!(&events[..], [Event::Synced { lane: Lane::Safety, writes }] if writes == &expected));
+    assert!(matches!(&events[..], [Event::Synced { lane: Lane::Safety, writes, .. }] if writes == &expected));
 }
 
 #[test]
 fn equipment_writes_finish_while_the_planning_thread_is_stuck() {
+    assert_eq!(beside_stuck_planning(Lane::Safety, 0), [Ok(YARD), Ok(CRANES)]);
+    assert_eq!(beside_stuck_planning(Lane::Prompt, 10), [Ok(YARD), Ok(CRANES)]);
+}
+
+/// The shards of the first two events, when an equipment write follows this many entries that planning cannot write.
+fn beside_stuck_planning(lane: Lane, backlog: u64) -> [Result<ShardId, mpsc::RecvTimeoutError>; 2] {
     let scratch = tempfile::tempdir().unwrap();
     let (sender, events) = mpsc::channel();
     let gate = Arc::new(std::sync::Barrier::new(2));
@@ -149,18 +157,23 @@ fn equipment_writes_finish_while_the_planning_thread_is_stuck() {
     let report = move |event| {
         let Event::Synced { writes, .. } = event else { panic!("{event:?}") };
         sender.send(writes[0].0).unwrap();
-        if writes[0].0 == YARD {
+        if writes == [(YARD, 1)] {
             stuck.wait();
         }
     };
     let (mut store, _) = Store::open(scratch.path(), &identity("port", "a"), None, report).unwrap();
-    let finished = [(YARD, Pool::Planning), (CRANES, Pool::Equipment)].map(|(shard, pool)| {
-        store.write(shard, pool, 1, Lane::Prompt, Write::Entry(entry(1)));
-        store.submit();
-        events.recv_timeout(Duration::from_secs(60))
-    });
+    store.write(YARD, Pool::Planning, 1, Lane::Prompt, Write::Entry(entry(1)));
+    store.submit();
+    let first = events.recv_timeout(Duration::from_secs(60));
+    for index in 2..2 + backlog {
+        store.write(YARD, Pool::Planning, index, Lane::Prompt, Write::Entry(entry(index)));
+    }
+    store.write(CRANES, Pool::Equipment, 1, lane, Write::Entry(entry(1)));
+    store.submit();
+    let second = events.recv_timeout(Duration::from_secs(60));
     gate.wait();
-    assert_eq!(finished, [Ok(YARD), Ok(CRANES)]);
+    drop(store);
+    [first, second]
 }
 
 #[test]
@@ -239,14 +252,14 @@ fn copies_of_a_busy_node_hold_all_that_was_acknowledged_before_them() {
     let scratch = tempfile::tempdir().unwrap();
     let live = scratch.path().join("live");
     let mut node = Node::open(&live, None);
-    node.append(YARD, 1);
+    node.append(CRANES, 1);
     let (progress, acknowledged) = mpsc::channel();
     std::thread::scope(|scope| {
         scope.spawn(move || {
             for index in 2.. {
-                node.append(YARD, index);
+                node.append(CRANES, index);
                 if index % 100 == 0 {
-                    node.store.compact(YARD, snapshot(index - 3));
+                    node.store.compact(CRANES, snapshot(index - 3));
                 }
                 if index % 37 == 0 && progress.send(index).is_err() {
                     break;
@@ -301,7 +314,7 @@ fn with_write_through_a_write_leaves_the_process_before_its_sync() {
 }
 
 #[test]
-fn a_directory_of_an_earlier_state_version_opens_and_is_marked_as_this_one() {
+fn a_directory_of_an_earlier_version_opens_and_is_marked_as_this_one() {
     let scratch = tempfile::tempdir().unwrap();
     let (path, file) = (scratch.path(), scratch.path().join("identity.toml"));
     let mut node = Node::open(path, None);
@@ -309,6 +322,7 @@ fn a_directory_of_an_earlier_state_version_opens_and_is_marked_as_this_one() {
     node.close();
     let current = fs::read_to_string(&file).unwrap();
     let earlier = current.replace(&format!("state = {}", tidegate_proto::STATE_VERSION), "state = 1");
+    let earlier = earlier.replace(&format!("format = {}", tidegate_store::FORMAT_VERSION), "format = 1");
     assert_ne!(earlier, current);
     fs::write(&file, &earlier).unwrap();
 

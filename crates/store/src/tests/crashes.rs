@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use tidegate_proto::{Lane, Position, ShardId, Snapshot, StoredShard, Term, Write};
+use tidegate_proto::{Lane, Pool, Position, ShardId, Snapshot, StoredShard, Term, Write};
 
 use super::{SEGMENT_BYTES, SimulatedDisk, directory, entry, open};
 use crate::{
     DiskError,
     chore::Chore,
     disk::BLOCK,
-    log::{Log, Request, Synced},
+    log::{Frame, Log, SHARED_BYTES_MAX, Written},
+    queue::{Request, Synced},
+    store::POOLS,
 };
 
 /// `TIDEGATE_STORE_SEEDS` runs more.
@@ -135,19 +137,28 @@ impl World {
 
     fn run_until_crash(&mut self) -> Result<std::convert::Infallible, DiskError> {
         let mut log = self.recover()?;
-        let mut chores: Vec<Chore> = Vec::new();
+        let mut chores: Vec<(Pool, Chore)> = Vec::new();
+        let (mut begun, mut written): (Vec<Frame>, Vec<Written>) = Default::default();
         loop {
-            match self.rng.u8(..10) {
+            match self.rng.u8(..19) {
                 0..4 => self.request(&mut log),
-                4..7 => self.acknowledge(log.commit()?),
-                _ if chores.is_empty() => {}
+                4..10 => begun.extend(log.begin(POOLS[self.rng.usize(..2)])?),
+                10..13 => written.extend(self.take_any(&mut begun).map(Frame::write).transpose()?),
+                13..16 => {
+                    self.take_any(&mut written).into_iter().for_each(|it| self.acknowledge(log.finish(it)))
+                }
                 _ => {
-                    let chore = chores.swap_remove(self.rng.usize(..chores.len()));
-                    self.acknowledge(log.handle_done(chore.run(&directory(&self.disk))?));
+                    if let Some((pool, chore)) = self.take_any(&mut chores) {
+                        self.acknowledge(log.handle_done(pool, chore.run(&directory(&self.disk, pool))?));
+                    }
                 }
             }
             chores.extend(std::iter::from_fn(|| log.poll_chore()));
         }
+    }
+
+    fn take_any<T>(&mut self, items: &mut Vec<T>) -> Option<T> {
+        self.rng.choice(0..items.len()).map(|at| items.swap_remove(at))
     }
 
     fn recover(&mut self) -> Result<Log, DiskError> {
@@ -212,13 +223,14 @@ impl World {
             }
         };
         states.push(state);
-        log.handle_request(shard, request);
+        log.handle_request(shard, if shard.0 == 1 { Pool::Planning } else { Pool::Equipment }, request);
     }
 
     fn bytes(&mut self) -> Vec<u8> {
-        let longest = match self.rng.u8(..50) {
-            0 => 2 * SEGMENT_BYTES,
-            1..15 => 3 * BLOCK,
+        let longest = match self.rng.u16(..500) {
+            0 => 2 * SHARED_BYTES_MAX,
+            1..10 => 2 * SEGMENT_BYTES,
+            10..150 => 3 * BLOCK,
             _ => 100,
         };
         let mut bytes = vec![0; self.rng.usize(..longest)];

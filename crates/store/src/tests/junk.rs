@@ -1,7 +1,7 @@
 //! The parsers, on bytes that the store did not write.
 
 use proptest::{collection::vec, prelude::*};
-use tidegate_proto::ShardId;
+use tidegate_proto::{Pool, ShardId};
 
 use super::{SEGMENT_BYTES, SimulatedDisk, directory, entry, open};
 use crate::{
@@ -44,16 +44,16 @@ proptest! {
     fn junk_under_a_right_checksum_adds_nothing_to_a_shard(junk in vec(prop_oneof![0..3u8, any::<u8>()], 0..300)) {
         let disk = SimulatedDisk::default();
         let checkpoint = Checkpoint::empty(ShardId(0));
-        checkpoint.save(&directory(&disk), None).unwrap();
+        checkpoint.save(&directory(&disk, Pool::Planning), None).unwrap();
         let header = [*b"TGLF", (junk.len() as u32).to_le_bytes(), crc32fast::hash(&junk).to_le_bytes()];
-        directory(&disk).replace("segment-0.log", header.as_flattened(), &junk).unwrap();
+        directory(&disk, Pool::Planning).replace("segment-0.log", header.as_flattened(), &junk).unwrap();
         prop_assert_eq!(open(&disk, SEGMENT_BYTES).unwrap().1, [checkpoint.stored(None)]);
     }
 
     #[test]
     fn a_junk_checkpoint_is_reported_and_dropped(junk in vec(any::<u8>(), 0..300)) {
         let disk = SimulatedDisk::default();
-        directory(&disk).replace("shard-7.checkpoint", &junk, &[]).unwrap();
+        directory(&disk, Pool::Planning).replace("shard-7.checkpoint", &junk, &[]).unwrap();
         let (_, shards, damage) = open(&disk, SEGMENT_BYTES).unwrap();
         prop_assert_eq!((shards, damage), (vec![], vec![Damage::Checkpoint(ShardId(7))]));
     }
@@ -63,16 +63,19 @@ proptest! {
 fn a_damaged_frame_in_the_middle_ends_the_log_there_and_is_reported() {
     let disk = SimulatedDisk::default();
     let mut state = Checkpoint::empty(ShardId(0));
-    state.save(&directory(&disk), None).unwrap();
+    state.save(&directory(&disk, Pool::Planning), None).unwrap();
     let records = (1..=4).map(|index| state.apply(Change::Entry(entry(1, index, vec![7; 10]))).unwrap());
     let mut segment: Vec<u8> = records.flat_map(|record| framed(&[record])).collect();
     segment[BLOCK + 20] ^= 1;
-    directory(&disk).replace("segment-0.log", &segment, &[]).unwrap();
+    directory(&disk, Pool::Planning).replace("segment-0.log", &segment, &[]).unwrap();
 
     let (_, shards, damage) = open(&disk, SEGMENT_BYTES).unwrap();
     assert_eq!(shards[0].entries, [entry(1, 1, vec![7; 10])]);
     assert_eq!(
         damage.iter().map(Damage::to_string).collect::<Vec<_>>(),
-        ["segment-0.log has a damaged frame", "a write of shard 0 is unreadable; the 2 after it are dropped"]
+        [
+            "planning/segment-0.log has a damaged frame",
+            "a write of shard 0 is unreadable; the 2 after it are dropped"
+        ]
     );
 }

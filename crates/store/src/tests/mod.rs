@@ -7,33 +7,44 @@ mod simulated_disk;
 
 use std::sync::Arc;
 
-use tidegate_proto::{Entry, Position, StoredShard, Term};
+use tidegate_proto::{Entry, Pool, Position, StoredShard, Term};
 
 use crate::{
     DiskError,
-    disk::{BLOCK, Directory},
+    disk::{BLOCK, Directories, Directory},
     log::Log,
+    queue::Synced,
     recovery::{self, Damage},
 };
-pub(crate) use simulated_disk::SimulatedDisk;
+use simulated_disk::SimulatedDisk;
 
 /// Small, so that short runs recycle many.
-pub(crate) const SEGMENT_BYTES: usize = 8 * BLOCK;
+const SEGMENT_BYTES: usize = 8 * BLOCK;
 
-pub(crate) fn directory(disk: &SimulatedDisk) -> Directory {
-    Directory::new(Arc::new(disk.clone()), "pool".into())
+fn directories(disk: &SimulatedDisk) -> Directories {
+    Directories::inside(Arc::new(disk.clone()), "node".as_ref())
 }
 
-pub(crate) fn open(
+fn directory(disk: &SimulatedDisk, pool: Pool) -> Directory {
+    directories(disk).of(pool).clone()
+}
+
+/// Writes this pool's next frame, if it has one.
+fn commit(log: &mut Log, pool: Pool) -> Result<Synced, DiskError> {
+    let Some(frame) = log.begin(pool)? else { return Ok(Synced::default()) };
+    Ok(log.finish(frame.write()?))
+}
+
+fn open(
     disk: &SimulatedDisk,
     segment_bytes: usize,
 ) -> Result<(Log, Vec<StoredShard>, Vec<Damage>), DiskError> {
-    let found = recovery::recover(&directory(disk))?;
-    let log = Log::open(directory(disk), segment_bytes, &found)?;
-    let shards = found.shards.into_iter().map(|(checkpoint, snapshot)| checkpoint.stored(snapshot)).collect();
-    Ok((log, shards, found.damage))
+    let mut found = recovery::recover(&directories(disk))?;
+    let (log, damage) =
+        (Log::open(&directories(disk), segment_bytes, &found)?, std::mem::take(&mut found.damage));
+    Ok((log, found.into_stored(), damage))
 }
 
-pub(crate) fn entry(term: u64, index: u64, bytes: Vec<u8>) -> Entry {
+fn entry(term: u64, index: u64, bytes: Vec<u8>) -> Entry {
     Entry { position: Position { term: Term(term), index }, bytes: bytes.into() }
 }

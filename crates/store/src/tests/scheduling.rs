@@ -1,15 +1,17 @@
 //! What waits for what, and how much space and rewriting a long run costs.
 
-use tidegate_proto::{Lane, ShardId, Snapshot, Write};
+use tidegate_proto::{Lane, Pool, ShardId, Snapshot, Write};
 
-use super::{SEGMENT_BYTES, SimulatedDisk, directory, entry, open};
-use crate::{
-    DiskError,
-    log::{Log, Request},
-};
+use super::{SEGMENT_BYTES, SimulatedDisk, commit, directory, entry, open};
+use crate::{DiskError, log::Log, queue::Request, store::POOLS};
 
 const A: ShardId = ShardId(1);
+/// The equipment's.
 const B: ShardId = ShardId(2);
+
+fn request(log: &mut Log, shard: ShardId, request: Request) {
+    log.handle_request(shard, if shard == B { Pool::Equipment } else { Pool::Planning }, request);
+}
 
 fn append(index: u64, length: usize, lane: Lane) -> Request {
     Request::Write { number: index, lane, write: Write::Entry(entry(1, index, vec![1; length])) }
@@ -21,9 +23,9 @@ fn snapshot(index: u64) -> Snapshot {
 
 fn settle(log: &mut Log, disk: &SimulatedDisk) {
     while !log.is_settled() {
-        log.commit().unwrap();
-        while let Some(chore) = log.poll_chore() {
-            log.handle_done(chore.run(&directory(disk)).unwrap());
+        POOLS.into_iter().for_each(|pool| _ = commit(log, pool).unwrap());
+        while let Some((pool, chore)) = log.poll_chore() {
+            log.handle_done(pool, chore.run(&directory(disk, pool)).unwrap());
         }
     }
 }
@@ -32,38 +34,75 @@ fn settle(log: &mut Log, disk: &SimulatedDisk) {
 fn two_shards(segment_bytes: usize) -> (Log, SimulatedDisk) {
     let disk = SimulatedDisk::default();
     let (mut log, ..) = open(&disk, segment_bytes).unwrap();
-    log.handle_request(A, append(1, 10, Lane::Lazy));
-    log.handle_request(B, append(1, 10, Lane::Lazy));
+    request(&mut log, A, append(1, 10, Lane::Lazy));
+    request(&mut log, B, append(1, 10, Lane::Lazy));
     settle(&mut log, &disk);
     (log, disk)
 }
 
+/// Those that take ordinary writes.
 fn segments(disk: &SimulatedDisk) -> usize {
-    disk.files().iter().filter(|(name, _)| name.ends_with(".log")).count()
+    disk.files().iter().filter(|(name, _)| name.contains("planning/segment-")).count()
 }
 
 #[test]
 fn a_safety_write_passes_the_backlog_of_another_shard() {
     let (mut log, disk) = two_shards(crate::segments::SEGMENT_BYTES);
-    (2..200).for_each(|index| log.handle_request(A, append(index, 64_000, Lane::Lazy)));
-    log.handle_request(B, append(2, 10, Lane::Safety));
+    (2..200).for_each(|index| request(&mut log, A, append(index, 64_000, Lane::Lazy)));
+    request(&mut log, B, append(2, 10, Lane::Safety));
     let before = disk.bytes_written();
-    let synced = log.commit().unwrap();
+    let synced = commit(&mut log, Pool::Equipment).unwrap();
     assert_eq!((synced.lane, synced.numbers.contains(&(B, 2))), (Some(Lane::Safety), true));
     assert!(disk.bytes_written() - before <= 260 << 10);
-    assert_eq!(log.commit().unwrap().lane, Some(Lane::Lazy));
+    assert_eq!(commit(&mut log, Pool::Planning).unwrap().lane, Some(Lane::Lazy));
+}
+
+#[test]
+fn both_pools_share_a_sync_until_much_is_waiting() {
+    let (mut log, _) = two_shards(crate::segments::SEGMENT_BYTES);
+    let mut frames = |index, planning_bytes| {
+        request(&mut log, A, append(index, planning_bytes, Lane::Prompt));
+        request(&mut log, B, append(index, 10, Lane::Prompt));
+        let frames = POOLS.map(|pool| log.begin(pool).unwrap());
+        frames.map(|frame| frame.map_or(vec![], |frame| log.finish(frame.write().unwrap()).numbers))
+    };
+    assert_eq!(frames(2, 100_000), [vec![], vec![(A, 2), (B, 2)]]);
+    assert_eq!(frames(3, 300_000), [vec![(B, 3)], vec![(A, 3)]]);
+}
+
+#[test]
+fn a_stop_is_durable_although_the_frame_with_its_shards_last_write_never_is() {
+    let (mut log, disk) = two_shards(SEGMENT_BYTES);
+    request(&mut log, B, append(2, 10, Lane::Prompt));
+    let _stalled = log.begin(Pool::Planning).unwrap().unwrap();
+    request(&mut log, B, append(3, 10, Lane::Safety));
+    assert_eq!(commit(&mut log, Pool::Equipment).unwrap().numbers, [(B, 3)]);
+    disk.lose_power(&mut fastrand::Rng::with_seed(0));
+    let (_, shards, damage) = open(&disk, SEGMENT_BYTES).unwrap();
+    assert_eq!((shards[1].entries.len(), damage), (3, vec![]));
+}
+
+#[test]
+fn no_ordinary_write_is_acknowledged_after_its_shards_frame_has_failed() {
+    let (mut log, disk) = two_shards(SEGMENT_BYTES);
+    request(&mut log, B, append(2, 10, Lane::Prompt));
+    disk.fail_after(Some(0));
+    assert!(commit(&mut log, Pool::Planning).is_err());
+    disk.fail_after(None);
+    request(&mut log, B, append(3, 300_000, Lane::Prompt));
+    assert!(POOLS.into_iter().all(|pool| commit(&mut log, pool).unwrap().numbers.is_empty()));
 }
 
 #[test]
 fn appends_go_on_while_no_chore_finishes() {
     let (mut log, disk) = two_shards(SEGMENT_BYTES);
     let install = Write::Install(snapshot(5));
-    log.handle_request(A, Request::Write { number: 5, lane: Lane::Prompt, write: install });
-    log.handle_request(A, append(6, 10, Lane::Prompt));
-    log.handle_request(B, Request::Compact(snapshot(1)));
+    request(&mut log, A, Request::Write { number: 5, lane: Lane::Prompt, write: install });
+    request(&mut log, A, append(6, 10, Lane::Prompt));
+    request(&mut log, B, Request::Compact(snapshot(1)));
     for index in 2..100 {
-        log.handle_request(B, append(index, 10, Lane::Prompt));
-        assert_eq!(Vec::from_iter(log.commit().unwrap().numbers), [(B, index)]);
+        request(&mut log, B, append(index, 10, Lane::Prompt));
+        assert_eq!(Vec::from_iter(commit(&mut log, Pool::Planning).unwrap().numbers), [(B, index)]);
         while log.poll_chore().is_some() {}
     }
     disk.lose_power(&mut fastrand::Rng::with_seed(0));
@@ -75,13 +114,13 @@ fn appends_go_on_while_no_chore_finishes() {
 fn an_idle_shard_does_not_pin_segments() {
     let (mut log, disk) = two_shards(SEGMENT_BYTES);
     for index in 2..2000 {
-        log.handle_request(A, append(index, 3000, Lane::Lazy));
+        request(&mut log, A, append(index, 3000, Lane::Lazy));
         if index % 16 == 0 {
-            log.handle_request(A, Request::Compact(snapshot(index)));
+            request(&mut log, A, Request::Compact(snapshot(index)));
         }
         // One small record in each segment.
         if index % 8 == 0 {
-            log.handle_request(B, append(1 + index / 8, 10, Lane::Lazy));
+            request(&mut log, B, append(1 + index / 8, 10, Lane::Lazy));
         }
         settle(&mut log, &disk);
     }
@@ -93,15 +132,15 @@ fn an_idle_shard_does_not_pin_segments() {
 fn a_long_live_log_is_not_rewritten_and_its_space_is_given_back() {
     let (mut log, disk) = two_shards(SEGMENT_BYTES);
     for index in 2..=1000 {
-        log.handle_request(A, append(index, 4000, Lane::Lazy));
+        request(&mut log, A, append(index, 4000, Lane::Lazy));
         settle(&mut log, &disk);
     }
     // Once to prepare each segment, and once to fill it.
     assert!(disk.bytes_written() < 2 * 1100 * 4096);
     assert!(segments(&disk) >= 125);
     for index in 1001..1600 {
-        log.handle_request(A, Request::Compact(snapshot(index - 1)));
-        log.handle_request(A, append(index, SEGMENT_BYTES - 100, Lane::Lazy));
+        request(&mut log, A, Request::Compact(snapshot(index - 1)));
+        request(&mut log, A, append(index, SEGMENT_BYTES - 100, Lane::Lazy));
         settle(&mut log, &disk);
     }
     assert!(segments(&disk) <= 4, "{} segments", segments(&disk));
@@ -110,9 +149,9 @@ fn a_long_live_log_is_not_rewritten_and_its_space_is_given_back() {
 #[test]
 fn a_snapshot_ahead_of_the_log_is_durable_before_the_entries_after_it() {
     let (mut log, disk) = two_shards(SEGMENT_BYTES);
-    log.handle_request(A, Request::Compact(snapshot(7)));
-    log.handle_request(A, append(8, 10, Lane::Prompt));
-    assert!(log.commit().unwrap().numbers.is_empty());
+    request(&mut log, A, Request::Compact(snapshot(7)));
+    request(&mut log, A, append(8, 10, Lane::Prompt));
+    assert!(commit(&mut log, Pool::Planning).unwrap().numbers.is_empty());
     settle(&mut log, &disk);
     let shard = open(&disk, SEGMENT_BYTES).unwrap().1.remove(0);
     assert_eq!((shard.snapshot, shard.entries), (Some(snapshot(7)), vec![entry(1, 8, vec![1; 10])]));
@@ -121,6 +160,6 @@ fn a_snapshot_ahead_of_the_log_is_durable_before_the_entries_after_it() {
 #[test]
 fn an_entry_that_would_leave_a_hole_is_an_error() {
     let (mut log, _) = two_shards(SEGMENT_BYTES);
-    log.handle_request(A, append(3, 10, Lane::Prompt));
-    assert!(matches!(log.commit(), Err(DiskError::Misplaced { index: 3, last: 1, .. })));
+    request(&mut log, A, append(3, 10, Lane::Prompt));
+    assert!(matches!(commit(&mut log, Pool::Planning), Err(DiskError::Misplaced { index: 3, last: 1, .. })));
 }

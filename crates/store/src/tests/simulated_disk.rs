@@ -61,7 +61,7 @@ impl State {
 }
 
 fn name(path: &Path) -> String {
-    path.file_name().unwrap().to_str().unwrap().into()
+    path.to_str().unwrap().into()
 }
 
 impl SimulatedDisk {
@@ -140,8 +140,9 @@ impl Disk for SimulatedDisk {
         Ok(state.inodes[state.inode(path)?].cached.clone())
     }
 
-    fn list(&self, _: &Path) -> io::Result<Vec<String>> {
-        Ok(self.call()?.names.keys().cloned().collect())
+    fn list(&self, directory: &Path) -> io::Result<Vec<String>> {
+        let inside = |file: &String| Some(name(Path::new(file).strip_prefix(directory).ok()?));
+        Ok(self.call()?.names.keys().filter_map(inside).collect())
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -158,10 +159,16 @@ impl Disk for SimulatedDisk {
         Ok(())
     }
 
-    fn sync_directory(&self, _: &Path) -> io::Result<()> {
-        let mut state = self.call()?;
-        state.unsynced_names.clear();
-        state.synced_names = state.names.clone();
+    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        let state = &mut *self.call()?;
+        let is_inside = |(gone, new): &mut NameChange| {
+            gone.iter()
+                .chain(new.as_ref().map(|(name, _)| name))
+                .any(|name| Path::new(name).starts_with(directory))
+        };
+        for change in state.unsynced_names.extract_if(.., is_inside) {
+            change_names(&mut state.synced_names, change);
+        }
         Ok(())
     }
 }

@@ -1,0 +1,237 @@
+//! One shard's requests, on their way from its queue into records and checkpoints.
+
+use std::collections::VecDeque;
+
+use tidegate_proto::{Blob, Lane, Pool, ShardId, Snapshot, Write};
+
+use crate::{
+    DiskError,
+    checkpoint::Checkpoint,
+    chore::Chore,
+    frame::{self, Change, Record},
+    segments::Serials,
+};
+
+pub(crate) enum Request {
+    Write { number: u64, lane: Lane, write: Write },
+    Compact(Snapshot),
+    Forget,
+}
+
+impl Request {
+    /// The log bytes that it queues. Snapshots are not counted: the node bounds their number.
+    pub(crate) fn size(&self) -> usize {
+        match self {
+            Request::Write { write: Write::Entry(entry), .. } => entry.bytes.len() + frame::RECORD_OVERHEAD,
+            Request::Write { write: Write::Meta(meta), .. } => meta.len() + frame::RECORD_OVERHEAD,
+            _ => 0,
+        }
+    }
+
+    pub(crate) fn is_stop(&self, pool: Pool) -> bool {
+        pool == Pool::Equipment && matches!(self, Request::Write { lane: Lane::Safety, .. })
+    }
+}
+
+/// Writes that have become durable.
+#[derive(Default)]
+pub(crate) struct Synced {
+    /// The most urgent among them.
+    pub(crate) lane: Option<Lane>,
+    pub(crate) numbers: Vec<(ShardId, u64)>,
+    /// The sum of their [`Request::size`].
+    pub(crate) bytes: usize,
+}
+
+impl Synced {
+    fn add(&mut self, shard: ShardId, number: u64, lane: Lane) {
+        self.lane = Some(self.lane.map_or(lane, |other| other.min(lane)));
+        self.numbers.retain(|(other, _)| *other != shard);
+        self.numbers.insert(self.numbers.partition_point(|(other, _)| *other < shard), (shard, number));
+    }
+}
+
+/// What one frame will hold, and what that makes durable.
+#[derive(Default)]
+pub(crate) struct Batch {
+    pub(crate) records: Vec<Record>,
+    pub(crate) serials: Serials,
+    pub(crate) synced: Synced,
+}
+
+pub(crate) struct Queue {
+    id: ShardId,
+    pub(crate) pool: Pool,
+    /// With the order of their arrival among all shards.
+    requests: VecDeque<(u64, Request)>,
+    stops: usize,
+    /// After every request taken from the queue. `None` if the shard is not, or not to be, on disk.
+    state: Option<Checkpoint>,
+    /// Its records that are being written and are not durable yet, and the number of frames that hold any of its own.
+    unsynced: Vec<Record>,
+    frames: usize,
+    /// The bytes of the snapshot that `state` names, until a chore takes them.
+    unsaved_snapshot: Option<Blob>,
+    save_wanted: bool,
+    saving: bool,
+    /// Records could not be replayed on the checkpoint that is on disk, so the queue waits for the next.
+    held: bool,
+    /// The number and lane of the `Install` for which it is held.
+    installing: Option<(u64, Lane)>,
+}
+
+impl Queue {
+    pub(crate) fn new(id: ShardId, pool: Pool, state: Option<Checkpoint>) -> Self {
+        Self {
+            id,
+            pool,
+            requests: VecDeque::new(),
+            stops: 0,
+            state,
+            unsynced: Vec::new(),
+            frames: 0,
+            unsaved_snapshot: None,
+            save_wanted: false,
+            saving: false,
+            held: false,
+            installing: None,
+        }
+    }
+
+    pub(crate) fn push(&mut self, arrival: u64, request: Request) {
+        self.stops += usize::from(request.is_stop(self.pool));
+        self.requests.push_back((arrival, request));
+    }
+
+    pub(crate) fn has_stop(&self) -> bool {
+        self.stops > 0 && !self.held
+    }
+
+    /// When its next request came, if that may go into a frame now. Only a stop goes beside an unfinished one.
+    pub(crate) fn ready_since(&self) -> Option<u64> {
+        let (arrival, _) = self.requests.front()?;
+        (self.has_stop() || !self.held && self.frames == 0).then_some(*arrival)
+    }
+
+    pub(crate) fn is_settled(&self) -> bool {
+        self.requests.is_empty() && self.frames == 0 && !self.save_wanted && !self.saving
+    }
+
+    /// Takes requests while the batch stays within `limit` bytes. The first record always fits.
+    pub(crate) fn fill(&mut self, batch: &mut Batch, limit: usize) -> Result<(), DiskError> {
+        let earlier = self.unsynced.len();
+        while let Some((_, next)) = self.requests.front().filter(|_| !self.held) {
+            let size = next.size();
+            if batch.synced.bytes > 0 && batch.synced.bytes + size > limit {
+                break;
+            }
+            if self.state.is_none() && matches!(next, Request::Write { .. }) {
+                self.state = Some(Checkpoint::empty(self.id));
+                self.hold_until_saved();
+                break;
+            }
+            let (_, request) = self.requests.pop_front().expect("just seen");
+            self.stops -= usize::from(request.is_stop(self.pool));
+            batch.synced.bytes += size;
+            self.take(request, &mut batch.synced)?;
+        }
+        if let Some(last) = self.unsynced[earlier..].last() {
+            // With the earlier records too, this frame does not depend on the one that it passes.
+            batch.serials.insert(self.id, last.serial);
+            batch.records.extend(self.unsynced.iter().cloned());
+            self.frames += 1;
+        }
+        Ok(())
+    }
+
+    /// A frame with its records up to `serial` is durable. False if another had made them so already.
+    pub(crate) fn handle_synced(&mut self, serial: u64) -> bool {
+        self.frames -= 1;
+        let durable = self.unsynced.partition_point(|record| record.serial <= serial);
+        self.unsynced.drain(..durable);
+        durable > 0
+    }
+
+    /// A shard has one chore at a time. One that it is held for waits for its frames, to be acknowledged after them.
+    pub(crate) fn poll_chore(&mut self) -> Option<Chore> {
+        if !self.save_wanted || self.saving || self.held && self.frames > 0 {
+            return None;
+        }
+        (self.save_wanted, self.saving) = (false, true);
+        Some(match self.state.clone() {
+            Some(checkpoint) => Chore::Save { checkpoint, snapshot: self.unsaved_snapshot.take() },
+            None => Chore::Erase(self.id),
+        })
+    }
+
+    pub(crate) fn handle_saved(&mut self) -> Synced {
+        let mut synced = Synced::default();
+        self.saving = false;
+        if !self.save_wanted {
+            self.held = false;
+            if let Some((number, lane)) = self.installing.take() {
+                synced.add(self.id, number, lane);
+            }
+        }
+        synced
+    }
+
+    /// Asks for a fresh checkpoint, if that is no larger than this.
+    pub(crate) fn carry_forward(&mut self, bytes_max: usize) {
+        self.save_wanted |=
+            !self.saving && self.state.as_ref().is_some_and(|state| state.size() <= bytes_max);
+    }
+
+    fn take(&mut self, request: Request, synced: &mut Synced) -> Result<(), DiskError> {
+        let (change, number, lane) = match request {
+            Request::Write { write: Write::Entry(entry), number, lane } => {
+                (Change::Entry(entry), number, lane)
+            }
+            Request::Write { write: Write::Meta(meta), number, lane } => (Change::Meta(meta), number, lane),
+            Request::Write { write: Write::Install(snapshot), number, lane } => {
+                self.installing = Some((number, lane));
+                self.install(snapshot);
+                return Ok(());
+            }
+            Request::Compact(snapshot) => {
+                self.compact(snapshot);
+                return Ok(());
+            }
+            Request::Forget => {
+                (self.state, self.unsaved_snapshot) = (None, None);
+                self.hold_until_saved();
+                return Ok(());
+            }
+        };
+        let record = self.state().apply(change)?;
+        self.unsynced.push(record);
+        synced.add(self.id, number, lane);
+        Ok(())
+    }
+
+    fn compact(&mut self, snapshot: Snapshot) {
+        if self.state.as_ref().is_none_or(|state| snapshot.position.index <= state.snapshot_index()) {
+            return;
+        }
+        if self.state().compact(snapshot.position) {
+            self.unsaved_snapshot = Some(snapshot.bytes);
+            self.save_wanted = true;
+        } else {
+            self.install(snapshot);
+        }
+    }
+
+    fn install(&mut self, snapshot: Snapshot) {
+        self.state().install(snapshot.position);
+        self.unsaved_snapshot = Some(snapshot.bytes);
+        self.hold_until_saved();
+    }
+
+    fn state(&mut self) -> &mut Checkpoint {
+        self.state.as_mut().expect("a shard is created before it takes a request")
+    }
+
+    fn hold_until_saved(&mut self) {
+        (self.held, self.save_wanted) = (true, true);
+    }
+}
