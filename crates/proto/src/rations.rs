@@ -36,8 +36,7 @@ impl Rations {
         } else if checked.is_err() {
             return false;
         }
-        let stream =
-            StreamKey { party: Party::Shard(to.shard), track: Track::of(terms.priority, terms.deadline) };
+        let stream = StreamKey { party: Party::Shard(to.shard), track: Track::for_letter(letter, terms) };
         let Some((_, room)) = self.streams.iter_mut().find(|(throttled, _)| *throttled == stream) else {
             return false;
         };

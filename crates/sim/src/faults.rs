@@ -109,6 +109,13 @@ impl World {
     }
 
     /// Withdraws a pause that has not yet begun.
+    /// Tells a node that its thread went this many times 20 ms without sleep, which no simulated thread does.
+    pub fn deny_rest(&mut self, node: NodeId, periods: u32) {
+        if let Some(Core::Node(node)) = self.machine(node).process.as_mut().map(|process| &mut process.core) {
+            (0..periods).for_each(|_| node.handle_rest(Span::ZERO, Span::millis(20)));
+        }
+    }
+
     pub fn cancel_pause_in_job(&mut self, node: NodeId) {
         self.machine(node).trap = None;
     }

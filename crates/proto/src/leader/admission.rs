@@ -120,7 +120,11 @@ impl Leading<'_> {
                 .min(*budget / PACED_WEIGHT),
             false => *budget,
         };
-        if slice == 0 || !self.is_open_to(stream) || self.leader.staging.holds_stream(stream) {
+        // A refusal would cost nearly as much, and throttle the rest of the burst. A pause only slows it.
+        let rests = stream.track.priority() > self.host.net.strain.affordable()
+            && self.leader.intake.is_patient_burst(stream, self.host.net.now())
+            && !self.leader.intake.is_awaited(stream);
+        if slice == 0 || rests || !self.is_open_to(stream) || self.leader.staging.holds_stream(stream) {
             return;
         }
         let floor = self.leader.intake.flow(stream).map_or(0, |flow| flow.floor);
@@ -334,6 +338,9 @@ impl Leading<'_> {
             && self.leader.agenda.bytes + message.bytes() <= self.memory_share(priority)
             && (self.fits(&claim, share)
                 || self.leader.agenda.length(queue) <= few && self.fits(&claim, share + MODEST_SHARE));
+        if fits && ahead > Span::ZERO {
+            self.leader.headroom.note_lent(ahead, now.fast);
+        }
         let retry_after = self.host.net.cluster.settings.retry_after();
         if fits { Ok(priority) } else { Err(Reason::Overloaded { retry_after }) }
     }
@@ -343,7 +350,10 @@ impl Leading<'_> {
         let &Claim { slot, part, priority, free, start, expires, cost, ahead } = claim;
         let (workers, tempo) = (self.workers(part) as i64, &self.leader.tempo);
         let demand = &self.leader.agenda.demand[part as usize];
-        let own = if part == Part::Latch { share } else { tempo.discount(share, expires - free) };
+        let mut own = if part == Part::Latch { share } else { tempo.discount(share, expires - free) };
+        if priority == Priority::Bulk && expires > free + FAR_OFF {
+            own -= (self.leader.headroom.lent(self.now.fast) / workers).min(own / 2);
+        }
         if !demand.fits(free, start, expires, cost, ahead, Capacity(own * workers))
             || workers > 1 && free + Capacity(own).time_for(self.queued(slot, priority)) + cost > expires
         {

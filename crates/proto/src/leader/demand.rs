@@ -9,6 +9,9 @@ use std::collections::BTreeMap;
 use crate::{Fast, Span};
 
 const BUCKET_BITS_MIN: u32 = 17;
+/// Work keeps its bucket as its deadline nears, and seems due by the bucket's width too soon. That would refuse
+/// urgent messages, so buckets wider than this (33 ms) are made up to four times finer.
+const FINER_FROM_BITS: u8 = 25;
 /// A window that covers more fine buckets than this is judged by the coarse ones.
 const HELD_BUCKETS_MAX: usize = 256;
 
@@ -34,7 +37,8 @@ impl Capacity {
 impl Demand {
     /// At most a sixteenth of the slack earlier than `due`.
     pub(super) fn bucket(now: Fast, due: Fast) -> Fast {
-        let bits = Self::scale(due - now);
+        let scale = Self::scale(due - now);
+        let bits = scale.min(FINER_FROM_BITS.max(scale - 2));
         Fast(due.0 >> bits << bits)
     }
 

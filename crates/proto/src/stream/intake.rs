@@ -18,6 +18,7 @@ use crate::{
 const WAITING_BYTES_MAX: usize = 6 << 20;
 /// What all clients' streams together may have waiting. It is checked whenever a quarter as much has come.
 const CLIENT_BYTES_MAX: usize = 64 << 20;
+const BURST_BYTES_MIN: usize = 24 << 10;
 /// Chunks share a socket with all that is urgent, so a download waits while this many others go on that are no
 /// less urgent. One whose sender has been silent for a while does not count.
 const DOWNLOADS_MAX: usize = 4;
@@ -195,7 +196,7 @@ impl Intake {
     /// The streams that may have something to pull, the most urgent first.
     pub(crate) fn waiting(&mut self) -> Vec<StreamKey> {
         self.listed.retain(|stream| self.flows.get(stream).is_some_and(|flow| flow.listed));
-        self.listed.sort_unstable_by_key(|stream| (stream.track, stream.party));
+        self.listed.sort_unstable_by_key(|stream| (stream.track.priority(), stream.track, stream.party));
         self.listed.dedup();
         self.listed.clone()
     }
@@ -205,6 +206,17 @@ impl Intake {
         let others = Track::all().filter(|&track| track != stream.track);
         let mut flows = others.filter_map(|track| self.flows.get(&StreamKey { track, ..stream }));
         flows.any(|flow| flow.missing.as_ref().is_some_and(|(track, ..)| *track == stream.track))
+    }
+
+    /// Whether at least a full frame of this stream waits, and the first of it has over half its time left.
+    pub(crate) fn is_patient_burst(&self, stream: StreamKey, now: Instant) -> bool {
+        let flow = self.flows.get(&stream).filter(|flow| flow.bytes() >= BURST_BYTES_MIN);
+        flow.and_then(|flow| flow.batches.front()).is_some_and(|batch| {
+            let has_time = |item: &Item| {
+                item.message.expires() - batch.timeline.at(now).fast > item.message.deadline / 2
+            };
+            batch.items.front().is_none_or(has_time)
+        })
     }
 
     /// Counts what was pulled. True each time that a shard has used half of its window.

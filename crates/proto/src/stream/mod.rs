@@ -25,8 +25,8 @@ pub(crate) use self::{
     receipts::{Inbound, Slot, runs},
 };
 use crate::{
-    ActorId, Address, Age, Blob, ClientId, EndpointId, Fast, Kind, Moment, Outcome, Priority, Reason,
-    ShardId, Slow, Span, group::Membership,
+    ActorId, Address, Age, Blob, ClientId, EndpointId, Fast, Kind, Letter, Moment, Outcome, Priority, Reason,
+    ShardId, Slow, Span, Terms, group::Membership,
 };
 
 /// No stream gets this far, and numbers below it cannot overflow.
@@ -36,6 +36,10 @@ pub(crate) const REJECTED_MAX: u32 = 1 << 16;
 
 /// A message with a longer deadline goes on a track of its own, so that it does not hold back the floor.
 pub(crate) const SHORT_DEADLINE_MAX: Span = Span::secs(10);
+/// A larger payload is fetched in chunks, so that nothing waits behind it on the wire.
+const INLINE_BYTES_MAX: usize = 16 << 10;
+/// A control message with a longer deadline can wait for the others.
+const PRESSING_DEADLINE_MAX: Span = Span::secs(1);
 /// The share of the memory for messages that each priority may fill, in sixteenths.
 pub(crate) const MEMORY_SHARE: [usize; 4] = [16, 14, 12, 8];
 /// About what a message takes beyond its payload, in a frame or an entry.
@@ -68,13 +72,23 @@ pub(crate) fn local_part(address: Address) -> u32 {
     }
 }
 
-/// Which of the streams between two parties.
+/// Which of the streams between two parties: a priority, and two bits that part its messages further.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Track(u8);
 
 impl Track {
+    /// A stream is taken strictly in order, so what is slow to take, or in no hurry, goes beside the rest.
+    const ASIDE: u8 = 8;
+
     pub(crate) fn all() -> impl Iterator<Item = Self> {
-        (0..8).map(Self)
+        (0..16).map(Self).filter(|track| track.0 < Self::ASIDE || !track.is_safety())
+    }
+
+    pub(crate) fn for_letter(letter: &Letter, terms: &Terms) -> Self {
+        let track = Self::of(terms.priority, terms.deadline);
+        let is_patient = terms.priority == Priority::Control && terms.deadline > PRESSING_DEADLINE_MAX;
+        let is_large = letter.payload.len() > INLINE_BYTES_MAX && !track.is_safety();
+        if is_large || is_patient && !track.is_long() { Self(track.0 | Self::ASIDE) } else { track }
     }
 
     pub(crate) fn of(priority: Priority, deadline: Span) -> Self {
@@ -110,7 +124,7 @@ impl Track {
     }
 
     /// Those whose [bits](Self::bit) are set.
-    fn among(mut bits: u8) -> impl Iterator<Item = Self> {
+    fn among(mut bits: u16) -> impl Iterator<Item = Self> {
         std::iter::from_fn(move || {
             let lowest = (bits != 0).then(|| Self(bits.trailing_zeros() as u8))?;
             bits ^= lowest.bit();
@@ -118,8 +132,8 @@ impl Track {
         })
     }
 
-    fn bit(self) -> u8 {
-        1 << (self.0 & 7)
+    fn bit(self) -> u16 {
+        1 << (self.0 & 15)
     }
 }
 

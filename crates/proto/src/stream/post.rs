@@ -29,8 +29,7 @@ impl Poster<'_> {
     pub(crate) fn letter(&mut self, letter: &Letter, terms: &Terms) -> Result<Posting, Reason> {
         check_terms(letter, terms, self.cluster.settings.tick)?;
         let backdate = terms.backdate.max(Span::ZERO);
-        let stream =
-            StreamKey { party: self.party(letter.to)?, track: Track::of(terms.priority, terms.deadline) };
+        let stream = StreamKey { party: self.party(letter.to)?, track: Track::for_letter(letter, terms) };
         let message = Message {
             sender: local_part(self.from),
             target: local_part(letter.to),

@@ -1,7 +1,7 @@
 //! Large payloads, bursts, and deadlines that barely fit.
 
 use tidegate_proto::*;
-use tidegate_sim::World;
+use tidegate_sim::{Conditions, World};
 
 use crate::{lab::*, puppet::*};
 
@@ -111,5 +111,75 @@ fn a_client_may_send_behind_its_own_burst_while_there_is_time_for_both() {
         assert!(lab.reports(&sends[2_999], 0).is_empty(), "the burst should still be leaving");
         sends.push(send(lab, 0));
         sends.iter().for_each(|sent| lab.expect_delivered(sent));
+    });
+}
+
+#[test]
+fn a_wide_stop_is_not_repeated_while_its_receipts_are_still_coming_in() {
+    const NODES: u32 = 96;
+    Lab::new(1, |setup| setup.cluster = cluster(NODES).into()).run(|lab| {
+        // The simulator charges nothing for reading, so the queue at the sender is made of delays.
+        lab.impair_each(|from, to| match (from, to) {
+            (Peer::Node(node), Peer::Client(_)) => {
+                Conditions { delay: Span::micros(80) * node.0.into(), ..Conditions::PERFECT }
+            }
+            _ => Conditions::PERFECT,
+        });
+        let datagrams = |lab: &Lab| lab.datagrams_of(Peer::Client(lab.client)).unwrap();
+        let before = datagrams(lab);
+        let stop = lab.send_stop((0..NODES).map(|home| carrier(home, 0)));
+        lab.expect_on_time(&stop);
+        assert!(datagrams(lab) - before <= u64::from(NODES) + 4, "{} datagrams", datagrams(lab) - before);
+    });
+}
+
+#[test]
+fn an_urgent_message_passes_a_large_one_of_its_priority_unless_that_is_its_own_predecessor() {
+    in_lab(|lab| {
+        let (first, second) = (sized(lab, carrier(0, 0), 4_000_000), lab.note(carrier(0, 0)));
+        let large = lab.send(&first, control(900));
+        let urgent = lab.send_note(carrier(0, 1), control(30));
+        let behind = lab.send(&second, control(900));
+        [urgent, large, behind].iter().for_each(|sent| lab.expect_delivered(sent));
+        assert!(lab.turn_of(&first).unwrap().ended <= lab.turn_of(&second).unwrap().started);
+    });
+}
+
+#[test]
+fn a_node_that_has_had_no_rest_takes_a_burst_more_slowly_and_refuses_none_of_it() {
+    Lab::new(1, |_| {}).run(|lab| {
+        let send = |n| {
+            let letter = sized(lab, planner(0, n % SLOTS), 2_000);
+            lab.send(&letter, terms(Priority::Bulk, 9_000))
+        };
+        let sends: Vec<_> = (0..3_000).map(send).collect();
+        lab.expect_delivered(&sends[600]);
+        lab.deny_rest(NodeId(0), 8);
+        sends.iter().for_each(|sent| lab.expect_delivered(sent));
+    });
+}
+
+#[test]
+fn a_flood_leaves_room_for_the_work_that_urgent_messages_bring_forward() {
+    Lab::new(1, |_| {}).run(|lab| {
+        let flooder = lab.add_client(Grant::everything());
+        lab.await_settled(Span::secs(1));
+        let mut urgent = Vec::new();
+        for round in 0..5_000 {
+            for _ in 0..if round < 1_000 { 0 } else { 3 } {
+                let letter = lab.work(planner(0, 0), ms(1), ms(1));
+                World::send(lab, flooder, [letter], Together::Independent, terms(Priority::Bulk, 2_000));
+            }
+            // Half of the worker goes to work that passes the flood, ahead of its sender's next message.
+            if round % 10 == 0 {
+                for _ in 0..5 {
+                    let letter = lab.work(planner(0, 1), ms(1), ms(1));
+                    lab.send(&letter, terms(Priority::Normal, 3_000));
+                }
+                urgent.push(lab.send_note(planner(0, 1), control(100)));
+            }
+            lab.run_for(ms(1));
+        }
+        urgent.iter().for_each(|sent| lab.expect_delivered(sent));
     });
 }

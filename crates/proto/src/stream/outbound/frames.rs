@@ -10,13 +10,11 @@ use crate::{
         frame::{Frame, Item, Path, Stamp, StreamId, Submit},
     },
     stream::{
-        MESSAGE_OVERHEAD, Party, StreamKey, Track,
+        INLINE_BYTES_MAX, MESSAGE_OVERHEAD, Party, StreamKey, Track,
         outflow::{BackedUp, Outflow},
     },
 };
 
-/// A larger payload is fetched in chunks, so that nothing waits behind it on the wire.
-const INLINE_BYTES_MAX: usize = 16 << 10;
 const FRAME_BYTES_MAX: usize = 24 << 10;
 const TAKEN_ALONG_BYTES_MAX: usize = 1 << 10;
 /// A longer run of unanswered safety messages is not repeated with each new one.

@@ -37,7 +37,7 @@ pub(crate) struct Outbound {
     timeline: Timeline,
     flows: FxHashMap<StreamKey, Outflow>,
     /// The tracks in use to each party, as bits.
-    tracks: FxHashMap<Party, u8>,
+    tracks: FxHashMap<Party, u16>,
     /// Streams with something to send.
     listed: Vec<StreamKey>,
     send_at: Instant,
