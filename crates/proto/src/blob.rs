@@ -4,6 +4,8 @@ use std::{fmt, ops::Deref, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Visitor};
 
+use crate::cache::{Prefetch, fetch_counts};
+
 /// Shared immutable bytes.
 #[derive(Clone, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Blob(Arc<[u8]>);
@@ -21,6 +23,12 @@ impl Blob {
     /// Copies the bytes first if they are shared.
     pub(crate) fn make_mut(&mut self) -> &mut [u8] {
         Arc::make_mut(&mut self.0)
+    }
+}
+
+impl Prefetch for Blob {
+    fn prefetch(&self) {
+        fetch_counts(&self.0);
     }
 }
 

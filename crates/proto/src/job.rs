@@ -15,7 +15,9 @@ use std::{
 
 use crate::{
     ActorId, ActorType, Address, BYTES_MAX, Blob, Clock, Fast, Input, Instant, Kind, LATCH_BYTES_MAX, Lane,
-    Live, Part, Position, Priority, Program, Report, ShardId, Snapshot, Span, Term, Timeline, Turn, codec,
+    Live, Part, Position, Priority, Program, Report, ShardId, Snapshot, Span, Term, Timeline, Turn,
+    cache::fetch,
+    codec,
     net::frame::Stamp,
     program::Effect,
     rations::Rations,
@@ -26,6 +28,7 @@ use crate::{
 
 /// A reason quotes no more of a handler's error than this.
 const ERROR_CHARS_MAX: usize = 120;
+const TURNS_AHEAD: usize = 2;
 /// Most states fit, and then the buffer that they are saved to need not grow.
 const SCRATCH_BYTES: usize = 2 << 10;
 /// A state that a snapshot shares is copied before it is patched, which for a larger one would hold up a stop.
@@ -209,6 +212,7 @@ impl Job {
 
 impl Batch {
     fn run(&mut self, clock: &dyn Clock, planned: Span) {
+        (0..TURNS_AHEAD).for_each(|at| self.prefetch_turn(at));
         let mut now = clock.now();
         // Handlers that take far longer than planned must not keep newer, more urgent turns waiting.
         let cut_off = now + planned * 2 + Span::millis(1);
@@ -216,6 +220,7 @@ impl Batch {
             if now > cut_off || self.cancelled.load(Ordering::Relaxed) {
                 break;
             }
+            self.prefetch_turn(at + TURNS_AHEAD);
             self.turns[at].end = self.run_turn(at, clock, &mut now);
             self.shed_sends(at, clock, &mut now, cut_off);
             if self.part == Part::Body && self.seats[self.turns[at].seat].sends_stop {
@@ -230,6 +235,18 @@ impl Batch {
             {
                 last.end = TurnEnd::Failed(error);
             }
+        }
+    }
+
+    fn prefetch_turn(&self, at: usize) {
+        let Some(turn) = self.turns.get(at) else { return };
+        let seat = &self.seats[turn.seat];
+        if !seat.ran {
+            seat.live.as_deref().into_iter().for_each(fetch);
+            fetch(&*seat.saved);
+        }
+        if let Cause::Message { inbound, .. } = &turn.cause {
+            fetch(&*inbound.message.payload);
         }
     }
 

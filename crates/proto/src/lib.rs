@@ -5,6 +5,7 @@
 //! simulator drive the same code.
 
 mod blob;
+mod cache;
 mod client;
 mod cluster;
 mod codec;

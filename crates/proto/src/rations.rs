@@ -8,7 +8,7 @@ use crate::{
     job::{Batch, guarded},
     net::Affordable,
     program::Effect,
-    stream::{Party, StreamKey, Track, check_terms},
+    stream::{StreamKey, check_terms},
 };
 
 /// What a shard could still send when a batch started. Whatever passes is judged again as it is logged.
@@ -36,7 +36,7 @@ impl Rations {
         } else if checked.is_err() {
             return false;
         }
-        let stream = StreamKey { party: Party::Shard(to.shard), track: Track::for_letter(letter, terms) };
+        let stream = StreamKey::to_actor(to, letter, terms);
         let Some((_, room)) = self.streams.iter_mut().find(|(throttled, _)| *throttled == stream) else {
             return false;
         };

@@ -92,6 +92,7 @@ impl Leading<'_> {
         for _ in 0..PASSES_MAX {
             let before = budget;
             let waiting = self.leader.intake.waiting();
+            waiting.iter().for_each(|&stream| self.state.inbox.prefetch_end(stream));
             for &stream in &waiting {
                 self.admit_stream(stream, waiting.len(), &mut budget);
             }

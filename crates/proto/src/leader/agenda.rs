@@ -16,6 +16,7 @@ use super::{
 };
 use crate::{
     Fast, Instant, Moment, Part, Reason, Span,
+    cache::AHEAD_MAX,
     net::Pace,
     rules::Footprint,
     stream::{Inbound, Message, MessageId, Party},
@@ -346,6 +347,11 @@ impl Agenda {
     /// About how many items could start.
     pub(super) fn ready(&self, part: Part) -> usize {
         self.ready[part as usize].len()
+    }
+
+    /// Some of those, and mostly urgent ones.
+    pub(super) fn upcoming(&self, part: Part) -> impl Iterator<Item = &Item> {
+        self.ready[part as usize].iter().take(AHEAD_MAX).filter_map(|ready| self.get(ready.0.1))
     }
 
     /// When the most urgent ready item may be due.

@@ -87,6 +87,18 @@ impl Leading<'_> {
 
     pub(super) fn release_committed(&mut self) {
         let (committed, pace) = (self.replica.committed(), self.host.net.pace);
+        for (_, action) in self.leader.after_commit.iter().take_while(|(index, _)| *index <= committed) {
+            match *action {
+                AfterCommit::Receipt { stream, .. } => {
+                    self.state.inbox.prefetch_end(stream);
+                    self.host.net.prefetch(stream.party);
+                }
+                AfterCommit::Publish { stream, .. } | AfterCommit::Floor { stream, .. } => {
+                    self.leader.outbound.prefetch(stream)
+                }
+                _ => {}
+            }
+        }
         let mut receipts = Vec::new();
         while let Some((_, action)) = self.leader.after_commit.pop_front_if(|(index, _)| *index <= committed)
         {

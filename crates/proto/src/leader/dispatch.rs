@@ -11,7 +11,8 @@ use super::{
     workers::{Class, Running, class_of},
 };
 use crate::{
-    ActorId, Fast, Instant, Job, Lane, Part, Pool, Reason, Report, Slow, Span,
+    ActorId, Blob, Fast, Instant, Job, Lane, Part, Pool, Reason, Report, Slow, Span,
+    cache::{Prefetch, fetch},
     job::{Batch, Cause, PlannedTurn, Seat, Task, TurnEnd},
     rules::Mark,
     stream::{Inbound, MessageId, Status},
@@ -104,6 +105,7 @@ impl Leading<'_> {
         let room = self.leader.agenda.ready(part).min(BATCH_TURNS_MAX);
         let (mut draft, job) = (Draft::with_room(room), self.leader.jobs_started + 1);
         let mut considered = 0;
+        self.prefetch_turns(part);
         while !draft.full && !self.is_long_enough(&draft) {
             let Some(number) = self.leader.agenda.take(part) else { break };
             self.consider(number, job, &mut draft);
@@ -168,6 +170,19 @@ impl Leading<'_> {
             task: Task::Turns(batch),
         });
         true
+    }
+
+    fn prefetch_turns(&self, part: Part) {
+        for item in self.leader.agenda.upcoming(part) {
+            fetch(item);
+            self.leader.actors.get(&item.slot).into_iter().for_each(fetch);
+            self.state
+                .actors
+                .get(&item.slot)
+                .into_iter()
+                .flat_map(|actor| &actor.saved)
+                .for_each(Blob::prefetch);
+        }
     }
 
     fn is_long_enough(&self, draft: &Draft) -> bool {

@@ -7,6 +7,7 @@ use super::{
 };
 use crate::{
     Address, Fast, Instant, Letter, Moment, Part, Reason, Span, Terms, Ticket,
+    cache::{Prefetch, fetch},
     job::{Batch, Cause, PlannedTurn, Seat, TurnEnd},
     program::Effect,
     rules::Gate,
@@ -78,6 +79,7 @@ impl Leading<'_> {
         let job = self.leader.jobs.remove(at);
 
         self.host.net.strain.observe_turns(batch.turns.len());
+        self.prefetch_batch(&batch);
         batch.turns.sort_by_cached_key(|turn| turn.seat as u32);
         let (mut changes, mut unit) = (Changes::default(), Unit::default());
         for turns in batch.turns.chunk_by(|a, b| a.seat == b.seat) {
@@ -98,6 +100,7 @@ impl Leading<'_> {
         }
         changes.heavy.into_iter().for_each(|unit| self.log_deliveries(unit.ops, &unit.items));
         for Bundle { ops, delivered, bytes } in changes.bundles {
+            ops.iter().for_each(|op| self.state.prefetch(op));
             self.make_room_deciding(bytes, delivered.iter().map(|(id, _)| *id));
             ops.into_iter().chain(decisions(delivered)).for_each(|op| self.log(op));
         }
@@ -109,6 +112,21 @@ impl Leading<'_> {
         }
         for Unit { slot, items, ops, round, .. } in staged {
             self.leader.staging.add_turns(ops, HeldActor { slot, items, round });
+        }
+    }
+
+    fn prefetch_batch(&self, batch: &Batch) {
+        batch.turns.iter().filter_map(|turn| self.leader.agenda.get(turn.item)).for_each(fetch);
+        batch.seats.iter().for_each(|seat| seat.saved.prefetch());
+        for effect in &batch.effects {
+            if let Effect::Send { letter, terms, .. } = effect
+                && let Address::Actor(to) = letter.to
+            {
+                let stream = StreamKey::to_actor(to, letter, terms);
+                letter.payload.prefetch();
+                self.leader.outbound.prefetch(stream);
+                self.state.outbox.prefetch_end(stream);
+            }
         }
     }
 

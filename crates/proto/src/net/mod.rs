@@ -25,8 +25,8 @@ pub(crate) use self::{
     strain::Affordable,
 };
 use crate::{
-    Cluster, Instant, Lane, NodeId, Peer, Priority, ShardId, Span, Term, Transmit, replication::Seats,
-    stream::Party,
+    Cluster, Instant, Lane, NodeId, Peer, Priority, ShardId, Span, Term, Transmit, cache::fetch,
+    replication::Seats, stream::Party,
 };
 
 const CONNECT_EVERY: Span = Span::millis(50);
@@ -343,6 +343,7 @@ impl Net {
         }
         let first = self.transmits.len();
         self.flush_at = Instant::NEVER;
+        self.waiting.iter().filter_map(|to| self.links.get(to)).for_each(fetch);
         self.waiting.retain(|&to| {
             let Some(link) = self.links.get_mut(&to) else { return false };
             while let Some((lane, bytes)) = link.poll(pace, drift_ppm) {
@@ -363,6 +364,10 @@ impl Net {
             link.listed = !link.is_idle();
             link.listed
         });
+    }
+
+    pub(crate) fn prefetch(&self, party: Party) {
+        self.peer_of(party).and_then(|peer| self.links.get(&peer)).into_iter().for_each(fetch);
     }
 
     pub(crate) fn poll_transmit(&mut self) -> Option<Transmit> {

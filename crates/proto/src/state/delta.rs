@@ -3,7 +3,11 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use crate::{Blob, codec};
+use crate::{
+    Blob,
+    cache::{Prefetch, fetch},
+    codec,
+};
 
 /// Equal stretches shorter than this cost more to describe than to repeat.
 const BLOCK: usize = 8;
@@ -98,6 +102,16 @@ impl Delta {
 
     fn keeps_length(&self) -> bool {
         self.edits().all(|edit| edit.is_some_and(|edit| edit.drop == edit.insert.len()))
+    }
+
+    pub(super) fn prefetch(&self, state: &Blob) {
+        state.prefetch();
+        self.edits()
+            .flatten()
+            .next()
+            .and_then(|edit| state.get(edit.keep..)?.get(..edit.drop))
+            .into_iter()
+            .for_each(fetch);
     }
 
     /// The change that leads back to `old`. Only for one that keeps the length.

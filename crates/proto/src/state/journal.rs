@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::{Unreadable, chunks::Chunks};
 use crate::{
     Fast,
+    cache::Prefetch,
     rules::{Cell, CellKey, Cells},
     stream::SEQ_MAX,
 };
@@ -262,7 +263,7 @@ impl<K: Hash + Eq + Copy, T: Clone> Windows<K, T> {
     }
 }
 
-impl<K: Hash + Eq + Copy, T: Clone> Journaled for Windows<K, T> {
+impl<K: Hash + Eq + Copy, T: Clone + Prefetch> Journaled for Windows<K, T> {
     fn undo(&mut self, index: u64) {
         while let Some((key, change)) = self.journal.pop_after(index) {
             let window = self.windows.entry(key).or_default();
@@ -290,6 +291,7 @@ impl<K: Hash + Eq + Copy, T: Clone> Journaled for Windows<K, T> {
                 gone += count;
             }
         });
+        self.displaced.range(..gone).for_each(T::prefetch);
         self.displaced.drain(..gone);
     }
 }

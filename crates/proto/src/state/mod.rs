@@ -1,6 +1,7 @@
 //! A shard's replicated state, which is the same function of the log on every replica.
 
 mod actors;
+mod ahead;
 mod chunks;
 mod delta;
 mod event;
@@ -42,6 +43,8 @@ use crate::{
     },
     stream::{Inbound, MessageId, REJECTED_MAX, SEQ_MAX, Slot, Status, StreamKey},
 };
+
+const DECODED_AT_ONCE: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -180,15 +183,21 @@ impl State {
 
     /// Gives about how many messages that touched.
     pub(crate) fn apply_entry(&mut self, index: u64, bytes: &[u8]) -> Result<usize, Unreadable> {
-        // One change at a time, so that each reuses the memory of the last.
         let mut reader = postcard::Deserializer::from_bytes(bytes);
         let Record { now, ops: count, .. } = Record::<usize>::deserialize(&mut reader)?;
         self.set_time(index, now);
-        let apply = |_| {
-            let op = Op::deserialize(&mut reader)?;
-            self.apply(index, &op, &mut Events(None)).map(|()| op.messages())
-        };
-        (0..count).map(apply).sum()
+        // A few changes at a time, so that they reuse the memory of the last few.
+        let (mut ops, mut messages) = (Vec::with_capacity(count.min(DECODED_AT_ONCE)), 0);
+        for left in (0..count).rev() {
+            ops.push(Op::deserialize(&mut reader)?);
+            if left % DECODED_AT_ONCE == 0 {
+                ops.iter().for_each(|op| self.prefetch(op));
+                ops.iter().try_for_each(|op| self.apply(index, op, &mut Events(None)))?;
+                messages += ops.iter().map(Op::messages).sum::<usize>();
+                ops.clear();
+            }
+        }
+        Ok(messages)
     }
 
     pub(crate) fn apply(&mut self, index: u64, op: &Op, events: &mut Events<'_>) -> Result<(), Unreadable> {

@@ -144,6 +144,12 @@ pub(crate) struct StreamKey {
     pub track: Track,
 }
 
+impl StreamKey {
+    pub(crate) fn to_actor(to: ActorId, letter: &Letter, terms: &Terms) -> Self {
+        Self { party: Party::Shard(to.shard), track: Track::for_letter(letter, terms) }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct MessageId {
     pub stream: StreamKey,

@@ -14,6 +14,7 @@ use super::{
 };
 use crate::{
     Fast, Instant, Lane, Peer, Reason, Settings, ShardId, Span, Ticket, Timeline,
+    cache::{Prefetch, fetch},
     net::{
         Affordable, Net, Pace,
         frame::{Leadership, Path, Receipt},
@@ -205,6 +206,17 @@ impl Outbound {
         }
     }
 
+    /// Fetches a stream, and its next message that has not left.
+    pub(crate) fn prefetch(&self, stream: StreamKey) {
+        let Some(flow) = self.flows.get(&stream) else { return };
+        fetch(flow);
+        if let Some(flight) = flow.flight(flow.sent) {
+            fetch(flight);
+            flight.message.payload.prefetch();
+            fetch(&*flight.message.payload);
+        }
+    }
+
     pub(crate) fn flight(&self, id: MessageId) -> Option<&Flight> {
         self.flows.get(&id.stream)?.flight(id.seq)
     }
@@ -337,6 +349,10 @@ impl Outbound {
             self.queueing = STREAM_COST * stops as i64;
             if stops >= WIDE_STOP_STREAMS {
                 self.wide_until = net.now() + self.queueing * 4;
+            }
+            for &stream in &self.listed {
+                self.prefetch(stream);
+                net.prefetch(stream.party);
             }
             for stream in std::mem::take(&mut self.listed) {
                 self.send_if_due(net, stream);

@@ -1,0 +1,47 @@
+//! Asks for memory before it is needed, which changes nothing but the time taken.
+//!
+//! A node's memory is cold after every sleep, and code that handles one thing after another waits for each
+//! miss in turn. A short loop that first fetches what all of them need has its misses overlap.
+
+use std::{ptr, sync::Arc};
+
+const LINE_BYTES: usize = 64;
+/// The processor fetches the rest of anything longer by itself.
+const FETCHED_BYTES_MAX: usize = 1 << 10;
+/// No loop looks further ahead than this many items.
+pub(crate) const AHEAD_MAX: usize = 64;
+
+/// For a value that owns memory elsewhere.
+pub(crate) trait Prefetch {
+    /// Fetches what copying or dropping it would touch.
+    fn prefetch(&self);
+}
+
+impl<T: Prefetch> Prefetch for Option<T> {
+    fn prefetch(&self) {
+        self.iter().for_each(T::prefetch);
+    }
+}
+
+#[inline]
+pub(crate) fn fetch<T: ?Sized>(value: &T) {
+    let (start, bytes) = (ptr::from_ref(value).cast::<u8>(), size_of_val(value).min(FETCHED_BYTES_MAX));
+    let lines = (start.addr() % LINE_BYTES + bytes).div_ceil(LINE_BYTES);
+    (0..lines).for_each(|line| fetch_line(start.wrapping_add(line * LINE_BYTES)));
+}
+
+/// The counts of references, which lie just before the value.
+#[inline]
+pub(crate) fn fetch_counts<T: ?Sized>(shared: &Arc<T>) {
+    fetch_line(Arc::as_ptr(shared).cast::<u8>().wrapping_sub(2 * size_of::<usize>()));
+}
+
+#[inline]
+fn fetch_line(_address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    #[expect(unsafe_code, reason = "the standard library has no stable, safe form of this")]
+    // SAFETY: a prefetch has no effect on the program, whatever the address.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(_address.cast(), std::arch::x86_64::_MM_HINT_T0)
+    }
+}

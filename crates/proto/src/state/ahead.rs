@@ -1,0 +1,71 @@
+//! What applying a change will touch, for the [cache](crate::cache).
+
+use std::hash::Hash;
+
+use super::{Notice, Op, State, Unsettled, journal::Windows};
+use crate::{
+    cache::{AHEAD_MAX, Prefetch, fetch, fetch_counts},
+    stream::{Slot, StreamKey},
+};
+
+impl State {
+    pub(crate) fn prefetch(&self, op: &Op) {
+        match op {
+            Op::Floor { stream, .. } | Op::Admit { stream, .. } => self.inbox.prefetch_end(*stream),
+            Op::Decide { first, count, .. } => self.inbox.prefetch_items(first.stream, first.seq, *count),
+            Op::Settle { first, count, .. } => self.outbox.prefetch_items(first.stream, first.seq, *count),
+            Op::Send { posts, .. } => {
+                posts.iter().take(AHEAD_MAX).for_each(|(stream, _)| self.outbox.prefetch_end(*stream))
+            }
+            Op::State { slot, part, delta, .. } => {
+                if let Some(actor) = self.actors.get(slot) {
+                    fetch(actor);
+                    delta.prefetch(&actor.saved[*part as usize]);
+                }
+            }
+            Op::Timer { slot, key, .. } => {
+                self.timers.get(&(*slot, *key)).into_iter().for_each(|timer| timer.payload.prefetch())
+            }
+            _ => {}
+        }
+    }
+}
+
+impl<T: Prefetch> Windows<StreamKey, T> {
+    fn prefetch_items(&self, stream: StreamKey, first: u64, count: u32) {
+        let range = first..first.saturating_add(u64::from(count).min(AHEAD_MAX as u64));
+        if let Some(window) = self.get(&stream) {
+            window.range(range).for_each(|(_, item)| item.prefetch());
+        }
+    }
+}
+
+impl<K: Hash + Eq, T> Windows<K, T> {
+    pub(crate) fn prefetch_end(&self, key: K) {
+        self.get(&key)
+            .and_then(|window| window.get(window.end().wrapping_sub(1)))
+            .into_iter()
+            .for_each(fetch);
+    }
+}
+
+impl Prefetch for Slot {
+    fn prefetch(&self) {
+        if let Self::Pending { inbound, .. } = self {
+            fetch_counts(inbound);
+            inbound.message.payload.prefetch();
+        }
+    }
+}
+
+impl Prefetch for Unsettled {
+    fn prefetch(&self) {
+        self.outgoing.message.payload.prefetch();
+    }
+}
+
+impl Prefetch for Notice {
+    fn prefetch(&self) {
+        self.payload.prefetch();
+    }
+}
