@@ -1,5 +1,6 @@
 //! The `tidegate` command.
 
+mod code;
 mod demo;
 mod drill;
 mod heap;
@@ -34,6 +35,7 @@ enum Command {
 
 fn main() -> ExitCode {
     heap::keep_free_pages();
+    code::map_in_huge_pages();
     let result = match Command::parse() {
         Command::Demo(command) => demo::run(command),
         Command::Drill(command) => command.run(),
