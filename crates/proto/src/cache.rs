@@ -8,8 +8,8 @@ use std::{ptr, sync::Arc};
 const LINE_BYTES: usize = 64;
 /// The processor fetches the rest of anything longer by itself.
 const FETCHED_BYTES_MAX: usize = 1 << 10;
-/// No loop looks further ahead than this many items.
-pub(crate) const AHEAD_MAX: usize = 64;
+/// What is fetched further ahead than this many items may be gone again before its turn.
+pub(crate) const AHEAD_MAX: usize = 256;
 
 /// For a value that owns memory elsewhere.
 pub(crate) trait Prefetch {

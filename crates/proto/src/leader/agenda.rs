@@ -16,7 +16,6 @@ use super::{
 };
 use crate::{
     Fast, Instant, Moment, Part, Reason, Span,
-    cache::AHEAD_MAX,
     net::Pace,
     rules::Footprint,
     stream::{Inbound, Message, MessageId, Party},
@@ -349,9 +348,9 @@ impl Agenda {
         self.ready[part as usize].len()
     }
 
-    /// Some of those, and mostly urgent ones.
-    pub(super) fn upcoming(&self, part: Part) -> impl Iterator<Item = &Item> {
-        self.ready[part as usize].iter().take(AHEAD_MAX).filter_map(|ready| self.get(ready.0.1))
+    /// This many of those, and mostly urgent ones.
+    pub(super) fn upcoming(&self, part: Part, count: usize) -> impl Iterator<Item = &Item> {
+        self.ready[part as usize].iter().take(count).filter_map(|ready| self.get(ready.0.1))
     }
 
     /// When the most urgent ready item may be due.

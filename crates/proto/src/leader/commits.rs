@@ -94,7 +94,7 @@ impl Leading<'_> {
                     self.host.net.prefetch(stream.party);
                 }
                 AfterCommit::Publish { stream, .. } | AfterCommit::Floor { stream, .. } => {
-                    self.leader.outbound.prefetch(stream)
+                    self.leader.outbound.prefetch(stream, 1)
                 }
                 _ => {}
             }

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// A batch of tiny turns stays brief, so that the node can run it on its own thread.
-const BATCH_TURNS_MAX: usize = 256;
+pub(super) const BATCH_TURNS_MAX: usize = 256;
 /// The worker rests between batches, so those of patient planning work are long. They stay short for a
 /// while after any that was not.
 const PATIENT_BATCH: Span = Span::millis(10);
@@ -173,7 +173,7 @@ impl Leading<'_> {
     }
 
     fn prefetch_turns(&self, part: Part) {
-        for item in self.leader.agenda.upcoming(part) {
+        for item in self.leader.agenda.upcoming(part, BATCH_TURNS_MAX) {
             fetch(item);
             self.leader.actors.get(&item.slot).into_iter().for_each(fetch);
             self.state

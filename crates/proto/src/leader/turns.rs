@@ -124,7 +124,7 @@ impl Leading<'_> {
             {
                 let stream = StreamKey::to_actor(to, letter, terms);
                 letter.payload.prefetch();
-                self.leader.outbound.prefetch(stream);
+                self.leader.outbound.prefetch(stream, 0);
                 self.state.outbox.prefetch_end(stream);
             }
         }

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Fast, Instant, Lane, Peer, Reason, Settings, ShardId, Span, Ticket, Timeline,
-    cache::{Prefetch, fetch},
+    cache::{AHEAD_MAX, Prefetch, fetch},
     net::{
         Affordable, Net, Pace,
         frame::{Leadership, Path, Receipt},
@@ -206,14 +206,14 @@ impl Outbound {
         }
     }
 
-    /// Fetches a stream, and its next message that has not left.
-    pub(crate) fn prefetch(&self, stream: StreamKey) {
+    /// Fetches a stream, and its next messages that have not left.
+    pub(crate) fn prefetch(&self, stream: StreamKey, count: usize) {
         let Some(flow) = self.flows.get(&stream) else { return };
         fetch(flow);
-        if let Some(flight) = flow.flight(flow.sent) {
+        for flight in (flow.sent..).map_while(|seq| flow.flight(seq)).take(count) {
             fetch(flight);
             flight.message.payload.prefetch();
-            fetch(&*flight.message.payload);
+            flight.message.payload.last().into_iter().for_each(fetch);
         }
     }
 
@@ -292,6 +292,7 @@ impl Outbound {
                 if news && !forgotten {
                     if run.status.is_final() {
                         flight.told = Told::Final;
+                        flight.message.payload.prefetch();
                     }
                     tell(MessageId { stream, seq }, flight, &run.status);
                 }
@@ -351,7 +352,7 @@ impl Outbound {
                 self.wide_until = net.now() + self.queueing * 4;
             }
             for &stream in &self.listed {
-                self.prefetch(stream);
+                self.prefetch(stream, AHEAD_MAX);
                 net.prefetch(stream.party);
             }
             for stream in std::mem::take(&mut self.listed) {
