@@ -9,6 +9,7 @@ use super::{
     agenda::Queue,
     commits::AfterCommit,
     demand::Capacity,
+    dispatch::BATCH_TURNS_MAX,
     entry::UNIT_BYTES_MAX,
     headroom::{FAR_OFF, PILED_UP},
 };
@@ -35,6 +36,9 @@ pub(super) const VERDICT_WAIT: Span = Span::millis(30);
 const WIDE_GROUP: u16 = 64;
 /// Arrivals handled in one step, so that the node soon looks at its safety socket again.
 const SLICE: usize = 384;
+/// A step takes only what one batch can run, since an entry need not carry a message that it also delivers. If
+/// arrivals have queued for this many ticks it takes a whole slice, so that the excess piles up and is refused.
+const KEEPS_STEP_TICKS: i64 = 5;
 /// Likewise for each safety stream in one pass, whatever the others have used.
 const SAFETY_SLICE: usize = 512;
 /// A message that joins a long backlog finds nothing in the cache, and counts as this many.
@@ -84,7 +88,9 @@ impl Leading<'_> {
     }
 
     pub(super) fn admit_arrivals(&mut self) {
-        let mut budget = SLICE;
+        let (now, patience) = (self.host.net.now(), self.host.net.pace.tick * KEEPS_STEP_TICKS);
+        let keeps_step = self.leader.behind_since.is_none_or(|since| now - since < patience);
+        let mut budget = if keeps_step { BATCH_TURNS_MAX } else { SLICE };
         if self.host.net.pace.on_tick {
             self.leader.headroom.paced.clear();
         }
@@ -98,6 +104,7 @@ impl Leading<'_> {
             }
             if !self.leader.intake.take_deferred() && budget == before {
                 self.leader.unfinished |= budget == 0;
+                self.leader.behind_since = (budget == 0).then(|| self.leader.behind_since.unwrap_or(now));
                 return;
             }
         }

@@ -2,7 +2,7 @@
 
 use super::{Leader, Leading, staged::PIECE_BYTES};
 use crate::{
-    Lane, Pool, codec,
+    Job, Lane, Pool, codec,
     net::Haste,
     state::{Events, Op, Pile, Record, pack_cells},
     stream::{MessageId, Slot},
@@ -125,6 +125,16 @@ impl Leading<'_> {
 
     pub(super) fn hasten(&mut self, haste: Haste) {
         self.leader.open.haste = self.leader.open.haste.sooner(haste);
+    }
+
+    /// An entry that fills or falls due while the next batch is out would have to carry that batch's messages.
+    pub(super) fn seal_between_batches(&mut self) {
+        let open = &self.leader.open;
+        if self.leader.intake.has_waiting()
+            && (open.bytes > ENTRY_BYTES_MAX / 4 || open.haste.wake() <= self.host.net.now() + Job::BRIEF)
+        {
+            self.seal();
+        }
     }
 
     /// Hands the open entry to the replicas.

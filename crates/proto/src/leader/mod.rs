@@ -97,6 +97,8 @@ pub(crate) struct Leader {
     returned: bool,
     /// A bounded slice of work was cut short.
     unfinished: bool,
+    /// Since when every step has left arrivals waiting.
+    behind_since: Option<Instant>,
     open: OpenEntry,
     staging: Staging,
     after_commit: VecDeque<(u64, AfterCommit)>,
@@ -152,6 +154,7 @@ impl Leader {
             eager: true,
             returned: false,
             unfinished: false,
+            behind_since: None,
             open: OpenEntry::default(),
             staging: Staging::default(),
             after_commit: VecDeque::new(),

@@ -113,6 +113,9 @@ impl Leading<'_> {
         for Unit { slot, items, ops, round, .. } in staged {
             self.leader.staging.add_turns(ops, HeldActor { slot, items, round });
         }
+        if batch.part == Part::Body {
+            self.seal_between_batches();
+        }
     }
 
     fn prefetch_batch(&self, batch: &Batch) {
