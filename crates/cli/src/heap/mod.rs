@@ -1,12 +1,16 @@
 //! The allocator. Huge pages are off, since the first use of one can stall a thread for milliseconds.
 #![allow(unsafe_code)]
 
+mod shelves;
+
 use std::{thread, time::Duration};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 
+use self::shelves::Shelved;
+
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Shelved = Shelved;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;

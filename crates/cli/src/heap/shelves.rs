@@ -1,0 +1,167 @@
+//! Each thread shelves the small blocks that it frees, and fetches the next into the cache before it is asked for.
+//!
+//! A node's memory is cold after every sleep. mimalloc keeps its free lists inside the blocks, so each allocation
+//! would wait for one miss, and filling the block for more.
+
+use std::{
+    alloc::{GlobalAlloc, Layout},
+    cell::Cell,
+    ptr,
+};
+
+use mimalloc::MiMalloc;
+
+const ALIGN: usize = 16;
+const LINE_BYTES: usize = 64;
+const BLOCK_BYTES_MAX: usize = 2048;
+const SHELVES: usize = shelf_for(BLOCK_BYTES_MAX) + 1;
+const SHELF_BLOCKS: usize = 512;
+/// A block is fetched this many allocations before its turn.
+const AHEAD: usize = 2;
+
+pub(super) struct Shelved;
+
+struct Shelves {
+    counts: [Cell<u16>; SHELVES],
+    blocks: [[Cell<*mut u8>; SHELF_BLOCKS]; SHELVES],
+}
+
+thread_local! {
+    static OWN: Shelves = const {
+        Shelves {
+            counts: [const { Cell::new(0) }; SHELVES],
+            blocks: [const { [const { Cell::new(ptr::null_mut()) }; SHELF_BLOCKS] }; SHELVES],
+        }
+    };
+}
+
+/// Sizes go up in steps of [`ALIGN`], and then in four steps to each doubling, as mimalloc's do.
+const fn shelf_for(bytes: usize) -> usize {
+    let units = (bytes - 1) / ALIGN;
+    let shift = (units | 4).ilog2() as usize - 2;
+    4 * shift + (units >> shift)
+}
+
+fn block_of(shelf: usize) -> Layout {
+    let shift = (shelf / 4).saturating_sub(1);
+    // SAFETY: the alignment is a power of two, and the size is small.
+    unsafe { Layout::from_size_align_unchecked(((shelf - 4 * shift + 1) << shift) * ALIGN, ALIGN) }
+}
+
+fn shelf_of(layout: Layout) -> Option<usize> {
+    (layout.size() <= BLOCK_BYTES_MAX && layout.align() <= ALIGN).then(|| shelf_for(layout.size()))
+}
+
+impl Shelves {
+    #[inline]
+    fn take(&self, shelf: usize) -> Option<*mut u8> {
+        let left = self.counts[shelf].get().checked_sub(1)?;
+        self.counts[shelf].set(left);
+        let (blocks, left) = (&self.blocks[shelf], usize::from(left));
+        let (soon, bytes) = (blocks[left.saturating_sub(AHEAD)].get(), block_of(shelf).size());
+        (0..bytes).step_by(LINE_BYTES).chain([bytes - 1]).for_each(|at| fetch(soon.wrapping_add(at)));
+        Some(blocks[left].get())
+    }
+
+    /// False if the shelf is full.
+    #[inline]
+    fn put(&self, shelf: usize, block: *mut u8) -> bool {
+        let count = &self.counts[shelf];
+        let Some(place) = self.blocks[shelf].get(usize::from(count.get())) else { return false };
+        place.set(block);
+        count.set(count.get() + 1);
+        true
+    }
+}
+
+impl Drop for Shelves {
+    fn drop(&mut self) {
+        for shelf in 0..SHELVES {
+            while let Some(block) = self.take(shelf) {
+                // SAFETY: mimalloc gave it out with this layout, and only the shelf had it.
+                unsafe { MiMalloc.dealloc(block, block_of(shelf)) }
+            }
+        }
+    }
+}
+
+fn fetch(_line: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch has no effect on the program, whatever the address.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(_line.cast(), std::arch::x86_64::_MM_HINT_T0)
+    }
+}
+
+// SAFETY: every block is mimalloc's. A small one has its shelf's layout, which covers all that map to that shelf,
+// and it is on one shelf or with one owner.
+unsafe impl GlobalAlloc for Shelved {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let shelf = shelf_of(layout);
+        let shelved = shelf.and_then(|shelf| OWN.try_with(|own| own.take(shelf)).ok()?);
+        shelved.unwrap_or_else(|| unsafe { MiMalloc.alloc(shelf.map_or(layout, block_of)) })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        let shelf = shelf_of(layout);
+        if !shelf.is_some_and(|shelf| OWN.try_with(|own| own.put(shelf, block)) == Ok(true)) {
+            unsafe { MiMalloc.dealloc(block, shelf.map_or(layout, block_of)) }
+        }
+    }
+
+    /// mimalloc knows which of its pages are still untouched.
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        if shelf_of(layout).is_none() {
+            return unsafe { MiMalloc.alloc_zeroed(layout) };
+        }
+        let block = unsafe { self.alloc(layout) };
+        if !block.is_null() {
+            unsafe { block.write_bytes(0, layout.size()) }
+        }
+        block
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        let wanted = unsafe { Layout::from_size_align_unchecked(bytes, layout.align()) };
+        match (shelf_of(layout), shelf_of(wanted)) {
+            (None, None) => unsafe { MiMalloc.realloc(block, layout, bytes) },
+            (old, new) if old == new => block,
+            _ => unsafe {
+                let moved = self.alloc(wanted);
+                if !moved.is_null() {
+                    moved.copy_from_nonoverlapping(block, layout.size().min(bytes));
+                    self.dealloc(block, layout);
+                }
+                moved
+            },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shelf_has_the_smallest_blocks_that_fit() {
+        for bytes in 1..=BLOCK_BYTES_MAX {
+            let shelf = shelf_for(bytes);
+            assert!(block_of(shelf).size() >= bytes && (shelf == 0 || block_of(shelf - 1).size() < bytes));
+        }
+    }
+
+    #[test]
+    fn blocks_keep_their_bytes_as_they_grow_shrink_and_change_threads() {
+        let filled = |number: usize| vec![number as u8; 1 + number % (2 * BLOCK_BYTES_MAX)];
+        let made = std::thread::spawn(move || (0..20_000).map(filled).collect::<Vec<_>>());
+        let mut blocks = made.join().unwrap();
+        for (number, block) in blocks.iter_mut().enumerate() {
+            block.resize(1 + fastrand::usize(..2 * BLOCK_BYTES_MAX), number as u8);
+            block.shrink_to_fit();
+            assert!(vec![0_u8; block.len()].iter().all(|&byte| byte == 0));
+        }
+        assert!(blocks.iter().enumerate().all(|(number, it)| it.iter().all(|&byte| byte == number as u8)));
+    }
+}
