@@ -207,15 +207,6 @@ impl Engine {
         loop {
             if let Some(overslept) = self.wire.wait(wake) {
                 self.node.handle_wake_up(overslept);
-                if tidegate_proto::knob::<5>() > 0 && overslept > Span::micros(tidegate_proto::knob::<5>()) {
-                    use rustix::thread::*;
-                    let all = sched_getaffinity(None).unwrap();
-                    let mut others = all;
-                    others.unset(sched_getcpu());
-                    if sched_setaffinity(None, &others).is_ok() {
-                        sched_setaffinity(None, &all).unwrap();
-                    }
-                }
             }
             if let Some((slept, during)) = self.wire.take_rest() {
                 self.node.handle_rest(slept, during);

@@ -336,7 +336,7 @@ impl Outbound {
         }
         self.head_start = (net.lag() * 3)
             .max(net.unease() / 4 - net.pace.tick / 2)
-            .min(net.cluster.settings.give_up_after() * (5 - crate::knob::<7>()) / 6);
+            .min(net.cluster.settings.give_up_after() * 5 / 6);
         while net.pace.on_tick
             && let Some((stream, range)) = self.echoes.poll(net.now())
         {
