@@ -17,12 +17,14 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Address, Moment, Reason, ShardId, Span, Term, Ticket,
+    ActorId, Address, Lane, Moment, Reason, ShardId, Span, Term, Ticket,
     net::frame::{Leadership, Stamp},
     rules::across::{Seat, Word},
     sets::SetWord,
     stream::Status,
 };
+
+pub(crate) const WIDE: u16 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct GroupId {
@@ -59,6 +61,11 @@ impl Membership {
         let keeper = Address::Actor(ActorId { shard: self.decider, slot: u32::MAX });
         let (from, term) = self.formed.map_or((sender, Term(0)), |(term, _)| (keeper, term));
         GroupId { ticket: self.ticket, from, term }
+    }
+
+    /// So many members that the verdict takes several ticks, and a second round is dear.
+    pub(crate) fn is_wide(&self) -> bool {
+        self.size >= WIDE
     }
 
     /// When the group's window began, for a member that was `sent` then.
@@ -133,6 +140,8 @@ pub(crate) struct Vote {
     pub round: u32,
     pub size: u16,
     pub ballot: Ballot,
+    /// Its members have time to spare and hold up nothing, so nobody need be woken for them.
+    pub patient: bool,
     /// The voter's timeline, and the group's window on it.
     pub stamp: Stamp,
     pub sent: Moment,
@@ -167,6 +176,11 @@ pub(crate) enum Verdict {
 }
 
 impl GroupMessage {
+    /// For a follower that passes it on.
+    pub(crate) fn lane(&self) -> Lane {
+        if let Self::Vote(Vote { patient: true, .. }) = self { Lane::Lazy } else { Lane::Prompt }
+    }
+
     pub(crate) fn stamp_mut(&mut self) -> Option<&mut Stamp> {
         if let Self::Vote(Vote { stamp, .. }) | Self::Rule { stamp, .. } = self { Some(stamp) } else { None }
     }

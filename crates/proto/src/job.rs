@@ -81,6 +81,8 @@ pub(crate) struct Batch {
     pub nursery: Nursery,
     pub seats: Vec<Seat>,
     pub turns: Vec<PlannedTurn>,
+    /// The last seats and turns are provisional ones that are run again, each after the seat named here.
+    pub redone: Vec<usize>,
     pub effects: Vec<Effect>,
     pub rations: Option<Box<Rations>>,
 }
@@ -216,7 +218,8 @@ impl Batch {
         let mut now = clock.now();
         // Handlers that take far longer than planned must not keep newer, more urgent turns waiting.
         let cut_off = now + planned * 2 + Span::millis(1);
-        for at in 0..self.turns.len() {
+        let (turns, seats) = (self.turns.len() - self.redone.len(), self.seats.len() - self.redone.len());
+        for at in 0..turns {
             if now > cut_off || self.cancelled.load(Ordering::Relaxed) {
                 break;
             }
@@ -228,12 +231,22 @@ impl Batch {
             }
         }
         let mut scratch = Vec::with_capacity(SCRATCH_BYTES);
-        for seat in 0..self.seats.len() {
+        for seat in 0..seats {
             let ran = |turn: &&mut PlannedTurn| turn.seat == seat && matches!(turn.end, TurnEnd::Ran { .. });
             if let Err(error) = self.seats[seat].save(self.part, &mut scratch)
                 && let Some(last) = self.turns.iter_mut().rfind(ran)
             {
                 last.end = TurnEnd::Failed(error);
+            }
+        }
+        for at in 0..self.redone.len() {
+            let (ordinary, again) = self.seats.split_at_mut(seats);
+            let (ahead, seat) = (&mut ordinary[self.redone[at]], &mut again[at]);
+            if let Some(saved) = ahead.saved_after().filter(|_| !ahead.retires) {
+                (seat.saved, seat.tickets, seat.live) = (saved, ahead.tickets, ahead.live.take());
+                self.turns[turns + at].end = self.run_turn(turns + at, clock, &mut now);
+                // A seat that cannot be saved does not count.
+                _ = self.seats[seats + at].save(self.part, &mut scratch);
             }
         }
     }
@@ -312,6 +325,12 @@ impl Seat {
                 _ => {}
             }
         }
+    }
+
+    /// The state that its turns have left, if they can count.
+    fn saved_after(&self) -> Option<Blob> {
+        let mut saved = self.saved.clone();
+        self.delta.as_ref()?.apply(&mut saved).map(|()| saved)
     }
 
     fn save(&mut self, part: Part, bytes: &mut Vec<u8>) -> Result<(), Box<str>> {

@@ -3,7 +3,7 @@
 use super::{Decision, Group, HOMES, Message, Rule, log::Log};
 use crate::{Stop, require};
 
-/// `early` is for the checker: the member before this one has run since.
+/// `early` is for the checker: the member before this one, or another turn of its actor, has run since.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 pub(super) enum Member {
     #[default]
@@ -36,6 +36,20 @@ impl MemberShard {
     pub(super) fn run(&mut self, model: &Group, member: usize) -> Result<(), Stop> {
         require(!model.ordered || member <= self.cleared)?;
         self.settle_waiting(member, Member::Provisional { round: self.round, early: false })
+    }
+
+    /// The record of the other turn replaces the provisional one, so that no state has it outdated.
+    pub(super) fn redo(&mut self, model: &Group, member: usize) -> Result<(), Stop> {
+        require(!model.ordered || !model.keeps(Rule::OrderedMembersAreNotRedone))?;
+        let mut members = *self.log.latest();
+        let Member::Provisional { round, .. } = members[member] else { return Err(Stop::Disabled) };
+        if !model.keeps(Rule::RedoSharesTheRecord) {
+            members[member] = Member::Provisional { round, early: true };
+            self.log.append(members);
+        }
+        members[member] = Member::Provisional { round, early: false };
+        self.log.append(members);
+        Ok(())
     }
 
     /// Its deadline has come, or it was refused, or its handler failed.

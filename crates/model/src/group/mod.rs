@@ -1,13 +1,13 @@
 //! One group of three members on two shards, and its decider.
 //!
-//! This restates `leader/members.rs` and `leader/decider.rs` of the protocol crate, whose state cannot be
+//! This restates `leader/members.rs`, `redo.rs` and `decider.rs` of the protocol crate, whose state cannot be
 //! copied; a change to their rules must be made here too. Each shard is a log whose uncommitted end a
 //! takeover may lose, along with all that its leader held in memory. A message, once sent, may arrive at
 //! any time and any number of times. Other groups appear only as the reason to give way, and clocks only as
 //! the moment after which no vote is in time.
 //!
 //! Checked in every state:
-//! - if one member's turn counts, no member has missed, and the ordered ones ran in order;
+//! - if one member's turn counts, no member has missed, and each ran after all that must precede it;
 //! - if the faults end there, all members count or all miss, and the decider forgets the group.
 
 mod decider;
@@ -41,6 +41,8 @@ pub enum Rule {
     GoHoldsForOneRound,
     CommitIsKeptUntilApplied,
     DecisionIsKeptUntilLate,
+    RedoSharesTheRecord,
+    OrderedMembersAreNotRedone,
 }
 
 /// The bounds of one check.
@@ -186,8 +188,13 @@ impl Group {
             choices.note(format_args!("shard {number} commits a record"));
             world.sent.extend(shard.log.commit().ok_or(Stop::Disabled)?);
         } else {
-            choices.note(format_args!("member {member} runs"));
-            shard.run(self, member)?;
+            if matches!(shard.log.latest()[member], Member::Provisional { .. }) {
+                choices.note(format_args!("another turn goes ahead of member {member}, which runs again"));
+                shard.redo(self, member)?;
+            } else {
+                choices.note(format_args!("member {member} runs"));
+                shard.run(self, member)?;
+            }
             if let Some(&next) = HOMES.get(member + 1).filter(|_| self.ordered) {
                 world.shards[next].mark_early(member + 1);
             }

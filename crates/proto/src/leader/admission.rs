@@ -31,9 +31,6 @@ const MODEST_MESSAGES_MAX: usize = 16;
 const START_UP: Span = Span::micros(300);
 /// From the release of a group to its verdict, with room for one round that has to be repeated.
 pub(super) const VERDICT_WAIT: Span = Span::millis(30);
-/// A group this large wakes so many nodes, and holds so many actors, that on a machine short of processor time
-/// it makes control traffic miss. Below that priority it is therefore the first to be refused.
-const WIDE_GROUP: u16 = 64;
 /// Arrivals handled in one step, so that the node soon looks at its safety socket again.
 const SLICE: usize = 384;
 /// A step takes only what one batch can run, since an entry need not carry a message that it also delivers. If
@@ -339,10 +336,7 @@ impl Leading<'_> {
         let claim = Claim { slot, part, priority, free, start: start.max(free), expires, cost, ahead };
         let few = (self.leader.agenda.messages as usize / 8).min(MODEST_MESSAGES_MAX);
         let share = SHARE[priority as usize];
-        let is_wide = message.group.as_ref().is_some_and(|group| group.size >= WIDE_GROUP);
-        let strain = &self.host.net.strain;
-        let fits = priority <= strain.affordable()
-            && !(is_wide && priority > Priority::Control && strain.is_crowded())
+        let fits = priority <= self.host.net.strain.affordable()
             && self.leader.agenda.bytes + message.bytes() <= self.memory_share(priority)
             && (self.fits(&claim, share)
                 || self.leader.agenda.length(queue) <= few && self.fits(&claim, share + MODEST_SHARE));

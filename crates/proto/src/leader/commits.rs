@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::Leading;
+use super::{Leading, members::frame};
 use crate::{
     Fast, Lane, ShardId,
     group::{GroupId, GroupMessage},
@@ -43,6 +43,11 @@ pub(super) enum AfterCommit {
         to: Party,
         lane: Lane,
         frame: Box<Frame>,
+    },
+    /// For a shard's leader to read at its next tick.
+    Leave {
+        shard: ShardId,
+        message: Box<GroupMessage>,
     },
     /// For all replicas of a shard.
     Repeat {
@@ -110,6 +115,9 @@ impl Leading<'_> {
                 AfterCommit::Vote { group, round, member } => self.count_committed(group, round, member),
                 AfterCommit::Send { to, lane, frame } => {
                     self.host.net.send_to(to, pace.at_once(lane), *frame)
+                }
+                AfterCommit::Leave { shard, message } => {
+                    self.host.net.send_for_tick(shard, frame(shard, *message))
                 }
                 AfterCommit::Repeat { shard, message } => self.tell(shard, *message, true),
             }

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     Fast, Instant, Lane, Reason, ShardId, Slow, Span,
-    group::{Ballot, GroupId, GroupMessage, Verdict, Vote},
+    group::{Ballot, GroupId, GroupMessage, Verdict, Vote, WIDE},
     state::{Decision, Op},
     stream::{Party, Status},
 };
@@ -18,6 +18,9 @@ use crate::{
 const VOTE_GRACE: Span = Span::millis(25);
 /// Without a new vote for this long, plus a few round trips, the members' actors are let go.
 const VOTING_TIME: Span = Span::millis(16);
+/// Where nobody is held, a straggler is given time to ask again, or to be taken over.
+const PATIENT_TICKS: i64 = 4;
+const STRAGGLERS_MAX: usize = 8;
 const REMIND_EVERY: Span = Span::millis(500);
 
 #[derive(Debug)]
@@ -27,6 +30,10 @@ pub(super) struct Tally {
     /// The members that each shard has ready in this round, and the longest that any shard needs.
     ready: FxHashMap<ShardId, u16>,
     needs: Span,
+    /// Some shard has to be woken for each step.
+    is_urgent: bool,
+    /// When to ask the shards that have not voted, if they are few.
+    ask_at: Instant,
     review_at: Instant,
     closes: Fast,
     keep: Slow,
@@ -34,8 +41,17 @@ pub(super) struct Tally {
 
 impl Tally {
     fn new(now: Instant, closes: Fast, keep: Slow) -> Self {
-        let (shards, ready, needs) = Default::default();
-        Self { shards, ready, needs, review_at: now + REMIND_EVERY, closes, keep }
+        let (shards, ready, needs, is_urgent) = Default::default();
+        Self {
+            shards,
+            ready,
+            needs,
+            is_urgent,
+            ask_at: Instant::NEVER,
+            review_at: now + REMIND_EVERY,
+            closes,
+            keep,
+        }
     }
 }
 
@@ -55,7 +71,7 @@ impl Leading<'_> {
         let is_no = matches!(vote.ballot, Ballot::No { .. });
         if decision.is_some_and(|decision| decision.verdict != Verdict::Retry || vote.round < round && !is_no)
         {
-            return self.announce(group, [vote.shard]);
+            return self.announce(group, vec![vote.shard], !vote.patient);
         }
         let sent = self.now.before(vote.stamp.timeline(net.drift_ppm()).at(net.now()).since(vote.sent));
         let (closes, keep) = (sent.fast + vote.deadline + VOTE_GRACE, sent.slow + vote.deadline + VOTE_GRACE);
@@ -63,13 +79,14 @@ impl Leading<'_> {
         let review_at = net.now()
             + VOTING_TIME
             + tally.needs * 2
+            + net.pace.tick * if tally.is_urgent { 0 } else { PATIENT_TICKS }
             + net.round_trip(Party::Shard(vote.shard)) * 3
             + net.unease() / 4;
         let is_whole = |counts: &FxHashMap<ShardId, u16>| {
             counts.values().map(|&count| u32::from(count)).sum::<u32>() == u32::from(vote.size)
         };
         let was_ready = is_whole(&tally.ready);
-        tally.closes = closes;
+        (tally.closes, tally.is_urgent) = (closes, tally.is_urgent || !vote.patient);
         // Whoever has spoken is told the verdict.
         let ready = tally.ready.entry(vote.shard).or_default();
         match vote.ballot {
@@ -83,22 +100,26 @@ impl Leading<'_> {
             Ballot::Ready { count, needs } => {
                 (*ready, tally.needs) = (count.max(*ready), needs.max(tally.needs));
                 if is_whole(&tally.ready) {
+                    let is_urgent = tally.is_urgent;
+                    if !was_ready && !is_urgent {
+                        tally.ask_at = net.now() + net.pace.tick * 3 / 2;
+                    }
                     let shards =
                         tally.ready.keys().copied().filter(|&shard| !was_ready || shard == vote.shard);
-                    for shard in shards.collect::<Vec<_>>() {
-                        // The word to go waits for the open entry, which may be a lazy one.
-                        self.hasten(self.host.net.pace.at_once(Lane::Prompt));
-                        self.send_after_commit(
-                            Party::Shard(shard),
-                            frame(shard, GroupMessage::Go { group, round, index: 0 }),
-                        );
-                    }
+                    let shards = shards.collect();
+                    // The word to go waits for the open entry, which may be a lazy one.
+                    self.hasten(self.host.net.pace.at_once(Lane::Prompt));
+                    self.tell_after_commit(shards, &GroupMessage::Go { group, round, index: 0 }, is_urgent);
                 }
             }
             Ballot::Yes(count) if tally.shards.get(&vote.shard).is_none_or(|&counted| count > counted) => {
                 tally.shards.insert(vote.shard, count);
                 tally.review_at = review_at;
                 if is_whole(&tally.shards) {
+                    if vote.size >= WIDE {
+                        // The votes have brought the era of every member.
+                        self.host.net.end_era(self.host.net.era);
+                    }
                     self.decide(group, round, Verdict::Commit);
                 }
             }
@@ -114,7 +135,25 @@ impl Leading<'_> {
         }
     }
 
+    /// One lost packet in a thousand would stall most wide groups. If many votes are late, the cause is not loss.
+    fn ask_stragglers(&mut self) {
+        let (pace, mut asked) = (self.host.net.pace, Vec::new());
+        for (&group, tally) in self.leader.tallies.iter_mut().filter(|(_, tally)| tally.ask_at <= pace.now) {
+            let lacking =
+                || tally.ready.iter().filter(|(shard, count)| tally.shards.get(shard) < Some(count));
+            if lacking().count() <= STRAGGLERS_MAX {
+                asked.extend(lacking().map(|(&shard, _)| (group, shard)));
+            }
+            tally.ask_at = pace.now + pace.tick / 2;
+        }
+        for (group, shard) in asked {
+            let round = self.state.decisions.get(&group).map_or(0, |decision| decision.round);
+            self.tell(shard, GroupMessage::Go { group, round, index: 0 }, true);
+        }
+    }
+
     pub(super) fn review_tallies(&mut self) {
+        self.ask_stragglers();
         let now = self.host.net.now();
         let due: Vec<_> = self
             .leader
@@ -164,23 +203,31 @@ impl Leading<'_> {
     fn decide(&mut self, group: GroupId, round: u32, verdict: Verdict) {
         let Some(tally) = self.leader.tallies.get_mut(&group) else { return };
         let shards: Vec<_> = tally.ready.drain().map(|(shard, _)| shard).collect();
+        let is_urgent = tally.is_urgent || verdict != Verdict::Commit;
         let voters = if verdict == Verdict::Commit { shards.clone() } else { Vec::new() };
         if verdict != Verdict::Commit {
             tally.shards.clear();
         }
-        tally.review_at = self.host.net.now() + REMIND_EVERY;
+        (tally.review_at, tally.ask_at) = (self.host.net.now() + REMIND_EVERY, Instant::NEVER);
         let decision = Some(Decision { round, verdict, voters, keep: tally.keep });
         self.record(Op::Decision { group, decision });
         self.hasten(self.host.net.pace.at_once(Lane::Prompt));
-        self.announce(group, shards);
+        self.announce(group, shards, is_urgent);
     }
 
-    fn announce(&mut self, group: GroupId, shards: impl IntoIterator<Item = ShardId>) {
+    fn announce(&mut self, group: GroupId, shards: Vec<ShardId>, is_urgent: bool) {
         let Some(Decision { round, verdict, .. }) = self.state.decisions.get(&group).cloned() else { return };
+        let message = GroupMessage::Verdict { group, decider: self.leader.shard, round, verdict };
+        self.tell_after_commit(shards, &message, is_urgent);
+    }
+
+    fn tell_after_commit(&mut self, shards: Vec<ShardId>, message: &GroupMessage, is_urgent: bool) {
         for shard in shards {
-            let message =
-                GroupMessage::Verdict { group, decider: self.leader.shard, round, verdict: verdict.clone() };
-            self.send_after_commit(Party::Shard(shard), frame(shard, message));
+            if is_urgent {
+                self.send_after_commit(Party::Shard(shard), frame(shard, message.clone()));
+            } else {
+                self.after_commit(AfterCommit::Leave { shard, message: Box::new(message.clone()) });
+            }
         }
     }
 }

@@ -38,6 +38,8 @@ struct Draft {
     rule_bytes: Vec<usize>,
     turns: Vec<PlannedTurn>,
     rounds: Vec<(u64, u32)>,
+    /// The seats whose turns go ahead of a provisional one, and that member.
+    ahead: Vec<(usize, u64)>,
     /// Of its turns, and of saving its seats.
     cost: Span,
     saving: Span,
@@ -128,6 +130,7 @@ impl Leading<'_> {
             _ => ((first_due - self.now.fast) / 4).clamp(Span::millis(10), Span::millis(25)),
         };
         self.leader.jobs_started = job;
+        let redone = self.plan_redos(job, &mut draft);
 
         if class == Class::Short {
             let (full, workers) = (more && self.is_long_enough(&draft), self.workers(part) as i64);
@@ -159,6 +162,7 @@ impl Leading<'_> {
             nursery: self.nursery(),
             seats: draft.seats,
             turns: draft.turns,
+            redone,
             effects: Vec::with_capacity(room),
         };
         self.host.jobs.push_back(Job {
@@ -183,6 +187,23 @@ impl Leading<'_> {
                 .flat_map(|actor| &actor.saved)
                 .for_each(Blob::prefetch);
         }
+    }
+
+    /// Has each provisional turn that others go ahead of run again after them. Gives the seats of those others.
+    fn plan_redos(&mut self, job: u64, draft: &mut Draft) -> Vec<usize> {
+        let plan = |(ahead, item): (usize, u64)| {
+            let member =
+                self.leader.agenda.get(item).expect("nothing ends a provisional turn during dispatch");
+            let (slot, (id, inbound)) = (member.slot, member.message().expect("a member is a message"));
+            let (from, until) = (id.stream.party.address(inbound.message.sender), inbound.message.expires());
+            let (cause, seat) = (Cause::Message { from, inbound: inbound.clone() }, draft.seats.len());
+            let (gate, end, shedding) = (Fast::NEVER, TurnEnd::NotRun, Span::ZERO);
+            draft.turns.push(PlannedTurn { item, seat, cause, until, gate, end, shedding });
+            draft.rounds.extend(self.round_of(item).map(|round| (item, round)));
+            draft.seats.push(self.seat(slot, Part::Body, job, seat));
+            ahead
+        };
+        std::mem::take(&mut draft.ahead).into_iter().map(plan).collect()
     }
 
     fn is_long_enough(&self, draft: &Draft) -> bool {
@@ -221,6 +242,7 @@ impl Leading<'_> {
         let actor = self.occupancy(slot);
         let alone = class == Class::Long || actor.suspect_turns[part as usize] > 0;
         let seat = (actor.job[part as usize] == Some(job)).then_some(actor.seat);
+        let overtaken = actor.provisional.filter(|_| part == Part::Body);
         // A gate is judged on the cells as they are now, and a provisional turn must be undoable alone.
         let shares_badly = |seat: usize| {
             draft.exclusive[seat]
@@ -236,6 +258,10 @@ impl Leading<'_> {
             draft.seats.push(self.seat(slot, part, job, draft.seats.len()));
             draft.saving += saving(draft.seats[draft.seats.len() - 1].saved.len());
             draft.exclusive.push(cleared.round.is_some());
+            if let Some((member, item)) = overtaken.and_then(|it| Some((it, self.leader.agenda.get(it)?))) {
+                draft.ahead.push((draft.seats.len() - 1, member));
+                draft.cost += item.cost;
+            }
             draft.rule_bytes.push(0);
             draft.seats.len() - 1
         });
@@ -315,17 +341,18 @@ impl Leading<'_> {
         };
         let actor = self.occupancy(slot);
         let is_taken = actor.job[part as usize].is_some_and(|other| other != job);
+        let is_held = part == Part::Body && actor.provisional.is_some();
         let mut waits = is_taken || actor.is_stuck(part);
         if part == Part::Body {
             // An ordinary turn that starts after a stop has arrived sees that stop, unless it was sent first.
             let behind_stop =
                 actor.stops.first().is_some_and(|&stop| stop < number) && !matches!(work, Work::Start);
             waits |= !started && !matches!(work, Work::Start)
-                || actor.provisional.is_some()
                 || actor.job[Part::Latch as usize].is_some()
                 || behind_stop;
         }
-        if waits || part == Part::Latch && !self.make_way_for(number) {
+        if waits || is_held && !self.may_go_ahead(number) || part == Part::Latch && !self.make_way_for(number)
+        {
             self.contend(number, slot);
             if is_taken && part == Part::Body {
                 self.leader.agenda.wait_in_line(Awaited::Actor(slot), number);

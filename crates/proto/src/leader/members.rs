@@ -116,7 +116,10 @@ impl Leading<'_> {
             Ballot::No { member, why, refused },
         );
         self.hasten(self.host.net.pace.within(Span::ZERO));
-        self.send_after_commit(Party::Shard(membership.decider), frame(membership.decider, vote));
+        self.send_after_commit(
+            Party::Shard(membership.decider),
+            frame(membership.decider, GroupMessage::Vote(vote)),
+        );
     }
 
     pub(super) fn round_of(&self, number: u64) -> Option<u32> {
@@ -165,7 +168,8 @@ impl Leading<'_> {
         let (&mut Members { membership, sent, round, .. }, pace) = (&mut *members, self.host.net.pace);
         if pace.now - members.gave_way_at >= pace.tick / 2 {
             members.gave_way_at = pace.now;
-            self.tell(membership.decider, self.vote(group, membership, sent, round, Ballot::GiveWay), false);
+            let vote = self.vote(group, membership, sent, round, Ballot::GiveWay);
+            self.tell(membership.decider, GroupMessage::Vote(vote), false);
         }
     }
 
@@ -180,6 +184,14 @@ impl Leading<'_> {
         };
         let (member, slot, round, ran) =
             (*arrival, inbound.message.target, turn.round, (turn.started, turn.ended));
+        let Some(item) = self.leader.agenda.get(member).filter(|item| item.stage != Stage::Provisional)
+        else {
+            // It was run again, which changes nothing that its vote says.
+            return;
+        };
+        // An earlier leader's turn may have been voted for in any era.
+        let is_redoable = item.stage == Stage::Running && self.is_redoable(item);
+        self.occupancy(slot).redoable_in = is_redoable.then_some(self.host.net.era);
         self.leader.agenda.start(member, Stage::Provisional);
         if let (Some(item), Some(members)) =
             (self.leader.agenda.get_mut(member), self.leader.groups.get_mut(&group))
@@ -231,27 +243,31 @@ impl Leading<'_> {
         holding.into_iter().for_each(|member| self.give_way(member));
     }
 
-    fn send_vote(&mut self, group: GroupId, to_all: bool) {
+    /// `again` is for a vote that has had no answer.
+    fn send_vote(&mut self, group: GroupId, again: bool) {
         let Some(members) = self.leader.groups.get(&group) else { return };
-        let (&Members { membership, sent, round, .. }, pace) = (members, self.host.net.pace);
-        let item = |number: &u64| self.leader.agenda.get(*number);
-        if members.voted.is_empty() {
-            let ready = || members.ready.iter().filter_map(item);
-            let needs = ready().fold(Span::ZERO, |sum, item| sum + item.cost);
-            let steps = if membership.ordered { membership.size.into() } else { 1 };
-            let takes = (needs + self.host.net.round_trip(Party::Shard(membership.decider)) * 4) * steps;
-            let has_time = ready().all(|item| item.due - self.now.fast > pace.tick * LAZY_TICKS + takes);
-            let ballot = Ballot::Ready { count: members.ready.len() as u16, needs };
-            let haste = if has_time { pace.within(Span::ZERO) } else { pace.at_once(Lane::Prompt) };
-            let vote = self.vote(group, membership, sent, round, ballot);
-            return self.tell_with(haste, membership.decider, vote, to_all);
-        }
-        let vote = self.vote(group, membership, sent, round, Ballot::Yes(members.voted.len() as u16));
-        let places = members.voted.iter().filter_map(|number| group_of_item(item(number)?));
+        let (&Members { membership, sent, round, .. }, net) = (members, &self.host.net);
+        let has_run = !members.voted.is_empty();
+        let numbers = members.voted.iter().chain(members.ready.iter().filter(|_| !has_run));
+        let items = || numbers.clone().filter_map(|&number| self.leader.agenda.get(number));
+        let (count, needs) =
+            (numbers.clone().count() as u16, items().fold(Span::ZERO, |sum, it| sum + it.cost));
+        let steps = if membership.ordered { membership.size.into() } else { 1 };
+        let takes = (needs + net.round_trip(Party::Shard(membership.decider)) * 4) * steps;
+        let has_time = items().all(|item| item.due - self.now.fast > net.pace.tick * LAZY_TICKS + takes);
+        let patient = items().all(|item| self.holds_up_nothing(item));
+        let ballot = if has_run { Ballot::Yes(count) } else { Ballot::Ready { count, needs } };
+        let vote = Vote { patient, ..self.vote(group, membership, sent, round, ballot) };
+        let places = items().filter(|_| has_run).filter_map(group_of_item);
         let latest = places.map(|(_, membership)| membership).max_by_key(|membership| membership.index);
-        self.tell(membership.decider, vote, to_all);
+        let is_lazy = if again { patient } else { !has_run && (has_time || patient) };
+        let haste = net.pace.at_once(if is_lazy { Lane::Lazy } else { Lane::Prompt });
+        self.tell_with(haste, membership.decider, GroupMessage::Vote(vote), again);
         if let Some(Membership { next: Some(next), index, .. }) = latest {
-            self.tell(next, GroupMessage::Go { group, round, index: index + 1 }, to_all);
+            self.tell(next, GroupMessage::Go { group, round, index: index + 1 }, again);
+        }
+        if let Some(members) = self.leader.groups.get_mut(&group).filter(|_| is_lazy) {
+            members.chase_at += self.host.net.pace.tick * 2;
         }
     }
 
@@ -261,6 +277,10 @@ impl Leading<'_> {
             (members.cleared, members.not_before) = (members.cleared.max(Some(index)), Instant::LONG_AGO);
             members.items.iter().for_each(|&item| self.leader.agenda.wake(item));
             self.leader.eager = true;
+            if !members.membership.ordered && !members.voted.is_empty() {
+                // The decider is asking for a vote that it lacks.
+                self.vote_soon(group);
+            }
         }
     }
 
@@ -319,32 +339,21 @@ impl Leading<'_> {
                 self.leader.agenda.put_back(self.now.fast, number);
                 self.leader.agenda.set_alarm(number, expires, false);
             }
-            self.occupancy(slot).provisional = None;
+            let actor = self.occupancy(slot);
+            actor.provisional = None;
+            if let Some(era) = actor.redoable_in.take().filter(|_| counts) {
+                // A decider that has restarted may not know of it.
+                self.host.net.end_era(era);
+            }
             self.unpark(slot);
         }
     }
 
-    fn vote(
-        &self,
-        group: GroupId,
-        membership: Membership,
-        sent: Moment,
-        round: u32,
-        ballot: Ballot,
-    ) -> GroupMessage {
+    fn vote(&self, group: GroupId, membership: Membership, sent: Moment, round: u32, ballot: Ballot) -> Vote {
         let (stamp, Membership { size, deadline, .. }) =
             (Stamp { at: self.host.net.now(), moment: self.now }, membership);
-        GroupMessage::Vote(Vote {
-            group,
-            shard: self.leader.shard,
-            leader: self.leader.leadership,
-            round,
-            size,
-            ballot,
-            stamp,
-            sent,
-            deadline,
-        })
+        let (shard, leader) = (self.leader.shard, self.leader.leadership);
+        Vote { group, shard, leader, round, size, ballot, patient: false, stamp, sent, deadline }
     }
 
     /// With `to_all`, a follower passes it on in case the shard has a new leader.

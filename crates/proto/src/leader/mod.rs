@@ -21,6 +21,7 @@ mod lines;
 mod lives;
 mod members;
 mod quotas;
+mod redo;
 mod remember;
 mod resume;
 mod rivals;

@@ -88,10 +88,15 @@ impl Leading<'_> {
         let Some(item) = self.leader.agenda.get(number) else { return false };
         let spare = item.due - self.now.fast - VERDICT_WAIT + waited;
         let rivals = self.leader.actors.get(&item.slot).map_or(&[][..], |actor| &actor.members);
+        let is_wide = |number| {
+            self.leader.agenda.get(number).and_then(group_of_item).is_some_and(|(_, it)| it.is_wide())
+        };
         rivals.iter().take(LOOKED_AT_MAX).any(|&rival| {
             let Some(has_begun) = self.is_under_way(rival).filter(|_| rival != number) else { return false };
             let precedes = self.takes_precedence(rival, number);
-            !self.has_prior_claim(number, rival)
+            // A small group is over before a wide one has begun.
+            (has_begun || is_wide(number) || !is_wide(rival))
+                && !self.has_prior_claim(number, rival)
                 && (precedes || has_begun || self.has_prior_claim(rival, number))
                 && waited < spare / PATIENCE[usize::from(!precedes)]
         })

@@ -46,10 +46,17 @@ struct Changes {
     heavy: Vec<Unit>,
 }
 
+impl Unit {
+    /// Apart from what rules add.
+    fn bytes(&self) -> usize {
+        self.ops.iter().map(Op::bytes).sum::<usize>() + Op::OVERHEAD * self.delivered.len()
+    }
+}
+
 impl Changes {
     /// Leaves a small unit its buffers, for the next.
     fn add(&mut self, unit: &mut Unit, turns: usize) {
-        let own = unit.ops.iter().map(Op::bytes).sum::<usize>() + Op::OVERHEAD * unit.delivered.len();
+        let own = unit.bytes();
         if own > UNIT_BYTES_MAX || unit.round.is_none() && own + unit.rule_bytes > UNIT_BYTES_MAX {
             unit.ops.extend(decisions(std::mem::take(&mut unit.delivered)));
             return if own > UNIT_BYTES_MAX { &mut self.large } else { &mut self.heavy }
@@ -80,6 +87,7 @@ impl Leading<'_> {
 
         self.host.net.strain.observe_turns(batch.turns.len());
         self.prefetch_batch(&batch);
+        let redos = batch.turns.split_off(batch.turns.len() - batch.redone.len());
         batch.turns.sort_by_cached_key(|turn| turn.seat as u32);
         let (mut changes, mut unit) = (Changes::default(), Unit::default());
         for turns in batch.turns.chunk_by(|a, b| a.seat == b.seat) {
@@ -88,8 +96,12 @@ impl Leading<'_> {
             if seat.shedding_failed {
                 self.occupancy(seat.actor.slot).fails_reports = true;
             }
+            let redo = batch.redone.iter().position(|&ahead| ahead == turns[0].seat).map(|at| &redos[at]);
             if self.may_count(&job, seat, turns)
                 && self.compile(&job, seat, turns, &batch.effects, &mut unit).is_some()
+                && redo.is_none_or(|redo| {
+                    self.add_redo(&job, &mut batch.seats[redo.seat], redo, &batch.effects, &mut unit)
+                })
             {
                 changes.add(&mut unit, batch.turns.len());
             }
@@ -131,6 +143,29 @@ impl Leading<'_> {
                 self.state.outbox.prefetch_end(stream);
             }
         }
+    }
+
+    /// Adds the provisional turn that was run again after a unit's turns. They cannot count without it.
+    fn add_redo(
+        &mut self,
+        job: &Running,
+        seat: &mut Seat,
+        turn: &PlannedTurn,
+        effects: &[Effect],
+        unit: &mut Unit,
+    ) -> bool {
+        let (slot, turns, mut redo) = (seat.actor.slot, std::slice::from_ref(turn), Unit::default());
+        let stands = self.occupancy(slot).provisional == Some(turn.item)
+            && self.may_count(job, seat, turns)
+            && self.compile(job, seat, turns, effects, &mut redo).is_some()
+            && unit.bytes() + unit.rule_bytes + redo.bytes() <= UNIT_BYTES_MAX;
+        if stands {
+            unit.ops.append(&mut redo.ops);
+        } else {
+            let actor = self.occupancy(slot);
+            (actor.redoable_in, actor.live[Part::Body as usize]) = (None, None);
+        }
+        stands
     }
 
     /// Learns from how a turn went, and ends the item of one that failed.

@@ -80,6 +80,8 @@ pub(super) struct Occupancy {
     pub members: Vec<u64>,
     /// The member for whose verdict it waits.
     pub provisional: Option<u64>,
+    /// If other turns may go ahead of that member's, the era in which it first ran.
+    pub redoable_in: Option<u32>,
     /// This many more turns run one to a job, to find one that hangs.
     pub suspect_turns: [u32; 2],
     /// Its reports each need a turn that can fail alone.

@@ -13,7 +13,7 @@ const RIDE_BYTES_MAX: usize = 1200;
 /// A queue this full gains nothing by waiting.
 const FULL_BYTES: usize = 24 << 10;
 const HURRY_BYTES_MAX: usize = 8 << 10;
-const HEADER_BYTES_MAX: usize = 24;
+const HEADER_BYTES_MAX: usize = 32;
 const FRAME_BYTES_MAX: usize = ENVELOPE_BYTES_MAX - HEADER_BYTES_MAX;
 
 #[derive(Debug)]
@@ -36,6 +36,7 @@ pub(super) struct Link {
     pub pinged: Instant,
     pub wants_reply: bool,
     pub contradicted: bool,
+    pub era: u32,
     /// Whether the owner has it on its list of links to flush.
     pub listed: bool,
     queues: [Queue; 3],
@@ -53,6 +54,7 @@ impl Link {
             pinged: Instant::LONG_AGO,
             wants_reply: false,
             contradicted: false,
+            era: 0,
             listed: false,
             queues: LANES.map(|_| Queue { bytes: Vec::new(), by: Instant::NEVER }),
         }
@@ -144,6 +146,7 @@ impl Link {
             yours_at_least: self.clock.theirs_at_least(now, drift_ppm),
             wants_reply: std::mem::take(&mut self.wants_reply),
             contradicted: std::mem::take(&mut self.contradicted),
+            era: self.era,
         };
         let mut envelope = Vec::with_capacity(HEADER_BYTES_MAX + room);
         crate::codec::append(&header, &mut envelope);

@@ -56,6 +56,8 @@ pub(crate) struct Net {
     pub pace: Pace,
     pub contradictions: u64,
     pub retransmissions: u64,
+    /// Rises with each commit of a wide group that this process can have heard of, however indirectly.
+    pub era: u32,
     /// When lazy frames last left.
     pub flushed_at: Instant,
     next_tick: Instant,
@@ -84,6 +86,7 @@ impl Net {
             pace: Pace { now, tick: cluster.settings.tick, on_tick: false, strained: false },
             contradictions: 0,
             retransmissions: 0,
+            era: 0,
             flushed_at: now,
             next_tick: now,
             strain: Strain::default(),
@@ -171,6 +174,7 @@ impl Net {
         let (now, drift_ppm) = (self.now(), self.drift_ppm());
         let (header, mut rest) = postcard::take_from_bytes::<Header>(bytes).map_err(|_| Malformed)?;
         let link = self.links.get_mut(&from).filter(|link| link.run.is_some()).ok_or(Malformed)?;
+        self.era = self.era.max(header.era);
         if header.contradicted {
             link.clock = ClockBound::default();
         }
@@ -204,6 +208,15 @@ impl Net {
             rest = next;
         }
         Ok(())
+    }
+
+    pub(crate) fn end_era(&mut self, era: u32) {
+        self.era = self.era.max(era.saturating_add(1));
+    }
+
+    /// The last era cannot end, so it proves nothing.
+    pub(crate) fn is_in_era(&self, era: u32) -> bool {
+        self.era == era && era < u32::MAX
     }
 
     /// One link cannot say whose clock is wrong; two that disagree with this one can.
@@ -256,6 +269,13 @@ impl Net {
         }
     }
 
+    /// Sends at once, for a shard's leader to read at its next tick.
+    pub(crate) fn send_for_tick(&mut self, shard: ShardId, frame: Frame) {
+        let Some(node) = self.route(shard).map(|route| route.leader.node) else { return };
+        self.send(Peer::Node(node), self.pace.at_once(Lane::Lazy), frame);
+        self.push_out(node);
+    }
+
     /// Lends this haste to everything that already waits to go to a party.
     pub(crate) fn hurry(&mut self, party: Party, haste: Haste) {
         self.peer_of(party).into_iter().for_each(|peer| self.hurry_to(peer, haste));
@@ -281,6 +301,7 @@ impl Net {
             Peer::Node(_) => self.links.entry(to).or_insert_with(Link::new),
             Peer::Client(_) => self.links.get_mut(&to)?,
         };
+        link.era = self.era;
         if !std::mem::replace(&mut link.listed, true) {
             self.waiting.push(to);
         }

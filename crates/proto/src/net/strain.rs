@@ -25,9 +25,6 @@ const TURNS_MIN: usize = 256;
 const LATENESS_MAX: Span = Span::millis(500);
 
 const CROWDED: i32 = 400;
-/// A machine that is nearly full looks calm until a burst tips it over. So once a node has been crowded, a quarter
-/// of that is enough for it to stay so, for this long.
-const WARY_TICKS: u32 = 1000;
 const CROWDING_MAX: i32 = 1000;
 /// From these levels on, ever more bulk is refused, and then normal traffic too.
 const SHEDS_BULK: i32 = 1000;
@@ -55,8 +52,6 @@ impl Affordable {
 pub(crate) struct Strain {
     /// How often it queues for a core at all.
     crowding: i32,
-    /// For how much longer it counts as crowded.
-    wary_ticks: u32,
     /// How often it queues for long.
     level: i32,
     /// The same scale, for a thread that has a core to itself and fills it. Waiting for ticks would not help.
@@ -92,9 +87,6 @@ impl Strain {
 
     pub(super) fn observe_tick(&mut self, late: Span, tick: Span) {
         self.ticks = self.ticks.wrapping_add(1);
-        let enough = if self.wary_ticks > 0 { CROWDED / 2 } else { CROWDED * 2 };
-        self.wary_ticks =
-            if self.crowding >= enough { WARY_TICKS } else { self.wary_ticks.saturating_sub(1) };
         self.turns -= self.turns.div_ceil(TRAFFIC_TICKS);
         self.lateness += (late.min(self.lateness * 4 + tick * 2).min(LATENESS_MAX) - self.lateness) / 8;
         self.worst = (self.worst - self.worst / 64).max(late.min(self.worst * 2 + tick / 2).min(tick * 3));
@@ -117,11 +109,6 @@ impl Strain {
 
     pub(super) fn is_high(&self, tick: Span) -> bool {
         self.crowding.max(self.level) >= CROWDED || self.worst > tick / 2
-    }
-
-    /// Whether work that wakes many nodes at once would have to queue for cores.
-    pub(crate) fn is_crowded(&self) -> bool {
-        self.has_own_load() && self.wary_ticks > 0
     }
 
     pub(crate) fn affordable_sends(&self, tick: Span) -> Affordable {
@@ -219,12 +206,8 @@ mod tests {
     fn queueing_for_a_core_sheds_low_priorities_until_it_ends() {
         let mut strain = Strain::default();
         run(&mut strain, 400, |_| Span::millis(1));
-        assert!(strain.is_crowded());
         assert_eq!(strain.affordable(), Priority::Control);
         run(&mut strain, 800, |_| Span::ZERO);
         assert_eq!((strain.affordable(), strain.lag(TICK)), (Priority::Bulk, Span::ZERO));
-        assert!(strain.is_crowded());
-        run(&mut strain, WARY_TICKS, |_| Span::ZERO);
-        assert!(!strain.is_crowded());
     }
 }

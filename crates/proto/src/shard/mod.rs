@@ -122,7 +122,7 @@ impl Shard {
             }
             (_, Frame::Submit(submit)) => self.watch(host, submit),
             (_, Frame::Group { to, forwarded: false, message }) => {
-                self.forward(host, Lane::Prompt, Frame::Group { to, forwarded: true, message });
+                self.forward(host, message.lane(), Frame::Group { to, forwarded: true, message });
                 self.redirect(host, from);
             }
             (_, Frame::Receipt(_)) => self.redirect(host, from),

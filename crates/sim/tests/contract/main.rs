@@ -17,3 +17,4 @@ mod seats;
 mod takeover;
 mod time;
 mod uneven;
+mod wide_groups;

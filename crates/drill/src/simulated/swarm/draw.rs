@@ -10,6 +10,8 @@ pub(super) const CALM: &str = "calm-";
 pub(super) const STORM: Duration = Duration::from_millis(2_000);
 const CALM_LASTS_MS: u128 = 400;
 const PULSES_PER_S: u32 = 5;
+/// Enough for other turns to go ahead of the group.
+const WIDE_MEMBERS: u32 = 16;
 
 /// What follows `name`, `rate` and the phase in a traffic table.
 fn kinds(rng: &mut Rng, in_storm: bool) -> Vec<(&'static str, u32, String)> {
@@ -162,6 +164,14 @@ pub(super) fn scenario(seed: u64, rng: &mut Rng, rest: Duration, restarts: bool)
             let _ =
                 write!(text, "\n[[traffic]]\nname = \"{prefix}{name}\"\nrate = {rate}\n{phase}\n{rest}\n");
         }
+    }
+    if carriers >= WIDE_MEMBERS {
+        let _ = write!(
+            text,
+            "\n[[traffic]]\nname = \"wide-group\"\nrate = 10\nstop = \"{}ms\"\nkind = \"group\"\nfrom = \"client\"\n\
+             to = \"carrier\"\npriority = \"normal\"\ndeadline = \"250ms\"\nmembers = {WIDE_MEMBERS}\n",
+            STORM.as_millis()
+        );
     }
     // A timer is never early, so it is late by however long a blackout lasted. A sender that slept from
     // the storm until the calm would oversleep, through no fault of the runtime. Where no node restarts

@@ -1,0 +1,199 @@
+//! Other turns go ahead of a wide group's, which is run again after them.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU32, Ordering::Relaxed},
+};
+
+use tidegate_proto::*;
+use tidegate_sim::{Conditions, Ends, Sign, World};
+
+use crate::{lab::*, puppet::*};
+
+fn held() -> ActorId {
+    carrier(0, 0)
+}
+
+/// The first is for [`held`].
+fn members(lab: &mut Lab) -> Vec<Letter> {
+    (0..18).map(|at| lab.note(carrier(at % NODES, at / NODES))).collect()
+}
+
+/// One member takes 80 ms, so the others wait that long for the verdict.
+fn members_with_a_straggler(lab: &mut Lab) -> Vec<Letter> {
+    let mut letters = members(lab);
+    letters.push(lab.work(planner(5, 0), ms(80), ms(80)));
+    letters
+}
+
+/// Sends the group, and waits until its first member has run. `script` is told how often that has before.
+fn begin(
+    lab: &mut Lab,
+    letters: &[Letter],
+    script: impl Fn(&mut Turn<'_>, u32) + Send + Sync + 'static,
+) -> Sent {
+    let runs = Arc::new(AtomicU32::new(0));
+    let counted = runs.clone();
+    lab.script(&letters[0], move |turn, _| script(turn, counted.fetch_add(1, Relaxed)));
+    let sent = lab.send_all(letters.to_vec(), Together::Atomic, window(40, 400));
+    assert!(lab.run_until(ms(150), |_| runs.load(Relaxed) > 0));
+    sent
+}
+
+fn other_sender(lab: &mut Lab) -> ClientId {
+    let other = lab.add_client(Grant::everything());
+    lab.await_settled(Span::secs(1));
+    lab.run_for(ms(100));
+    other
+}
+
+fn send_from(lab: &mut Lab, sender: ClientId, to: ActorId, terms: Terms) -> Letter {
+    let letter = lab.note(to);
+    World::send(lab, sender, [letter.clone()], Together::Independent, terms);
+    letter
+}
+
+/// Those of these letters that [`held`] has had, in its order.
+fn order_of(lab: &mut Lab, letters: &[Letter]) -> Vec<Letter> {
+    let letter = |seen: Seen| letters.iter().find(|it| seen.cause == Cause::Message(note_of(&it.payload)));
+    lab.history(held()).body.into_iter().filter_map(letter).cloned().collect()
+}
+
+#[test]
+fn messages_go_ahead_of_a_wide_group_and_only_its_last_turn_counts() {
+    in_lab(|lab| {
+        let (other, letters) = (other_sender(lab), members_with_a_straggler(lab));
+        let onward: Vec<_> = (0..8).map(|_| lab.note(planner(1, 0))).collect();
+        let by_run = onward.clone();
+        let group = begin(lab, &letters, move |turn, run| {
+            turn.send([by_run[run as usize].clone()], Together::Independent, control(500));
+        });
+        let mut expected = Vec::new();
+        for _ in 0..4 {
+            expected.push(send_from(lab, other, held(), control(12)));
+            lab.run_for(ms(12));
+        }
+        lab.expect_delivered(&group);
+        lab.run_for(ms(200));
+        expected.push(letters[0].clone());
+        assert_eq!(order_of(lab, &expected), expected);
+        let arrived: Vec<_> = (0..8).filter(|&run| lab.turn_of(&onward[run]).is_some()).collect();
+        assert_eq!(arrived, [4]);
+    });
+}
+
+#[test]
+fn what_went_ahead_of_a_wide_group_counts_although_that_aborts() {
+    in_lab(|lab| {
+        let (other, letters) = (other_sender(lab), members_with_a_straggler(lab));
+        lab.script(&letters[18], |turn, _| {
+            turn.clock().spend(ms(60));
+            panic!("jammed")
+        });
+        let group = begin(lab, &letters, |_, _| {});
+        let note = send_from(lab, other, held(), control(12));
+        assert!(matches!(lab.failure(&group), Reason::GroupAborted { .. }));
+        assert_eq!(order_of(lab, &[note.clone(), letters[0].clone()]), [note]);
+    });
+}
+
+#[test]
+fn a_message_waits_if_the_member_fails_or_hangs_when_it_runs_again() {
+    for hangs in [false, true] {
+        in_lab(|lab| {
+            let (other, letters) = (other_sender(lab), members_with_a_straggler(lab));
+            let group = begin(lab, &letters, move |turn, run| match run {
+                0 => {}
+                _ if hangs => turn.clock().spend(Span::secs(1)),
+                _ => panic!("not after that"),
+            });
+            let expected = [letters[0].clone(), send_from(lab, other, held(), control(300))];
+            lab.expect_delivered(&group);
+            lab.run_for(ms(300));
+            assert_eq!(order_of(lab, &expected), expected);
+        });
+    }
+}
+
+#[test]
+fn a_member_does_not_run_again_after_its_sender_s_stop() {
+    in_lab(|lab| {
+        let (other, letters) = (other_sender(lab), members_with_a_straggler(lab));
+        let group = begin(lab, &letters, |_, _| {});
+        lab.run_for(ms(2));
+        let stop = lab.send_stop([held()]);
+        lab.expect_on_time(&stop);
+        let note = send_from(lab, other, held(), control(300));
+        lab.expect_delivered(&group);
+        lab.run_for(ms(300));
+        assert!(!lab.turn_of(&letters[0]).unwrap().latched && lab.turn_of(&note).unwrap().latched);
+    });
+}
+
+/// Whenever the silenced node is the decider, the other members have the verdict long before this one.
+#[test]
+fn what_a_wide_group_has_caused_never_goes_ahead_of_it() {
+    in_lab(|lab| {
+        for silenced in (1..NODES).cycle().take(25) {
+            let (letters, caused) = (members(lab), lab.note(held()));
+            lab.relay(&letters[if silenced == 4 { 3 } else { 4 }], &caused, control(500));
+            let group = begin(lab, &letters, |_, _| {});
+            let cut = lab.impair(Ends::only([node(silenced)]), Ends::only([node(0)]), true, Conditions::CUT);
+            lab.run_for(ms(150));
+            lab.heal(cut);
+            lab.expect_delivered(&group);
+            lab.run_for(ms(400));
+            let expected = [letters[0].clone(), caused];
+            assert_eq!(order_of(lab, &expected), expected);
+        }
+    });
+}
+
+/// The audit finds a torn group. Here, what went ahead must have counted just if its sender was told so.
+fn break_while_turns_go_ahead(fault: impl Fn(&mut Lab, NodeId)) {
+    for writes in (1..=120).step_by(3) {
+        Lab::new(writes, |_| {}).run(|lab| {
+            let (other, letters) = (other_sender(lab), members(lab));
+            begin(lab, &letters, |_, _| {});
+            let (mut seen, mut victim, mut notes) = (0, NodeId(0), Vec::new());
+            while seen < writes {
+                notes.extend((0..NODES).map(|home| send_from(lab, other, carrier(home, 0), control(20))));
+                _ = lab.run_until(ms(8), |world| {
+                    for &(node, _) in world.signs().iter().filter(|(_, sign)| *sign == Sign::WroteEntry) {
+                        (seen, victim) = (seen + 1, node);
+                    }
+                    seen >= writes
+                });
+            }
+            fault(lab, victim);
+            lab.await_settled(Span::secs(3));
+            lab.run_for(Span::secs(1));
+            let mut told: Vec<_> = lab.journal(other).reports.iter().map(|(_, it)| it.clone()).collect();
+            told.retain(|report| report.outcome.is_final());
+            told.sort_by_key(|report| report.ticket);
+            assert_eq!(told.len(), notes.len());
+            for (report, note) in told.iter().zip(&notes) {
+                let is_delivered = matches!(report.outcome, Outcome::Delivered(_));
+                assert_eq!(is_delivered, lab.turn_of(note).is_some(), "{report:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_wide_group_is_whole_wherever_a_node_loses_power() {
+    break_while_turns_go_ahead(|lab, victim| {
+        lab.cut_power(victim);
+        lab.run_for(ms(500));
+        lab.restart(victim);
+    });
+}
+
+#[test]
+fn a_wide_group_is_whole_wherever_a_zone_is_cut_off() {
+    break_while_turns_go_ahead(|lab, _| {
+        let cut = lab.partition([3, 4, 5].map(node));
+        lab.run_for(ms(500));
+        lab.heal(cut);
+    });
+}
