@@ -24,7 +24,7 @@ use crate::{
 /// Equipment never shares a frame with more than this.
 pub(crate) const SHARED_BYTES_MAX: usize = 256 << 10;
 /// A shard's records are carried forward into a checkpoint once they are this many segments old...
-const CARRY_AGE: u64 = 6;
+pub(crate) const CARRY_AGE: u64 = 12;
 /// ...and keep this many times their size from reuse. That bounds both the waste and the rewriting.
 const CARRY_GAIN: usize = 4;
 

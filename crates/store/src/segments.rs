@@ -15,7 +15,7 @@ pub(crate) const SEGMENT_BYTES: usize = 2 << 20;
 /// Free segments kept ready.
 const SPARES: usize = 1;
 /// By pool. Enough for a busy node between two snapshots, so that few are prepared under load.
-const FIRST_SEGMENTS: [u32; 2] = [2, 8];
+const FIRST_SEGMENTS: [u32; 2] = [3, 12];
 /// Any further free segment is removed once this many others have been started without it.
 const SURPLUS_AGE: u64 = 512;
 const ZEROING_BYTES: usize = 256 << 10;

@@ -3,7 +3,7 @@
 use tidegate_proto::{Lane, Pool, ShardId, Snapshot, Write};
 
 use super::{SEGMENT_BYTES, SimulatedDisk, commit, directory, entry, open};
-use crate::{DiskError, log::Log, queue::Request, store::POOLS};
+use crate::{DiskError, log::{CARRY_AGE, Log}, queue::Request, store::POOLS};
 
 const A: ShardId = ShardId(1);
 /// The equipment's.
@@ -124,7 +124,7 @@ fn an_idle_shard_does_not_pin_segments() {
         }
         settle(&mut log, &disk);
     }
-    assert!(segments(&disk) <= 8, "{} segments", segments(&disk));
+    assert!(segments(&disk) as u64 <= CARRY_AGE + 2, "{} segments", segments(&disk));
     assert_eq!(open(&disk, SEGMENT_BYTES).unwrap().1[1].entries.len(), 250);
 }
 
