@@ -19,9 +19,8 @@ use rustix::{
     event::{EventfdFlags, PollFd, PollFlags, eventfd, poll},
     process::{Pid, setpriority_process},
     thread::gettid,
-    time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime},
 };
-use tidegate_proto::{Instant, Span};
+use tidegate_proto::Span;
 
 use crate::{
     Error,
@@ -47,31 +46,23 @@ struct Shared {
     seen: AtomicBool,
     raised: AtomicBool,
     closed: AtomicBool,
-    yielding: AtomicBool,
     bell: OwnedFd,
-    /// Expires if the I/O thread does not get to put it off.
-    timer: OwnedFd,
 }
 
 /// Dropping it ends the watching thread.
 pub(crate) struct Boost {
     shared: Arc<Shared>,
     watcher: Option<thread::JoinHandle<()>>,
-    /// Until when the I/O thread is watched for starving, and when it last showed that it runs.
-    wary_until: Instant,
-    ran_at: Instant,
 }
 
 impl Boost {
     pub(crate) fn start(safety: Arc<OwnedFd>) -> Result<Self, Error> {
         let bell = eventfd(0, EventfdFlags::CLOEXEC).map_err(Error::system("create an event"))?;
-        let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK);
-        let timer = timer.map_err(Error::system("create a timer"))?;
-        let (thread, standby, seen, raised, closed, yielding) = Default::default();
-        let shared = Arc::new(Shared { thread, standby, seen, raised, closed, yielding, bell, timer });
+        let (thread, standby, seen, raised, closed) = Default::default();
+        let shared = Arc::new(Shared { thread, standby, seen, raised, closed, bell });
         let watched = shared.clone();
         let watcher = spawn("tidegate-boost", Rank::Urgent, move || watched.watch(safety))?;
-        Ok(Self { shared, watcher: Some(watcher), wary_until: Instant::LONG_AGO, ran_at: Instant::LONG_AGO })
+        Ok(Self { shared, watcher: Some(watcher) })
     }
 
     /// The calling thread is the I/O thread from now on.
@@ -86,23 +77,6 @@ impl Boost {
     pub(crate) fn enlist_standby(&self) -> impl FnOnce() + Send + use<> {
         let shared = self.shared.clone();
         move || shared.standby.store(gettid().as_raw_pid(), Relaxed)
-    }
-
-    /// The I/O thread has woken this late. One that queues for cores is raised if it misses a whole tick.
-    pub(crate) fn note_running(&mut self, now: Instant, overslept: Span, tick: Span) {
-        if overslept > Span::millis(2) {
-            self.wary_until = now + Span::secs(10);
-        }
-        if now < self.wary_until && now - self.ran_at > tick * 3 / 4 {
-            self.ran_at = now;
-            let it_value = timespec(tick + Span::millis(tidegate_proto::knob::<6>()));
-            let setting = Itimerspec { it_interval: timespec(Span::ZERO), it_value };
-            timerfd_settime(&self.shared.timer, TimerfdTimerFlags::empty(), &setting).expect("a valid timer");
-        }
-    }
-
-    pub(crate) fn set_yielding(&self, yielding: bool) {
-        self.shared.yielding.store(yielding, Relaxed);
     }
 
     /// The I/O thread has read or written safety traffic, perhaps before the watcher saw it.
@@ -139,20 +113,10 @@ impl Shared {
             return self.raised.store(true, Relaxed);
         };
         while !self.closed.load(Relaxed) {
-            let mut watched = [
-                PollFd::new(&socket, PollFlags::IN),
-                PollFd::new(&self.bell, PollFlags::IN),
-                PollFd::new(&self.timer, PollFlags::IN),
-            ];
+            let mut watched = [PollFd::new(&socket, PollFlags::IN), PollFd::new(&self.bell, PollFlags::IN)];
             let _ = poll(&mut watched, None);
-            if !watched[2].revents().is_empty() {
-                let _ = rustix::io::read(&self.timer, &mut [0; 8]);
-            }
             self.hush(&watched[1]);
             self.raised.store(true, Relaxed);
-            while self.yielding.load(Relaxed) && !self.closed.load(Relaxed) {
-                thread::sleep(BREAK * 2);
-            }
             let periods = self.hold_raised();
             if periods == 0 || periods == IN_A_ROW_MAX {
                 thread::sleep(BREAK);
@@ -174,7 +138,7 @@ impl Shared {
             let mut bell = [PollFd::new(&self.bell, PollFlags::IN)];
             let _ = poll(&mut bell, Some(&timespec(LASTS)));
             self.hush(&bell[0]);
-            if !self.seen.swap(false, Relaxed) || self.yielding.load(Relaxed) {
+            if !self.seen.swap(false, Relaxed) {
                 break;
             }
             periods += 1;

@@ -70,7 +70,6 @@ pub(crate) struct Engine {
     background_workers: Workers<Job, (Lane, Notice)>,
     jobs: JobCounters,
     stop_by: Option<Instant>,
-    stop_written: Option<Instant>,
     /// Last, so that the ports and the data directory are free before anyone hears of the end.
     ending: Ending,
 }
@@ -125,7 +124,6 @@ impl Engine {
             runner,
             jobs: JobCounters::default(),
             stop_by: None,
-            stop_written: None,
             ending: Ending { result: Err(Error::Panicked), outcome: outcome.clone() },
         });
         spawn("tidegate-io", Rank::Urgent, || {
@@ -185,10 +183,6 @@ impl Engine {
             let now = self.wire.clock.now();
             self.node.advance(now);
             self.carry_out(now)?;
-            self.wire.boost.set_yielding(
-                tidegate_proto::knob::<7>() > 0
-                    && self.stop_written.is_some_and(|at| now - at > Span::millis(15)),
-            );
             self.errands.add_writes(self.store.submit());
             if let Some(errand) = self.next_errand(true) {
                 return ControlFlow::Continue(errand);
@@ -213,15 +207,6 @@ impl Engine {
         loop {
             if let Some(overslept) = self.wire.wait(wake) {
                 self.node.handle_wake_up(overslept);
-                if tidegate_proto::knob::<5>() > 0 && overslept > Span::micros(tidegate_proto::knob::<5>()) {
-                    use rustix::thread::*;
-                    let all = sched_getaffinity(None).unwrap();
-                    let mut others = all;
-                    others.unset(sched_getcpu());
-                    if sched_setaffinity(None, &others).is_ok() {
-                        sched_setaffinity(None, &all).unwrap();
-                    }
-                }
             }
             if let Some((slept, during)) = self.wire.take_rest() {
                 self.node.handle_rest(slept, during);
@@ -272,7 +257,6 @@ impl Engine {
         let now = self.wire.clock.now();
         match notice {
             Notice::Synced(writes, took) => {
-                self.stop_written = None;
                 took.into_iter().for_each(|took| self.node.handle_sync_time(took));
                 writes.into_iter().for_each(|(shard, number)| self.node.handle_synced(now, shard, number));
             }
@@ -321,9 +305,6 @@ impl Engine {
                 Output::Transmit(transmit) => self.wire.link.transmit(now, transmit),
                 Output::Write { shard, pool, number, lane, write } => {
                     self.errands.is_hurried |= lane == Lane::Safety;
-                    if lane == Lane::Safety {
-                        self.stop_written.get_or_insert(now);
-                    }
                     self.store.write(shard, pool, number, lane, write);
                 }
                 Output::Compact { shard, snapshot } => self.store.compact(shard, snapshot),

@@ -64,16 +64,8 @@ pub fn run_node(setup: NodeSetup) -> Result<NodeHandle, Error> {
     let disk_inbox = inbox.clone();
     let report = move |event| {
         let (lane, notice) = Notice::of_disk(event);
-        thread_local!(static RT: () = std::mem::forget(crate::sys::RealTime::raise(rustix::thread::gettid(), 1)));
-        thread_local!(static SLICE: () = crate::sys::Rank::Urgent.apply(rustix::thread::gettid()));
-        if tidegate_proto::knob::<4>() == 0 {
-            SLICE.with(|()| ());
-        }
-        match tidegate_proto::knob::<0>() {
-            0 if lane == Lane::Safety => crate::boost::raise_this_thread(),
-            1 if lane == Lane::Safety => RT.with(|()| ()),
-            2 => RT.with(|()| ()),
-            _ => {}
+        if lane == Lane::Safety {
+            crate::boost::raise_this_thread();
         }
         disk_inbox.post(lane, notice);
     };

@@ -274,9 +274,6 @@ impl Wire {
         self.rest.0 += self.woke - began;
         let overslept = self.woke - began - timeout;
         counters.longest_oversleep = counters.longest_oversleep.max(overslept);
-        if tidegate_proto::knob::<6>() > 0 {
-            self.boost.note_running(self.woke, overslept, self.tick);
-        }
         (may_sleep && overslept >= Span::ZERO).then_some(overslept)
     }
 }

@@ -53,10 +53,3 @@ pub use sets::{CANDIDATES_MAX, ChangingSet, FOR_MEMBER, JOINED};
 pub use spawning::{FIRST_SPAWNED_SLOT, SHARD_ACTORS_MAX, SpawnError};
 pub use status::*;
 pub use time::*;
-
-pub fn knob<const N: usize>() -> i64 {
-    static K: std::sync::LazyLock<[i64; 8]> = std::sync::LazyLock::new(|| {
-        std::array::from_fn(|i| std::env::var(format!("DK{i}")).map_or(0, |v| v.parse().unwrap()))
-    });
-    K[N]
-}

@@ -206,7 +206,7 @@ impl Node {
         self.host.net.pace.on_tick = seals;
         self.shards.iter_mut().for_each(|shard| shard.flush(&mut self.host));
         if seals {
-            self.host.writes.handle_tick(now, self.host.net.pace.tick, self.host.net.pace.strained);
+            self.host.writes.handle_tick(now, self.host.net.pace.tick);
             self.stage = Stage::Writes { until: now + STAGE_PATIENCE };
             let roles =
                 self.shards.iter().filter(|shard| shard.is_seated()).map(|shard| (shard.id, shard.role()));
@@ -216,11 +216,7 @@ impl Node {
         let synced = self.host.writes.are_synced();
         let sends = is_behind || matches!(self.stage, Stage::Writes { until } if synced || until <= now);
         if sends {
-            self.stage = if synced || crate::knob::<2>() == 1 && self.host.net.pace.strained {
-                Stage::Over
-            } else {
-                Stage::Writes { until: Instant::NEVER }
-            };
+            self.stage = if synced { Stage::Over } else { Stage::Writes { until: Instant::NEVER } };
         }
         self.host.net.pace.on_tick = sends;
         self.shards.iter_mut().for_each(|shard| shard.acknowledge(&mut self.host));

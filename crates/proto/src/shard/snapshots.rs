@@ -118,8 +118,7 @@ impl Shard {
             .take_if(|(snapshot, used)| now - *used > OFFER_LASTS || snapshot.position.index < base);
         // Replicas that started together must not all be busy with a snapshot at once.
         let eighths = 2 + FxBuildHasher.hash_one((self.id, host.id, snapshots.last_index)) as usize % 17;
-        let due = snapshots.logged_bytes
-            > (COMPACT_BYTES << crate::knob::<3>()).max(2 * snapshots.last_bytes) / 8 * eighths
+        let due = snapshots.logged_bytes > COMPACT_BYTES.max(2 * snapshots.last_bytes) / 8 * eighths
             && snapshots.compact_from <= now
             || wanted && snapshots.offer.is_none();
         if due
