@@ -1,10 +1,12 @@
 //! The actors. Against the advice to users, their handlers also write to a file and draw random numbers:
 //! that shows the runs that did not count, and makes two runs for one message differ.
 
+use crate::ballast::Ballast;
 use crate::clock::{MS, duration, now};
 use crate::mix::Mix;
 use crate::order::{
-    Actuate, Alarm, Depart, Dispatch, Droplet, Inspect, Letter, Party, Post, Shape, Verb, given_back, yard,
+    Actuate, Alarm, Depart, Dispatch, Droplet, Echoed, Inspect, Letter, Party, Post, Shape, Verb, given_back,
+    yard,
 };
 use crate::record::{Cause, Event, Link, Run, Statement, record};
 use crate::site::{Site, first_yard};
@@ -25,10 +27,10 @@ pub(crate) struct Ledger<const EQUIPMENT: bool> {
     floods: VecDeque<(u32, u32)>,
     crossings: u32,
     is_crossing: bool,
+    ballast: Ballast,
 }
 
 pub(crate) type Winch = Ledger<true>;
-pub(crate) type Vault = Ledger<false>;
 
 /// A spawned actor, which retires at its first message.
 #[derive(Serialize, Deserialize)]
@@ -72,6 +74,7 @@ pub(crate) fn app() -> App {
         .actor(winch)
         .actor(ordinary::<false>())
         .command::<Actuate>()
+        .command::<Echoed>()
         .command::<Statement>()
 }
 
@@ -94,6 +97,7 @@ fn begin(turn: &Turn, head: &mut Link, latch: Link, cause: Cause) -> Run {
         took: 0,
         sends: Vec::new(),
         made: None,
+        found_damage: false,
     }
 }
 
@@ -120,7 +124,9 @@ impl<const EQUIPMENT: bool> Actor for Ledger<EQUIPMENT> {
 
     fn outcome(&mut self, report: Report, cx: &mut Context<Self>) -> Handled {
         let cause = match report.to {
-            _ if [Inspect.kind(), Statement::default().kind()].contains(&report.kind) => return Ok(()),
+            _ if [Inspect.kind(), Echoed(0).kind(), Statement::default().kind()].contains(&report.kind) => {
+                return Ok(());
+            }
             _ if report.kind == (Droplet { flood: 0, number: 0 }).kind() => {
                 self.statement.spray.add(&report.outcome);
                 return Ok(());
@@ -155,6 +161,8 @@ impl<const EQUIPMENT: bool> Handle<Letter> for Ledger<EQUIPMENT> {
     fn handle(&mut self, letter: Letter, cx: &mut Context<Self>) -> Handled {
         let order = letter.open();
         let mut run = begin(cx, &mut self.statement.head, cx.latch()?, Cause::Order(order));
+        run.found_damage = self.ballast.is_damaged();
+        self.ballast.stir();
         let site = Site::of(cx.directory());
         let mix = Mix::even(site);
         match order.verb {
@@ -185,6 +193,7 @@ impl<const EQUIPMENT: bool> Handle<Letter> for Ledger<EQUIPMENT> {
                 }
                 send(cx, &mut run, note);
             }
+            Verb::Echo => _ = cx.reply(&Echoed(order.id), Terms::control(millis(order.amount as u64)))?,
             Verb::Ask => {
                 let partner = site.partner(run.actor);
                 let terms = Terms::control(millis(order.amount as u64));

@@ -10,7 +10,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-/// Keeps a host's record under 3 MB, however long the run.
+/// Keeps a host's record to a few megabytes, however long the run.
 const SCRIPTS_A_HOST: f64 = 2_000.0;
 /// How long a node goes on after its own load, for the loads that started later.
 const LINGER: Duration = Duration::from_secs(15);
@@ -64,6 +64,7 @@ impl Host {
             seconds: self.seconds,
             rate: SCRIPTS_A_HOST / self.seconds as f64,
             flood: self.flood,
+            orderly: false,
             loads: site.nodes,
             beacons: self.addresses(self.port + 3)?,
         };

@@ -1,6 +1,7 @@
 //! Checks Tidegate's promises from outside, on its public API alone. See `docs/audit.md`.
 
 mod actors;
+mod ballast;
 mod clock;
 mod host;
 mod judge;
@@ -11,6 +12,7 @@ mod order;
 mod process;
 mod record;
 mod site;
+mod stalls;
 
 use anyhow::Context;
 use clap::Parser;
@@ -67,7 +69,12 @@ fn main() -> ExitCode {
         Command::Host(host) => host.run().map(done),
         Command::Judge { directories } => judge(&directories),
         Command::Load(load) => process::end_with_parent().and_then(|()| load.run()).map(done),
-        Command::Standard(standard) => process::end_with_parent().map(|()| standard.run(&actors::app())),
+        Command::Standard(standard) => {
+            if std::env::var_os(stalls::WATCHED).is_some() {
+                std::thread::spawn(|| async_io::block_on(stalls::watch()));
+            }
+            process::end_with_parent().map(|()| standard.run(&actors::app()))
+        }
     };
     result.unwrap_or_else(|error| {
         eprintln!("{error:#}");

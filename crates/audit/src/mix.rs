@@ -1,7 +1,7 @@
 //! What is sent: short random scripts, many of which press against a limit or try to break a rule.
 
 use crate::order::{Dispatch, Party, Shape, Verb};
-use crate::site::Site;
+use crate::site::{Site, WIDE};
 use fastrand::{i64 as between, u8 as die};
 use tidegate::Priority;
 
@@ -35,6 +35,24 @@ fn priority() -> Priority {
 
 fn deadline() -> i64 {
     pick(&[between(2..30), between(30..150), between(150..600), between(600..LONGEST_DEADLINE)])
+}
+
+/// A payload's size, around those at which the runtime changes how it carries one.
+fn large() -> u32 {
+    let medium = fastrand::u32(14_000..60_000);
+    pick(&[fastrand::u32(1_000..14_000), medium, medium, fastrand::u32(60_000..400_000)])
+}
+
+/// A group whose amounts add up to nothing.
+fn payment(shape: Shape, parties: &[Party], priority: Priority, deadline: i64) -> Dispatch {
+    let mut group = Dispatch::new(shape, parties, Verb::Pay, priority, deadline);
+    group.release = pick(&[0, 0, deadline / 4]);
+    for member in 1..parties.len() {
+        let amount = fastrand::i32(1..1_000);
+        group.members[member].1.amount = amount;
+        group.members[0].1.amount -= amount;
+    }
+    group
 }
 
 impl Mix {
@@ -80,25 +98,101 @@ impl Mix {
         note.with(|order| order.size = size)
     }
 
-    /// A group whose amounts add up to nothing. Now and then one member's handler fails.
+    /// A group of a few. Now and then one member's handler fails.
     fn transfer(self) -> Dispatch {
+        let mut group = payment(pick(&[Shape::Atomic, Shape::Ordered]), &self.few(), priority(), deadline());
+        if die(..15) == 0 {
+            let member = fastrand::usize(..group.members.len());
+            group.members[member].1.verb = Verb::Fail;
+        }
+        if die(..30) == 0 {
+            group.members[0].1.size = large();
+        }
+        group
+    }
+
+    fn few(self) -> Vec<Party> {
         let mut parties = Vec::new();
         let size = pick(&[2, 2, 2, 3, 3, 5]);
         while parties.len() < size {
             parties.extend(Some(self.actor()).filter(|party| !parties.contains(party)));
         }
+        parties
+    }
+
+    fn wide_payment(self, deadline: i64) -> Dispatch {
+        let mut parties = self.site.actors();
+        fastrand::shuffle(&mut parties);
+        parties.truncate(fastrand::usize(WIDE as usize..2 * WIDE as usize));
+        let shape = pick(&[Shape::Atomic, Shape::Atomic, Shape::Atomic, Shape::Ordered]);
+        payment(shape, &parties, pick(&[Priority::Control, Priority::Control, Priority::Normal]), deadline)
+    }
+
+    /// A wide group, some of whose turns send or fail, and other messages for its members while it is undecided.
+    fn wide_race(self) -> Vec<Step> {
+        let mut group = self.wide_payment(between(100..LONGEST_DEADLINE));
+        let parties: Vec<Party> = group.members.iter().map(|member| member.0).collect();
+        let mut moved = 0;
+        for (_, order) in group.members[1..].iter_mut().filter(|_| die(..25) == 0) {
+            moved += std::mem::take(&mut order.amount);
+            order.verb = if die(..20) == 0 { Verb::Fail } else { Verb::Relay };
+        }
+        group.members[0].1.amount += moved;
+        let (release, sender) = (group.release, die(..SENDERS));
+        let mut steps = vec![Step { wait: 0, sender, dispatch: group }];
+        for index in 0..40 {
+            let member = fastrand::usize(1..parties.len());
+            let dispatch = match (die(..10), parties[member]) {
+                (0, _) => payment(Shape::Atomic, &parties[member - 1..=member], priority(), deadline()),
+                (1, winch @ Party::Winch(_)) => self.safety(winch, Verb::Resume),
+                (2, winch @ Party::Winch(_)) => {
+                    Dispatch::one(winch, Verb::Pulse, Priority::Control, deadline())
+                }
+                (_, party) => self.note(party),
+            };
+            let wait = if index == 5 { release } else { pick(&[0, 0, 1, 2]) };
+            steps.push(any(wait, dispatch));
+        }
+        steps
+    }
+
+    /// One sender's large and urgent messages in turns, mostly to one actor.
+    fn convoy(self) -> Vec<Step> {
+        let (to, other, sender) = (self.actor(), self.actor(), die(..SENDERS));
+        let step = |_| {
+            let to = pick(&[to, to, to, other]);
+            let dispatch = match (die(..8), to) {
+                (0..3, _) => Dispatch::one(to, Verb::Note, priority(), between(300..LONGEST_DEADLINE))
+                    .with(|order| order.size = large()),
+                (3, _) => Dispatch::one(to, Verb::Note, Priority::Bulk, LONGEST_DEADLINE),
+                (4, Party::Winch(_)) => self.safety(to, Verb::Resume),
+                _ => Dispatch::one(to, Verb::Note, Priority::Control, between(20..150)),
+            };
+            Step { wait: pick(&[0, 0, 0, 1, 5]), sender, dispatch }
+        };
+        (0..die(3..9)).map(step).collect()
+    }
+
+    /// What a client does next if nothing that is accepted may miss. Messages and groups that wait for their
+    /// release give later groups the chance to get in their way.
+    pub(crate) fn orderly_script(self) -> Vec<Step> {
+        let held = |mut dispatch: Dispatch| {
+            dispatch.release = pick(&[0, between(0..300)]);
+            dispatch.deadline += dispatch.release;
+            any(0, dispatch)
+        };
+        let note = |to| held(Dispatch::one(to, Verb::Note, priority(), between(50..250)));
         let shape = pick(&[Shape::Atomic, Shape::Ordered]);
-        let mut group = Dispatch::new(shape, &parties, Verb::Pay, priority(), deadline());
-        group.release = pick(&[0, 0, group.deadline / 4]);
-        for member in 1..size {
-            let amount = fastrand::i32(1..1_000);
-            group.members[member].1.amount = amount;
-            group.members[0].1.amount -= amount;
+        match die(..150) {
+            0 => {
+                let group = self.wide_payment(between(700..LONGEST_DEADLINE));
+                let mut steps: Vec<Step> = group.members.iter().map(|member| note(member.0)).collect();
+                steps.push(any(between(0..50), group));
+                steps
+            }
+            1..30 => vec![held(payment(shape, &self.few(), priority(), between(150..600)))],
+            _ => vec![note(self.actor())],
         }
-        if die(..15) == 0 {
-            group.members[fastrand::usize(..size)].1.verb = Verb::Fail;
-        }
-        group
     }
 
     fn safety(self, to: Party, verb: Verb) -> Dispatch {
@@ -109,12 +203,14 @@ impl Mix {
     pub(crate) fn for_actor(self) -> Vec<Dispatch> {
         let (to, winch) = (self.actor(), self.winch());
         let at_once = |steps: Vec<Step>| steps.into_iter().map(|step| step.dispatch).collect();
-        match die(..80) {
+        match die(..83) {
             0..28 => vec![self.transfer()],
             28..38 => vec![self.note(winch), self.safety(winch, Verb::Resume), self.note(winch)],
             38..48 => at_once(self.lift()),
             48..50 => at_once(self.zone_stop()),
             50..52 => at_once(self.yard_call()),
+            52..55 => at_once(self.convoy()),
+            55 if die(..4) == 0 => vec![self.wide_payment(between(100..LONGEST_DEADLINE))],
             _ => (0..die(1..5)).map(|_| self.note(to)).collect(),
         }
     }
@@ -221,7 +317,7 @@ impl Mix {
             vec![any(0, Dispatch::one(to, verb, priority(), deadline()).with(|order| order.amount = amount))]
         };
         let roamer = self.roamer();
-        match die(..116) {
+        match die(..122) {
             0..15 => {
                 let sender = die(..SENDERS);
                 let count = pick(&[1, 2, 3, 4, 6, 20]);
@@ -257,6 +353,9 @@ impl Mix {
             108 => vec![any(0, self.outsized())],
             109..111 => working(Verb::Ask, deadline() as i32),
             111..113 => working(Verb::Spawn, deadline() as i32),
+            113..116 => self.convoy(),
+            116 if fastrand::bool() => self.wide_race(),
+            116..119 => working(Verb::Echo, deadline() as i32),
             _ => vec![
                 at_winch(0, Verb::Pass),
                 keyed(between(0..80), Party::Vault(self.number()), Verb::Open, key),

@@ -61,6 +61,8 @@ pub(crate) enum Verb {
     Ask,
     /// Makes the actor spawn a guest, and tell it twice to depart.
     Spawn,
+    /// Makes the actor reply to the sender.
+    Echo,
     /// Comes from a timer.
     Ring,
     Locked,
@@ -145,6 +147,10 @@ pub(crate) struct Actuate {
     pub order: Order,
 }
 
+/// A reply to the order of this number.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Echoed(pub u64);
+
 /// One message of a flood.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Droplet {
@@ -164,6 +170,7 @@ pub(crate) struct Depart;
 tidegate::messages!(
     Depart = "depart",
     Actuate = "actuate",
+    Echoed = "echoed",
     Droplet = "droplet",
     Alarm = "alarm",
     Inspect = "inspect",

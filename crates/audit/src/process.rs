@@ -2,6 +2,7 @@
 
 use crate::clock::{HOST, MS, Stamp, now};
 use crate::record::{DIRECTORY, record_crash};
+use crate::stalls::WATCHED;
 use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs::File;
@@ -16,19 +17,20 @@ pub(crate) struct Pace {
     pub seconds: i64,
     pub rate: f64,
     pub flood: u32,
+    pub orderly: bool,
     pub loads: u32,
     pub beacons: Vec<SocketAddr>,
 }
 
 impl Pace {
     fn arguments(&self, index: u32) -> Vec<String> {
-        let Pace { began, seconds, rate, flood, loads, beacons } = self;
+        let Pace { began, seconds, rate, flood, orderly, loads, beacons } = self;
         let elapsed = (now().ns - began.ns) / MS;
         let load = format!(
             "load --index={index} --of={loads} --seconds={seconds} --rate={rate} --flood={flood} --elapsed={elapsed}"
         );
         let beacons = beacons.iter().map(|address| format!("--beacons={address}"));
-        load.split(' ').map(String::from).chain(beacons).collect()
+        load.split(' ').chain(orderly.then_some("--orderly")).map(String::from).chain(beacons).collect()
     }
 }
 
@@ -45,12 +47,14 @@ pub(crate) struct Process {
     cluster: PathBuf,
     records: PathBuf,
     host: u32,
+    /// Whether it notes its stalls, as a load always does.
+    pub watched: bool,
     child: Option<Child>,
 }
 
 impl Process {
     pub(crate) fn new(role: Role, cluster: PathBuf, records: &Path, host: u32) -> Process {
-        Process { role, cluster, records: records.into(), host, child: None }
+        Process { role, cluster, records: records.into(), host, watched: false, child: None }
     }
 
     fn name(&self) -> String {
@@ -74,7 +78,7 @@ impl Process {
         };
         let log = File::options().append(true).create(true).open(self.records.join(self.name() + ".log"))?;
         command.arg("--cluster").arg(&self.cluster).env(DIRECTORY, &self.records);
-        command.env(HOST, self.host.to_string());
+        command.env(HOST, self.host.to_string()).envs(self.watched.then_some((WATCHED, "1")));
         self.child = Some(command.stdout(log.try_clone()?).stderr(log).spawn()?);
         Ok(())
     }

@@ -13,7 +13,7 @@ use tidegate::{Outcome, Priority, Reason};
 
 /// The variable that names the directory in which a process writes its record.
 pub(crate) const DIRECTORY: &str = "AUDIT_RECORD";
-const HEADER: &[u8] = b"tidegate audit 2\n";
+const HEADER: &[u8] = b"tidegate audit 3\n";
 
 /// A turn's place in its actor's history. The state keeps the latest, and each run names the one before,
 /// so the final state picks out exactly the runs that counted.
@@ -85,6 +85,8 @@ pub(crate) struct Run {
     pub sends: Vec<(u64, Dispatch)>,
     /// The question that it asked, or the address of the guest that it spawned.
     pub made: Option<u64>,
+    /// Whether the state that it was given failed its checksum.
+    pub found_damage: bool,
 }
 
 /// An actor's state, as it answers when asked.
@@ -140,6 +142,17 @@ pub(crate) enum Event {
     },
     /// Its `disconnect` has returned.
     Disconnected,
+    /// Its waits for replies, for an answer and for `flush` went on this long after that, or were given up.
+    Lingered {
+        from: Stamp,
+        to: Stamp,
+    },
+    /// There are no faults, rules or overrunning handlers, so nothing that is accepted may miss.
+    Orderly,
+    /// An actor's reply to the order of this number has come.
+    Echoed {
+        id: u64,
+    },
     Calling {
         at: Stamp,
         sender: u32,
@@ -184,7 +197,7 @@ pub(crate) enum Event {
         statement: Statement,
         closing: Option<Stamp>,
     },
-    /// The load's threads wanted a processor and had none for `lost` of the time between these.
+    /// The process's threads wanted a processor and had none for `lost` of the time between these.
     Stalled {
         from: Stamp,
         to: Stamp,

@@ -12,6 +12,10 @@ const ACTORS_A_NODE: u32 = 2;
 /// One more than a shard needs, so that a node that is away can be replaced. The last zone takes the rest.
 pub(crate) const NODES_A_ZONE: u32 = 4;
 
+/// The fewest members of a group that the runtime treats as wide. A site has as many extra vaults, so that
+/// even a small one can fill such a group.
+pub(crate) const WIDE: u32 = 64;
+
 const ROAMERS_APART: usize = 3;
 
 /// The yard in which the winch of this number starts, if it roams.
@@ -26,11 +30,11 @@ pub(crate) struct Site {
 
 impl Site {
     pub(crate) fn of(directory: &Directory) -> Site {
-        Site { nodes: directory.all::<crate::actors::Vault>().len() as u32 / ACTORS_A_NODE }
+        Site::with_winches(directory.all::<crate::actors::Winch>().len())
     }
 
-    pub(crate) fn with_actors(winches_and_vaults: usize) -> Site {
-        Site { nodes: (winches_and_vaults as u32).div_ceil(2 * ACTORS_A_NODE) }
+    pub(crate) fn with_winches(winches: usize) -> Site {
+        Site { nodes: (winches as u32).div_ceil(ACTORS_A_NODE) }
     }
 
     pub(crate) fn zones(self) -> u32 {
@@ -47,7 +51,8 @@ impl Site {
     }
 
     pub(crate) fn actors(self) -> Vec<Party> {
-        self.numbers().flat_map(|n| [Party::Winch(n), Party::Vault(n)]).collect()
+        let extra = (0..WIDE).map(|n| Party::Vault(self.numbers().end + n));
+        self.numbers().flat_map(|n| [Party::Winch(n), Party::Vault(n)]).chain(extra).collect()
     }
 
     pub(crate) fn numbers_in(self, zone: u32) -> Range<u32> {
@@ -94,6 +99,12 @@ impl Site {
             let place = format!("count = {}\nzone = 'z{zone}'", self.winches_in(zone).len());
             writeln!(text, "[[actors]]\ntype = 'winch'\n{place}\nequipment = true\nsets = ['quay-{zone}']")?;
             writeln!(text, "[[actors]]\ntype = 'vault'\n{place}")?;
+        }
+        for zone in 0..self.zones() {
+            let count = (0..WIDE).filter(|n| n % self.zones() == zone).count();
+            if count > 0 {
+                writeln!(text, "[[actors]]\ntype = 'vault'\ncount = {count}\nzone = 'z{zone}'")?;
+            }
         }
         text += "[[endpoint]]\nname = 'hoist'\neach = 'winch'\n";
         let roamers = self.numbers().step_by(ROAMERS_APART);

@@ -8,7 +8,8 @@ use crate::load::QUIET;
 use crate::mix::LARGEST_SAFETY_PAYLOAD;
 use crate::order::{Party, Shape, Verb};
 use crate::record::Word;
-use std::collections::HashMap;
+use crate::site::WIDE;
+use std::collections::{HashMap, HashSet};
 
 const REPORT_BOUND: i64 = 50 * MS;
 const SETTLE_WITHIN: i64 = 60 * SECOND;
@@ -28,12 +29,23 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
             verdict
                 .check(Check::Silence, told, || format!("a gateway heard nothing from {from:?} to {to:?}"));
         }
+        for &(from, to) in &session.lingerings {
+            let ended = to.ns - from.ns <= REPORT_BOUND + session.stalled(from, to);
+            verdict.check(Check::EndlessWait, ended, || {
+                format!("it ended at {from:?}, and a wait lasted to {to:?}")
+            });
+        }
     }
+    replies(history, verdict);
     send_order(history, verdict);
     stop_order(history, verdict);
     for group in history.messages.chunk_by(|a, b| a.order.id == b.order.id) {
         if matches!(group[0].shape, Shape::Atomic | Shape::Ordered) {
             let members: Vec<&Message> = group.iter().collect();
+            if members.len() >= WIDE as usize {
+                let fate = if group[0].deliveries.is_empty() { "not delivered" } else { "delivered" };
+                verdict.count(format!("wide groups {fate}"), 1);
+            }
             whole(history, &members, Check::TornGroup, verdict);
             if group[0].shape == Shape::Ordered {
                 in_turn(history, &members, Check::GroupOrder, verdict);
@@ -97,6 +109,21 @@ fn truth(history: &History, message: &Message, verdict: &mut Verdict) {
                 .is_none_or(|turn| message.to.is_endpoint() || !history.clocks.before(told.at, turn.start)),
         };
         verdict.check(Check::FalseOutcome, is_true, story);
+    }
+}
+
+/// A reply comes at most once, to the client that asked for it, from a turn that counts.
+fn replies(history: &History, verdict: &mut Verdict) {
+    let mut heard = HashSet::new();
+    for (&listener, session) in &history.sessions {
+        for &id in &session.echoes {
+            let message = history.first_member(id);
+            let owed = message.is_some_and(|message| {
+                matches!(message.origin, Origin::Client { process, .. } if process == listener)
+                    && !(message.deliveries.is_empty() && history.is_closed(message))
+            });
+            verdict.check(Check::Reply, heard.insert(id) && owed, || format!("a reply to {message:?}"));
+        }
     }
 }
 

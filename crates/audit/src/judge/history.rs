@@ -100,9 +100,18 @@ pub(super) struct Session {
     pub stalls: Vec<(Stamp, Stamp, i64)>,
     /// When its gateways waited for a command or for word of silence.
     pub waits: Vec<(Stamp, Stamp)>,
+    /// From the end of each connection to the end of the waits on it.
+    pub lingerings: Vec<(Stamp, Stamp)>,
+    /// The orders to which it has had a reply.
+    pub echoes: Vec<u64>,
 }
 
 impl Session {
+    fn new(hoists: Vec<Party>, began: Stamp) -> Session {
+        let (stalls, waits, lingerings, echoes) = Default::default();
+        Session { hoists, began, last_sign: began, ended: false, stalls, waits, lingerings, echoes }
+    }
+
     /// At most how long it was not running between two readings of its own clock.
     pub(super) fn stalled(&self, from: Stamp, to: Stamp) -> i64 {
         let overlapping = self.stalls.iter().filter(|stall| stall.0.ns <= to.ns && stall.1.ns >= from.ns);
@@ -149,6 +158,10 @@ impl<'a> History<'a> {
 
     pub(super) fn message(&self, id: u64, to: Party) -> Option<&Message> {
         self.messages[self.index.get(&id)?.clone()].iter().find(|message| message.to == to)
+    }
+
+    pub(super) fn first_member(&self, id: u64) -> Option<&Message> {
+        self.messages.get(self.index.get(&id)?.start)
     }
 
     pub(super) fn gateways(&self, hoist: Party) -> impl Iterator<Item = &Session> {
@@ -226,14 +239,12 @@ impl<'a> History<'a> {
                 (&Event::Began { at, ref hoists, ref actors }, _) => {
                     verdict.check(Check::Crash, true, String::new);
                     self.actors.extend(actors);
-                    let (hoists, stalls, waits) = (hoists.clone(), Vec::new(), Vec::new());
-                    self.sessions.insert(
-                        process,
-                        Session { hoists, began: at, last_sign: at, ended: false, stalls, waits },
-                    );
+                    self.sessions.insert(process, Session::new(hoists.clone(), at));
                 }
                 (&Event::Stalled { from, to, lost }, Some(session)) => session.stalls.push((from, to, lost)),
                 (&Event::Waited { from, to }, Some(session)) => session.waits.push((from, to)),
+                (&Event::Lingered { from, to }, Some(session)) => session.lingerings.push((from, to)),
+                (&Event::Echoed { id }, Some(session)) => session.echoes.push(id),
                 (&Event::Connected { may_stop: may }, _) => {
                     (connection, its_first, may_stop) = (Connection::Lasting, self.messages.len(), may);
                 }

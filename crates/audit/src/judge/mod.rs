@@ -1,5 +1,6 @@
 //! Checks a record against the promises.
 
+mod admission;
 mod clocks;
 mod delivery;
 mod history;
@@ -28,7 +29,10 @@ enum Check {
     Duplicate,
     Phantom,
     LostState,
+    DamagedState,
     FalseOutcome,
+    FalseSupersession,
+    AcceptedMissed,
     WrongAge,
     SilentLoss,
     LateReport,
@@ -64,7 +68,9 @@ enum Check {
     Spray,
     Question,
     Guest,
+    Reply,
     AfterDisconnect,
+    EndlessWait,
     Forbidden,
     PastLimit,
     Silence,
@@ -92,6 +98,7 @@ pub(crate) fn judge(processes: &[Vec<Event>]) -> Verdict {
     let mut verdict = Verdict::default();
     let history = History::new(processes, &mut verdict);
     delivery::check(&history, &mut verdict);
+    admission::check(&history, processes, &mut verdict);
     rules::check(&history, &mut verdict);
     yards::check(&history, &mut verdict);
     state::check(&history, processes, &mut verdict);

@@ -25,6 +25,9 @@ pub(super) fn check(history: &History, processes: &[Vec<Event>], verdict: &mut V
             Event::Flooded { to, priority, tally } => {
                 settle(to, 0, tally, &format!("flood, {priority:?}"), verdict)
             }
+            Event::Ran(ref run) => {
+                verdict.check(Check::DamagedState, !run.found_damage, || format!("{run:?}"))
+            }
             _ => {}
         }
     }
@@ -34,7 +37,8 @@ pub(super) fn check(history: &History, processes: &[Vec<Event>], verdict: &mut V
         if sent + life.last.sprayed + life.last.spray.total() > 0 {
             let right = life.last.sprayed == sent && life.last.spray.total() == sent;
             verdict.check(Check::Spray, right, || format!("{actor:?} sent {sent}: {:?}", life.last));
-            let partner = Site::with_actors(history.actors.len()).partner(actor);
+            let winches = history.actors.iter().filter(|actor| matches!(actor, Party::Winch(_)));
+            let partner = Site::with_winches(winches.count()).partner(actor);
             settle(partner, sent, life.last.spray, "flood by an actor", verdict);
         }
     }

@@ -26,13 +26,19 @@ fn missed() -> Word {
 
 struct Story {
     events: Vec<Event>,
+    /// What a node, which is no load, has recorded.
+    node: Vec<Event>,
     states: BTreeMap<Party, Statement>,
 }
 
 impl Story {
     fn new() -> Story {
         let began = Event::Began { at: at(0), hoists: vec![Hoist(0)], actors: vec![A, B, V] };
-        Story { events: vec![began], states: [A, B, V].map(|actor| (actor, Statement::default())).into() }
+        Story {
+            events: vec![began],
+            node: Vec::new(),
+            states: [A, B, V].map(|actor| (actor, Statement::default())).into(),
+        }
     }
 
     fn state(&mut self, actor: Party) -> &mut Statement {
@@ -73,6 +79,7 @@ impl Story {
             took: 1,
             sends,
             made: None,
+            found_damage: false,
         }));
         let Some(Event::Ran(run)) = self.events.last_mut() else { unreachable!() };
         run
@@ -109,7 +116,7 @@ impl Story {
             self.events.push(Event::Read { actor, statement, closing: Some(at(5_000)) });
         }
         self.events.push(Event::Ended { at: at(9_000) });
-        vec![self.events]
+        vec![self.events, self.node]
     }
 }
 
@@ -338,6 +345,31 @@ fn story(check: Check, kept: bool) -> Story {
             }
             s.tell(2, &halt, if kept { Word::Refused("Forbidden".into()) } else { DELIVERED });
         }
+        Check::DamagedState => s.deliver(0, V, Verb::Note).found_damage = !kept,
+        Check::FalseSupersession => {
+            s.call(0, &note);
+            s.deliver(1, if kept { A } else { B }, Verb::Halt);
+            s.tell(5, &note, Word::Missed("Superseded".into()));
+        }
+        Check::AcceptedMissed => {
+            s.deliver(0, V, Verb::Note);
+            s.events.push(Event::Orderly);
+            s.call(0, &note);
+            s.tell(1, &note, Word::Accepted);
+            s.tell(201, &note, missed());
+            s.node.push(Event::Stalled { from: at(150), to: at(190), lost: either(20, 19) * MS });
+        }
+        Check::Reply => {
+            let echo = one(V, Verb::Echo);
+            s.call(0, &echo);
+            s.run(1, &echo, 0);
+            s.events.push(Event::Echoed { id: echo.id() });
+            s.tell(2, &echo, if kept { DELIVERED } else { missed() });
+            if !kept {
+                *s.state(V) = Statement::default();
+            }
+        }
+        Check::EndlessWait => s.events.push(Event::Lingered { from: at(0), to: at(either(50, 51)) }),
         Check::Silence => s.events.push(Event::Waited { from: at(0), to: at(either(301, 310)) }),
         Check::Stuck => s.states.retain(|&actor, _| kept || actor != V),
         Check::Crash => s.events.extend((!kept).then(|| Event::Crashed { what: "n0".into() })),

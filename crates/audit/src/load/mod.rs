@@ -1,13 +1,13 @@
 //! A client that sends the mix, stands for some hoists, and at the end reads every actor's state.
 
-mod stalls;
 mod visits;
 
 use crate::clock::{MS, SECOND, Stamp, duration, exchange_beacons, now};
 use crate::mix::{LONGEST_DEADLINE, Mix, SENDERS, Step};
-use crate::order::{Actuate, Droplet, Inspect, Party, Post, given_back};
+use crate::order::{Actuate, Droplet, Echoed, Inspect, Party, Post, given_back};
 use crate::record::{Event, FloodTally, Word, record};
 use crate::site::Site;
+use crate::stalls;
 use async_executor::{LocalExecutor, Task};
 use async_io::Timer;
 use futures_lite::future::{or, yield_now};
@@ -43,6 +43,9 @@ pub(crate) struct Load {
     /// The most messages in one flood
     #[arg(long)]
     flood: u32,
+    /// Send only what no rule holds, and no handler overruns for
+    #[arg(long)]
+    orderly: bool,
     /// Stand for no hoist, and connect and disconnect again and again
     #[arg(long)]
     visitor: bool,
@@ -67,6 +70,14 @@ impl Senders {
         let senders = (0..SENDERS).map(|_| client.new_sender()).collect();
         Senders { client, senders, first: connection * u32::from(SENDERS) }
     }
+
+    /// Records what actors reply to one sender, until the connection ends.
+    async fn listen(&self, sender: u8) {
+        while let Ok(reply) = self.senders[usize::from(sender)].next_reply().await {
+            let Echoed(id) = reply.message().expect("senders are sent nothing else");
+            record(&Event::Echoed { id });
+        }
+    }
 }
 
 impl Load {
@@ -84,16 +95,22 @@ impl Load {
         let parties = hoists.iter().copied().map(Party::Hoist).collect();
         record(&Event::Began { at: now(), hoists: parties, actors: site.actors() });
 
+        if self.orderly {
+            record(&Event::Orderly);
+        }
+
         let senders = Senders::new(client.clone(), 0);
         let (client, senders, tasks) = (&client, &senders, LocalExecutor::new());
         tasks.spawn(stalls::watch()).detach();
+        (0..SENDERS).for_each(|sender| tasks.spawn(senders.listen(sender)).detach());
         hoists.into_iter().for_each(|hoist| tasks.spawn(gateway(client, hoist)).detach());
         async_io::block_on(tasks.run(async {
             let mut pending = Vec::new();
             while now().ns - began.ns < self.seconds * SECOND {
                 let mix = Mix::at(site, ((now().ns - began.ns) / SECOND) as u32);
                 let scripts = if fastrand::u8(..40) == 0 { 20 } else { 1 };
-                for step in (0..scripts).flat_map(|_| timetable(mix.script())) {
+                let script = if self.orderly { Mix::orderly_script } else { Mix::script };
+                for step in (0..scripts).flat_map(|_| timetable(script(mix))) {
                     pending.push(tasks.spawn(perform(senders, step)));
                 }
                 if self.flood > 0 && fastrand::f64() < 0.4 / self.rate {

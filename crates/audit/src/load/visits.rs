@@ -1,13 +1,18 @@
 //! A client that connects, sends, disconnects with messages on their way, and goes on sending.
 
-use super::{Load, Senders, perform, sleep, stalls, timetable};
+use super::{Load, Senders, perform, read, sleep, timetable};
 use crate::clock::{MS, SECOND, Stamp, now};
-use crate::mix::Mix;
+use crate::mix::{Mix, SENDERS};
 use crate::record::{Event, record};
 use crate::site::Site;
+use crate::stalls;
 use async_executor::LocalExecutor;
+use futures_lite::future::or;
 use std::rc::Rc;
 use tidegate::{Client, ClusterFile, Grant, Priority};
+
+/// How long a wait may go on after the connection before it is given up.
+const ENDLESS: i64 = 3 * SECOND;
 
 impl Load {
     pub(super) fn visit(&self, began: Stamp) -> anyhow::Result<()> {
@@ -35,6 +40,11 @@ impl Load {
 
     async fn stay(&self, senders: Rc<Senders>, tasks: &LocalExecutor<'_>) -> anyhow::Result<()> {
         let mix = Mix::even(Site::of(senders.client.directory()));
+        let listen = |sender| {
+            let senders = senders.clone();
+            tasks.spawn(async move { senders.listen(sender).await })
+        };
+        let mut waits: Vec<_> = (0..SENDERS).map(listen).collect();
         let mut pending = Vec::new();
         let mut start = |scripts| {
             for step in (0..scripts).flat_map(|_| timetable(mix.script())) {
@@ -47,9 +57,20 @@ impl Load {
             self.pause().await;
         }
         start(5);
+        let (asker, flusher) = (senders.client.clone(), senders.client.clone());
+        waits.push(tasks.spawn(async move { _ = read(&asker, mix.actor(), None).await }));
+        waits.push(tasks.spawn(async move { flusher.flush().await }));
         sleep(fastrand::i64(0..15 * MS)).await;
         senders.client.disconnect()?;
         record(&Event::Disconnected);
+        let from = now();
+        let ended = async {
+            for wait in waits {
+                wait.await;
+            }
+        };
+        or(ended, sleep(ENDLESS)).await;
+        record(&Event::Lingered { from, to: now() });
         start(1);
         for task in pending {
             task.await;

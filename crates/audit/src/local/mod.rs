@@ -41,6 +41,9 @@ pub(crate) struct Local {
     /// No faults
     #[arg(long, conflicts_with = "faults")]
     calm: bool,
+    /// No faults, rules or slow handlers, so that no accepted message may miss
+    #[arg(long, conflicts_with_all = ["faults", "calm"])]
+    orderly: bool,
     /// Seconds after which a node that is away is replaced
     #[arg(long, default_value_t = 3)]
     replace_after: u32,
@@ -69,7 +72,7 @@ impl Local {
         let mut deck = Vec::new();
         let left = || (began.ns + self.seconds * SECOND - now().ns).max(0) / MS;
         sleep(millis(1_500));
-        while !self.calm && left() > 0 {
+        while !self.calm && !self.orderly && left() > 0 {
             if kinds.contains(&Fault::RollBack)
                 && (!work.path().join("backup").exists() || cluster.rng.u8(..8) == 0)
             {
@@ -112,16 +115,18 @@ impl Local {
         let relay = Relay::start(nodes, self.loads as usize + 1)?;
         let mut beacons = if self.separate_clocks { relay.view(0) } else { Vec::new() };
         beacons.iter_mut().for_each(|address| address.set_port(address.port() - 1));
-        let (seconds, flood, loads) = (self.seconds, self.flood, self.loads);
-        let pace = Pace { began: now(), seconds, rate: self.rate.into(), flood, loads, beacons };
-        let clients =
-            (0..loads).map(|load| Role::Load(load, pace.clone())).chain([Role::Visitor(pace.clone())]);
+        let Local { seconds, flood, orderly, loads, .. } = *self;
+        let pace = Pace { began: now(), seconds, rate: self.rate.into(), flood, orderly, loads, beacons };
+        let visitor = (!orderly).then(|| Role::Visitor(pace.clone()));
+        let clients = (0..loads).map(|load| Role::Load(load, pace.clone())).chain(visitor);
         let roles = (0..self.nodes).map(Role::Node).chain(clients);
         let mut processes = Vec::new();
         for (index, role) in roles.enumerate() {
             let file = site.write(work, &format!("view-{index}"), &relay.view(index), self.replace_after)?;
             let host = if self.separate_clocks { index % nodes } else { 0 };
-            processes.push(Process::new(role, file, records, host as u32));
+            let mut process = Process::new(role, file, records, host as u32);
+            process.watched = orderly;
+            processes.push(process);
         }
         let mut rng = fastrand::Rng::with_seed(seed);
         let operator = Operator::new(site, &relay, work, records, self.replace_after)?;

@@ -4,6 +4,9 @@ use crate::clock::{MS, SECOND, duration, now};
 use crate::record::{Event, record};
 use async_io::Timer;
 
+/// The variable that has a node note its stalls too.
+pub(crate) const WATCHED: &str = "AUDIT_WATCHED";
+
 const PERIOD: i64 = 10 * MS;
 /// Shorter losses are not recorded. The judge allows for them.
 const LEAST: i64 = MS;
@@ -17,7 +20,7 @@ fn waited() -> i64 {
 }
 
 /// Runs beside the tasks that wait for reports, so it is held up by whatever holds them up.
-pub(super) async fn watch() {
+pub(crate) async fn watch() {
     let (mut before, mut waited_before) = (now(), waited());
     let mut alive = before;
     loop {
