@@ -6,6 +6,7 @@ mod copies;
 pub(crate) mod download;
 pub(crate) mod frame;
 mod haste;
+mod hiccups;
 mod link;
 mod seats;
 mod strain;
@@ -17,6 +18,7 @@ use rustc_hash::FxHashMap;
 use self::{
     clock_bound::ClockBound,
     frame::{Frame, Header, Leadership},
+    hiccups::Hiccups,
     link::Link,
     strain::Strain,
 };
@@ -62,6 +64,7 @@ pub(crate) struct Net {
     pub flushed_at: Instant,
     next_tick: Instant,
     pub strain: Strain,
+    hiccups: Hiccups,
     retries_left: u32,
     links: FxHashMap<Peer, Link>,
     waiting: Vec<Peer>,
@@ -90,6 +93,7 @@ impl Net {
             flushed_at: now,
             next_tick: now,
             strain: Strain::default(),
+            hiccups: Hiccups::default(),
             retries_left: RETRIES_SAVED_MAX,
             links: FxHashMap::default(),
             waiting: Vec::new(),
@@ -185,6 +189,9 @@ impl Net {
         if let Ok(Some(age)) = observed {
             // A peer with false timestamps can invert the bounds, and every timeout is made from this.
             link.width = Some(age.width().max(Span::ZERO));
+            if header.is_safety {
+                self.hiccups.observe(now, age.least);
+            }
         }
         if link.holds_stop() {
             self.schedule(from, self.pace.at_once(Lane::Safety));
@@ -427,6 +434,11 @@ impl Net {
     /// What to add to any wait for an answer.
     pub(crate) fn lag(&self) -> Span {
         self.strain.lag(self.pace.tick)
+    }
+
+    /// What to add to a wait for a stop's answer, where the network often holds packets up.
+    pub(crate) fn hiccups(&self) -> Span {
+        self.hiccups.allowance()
     }
 
     /// What to add besides, where only ordinary traffic waits.

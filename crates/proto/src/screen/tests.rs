@@ -120,8 +120,14 @@ impl Bench {
 
     fn say_bytes(&mut self, node: usize, frames: &[u8]) {
         let now = self.clock.get();
-        let header =
-            Header { sent: now, yours_at_least: Some(now), wants_reply: false, contradicted: false, era: 0 };
+        let header = Header {
+            sent: now,
+            yours_at_least: Some(now),
+            wants_reply: false,
+            contradicted: false,
+            is_safety: false,
+            era: 0,
+        };
         self.nodes[node].handle_envelope(
             now,
             Peer::Client(self.client),

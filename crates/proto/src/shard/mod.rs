@@ -19,7 +19,10 @@ use crate::{
     host::Host,
     job::{Done, Task},
     leader::{Leader, Leading},
-    net::frame::{Download, Frame, Leadership, Note, Path, Replicate, Stamp},
+    net::{
+        Haste,
+        frame::{Download, Frame, Leadership, Note, Path, Replicate, Stamp},
+    },
     observe::{Happening, TakeoverCause},
     replication::{Action, Effect, Message, Replica},
     state::{State, Unreadable},
@@ -30,6 +33,7 @@ use crate::{
 const BLACKOUT: Span = Span(HORIZON.0 * 2);
 
 const CHORES_EVERY: Span = Span::millis(45);
+const ANNOUNCING_GAP: Span = Span::micros(600);
 
 pub(crate) struct Shard {
     pub id: ShardId,
@@ -376,24 +380,27 @@ impl Shard {
         }
     }
 
-    /// Tells those who have been talking to this shard where it now is.
+    /// Tells those who have been talking to this shard where it now is. Dozens of packets at once, and their
+    /// answers, would queue ahead of the stop that the takeover is for. So they follow it, a few at a time.
     fn announce(&self, host: &mut Host, leader: Leadership) {
         let streams = self.state.inbox.keys().chain(self.state.outbox.keys());
-        let lane = |priority| if priority == Priority::Bulk { Lane::Lazy } else { Lane::Prompt };
+        // Stops go to all three replicas anyway.
+        let can_wait = |priority| matches!(priority, Priority::Safety | Priority::Bulk);
         let mut peers: Vec<_> = streams
-            .filter_map(|stream| Some((host.net.peer_of(stream.party)?, lane(stream.track.priority()))))
+            .filter_map(|stream| Some((host.net.peer_of(stream.party)?, can_wait(stream.track.priority()))))
             .collect();
         // A client's first message to this shard may be on its way to the old leader.
         let clients = host.permits.keys().filter(|_| self.vigil.has_bid(host.net.now()));
-        peers.extend(clients.map(|&client| (Peer::Client(client), Lane::Prompt)));
+        peers.extend(clients.map(|&client| (Peer::Client(client), true)));
         peers.sort_unstable();
         peers.dedup_by_key(|(peer, _)| *peer);
-        for (peer, lane) in peers {
-            host.net.send(
-                peer,
-                host.net.pace.at_once(lane),
-                Frame::Route { shard: self.id, leader, seats: self.replica.seats() },
-            );
+        peers.sort_by_key(|(_, can_wait)| *can_wait);
+        let first = host.net.now() + self.round_trip(host) * 2;
+        for (place, (peer, can_wait)) in (0..).zip(peers) {
+            let (lane, by) =
+                (if can_wait { Lane::Lazy } else { Lane::Prompt }, first + ANNOUNCING_GAP * place);
+            let route = Frame::Route { shard: self.id, leader, seats: self.replica.seats() };
+            host.net.send(peer, Haste { lane, by }, route);
         }
     }
 

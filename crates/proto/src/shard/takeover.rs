@@ -317,8 +317,11 @@ impl Shard {
         } else {
             host.net.pace.tick * 3 / 2
         };
-        (vigil.heard + vigil.backed_off(heartbeat + self.round_trip(host)) + host.net.unease())
-            .min(vigil.progressed + vigil.backed_off(STALLED_AFTER))
+        (vigil.heard
+            + vigil.backed_off(heartbeat + self.round_trip(host))
+            + host.net.unease()
+            + host.net.hiccups())
+        .min(vigil.progressed + vigil.backed_off(STALLED_AFTER))
     }
 
     /// False if there is no leader to pass it to.
@@ -370,7 +373,9 @@ impl Shard {
         }
         // A node that is short of processor time waits longer, but never so long that the stop is lost.
         let delay = self.takeover_delay(host).min(self.least_delay(host).max(watch.affords));
-        let delay = self.vigil.backed_off(delay);
+        let in_line = self.vigil.backed_off(delay) * 6 / 10 * self.place_in_line(host);
+        // Where packets often queue, it waits until a takeover can only just be in time.
+        let delay = self.vigil.backed_off(delay.max(host.net.hiccups().min(watch.affords * 9 / 5)));
         let (forward_at, bid_at) = match headway {
             Headway::Unseen => (watch.since + delay / 2, watch.since + delay),
             // Any two vouchers suffice, so the sender is probably content.
@@ -384,8 +389,7 @@ impl Shard {
         // A new leader's first entry needs the time for a vote to get there, and for the entry to get here.
         let bid_at = bid_at.max(self.vigil.term_began + delay + self.round_trip(host) * 2);
         let again_after = delay / 2;
-        let mut bid_at =
-            (bid_at + delay * 6 / 10 * self.place_in_line(host)).max(self.vigil.bid_at + again_after);
+        let mut bid_at = (bid_at + in_line).max(self.vigil.bid_at + again_after);
         if bid_at <= now {
             if headway != Headway::Unseen || self.could_be_logged(host, &watch.submit) {
                 self.bid(host, Note::Waiting { stream, seq: range.end - 1 });

@@ -129,7 +129,7 @@ impl Outbound {
         asks: Vec<Range<u64>>,
     ) -> u64 {
         let stamp = Stamp::of(&self.timeline, net.now());
-        let unease = if stream.track.is_safety() { Span::ZERO } else { net.unease() / 2 };
+        let unease = if stream.track.is_safety() { net.hiccups() / 3 } else { net.unease() / 2 };
         let round_trip = net.round_trip(stream.party) + unease;
         let Some(flow) = self.flows.get_mut(&stream) else { return range.end };
         let first = range.start.max(flow.closed);
