@@ -340,7 +340,8 @@ impl Leading<'_> {
             && self.leader.agenda.bytes + message.bytes() <= self.memory_share(priority)
             && (self.fits(&claim, share)
                 || self.leader.agenda.length(queue) <= few && self.fits(&claim, share + MODEST_SHARE));
-        if fits && ahead > Span::ZERO {
+        // Bulk that lends its deadline is held to bulk's own share already.
+        if fits && ahead > Span::ZERO && priority < Priority::Bulk {
             self.leader.headroom.note_lent(ahead, now.fast);
         }
         let retry_after = self.host.net.cluster.settings.retry_after();
