@@ -38,7 +38,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::staged::PIECES_IN_FLIGHT_BYTES;
 use self::{
     across::Across,
     agenda::Agenda,

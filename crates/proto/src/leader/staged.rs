@@ -7,7 +7,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use super::{Leader, Leading};
 use crate::{
-    Instant, Lane, Part, Priority, Span, codec,
+    Instant, Lane, Part, Peer, Priority, Span, codec,
     state::{Op, Pile},
     stream::{Inbound, MessageId, StreamKey},
 };
@@ -15,7 +15,9 @@ use crate::{
 pub(super) const PIECE_BYTES: usize = 24 << 10;
 const PIECES_PER_STEP: usize = 8;
 /// Pieces share a socket with all that is urgent at each follower, and this much may queue there.
-pub(crate) const PIECES_IN_FLIGHT_BYTES: usize = 768 << 10;
+const IN_FLIGHT_BYTES: usize = 768 << 10;
+/// On a longer link more is on the wire, where it is in nobody's way.
+const IN_FLIGHT_ROUND_TRIP: Span = Span::millis(3);
 /// For this long after a piece, a follower that lags is taken to lag by pieces.
 const PIECES_LINGER: Span = Span::secs(1);
 
@@ -42,7 +44,8 @@ pub(super) struct Staging {
     turns: VecDeque<Staged<HeldActor>>,
     /// Each holds its stream. The most urgent is first, unless one has been begun.
     arrivals: VecDeque<Staged<(MessageId, Arc<Inbound>)>>,
-    last_piece_at: Option<Instant>,
+    /// When the last piece was logged, and how many bytes could be in flight then.
+    last_piece: Option<(Instant, usize)>,
 }
 
 impl<T> Staged<T> {
@@ -103,8 +106,9 @@ impl Staging {
 }
 
 impl Leader {
-    pub(crate) fn has_logged_pieces_lately(&self, now: Instant) -> bool {
-        self.staging.last_piece_at.is_some_and(|at| now - at < PIECES_LINGER)
+    /// How many bytes of pieces may be in flight, if it has logged any lately.
+    pub(crate) fn piece_window(&self, now: Instant) -> Option<usize> {
+        self.staging.last_piece.filter(|&(at, _)| now - at < PIECES_LINGER).map(|(_, window)| window)
     }
 }
 
@@ -114,11 +118,15 @@ impl Leading<'_> {
         for _ in 0..PIECES_PER_STEP {
             let Some(pile) = self.leader.staging.next_pile() else { return };
             self.hasten(self.host.net.pace.at_once(Lane::Prompt));
-            if self.uncommitted_share() >= 50 || self.uncommitted_bytes() >= PIECES_IN_FLIGHT_BYTES {
+            let widths = self.replica.others().filter_map(|node| self.host.net.width(Peer::Node(node)));
+            let round_trip =
+                widths.min().unwrap_or_default().clamp(IN_FLIGHT_ROUND_TRIP, IN_FLIGHT_ROUND_TRIP * 3);
+            let window = IN_FLIGHT_BYTES * round_trip.0 as usize / IN_FLIGHT_ROUND_TRIP.0 as usize;
+            if self.uncommitted_share() >= 50 || self.uncommitted_bytes() >= window {
                 return;
             }
             let (staging, now) = (&mut self.leader.staging, self.now.fast);
-            staging.last_piece_at = Some(self.host.net.now());
+            staging.last_piece = Some((self.host.net.now(), window));
             let piece = match pile {
                 Pile::Arrival if staging.arrivals[0].holds.1.message.expires() <= now => None,
                 Pile::Arrival => staging.arrivals[0].next_piece(pile),

@@ -1,12 +1,7 @@
 //! A leader keeps its followers fed, and gives the shard back to its home.
 
 use super::Shard;
-use crate::{
-    Instant, Lane, NodeId, Peer, Pool, Span,
-    host::Host,
-    leader::{Leader, PIECES_IN_FLIGHT_BYTES},
-    net::frame::Note,
-};
+use crate::{Instant, Lane, NodeId, Peer, Pool, Span, host::Host, leader::Leader, net::frame::Note};
 
 /// A shard that has logged nothing for this long sends few heartbeats.
 const IDLE_AFTER: Span = Span::secs(1);
@@ -198,13 +193,12 @@ impl Shard {
 
     /// True if any were sent.
     fn send_entries(&mut self, host: &mut Host, node: NodeId, lane: Lane) -> bool {
-        let window = match (self.pool, &self.leader) {
-            (Pool::Equipment, _) => 512 << 10,
-            // The slower follower is often the busier node, and has urgent traffic of its own to read.
-            (_, Some(leader)) if leader.has_logged_pieces_lately(host.net.now()) => {
-                PIECES_IN_FLIGHT_BYTES * 3 / 2
-            }
-            _ => 4 << 20,
+        let pieces = self.leader.as_ref().and_then(|leader| leader.piece_window(host.net.now()));
+        // The slower follower is often the busier node, and has urgent traffic of its own to read.
+        let window = if self.pool == Pool::Equipment {
+            512 << 10
+        } else {
+            pieces.map_or(4 << 20, |bytes| bytes * 3 / 2)
         };
         let (Some(rank), mut any) = (self.replica.rank(node), false) else { return false };
         // A follower that is far behind gets its entries a few batches at a time.
