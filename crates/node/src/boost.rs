@@ -153,11 +153,6 @@ pub(crate) fn raise_this_thread() {
     RAISED.with(|()| ());
 }
 
-/// For a thread that does nothing but help a stop on its way.
-pub(crate) fn raise_while_kept() -> Option<RealTime> {
-    RealTime::raise(gettid(), IO_THREAD).ok()
-}
-
 fn note_refusal(error: impl std::fmt::Display) {
     static NOTE: Once = Once::new();
     NOTE.call_once(|| tracing::info!("no right to raise threads, so stops queue for a core: {error}"));

@@ -15,7 +15,7 @@ use tidegate_proto::{Cluster, Instant, Lane, Span};
 use crate::{
     Error, Faults,
     alarm::Alarm,
-    boost::{Boost, raise_while_kept},
+    boost::Boost,
     clock::{LocalClock, timespec},
     host_now,
     shaper::{Direction, Shaper},
@@ -33,10 +33,6 @@ const LAZY_SHARE_DIVISOR: usize = 8;
 const BUFFER_BYTES_WANTED: usize = 2 << 20;
 /// Lazy traffic wakes only a thread that means to sleep for longer than this.
 const TICKS_ASLEEP_MAX: i64 = 2;
-/// A send costs up to 40 µs where it wakes an idle virtual core, so a stop to hundreds of nodes leaves from
-/// several threads.
-const SENDS_PER_THREAD: usize = 48;
-const SENDERS_MAX: usize = 6;
 const SLEEP_MAX: Span = Span::secs(1);
 
 /// Counts since the node or client started.
@@ -75,7 +71,6 @@ pub(crate) struct Wire {
     safety_socket: Arc<OwnedFd>,
     shaper: Option<Shaper>,
     tick: Span,
-    senders_max: usize,
     lazy_bytes_read: usize,
     lazy_bytes_max: usize,
     woke: Instant,
@@ -120,7 +115,6 @@ impl Wire {
             safety_socket,
             ports,
             tick: cluster.settings.tick,
-            senders_max: std::thread::available_parallelism().map_or(1, usize::from).min(SENDERS_MAX),
             lazy_bytes_read: 0,
             lazy_bytes_max: capacity / LAZY_SHARE_DIVISOR,
             woke: host_now(),
@@ -237,9 +231,7 @@ impl Wire {
                 outbox.push(held.remote, &held.datagram);
             }
         }
-        let sends = if lane == Lane::Safety { outbox.bursts().count() } else { 0 };
-        let helpers = (sends / SENDS_PER_THREAD).min(self.senders_max).saturating_sub(1);
-        self.ports[lane as usize].socket.send(outbox, &mut self.counters, helpers, raise_while_kept);
+        self.ports[lane as usize].socket.send(outbox, &mut self.counters);
         outbox.clear();
     }
 

@@ -4,10 +4,9 @@ use std::{
     array, io, mem,
     net::SocketAddr,
     os::fd::{AsFd, AsRawFd, BorrowedFd},
-    ptr, thread,
+    ptr,
 };
 
-use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use socket2::{Domain, SockAddr, SockAddrStorage, Type};
 use tidegate_link::{Burst, Outbox};
@@ -18,8 +17,6 @@ use crate::{IoCounters, clock::nanoseconds, host_now};
 /// Asked for each way. The kernel grants no more than `net.core.rmem_max` and `wmem_max`.
 const BUFFER_BYTES: usize = 4 << 20;
 const BATCH: usize = 32;
-/// Threads that share the sending take this many at a time, so that they end together.
-const SHARED_BATCH: usize = 8;
 /// Holds any datagram, or any run that the kernel has joined. The odd size spreads slots over the cache.
 const SLOT_BYTES: usize = (64 << 10) + 320;
 /// The kernel's limits on one segmented send.
@@ -45,15 +42,6 @@ struct Arrival {
     bytes: std::ops::Range<usize>,
     stride: usize,
     at: Instant,
-}
-
-/// What one thread has sent.
-#[derive(Default)]
-struct Tally<'a> {
-    system_calls: u64,
-    datagrams: u64,
-    bytes: u64,
-    failures: Vec<(Burst<'a>, io::Error)>,
 }
 
 pub(crate) struct Inbound<'a> {
@@ -164,74 +152,32 @@ impl Socket {
     }
 
     /// Sends what the kernel takes. The rest is counted and lost, as it could be anywhere on its way.
-    ///
-    /// Further threads that may help are started for the call. Each first runs `enlist`, and keeps what it gives.
-    pub(crate) fn send<T>(
-        &mut self,
-        outbox: &Outbox,
-        counters: &mut IoCounters,
-        helpers: usize,
-        enlist: impl Fn() -> T + Sync,
-    ) {
+    pub(crate) fn send(&mut self, outbox: &Outbox, counters: &mut IoCounters) {
         let segmenting = self.segmenting;
-        let sends = outbox.bursts().flat_map(move |burst| {
+        let mut sends = outbox.bursts().flat_map(|burst| {
             let segments =
                 if segmenting { (SEGMENTED_BYTES_MAX / burst.stride).clamp(1, SEGMENTS_MAX) } else { 1 };
             burst.bytes.chunks(segments * burst.stride).map(move |bytes| Burst { bytes, ..burst })
         });
-        let sends = Mutex::new(sends);
-        let mut count = |this: &mut Self, tally: Tally<'_>| {
-            counters.system_calls += tally.system_calls;
-            counters.sent_datagrams += tally.datagrams;
-            counters.sent_bytes += tally.bytes;
-            for (burst, error) in tally.failures {
-                counters.unsent_datagrams += burst.datagrams().count() as u64;
-                this.note_failure(&burst, &error);
-            }
-        };
-        if helpers == 0 {
-            let tally = self.send_batches(&sends, BATCH);
-            return count(self, tally);
-        }
-        let tallies: Vec<_> = thread::scope(|scope| {
-            let help = || {
-                let _enlisted = enlist();
-                self.send_batches(&sends, SHARED_BATCH)
-            };
-            // A helper that cannot start leaves its share to the others.
-            let start =
-                |_| thread::Builder::new().name("tidegate-send".into()).spawn_scoped(scope, help).ok();
-            let helpers: Vec<_> = (0..helpers).filter_map(start).collect();
-            let own = self.send_batches(&sends, SHARED_BATCH);
-            helpers
-                .into_iter()
-                .map(|helper| helper.join().expect("sending does not panic"))
-                .chain([own])
-                .collect()
-        });
-        tallies.into_iter().for_each(|tally| count(self, tally));
-    }
-
-    fn send_batches<'a>(&self, sends: &Mutex<impl Iterator<Item = Burst<'a>>>, size: usize) -> Tally<'a> {
-        let mut tally = Tally::default();
         loop {
             let batch: Vec<_> =
-                sends.lock().by_ref().take(size).map(|burst| (SockAddr::from(burst.to), burst)).collect();
+                sends.by_ref().take(BATCH).map(|burst| (SockAddr::from(burst.to), burst)).collect();
             if batch.is_empty() {
-                return tally;
+                return;
             }
             let mut rest = &batch[..];
-            while let Some(&(_, first)) = rest.first() {
-                tally.system_calls += 1;
+            while let Some((_, first)) = rest.first() {
+                counters.system_calls += 1;
                 match self.send_some(rest) {
                     Ok(count) => {
                         for (_, burst) in rest.split_off(..count).expect("no more than were given") {
-                            tally.datagrams += burst.bytes.len().div_ceil(burst.stride) as u64;
-                            tally.bytes += burst.bytes.len() as u64;
+                            counters.sent_datagrams += burst.bytes.len().div_ceil(burst.stride) as u64;
+                            counters.sent_bytes += burst.bytes.len() as u64;
                         }
                     }
                     Err(error) => {
-                        tally.failures.push((first, error));
+                        counters.unsent_datagrams += first.bytes.len().div_ceil(first.stride) as u64;
+                        self.note_failure(first, &error);
                         rest = &rest[1..];
                     }
                 }

@@ -155,20 +155,3 @@ fn empty_and_huge_junk_is_counted() {
     assert_eq!(pair.receive(1), [b"after"]);
     assert_eq!(pair.receiver.counters().link.malformed_datagrams, 3);
 }
-
-#[test]
-fn a_stop_that_leaves_from_several_threads_is_sent_once_and_counted() {
-    let mut pair = Pair::new(1500, Span::millis(10));
-    let sent: Vec<_> =
-        (0..SENDS_PER_THREAD as u32 * 2 + 5).map(|number| number.to_be_bytes().to_vec()).collect();
-    let (to, before) = (Peer::Node(NodeId(1)), pair.sender.counters().sent_datagrams);
-    pair.sender.senders_max = 2;
-    for bytes in sent.clone() {
-        pair.sender.link.transmit(host_now(), Transmit::Envelope { to, lane: Lane::Safety, bytes });
-    }
-    pair.sender.flush(Lane::Safety);
-    assert_eq!(pair.sender.counters().sent_datagrams - before, sent.len() as u64);
-    let mut received = pair.receive(sent.len());
-    received.sort();
-    assert_eq!(received, sent);
-}
