@@ -120,6 +120,9 @@ impl Leading<'_> {
                     }
                     self.leader.agenda.wake(number);
                 }
+                // Its turn did end in time, and is being logged in pieces. A group or a rule cannot wait for that.
+                Stage::Running
+                    if item.ran.is_some() && item.footprint.is_none() && self.round_of(number).is_none() => {}
                 // Its turn may have ended in time, with the result still on its way here.
                 Stage::Running if late_by < pace.tick => {
                     self.leader.agenda.set_alarm(number, pace.now + pace.tick / 2, false)

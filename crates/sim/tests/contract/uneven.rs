@@ -183,3 +183,15 @@ fn a_flood_leaves_room_for_the_work_that_urgent_messages_bring_forward() {
         urgent.iter().for_each(|sent| lab.expect_delivered(sent));
     });
 }
+
+#[test]
+fn a_turn_that_ran_in_time_counts_though_logging_it_takes_past_the_deadline() {
+    in_lab(|lab| {
+        let letter = lab.note(carrier(0, 0));
+        lab.script(&letter, |_, state| state.ballast = vec![1; 2_800_000]);
+        let sent = lab.send(&letter, control(10));
+        lab.run_for(ms(200));
+        let reports = lab.reports(&sent, 0);
+        assert!(matches!(reports[..], [.., (_, Outcome::Delivered(_))]), "{reports:?}");
+    });
+}

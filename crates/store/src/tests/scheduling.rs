@@ -3,7 +3,12 @@
 use tidegate_proto::{Lane, Pool, ShardId, Snapshot, Write};
 
 use super::{SEGMENT_BYTES, SimulatedDisk, commit, directory, entry, open};
-use crate::{DiskError, log::{CARRY_AGE, Log}, queue::Request, store::POOLS};
+use crate::{
+    DiskError,
+    log::{CARRY_AGE, Log},
+    queue::Request,
+    store::POOLS,
+};
 
 const A: ShardId = ShardId(1);
 /// The equipment's.
