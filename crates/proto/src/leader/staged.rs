@@ -8,6 +8,7 @@ use std::{collections::VecDeque, sync::Arc};
 use super::{Leader, Leading};
 use crate::{
     Instant, Lane, Part, Peer, Priority, Span, codec,
+    net::download::widened,
     state::{Op, Pile},
     stream::{Inbound, MessageId, StreamKey},
 };
@@ -16,8 +17,6 @@ pub(super) const PIECE_BYTES: usize = 24 << 10;
 const PIECES_PER_STEP: usize = 8;
 /// Pieces share a socket with all that is urgent at each follower, and this much may queue there.
 const IN_FLIGHT_BYTES: usize = 768 << 10;
-/// On a longer link more is on the wire, where it is in nobody's way.
-const IN_FLIGHT_ROUND_TRIP: Span = Span::millis(3);
 /// For this long after a piece, a follower that lags is taken to lag by pieces.
 const PIECES_LINGER: Span = Span::secs(1);
 
@@ -119,9 +118,7 @@ impl Leading<'_> {
             let Some(pile) = self.leader.staging.next_pile() else { return };
             self.hasten(self.host.net.pace.at_once(Lane::Prompt));
             let widths = self.replica.others().filter_map(|node| self.host.net.width(Peer::Node(node)));
-            let round_trip =
-                widths.min().unwrap_or_default().clamp(IN_FLIGHT_ROUND_TRIP, IN_FLIGHT_ROUND_TRIP * 3);
-            let window = IN_FLIGHT_BYTES * round_trip.0 as usize / IN_FLIGHT_ROUND_TRIP.0 as usize;
+            let window = widened(IN_FLIGHT_BYTES, widths.min());
             if self.uncommitted_share() >= 50 || self.uncommitted_bytes() >= window {
                 return;
             }

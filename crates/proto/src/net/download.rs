@@ -4,7 +4,7 @@ use super::{
     Net,
     frame::{Download, Frame},
 };
-use crate::{Blob, Instant, Lane, Peer};
+use crate::{Blob, Instant, Lane, Peer, Span};
 
 const CHUNK_BYTES: usize = 24 << 10;
 const CHUNKS_IN_FLIGHT: usize = 8;
@@ -58,6 +58,12 @@ impl Downloader {
         }
         None
     }
+}
+
+/// Widens a limit on what is in flight for a longer link, where more of it is on the wire and in nobody's way.
+pub(crate) fn widened(limit: usize, round_trip: Option<Span>) -> usize {
+    const SHORT: Span = Span::millis(3);
+    limit * round_trip.unwrap_or_default().clamp(SHORT, SHORT * 3).0 as usize / SHORT.0 as usize
 }
 
 /// Answers a [`Frame::Fetch`].

@@ -9,7 +9,7 @@ use crate::{
     BYTES_MAX, Blob, Instant, Lane, Moment, Span, Timeline,
     net::{
         Net,
-        download::{Downloader, ROUND_BYTES},
+        download::{Downloader, ROUND_BYTES, widened},
         frame::{Download, Frame, Item, Leadership, Receipt, Stamp, StreamId, Submit},
     },
 };
@@ -321,7 +321,7 @@ impl Intake {
                 && left < flow.round_took * rounds * LOGGING_FACTOR;
             if is_outrun && self.leader.is_some() {
                 return Some(Arrival::Outrun(flow.batches.front_mut()?.pop(net.now(), now)?.0));
-            } else if !self.may_download(id.stream.track, net.now()) {
+            } else if !self.may_download(net, id.stream) {
                 return None;
             }
         }
@@ -337,9 +337,11 @@ impl Intake {
         Some(Arrival::Message { message: Message { payload, ..message }, overtaken })
     }
 
-    fn may_download(&self, track: Track, now: Instant) -> bool {
+    fn may_download(&self, net: &Net, StreamKey { party, track }: StreamKey) -> bool {
+        let (now, most) =
+            (net.now(), widened(DOWNLOADS_MAX, net.peer_of(party).and_then(|peer| net.width(peer))));
         let rivals = self.listed.iter().filter(|other| other.track.priority() <= track.priority());
         let goes_on = |flow: &&Inflow| flow.download.is_some() && now - flow.chunk_at < DOWNLOAD_STALLS_AFTER;
-        rivals.filter_map(|other| self.flows.get(other)).filter(goes_on).nth(DOWNLOADS_MAX - 1).is_none()
+        rivals.filter_map(|other| self.flows.get(other)).filter(goes_on).nth(most - 1).is_none()
     }
 }
