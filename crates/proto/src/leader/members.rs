@@ -48,6 +48,13 @@ pub(super) struct Members {
 }
 
 impl Members {
+    /// A shard's new leader has heard neither the votes nor the word to go.
+    pub(super) fn reroute(&mut self, now: Instant, shard: ShardId) {
+        if self.chase_at != Instant::NEVER && (self.membership.decider == shard || self.membership.ordered) {
+            self.chase_at = now;
+        }
+    }
+
     /// All the shards of a wide group ask the same decider, which on a busy machine is only slowed by that.
     fn next_chase(&self, net: &Net) -> Instant {
         let wait = CHASE_AFTER + CHASE_PER_MEMBER * i64::from(self.membership.size) + net.unease();
@@ -88,7 +95,11 @@ impl Leading<'_> {
 
     pub(super) fn leave_group(&mut self, id: MessageId, message: &Message, number: u64, status: &Status) {
         let Some((group, _)) = group_of(id, message) else { return };
-        self.occupancy(message.target).members.retain(|&item| item != number);
+        let waiting = &mut self.occupancy(message.target).members;
+        waiting.retain(|&item| item != number);
+        // The next group need not wait for a tick.
+        let has_next = !waiting.is_empty();
+        self.leader.eager |= has_next;
         if let Some(members) = self.leader.groups.get_mut(&group) {
             members.items.retain(|&item| item != number);
             members.ready.remove(&number);
@@ -254,7 +265,11 @@ impl Leading<'_> {
             (numbers.clone().count() as u16, items().fold(Span::ZERO, |sum, it| sum + it.cost));
         let steps = if membership.ordered { membership.size.into() } else { 1 };
         let takes = (needs + net.round_trip(Party::Shard(membership.decider)) * 4) * steps;
-        let has_time = items().all(|item| item.due - self.now.fast > net.pace.tick * LAZY_TICKS + takes);
+        // Where groups queue for an actor, each one's wait adds to the next one's.
+        let is_alone =
+            |item: &Item| self.leader.actors.get(&item.slot).is_none_or(|actor| actor.members.len() == 1);
+        let has_time = items()
+            .all(|item| item.due - self.now.fast > net.pace.tick * LAZY_TICKS + takes && is_alone(item));
         let patient = items().all(|item| self.holds_up_nothing(item));
         let ballot = if has_run { Ballot::Yes(count) } else { Ballot::Ready { count, needs } };
         let vote = Vote { patient, ..self.vote(group, membership, sent, round, ballot) };

@@ -175,6 +175,7 @@ impl Leader {
 
     pub(crate) fn reroute(&mut self, pace: Pace, shard: ShardId) {
         self.outbound.reroute(pace, shard);
+        self.groups.values_mut().for_each(|members| members.reroute(pace.now, shard));
     }
 
     pub(crate) fn has_arrivals(&self) -> bool {

@@ -94,10 +94,11 @@ impl Leading<'_> {
         rivals.iter().take(LOOKED_AT_MAX).any(|&rival| {
             let Some(has_begun) = self.is_under_way(rival).filter(|_| rival != number) else { return false };
             let precedes = self.takes_precedence(rival, number);
-            // A small group is over before a wide one has begun.
-            (has_begun || is_wide(number) || !is_wide(rival))
+            // A rival that has not begun may be waiting elsewhere, and only a wide group is dear to run again.
+            let is_ahead =
+                is_wide(number) && is_wide(rival) && (precedes || self.has_prior_claim(rival, number));
+            (has_begun || is_ahead)
                 && !self.has_prior_claim(number, rival)
-                && (precedes || has_begun || self.has_prior_claim(rival, number))
                 && waited < spare / PATIENCE[usize::from(!precedes)]
         })
     }
