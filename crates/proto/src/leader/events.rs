@@ -73,6 +73,7 @@ impl Leading<'_> {
             Event::Decided { id, arrival, status } => self.on_decided(id, arrival, &status),
             Event::Posted { id } => {
                 let Some(Some(unsettled)) = self.state.outbox.item(id.stream, id.seq) else { return };
+                self.leader.wide_sends.note_sent(id, &unsettled.outgoing);
                 let (message, ticket) = (unsettled.outgoing.message.clone(), unsettled.outgoing.ticket);
                 self.hasten(
                     self.host.net.pace.haste(id.stream.track.priority(), message.expires() - self.now.fast),
@@ -282,6 +283,8 @@ impl Leading<'_> {
             }
             if unsettled.as_ref().is_none_or(|unsettled| unsettled.unconfirmed) {
                 outbound.restore_told(id.stream, unsettled.is_none());
+            } else if let Some(unsettled) = unsettled {
+                self.leader.wide_sends.note_sent(id, &unsettled.outgoing);
             }
         }
         let busy = self.state.outbox.iter().filter(|(_, outbox)| !outbox.items.is_empty());

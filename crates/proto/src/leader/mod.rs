@@ -32,6 +32,7 @@ mod tempo;
 mod turns;
 mod upkeep;
 mod waits;
+mod wide_sends;
 mod workers;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -54,6 +55,7 @@ use self::{
     staged::Staging,
     tempo::Tempo,
     upkeep::Upkeep,
+    wide_sends::{Settled, WideSends},
     workers::{Occupancy, Running},
 };
 use crate::{
@@ -107,6 +109,7 @@ pub(crate) struct Leader {
     /// Groups that have news for their deciders.
     new_votes: Vec<GroupId>,
     tallies: FxHashMap<GroupId, Tally>,
+    wide_sends: WideSends,
     across: Across,
     upkeep: Upkeep,
     lives: Lives,
@@ -162,6 +165,7 @@ impl Leader {
             groups: FxHashMap::default(),
             new_votes: Vec::new(),
             tallies: FxHashMap::default(),
+            wide_sends: WideSends::default(),
             across: Across::new(shard, leadership.term),
             upkeep: Upkeep::default(),
             lives: Lives::default(),
@@ -287,8 +291,8 @@ impl Leading<'_> {
         self.settle(settled);
     }
 
-    fn settle(&mut self, settled: Vec<(MessageId, u32, Status)>) {
-        for (first, count, status) in settled {
+    fn settle(&mut self, settled: Vec<Settled>) {
+        for (first, count, status) in self.leader.wide_sends.filter(self.state, settled) {
             // Only a failure has a bound on its report.
             if !matches!(status, Status::Delivered { .. }) {
                 self.hasten(self.host.net.pace.within(Span::ZERO));
@@ -327,7 +331,7 @@ impl Leading<'_> {
 }
 
 /// Gathers news of sent messages into runs. That one is accepted is no news to an actor.
-fn collect(runs: &mut Vec<(MessageId, u32, Status)>) -> impl FnMut(MessageId, &Flight, &Status) {
+fn collect(runs: &mut Vec<Settled>) -> impl FnMut(MessageId, &Flight, &Status) {
     move |id, _, status| match runs.last_mut() {
         _ if *status == Status::Accepted => {}
         Some((first, count, same))

@@ -9,7 +9,7 @@
 
 use super::{
     Leading,
-    agenda::{Item, Stage, Work},
+    agenda::{Item, Queue, Stage, Work},
     members::group_of_item,
     workers::{Class, Occupancy, class_of},
 };
@@ -46,7 +46,9 @@ impl Leading<'_> {
         let Some(actor) = self.leader.actors.get(&item.slot) else { return false };
         let member = actor.provisional.and_then(|member| self.leader.agenda.get(member)?.message());
         let (Some(era), Some((id, inbound))) = (actor.redoable_in, member) else { return false };
-        (matches!(item.work, Work::Timer { .. }) || self.host.net.is_in_era(era))
+        // A report that waits says for how long its actor has stood still.
+        let has_reports = || self.leader.agenda.length(Queue::Notices { slot: item.slot }) > 0;
+        (self.host.net.is_in_era(era) || matches!(item.work, Work::Timer { .. }) && !has_reports())
             && self.now.fast + self.host.net.pace.tick / 2 < inbound.message.expires()
             && group_of_item(item).is_none()
             && class_of(item.part, item.cost) == Class::Short

@@ -149,6 +149,39 @@ fn what_a_wide_group_has_caused_never_goes_ahead_of_it() {
     });
 }
 
+/// Whenever the silenced node is the decider, one member runs again long after the first has counted.
+#[test]
+fn an_actor_hears_of_its_wide_group_s_success_after_the_last_turn() {
+    let ran_again = Arc::new(AtomicU32::new(0));
+    in_lab(|lab| {
+        for silenced in (1..NODES).cycle().take(15) {
+            let (trigger, mut letters, runs) = (lab.note(planner(4, 0)), members(lab), ran_again.clone());
+            let ran = Arc::new(AtomicU32::new(0));
+            let (late, has_run) = (letters[0].clone(), ran.clone());
+            lab.script(&late, move |_, _| _ = runs.fetch_add(ran.fetch_add(1, Relaxed).min(1), Relaxed));
+            // A timer goes ahead in any era.
+            let (arm, ring) = (lab.note(held()), lab.note(held()));
+            lab.script(&arm, move |turn, _| {
+                turn.set_timer(0, ms(130), ms(1), ring.kind, ring.payload.clone())
+            });
+            lab.send(&arm, control(30));
+            letters.insert(0, lab.note(planner(3, 0)));
+            let terms = Terms { report_success: true, ..window(40, 400) };
+            lab.script(&trigger, move |turn, _| _ = turn.send(letters.clone(), Together::Atomic, terms));
+            lab.send(&trigger, control(30));
+            assert!(lab.run_until(ms(150), |_| has_run.load(Relaxed) > 0));
+            let cut = lab.impair(Ends::only([node(silenced)]), Ends::only([node(0)]), true, Conditions::CUT);
+            lab.run_for(ms(150));
+            lab.heal(cut);
+            lab.run_for(ms(400));
+            let (told, _, outcome) = lab.reports_to(planner(4, 0)).pop().unwrap();
+            assert!(matches!(outcome, Outcome::Delivered(_)), "{outcome:?}");
+            assert!(lab.turn_of(&late).unwrap().ended < told);
+        }
+    });
+    assert!(ran_again.load(Relaxed) > 0, "the verdict was never late");
+}
+
 /// The audit finds a torn group. Here, what went ahead must have counted just if its sender was told so.
 fn break_while_turns_go_ahead(fault: impl Fn(&mut Lab, NodeId)) {
     for writes in (1..=120).step_by(3) {
