@@ -51,6 +51,24 @@ fn stops_failed(report: &Report) -> u64 {
 }
 
 #[test]
+fn no_member_of_an_actor_s_wide_group_runs_after_it_is_reported_delivered() {
+    let text = r#"
+name = "wide"
+warmup = "200ms"
+duration = "10s"
+cluster = { nodes = 12 }
+terminal = { zones = 2, carriers = 60, cranes = 4, planners = 24 }
+network = { delay = "250us", jitter = "250us", loss = 0.02 }
+traffic = [
+  { name = "near", kind = "message", from = "carrier", to = "carrier", rate = 4000, priority = "control", deadline = "50ms" },
+  { name = "wide", kind = "group", from = "planner", to = "carrier", rate = 10, priority = "normal", members = 20, release = "50ms", deadline = "400ms" },
+]"#;
+    let report = simulated::run(&Scenario::parse("test", text).unwrap(), None).unwrap();
+    assert_eq!(report.conclusion(), Conclusion::PromisesKept, "{report}");
+    assert!(report.verdict.traffic["wide"].on_time > 50, "{report}");
+}
+
+#[test]
 fn each_fault_of_one_node_forces_a_takeover_and_costs_no_stop() {
     for fault in [
         r#""kill""#,

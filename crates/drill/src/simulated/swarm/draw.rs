@@ -166,9 +166,10 @@ pub(super) fn scenario(seed: u64, rng: &mut Rng, rest: Duration, restarts: bool)
         }
     }
     if carriers >= WIDE_MEMBERS {
+        let from = if seed.is_multiple_of(4) { "planner" } else { "client" };
         let _ = write!(
             text,
-            "\n[[traffic]]\nname = \"wide-group\"\nrate = 10\nstop = \"{}ms\"\nkind = \"group\"\nfrom = \"client\"\n\
+            "\n[[traffic]]\nname = \"wide-group\"\nrate = 10\nstop = \"{}ms\"\nkind = \"group\"\nfrom = \"{from}\"\n\
              to = \"carrier\"\npriority = \"normal\"\ndeadline = \"250ms\"\nmembers = {WIDE_MEMBERS}\n",
             STORM.as_millis()
         );
