@@ -13,7 +13,7 @@ use super::{
     members::group_of_item,
     workers::{Class, Occupancy, class_of},
 };
-use crate::{Job, Part, state::Actor, stream::Party};
+use crate::{Job, Part, state::Actor};
 
 /// Each batch that goes ahead loads and saves the state once more.
 const STATE_BYTES_MAX: usize = 16 << 10;
@@ -22,13 +22,11 @@ const ROUND_TICKS: i64 = 6;
 
 impl Leading<'_> {
     /// Whether this member's turn can be run again at no great cost. Rules, and the next member of an ordered
-    /// group, rest on when it ran. So does an actor that sent it, which is told `Delivered` on the first member's word.
+    /// group, rest on when it ran.
     pub(super) fn is_redoable(&self, member: &Item) -> bool {
         let is_small = |actor: &Actor| actor.saved[Part::Body as usize].len() <= STATE_BYTES_MAX;
         group_of_item(member).is_some_and(|(_, membership)| membership.is_wide() && !membership.ordered)
-            && member.message().is_some_and(|(id, inbound)| {
-                matches!(id.stream.party, Party::Client(_)) && !self.host.rules.watches(inbound.message.kind)
-            })
+            && member.message().is_some_and(|(_, inbound)| !self.host.rules.watches(inbound.message.kind))
             && member.cost <= Job::BRIEF
             && self.state.actors.get(&member.slot).is_some_and(is_small)
     }
