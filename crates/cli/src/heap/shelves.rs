@@ -6,7 +6,7 @@
 use std::{
     alloc::{GlobalAlloc, Layout},
     cell::Cell,
-    ptr,
+    ptr::NonNull,
 };
 
 use mimalloc::MiMalloc;
@@ -15,7 +15,8 @@ const ALIGN: usize = 16;
 const LINE_BYTES: usize = 64;
 const BLOCK_BYTES_MAX: usize = 2048;
 const SHELVES: usize = shelf_for(BLOCK_BYTES_MAX) + 1;
-const SHELF_BLOCKS: usize = 512;
+/// Not a power of two, so that the shelves spread over the cache.
+const SHELF_BLOCKS: usize = 504;
 /// A block is fetched this many allocations before its turn.
 const AHEAD: usize = 2;
 
@@ -26,13 +27,27 @@ struct Shelves {
     blocks: [[Cell<*mut u8>; SHELF_BLOCKS]; SHELVES],
 }
 
-thread_local! {
-    static OWN: Shelves = const {
-        Shelves {
-            counts: [const { Cell::new(0) }; SHELVES],
-            blocks: [const { [const { Cell::new(ptr::null_mut()) }; SHELF_BLOCKS] }; SHELVES],
-        }
-    };
+/// A thread's shelves. They lie in the heap, which unlike thread-local memory is in huge pages.
+struct Own(NonNull<Shelves>);
+
+thread_local!(static OWN: Option<Own> = Own::new());
+
+impl Own {
+    fn new() -> Option<Self> {
+        // SAFETY: the layout is not empty, and zeroes are empty shelves.
+        NonNull::new(unsafe { MiMalloc.alloc_zeroed(Layout::new::<Shelves>()) }.cast()).map(Self)
+    }
+
+    fn shelves(&self) -> &Shelves {
+        // SAFETY: they live as long as this does, and no other thread has them.
+        unsafe { self.0.as_ref() }
+    }
+
+    /// `None` too if the thread has no shelves, as while it ends.
+    #[inline]
+    fn with<R>(work: impl FnOnce(&Shelves) -> Option<R>) -> Option<R> {
+        OWN.try_with(|own| work(own.as_ref()?.shelves())).ok()?
+    }
 }
 
 /// Sizes go up in steps of [`ALIGN`], and then in four steps to each doubling, as mimalloc's do.
@@ -63,25 +78,26 @@ impl Shelves {
         Some(blocks[left].get())
     }
 
-    /// False if the shelf is full.
+    /// `None` if the shelf is full.
     #[inline]
-    fn put(&self, shelf: usize, block: *mut u8) -> bool {
+    fn put(&self, shelf: usize, block: *mut u8) -> Option<()> {
         let count = &self.counts[shelf];
-        let Some(place) = self.blocks[shelf].get(usize::from(count.get())) else { return false };
-        place.set(block);
+        self.blocks[shelf].get(usize::from(count.get()))?.set(block);
         count.set(count.get() + 1);
-        true
+        Some(())
     }
 }
 
-impl Drop for Shelves {
+impl Drop for Own {
     fn drop(&mut self) {
         for shelf in 0..SHELVES {
-            while let Some(block) = self.take(shelf) {
+            while let Some(block) = self.shelves().take(shelf) {
                 // SAFETY: mimalloc gave it out with this layout, and only the shelf had it.
                 unsafe { MiMalloc.dealloc(block, block_of(shelf)) }
             }
         }
+        // SAFETY: likewise.
+        unsafe { MiMalloc.dealloc(self.0.as_ptr().cast(), Layout::new::<Shelves>()) }
     }
 }
 
@@ -95,23 +111,26 @@ fn fetch(_line: *const u8) {
 
 // SAFETY: every block is mimalloc's. A small one has its shelf's layout, which covers all that map to that shelf,
 // and it is on one shelf or with one owner.
+//
+// None is inlined: copies would fill the instruction cache, and they have crashed LLVM 22.
 unsafe impl GlobalAlloc for Shelved {
-    #[inline]
+    #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let shelf = shelf_of(layout);
-        let shelved = shelf.and_then(|shelf| OWN.try_with(|own| own.take(shelf)).ok()?);
+        let shelved = shelf.and_then(|shelf| Own::with(|own| own.take(shelf)));
         shelved.unwrap_or_else(|| unsafe { MiMalloc.alloc(shelf.map_or(layout, block_of)) })
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let shelf = shelf_of(layout);
-        if !shelf.is_some_and(|shelf| OWN.try_with(|own| own.put(shelf, block)) == Ok(true)) {
+        if shelf.and_then(|shelf| Own::with(|own| own.put(shelf, block))).is_none() {
             unsafe { MiMalloc.dealloc(block, shelf.map_or(layout, block_of)) }
         }
     }
 
     /// mimalloc knows which of its pages are still untouched.
+    #[inline(never)]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         if shelf_of(layout).is_none() {
             return unsafe { MiMalloc.alloc_zeroed(layout) };
@@ -123,6 +142,7 @@ unsafe impl GlobalAlloc for Shelved {
         block
     }
 
+    #[inline(never)]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
         let wanted = unsafe { Layout::from_size_align_unchecked(bytes, layout.align()) };
         match (shelf_of(layout), shelf_of(wanted)) {
