@@ -26,6 +26,7 @@ use crate::{
 
 /// How long a shutdown waits for other nodes to take the lead.
 const HAND_OVER_PATIENCE: Span = Span::secs(1);
+const WARM_BYTES: usize = 20 << 20;
 
 /// Counts since the node started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -127,7 +128,7 @@ impl Engine {
             ending: Ending { result: Err(Error::Panicked), outcome: outcome.clone() },
         });
         spawn("tidegate-io", Rank::Urgent, || {
-            warm_heap();
+            warm_heap(WARM_BYTES);
             engine.drive();
         })?;
         Ok(outcome)

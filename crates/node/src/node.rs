@@ -43,6 +43,9 @@ pub struct Status {
     pub jobs: JobCounters,
 }
 
+/// Room for the sockets' buffers and the protocol's tables, which are made before the I/O thread is.
+const SETUP_BYTES: usize = 6 << 20;
+
 /// A running node. Dropping this [stops](Self::stop) it.
 pub struct NodeHandle {
     inbox: Inbox,
@@ -53,6 +56,7 @@ pub struct NodeHandle {
 pub fn run_node(setup: NodeSetup) -> Result<NodeHandle, Error> {
     let NodeSetup { id, cluster_name, cluster, network, listen, keys, rules, program, data_dir, faults } =
         setup;
+    crate::sys::warm_heap(SETUP_BYTES);
     let link = Link::node(id, network, keys).map_err(Error::setup)?;
     let mut address = link.network().nodes[id.0 as usize];
     address.set_ip(listen.unwrap_or(address.ip()));

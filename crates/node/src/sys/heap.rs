@@ -1,6 +1,5 @@
 //! Gets the first part of a thread's heap ready before the load comes.
 
-const WARM_BYTES: usize = 20 << 20;
 const PAGE_BYTES: usize = 4 << 10;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
@@ -8,8 +7,8 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// as one in a huge page. Huge pages on demand would stall the thread for milliseconds each.
 ///
 /// It helps only with an allocator that keeps what is freed.
-pub(crate) fn warm_heap() {
-    let pages: Vec<_> = (0..WARM_BYTES / PAGE_BYTES).map(|_| vec![1_u8; PAGE_BYTES]).collect();
+pub(crate) fn warm_heap(bytes: usize) {
+    let pages: Vec<_> = (0..bytes / PAGE_BYTES).map(|_| vec![1_u8; PAGE_BYTES]).collect();
     let mut starts: Vec<_> = pages.iter().map(|page| page.as_ptr().addr() & !(HUGE_PAGE_BYTES - 1)).collect();
     starts.sort_unstable();
     starts.dedup();

@@ -16,7 +16,8 @@ use crate::{IoCounters, clock::nanoseconds, host_now};
 
 /// Asked for each way. The kernel grants no more than `net.core.rmem_max` and `wmem_max`.
 const BUFFER_BYTES: usize = 4 << 20;
-const BATCH: usize = 32;
+/// About a tick's worth. Each call clears the headers for all, and each has a slot.
+const BATCH: usize = 16;
 /// Holds any datagram, or any run that the kernel has joined. The odd size spreads slots over the cache.
 const SLOT_BYTES: usize = (64 << 10) + 320;
 /// The kernel's limits on one segmented send.
