@@ -31,6 +31,8 @@ struct Follower {
     reassured_at: Instant,
     /// When it will have paid for what it was sent again.
     resends_paid_at: Instant,
+    /// The entry after which it last had a gap, and since when it has waited for that to be filled.
+    gap: (u64, Instant),
 
     unwilling: bool,
 }
@@ -156,7 +158,8 @@ impl Shard {
     }
 
     /// Whether a follower that lacks what follows `matched` is sent it again now.
-    pub(super) fn may_resend(&mut self, now: Instant, node: NodeId, matched: u64) -> bool {
+    pub(super) fn may_resend(&mut self, host: &Host, node: NodeId, matched: u64) -> bool {
+        let (now, stuck_after) = (host.net.now(), host.net.pace.tick + self.round_trip(host));
         let (Some(rank), Some(progress)) = (self.replica.rank(node), self.replica.progress(node)) else {
             return true;
         };
@@ -166,10 +169,17 @@ impl Shard {
         if self.feed.safety_index.is_some() && bytes <= STOP_RESEND_BYTES_MAX {
             return true;
         }
-        let paid_at = &mut self.feed.followers[rank].resends_paid_at;
-        let allowed = *paid_at <= now + RESEND_CREDIT;
+        let Follower { resends_paid_at: paid_at, gap, .. } = &mut self.feed.followers[rank];
+        if gap.0 != matched {
+            *gap = (matched, now);
+        }
+        // One that is only slow gets further. One that does not has lost something, and the commit waits for it.
+        let halts_shard = matched >= self.replica.committed() && now - gap.1 >= stuck_after;
+        let allowed = halts_shard || *paid_at <= now + RESEND_CREDIT;
         if allowed {
-            *paid_at = now.max(*paid_at) + (RESEND_COST * bytes as i64).min(RESEND_CREDIT * 2);
+            gap.1 = now;
+            *paid_at = (now.max(*paid_at) + (RESEND_COST * bytes as i64).min(RESEND_CREDIT * 2))
+                .min(now + RESEND_CREDIT * 3);
         }
         allowed
     }

@@ -257,7 +257,7 @@ impl Shard {
             Message::Bid { last, .. } if !self.agrees_to_takeover(host, from, last, note) => return,
             Message::Ack { matched, ref mut gap, .. } => {
                 self.feed.acknowledged(host.net.now(), self.replica.rank(from), note);
-                *gap = *gap && self.may_resend(host.net.now(), from, matched);
+                *gap = *gap && self.may_resend(host, from, matched);
             }
             _ => {}
         }

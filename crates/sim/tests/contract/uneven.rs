@@ -195,3 +195,19 @@ fn a_turn_that_ran_in_time_counts_though_logging_it_takes_past_the_deadline() {
         assert!(matches!(reports[..], [.., (_, Outcome::Delivered(_))]), "{reports:?}");
     });
 }
+
+#[test]
+fn a_lost_piece_does_not_halt_its_shard() {
+    Lab::new(1, |setup| setup.network.loss = 0.001).run(|lab| {
+        let mut urgent = Vec::new();
+        for round in 0..300 {
+            if round % 10 == 0 {
+                let letter = sized(lab, planner(0, 0), 3_000_000);
+                lab.send(&letter, terms(Priority::Bulk, 9_000));
+            }
+            urgent.push(lab.send_note(planner(0, 1), control(100)));
+            lab.run_for(ms(10));
+        }
+        urgent.iter().for_each(|sent| lab.expect_delivered(sent));
+    });
+}
