@@ -74,6 +74,7 @@ We expected the snapshot's copy to be the last of it. Timing every step found th
 | the allocator giving pages back | about 10 ms | another thread does it |
 | alarms of a burst's messages, long gone, all due together | 7 ms | rung in slices |
 | a new leader taking on one client's whole backlog | grows with the backlog | sliced, unless the stop's own sender has a share in it |
+| a follower applying 200 ms of the flooded shard's outcomes | 3 ms | batches of about 512 messages, judged by the last batch; not timed again |
 
 An incremental copy, patched from the undo journal, would cost the ordinary path nothing, but followers keep no journal of
 committed entries. Chunks cost a short queue one branch.
@@ -87,6 +88,5 @@ times had 152 and 346 at a later commit, against 1,634 and 1,496 for the two est
 ## Still there
 
 - The p99.9 of stops is 3 to 5 ms above that of `two-zones`. The slowest stops seem to be those that meet a takeover.
-- A follower of the flooded shard applies 200 ms of outcomes in one step of 3 ms.
 - About one message with 50 ms in 10,000 is refused as too late, flood or no flood. That is the rate at which packets are lost.
 - Memory rises for about 12 s after the backlog is full, to 220 to 340 MB, and then stays. The cause was not traced.

@@ -40,6 +40,17 @@ Wrong guesses:
 - A turn still running at its deadline was always called `HandlerFailed`. On a stalled node that blamed handlers
   that cannot fail. It is now `Expired`, unless the turn ran alone and the node itself was on time.
 
+## Receipts that a dead leader owed
+
+A sender repeats a message until it is accepted, and after that asks only when the deadline has passed. So if a leader died
+between a commit and its receipt, a client heard `Delivered` only at the deadline, which can be hours away. No promise was
+broken, which is why no drill showed it.
+
+A client that learns of a new leader now asks it about all that is accepted and has no outcome (4289186). That is one frame for
+each such stream, once for each change of leader. Asking at intervals would cost packets all the time, and a new leader cannot
+know which receipts had left. Shards do not ask, so an actor's report of success can still wait for the deadline. So does a
+receipt that is simply lost, and any beyond a stream's first 4,096.
+
 ## Streams, not channels
 
 Order is promised for each sender and target: 18 million pairs at the peak. State for each would dwarf the

@@ -49,14 +49,35 @@ lengthen the time for which an idle shard's dead leader goes unnoticed, and any 
 ## A stop to the whole terminal
 
 `terminal-stop` sends one stop to 6,300 actors. It is on time in the simulator, which charges nothing for the sender's
-work. On real processes none is.
+work. On real processes none was.
 
 The sender took about 10 ms to make the letters, 12 ms to code them, and over 30 ms to send 1,000 datagrams, since
 waking an idle virtual core costs it about 40 µs. Then it repeated them all, because its first answers were overdue.
 Now a further recipient in a shard costs one byte, not sixty, and a wide stop allows for its own queue. For 1,260 actors
 on 200 nodes, 30 of 48 stops are on time, with a median of 17.6 ms. For 6,300 on 1,000, still none of 17.
 
-A relay in each zone would take most of the sending off the client. To find the most that it could gain here, all 100
-clients stopped their own zones at the same instant, which is a perfect fan-out. Only 106 of 800 zone stops were on
-time, in one run on a shared machine: 32 cores cannot wake 1,000 nodes often enough in 20 ms. So no relay was built. On
-separate machines the sender would be the limit, and that has not been measured.
+### The sender or the machine?
+
+To find the most that any fan-out could gain, every client stops its own zone at the same instant. These are single runs on
+otherwise idle nodes, with 63 actors in each zone of ten.
+
+| nodes | code | every zone at once: on time, median ms | one sender: on time, median ms |
+|---|---|---|---|
+| 200 | 397f9dc | 280 of 280, 4.3 | 23 of 41, 19.7 |
+| 200 | 87ff42e | 280 of 280, 4.2 | **41 of 41, 11.4** |
+| 200 | a68a6d5, up to six sending threads | 160 of 160, 4.4 | 26 of 28, 14.8 |
+| 400 | 359065e | not run | 0 of 28 |
+| 400 | a68a6d5 | 253 of 360, 15.4 | 0 of 24 |
+| 1,000 | earlier, on a shared machine | 106 of 800 | 0 of 17 |
+
+On 200 nodes the sender was the limit, but not for the reason that we thought. A profile showed 2 ms of coding and 5 ms of
+sending, and then up to 50 ms of *repeats*. Its timers ran out while the receipts lay unread in its socket, and each repeat brought three
+more. It now repeats a wide stop only once receipts have stopped coming for a millisecond. A stop to under 32 shards is as it was.
+
+Sending from several threads was slower, and the run had 78 takeovers against 11, probably because a shard's three replicas no
+longer heard together. It was taken out again.
+
+From 400 nodes on the machine is a limit too: 32 cores cannot wake that many processes often enough in 20 ms, even for a perfect
+fan-out. **So no relay was built**, since nothing here could show that it works. On separate machines one sender would still need
+about 30 ms of its own processor for 1,000 shards, judging by that profile. Until that is measured and cured, stop a larger terminal
+from several clients, each for its own zones.
