@@ -59,7 +59,7 @@ on 200 nodes, 30 of 48 stops are on time, with a median of 17.6 ms. For 6,300 on
 ### The sender or the machine?
 
 To find the most that any fan-out could gain, every client stops its own zone at the same instant. These are single runs on
-otherwise idle nodes, with 63 actors in each zone of ten.
+otherwise idle nodes, with 63 actors in each zone of ten (`terminal-stop-200`, and shorter or doubled forms of it).
 
 | nodes | code | every zone at once: on time, median ms | one sender: on time, median ms |
 |---|---|---|---|
