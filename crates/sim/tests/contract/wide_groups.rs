@@ -162,7 +162,7 @@ fn an_actor_hears_of_its_wide_group_s_success_after_the_last_turn() {
             // A timer goes ahead in any era.
             let (arm, ring) = (lab.note(held()), lab.note(held()));
             lab.script(&arm, move |turn, _| {
-                turn.set_timer(0, ms(130), ms(1), ring.kind, ring.payload.clone())
+                turn.set_timer(0, ms(300), ms(1), ring.kind, ring.payload.clone())
             });
             lab.send(&arm, control(30));
             letters.insert(0, lab.note(planner(3, 0)));
@@ -171,7 +171,7 @@ fn an_actor_hears_of_its_wide_group_s_success_after_the_last_turn() {
             lab.send(&trigger, control(30));
             assert!(lab.run_until(ms(150), |_| has_run.load(Relaxed) > 0));
             let cut = lab.impair(Ends::only([node(silenced)]), Ends::only([node(0)]), true, Conditions::CUT);
-            lab.run_for(ms(150));
+            lab.run_for(ms(280));
             lab.heal(cut);
             lab.run_for(ms(400));
             let (told, _, outcome) = lab.reports_to(planner(4, 0)).pop().unwrap();
