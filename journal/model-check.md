@@ -52,7 +52,7 @@ It also showed a duty of the timers. A replica that probes after an election of 
 
 ## Teeth
 
-- The tests drop each of replication's three assumptions (one bad disk at a time, and the two duties of the link layer) and each of nine group rules, and require a counterexample.
+- The tests drop each of replication's three assumptions (one bad disk at a time, and the two duties of the link layer) and each of eleven group rules, and require a counterexample.
 - `crates/model/mutants.toml` disables 24 rules in the real replication code. The quick suite catches 23. "An election of all three needs all three" takes the deep one.
 - Two more edits gave no counterexample in 180,000 walks each, and are not in that file: letting a replica acknowledge while it catches up, and letting an election of all three go on after a voter restarts. Both rules seem to be caution that safety does not need. They stay.
 

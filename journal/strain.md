@@ -78,8 +78,8 @@ succeeding, so each episode fed itself. Runs of 5 to 8 s, one each:
 
 A group of 300 spans about 165 shards. On a calm machine it holds a quarter of all carriers for 25 to 45 ms. On a busy
 one, two of them overlap, give way to each other and run again. Chasing the verdict less often did not help (93.7%).
-So groups of 64 or more below control priority are now the first thing refused, as soon as nodes queue for cores. That
-is a real loss: on this machine none of the peak's five such groups a second is delivered. The refusal had to be
+So 0.2.0 made groups of 64 or more below control priority the first thing refused, as soon as nodes queue for cores. That
+was a real loss, which groups.md has since made good: none of the peak's five such groups a second was delivered. The refusal had to be
 sticky. A nearly full machine looks calm between bursts, and the groups that got through then (1% to 22% were
 delivered) cost 1% of lifts in each of four runs. With 10 s of memory, three runs had 99.91% to 99.98% of lifts.
 
@@ -102,8 +102,8 @@ timers. That gave 99% of stops.
 which was [wrong](checker.md#late-reports).
 
 Six mechanisms slow things down under load, and they now divide like this. *Lag* (an average) stretches every timeout;
-*unease* (a peak) stretches only those of ordinary traffic; *crowding* makes traffic wait for ticks and refuses wide
-groups; the *level* and *saturation* shed by priority; and the allowances bound retries and resent bytes.
+*unease* (a peak) stretches only those of ordinary traffic; *crowding* makes traffic wait for ticks;
+the *level* and *saturation* shed by priority; and the allowances bound retries and resent bytes.
 
 ## Left as it is
 

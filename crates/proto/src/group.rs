@@ -7,6 +7,7 @@
 //!
 //! A member that has run must wait for the verdict, however long the decider is cut off. So none runs
 //! until the decider has just heard that all are ready, which leaves a round trip or two for that to happen.
+//! A wide group takes longer, so other turns go ahead of its members' (`leader/redo.rs`).
 
 use std::{
     cmp::Reverse,
