@@ -59,3 +59,17 @@ def test_one_client_serves_loop_after_loop_and_leaks_no_socket(site: Site) -> No
         assert asyncio.run(client.ask("crane/0", "where", None, PATIENT)).kind == "status"
     assert open_files() <= before
     asyncio.run(client.close())
+
+
+def test_closing_ends_a_question_and_an_endpoint_that_awaits_silence(site: Site) -> None:
+    async def main() -> None:
+        async with await aio.connect(site.cluster, site.key()) as client:
+            drive = await client.attach("drive/0", silence_after_ms=9e6)
+            held = tidegate.Terms("bulk", within_ms=9e6, release_ms=1e6)
+            question = asyncio.create_task(client.ask("crane/0", "where", None, held))
+            command = asyncio.create_task(drive.next())
+            await asyncio.sleep(0)
+        ends = await asyncio.gather(question, command, return_exceptions=True)
+        assert [type(end) for end in ends] == [tidegate.Closed] * 2
+
+    asyncio.run(main())

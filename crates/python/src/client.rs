@@ -218,7 +218,9 @@ impl Sender {
                 Err(AskError::NotDelivered(report)) => {
                     Err(errors::NotDelivered::new_err(Report::new(shared, *report)))
                 }
-                Err(why @ AskError::Unanswered) => Err(errors::Unanswered::new_err(why.to_string())),
+                Err(why @ AskError::Unanswered) => {
+                    shared.check_open().and(Err(errors::Unanswered::new_err(why.to_string())))
+                }
                 Err(AskError::Codec(why)) => Err(value_error(why)),
             }
         }))
@@ -290,7 +292,7 @@ impl Endpoint {
         Ok(self.shared.wait(|shared| async move {
             match attachment.lock().await.next().await.map_err(|why| shared.detached(why))? {
                 Signal::Command(command) => Command::new(shared, command).map(Heard::Command),
-                Signal::Silence => Ok(Heard::Silence(false)),
+                Signal::Silence => shared.check_open().map(|()| Heard::Silence(false)),
             }
         }))
     }
