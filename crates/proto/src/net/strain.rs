@@ -8,16 +8,18 @@ use crate::{Priority, Reason, Span};
 /// A wake-up later than this had to queue for a core.
 const QUEUED: Span = Span::micros(500);
 /// When more than a few are later than this, messages with 50 ms may begin to miss. But a busy host makes
-/// them as late with cores to spare, so until an urgent message has come too late, only the second limit counts.
+/// them as late with cores to spare, so until urgent messages keep coming too late, only the second limit counts.
 const LATE: Span = Span::micros(900);
 const VERY_LATE: Span = Span::micros(2500);
-const HARM_TICKS: u32 = 100;
+/// Each tick with such a message adds this, and each tick takes one away. One stall harms only a few.
+const HARM: u32 = 100;
+const HARM_MAX: u32 = 400;
+/// Shedding ends the harm, but not its cause.
+const WARY_TICKS: u32 = 2000;
 /// A level holds steady when one wake-up in seven is late.
 const RISE: i32 = 24;
 const FALL: i32 = 4;
-/// After this many good wake-ups in a row the shortage is over, and the level falls much faster.
-const CALM_AFTER: u32 = 24;
-const CALM_FALL: i32 = 40;
+
 /// In quarters of a tick.
 const BEHIND_MAX: i64 = 10;
 /// A thread that sleeps for less than this share of the time cannot absorb a burst, and falls behind.
@@ -60,10 +62,12 @@ pub(crate) struct Strain {
     crowding: i32,
     /// How often it queues for long.
     level: i32,
-    /// Wake-ups since the last late one.
-    calm: u32,
-    /// For how much longer it remembers that an urgent message came too late.
-    harm_ticks: u32,
+    /// Wake-ups since the last late one. The longer the calm, the faster the level falls.
+    calm: i32,
+    /// Whether an urgent message has come too late in this tick, and in how many before it.
+    is_harmed: bool,
+    harm: u32,
+    wary_ticks: u32,
     /// The same scale, for a thread that has a core to itself and fills it. Waiting for ticks would not help.
     saturation: i32,
     /// How late its recent ticks have been, for whatever reason.
@@ -83,17 +87,14 @@ impl Strain {
             _ => -FALL,
         };
         self.crowding = (self.crowding + step(QUEUED)).clamp(0, CROWDING_MAX);
-        let rise = step(if self.harm_ticks > 0 { LATE } else { VERY_LATE });
+        let rise = step(if self.wary_ticks > 0 { LATE } else { VERY_LATE });
         self.calm = if rise > 0 { 0 } else { self.calm.saturating_add(1) };
-        self.shift(if self.calm > CALM_AFTER { -CALM_FALL } else { rise });
+        self.shift(if rise > 0 { rise } else { rise.min(-self.calm / 2) });
     }
 
     pub(crate) fn observe_refusal(&mut self, priority: Priority, reason: &Reason) {
-        if priority <= Priority::Control
-            && matches!(reason, Reason::DeadlineTooShort { .. } | Reason::Expired)
-        {
-            self.harm_ticks = HARM_TICKS;
-        }
+        self.is_harmed |= priority <= Priority::Control
+            && matches!(reason, Reason::DeadlineTooShort { .. } | Reason::Expired);
     }
 
     pub(crate) fn observe_turns(&mut self, count: usize) {
@@ -107,7 +108,9 @@ impl Strain {
 
     pub(super) fn observe_tick(&mut self, late: Span, tick: Span) {
         self.ticks = self.ticks.wrapping_add(1);
-        self.harm_ticks = self.harm_ticks.saturating_sub(1);
+        self.harm = (self.harm.saturating_sub(1) + HARM * u32::from(std::mem::take(&mut self.is_harmed)))
+            .min(HARM_MAX);
+        self.wary_ticks = if self.harm == HARM_MAX { WARY_TICKS } else { self.wary_ticks.saturating_sub(1) };
         self.turns -= self.turns.div_ceil(TRAFFIC_TICKS);
         self.lateness += (late.min(self.lateness * 4 + tick * 2).min(LATENESS_MAX) - self.lateness) / 8;
         self.worst = (self.worst - self.worst / 64).max(late.min(self.worst * 2 + tick / 2).min(tick * 3));
@@ -236,7 +239,7 @@ mod tests {
             run(&mut strain, 50, |_| Span::millis(1));
         }
         assert_eq!(strain.affordable(), Priority::Control);
-        run(&mut strain, 100, |_| Span::ZERO);
+        run(&mut strain, 120, |_| Span::ZERO);
         assert_eq!((strain.affordable(), strain.lag(TICK)), (Priority::Bulk, Span::ZERO));
     }
 }
