@@ -191,7 +191,6 @@ impl Node {
         let is_behind = begins && self.stage.ends() != Instant::NEVER;
         if begins {
             self.stage = Stage::Turns { began: now };
-            self.host.net.stagger(self.shards.iter().flat_map(Shard::mates));
             if let Some(node) = self.untold.next().map(NodeId).filter(|&node| node != self.host.id) {
                 self.host.net.keep_warm(node);
             }

@@ -30,8 +30,6 @@ pub(super) struct Link {
     /// The doubt about the age of the last envelope: about the best recent round trip.
     pub width: Option<Span>,
     pub heard: Instant,
-    /// About when it last sent lazy frames, which leave at its ticks.
-    pub ticked: Instant,
     /// When it was first sent something that should be answered, since it was last heard.
     pub asked: Option<Instant>,
     pub connected: Instant,
@@ -51,7 +49,6 @@ impl Link {
             clock: ClockBound::default(),
             width: None,
             heard: Instant::LONG_AGO,
-            ticked: Instant::LONG_AGO,
             asked: None,
             connected: Instant::LONG_AGO,
             pinged: Instant::LONG_AGO,
@@ -140,16 +137,16 @@ impl Link {
     /// An envelope with no frames, which is all that can go before the peer has been heard.
     pub(super) fn greeting(&mut self, now: Instant, drift_ppm: u32) -> Vec<u8> {
         self.wants_reply = true;
-        self.header(now, drift_ppm, Lane::Prompt, 0)
+        self.header(now, drift_ppm, false, 0)
     }
 
-    fn header(&mut self, now: Instant, drift_ppm: u32, lane: Lane, room: usize) -> Vec<u8> {
+    fn header(&mut self, now: Instant, drift_ppm: u32, is_safety: bool, room: usize) -> Vec<u8> {
         let header = Header {
             sent: now,
             yours_at_least: self.clock.theirs_at_least(now, drift_ppm),
             wants_reply: std::mem::take(&mut self.wants_reply),
             contradicted: std::mem::take(&mut self.contradicted),
-            lane,
+            is_safety,
             era: self.era,
         };
         let mut envelope = Vec::with_capacity(HEADER_BYTES_MAX + room);
@@ -161,7 +158,7 @@ impl Link {
         let own = self.queues[lane].bytes.len();
         let all: usize = self.queues[lane..].iter().map(|queue| queue.bytes.len()).sum();
         let (end, room) = if all <= RIDE_BYTES_MAX { (LANES.len(), all) } else { (lane + 1, own) };
-        let mut envelope = self.header(now, drift_ppm, LANES[lane], room);
+        let mut envelope = self.header(now, drift_ppm, lane == Lane::Safety as usize, room);
         for queue in &mut self.queues[lane..end] {
             envelope.extend_from_slice(&queue.bytes);
             queue.bytes.clear();

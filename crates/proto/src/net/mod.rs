@@ -8,7 +8,6 @@ pub(crate) mod frame;
 mod haste;
 mod hiccups;
 mod link;
-mod rhythm;
 mod seats;
 mod strain;
 
@@ -21,7 +20,6 @@ use self::{
     frame::{Frame, Header, Leadership},
     hiccups::Hiccups,
     link::Link,
-    rhythm::Rhythm,
     strain::Strain,
 };
 pub(crate) use self::{
@@ -64,7 +62,7 @@ pub(crate) struct Net {
     pub era: u32,
     /// When lazy frames last left.
     pub flushed_at: Instant,
-    rhythm: Rhythm,
+    next_tick: Instant,
     pub strain: Strain,
     hiccups: Hiccups,
     retries_left: u32,
@@ -93,7 +91,7 @@ impl Net {
             retransmissions: 0,
             era: 0,
             flushed_at: now,
-            rhythm: Rhythm::new(now, cluster.settings.tick),
+            next_tick: now,
             strain: Strain::default(),
             hiccups: Hiccups::default(),
             retries_left: RETRIES_SAVED_MAX,
@@ -125,30 +123,28 @@ impl Net {
     /// Starts a step, which is a tick if one is due.
     pub(crate) fn begin_step(&mut self, now: Instant) {
         self.set_now(now);
-        if let Some(late) = self.rhythm.begin(now) {
+        if self.next_tick <= now {
             self.pace.on_tick = true;
-            self.strain.observe_tick(late, self.pace.tick);
+
+            self.strain.observe_tick(now - self.next_tick, self.pace.tick);
             self.pace.strained = self.strain.is_high(self.pace.tick);
             let share = if self.pace.strained { 4 } else { 1 };
             self.retries_left = (self.retries_left + RETRIES_PER_TICK / share).min(RETRIES_SAVED_MAX / share);
+            // Keeping the phase keeps nodes that were paused together from ticking together.
+            self.next_tick += self.pace.tick * ((now - self.next_tick).0 / self.pace.tick.0 + 1);
         }
     }
 
-    /// Call it once a tick, with the nodes that share a shard with this one.
-    pub(crate) fn stagger(&mut self, mates: impl Iterator<Item = NodeId>) {
-        let links = mates.filter_map(|node| self.links.get(&Peer::Node(node)));
-        self.rhythm.stagger(self.flushed_at, links.map(|link| link.ticked));
-    }
-
-    /// Answers that came just too late for this tick need not wait a whole one more.
+    /// Answers that came just too late for this tick need not wait a whole one more. That also shifts the
+    /// phase, until it no longer coincides with the followers'.
     pub(crate) fn shorten_tick(&mut self) {
         if !self.pace.strained {
-            self.rhythm.shorten(self.pace.now);
+            self.next_tick = self.next_tick.min(self.now() + self.pace.tick * 2 / 5);
         }
     }
 
     pub(crate) fn next_wake(&self) -> Instant {
-        self.rhythm.next.min(self.flush_at)
+        self.next_tick.min(self.flush_at)
     }
 
     /// True if this is a run of the peer that was not in session before.
@@ -193,10 +189,8 @@ impl Net {
         if let Ok(Some(age)) = observed {
             // A peer with false timestamps can invert the bounds, and every timeout is made from this.
             link.width = Some(age.width().max(Span::ZERO));
-            match header.lane {
-                Lane::Safety => self.hiccups.observe(now, age.least),
-                Lane::Prompt => {}
-                Lane::Lazy => link.ticked = now - (age.least + age.width() / 2),
+            if header.is_safety {
+                self.hiccups.observe(now, age.least);
             }
         }
         if link.holds_stop() {

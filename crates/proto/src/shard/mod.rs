@@ -211,10 +211,6 @@ impl Shard {
         }
     }
 
-    pub(crate) fn mates(&self) -> impl Iterator<Item = NodeId> + use<> {
-        self.replica.others()
-    }
-
     pub(crate) fn role(&self) -> Role {
         self.replica.role()
     }
