@@ -16,6 +16,8 @@ const HARM: u32 = 100;
 const HARM_MAX: u32 = 400;
 /// Shedding ends the harm, but not its cause.
 const WARY_TICKS: u32 = 2000;
+/// Nobody knows yet whether a load that has just begun will fit.
+const NEW_LOAD_TICKS: u32 = 100;
 /// A level holds steady when one wake-up in seven is late.
 const RISE: i32 = 24;
 const FALL: i32 = 4;
@@ -110,7 +112,11 @@ impl Strain {
         self.ticks = self.ticks.wrapping_add(1);
         self.harm = (self.harm.saturating_sub(1) + HARM * u32::from(std::mem::take(&mut self.is_harmed)))
             .min(HARM_MAX);
-        self.wary_ticks = if self.harm == HARM_MAX { WARY_TICKS } else { self.wary_ticks.saturating_sub(1) };
+        self.wary_ticks = match self.wary_ticks {
+            _ if self.harm == HARM_MAX => WARY_TICKS,
+            left if !self.has_own_load() => left.saturating_sub(1).max(NEW_LOAD_TICKS),
+            left => left.saturating_sub(1),
+        };
         self.turns -= self.turns.div_ceil(TRAFFIC_TICKS);
         self.lateness += (late.min(self.lateness * 4 + tick * 2).min(LATENESS_MAX) - self.lateness) / 8;
         self.worst = (self.worst - self.worst / 64).max(late.min(self.worst * 2 + tick / 2).min(tick * 3));
@@ -229,8 +235,10 @@ mod tests {
     #[test]
     fn queueing_for_a_core_sheds_low_priorities_while_it_does_harm() {
         let mut strain = Strain::default();
-        run(&mut strain, 400, |_| Span::millis(1));
-        assert_eq!(strain.affordable(), Priority::Bulk, "it has done no harm yet");
+        run(&mut strain, 100, |_| Span::millis(1));
+        assert_ne!(strain.affordable(), Priority::Bulk, "the load is new");
+        run(&mut strain, 300, |_| Span::millis(1));
+        assert_eq!(strain.affordable(), Priority::Bulk, "it has done no harm");
         strain.observe_refusal(Priority::Control, &Reason::Expired);
         run(&mut strain, 400, |_| Span::millis(1));
         assert_eq!(strain.affordable(), Priority::Bulk, "one failure is soon forgotten");
