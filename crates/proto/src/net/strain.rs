@@ -12,8 +12,8 @@ const QUEUED: Span = Span::micros(500);
 const LATE: Span = Span::micros(900);
 const VERY_LATE: Span = Span::micros(2500);
 /// Each tick with such a message adds this, and each tick takes one away. One stall harms only a few.
-const HARM: u32 = 100;
-const HARM_MAX: u32 = 400;
+const HARM: u32 = 40;
+const HARM_MAX: u32 = 320;
 /// Shedding ends the harm, but not its cause.
 const WARY_TICKS: u32 = 2000;
 /// Nobody knows yet whether a load that has just begun will fit.
@@ -242,9 +242,9 @@ mod tests {
         strain.observe_refusal(Priority::Control, &Reason::Expired);
         run(&mut strain, 400, |_| Span::millis(1));
         assert_eq!(strain.affordable(), Priority::Bulk, "one failure is soon forgotten");
-        for _ in 0..8 {
+        for _ in 0..40 {
             strain.observe_refusal(Priority::Control, &Reason::Expired);
-            run(&mut strain, 50, |_| Span::millis(1));
+            run(&mut strain, 10, |_| Span::millis(1));
         }
         assert_eq!(strain.affordable(), Priority::Control);
         run(&mut strain, 120, |_| Span::ZERO);
