@@ -53,14 +53,3 @@ pub use sets::{CANDIDATES_MAX, ChangingSet, FOR_MEMBER, JOINED};
 pub use spawning::{FIRST_SPAWNED_SLOT, SHARD_ACTORS_MAX, SpawnError};
 pub use status::*;
 pub use time::*;
-
-#[doc(hidden)]
-pub fn x(i: usize) -> i64 {
-    static X: std::sync::OnceLock<Vec<i64>> = std::sync::OnceLock::new();
-    X.get_or_init(|| {
-        std::env::var("X").unwrap_or_default().split(',').filter_map(|v| v.parse().ok()).collect()
-    })
-    .get(i)
-    .copied()
-    .unwrap_or(0)
-}

@@ -30,7 +30,6 @@ pub(super) struct Link {
     /// The doubt about the age of the last envelope: about the best recent round trip.
     pub width: Option<Span>,
     pub heard: Instant,
-    pub queued: Span,
     /// When it was first sent something that should be answered, since it was last heard.
     pub asked: Option<Instant>,
     pub connected: Instant,
@@ -50,7 +49,6 @@ impl Link {
             clock: ClockBound::default(),
             width: None,
             heard: Instant::LONG_AGO,
-            queued: Span::ZERO,
             asked: None,
             connected: Instant::LONG_AGO,
             pinged: Instant::LONG_AGO,

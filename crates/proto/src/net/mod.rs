@@ -189,7 +189,6 @@ impl Net {
         if let Ok(Some(age)) = observed {
             // A peer with false timestamps can invert the bounds, and every timeout is made from this.
             link.width = Some(age.width().max(Span::ZERO));
-            link.queued = age.least;
             if header.is_safety {
                 self.hiccups.observe(now, age.least);
             }
@@ -411,9 +410,6 @@ impl Net {
         !self.to_self.is_empty()
     }
 
-    pub(crate) fn queued(&self, peer: Peer) -> Span {
-        self.links.get(&peer).map_or(Span::ZERO, |link| link.queued)
-    }
     pub(crate) fn width(&self, peer: Peer) -> Option<Span> {
         self.links.get(&peer)?.width
     }

@@ -274,29 +274,9 @@ impl Shard {
         match cause {
             // A node that wakes from a pause finds hundreds of bids in its socket. One vote answers them all.
             _ if self.has_unused_vote(host, candidate, host.net.cluster.settings.takeover_delay / 4) => false,
-            _ if crate::x(0) > 0
-                && (matches!(cause, Note::Waiting { .. })
-                    || host.net.now() < self.leader_is_gone_at(host) + host.net.pace.tick * 3)
-                && host.net.queued(Peer::Node(candidate))
-                    > self.round_trip(host) * crate::x(0) / 4 + Span::micros(500) =>
-            {
-                false
-            }
             _ if self.is_about_to_win(host) && last <= self.replica.log().last() => false,
             Note::Waiting { stream, seq } => match self.headway(stream, seq..seq.saturating_add(1)) {
-                Headway::Unseen => {
-                    crate::x(1) == 0
-                        || !self
-                            .vigil
-                            .watches
-                            .iter()
-                            .find(|w| {
-                                w.submit.stream.at_receiver() == stream && w.submit.range().contains(&seq)
-                            })
-                            .map_or(crate::x(5) == 1, |w| {
-                                host.net.now() - w.since < self.takeover_delay(host) * crate::x(1) / 4
-                            })
-                }
+                Headway::Unseen => true,
                 Headway::Syncing => false,
                 // The leader has done its part, and its voucher and this one's should be on their way.
                 Headway::Uncommitted => {
@@ -340,8 +320,7 @@ impl Shard {
         (vigil.heard
             + vigil.backed_off(heartbeat + self.round_trip(host))
             + host.net.unease()
-            + host.net.hiccups()
-            + Span::millis(crate::x(3)))
+            + host.net.hiccups())
         .min(vigil.progressed + vigil.backed_off(STALLED_AFTER))
     }
 
@@ -408,15 +387,11 @@ impl Shard {
             self.pass_on(host, &watch.submit);
         }
         // A new leader's first entry needs the time for a vote to get there, and for the entry to get here.
-        let bid_at =
-            bid_at.max(self.vigil.term_began + delay * (1 + crate::x(2)) + self.round_trip(host) * 2);
+        let bid_at = bid_at.max(self.vigil.term_began + delay + self.round_trip(host) * 2);
         let again_after = delay / 2;
         let mut bid_at = (bid_at + in_line).max(self.vigil.bid_at + again_after);
         if bid_at <= now {
-            if (crate::x(4) == 0
-                || now + self.round_trip(host) * crate::x(4) / 2 < watch.expires - host.net.pace.tick)
-                && (headway != Headway::Unseen || self.could_be_logged(host, &watch.submit))
-            {
+            if headway != Headway::Unseen || self.could_be_logged(host, &watch.submit) {
                 self.bid(host, Note::Waiting { stream, seq: range.end - 1 });
             }
             bid_at = now + again_after;

@@ -237,57 +237,8 @@ impl World {
             self.queue.push(self.now + transit, Event::Arrive(target, packet.clone()));
         }
         if let Some(transit) = transit {
-            let arrival = self.after_stalls(index, target, transit);
-            self.queue.push(arrival, Event::Arrive(target, packet));
+            self.queue.push(self.now + transit, Event::Arrive(target, packet));
         }
-    }
-
-    fn after_stalls(&self, from: usize, to: usize, transit: Span) -> Span {
-        static ON: std::sync::LazyLock<i64> =
-            std::sync::LazyLock::new(|| std::env::var("STALL").map_or(0, |v| v.parse().unwrap()));
-        if *ON == 0 {
-            return self.now + transit;
-        }
-        let nodes = self.setup.cluster.nodes.len();
-        let host = |index: usize| if index < nodes { index } else { (index - nodes) * 10 };
-        if host(from) == host(to) {
-            return self.now + Span::micros(60);
-        }
-        let pass = |host: usize, at: Span| {
-            let period = at.0 / 1_000_000_000;
-            if *ON < 100 {
-                let seeded = |it: usize| {
-                    crate::Rng::with_seed(
-                        FxBuildHasher.hash_one((self.setup.seed, it, period)).rotate_left(29),
-                    )
-                };
-                let exp =
-                    |rng: &mut crate::Rng, mean: f64| Span((-(1.0 - rng.f64()).ln() * mean * 1e6) as i64);
-                let (mut zone, mut rng) = (seeded(1000 + host / 10), seeded(host));
-                let mut t = Span(period * 1_000_000_000) + exp(&mut zone, 100.0);
-                let (end, severity) =
-                    (t + exp(&mut zone, 80.0), exp(&mut zone, *ON as f64 / 10.0).0 as f64 / 1e6);
-                while t < end {
-                    t += exp(&mut rng, 5.0);
-                    if t > at {
-                        break;
-                    }
-                    let from = t;
-                    t += exp(&mut rng, severity);
-                    if at < t {
-                        return t + (at - from) / 20;
-                    }
-                }
-                return at;
-            }
-            let mut rng = crate::Rng::with_seed(
-                FxBuildHasher.hash_one((self.setup.seed, host, period)).rotate_left(29),
-            );
-            let start = Span(period * 1_000_000_000 + (rng.f64() * *ON as f64 * 1e6) as i64);
-            let end = start + Span((-(1.0 - rng.f64()).ln() * 8e6) as i64);
-            if (start..end).contains(&at) { end + (at - start) / 20 } else { at }
-        };
-        pass(host(to), pass(host(from), self.now) + transit)
     }
 
     fn fold_into_digest(&mut self, value: impl Hash) {
