@@ -37,7 +37,12 @@ pub(super) enum Fault {
     AddNode,
     Move,
     Drain,
+    /// Tempts a shard's three former nodes to start it again. Only by itself, with six or seven nodes.
+    Exile,
 }
+
+/// The first nodes of a zone, which share shards.
+const EXILES: [usize; 3] = [0, 1, 2];
 
 pub(super) struct Cluster {
     /// The nodes, the loads, and last the visitor.
@@ -71,6 +76,7 @@ impl Cluster {
             Fault::Kill | Fault::Pause | Fault::Stutter | Fault::Terminate | Fault::Drain => vec![node],
             Fault::KillTwo => vec![node, (node + 1) % self.nodes],
             Fault::AddNode | Fault::Move => Vec::new(),
+            Fault::Exile => vec![self.rng.usize(self.nodes..all - 1)],
         };
         let cut = Weather { loss: 1.0, ..Weather::default() };
         let outward = self.rng.bool();
@@ -87,6 +93,7 @@ impl Cluster {
                 Some(added) => added.kill()?,
                 None => self.operator.add_node(&self.relay, &mut self.processes[..self.nodes])?,
             },
+            Fault::Exile => self.exile(struck[0])?,
             Fault::Move => self.operator.move_shard(&mut self.rng)?,
             Fault::Drain => self.operator.drain(node as u32)?,
             Fault::Pause | Fault::PauseLoad => self.processes[struck[0]].signal(Signal::STOP)?,
@@ -113,6 +120,30 @@ impl Cluster {
         Ok(struck)
     }
 
+    /// One node keeps its old log while its shards move away, and the other two then lose their disks. All
+    /// three come back where only this load can reach them, which starts afresh and so looks for the shards there.
+    fn exile(&mut self, load: usize) -> anyhow::Result<()> {
+        self.heal()?;
+        let keeper = self.rng.usize(..EXILES.len());
+        self.processes[EXILES[keeper]].kill()?;
+        let mut has_left = true;
+        for node in EXILES.into_iter().cycle().skip(keeper).take(EXILES.len()) {
+            has_left &= self.operator.insist(&format!("drain n{node}"))?;
+        }
+        if has_left {
+            let inside = [&EXILES[..], &[load]].concat();
+            inside.iter().try_for_each(|&index| self.processes[index].kill())?;
+            for node in EXILES.into_iter().filter(|&node| node != EXILES[keeper]) {
+                fs::remove_dir_all(self.disk(node))?;
+            }
+            self.border(&inside, &[true, false], Weather { loss: 1.0, ..Weather::default() });
+            inside.iter().try_for_each(|&index| self.processes[index].run())?;
+            sleep(millis(4_000));
+        }
+        self.heal()?;
+        EXILES.into_iter().try_for_each(|node| self.operator.insist(&format!("undrain n{node}")).map(drop))
+    }
+
     fn border(&self, inside: &[usize], directions: &[bool], weather: Weather) {
         for outside in (0..self.processes.len()).filter(|index| !inside.contains(index)) {
             for (&inside, &outward) in inside.iter().flat_map(|i| directions.iter().map(move |d| (i, d))) {
@@ -122,20 +153,20 @@ impl Cluster {
         }
     }
 
-    fn disk(&self) -> PathBuf {
-        self.work.join(format!("data/n{}", self.bad_disk))
+    fn disk(&self, node: usize) -> PathBuf {
+        self.work.join(format!("data/n{node}"))
     }
 
     /// Takes the copy that a later fault rolls back to.
     pub(super) fn back_up(&mut self) -> anyhow::Result<()> {
         self.processes[self.bad_disk].kill()?;
-        replace(&self.work.join("backup"), &self.disk())?;
+        replace(&self.work.join("backup"), &self.disk(self.bad_disk))?;
         self.processes[self.bad_disk].run()
     }
 
     fn damage(&mut self, fault: Fault) -> anyhow::Result<()> {
         self.processes[self.bad_disk].kill()?;
-        let disk = self.disk();
+        let disk = self.disk(self.bad_disk);
         fs::create_dir_all(&disk)?;
         match fault {
             Fault::Wipe => fs::remove_dir_all(disk)?,

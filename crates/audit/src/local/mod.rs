@@ -35,7 +35,7 @@ pub(crate) struct Local {
     /// Chooses the faults, but not the load or the timing [default: random]
     #[arg(long)]
     seed: Option<u64>,
-    /// Only these faults [default: all]
+    /// Only these faults [default: all but exile]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
     /// No faults
@@ -61,13 +61,19 @@ pub(crate) struct Local {
 impl Local {
     pub(crate) fn run(&self, records: &Path) -> anyhow::Result<()> {
         ensure!(!self.separate_clocks || self.loads == self.nodes, "give as many --loads as --nodes");
+        ensure!(
+            !self.faults.contains(&Fault::Exile) || (self.faults.len() == 1 && matches!(self.nodes, 6 | 7)),
+            "exile needs one zone with three nodes to spare: give --nodes 6 or 7, and no other fault"
+        );
         let seed = self.seed.unwrap_or_else(|| fastrand::u64(..1_000_000));
         println!("seed {seed}");
         let work = tempfile::tempdir_in(&self.data)?;
         let began = now();
         let mut cluster = self.start(work.path(), records, seed)?;
         let mut log = std::fs::File::create(records.join("faults.log"))?;
-        let kinds = if self.faults.is_empty() { Fault::value_variants() } else { &self.faults };
+        let usual: Vec<Fault> =
+            Fault::value_variants().iter().copied().filter(|&fault| fault != Fault::Exile).collect();
+        let kinds = if self.faults.is_empty() { &usual } else { &self.faults };
         // Every kind comes once before any comes again.
         let mut deck = Vec::new();
         let left = || (began.ns + self.seconds * SECOND - now().ns).max(0) / MS;
@@ -81,6 +87,9 @@ impl Local {
                 sleep(millis(500));
             }
             for _ in 0..cluster.rng.u8(1..=3) {
+                if left() == 0 {
+                    break;
+                }
                 if deck.is_empty() {
                     deck = kinds.to_vec();
                     cluster.rng.shuffle(&mut deck);

@@ -52,6 +52,11 @@ impl Operator {
         Ok(())
     }
 
+    /// Waits, and says whether the order was carried out.
+    pub(super) fn insist(&self, arguments: &str) -> anyhow::Result<bool> {
+        Ok(self.start(&format!("{arguments} --timeout 10"))?.wait()?.success())
+    }
+
     /// The loads keep their old files.
     pub(super) fn add_node(&mut self, relay: &Relay, nodes: &mut [Process]) -> anyhow::Result<()> {
         let (site, direct) = (self.site, relay.direct());
