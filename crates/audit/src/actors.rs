@@ -193,6 +193,7 @@ impl<const EQUIPMENT: bool> Handle<Letter> for Ledger<EQUIPMENT> {
                 }
                 send(cx, &mut run, note);
             }
+            Verb::Muster => send(cx, &mut run, mix.wide_payment(order.key, order.amount.into())),
             Verb::Echo => _ = cx.reply(&Echoed(order.id), Terms::control(millis(order.amount as u64)))?,
             Verb::Ask => {
                 let partner = site.partner(run.actor);

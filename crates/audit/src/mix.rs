@@ -1,13 +1,15 @@
 //! What is sent: short random scripts, many of which press against a limit or try to break a rule.
 
 use crate::order::{Dispatch, Party, Shape, Verb};
-use crate::site::{Site, WIDE};
+use crate::site::{EXTRA_VAULTS, Site};
 use fastrand::{i64 as between, u8 as die};
 use tidegate::Priority;
 
 /// No dispatch has a longer deadline, in milliseconds.
 pub(crate) const LONGEST_DEADLINE: i64 = 1_500;
 pub(crate) const LARGEST_SAFETY_PAYLOAD: u32 = 8 << 10;
+/// The fewest members of a group that other turns may go ahead of.
+pub(crate) const WIDE: u32 = 16;
 /// A load has this many senders.
 pub(crate) const SENDERS: u8 = 8;
 
@@ -120,17 +122,24 @@ impl Mix {
         parties
     }
 
-    fn wide_payment(self, deadline: i64) -> Dispatch {
-        let mut parties = self.site.actors();
-        fastrand::shuffle(&mut parties);
-        parties.truncate(fastrand::usize(WIDE as usize..2 * WIDE as usize));
+    /// The members of a wide group. The key decides them, so a client knows whom an actor will choose.
+    pub(crate) fn crowd(self, key: u32) -> Vec<Party> {
+        let (mut rng, mut parties) = (fastrand::Rng::with_seed(key.into()), self.site.actors());
+        rng.shuffle(&mut parties);
+        let least = if rng.bool() { WIDE } else { EXTRA_VAULTS } as usize;
+        parties.truncate(rng.usize(least..2 * least));
+        parties
+    }
+
+    pub(crate) fn wide_payment(self, key: u32, deadline: i64) -> Dispatch {
+        let parties = self.crowd(key);
         let shape = pick(&[Shape::Atomic, Shape::Atomic, Shape::Atomic, Shape::Ordered]);
         payment(shape, &parties, pick(&[Priority::Control, Priority::Control, Priority::Normal]), deadline)
     }
 
     /// A wide group, some of whose turns send or fail, and other messages for its members while it is undecided.
     fn wide_race(self) -> Vec<Step> {
-        let mut group = self.wide_payment(between(100..LONGEST_DEADLINE));
+        let mut group = self.wide_payment(fastrand::u32(..), between(100..LONGEST_DEADLINE));
         let parties: Vec<Party> = group.members.iter().map(|member| member.0).collect();
         let mut moved = 0;
         for (_, order) in group.members[1..].iter_mut().filter(|_| die(..25) == 0) {
@@ -154,6 +163,16 @@ impl Mix {
             steps.push(any(wait, dispatch));
         }
         steps
+    }
+
+    /// An actor's wide group, and urgent messages for its members until it is likely to be decided.
+    fn muster(self) -> Vec<Step> {
+        let (key, deadline) = (fastrand::u32(..), between(100..500) as i32);
+        let call = Dispatch::one(self.actor(), Verb::Muster, Priority::Control, 200);
+        let call = any(0, call.with(|order| (order.key, order.amount) = (key, deadline)));
+        let members = self.crowd(key);
+        let urgent = |_| any(between(0..2), Dispatch::one(pick(&members), Verb::Note, Priority::Control, 50));
+        [call].into_iter().chain((0..250).map(urgent)).collect()
     }
 
     /// One sender's large and urgent messages in turns, mostly to one actor.
@@ -185,7 +204,7 @@ impl Mix {
         let shape = pick(&[Shape::Atomic, Shape::Ordered]);
         match die(..150) {
             0 => {
-                let group = self.wide_payment(between(700..LONGEST_DEADLINE));
+                let group = self.wide_payment(fastrand::u32(..), between(700..LONGEST_DEADLINE));
                 let mut steps: Vec<Step> = group.members.iter().map(|member| note(member.0)).collect();
                 steps.push(any(between(0..50), group));
                 steps
@@ -210,7 +229,6 @@ impl Mix {
             48..50 => at_once(self.zone_stop()),
             50..52 => at_once(self.yard_call()),
             52..55 => at_once(self.convoy()),
-            55 if die(..4) == 0 => vec![self.wide_payment(between(100..LONGEST_DEADLINE))],
             _ => (0..die(1..5)).map(|_| self.note(to)).collect(),
         }
     }
@@ -355,6 +373,7 @@ impl Mix {
             111..113 => working(Verb::Spawn, deadline() as i32),
             113..116 => self.convoy(),
             116 if fastrand::bool() => self.wide_race(),
+            117 if die(..3) > 0 => self.muster(),
             116..119 => working(Verb::Echo, deadline() as i32),
             _ => vec![
                 at_winch(0, Verb::Pass),

@@ -61,6 +61,8 @@ pub(crate) enum Verb {
     Ask,
     /// Makes the actor spawn a guest, and tell it twice to depart.
     Spawn,
+    /// Makes the actor send a wide group.
+    Muster,
     /// Makes the actor reply to the sender.
     Echo,
     /// Comes from a timer.

@@ -12,9 +12,8 @@ const ACTORS_A_NODE: u32 = 2;
 /// One more than a shard needs, so that a node that is away can be replaced. The last zone takes the rest.
 pub(crate) const NODES_A_ZONE: u32 = 4;
 
-/// The fewest members of a group that the runtime treats as wide. A site has as many extra vaults, so that
-/// even a small one can fill such a group.
-pub(crate) const WIDE: u32 = 64;
+/// These let even a small site fill a group of this many.
+pub(crate) const EXTRA_VAULTS: u32 = 64;
 
 const ROAMERS_APART: usize = 3;
 
@@ -51,7 +50,7 @@ impl Site {
     }
 
     pub(crate) fn actors(self) -> Vec<Party> {
-        let extra = (0..WIDE).map(|n| Party::Vault(self.numbers().end + n));
+        let extra = (0..EXTRA_VAULTS).map(|n| Party::Vault(self.numbers().end + n));
         self.numbers().flat_map(|n| [Party::Winch(n), Party::Vault(n)]).chain(extra).collect()
     }
 
@@ -101,7 +100,7 @@ impl Site {
             writeln!(text, "[[actors]]\ntype = 'vault'\n{place}")?;
         }
         for zone in 0..self.zones() {
-            let count = (0..WIDE).filter(|n| n % self.zones() == zone).count();
+            let count = (0..EXTRA_VAULTS).filter(|n| n % self.zones() == zone).count();
             if count > 0 {
                 writeln!(text, "[[actors]]\ntype = 'vault'\ncount = {count}\nzone = 'z{zone}'")?;
             }

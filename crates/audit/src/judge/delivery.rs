@@ -5,10 +5,9 @@ use super::yards::is_member;
 use super::{Check, Verdict};
 use crate::clock::{MS, SECOND, Stamp};
 use crate::load::QUIET;
-use crate::mix::LARGEST_SAFETY_PAYLOAD;
+use crate::mix::{LARGEST_SAFETY_PAYLOAD, WIDE};
 use crate::order::{Party, Shape, Verb};
 use crate::record::Word;
-use crate::site::WIDE;
 use std::collections::{HashMap, HashSet};
 
 const REPORT_BOUND: i64 = 50 * MS;

@@ -24,6 +24,8 @@ pub(super) enum Fault {
     OneWay,
     /// Loses, repeats and reorders datagrams.
     Flaky,
+    /// Loses a few of all datagrams: few enough that wide groups are still delivered.
+    Lossy,
     /// Delays one direction only, which misleads a clock that assumes symmetry.
     Lopsided,
     Corrupt,
@@ -75,7 +77,7 @@ impl Cluster {
             Fault::Blackout => (0..self.nodes).collect(),
             Fault::Kill | Fault::Pause | Fault::Stutter | Fault::Terminate | Fault::Drain => vec![node],
             Fault::KillTwo => vec![node, (node + 1) % self.nodes],
-            Fault::AddNode | Fault::Move => Vec::new(),
+            Fault::AddNode | Fault::Move | Fault::Lossy => Vec::new(),
             Fault::Exile => vec![self.rng.usize(self.nodes..all - 1)],
         };
         let cut = Weather { loss: 1.0, ..Weather::default() };
@@ -109,6 +111,10 @@ impl Cluster {
             Fault::Lopsided => {
                 let delay = millis(self.rng.u64(2..60));
                 self.border(&struck, &[outward], Weather { delay, ..Weather::default() });
+            }
+            Fault::Lossy => {
+                let lossy = Weather { loss: 0.01 + self.rng.f32() * 0.04, ..Weather::default() };
+                (0..all).for_each(|index| self.border(&[index], &[true], lossy));
             }
             Fault::Flaky => {
                 let jitter = millis(self.rng.u64(1..30));
