@@ -44,6 +44,9 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
             if members.len() >= WIDE as usize {
                 let fate = if group[0].deliveries.is_empty() { "not delivered" } else { "delivered" };
                 verdict.count(format!("wide groups {fate}"), 1);
+                let again = group.iter().filter(|member| member.runs > 1 && !member.deliveries.is_empty());
+                verdict
+                    .count("members of wide groups that counted only when run again", again.count() as u64);
             }
             whole(history, &members, Check::TornGroup, verdict);
             if group[0].shape == Shape::Ordered {

@@ -64,6 +64,8 @@ pub(super) struct Message {
     /// Whether its sender's key rules it out.
     pub forbidden: bool,
     pub told: Vec<Told>,
+    /// How often its handler ran, whether or not that counted.
+    pub runs: u32,
     pub deliveries: Vec<Delivery>,
 }
 
@@ -212,6 +214,7 @@ impl<'a> History<'a> {
             connection: Connection::Lasting,
             forbidden: false,
             told: Vec::new(),
+            runs: 0,
             deliveries: Vec::new(),
         }));
         self.index.insert(dispatch.id(), first..self.messages.len());
@@ -371,7 +374,7 @@ impl<'a> History<'a> {
     fn add_deliveries(&mut self, processes: &[Vec<Event>], verdict: &mut Verdict) {
         let turns = self.lives.values().flat_map(|life| life.turns.iter().chain(&life.safety_turns));
         let mut deliveries: Vec<Delivery> = turns.filter_map(|run| delivery(run)).collect();
-        let mut undone = HashSet::new();
+        let (mut undone, mut runs) = (HashSet::new(), Vec::new());
         for event in processes.iter().flatten() {
             match *event {
                 Event::Commanded { at, hoist: to, order, left } => {
@@ -389,9 +392,14 @@ impl<'a> History<'a> {
                 }
                 Event::Ran(ref run) if self.lives.contains_key(&run.actor) => {
                     undone.extend(run.sends.iter().map(|(_, dispatch)| dispatch.id()));
+                    runs.extend(delivery(run));
                 }
                 _ => {}
             }
+        }
+        for run in runs {
+            let members = self.members(run.order.id).iter_mut();
+            members.filter(|message| message.to == run.to).for_each(|message| message.runs += 1);
         }
         for delivery in deliveries {
             let id = delivery.order.id;
