@@ -4,6 +4,9 @@
 //! else, watches the safety socket. This needs `CAP_SYS_NICE`; without it, nothing changes.
 //!
 //! The raised thread may be spinning in a handler. So its standby is raised above it, and the watcher above both.
+//!
+//! Raised threads can starve the kernel's own, which finish syncs, and stops that wait for those would keep them
+//! raised. So while a stop's sync is overdue, only the [watchdog](crate::watchdog) raises the thread.
 
 use std::{
     os::fd::{AsFd, OwnedFd},
@@ -20,7 +23,7 @@ use rustix::{
     process::{Pid, setpriority_process},
     thread::gettid,
 };
-use tidegate_proto::Span;
+use tidegate_proto::{Lane, Span};
 
 use crate::{
     Error,
@@ -45,6 +48,7 @@ struct Shared {
     standby: AtomicI32,
     seen: AtomicBool,
     raised: AtomicBool,
+    yielding: AtomicBool,
     closed: AtomicBool,
     bell: OwnedFd,
 }
@@ -56,12 +60,12 @@ pub(crate) struct Boost {
 }
 
 impl Boost {
-    pub(crate) fn start(safety: Arc<OwnedFd>) -> Result<Self, Error> {
+    pub(crate) fn start(safety: Arc<OwnedFd>, starving: Arc<OwnedFd>) -> Result<Self, Error> {
         let bell = eventfd(0, EventfdFlags::CLOEXEC).map_err(Error::system("create an event"))?;
-        let (thread, standby, seen, raised, closed) = Default::default();
-        let shared = Arc::new(Shared { thread, standby, seen, raised, closed, bell });
+        let (thread, standby, seen, raised, yielding, closed) = Default::default();
+        let shared = Arc::new(Shared { thread, standby, seen, raised, yielding, closed, bell });
         let watched = shared.clone();
-        let watcher = spawn("tidegate-boost", Rank::Urgent, move || watched.watch(safety))?;
+        let watcher = spawn("tidegate-boost", Rank::Urgent, move || watched.watch(safety, starving))?;
         Ok(Self { shared, watcher: Some(watcher) })
     }
 
@@ -77,6 +81,14 @@ impl Boost {
     pub(crate) fn enlist_standby(&self) -> impl FnOnce() + Send + use<> {
         let shared = self.shared.clone();
         move || shared.standby.store(gettid().as_raw_pid(), Relaxed)
+    }
+
+    /// Whether a stop's sync is overdue.
+    pub(crate) fn set_yielding(&self, yielding: bool) {
+        if self.shared.yielding.load(Relaxed) != yielding {
+            self.shared.yielding.store(yielding, Relaxed);
+            self.shared.ring();
+        }
     }
 
     /// The I/O thread has read or written safety traffic, perhaps before the watcher saw it.
@@ -108,14 +120,20 @@ impl Shared {
         }
     }
 
-    fn watch(&self, socket: impl AsFd) {
+    fn watch(&self, socket: impl AsFd, starving: impl AsFd) {
         let Ok(_own) = RealTime::raise(gettid(), WATCHER).inspect_err(|error| note_refusal(error)) else {
             return self.raised.store(true, Relaxed);
         };
         while !self.closed.load(Relaxed) {
-            let mut watched = [PollFd::new(&socket, PollFlags::IN), PollFd::new(&self.bell, PollFlags::IN)];
-            let _ = poll(&mut watched, None);
-            self.hush(&watched[1]);
+            let files = [self.bell.as_fd(), starving.as_fd(), socket.as_fd()];
+            let mut watched = files.map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
+            let _ = poll(&mut watched[..if self.yielding.load(Relaxed) { 2 } else { 3 }], None);
+            self.hush(&watched[0]);
+            let is_starving =
+                !watched[1].revents().is_empty() && rustix::io::read(&starving, &mut [0; 8]).is_ok();
+            if !is_starving && self.yielding.load(Relaxed) {
+                continue;
+            }
             self.raised.store(true, Relaxed);
             let periods = self.hold_raised();
             if periods == 0 || periods == IN_A_ROW_MAX {
@@ -138,7 +156,7 @@ impl Shared {
             let mut bell = [PollFd::new(&self.bell, PollFlags::IN)];
             let _ = poll(&mut bell, Some(&timespec(LASTS)));
             self.hush(&bell[0]);
-            if !self.seen.swap(false, Relaxed) {
+            if !self.seen.swap(false, Relaxed) || self.yielding.load(Relaxed) {
                 break;
             }
             periods += 1;
@@ -153,6 +171,16 @@ pub(crate) fn raise_this_thread() {
     RAISED.with(|()| ());
 }
 
+/// For a log's thread, which has synced writes of this lane. It sleeps at once, so it should not queue to wake.
+pub(crate) fn rank_log_thread(lane: Lane) {
+    thread_local!(static RANKED: () = Rank::Urgent.apply(gettid()));
+    thread_local!(static RAISED: Option<RealTime> = RealTime::raise(gettid(), IO_THREAD).map_err(note_refusal).ok());
+    RANKED.with(|()| ());
+    if lane == Lane::Safety {
+        RAISED.with(|_| ());
+    }
+}
+
 fn note_refusal(error: impl std::fmt::Display) {
     static NOTE: Once = Once::new();
     NOTE.call_once(|| tracing::info!("no right to raise threads, so stops queue for a core: {error}"));
@@ -163,7 +191,26 @@ mod tests {
     use std::{net::UdpSocket, time::Instant};
 
     use super::*;
-    use crate::sys::real_time_priority;
+    use crate::{sys::real_time_priority, watchdog::Watchdog};
+
+    #[test]
+    fn while_a_sync_is_overdue_a_thread_is_raised_if_it_starves_but_not_for_a_stop() {
+        if RealTime::raise(gettid(), WATCHER).is_err() {
+            return eprintln!("no thread may be raised here");
+        }
+        let (socket, mut watchdog) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Watchdog::new(LASTS).unwrap());
+        let boost = Boost::start(Arc::new(socket.try_clone().unwrap().into()), watchdog.timer()).unwrap();
+        boost.set_yielding(true);
+        boost.follow_this_thread();
+        socket.send_to(b"an unread stop", socket.local_addr().unwrap()).unwrap();
+        let is_raised_within = |tries| {
+            let pause = |_: &u32| thread::sleep(Duration::from_micros(300));
+            (0..tries).inspect(pause).any(|_| real_time_priority(gettid()) == IO_THREAD)
+        };
+        assert!(!is_raised_within(200));
+        watchdog.feed(crate::host_now(), Span::secs(1));
+        assert!(is_raised_within(100_000));
+    }
 
     #[test]
     fn the_standby_goes_ahead_of_a_raised_thread_and_takes_its_place() {
@@ -172,7 +219,8 @@ mod tests {
         }
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.send_to(b"an unread stop", socket.local_addr().unwrap()).unwrap();
-        let (boost, stuck) = (&Boost::start(Arc::new(socket.into())).unwrap(), gettid());
+        let starving = Watchdog::new(LASTS).unwrap().timer();
+        let (boost, stuck) = (&Boost::start(Arc::new(socket.into()), starving).unwrap(), gettid());
         boost.follow_this_thread();
         let standby = move || {
             let expect = |priorities| {

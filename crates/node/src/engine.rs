@@ -27,6 +27,8 @@ use crate::{
 /// How long a shutdown waits for other nodes to take the lead.
 const HAND_OVER_PATIENCE: Span = Span::secs(1);
 const WARM_BYTES: usize = 20 << 20;
+/// A stop that has waited this long for the disk is lost, unless other nodes have synced it.
+const SYNC_OVERDUE: Span = Span::millis(15);
 
 /// Counts since the node started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -70,6 +72,8 @@ pub(crate) struct Engine {
     urgent_workers: Workers<Job, (Lane, Notice)>,
     background_workers: Workers<Job, (Lane, Notice)>,
     jobs: JobCounters,
+    /// When a stop was given to the store, if nothing has been synced since.
+    stop_written_at: Option<Instant>,
     stop_by: Option<Instant>,
     /// Last, so that the ports and the data directory are free before anyone hears of the end.
     ending: Ending,
@@ -124,6 +128,7 @@ impl Engine {
             background_workers: runner.workers("tidegate-work", Rank::Background),
             runner,
             jobs: JobCounters::default(),
+            stop_written_at: None,
             stop_by: None,
             ending: Ending { result: Err(Error::Panicked), outcome: outcome.clone() },
         });
@@ -184,6 +189,7 @@ impl Engine {
             let now = self.wire.clock.now();
             self.node.advance(now);
             self.carry_out(now)?;
+            self.wire.boost.set_yielding(self.stop_written_at.is_some_and(|at| now - at > SYNC_OVERDUE));
             self.errands.add_writes(self.store.submit());
             if let Some(errand) = self.next_errand(true) {
                 return ControlFlow::Continue(errand);
@@ -206,7 +212,9 @@ impl Engine {
     /// Waits until `wake`, or until there is news for the protocol.
     fn await_input(&mut self, wake: Instant) -> ControlFlow<Stop> {
         loop {
-            if let Some(overslept) = self.wire.wait(wake) {
+            let overslept = self.wire.wait(wake);
+            self.wire.feed_watchdog(overslept);
+            if let Some(overslept) = overslept {
                 self.node.handle_wake_up(overslept);
             }
             if let Some((slept, during)) = self.wire.take_rest() {
@@ -258,6 +266,7 @@ impl Engine {
         let now = self.wire.clock.now();
         match notice {
             Notice::Synced(writes, took) => {
+                self.stop_written_at = None;
                 took.into_iter().for_each(|took| self.node.handle_sync_time(took));
                 writes.into_iter().for_each(|(shard, number)| self.node.handle_synced(now, shard, number));
             }
@@ -305,7 +314,10 @@ impl Engine {
             match output {
                 Output::Transmit(transmit) => self.wire.link.transmit(now, transmit),
                 Output::Write { shard, pool, number, lane, write } => {
-                    self.errands.is_hurried |= lane == Lane::Safety;
+                    if lane == Lane::Safety {
+                        self.errands.is_hurried = true;
+                        self.stop_written_at.get_or_insert(now);
+                    }
                     self.store.write(shard, pool, number, lane, write);
                 }
                 Output::Compact { shard, snapshot } => self.store.compact(shard, snapshot),

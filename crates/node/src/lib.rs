@@ -18,6 +18,7 @@ mod overruns;
 mod shaper;
 mod standby;
 mod sys;
+mod watchdog;
 mod wire;
 mod workers;
 

@@ -68,9 +68,7 @@ pub fn run_node(setup: NodeSetup) -> Result<NodeHandle, Error> {
     let disk_inbox = inbox.clone();
     let report = move |event| {
         let (lane, notice) = Notice::of_disk(event);
-        if lane == Lane::Safety {
-            crate::boost::raise_this_thread();
-        }
+        crate::boost::rank_log_thread(lane);
         disk_inbox.post(lane, notice);
     };
     let identity = Identity { cluster: cluster_name, node: cluster.nodes[id.0 as usize].name.clone() };

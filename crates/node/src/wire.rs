@@ -20,6 +20,7 @@ use crate::{
     host_now,
     shaper::{Direction, Shaper},
     sys::{Inbound, Socket},
+    watchdog::Watchdog,
 };
 
 /// How long one cycle may read one lane, so that no flood holds up the others or the timers.
@@ -67,6 +68,7 @@ pub(crate) struct Wire {
     pub(crate) clock: LocalClock,
     pub(crate) alarm: Arc<Alarm>,
     pub(crate) boost: Boost,
+    watchdog: Watchdog,
     ports: [Port; 3],
     safety_socket: Arc<OwnedFd>,
     shaper: Option<Shaper>,
@@ -106,12 +108,14 @@ impl Wire {
         }
         let safety_socket = ports[Lane::Safety as usize].socket.as_fd().try_clone_to_owned();
         let safety_socket = Arc::new(safety_socket.map_err(Error::system("share a socket"))?);
+        let watchdog = Watchdog::new(cluster.settings.tick)?;
         Ok(Self {
             shaper: faults.clone().map(|faults| Shaper::new(faults, &link.network().nodes)),
             link,
             clock: LocalClock(faults),
             alarm: Arc::new(Alarm::new()?),
-            boost: Boost::start(safety_socket.clone())?,
+            boost: Boost::start(safety_socket.clone(), watchdog.timer())?,
+            watchdog,
             safety_socket,
             ports,
             tick: cluster.settings.tick,
@@ -275,6 +279,11 @@ impl Wire {
         let overslept = self.woke - began - timeout;
         counters.longest_oversleep = counters.longest_oversleep.max(overslept);
         (may_sleep && overslept >= Span::ZERO).then_some(overslept)
+    }
+
+    /// For a thread that ticks, after each [`wait`](Self::wait).
+    pub(crate) fn feed_watchdog(&mut self, overslept: Option<Span>) {
+        self.watchdog.feed(self.woke, overslept.unwrap_or_default());
     }
 }
 
