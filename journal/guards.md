@@ -27,7 +27,7 @@ The high-water mark is an empty outbox under a shard number that cannot exist, s
 
 ## What is left
 
-Thousands of connections can still fill the reserve, for their own priority and those below. A client that talks only to followers still causes a takeover, since that is what a failed link looks like. Revoking the key ends both.
+Thousands of connections can still fill the reserve, for their own priority and those below. Revoking the key ends that. A client that talked only to followers used to cause takeovers too ([takeover.md](takeover.md#a-client-that-the-leader-has-never-met)).
 
 ## A connection that ends
 

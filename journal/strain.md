@@ -109,8 +109,6 @@ the *level* and *saturation* shed by priority; and the allowances bound retries 
 
 - Late wake-ups cannot tell a full machine from a busy host. Three of six long runs of the peak refused a third or more of
   the bulk and normal traffic with 8 to 10 cores idle.
-- Past about 40 nodes on one disk, syncs take longer than a stop has, followers take over in vain (800 times in 8 s),
-  and this version loses more stops than the first did. Snapshots four times rarer made no difference below that
-  point; above it we did not try them.
+- Past about 40 nodes on one disk, syncs took longer than a stop has. [slow-disks.md](slow-disks.md) traces that.
 - Swarm seed 3953 fails, 1 of 5,000: after many pauses of all nodes, one bulk message is still refused in the calm
   phase. No promise breaks. We suspect that the level falls too slowly, and have not traced it.

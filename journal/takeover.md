@@ -79,3 +79,30 @@ and 6 with the limit, in one run each. It cost 241 takeovers for 164, and 41% of
 
 Every path stays. All of them cost at most 17% more datagrams than one. Three shards share a node's packet, so a
 further copy is usually just a further frame, and a quick answer saves the repeats that a slow one provokes.
+
+## When every disk is slow
+
+A follower bid once a stop's entry had been uncommitted for 16 ms, or any entry for 250 ms. But a new leader needs the same
+disks, and one sync more. In four simulated seconds of `two-zones`:
+
+| each sync, ms | takeovers before, after | late reports that a stall excused, before, after |
+|---|---|---|
+| 7 to 14 | 251, 0 | 4, 0 |
+| 10 to 20 | 402, 0 | 8, 0 |
+| 30 to 60 | 400, 0 | 2,073, 0 |
+| 100 to 200 | 400, 0 | 1,280, 0 |
+
+Both waits now begin only when the follower has synced the entry itself, for the voter as for the bidder. That needs no
+threshold. A leader that has not sent the entry is replaced as soon as before, and one with a stalled disk never needed
+replacing, since its followers make a quorum. Stretching the delay by the measured sync time was not built: it learns only
+after the first slow sync, and would also delay the takeover from a dead leader.
+
+With syncs of 400 ms two takeovers were left. A bid on the safety lane had overtaken a heartbeat that lay unread on the lazy
+one, and the voter took the leader for silent. A follower that waits for its own disk now allows one tick more.
+
+## A client that the leader has never met
+
+We had thought that a client that speaks only to followers cannot be told from a failed link, and so must cause takeovers.
+But followers pass its stops on. The leader dropped them only because it had no session, and so no grant. A follower now
+sends the grant along, which costs nothing in trust, since it could have taken over and used that grant itself. The two
+followers' vouchers then confirm the stop.
