@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidegate_link::{LANES, Received};
-use tidegate_proto::{Clock, Instant, Job, Lane, Node, NodeId, Output, Span};
+use tidegate_proto::{Clock, Instant, Job, Lane, Node, NodeId, Output, Pool, Span};
 use tidegate_store::Store;
 
 use crate::{
@@ -314,6 +314,8 @@ impl Engine {
             match output {
                 Output::Transmit(transmit) => self.wire.link.transmit(now, transmit),
                 Output::Write { shard, pool, number, lane, write } => {
+                    // No stop waits for planning, so its thread is not to be raised.
+                    let lane = if pool == Pool::Planning { lane.max(Lane::Prompt) } else { lane };
                     if lane == Lane::Safety {
                         self.errands.is_hurried = true;
                         self.stop_written_at.get_or_insert(now);

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use crate::{Instant, Lane, Output, Pool, ShardId, Span, Write};
+use crate::{Instant, Lane, Output, ShardId, Span, Write};
 
 /// A sync of this much gains nothing by waiting, and a stop could be behind it.
 const HELD_BYTES_MAX: usize = 32 << 10;
@@ -103,9 +103,9 @@ impl Writes {
         if self.held.is_empty() {
             (self.held_bytes, self.due, self.handed_over_at) = (0, Instant::NEVER, now);
         }
-        if let Output::Write { shard, pool, number, lane, .. } = &mut output {
-            // Having waited, it is wanted now. No stop waits for planning.
-            *lane = if *pool == Pool::Equipment { Lane::Prompt.min(*lane) } else { Lane::Prompt };
+        if let Output::Write { shard, number, lane, .. } = &mut output {
+            // Having waited, it is wanted now.
+            *lane = Lane::Prompt.min(*lane);
             self.unsynced.retain(|(other, _)| other != shard);
             self.unsynced.push((*shard, *number));
         }
