@@ -86,7 +86,8 @@ impl Leading<'_> {
 
     pub(super) fn admit_arrivals(&mut self) {
         let (now, patience) = (self.host.net.now(), self.host.net.pace.tick * KEEPS_STEP_TICKS);
-        let keeps_step = self.leader.behind_since.is_none_or(|since| now - since < patience);
+        let keeps_step =
+            !self.is_piled_up() && self.leader.behind_since.is_none_or(|since| now - since < patience);
         let mut budget = if keeps_step { BATCH_TURNS_MAX } else { SLICE };
         if self.host.net.pace.on_tick {
             self.leader.headroom.paced.clear();
@@ -108,9 +109,13 @@ impl Leading<'_> {
         self.leader.unfinished = true;
     }
 
+    fn is_piled_up(&self) -> bool {
+        self.leader.agenda.demand[Part::Body as usize].total() > PILED_UP
+    }
+
     fn admit_stream(&mut self, stream: StreamKey, streams: usize, budget: &mut usize) {
         let is_paced = stream.track.priority() == Priority::Bulk
-            && self.leader.agenda.demand[Part::Body as usize].total() > PILED_UP
+            && self.is_piled_up()
             && !self.leader.intake.is_awaited(stream);
         if is_paced && self.leader.returned {
             // The worker's next batch leaves at the end of this step, and should not wait for more of the same.
