@@ -14,7 +14,12 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 COPY = ROOT / "target" / "mutants"
-BUILD = {"CARGO_INCREMENTAL": "1", "CARGO_PROFILE_RELEASE_LTO": "off", "RUSTFLAGS": "-Awarnings"}
+BUILD = {
+    "CARGO_INCREMENTAL": "1",
+    "CARGO_PROFILE_RELEASE_LTO": "off",
+    "CARGO_PROFILE_RELEASE_CODEGEN_UNITS": "256",
+    "RUSTFLAGS": "-Awarnings",
+}
 
 
 def copy_sources() -> None:
