@@ -174,6 +174,16 @@ pub(crate) enum Verdict {
     Commit,
     /// What becomes of each member.
     Abort(Status),
+    /// A commit that ends this era. It is logged, so that a decider that restarts cannot forget it.
+    WideCommit {
+        era: u32,
+    },
+}
+
+impl Verdict {
+    pub(crate) fn commits(&self) -> bool {
+        matches!(self, Self::Commit | Self::WideCommit { .. })
+    }
 }
 
 impl GroupMessage {

@@ -116,11 +116,9 @@ impl Leading<'_> {
                 tally.shards.insert(vote.shard, count);
                 tally.review_at = review_at;
                 if is_whole(&tally.shards) {
-                    if vote.size >= WIDE {
-                        // The votes have brought the era of every member.
-                        self.host.net.end_era(self.host.net.era);
-                    }
-                    self.decide(group, round, Verdict::Commit);
+                    // The votes have brought the era of every member.
+                    let wide = Verdict::WideCommit { era: self.host.net.era };
+                    self.decide(group, round, if vote.size >= WIDE { wide } else { Verdict::Commit });
                 }
             }
             Ballot::Yes(_) => {}
@@ -128,8 +126,7 @@ impl Leading<'_> {
     }
 
     pub(super) fn handle_applied(&mut self, group: GroupId, shard: ShardId) {
-        let committed =
-            self.state.decisions.get(&group).is_some_and(|decision| decision.verdict == Verdict::Commit);
+        let committed = self.state.decisions.get(&group).is_some_and(|decision| decision.verdict.commits());
         if let Some(tally) = self.leader.tallies.get_mut(&group).filter(|_| committed) {
             tally.shards.remove(&shard);
         }
@@ -166,20 +163,20 @@ impl Leading<'_> {
             let Some(tally) = self.leader.tallies.get_mut(&group) else { continue };
             tally.review_at = now + REMIND_EVERY;
             let decision = self.state.decisions.get(&group);
-            let (round, committed) =
-                decision.map_or((0, false), |decision| (decision.round, decision.verdict == Verdict::Commit));
+            let (round, verdict) =
+                decision.map_or((0, Verdict::Retry), |decision| (decision.round, decision.verdict.clone()));
             if tally.shards.is_empty() {
                 if tally.keep <= self.now.slow {
                     self.leader.tallies.remove(&group);
                     self.record(Op::Decision { group, decision: None });
                 }
-            } else if committed {
+            } else if verdict.commits() {
                 for shard in tally.shards.keys().copied().collect::<Vec<_>>() {
                     let message = GroupMessage::Verdict {
                         group,
                         decider: self.leader.shard,
                         round,
-                        verdict: Verdict::Commit,
+                        verdict: verdict.clone(),
                     };
                     self.after_commit(AfterCommit::Repeat { shard, message: Box::new(message) });
                 }
@@ -203,9 +200,9 @@ impl Leading<'_> {
     fn decide(&mut self, group: GroupId, round: u32, verdict: Verdict) {
         let Some(tally) = self.leader.tallies.get_mut(&group) else { return };
         let shards: Vec<_> = tally.ready.drain().map(|(shard, _)| shard).collect();
-        let is_urgent = tally.is_urgent || verdict != Verdict::Commit;
-        let voters = if verdict == Verdict::Commit { shards.clone() } else { Vec::new() };
-        if verdict != Verdict::Commit {
+        let is_urgent = tally.is_urgent || !verdict.commits();
+        let voters = if verdict.commits() { shards.clone() } else { Vec::new() };
+        if !verdict.commits() {
             tally.shards.clear();
         }
         (tally.review_at, tally.ask_at) = (self.host.net.now() + REMIND_EVERY, Instant::NEVER);

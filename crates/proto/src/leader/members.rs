@@ -305,7 +305,10 @@ impl Leading<'_> {
             Verdict::Retry => {
                 self.enter_round(group, round, Span::micros(3_000 + scatter((group, round), 8_000) as i64))
             }
-            Verdict::Commit => {
+            Verdict::Commit | Verdict::WideCommit { .. } => {
+                if let Verdict::WideCommit { era } = verdict {
+                    self.host.net.end_era(era);
+                }
                 self.resolve(group, true);
                 // A deposed leader might merely not know of the turns, but it cannot commit even nothing.
                 self.record(Op::Nothing);
@@ -355,11 +358,7 @@ impl Leading<'_> {
                 self.leader.agenda.set_alarm(number, expires, false);
             }
             let actor = self.occupancy(slot);
-            actor.provisional = None;
-            if let Some(era) = actor.redoable_in.take().filter(|_| counts) {
-                // A decider that has restarted may not know of it.
-                self.host.net.end_era(era);
-            }
+            (actor.provisional, actor.redoable_in) = (None, None);
             self.unpark(slot);
         }
     }
