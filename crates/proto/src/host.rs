@@ -43,7 +43,9 @@ impl Host {
 
     /// What a client may send, by its own session or by another node's word.
     pub(crate) fn permit(&self, client: ClientId) -> Option<&Permit> {
-        self.permits.get(&client).or_else(|| self.introduced.get(&client).map(|(permit, _)| permit))
+        let introduced =
+            || self.introduced.get(&client).filter(|(_, at)| self.net.now() - *at < INTRODUCTION_LASTS);
+        self.permits.get(&client).or_else(|| introduced().map(|(permit, _)| permit))
     }
 
     pub(crate) fn handle_introduction(&mut self, client: ClientId, grant: Grant) {
