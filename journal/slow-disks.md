@@ -27,6 +27,7 @@ writes the inode.
 |---|---|---|---|---|---|---|---|---|
 | 80 | before | 0 | 0 | 6 of 231 | 12.6 | 99.8 | 38 | 21.0 |
 | 80 | the first four changes | 0 | 0 | 0 | 4.4 | 100 | 0 | 11.7 |
+| 80 | all five | 0 | 0 | 0 | 5.4 | 100 | 0 | 13.7 |
 | 120 | before | 32 | 4,560 | 66 of 355 | 13.4 | 88.4 | 335 | 22.0 |
 | 200 | the first four | 6, 2 | 16,160, 16,398 | 3, 3 of 735 | 8.2, 9.0 | 85.0, 87.6 | 111, 79 | 26.4, 26.6 |
 | 200 | all five | 0, 0 | 958, 1,390 | 5, 237 | 7.2, 8.6 | 99.1, 68.7 | 39, 325 | 28.1, 29.3 |
