@@ -1,0 +1,80 @@
+# Stops on 200 separate machines
+
+## The problem
+
+On 20 two-core virtual machines every stop of `two-zones` was on time. On 200, at 397f9dc, 2.3% of the peak's stops
+failed, with or without faults. A probe with one path and no failover lost 0.66% on the same machines a minute earlier.
+So three paths and takeover did three times *worse* than nothing.
+
+The machines' traffic goes through a tunnel in user space, which costs about 55 µs a packet and keeps packets in order.
+Each set of machines is different: the probe lost 0.66%, 3.2% and 1.3% on the three that we used. Compare only within one.
+
+## How we found the cause
+
+A tracing build logged each bid, each tick that was late, and each receipt that came more than 13 ms after its stop.
+
+- Ticks were rarely late, so the processes ran. It was their packets that waited.
+- Bids clustered at three phases of a 2 s cycle, the same in two runs, and different for machines that had booted at
+  different times. That is the platform's doing. We first suspected our own 2 s sweep of clock samples.
+- In most failed stops a follower had bid between 10 ms before the stop and 5 ms after it, and the *new* leader's
+  first receipt came at 18 to 22 ms.
+
+**The simulator misled us.** We gave it independent stalls of each machine's network, and then episodes that slow a whole
+zone (10b2f93; the next commit reverts it). With the first, takeover cut failures from 1.15% to 0.35%. With the second
+it changed little (2.19% to 1.96%). Neither model charges for packets, so neither could show what follows.
+
+Second set of machines, 24 s each. Two hosts' records were lost, so these are estimates from the other 90% of the stops.
+
+| | stops failed | takeovers | urgent packets held over 4 ms |
+|---|---|---|---|
+| the peak | 6.5% | 583 | 18,889 |
+| without its wide groups | 4.8% | 472 | 15,611 |
+| the same with `takeover_delay = "50ms"` | 1.7% | 46 | 7,803 |
+| the same with the default, at a twentieth of the load | 0.4% | 142 | 2,122 |
+| the peak, with four further conditions on a takeover | 6.1% | 324 | 15,054 |
+| those, without wide groups or real-time priority | 5.5% | 364 | 7,471 |
+
+The four conditions: no vote for a bid that was itself slow, no vote before the voter has waited too, no bid once it is
+too late for the stop, and longer waits for a second bid and for silence. They halved the takeovers and saved nothing.
+
+Takeovers doubled the number of delayed packets. A new leader told all of its 25 peers and all 20 clients at once, and
+they answered with repeats. That burst sat in the tunnel ahead of the receipts of the very stop that it was for. And the
+follower that bids first tends to be the one whose own network is slow.
+
+## What we kept
+
+1. **A new leader announces itself after the stop**, and spread out. Most announcements then ride on the tick's packets.
+   Clients that send only stops hear last, since they send to all three replicas anyway.
+2. **The delay follows the network.** Each envelope's timestamps give how much longer it took than the best of its link.
+   A node tracks about the 98th percentile of that for safety envelopes, and waits three times as long before it bids,
+   up to 45% of the stop's deadline. The same figure stretches a sender's wait before it repeats a stop.
+
+A first form let every envelope raise the estimate. A node that woke from a pause then took its own backlog for a slow
+network, and the `stalls` scenario lost 6 of 4,967 stops where it had lost none. Now one stall counts once, and the second
+follower in line does not wait longer than it did. In the simulator, three seeds each:
+
+| | `stalls`: failed, takeovers | `rough-faults` |
+|---|---|---|
+| before | 0, 371 | 1, 214 |
+| after | 0, 370 | 0, 124 |
+
+Third set of machines, the peak for 24 s. With both changes 98.95% of stops were on time, against the probe's 98.65%, and
+all lifts. A slip left the first host out of the four runs that followed, so they count only the traced stops of the other
+zones, and are no more than a guide.
+
+| | stops that failed |
+|---|---|
+| neither change | 146 |
+| quiet announcements alone | 52 |
+| both | 30 |
+| both, with twice the allowance, up to 60% of the deadline | 36 |
+| `takeover_delay = "50ms"` | 35 |
+
+So takeover now costs nothing there, and gains little. In the failures that remain, several nodes of a zone or the sender's
+own machine were slow together, which no second path avoids. The estimate also starts from nothing, and a quarter of the
+failures came in the first three seconds.
+
+## Not tried
+
+A stop makes its sender receive about 40 packets where 20 would do, and at 55 µs each that is a millisecond. A tick's
+burst of 22 packets could wait for a stop that is passing. Either would shorten the median, not the stalls.
