@@ -23,8 +23,8 @@ use crate::{
 
 /// Equipment never shares a frame with more than this.
 pub(crate) const SHARED_BYTES_MAX: usize = 256 << 10;
-/// A shard's records are carried forward into a checkpoint once they are this many segments old...
-pub(crate) const CARRY_AGE: u64 = 12;
+/// By pool. A shard's records are carried forward into a checkpoint once they are this many segments old...
+const CARRY_AGE: [u64; 2] = [6, 12];
 /// ...and keep this many times their size from reuse. That bounds both the waste and the rewriting.
 const CARRY_GAIN: usize = 4;
 
@@ -144,7 +144,9 @@ impl Log {
         let pen = segments.lend_pen(frame::room_for(&batch.records), &batch.serials);
         if pen.starts_segment() {
             for (&id, queue) in &mut self.shards {
-                if let Some((pinned, CARRY_AGE..)) = segments.pinned_by(id) {
+                if let Some((pinned, age)) = segments.pinned_by(id)
+                    && age >= CARRY_AGE[pool as usize]
+                {
                     queue.carry_forward(pinned / CARRY_GAIN);
                 }
             }

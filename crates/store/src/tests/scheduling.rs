@@ -5,9 +5,9 @@ use tidegate_proto::{Lane, Pool, ShardId, Snapshot, Write};
 use super::{SEGMENT_BYTES, SimulatedDisk, commit, directory, entry, open};
 use crate::{
     DiskError,
-    log::{CARRY_AGE, Log},
+    log::Log,
     queue::Request,
-    store::POOLS,
+    store::{POOLS, name_of},
 };
 
 const A: ShardId = ShardId(1);
@@ -45,9 +45,9 @@ fn two_shards(segment_bytes: usize) -> (Log, SimulatedDisk) {
     (log, disk)
 }
 
-/// Those that take ordinary writes.
-fn segments(disk: &SimulatedDisk) -> usize {
-    disk.files().iter().filter(|(name, _)| name.contains("planning/segment-")).count()
+fn segments(disk: &SimulatedDisk, pool: Pool) -> usize {
+    let prefix = format!("{}/segment-", name_of(pool));
+    disk.files().iter().filter(|(name, _)| name.contains(&prefix)).count()
 }
 
 #[test]
@@ -117,20 +117,33 @@ fn appends_go_on_while_no_chore_finishes() {
 
 #[test]
 fn an_idle_shard_does_not_pin_segments() {
+    let [equipment, planning] = segments_beside_an_idle_shard(A, B, Lane::Lazy);
+    assert!(equipment + planning <= 16, "{equipment} and {planning} segments");
+}
+
+#[test]
+fn nor_those_that_take_stops() {
+    let [equipment, _] = segments_beside_an_idle_shard(B, A, Lane::Safety);
+    assert!(equipment <= 8, "{equipment} segments");
+}
+
+/// By pool.
+fn segments_beside_an_idle_shard(busy: ShardId, idle: ShardId, lane: Lane) -> [usize; 2] {
     let (mut log, disk) = two_shards(SEGMENT_BYTES);
     for index in 2..2000 {
-        request(&mut log, A, append(index, 3000, Lane::Lazy));
+        request(&mut log, busy, append(index, 3000, lane));
         if index % 16 == 0 {
-            request(&mut log, A, Request::Compact(snapshot(index)));
+            request(&mut log, busy, Request::Compact(snapshot(index)));
         }
         // One small record in each segment.
         if index % 8 == 0 {
-            request(&mut log, B, append(1 + index / 8, 10, Lane::Lazy));
+            request(&mut log, idle, append(1 + index / 8, 10, Lane::Lazy));
         }
         settle(&mut log, &disk);
     }
-    assert!(segments(&disk) as u64 <= CARRY_AGE + 2, "{} segments", segments(&disk));
-    assert_eq!(open(&disk, SEGMENT_BYTES).unwrap().1[1].entries.len(), 250);
+    let counts = POOLS.map(|pool| segments(&disk, pool));
+    assert_eq!(open(&disk, SEGMENT_BYTES).unwrap().1[usize::from(idle == B)].entries.len(), 250);
+    counts
 }
 
 #[test]
@@ -142,13 +155,14 @@ fn a_long_live_log_is_not_rewritten_and_its_space_is_given_back() {
     }
     // Once to prepare each segment, and once to fill it.
     assert!(disk.bytes_written() < 2 * 1100 * 4096);
-    assert!(segments(&disk) >= 125);
+    assert!(segments(&disk, Pool::Planning) >= 125);
     for index in 1001..1600 {
         request(&mut log, A, Request::Compact(snapshot(index - 1)));
         request(&mut log, A, append(index, SEGMENT_BYTES - 100, Lane::Lazy));
         settle(&mut log, &disk);
     }
-    assert!(segments(&disk) <= 4, "{} segments", segments(&disk));
+    let counts = POOLS.map(|pool| segments(&disk, pool));
+    assert!(counts.iter().all(|&count| count <= 4), "{counts:?} segments");
 }
 
 #[test]
