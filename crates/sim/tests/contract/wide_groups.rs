@@ -3,6 +3,7 @@
 use std::sync::{
     Arc,
     atomic::{AtomicU32, Ordering::Relaxed},
+    mpsc,
 };
 
 use tidegate_proto::*;
@@ -147,6 +148,50 @@ fn what_a_wide_group_has_caused_never_goes_ahead_of_it() {
             assert_eq!(order_of(lab, &expected), expected);
         }
     });
+}
+
+/// Whenever the decider is in the second zone, all who know of its commit restart before anyone else hears from them.
+#[test]
+fn what_a_wide_group_has_caused_stays_behind_it_although_its_decider_restarts() {
+    let (far_zone, near_zone) = ([3, 4, 5].map(node), [0, 1, 2].map(node));
+    let verdicts_lost = AtomicU32::new(0);
+    in_lab(|lab| {
+        for _ in 0..8 {
+            let (mut letters, caused) = (members(lab), lab.note(held()));
+            // It is too slow to be run again, so its own shard knows of no era that has to end.
+            letters
+                .retain(|letter| !matches!(letter.to, Address::Actor(it) if it.shard == carrier(1, 0).shard));
+            letters.extend([lab.note(carrier(2, 3)), lab.note(carrier(2, 4)), lab.note(carrier(2, 5))]);
+            letters.push(lab.work(carrier(1, 0), ms(5), ms(5)));
+            let (ran, has_run) = mpsc::channel();
+            let onward = caused.clone();
+            lab.script(letters.last().unwrap(), move |turn, _| {
+                turn.clock().spend(ms(5));
+                turn.send([onward.clone()], Together::Independent, control(5_000));
+                _ = ran.send(());
+            });
+            let group = lab.send_all(letters.clone(), Together::Atomic, window(40, 4_000));
+            assert!(lab.run_until(Span::secs(2), |_| has_run.try_recv().is_ok()));
+            lab.run_for(ms(2));
+            let mute = lab.impair(Ends::only(far_zone), Ends::only(near_zone), true, Conditions::CUT);
+            lab.run_for(ms(40));
+            let told = lab.reports(&group, letters.len() - 1);
+            verdicts_lost.fetch_add(u32::from(told.iter().all(|(_, it)| !it.is_final())), Relaxed);
+            (3..6).for_each(|node| lab.cut_power(NodeId(node)));
+            lab.run_for(ms(20));
+            let deaf = lab.impair(Ends::only(far_zone), Ends::only([node(0)]), true, Conditions::CUT);
+            lab.heal(mute);
+            (3..6).for_each(|node| lab.restart(NodeId(node)));
+            lab.run_for(Span::secs(1));
+            lab.heal(deaf);
+            lab.expect_delivered(&group);
+            lab.await_settled(Span::secs(3));
+            lab.run_for(ms(500));
+            let expected = [letters[0].clone(), caused];
+            assert_eq!(order_of(lab, &expected), expected);
+        }
+    });
+    assert!(verdicts_lost.load(Relaxed) > 0, "the decider was never in the zone that restarted");
 }
 
 /// Whenever the silenced node is the decider, one member runs again long after the first has counted.
