@@ -76,6 +76,16 @@ Only the last was built. It needs each actor's accepted messages by deadline, an
 sees groups. One test also found a miss with no group in it: a release rang only at a tick, although a message behind
 it had less time.
 
+Those tests had one timing each. Over 8,000 random timings of a backlog and a slow group (`contract/backlogs.rs`), with no
+fault, 157 had an accepted message miss:
+
+| cause | change | left |
+|---|---|---|
+| Each message was judged by its own cost, as if nothing were ahead of it. | The work that is due before it counts. Beyond 64 messages, the shard's demand stands in. | 34 |
+| The decider's wait for votes grew with the members' cost, to 50 ms past the group's deadline where others count on 30. | The last review comes before the group closes. | 5 |
+| A backlog took on the group's deadline and displaced other actors' messages. | It keeps its own, and a message that joins it may be waitlisted. | 2 |
+| Time was reserved from admission, but the first turn waited for a tick. | A backlog with no time for that starts at once. | 0, also in 30,000 |
+
 ## Wide groups
 
 The peak has five groups of 300 a second, each over about 165 shards. Version 0.2.0 refused them (strain.md). A trace

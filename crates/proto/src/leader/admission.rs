@@ -393,6 +393,14 @@ impl Leading<'_> {
         }
     }
 
+    /// No less than the work that waits for this actor.
+    pub(super) fn backlog_at_most(&self, slot: u32) -> Span {
+        match self.workers(Part::Body) {
+            1 => self.leader.agenda.demand[Part::Body as usize].total(),
+            _ => self.queued(slot, Priority::Bulk),
+        }
+    }
+
     fn queued(&self, slot: u32, priority: Priority) -> Span {
         let queued = self.leader.actors.get(&slot).map(|actor| actor.queued).unwrap_or_default();
         queued[1..=priority as usize].iter().fold(Span::ZERO, |sum, &cost| sum + cost)

@@ -82,6 +82,9 @@ impl Leading<'_> {
             + net.pace.tick * if tally.is_urgent { 0 } else { PATIENT_TICKS }
             + net.round_trip(Party::Shard(vote.shard)) * 3
             + net.unease() / 4;
+        // Others count on the actors being free soon after the group closes, and a review waits for a tick.
+        let last_review = closes - (net.pace.tick * 3 / 2).min(VOTE_GRACE);
+        let review_at = review_at.min(self.leader.timeline.when_fast(last_review));
         let is_whole = |counts: &FxHashMap<ShardId, u16>| {
             counts.values().map(|&count| u32::from(count)).sum::<u32>() == u32::from(vote.size)
         };

@@ -114,6 +114,16 @@ impl Demand {
                 || start > now && self.held_within(start, due).is_some_and(fits_beside))
     }
 
+    /// When work must begin for all to end in time, if none is due before `due` and there is no more than `most`.
+    pub(super) fn latest_start(&self, due: Fast, most: Span) -> Fast {
+        let mut work = Span::ZERO;
+        let start = |&(bucket, more): &(Fast, Span)| {
+            work += more;
+            bucket.max(due) - work.min(most)
+        };
+        self.buckets.iter().map(start).fold(due, Fast::min)
+    }
+
     /// The first deadline after `due` that would miss because of `own` more work.
     pub(super) fn displaces(&self, now: Fast, due: Fast, own: Span, capacity: Capacity) -> Option<Fast> {
         if now + capacity.time_for(self.total + own) <= due {

@@ -69,6 +69,9 @@ impl Leading<'_> {
                     self.press();
                 }
                 self.schedule_message(id, inbound, arrival);
+                // Its time was reserved from now, so a backlog may leave none to wait for a tick.
+                let backlog = self.leader.agenda.demand[Part::Body as usize].total();
+                self.leader.eager |= backlog > pace.tick && !pace.is_lazy(expires - self.now.fast - backlog);
             }
             Event::Decided { id, arrival, status } => self.on_decided(id, arrival, &status),
             Event::Posted { id } => {

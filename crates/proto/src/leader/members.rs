@@ -150,8 +150,8 @@ impl Leading<'_> {
         let (round, cleared) = (members.round, members.cleared);
         let (waited, is_ready) =
             (now - *members.eligible_at.get_or_insert(now), members.ready.contains(&number));
-        let pressing = self.pressed_by(number);
-        self.leader.agenda.lend(self.now.fast, pressing, due);
+        let pressing = self.pressed_by(number).map(|other| other.to_hurry());
+        self.leader.agenda.lend(self.now.fast, pressing.flatten(), due);
         if pressing.is_some() || cleared.is_none() && !is_ready && self.defers(number, waited) {
             self.leader.agenda.set_alarm(number, now + self.host.net.pace.tick / 4, false);
             self.occupancy(slot).parked.push(number);

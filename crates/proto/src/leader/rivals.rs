@@ -13,21 +13,59 @@ use super::{
     members::group_of_item,
 };
 use crate::{
-    Fast, Reason, Span,
+    Fast, Part, Reason, Span,
     group::precedence,
     stream::{Message, Party},
 };
 
-/// With more than this many messages to mind, a group waits for them without looking further.
+/// Of an actor's accepted messages, only this many are looked at one by one.
 const LOOKED_AT_MAX: usize = 64;
 /// A group waits for a rival that takes precedence for half of its time, and for any other for an eighth.
 const PATIENCE: [i64; 2] = [2, 8];
 
+/// An accepted message that a group may keep from its actor for too long.
+pub(super) struct Endangered<'a> {
+    number: u64,
+    item: &'a Item,
+    /// When the actor must be free, for this and all that is due before it to end in time.
+    free_by: Fast,
+    /// It would have time to run after the group, if it were the only one.
+    is_backlog: bool,
+}
+
+impl Endangered<'_> {
+    /// A whole backlog that took on the group's deadline would make other actors' messages miss.
+    pub(super) fn to_hurry(&self) -> Option<u64> {
+        (!self.is_backlog).then_some(self.number)
+    }
+}
+
 impl Leading<'_> {
     /// The accepted messages that would miss if this member's group held their actor to its end.
-    fn endangered<'a>(&'a self, member: &'a Message) -> impl Iterator<Item = (u64, &'a Item, Fast)> {
-        let promised = self.leader.agenda.promised(member.target).take(LOOKED_AT_MAX);
-        promised.filter(|(_, item, expires)| *expires - item.cost < member.expires() + VERDICT_WAIT)
+    fn endangered<'a>(&'a self, member: &'a Message) -> impl Iterator<Item = Endangered<'a>> {
+        let (agenda, over, mut work) = (&self.leader.agenda, member.expires() + VERDICT_WAIT, Span::ZERO);
+        let promised = agenda.promised(member.target).take(LOOKED_AT_MAX).enumerate();
+        promised.filter_map(move |(count, (number, item, expires))| {
+            work += item.cost;
+            let mut free_by = expires - work;
+            if count + 1 == LOOKED_AT_MAX {
+                // It stands for all the rest.
+                let backlog = self.backlog_at_most(member.target);
+                free_by = free_by.min(agenda.demand[Part::Body as usize].latest_start(expires, backlog));
+            }
+            let is_backlog = expires - item.cost >= over;
+            (free_by < over).then_some(Endangered { number, item, free_by, is_backlog })
+        })
+    }
+
+    /// No less than the accepted work that this message's actor has to do before it.
+    pub(super) fn work_before(&self, message: &Message) -> Span {
+        let promised = self.leader.agenda.promised(message.target).take(LOOKED_AT_MAX);
+        let earlier = promised.take_while(|&(_, _, expires)| expires <= message.expires());
+        match earlier.fold((0, Span::ZERO), |(count, work), (_, item, _)| (count + 1, work + item.cost)) {
+            (LOOKED_AT_MAX, _) => self.backlog_at_most(message.target),
+            (_, work) => work,
+        }
     }
 
     /// An item, and those that must run before it.
@@ -40,25 +78,23 @@ impl Leading<'_> {
         self.leader.agenda.index_promises();
         let opens = member.opens().max(self.now.slow);
         let opens_later = |item: &Item| item.message().is_some_and(|(_, it)| it.message.opens() > opens);
-        self.endangered(member).enumerate().any(|(count, (_, item, _))| {
-            count + 1 == LOOKED_AT_MAX || self.with_predecessors(item).any(opens_later)
+        self.endangered(member).enumerate().any(|(count, other)| {
+            count + 1 == LOOKED_AT_MAX
+                || other.is_backlog
+                || self.with_predecessors(other.item).any(opens_later)
         })
     }
 
     /// An accepted message that cannot wait for this member to run and then give way.
-    pub(super) fn pressed_by(&self, number: u64) -> Option<u64> {
+    pub(super) fn pressed_by(&self, number: u64) -> Option<Endangered<'_>> {
         let member = self.leader.agenda.get(number)?;
         let (message, (_, membership)) = (&member.message()?.1.message, group_of_item(member)?);
         let round_trip = self.host.net.round_trip(Party::Shard(membership.decider));
-        let mut free = self.now.fast + member.cost + VERDICT_WAIT + round_trip * 3;
-        let mut others = self.endangered(message).enumerate().filter(|(_, (other, item, _))| {
+        let free = self.now.fast + member.cost + VERDICT_WAIT + round_trip * 3;
+        self.endangered(message).find(|&Endangered { number: other, item, free_by, .. }| {
             // Two members never wait for each other, and nothing waits for its own successor.
             let is_behind = item.queue() == member.queue() || group_of_item(item).is_some();
-            (*other < number || !is_behind) && !self.waits_for_rule(item)
-        });
-        others.find_map(|(count, (other, item, expires))| {
-            free += item.cost;
-            (free > expires || count + 1 == LOOKED_AT_MAX).then_some(other)
+            free > free_by && (other < number || !is_behind) && !self.waits_for_rule(item)
         })
     }
 

@@ -42,10 +42,16 @@ impl Leading<'_> {
     /// Whether a group that is not sure to be over in time may hold this message's actor, or it is a member that
     /// may have to give way, or it is a close call.
     pub(super) fn is_waitlisted(&mut self, message: &Message) -> bool {
-        !self.leader.groups.is_empty()
-            && self.groups_over(message) + self.plan(message.target, message.kind).1 > message.expires()
+        !self.leader.groups.is_empty() && self.may_lose_to_a_group(message)
             || message.group.is_some() && self.may_give_way(message)
             || self.is_close_call(message)
+    }
+
+    fn may_lose_to_a_group(&mut self, message: &Message) -> bool {
+        let over = self.groups_over(message);
+        over > Fast::LONG_AGO
+            && over + self.work_before(message) + self.plan(message.target, message.kind).1
+                > message.expires()
     }
 
     /// When the groups that can take the message's actor before its deadline will all have had their verdicts.

@@ -1,5 +1,6 @@
 //! One scripted test for each behaviour that the runtime promises, on the production protocol code.
 
+mod backlogs;
 mod delivery;
 mod disks;
 mod endpoints;
