@@ -253,6 +253,7 @@ impl Leading<'_> {
     }
 
     fn reject(&mut self, id: MessageId, count: u32, message: Option<&Message>, reason: Reason, needed: Fast) {
+        self.host.net.strain.observe_refusal(id.stream.track.priority(), &reason);
         let status =
             if reason == Reason::Superseded { Status::missed(reason) } else { Status::refused(reason) };
         self.host.counters.refused[id.stream.track.priority() as usize] += u64::from(count);

@@ -3,15 +3,25 @@
 //! A stop needs half a dozen wake-ups on each of thirty nodes, so it is late long before a machine is full.
 //! The signal is how often the thread wakes late, not by how much, so that one long stall costs nothing.
 
-use crate::{Priority, Span};
+use crate::{Priority, Reason, Span};
 
 /// A wake-up later than this had to queue for a core.
 const QUEUED: Span = Span::micros(500);
-/// When more than a few are later than this, messages with 50 ms begin to miss.
+/// When more than a few are later than this, messages with 50 ms may begin to miss. But a busy host makes
+/// them as late with cores to spare, so until urgent messages keep coming too late, only the second limit counts.
 const LATE: Span = Span::micros(900);
+const VERY_LATE: Span = Span::micros(2500);
+/// Each tick with such a message adds this, and each tick takes one away. One stall harms only a few.
+const HARM: u32 = 40;
+const HARM_MAX: u32 = 320;
+/// Shedding ends the harm, but not its cause.
+const WARY_TICKS: u32 = 2000;
+/// Nobody knows yet whether a load that has just begun will fit.
+const NEW_LOAD_TICKS: u32 = 100;
 /// A level holds steady when one wake-up in seven is late.
 const RISE: i32 = 24;
 const FALL: i32 = 4;
+
 /// In quarters of a tick.
 const BEHIND_MAX: i64 = 10;
 /// A thread that sleeps for less than this share of the time cannot absorb a burst, and falls behind.
@@ -56,6 +66,10 @@ pub(crate) struct Strain {
     level: i32,
     /// Wake-ups since the last late one. The longer the calm, the faster the level falls.
     calm: i32,
+    /// Whether an urgent message has come too late in this tick, and in how many before it.
+    is_harmed: bool,
+    harm: u32,
+    wary_ticks: u32,
     /// The same scale, for a thread that has a core to itself and fills it. Waiting for ticks would not help.
     saturation: i32,
     /// How late its recent ticks have been, for whatever reason.
@@ -75,9 +89,14 @@ impl Strain {
             _ => -FALL,
         };
         self.crowding = (self.crowding + step(QUEUED)).clamp(0, CROWDING_MAX);
-        let rise = step(LATE);
+        let rise = step(if self.wary_ticks > 0 { LATE } else { VERY_LATE });
         self.calm = if rise > 0 { 0 } else { self.calm.saturating_add(1) };
         self.shift(if rise > 0 { rise } else { rise.min(-self.calm / 2) });
+    }
+
+    pub(crate) fn observe_refusal(&mut self, priority: Priority, reason: &Reason) {
+        self.is_harmed |= priority <= Priority::Control
+            && matches!(reason, Reason::DeadlineTooShort { .. } | Reason::Expired);
     }
 
     pub(crate) fn observe_turns(&mut self, count: usize) {
@@ -91,6 +110,13 @@ impl Strain {
 
     pub(super) fn observe_tick(&mut self, late: Span, tick: Span) {
         self.ticks = self.ticks.wrapping_add(1);
+        self.harm = (self.harm.saturating_sub(1) + HARM * u32::from(std::mem::take(&mut self.is_harmed)))
+            .min(HARM_MAX);
+        self.wary_ticks = match self.wary_ticks {
+            _ if self.harm == HARM_MAX => WARY_TICKS,
+            left if !self.has_own_load() => left.saturating_sub(1).max(NEW_LOAD_TICKS),
+            left => left.saturating_sub(1),
+        };
         self.turns -= self.turns.div_ceil(TRAFFIC_TICKS);
         self.lateness += (late.min(self.lateness * 4 + tick * 2).min(LATENESS_MAX) - self.lateness) / 8;
         self.worst = (self.worst - self.worst / 64).max(late.min(self.worst * 2 + tick / 2).min(tick * 3));
@@ -207,9 +233,19 @@ mod tests {
     }
 
     #[test]
-    fn queueing_for_a_core_sheds_low_priorities_until_it_ends() {
+    fn queueing_for_a_core_sheds_low_priorities_while_it_does_harm() {
         let mut strain = Strain::default();
+        run(&mut strain, 100, |_| Span::millis(1));
+        assert_ne!(strain.affordable(), Priority::Bulk, "the load is new");
+        run(&mut strain, 300, |_| Span::millis(1));
+        assert_eq!(strain.affordable(), Priority::Bulk, "it has done no harm");
+        strain.observe_refusal(Priority::Control, &Reason::Expired);
         run(&mut strain, 400, |_| Span::millis(1));
+        assert_eq!(strain.affordable(), Priority::Bulk, "one failure is soon forgotten");
+        for _ in 0..40 {
+            strain.observe_refusal(Priority::Control, &Reason::Expired);
+            run(&mut strain, 10, |_| Span::millis(1));
+        }
         assert_eq!(strain.affordable(), Priority::Control);
         run(&mut strain, 120, |_| Span::ZERO);
         assert_eq!((strain.affordable(), strain.lag(TICK)), (Priority::Bulk, Span::ZERO));
