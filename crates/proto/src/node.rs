@@ -316,6 +316,7 @@ impl Node {
                 return self.host.handle_introduction(*client, (**grant).clone());
             }
             Frame::Newcomer(_)
+            | Frame::Slice(_)
             | Frame::Attached { .. }
             | Frame::Detached { .. }
             | Frame::Roll { .. }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::clock_bound::true_span;
+use super::{clock_bound::true_span, slices::Slice};
 use crate::{
     Age, Blob, ClientId, EndpointId, Grant, Instant, Lane, Moment, NodeId, Position, SetId, ShardId, Term,
     Timeline,
@@ -101,6 +101,8 @@ pub(crate) enum Frame {
         client: ClientId,
         grant: Box<Grant>,
     },
+    /// Part of a large envelope on a lossy link. It is alone in its own.
+    Slice(Slice),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

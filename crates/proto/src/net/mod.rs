@@ -8,7 +8,9 @@ pub(crate) mod frame;
 mod haste;
 mod hiccups;
 mod link;
+mod lossy;
 mod seats;
+mod slices;
 mod strain;
 
 use std::{collections::VecDeque, sync::Arc};
@@ -20,6 +22,7 @@ use self::{
     frame::{Frame, Header, Leadership},
     hiccups::Hiccups,
     link::Link,
+    lossy::Lossy,
     strain::Strain,
 };
 pub(crate) use self::{
@@ -65,6 +68,7 @@ pub(crate) struct Net {
     next_tick: Instant,
     pub strain: Strain,
     hiccups: Hiccups,
+    lossy: Lossy,
     retries_left: u32,
     links: FxHashMap<Peer, Link>,
     waiting: Vec<Peer>,
@@ -94,6 +98,7 @@ impl Net {
             next_tick: now,
             strain: Strain::default(),
             hiccups: Hiccups::default(),
+            lossy: Lossy::default(),
             retries_left: RETRIES_SAVED_MAX,
             links: FxHashMap::default(),
             waiting: Vec::new(),
@@ -157,6 +162,7 @@ impl Net {
             let listed = link.listed;
             *link = Link::new();
             link.listed = listed;
+            self.lossy.forget(peer);
         }
         link.run = Some(run);
         let bytes = link.greeting(now, drift_ppm);
@@ -166,15 +172,24 @@ impl Net {
 
     pub(crate) fn handle_session_end(&mut self, peer: Peer) {
         self.links.remove(&peer);
+        self.lossy.forget(peer);
     }
 
-    /// Appends an envelope's frames, with their stamps moved to this clock.
+    /// Puts an envelope's frames in an empty list, with their stamps moved to this clock.
     pub(crate) fn receive(
         &mut self,
         from: Peer,
         bytes: &[u8],
         frames: &mut Vec<Frame>,
     ) -> Result<(), Malformed> {
+        self.open(from, bytes, frames)?;
+        let (Peer::Node(node), [Frame::Slice(slice)]) = (from, &frames[..]) else { return Ok(()) };
+        let whole = self.lossy.gather(node, slice);
+        frames.clear();
+        whole?.map_or(Ok(()), |whole| self.open(from, &whole, frames))
+    }
+
+    fn open(&mut self, from: Peer, bytes: &[u8], frames: &mut Vec<Frame>) -> Result<(), Malformed> {
         let (now, drift_ppm) = (self.now(), self.drift_ppm());
         let (header, mut rest) = postcard::take_from_bytes::<Header>(bytes).map_err(|_| Malformed)?;
         let link = self.links.get_mut(&from).filter(|link| link.run.is_some()).ok_or(Malformed)?;
@@ -399,7 +414,20 @@ impl Net {
     }
 
     pub(crate) fn poll_transmit(&mut self) -> Option<Transmit> {
-        self.transmits.pop_front()
+        match self.transmits.pop_front()? {
+            Transmit::Envelope { to, lane, bytes } if self.lossy.wants_sliced(self.pace, to, &bytes) => {
+                for bytes in self.lossy.slice(&bytes).rev() {
+                    self.transmits.push_front(Transmit::Envelope { to, lane, bytes });
+                }
+                self.transmits.pop_front()
+            }
+            transmit => Some(transmit),
+        }
+    }
+
+    /// What was sent to this node again has been lost again.
+    pub(crate) fn note_lossy(&mut self, node: NodeId) {
+        self.lossy.note(self.pace.now, node);
     }
 
     pub(crate) fn poll_to_self(&mut self) -> Option<Frame> {

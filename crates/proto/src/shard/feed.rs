@@ -158,7 +158,7 @@ impl Shard {
     }
 
     /// Whether a follower that lacks what follows `matched` is sent it again now.
-    pub(super) fn may_resend(&mut self, host: &Host, node: NodeId, matched: u64) -> bool {
+    pub(super) fn may_resend(&mut self, host: &mut Host, node: NodeId, matched: u64) -> bool {
         let (now, stuck_after) = (host.net.now(), host.net.pace.tick + self.round_trip(host));
         let (Some(rank), Some(progress)) = (self.replica.rank(node), self.replica.progress(node)) else {
             return true;
@@ -166,15 +166,19 @@ impl Shard {
         let log = self.replica.log();
         let bytes =
             log.bytes_after(matched.max(progress.matched)).saturating_sub(log.bytes_after(progress.sent));
-        if self.feed.safety_index.is_some() && bytes <= STOP_RESEND_BYTES_MAX {
-            return true;
-        }
         let Follower { resends_paid_at: paid_at, gap, .. } = &mut self.feed.followers[rank];
         if gap.0 != matched {
             *gap = (matched, now);
         }
         // One that is only slow gets further. One that does not has lost something, and the commit waits for it.
-        let halts_shard = matched >= self.replica.committed() && now - gap.1 >= stuck_after;
+        let is_stuck = now - gap.1 >= stuck_after;
+        if is_stuck {
+            host.net.note_lossy(node);
+        }
+        if self.feed.safety_index.is_some() && bytes <= STOP_RESEND_BYTES_MAX {
+            return true;
+        }
+        let halts_shard = is_stuck && matched >= self.replica.committed();
         let allowed = halts_shard || *paid_at <= now + RESEND_CREDIT;
         if allowed {
             gap.1 = now;

@@ -8,6 +8,7 @@ mod fuzz;
 mod groups;
 mod handlers;
 mod lab;
+mod lossy;
 mod mayhem;
 mod observing;
 mod overload;

@@ -1,0 +1,66 @@
+//! Large entries on a network that loses datagrams, and so loses most large envelopes.
+
+use tidegate_proto::*;
+use tidegate_sim::World;
+
+use crate::{lab::*, puppet::*};
+
+fn in_lossy_lab(test: impl Fn(&mut Lab)) {
+    for seed in 1..=3 {
+        Lab::new(seed, |setup| (setup.network.loss, setup.network.delay) = (0.03, ms(1))).run(&test);
+    }
+}
+
+/// A carrier sends a letter of this size that will be refused. Gives the trigger and the letter.
+fn send_doomed(lab: &mut Lab, from: ActorId, bytes: usize) -> (Letter, Letter) {
+    let (trigger, doomed) = (lab.note(from), lab.letter(Address::Actor(carrier(3, SLOTS)), Kind(20), bytes));
+    lab.relay(&trigger, &doomed, control(20));
+    lab.send(&trigger, control(2_000));
+    (trigger, doomed)
+}
+
+#[track_caller]
+fn expect_reports_in_bound(lab: &mut Lab, from: ActorId, sends: &[(Letter, Letter)]) {
+    lab.run_for(Span::secs(3));
+    let history = lab.history(from).body;
+    for (trigger, doomed) in sends {
+        let (trigger, doomed) = (Cause::Message(note_of(&trigger.payload)), Some(note_of(&doomed.payload)));
+        let sent = history.iter().find(|seen| seen.cause == trigger).expect("the trigger ran");
+        let is_report =
+            |seen: &&Seen| matches!(seen.cause, Cause::Report { returned, .. } if returned == doomed);
+        let waited = history.iter().find(is_report).expect("it was reported").started - sent.started;
+        assert!(waited <= ms(20) + lab.cluster().settings.report_bound, "waited {waited:?} for {doomed:?}");
+    }
+}
+
+#[test]
+fn a_turn_that_is_logged_in_pieces_has_its_reports_within_the_bound() {
+    in_lossy_lab(|lab| {
+        let send = |_| {
+            lab.run_for(ms(100));
+            send_doomed(lab, carrier(0, 0), 500_000)
+        };
+        let sends: Vec<_> = (0..20).map(send).collect();
+        expect_reports_in_bound(lab, carrier(0, 0), &sends);
+    });
+}
+
+#[test]
+fn a_neighbour_s_large_entries_do_not_keep_an_actor_from_its_reports() {
+    in_lossy_lab(|lab| {
+        let send = |_| {
+            let sent = send_doomed(lab, carrier(0, 0), 4);
+            for slot in 1..4 {
+                let trigger = lab.note(carrier(0, slot));
+                let large = lab.letter(Address::Actor(planner(3, slot)), Kind(20), 35_000);
+                lab.relay(&trigger, &large, control(500));
+                let client = lab.client;
+                World::send(lab, client, [trigger], Together::Independent, control(50));
+            }
+            lab.run_for(ms(15));
+            sent
+        };
+        let sends: Vec<_> = (0..100).map(send).collect();
+        expect_reports_in_bound(lab, carrier(0, 0), &sends);
+    });
+}
