@@ -315,6 +315,7 @@ impl Node {
             Frame::Introduce { client, grant } => {
                 return self.host.handle_introduction(*client, (**grant).clone());
             }
+            &Frame::Saved { bytes } => return net.note_saved(from, bytes),
             Frame::Newcomer(_)
             | Frame::Slice(_)
             | Frame::Attached { .. }

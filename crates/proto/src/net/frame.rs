@@ -103,6 +103,10 @@ pub(crate) enum Frame {
     },
     /// Part of a large envelope on a lossy link. It is alone in its own.
     Slice(Slice),
+    /// Parity has saved this many bytes of the receiver's envelopes.
+    Saved {
+        bytes: u32,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

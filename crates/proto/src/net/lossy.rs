@@ -1,4 +1,7 @@
 //! Which links lose so many datagrams that large envelopes go in [`slices`].
+//!
+//! Slices cost far more processor time than whole envelopes, and a full socket looks like a lossy link. So a
+//! suspicion buys only a trial. Slicing goes on for as long as the receiver says that parity saves envelopes.
 
 use rustc_hash::FxHashMap;
 
@@ -9,19 +12,38 @@ use super::{
 };
 use crate::{Instant, NodeId, Peer, Span, codec};
 
-/// Parity hides most losses, so the only way to learn that it is no longer needed is to do without.
-const LOSSY_FOR: Span = Span::secs(5);
+const TRIAL_BYTES: usize = 512 << 10;
+/// Each byte that was saved pays for slicing this many.
+const REWARD: usize = 4;
+const ALLOWANCE_BYTES_MAX: usize = 8 << 20;
+const ALLOWANCE_LASTS: Span = Span::secs(5);
+
+/// How much more of a link's traffic is sliced.
+#[derive(Clone, Copy, Debug)]
+struct Allowance {
+    bytes: usize,
+    until: Instant,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Lossy {
-    until: FxHashMap<NodeId, Instant>,
+    allowances: FxHashMap<Peer, Allowance>,
     sliced: u32,
     gatherings: FxHashMap<NodeId, Gathering>,
 }
 
 impl Lossy {
-    pub(super) fn note(&mut self, now: Instant, node: NodeId) {
-        self.until.insert(node, now + LOSSY_FOR);
+    pub(super) fn suspect(&mut self, now: Instant, peer: Peer) {
+        self.allow(now, peer, |left| left.max(TRIAL_BYTES));
+    }
+
+    pub(super) fn confirm(&mut self, now: Instant, peer: Peer, saved: u32) {
+        self.allow(now, peer, |left| (left + saved as usize * REWARD).min(ALLOWANCE_BYTES_MAX));
+    }
+
+    fn allow(&mut self, now: Instant, peer: Peer, raise: impl FnOnce(usize) -> usize) {
+        let left = self.allowances.get(&peer).filter(|it| now < it.until).map_or(0, |it| it.bytes);
+        self.allowances.insert(peer, Allowance { bytes: raise(left), until: now + ALLOWANCE_LASTS });
     }
 
     /// Another run of the peer counts its envelopes afresh.
@@ -32,10 +54,17 @@ impl Lossy {
     }
 
     /// Where time is short the losses may be the load's own doing, and more packets would add to them.
-    pub(super) fn wants_sliced(&self, pace: Pace, to: Peer, envelope: &[u8]) -> bool {
-        envelope.len() > WHOLE_BYTES_MAX
+    pub(super) fn may_slice(&mut self, pace: Pace, to: Peer, bytes: usize) -> bool {
+        if bytes > WHOLE_BYTES_MAX
             && !pace.strained
-            && matches!(to, Peer::Node(node) if self.until.get(&node) > Some(&pace.now))
+            && let Some(allowance) = self.allowances.get_mut(&to)
+            && pace.now < allowance.until
+            && bytes <= allowance.bytes
+        {
+            allowance.bytes -= bytes;
+            return true;
+        }
+        false
     }
 
     /// The envelopes that carry this one.
@@ -51,7 +80,42 @@ impl Lossy {
         })
     }
 
-    pub(super) fn gather(&mut self, from: NodeId, slice: &Slice) -> Result<Option<Vec<u8>>, Malformed> {
-        self.gatherings.entry(from).or_default().add(slice)
+    pub(super) fn gather(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        slice: &Slice,
+    ) -> Result<Option<Vec<u8>>, Malformed> {
+        self.gatherings.entry(from).or_default().add(now, slice)
+    }
+
+    /// Forgets old slices, and gives the nodes whose envelopes parity has saved, with their size.
+    pub(super) fn tidy(&mut self, now: Instant) -> Vec<(NodeId, u32)> {
+        let mut saved = Vec::new();
+        self.gatherings.retain(|&node, gathering| {
+            saved.extend(Some((node, gathering.tidy(now))).filter(|&(_, bytes)| bytes > 0));
+            !gathering.is_empty()
+        });
+        saved
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_suspected_link_has_a_trial_and_then_only_what_parity_has_earned() {
+        let pace = Pace { now: Instant(0), tick: Span::millis(10), on_tick: false, strained: false };
+        let (mut lossy, to, size) = (Lossy::default(), Peer::Node(NodeId(1)), TRIAL_BYTES / 8);
+        let sliced = |lossy: &mut Lossy| (0..99).filter(|_| lossy.may_slice(pace, to, size)).count();
+        lossy.suspect(pace.now, to);
+        assert!(!lossy.may_slice(pace, Peer::Node(NodeId(2)), size));
+        assert!(!lossy.may_slice(pace, to, WHOLE_BYTES_MAX));
+        assert!(!lossy.may_slice(Pace { strained: true, ..pace }, to, size));
+        assert!(!lossy.may_slice(Pace { now: pace.now + ALLOWANCE_LASTS, ..pace }, to, size));
+        assert_eq!(sliced(&mut lossy), 8);
+        lossy.confirm(pace.now, to, size as u32);
+        assert_eq!(sliced(&mut lossy), REWARD);
     }
 }

@@ -137,6 +137,9 @@ impl Net {
             self.retries_left = (self.retries_left + RETRIES_PER_TICK / share).min(RETRIES_SAVED_MAX / share);
             // Keeping the phase keeps nodes that were paused together from ticking together.
             self.next_tick += self.pace.tick * ((now - self.next_tick).0 / self.pace.tick.0 + 1);
+            for (node, bytes) in self.lossy.tidy(now) {
+                self.send(Peer::Node(node), self.pace.at_once(Lane::Prompt), Frame::Saved { bytes });
+            }
         }
     }
 
@@ -184,7 +187,7 @@ impl Net {
     ) -> Result<(), Malformed> {
         self.open(from, bytes, frames)?;
         let (Peer::Node(node), [Frame::Slice(slice)]) = (from, &frames[..]) else { return Ok(()) };
-        let whole = self.lossy.gather(node, slice);
+        let whole = self.lossy.gather(self.pace.now, node, slice);
         frames.clear();
         whole?.map_or(Ok(()), |whole| self.open(from, &whole, frames))
     }
@@ -415,7 +418,7 @@ impl Net {
 
     pub(crate) fn poll_transmit(&mut self) -> Option<Transmit> {
         match self.transmits.pop_front()? {
-            Transmit::Envelope { to, lane, bytes } if self.lossy.wants_sliced(self.pace, to, &bytes) => {
+            Transmit::Envelope { to, lane, bytes } if self.lossy.may_slice(self.pace, to, bytes.len()) => {
                 for bytes in self.lossy.slice(&bytes).rev() {
                     self.transmits.push_front(Transmit::Envelope { to, lane, bytes });
                 }
@@ -427,7 +430,11 @@ impl Net {
 
     /// What was sent to this node again has been lost again.
     pub(crate) fn note_lossy(&mut self, node: NodeId) {
-        self.lossy.note(self.pace.now, node);
+        self.lossy.suspect(self.pace.now, Peer::Node(node));
+    }
+
+    pub(crate) fn note_saved(&mut self, peer: Peer, bytes: u32) {
+        self.lossy.confirm(self.pace.now, peer, bytes);
     }
 
     pub(crate) fn poll_to_self(&mut self) -> Option<Frame> {

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use super::Malformed;
-use crate::{Blob, ENVELOPE_BYTES_MAX};
+use crate::{Blob, ENVELOPE_BYTES_MAX, Instant, Span};
 
 /// With its headers, a slice fits one datagram of 1,500 bytes.
 const SLICE_BYTES: usize = 1280;
@@ -17,6 +17,9 @@ pub(super) const WHOLE_BYTES_MAX: usize = 1400;
 const WIDTH_MIN: usize = 4;
 /// How many envelopes may overtake one before it is given up.
 const GATHERED_MAX: usize = 64;
+const PATIENCE: Span = Span::millis(100);
+/// A slice that has not come this long after its envelope was whole is lost, and not merely overtaken.
+const STRAGGLE_MAX: Span = Span::millis(4);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Slice {
@@ -91,7 +94,9 @@ pub(super) fn slice(envelope: u32, bytes: &[u8]) -> impl DoubleEndedIterator<Ite
 struct Partial {
     envelope: u32,
     total: u32,
-    /// Both are empty once it is whole, so that its remaining slices are ignored.
+    kept_until: Instant,
+    arrived: Vec<bool>,
+    /// Both are empty once it is whole.
     cells: Vec<[u8; SLICE_BYTES]>,
     present: Vec<bool>,
 }
@@ -115,7 +120,7 @@ pub(super) struct Gathering(VecDeque<Partial>);
 
 impl Gathering {
     /// Gives the envelope, if this slice completes it.
-    pub(super) fn add(&mut self, slice: &Slice) -> Result<Option<Vec<u8>>, Malformed> {
+    pub(super) fn add(&mut self, now: Instant, slice: &Slice) -> Result<Option<Vec<u8>>, Malformed> {
         let &Slice { envelope, total, .. } = slice;
         let (grid, place) = (Grid::of(total as usize), usize::from(slice.place));
         let cell = <[u8; SLICE_BYTES]>::try_from(&slice.bytes[..]).map_err(|_| Malformed)?;
@@ -127,9 +132,17 @@ impl Gathering {
         if known.is_none() {
             self.0.truncate(GATHERED_MAX - 1);
             let (cells, present) = (vec![[0; SLICE_BYTES]; grid.places()], vec![false; grid.places()]);
-            self.0.push_front(Partial { envelope, total, cells, present });
+            self.0.push_front(Partial {
+                envelope,
+                total,
+                kept_until: now + PATIENCE,
+                arrived: present.clone(),
+                cells,
+                present,
+            });
         }
         let partial = &mut self.0[known.unwrap_or(0)];
+        partial.arrived[place] = true;
         if partial.present.get(place) != Some(&false) {
             return Ok(None);
         }
@@ -141,9 +154,25 @@ impl Gathering {
             return Ok(None);
         }
         partial.present.clear();
+        partial.kept_until = now + STRAGGLE_MAX;
         let mut bytes = std::mem::take(&mut partial.cells).into_flattened();
         bytes.truncate(total as usize);
         Ok(Some(bytes))
+    }
+
+    /// Forgets old envelopes, and gives the size of those that would have been lost without parity.
+    pub(super) fn tidy(&mut self, now: Instant) -> u32 {
+        let was_saved = |it: &&Partial| {
+            it.present.is_empty() && it.arrived[..Grid::of(it.total as usize).count].contains(&false)
+        };
+        let saved =
+            self.0.iter().filter(|it| it.kept_until <= now).filter(was_saved).map(|it| it.total).sum();
+        self.0.retain(|it| it.kept_until > now);
+        saved
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 }
 
@@ -169,8 +198,11 @@ mod tests {
             swaps.iter().for_each(|(a, b)| slices.swap(a.index(count), b.index(count)));
             let mut gathering = Gathering::default();
             let twice = slices.iter().chain(&slices);
-            let whole: Vec<_> = twice.filter_map(|slice| gathering.add(slice).unwrap()).collect();
+            let whole: Vec<_> = twice.filter_map(|slice| gathering.add(Instant(0), slice).unwrap()).collect();
             prop_assert!(whole == [bytes]);
+            let own = slices.iter().filter(|slice| usize::from(slice.place) < Grid::of(len).count).count();
+            let saved = if own < Grid::of(len).count { len as u32 } else { 0 };
+            prop_assert_eq!((gathering.tidy(Instant(0) + STRAGGLE_MAX), gathering.is_empty()), (saved, true));
         }
 
         #[test]
@@ -180,7 +212,7 @@ mod tests {
             let mut gathering = Gathering::default();
             for (envelope, kilobytes, place, short) in slices {
                 let bytes = vec![1; SLICE_BYTES - short].into();
-                let _ = gathering.add(&Slice { envelope, total: kilobytes << 10, place, bytes });
+                let _ = gathering.add(Instant(0), &Slice { envelope, total: kilobytes << 10, place, bytes });
             }
             prop_assert!(gathering.0.len() <= GATHERED_MAX);
         }

@@ -33,7 +33,8 @@ struct Follower {
     resends_paid_at: Instant,
     /// The entry after which it last had a gap, and since when it has waited for that to be filled.
     gap: (u64, Instant),
-
+    /// Whether what it lacks there has been sent again.
+    resent: bool,
     unwilling: bool,
 }
 
@@ -159,29 +160,30 @@ impl Shard {
 
     /// Whether a follower that lacks what follows `matched` is sent it again now.
     pub(super) fn may_resend(&mut self, host: &mut Host, node: NodeId, matched: u64) -> bool {
-        let (now, stuck_after) = (host.net.now(), host.net.pace.tick + self.round_trip(host));
+        let (now, round_trip) = (host.net.now(), self.round_trip(host));
         let (Some(rank), Some(progress)) = (self.replica.rank(node), self.replica.progress(node)) else {
             return true;
         };
         let log = self.replica.log();
         let bytes =
             log.bytes_after(matched.max(progress.matched)).saturating_sub(log.bytes_after(progress.sent));
-        let Follower { resends_paid_at: paid_at, gap, .. } = &mut self.feed.followers[rank];
+        let Follower { resends_paid_at: paid_at, gap, resent, .. } = &mut self.feed.followers[rank];
         if gap.0 != matched {
-            *gap = (matched, now);
+            (*gap, *resent) = ((matched, now), false);
         }
-        // One that is only slow gets further. One that does not has lost something, and the commit waits for it.
-        let is_stuck = now - gap.1 >= stuck_after;
-        if is_stuck {
+        if *resent && now - gap.1 >= round_trip {
             host.net.note_lossy(node);
         }
         if self.feed.safety_index.is_some() && bytes <= STOP_RESEND_BYTES_MAX {
+            *resent = true;
             return true;
         }
-        let halts_shard = is_stuck && matched >= self.replica.committed();
+        // One that is only slow gets further. One that does not has lost something, and the commit waits for it.
+        let halts_shard =
+            matched >= self.replica.committed() && now - gap.1 >= host.net.pace.tick + round_trip;
         let allowed = halts_shard || *paid_at <= now + RESEND_CREDIT;
         if allowed {
-            gap.1 = now;
+            (gap.1, *resent) = (now, true);
             *paid_at = (now.max(*paid_at) + (RESEND_COST * bytes as i64).min(RESEND_CREDIT * 2))
                 .min(now + RESEND_CREDIT * 3);
         }
