@@ -13,6 +13,8 @@ use super::{
 use crate::{Instant, NodeId, Peer, Span, codec};
 
 const TRIAL_BYTES: usize = 512 << 10;
+/// After a trial that saved nothing.
+const TRIALS_APART: Span = Span::secs(2);
 /// Each byte that was saved pays for slicing this many.
 const REWARD: usize = 4;
 const ALLOWANCE_BYTES_MAX: usize = 8 << 20;
@@ -23,6 +25,7 @@ const ALLOWANCE_LASTS: Span = Span::secs(5);
 struct Allowance {
     bytes: usize,
     until: Instant,
+    next_trial: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -34,16 +37,19 @@ pub(super) struct Lossy {
 
 impl Lossy {
     pub(super) fn suspect(&mut self, now: Instant, peer: Peer) {
-        self.allow(now, peer, |left| left.max(TRIAL_BYTES));
+        if self.allowances.get(&peer).is_none_or(|it| it.next_trial <= now) {
+            self.allow(now, peer, now + TRIALS_APART, |left| left.max(TRIAL_BYTES));
+        }
     }
 
     pub(super) fn confirm(&mut self, now: Instant, peer: Peer, saved: u32) {
-        self.allow(now, peer, |left| (left + saved as usize * REWARD).min(ALLOWANCE_BYTES_MAX));
+        self.allow(now, peer, now, |left| (left + saved as usize * REWARD).min(ALLOWANCE_BYTES_MAX));
     }
 
-    fn allow(&mut self, now: Instant, peer: Peer, raise: impl FnOnce(usize) -> usize) {
+    fn allow(&mut self, now: Instant, peer: Peer, next_trial: Instant, raise: impl FnOnce(usize) -> usize) {
         let left = self.allowances.get(&peer).filter(|it| now < it.until).map_or(0, |it| it.bytes);
-        self.allowances.insert(peer, Allowance { bytes: raise(left), until: now + ALLOWANCE_LASTS });
+        self.allowances
+            .insert(peer, Allowance { bytes: raise(left), until: now + ALLOWANCE_LASTS, next_trial });
     }
 
     /// Another run of the peer counts its envelopes afresh.
@@ -115,6 +121,8 @@ mod tests {
         assert!(!lossy.may_slice(Pace { strained: true, ..pace }, to, size));
         assert!(!lossy.may_slice(Pace { now: pace.now + ALLOWANCE_LASTS, ..pace }, to, size));
         assert_eq!(sliced(&mut lossy), 8);
+        lossy.suspect(pace.now, to);
+        assert_eq!(sliced(&mut lossy), 0);
         lossy.confirm(pace.now, to, size as u32);
         assert_eq!(sliced(&mut lossy), REWARD);
     }
