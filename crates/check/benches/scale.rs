@@ -36,7 +36,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let records: Vec<_> = records.into_iter().filter(is_here).collect();
     let started = Instant::now();
-    let bytes = postcard::to_stdvec(&digest(&plan, &run, &[&records]))?.len();
+    let bytes = postcard::to_stdvec(&digest(&plan, &run, &[], &[&records]))?.len();
     println!("one zone's digest: {bytes} bytes, {:.2?}", started.elapsed());
     Ok(())
 }

@@ -32,17 +32,24 @@ pub struct Digest {
     summary: Summary,
 }
 
+/// A host moved its clock by this much, to follow the drill's.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockStep {
+    pub at: Nanos,
+    pub by: Nanos,
+}
+
 /// Reduces all the records that were written on one host. They must include the last answer of every
 /// actor that ran there.
-pub fn digest(plan: &Plan, run: &Run, records: &[&[Packed]]) -> Digest {
+pub fn digest(plan: &Plan, run: &Run, steps: &[ClockStep], records: &[&[Packed]]) -> Digest {
     let (answers, counted) = stretches::counted(records);
     let counted: Vec<_> = counted.iter().map(Vec::as_slice).collect();
-    Digest { answers, summary: Summary::of(plan, run, &counted, &unbroken(&counted)) }
+    Digest { answers, summary: Summary::of(plan, run, &counted, &unbroken(&counted), steps) }
 }
 
 /// Reduces the files that one host's [`FileSink`](crate::FileSink)s left in `dir`.
-pub fn digest_dir(plan: &Plan, run: &Run, dir: &Path) -> io::Result<Digest> {
-    Ok(digest(plan, run, &RecordFiles::open(dir)?.records()))
+pub fn digest_dir(plan: &Plan, run: &Run, steps: &[ClockStep], dir: &Path) -> io::Result<Digest> {
+    Ok(digest(plan, run, steps, &RecordFiles::open(dir)?.records()))
 }
 
 /// Each of `runs` is a stretch of one chain.
@@ -79,6 +86,7 @@ pub fn merge(
     let mut weaker = always_weaker(clock_error);
     let mut note = |count: u64, text: &str| weaker.extend((count > 0).then(|| format!("{count} {text}")));
     note(summary.unchecked_lifts, "lifts ran too near a takeover to check their confirmations");
+    note(summary.borderline_lifts, "lifts were fresh or stale by less than a step of their host's clock");
     note(summary.dropped, "doubtful times did not fit in the digests; the worst were checked");
     let doubtful =
         digests.iter().map(|digest| digest.answers.doubtful).sum::<u64>() + tally.unanswered_actors;

@@ -1,6 +1,6 @@
 //! What some of a run's records show by themselves, in a form that adds up over hosts.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidegate_scenario::Kind;
 
 use crate::{
-    MessageId, Nanos, Packed, Plan, Run, Violation,
+    ClockStep, MessageId, Nanos, Packed, Plan, Run, Violation,
     chains::{Dossier, Evidence},
     excuses::{Excuses, REPORT_BOUND},
     ledger::{Entry, Ledger, Message, Turn},
@@ -19,6 +19,8 @@ use crate::{
 /// Of each sort, only this many of the worst are kept.
 const SUSPICIONS_MAX: usize = 600;
 const BALANCES_MAX: usize = 2048;
+/// A step of a host's clock has reached its nodes by then.
+const STEP_SPREADS_WITHIN: Nanos = 100_000_000;
 
 /// The messages of one traffic and slice of time: those sent, less those delivered or reported as failed.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -73,6 +75,7 @@ pub(super) struct Summary {
     pub(super) excused_reports: u64,
     /// Lifts whose confirmation ran under another leader, or may have.
     pub(super) unchecked_lifts: u64,
+    pub(super) borderline_lifts: u64,
 }
 
 pub(super) fn slice_length(plan: &Plan) -> Nanos {
@@ -81,12 +84,25 @@ pub(super) fn slice_length(plan: &Plan) -> Nanos {
 
 impl Summary {
     /// All of `records` count.
-    pub(super) fn of(plan: &Plan, run: &Run, records: &[&[Packed]], unbroken: &Unbroken) -> Self {
+    pub(super) fn of(
+        plan: &Plan,
+        run: &Run,
+        records: &[&[Packed]],
+        unbroken: &Unbroken,
+        steps: &[ClockStep],
+    ) -> Self {
         let mut evidence = Evidence::of_counted(plan, records);
         let excuses = Excuses::new(plan, run, &evidence.stalls);
         let dossiers = std::mem::take(&mut evidence.by_sender).into_par_iter().enumerate();
-        let reader =
-            Reader { plan, run, evidence: &evidence, excuses: &excuses, unbroken, slice: slice_length(plan) };
+        let reader = Reader {
+            plan,
+            run,
+            evidence: &evidence,
+            excuses: &excuses,
+            unbroken,
+            steps,
+            slice: slice_length(plan),
+        };
         let mut summary = (dossiers.filter(|(_, dossier)| !dossier.counted.is_empty()))
             .map(|(sender, dossier)| reader.sender(sender as u32, dossier))
             .reduce(|| Self::new(plan), Self::add);
@@ -116,6 +132,7 @@ impl Summary {
         self.on_time_messages += other.on_time_messages;
         self.excused_reports += other.excused_reports;
         self.unchecked_lifts += other.unchecked_lifts;
+        self.borderline_lifts += other.borderline_lifts;
         self
     }
 
@@ -145,6 +162,7 @@ struct Reader<'a> {
     evidence: &'a Evidence,
     excuses: &'a Excuses,
     unbroken: &'a Unbroken,
+    steps: &'a [ClockStep],
     slice: Nanos,
 }
 
@@ -268,12 +286,33 @@ impl Reader<'_> {
         if is_fresh {
             return;
         }
-        if self.is_unbroken(target, confirmation.map_or(turn.end - nanos(fresh), |it| it.start), turn.start) {
-            let what = "it ran with no fresh confirmation before it";
-            summary.findings.add(Violation::Constraint, || describe(self.plan, message, what));
+        let may_be_fresh = confirmation.is_some_and(|it| {
+            let stepped = self.stepped(it.start.min(turn.start)..turn.end.max(it.end));
+            it.end + stepped.start <= turn.start && turn.end - it.start - stepped.end <= nanos(fresh)
+        });
+        if may_be_fresh {
+            summary.borderline_lifts += 1;
+        } else if self.is_unbroken(
+            target,
+            confirmation.map_or(turn.end - nanos(fresh), |it| it.start),
+            turn.start,
+        ) {
+            let what = confirmation.map_or("it ran with no confirmation before it".into(), |it| {
+                format!("it ended {} ms after its confirmation began", (turn.end - it.start) as f64 / 1e6)
+            });
+            summary.findings.add(Violation::Constraint, || describe(self.plan, message, &what));
         } else {
             summary.unchecked_lifts += 1;
         }
+    }
+
+    /// How far back, and how far forward, this host's clock may have been moved in that time.
+    fn stepped(&self, during: Range<Nanos>) -> Range<Nanos> {
+        let steps = self
+            .steps
+            .iter()
+            .filter(|step| (during.start - STEP_SPREADS_WITHIN..=during.end).contains(&step.at));
+        steps.fold(0..0, |sum, step| sum.start + step.by.min(0)..sum.end + step.by.max(0))
     }
 
     fn score(&self, sender: u32, entry: &Entry, messages: &[Message], summary: &mut Summary) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidegate_check::{Chain, Digest, Moves, Record, Violation::*, Why, digest, merge};
+use tidegate_check::{Chain, ClockStep, Digest, Moves, Record, Violation::*, Why, digest, merge};
 
 use super::*;
 
@@ -10,6 +10,10 @@ use super::*;
 const TERM: Nanos = 200 * MS;
 
 fn digests(drill: &Drill) -> Vec<Digest> {
+    digests_after(drill, &[])
+}
+
+fn digests_after(drill: &Drill, steps: &[ClockStep]) -> Vec<Digest> {
     let mut drafts = drill.drafts.clone();
     let is_redone = |draft: &&Draft| matches!(draft.author, Author::Actor(..)) && draft.at % TERM < 50 * MS;
     let lost = |&draft: &Draft| Draft { at: draft.at / TERM * TERM - 1, counts: false, ..draft };
@@ -43,7 +47,8 @@ fn digests(drill: &Drill) -> Vec<Digest> {
         answers.extend(moves.chains.into_iter().map(moved));
     }
     hosts.iter_mut().for_each(|records| records.extend(&answers));
-    let sent = |records: &Vec<_>| postcard::to_stdvec(&digest(&drill.plan, &drill.run, &[records])).unwrap();
+    let sent =
+        |records: &Vec<_>| postcard::to_stdvec(&digest(&drill.plan, &drill.run, steps, &[records])).unwrap();
     hosts.iter().map(|records| postcard::from_bytes(&sent(records)).unwrap()).collect()
 }
 
@@ -151,6 +156,18 @@ fn a_stale_lift_shows_on_its_cranes_host() {
     let lift = lifts.filter(is_early).rfind(|&lift| drill.drafts.iter().any(is_turn(lift))).unwrap();
     drill.find(is_turn(lift)).at = drill.find(is_turn(lift.confirmation())).at + 151 * MS;
     assert_eq!(merged(&drill).violations[&Constraint], 1);
+
+    let confirmed = drill.find(is_turn(lift.confirmation())).at;
+    drill.find(is_turn(lift)).at = confirmed + 150 * MS + 30_000;
+    let after_step = |since: i64, by: i64| {
+        let digests = digests_after(&drill, &[ClockStep { at: confirmed + since, by }]);
+        let (verdict, weaker) = merge(&drill.plan, &drill.run, &digests, MS, true);
+        (verdict.violations[&Constraint], weaker.iter().any(|note| note.contains("less than a step")))
+    };
+    assert_eq!(after_step(MS, 50_000), (0, true));
+    for (since, by) in [(MS, 20_000), (MS, -50_000), (-101 * MS, 50_000), (151 * MS, 50_000)] {
+        assert_eq!(after_step(since, by), (1, false), "{since} {by}");
+    }
 }
 
 #[test]

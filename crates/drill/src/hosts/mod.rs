@@ -119,7 +119,8 @@ pub fn run(scenario: &Scenario, seat: Seat, places: Places, result: &Path) -> Re
     if fleet.now() > epoch {
         journal.outages.push(journal.alive_at.max(epoch)..fleet.now());
     }
-    let keeper = RefCell::new(Keeper { link, wall_offset, boot, epoch, journal, journal_path });
+    let keeper =
+        RefCell::new(Keeper { link, wall_offset, boot, epoch, steps: Vec::new(), journal, journal_path });
     let mut conductor = Conductor::new(fleet, Box::new(|fleet| keeper.borrow_mut().tick(fleet)))?;
     let notes = play(&mut conductor, &plan, epoch)?;
     let auditor = audit::start(&stage, &parties, conductor.fleet.true_offset())?;
@@ -131,7 +132,8 @@ pub fn run(scenario: &Scenario, seat: Seat, places: Places, result: &Path) -> Re
     conductor.progress.doing("digesting the records");
     let mut journal = keeper.borrow().journal.clone();
     journal.notes.extend(notes);
-    let digest = tidegate_check::digest_dir(&plan, &planned_run(&plan, epoch), &records)?;
+    let digest =
+        tidegate_check::digest_dir(&plan, &planned_run(&plan, epoch), &keeper.borrow().steps, &records)?;
     let (scenario, data_file_system) = (scenario.clone(), scratch::file_system(&data)?);
     let (hosts, index) = (hosts.count(), seat.index);
     journal::save(&HostResult { scenario, epoch, hosts, index, data_file_system, journal, digest }, result)?;
@@ -206,6 +208,8 @@ struct Keeper {
     wall_offset: i64,
     boot: String,
     epoch: i64,
+    /// Since traffic began, or since this host restarted.
+    steps: Vec<tidegate_check::ClockStep>,
     journal: Journal,
     journal_path: PathBuf,
 }
@@ -221,7 +225,9 @@ impl Keeper {
         if fleet.now() < self.epoch - KEEP_TIME_EVERY {
             fleet.set_true_offset(middle);
         } else {
-            fleet.set_true_offset(middle.clamp(old - SLEW, old + SLEW));
+            let by = (middle - old).clamp(-SLEW, SLEW);
+            self.steps.push(tidegate_check::ClockStep { at: fleet.now() + by.min(0), by });
+            fleet.set_true_offset(old + by);
             self.journal.clock_error = self.journal.clock_error.max(most - old).max(old - least);
         }
         self.save(fleet)
