@@ -118,8 +118,8 @@ entry logs both. The log format did not change. Three things followed:
 
 - **A commit's effects could overtake it.** A member that has the verdict can send to one that lacks it. A message's
   send time proves nothing, since it runs from the turn's start. A promise by the decider not to commit before some
-  time would lengthen every round. So envelopes carry a counter of wide commits. It is not stored: if all three of a
-  decider's nodes restart inside the window while another wide group commits, an effect might still go ahead.
+  time would lengthen every round. So envelopes carry a counter of wide commits. At first it was not stored, so a decider whose nodes
+  all restarted could forget it. The verdict in the log now names it.
 - **An actor heard `Delivered` before the last turn had run**, since the first member's outcome spoke for all. The
   checker found that in 6 of 101 groups at 2% loss. The swarm had not, because its wide group came from a client. That
   outcome now waits for the others.

@@ -105,10 +105,40 @@ Six mechanisms slow things down under load, and they now divide like this. *Lag*
 *unease* (a peak) stretches only those of ordinary traffic; *crowding* makes traffic wait for ticks;
 the *level* and *saturation* shed by priority; and the allowances bound retries and resent bytes.
 
+## A busy host is not a full machine
+
+Three of six long runs of the peak refused a third or more of the bulk with 8 to 10 cores idle, and their control traffic
+was no better for it. A scheduler trace of a good run showed why the signal is so touchy: one wake-up in a hundred is
+already 1 ms late at 75% load.
+
+So a node now uses the 0.9 ms threshold only while it is *wary*, and 2.5 ms otherwise. It is wary for 20 s after it has
+refused control messages as too late in several ticks a second, and for the first second of a new load. And the level falls
+faster the longer the calm has lasted, which is what swarm seeds 3953 and 7910 lacked.
+
+- The first form (12251fb) forgot the harm after a second. But shedding ends the harm, so it swung: with half the peak on
+  11 cores it lost 33 lifts and 38,000 of the 50 ms messages, beside 1 and 2,300 for the old rule.
+- With the long memory, seven pairs side by side on 11 and 13 cores were no better than the old rule, and mostly a little worse
+  for control traffic. We took it out (5352c5a).
+- Those runs starve the nodes, which is not the case that it was for. On a machine whose host withheld processor time, the
+  whole peak for 20 s, alternating, brought it back:
+
+| pair | bulk on time, %: with it | without | lifts, %: with it | without | late reports: with it | without |
+|---|---|---|---|---|---|---|
+| 1 | 100 | 100 | 100 | 99.98 | 0 | 0 |
+| 2 | 100 | 86.7 | 100 | 99.96 | 0 | 0 |
+| 3 | 100 | 79.1 | 99.98 | 98.2 | 0 | 5 |
+| 4 | 98.3 | 62.5 | 98.2 | 97.6 | 0 | 20 |
+
+That host grew worse from run to run, and the runs without it came second in each pair, which flatters the change.
+
+**Moving the ticks apart did not help** (fc7325d; a later commit reverts it). A commit takes two ticks when a leader's
+phase is near both followers', which 8% to 15% of ticks saw. Each node moved away from its mates, and slid later whenever
+it had queued for a core. With cores to spare that halved the two-tick commits and changed no outcome. On 11 cores it lost
+12,000 to 18,000 of the 50 ms messages where fixed phases lost 1,100 to 4,500, though two of those three pairs also differed
+in the rule above. We do not know why.
+
 ## Left as it is
 
-- Late wake-ups cannot tell a full machine from a busy host. Three of six long runs of the peak refused a third or more of
-  the bulk and normal traffic with 8 to 10 cores idle.
+- A machine that is really starved can still make reports late. Those that we saw came in the first second of a load,
+  before shedding had begun.
 - Past about 40 nodes on one disk, syncs took longer than a stop has. [slow-disks.md](slow-disks.md) traces that.
-- Swarm seed 3953 fails, 1 of 5,000: after many pauses of all nodes, one bulk message is still refused in the calm
-  phase. No promise breaks. We suspect that the level falls too slowly, and have not traced it.
