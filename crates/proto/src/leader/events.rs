@@ -135,7 +135,12 @@ impl Leading<'_> {
                 Stage::Running if late_by < pace.tick * 5 / 2 && self.runs_alone(number) => {
                     self.miss(number, Reason::HandlerFailed("it was still running at the deadline".into()))
                 }
-                _ => self.expire(number),
+                _ => {
+                    if exact {
+                        self.press();
+                    }
+                    self.expire(number);
+                }
             }
         }
     }
@@ -178,9 +183,9 @@ impl Leading<'_> {
 
     pub(super) fn schedule_message(&mut self, id: MessageId, inbound: Arc<Inbound>, arrival: u64) {
         let message = &inbound.message;
-        let (slot, expires) = (message.target, message.expires());
+        let (slot, kind, expires) = (message.target, message.kind, message.expires());
         let part = if inbound.priority == Priority::Safety { Part::Latch } else { Part::Body };
-        let cost = self.plan(slot, message.kind).1;
+        let cost = self.plan(slot, kind).1;
         if message.group.is_some() {
             self.join_group(id, message, arrival);
         }
@@ -188,6 +193,11 @@ impl Leading<'_> {
         let item = Item::new(slot, part, Work::Message { id, inbound }, cost, expires);
         self.leader.agenda.insert(self.now.fast, arrival, item, true);
         self.leader.agenda.set_expiry(arrival, self.leader.timeline.when_fast(expires));
+        if self.host.rules.is_perishable(kind)
+            && let Some(previous) = self.leader.agenda.get(arrival).and_then(|item| item.previous)
+        {
+            self.expire_promptly(previous);
+        }
         if part == Part::Latch {
             self.on_safety_admitted(arrival);
         }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use super::Leading;
 use crate::{
-    Fast,
+    Fast, Span,
     rules::Gate,
     stream::{Message, MessageId},
 };
@@ -30,8 +30,19 @@ impl Leading<'_> {
                 item.held_by = Some(Box::new(reason));
                 self.end_claim(number, None);
                 self.wake_at(number, retry, message.expires());
+                self.expire_promptly(number);
                 None
             }
+        }
+    }
+
+    /// A message that a rule holds also holds up its sender's next, which should not wait for a tick besides.
+    pub(super) fn expire_promptly(&mut self, number: u64) {
+        let item =
+            self.leader.agenda.get(number).filter(|item| item.held_by.is_some() && item.next.is_some());
+        if let Some((_, inbound)) = item.and_then(|item| item.message()) {
+            let at = self.leader.timeline.when_fast(inbound.message.expires() + Span::micros(1));
+            self.leader.agenda.set_alarm(number, at, true);
         }
     }
 
