@@ -21,6 +21,8 @@ const NEW_LOAD_TICKS: u32 = 100;
 /// A level holds steady when one wake-up in seven is late.
 const RISE: i32 = 24;
 const FALL: i32 = 4;
+/// By then even the highest level has gone.
+const CALM_MAX: i32 = 64;
 
 /// In quarters of a tick.
 const BEHIND_MAX: i64 = 10;
@@ -90,8 +92,8 @@ impl Strain {
         };
         self.crowding = (self.crowding + step(QUEUED)).clamp(0, CROWDING_MAX);
         let rise = step(if self.wary_ticks > 0 { LATE } else { VERY_LATE });
-        self.calm = if rise > 0 { 0 } else { self.calm.saturating_add(1) };
-        self.shift(if rise > 0 { rise } else { rise.min(-self.calm / 2) });
+        self.calm = if rise > 0 { 0 } else { (self.calm + 1).min(CALM_MAX) };
+        self.shift(if rise > 0 { rise } else { rise.min(-self.calm.pow(2) / 14) });
     }
 
     pub(crate) fn observe_refusal(&mut self, priority: Priority, reason: &Reason) {
