@@ -66,7 +66,7 @@ pub(crate) struct Strain {
     crowding: i32,
     /// How often it queues for long.
     level: i32,
-    /// Wake-ups since the last late one. The longer the calm, the faster the level falls.
+    /// Ticks since the level last rose. The longer the calm, the faster the level falls.
     calm: i32,
     /// Whether an urgent message has come too late in this tick, and in how many before it.
     is_harmed: bool,
@@ -91,9 +91,7 @@ impl Strain {
             _ => -FALL,
         };
         self.crowding = (self.crowding + step(QUEUED)).clamp(0, CROWDING_MAX);
-        let rise = step(if self.wary_ticks > 0 { LATE } else { VERY_LATE });
-        self.calm = if rise > 0 { 0 } else { (self.calm + 1).min(CALM_MAX) };
-        self.shift(if rise > 0 { rise } else { rise.min(-self.calm.pow(2) / 14) });
+        self.shift(step(if self.wary_ticks > 0 { LATE } else { VERY_LATE }));
     }
 
     pub(crate) fn observe_refusal(&mut self, priority: Priority, reason: &Reason) {
@@ -124,7 +122,12 @@ impl Strain {
         self.worst = (self.worst - self.worst / 64).max(late.min(self.worst * 2 + tick / 2).min(tick * 3));
         // A thread that is this far behind seldom gets to sleep, and has few ticks in which to react.
         let behind = late.min(self.lateness * 2).0 * 4 / tick.0;
-        self.shift(if behind >= 2 { RISE * behind.min(BEHIND_MAX) as i32 } else { -1 });
+        self.calm = (self.calm + 1).min(CALM_MAX);
+        self.shift(if behind >= 2 {
+            RISE * behind.min(BEHIND_MAX) as i32
+        } else {
+            -1 - self.calm.pow(2) / 14
+        });
     }
 
     /// What to add to any wait for an answer. The neighbours of a process that is short of processor time
@@ -172,6 +175,9 @@ impl Strain {
     }
 
     fn shift(&mut self, by: i32) {
+        if by > 0 {
+            self.calm = 0;
+        }
         self.level = (self.level + by).clamp(0, LEVEL_MAX);
     }
 }
