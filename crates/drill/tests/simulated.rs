@@ -133,7 +133,7 @@ fn lifts_at_the_edge_of_their_freshness_are_on_time() {
 
 #[test]
 fn the_first_seeds_of_the_swarm_pass_and_so_do_those_that_once_failed() {
-    let once_failed = [224, 595, 624, 822, 841, 2_011, 2_308, 2_437, 9_608, 11_207, 11_461];
+    let once_failed = [224, 595, 624, 822, 841, 2_011, 2_308, 2_437, 3_953, 7_910, 9_608, 11_207, 11_461];
     let failed: Vec<_> =
         swarm::search((0..60).chain(once_failed), |_| {}).iter().map(ToString::to_string).collect();
     assert!(failed.is_empty(), "{}", failed.concat());
