@@ -74,6 +74,17 @@ So takeover now costs nothing there, and gains little. In the failures that rema
 own machine were slow together, which no second path avoids. The estimate also starts from nothing, and a quarter of the
 failures came in the first three seconds.
 
+## A lift that looked stale
+
+The first full run of `peak-faults` there reported one `constraint` violation in 93,376 lifts. The finding gave no age, and
+the records had gone with the machines. The plan showed a confirmation due 146.5 ms before its lift, far from any fault, so the
+lift ran close to the 150 ms limit. Each host moves its clock by up to 50 µs twice a second, and the check compared two
+readings with no allowance, while the runtime keeps only 15 µs in hand for drift. We estimate one such false alarm a run.
+
+The check now knows its host's steps, counts apart any lift whose freshness turns on one, and gives the age of a stale one.
+The next run had neither kind, so it neither confirms nor refutes the explanation. On one machine, where the clock is
+exact, no run has had such a violation.
+
 ## Not tried
 
 A stop makes its sender receive about 40 packets where 20 would do, and at 55 µs each that is a millisecond. A tick's
