@@ -246,6 +246,8 @@ fn expect_whole(archive: &Path) {
         std::thread::sleep(millis(100));
         contents = cluster.contents();
     }
+    // After a slow start the timer is due by the time that the report is, and nothing orders the two.
+    contents.lines.get_mut(3..).into_iter().for_each(<[_]>::sort);
     // Nobody knows how long the nodes were down, so the message has expired.
     let since = ["pending came back to the reader", "rang for the reader"];
     assert_eq!(contents.lines, [&["started", "in the snapshot", "in the log"][..], &since].concat());
