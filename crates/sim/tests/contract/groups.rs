@@ -133,20 +133,36 @@ fn a_group_goes_through_although_a_member_s_leader_is_paused() {
     }
 }
 
+/// The entries that all nodes have written so far, and who wrote the latest.
+pub(crate) struct CountedWrites {
+    pub count: u64,
+    pub last_writer: NodeId,
+}
+
+impl Default for CountedWrites {
+    fn default() -> Self {
+        Self { count: 0, last_writer: NodeId(0) }
+    }
+}
+
+impl CountedWrites {
+    pub(crate) fn add(&mut self, signs: &[(NodeId, Sign)]) -> u64 {
+        for &(node, _) in signs.iter().filter(|(_, sign)| *sign == Sign::WroteEntry) {
+            (self.count, self.last_writer) = (self.count + 1, node);
+        }
+        self.count
+    }
+}
+
 /// The audit finds a torn group, or a report that is untrue.
 fn break_after_each_write(together: Together, fault: impl Fn(&mut Lab, NodeId)) {
     for writes in 1..=40 {
         Lab::new(writes, |_| {}).run(|lab| {
             let letters = members(lab, &[0, 1, 4]);
             lab.send_all(letters, together, window(20, 150));
-            let (mut seen, mut victim) = (0, NodeId(0));
-            _ = lab.run_until(ms(150), |world| {
-                for &(node, _) in world.signs().iter().filter(|(_, sign)| *sign == Sign::WroteEntry) {
-                    (seen, victim) = (seen + 1, node);
-                }
-                seen >= writes
-            });
-            fault(lab, victim);
+            let mut counted = CountedWrites::default();
+            _ = lab.run_until(ms(150), |world| counted.add(world.signs()) >= writes);
+            fault(lab, counted.last_writer);
             lab.await_settled(Span::secs(3));
             lab.run_for(Span::secs(1));
         });

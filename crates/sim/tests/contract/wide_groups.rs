@@ -7,7 +7,7 @@ use std::sync::{
 };
 
 use tidegate_proto::*;
-use tidegate_sim::{Conditions, Ends, Sign, World};
+use tidegate_sim::{Conditions, Ends, World};
 
 use crate::{lab::*, puppet::*};
 
@@ -233,17 +233,12 @@ fn break_while_turns_go_ahead(fault: impl Fn(&mut Lab, NodeId)) {
         Lab::new(writes, |_| {}).run(|lab| {
             let (other, letters) = (other_sender(lab), members(lab));
             begin(lab, &letters, |_, _| {});
-            let (mut seen, mut victim, mut notes) = (0, NodeId(0), Vec::new());
-            while seen < writes {
+            let (mut counted, mut notes) = (crate::groups::CountedWrites::default(), Vec::new());
+            while counted.count < writes {
                 notes.extend((0..NODES).map(|home| send_from(lab, other, carrier(home, 0), control(20))));
-                _ = lab.run_until(ms(8), |world| {
-                    for &(node, _) in world.signs().iter().filter(|(_, sign)| *sign == Sign::WroteEntry) {
-                        (seen, victim) = (seen + 1, node);
-                    }
-                    seen >= writes
-                });
+                _ = lab.run_until(ms(8), |world| counted.add(world.signs()) >= writes);
             }
-            fault(lab, victim);
+            fault(lab, counted.last_writer);
             lab.await_settled(Span::secs(3));
             lab.run_for(Span::secs(1));
             let mut told: Vec<_> = lab.journal(other).reports.iter().map(|(_, it)| it.clone()).collect();

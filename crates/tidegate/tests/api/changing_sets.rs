@@ -353,15 +353,21 @@ fn a_move_survives_a_blackout_and_a_change_of_mind() {
     }
 }
 
-/// The time that it was down is lost to a shard, so the leave can seem more recent than the broadcast.
-#[test]
-fn a_blackout_does_not_bring_a_carrier_the_broadcasts_of_a_zone_that_it_has_left() {
+/// The carrier has crossed to the second zone, and that was confirmed a moment ago.
+fn after_a_crossing() -> Port {
     let mut port = Port::new(0);
     port.cross(0, 1);
     while port.confirmed.lock().unwrap().is_none() {
         port.sim.run_for(millis(10));
     }
     port.sim.run_for(millis(100));
+    port
+}
+
+/// The time that it was down is lost to a shard, so the leave can seem more recent than the broadcast.
+#[test]
+fn a_blackout_does_not_bring_a_carrier_the_broadcasts_of_a_zone_that_it_has_left() {
+    let mut port = after_a_crossing();
     (0..6).for_each(|node| Fault::CutPower.plan(&mut port.sim, NodeId(node), Span::ZERO, Span::secs(5)));
     port.sim.run_for(secs(3));
     let stop = port.sim.send_broadcast(port.zones[0], &Stop(7), Terms::safety(secs(10)));
@@ -374,12 +380,7 @@ fn a_blackout_does_not_bring_a_carrier_the_broadcasts_of_a_zone_that_it_has_left
 
 #[test]
 fn a_broadcast_that_is_sent_after_the_power_is_back_does_not_reach_one_that_left_before() {
-    let mut port = Port::new(0);
-    port.cross(0, 1);
-    while port.confirmed.lock().unwrap().is_none() {
-        port.sim.run_for(millis(10));
-    }
-    port.sim.run_for(millis(100));
+    let mut port = after_a_crossing();
     // The nodes are up again, but cannot reach each other for a while.
     let cut = port.sim.world().impair_each(lose(|_, _| true));
     (0..6).for_each(|node| Fault::CutPower.plan(&mut port.sim, NodeId(node), Span::ZERO, Span::millis(200)));
