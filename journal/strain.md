@@ -113,7 +113,9 @@ already 1 ms late at 75% load.
 
 So a node now uses the 0.9 ms threshold only while it is *wary*, and 2.5 ms otherwise. It is wary for 20 s after it has
 refused control messages as too late in several ticks a second, and for the first second of a new load. And the level falls
-faster the longer the calm has lasted, which is what swarm seeds 3953 and 7910 lacked.
+faster the longer the calm has lasted, which is what swarm seeds 3953 and 7910 lacked. We first counted that calm in timed
+wake-ups, and steepened the fall twice to no avail: a simulated node has none, and a busy real one few. It is counted in ticks.
+The runs below were made before that.
 
 - The first form (12251fb) forgot the harm after a second. But shedding ends the harm, so it swung: with half the peak on
   11 cores it lost 33 lifts and 38,000 of the 50 ms messages, beside 1 and 2,300 for the old rule.

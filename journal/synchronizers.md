@@ -137,3 +137,10 @@ Putting the rules in each shard's log would make a replacement one command. But 
 disagree, and an edited file would be silently ignored after a restart. A shared rule also needs a moment at which
 every shard has it, which one log cannot give. So the files stay the only truth: nodes pass through old, both and new,
 and refuse a peer with which they have no file in common. The price is two rolling restarts.
+
+## A held lift holds up the next
+
+A valid lift waits behind its sender's unconfirmed one until that expires, and expiries rang at ticks. In a simulated run the
+second lift ran 8.3 ms after the first one's deadline, 149.6 ms after its confirmation, and its command expired on the way to
+the crane. A held message that has another behind it now gets an exact alarm. Other expiries still wait for a tick, so the
+extra wake-ups are few. We did not measure the effect at the peak by itself.
