@@ -17,7 +17,6 @@ use crate::{
     ActorId, ActorType, Address, BYTES_MAX, Blob, Clock, Fast, Input, Instant, Kind, LATCH_BYTES_MAX, Lane,
     Live, Part, Position, Priority, Program, Report, ShardId, Snapshot, Span, Term, Timeline, Turn,
     cache::fetch,
-    codec,
     net::frame::Stamp,
     program::Effect,
     rations::Rations,
@@ -197,14 +196,14 @@ impl Job {
             }
             Task::Encode(position, mut state) => {
                 state.undo(position.index);
-                Done::Encoded(Snapshot { position, bytes: codec::exactly(&state) })
+                Done::Encoded(Snapshot { position, bytes: state.encode() })
             }
             Task::Discard(garbage) => {
                 drop(garbage);
                 Done::Discarded
             }
             Task::Decode(received) => {
-                let state = postcard::from_bytes(&received.bytes).map_err(Unreadable::from);
+                let state = State::decode(&received.bytes).map(Box::new);
                 Done::Decoded(received, state)
             }
         };

@@ -63,7 +63,7 @@ impl Shard {
     ) -> Result<Self, Unreadable> {
         let snapshot =
             stored.snapshot.as_ref().map(|snapshot| &snapshot.bytes[..]).filter(|bytes| !bytes.is_empty());
-        let mut state: State = snapshot.map_or_else(|| Ok(State::default()), postcard::from_bytes)?;
+        let mut state = snapshot.map_or_else(|| Ok(State::default()), State::decode)?;
         state.declare(spec);
         stored
             .entries

@@ -1,6 +1,7 @@
 //! A shard's replicated state, which is the same function of the log on every replica.
 
 mod actors;
+mod added;
 mod ahead;
 mod chunks;
 mod delta;
@@ -30,6 +31,7 @@ pub(crate) use self::{
 };
 use self::{
     actors::Actors,
+    added::Added,
     journal::{CellTable, Journaled, Table, Windows, counted},
 };
 use crate::{
@@ -95,6 +97,8 @@ pub(crate) struct State {
     /// Only its order matters, so it is never undone and may differ between replicas.
     #[serde(deserialize_with = "counted")]
     counter: u64,
+    #[serde(skip)]
+    pub added: Added,
 }
 
 impl State {
@@ -129,7 +133,7 @@ impl State {
         self.containers().into_iter().for_each(|container| container.commit(index));
     }
 
-    fn containers(&mut self) -> [&mut dyn Journaled; 22] {
+    fn containers(&mut self) -> [&mut dyn Journaled; 23] {
         let Self {
             time,
             actors,
@@ -154,6 +158,7 @@ impl State {
             places,
             rolls,
             counter: _,
+            added,
         } = self;
         [
             time,
@@ -178,6 +183,7 @@ impl State {
             leaving,
             places,
             rolls,
+            added,
         ]
     }
 

@@ -1,0 +1,60 @@
+//! The tables that came after state version 3. In a snapshot each follows the older ones behind its tag, so
+//! one that an earlier release did not write is simply empty.
+
+use serde::Serialize;
+
+use super::{State, Unreadable, journal::Journaled};
+use crate::{Blob, codec};
+
+/// A tag is part of the disk format, and is never reused.
+macro_rules! added {
+    ($($(#[$doc:meta])* $tag:literal => $name:ident: $table:ty,)*) => {
+        #[derive(Clone, Debug, Default)]
+        pub(crate) struct Added {
+            $($(#[$doc])* pub $name: $table,)*
+        }
+
+        impl Journaled for Added {
+            fn undo(&mut self, _index: u64) {
+                $(self.$name.undo(_index);)*
+            }
+
+            fn commit(&mut self, _index: u64) {
+                $(self.$name.commit(_index);)*
+            }
+        }
+
+        impl Added {
+            fn tagged(&self) -> impl Serialize {
+                ((), $(($tag as u32, &self.$name),)*)
+            }
+
+            /// Gives the bytes after the table.
+            fn read<'a>(&mut self, tag: u32, _bytes: &'a [u8]) -> Result<&'a [u8], Unreadable> {
+                $(if tag == $tag {
+                    let rest;
+                    (self.$name, rest) = postcard::take_from_bytes(_bytes)?;
+                    return Ok(rest);
+                })*
+                Err(Unreadable(format!("the snapshot has a table with the unknown tag {tag}")))
+            }
+        }
+    };
+}
+
+added! {}
+
+impl State {
+    pub(crate) fn encode(&self) -> Blob {
+        codec::exactly(&(self, self.added.tagged()))
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
+        let (mut state, mut rest): (Self, _) = postcard::take_from_bytes(bytes)?;
+        while !rest.is_empty() {
+            let (tag, bytes) = postcard::take_from_bytes(rest)?;
+            rest = state.added.read(tag, bytes)?;
+        }
+        Ok(state)
+    }
+}
