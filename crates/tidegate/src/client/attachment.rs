@@ -5,14 +5,14 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
-use async_io::Timer;
 use futures_lite::{FutureExt, future::block_on};
+use tidegate_node::host_now;
 use tidegate_proto::Lane;
 
-use super::Connection;
+use super::{Connection, quiet::Quiet};
 use crate::{Command, Endpoint};
 
 /// What an endpoint is told.
@@ -87,9 +87,7 @@ pub struct Attachment {
     connection: Arc<Connection>,
     endpoint: Endpoint,
     post: Arc<Post>,
-    silence_after: Option<Duration>,
-    /// When the silence began, unless it has been told.
-    quiet_since: Option<Instant>,
+    quiet: Quiet,
 }
 
 impl Attachment {
@@ -105,14 +103,15 @@ impl Attachment {
             }
             session.attach(endpoint);
         });
-        Self { connection, endpoint, post, silence_after: None, quiet_since: Some(Instant::now()) }
+        Self { connection, endpoint, post, quiet: Quiet::new(host_now) }
     }
 
     /// Asks for a [`Signal::Silence`] when no command has come for this long, so that equipment that is
-    /// cut off can stop itself. It is timed on this machine, apart from the network thread.
+    /// cut off can stop itself. It is timed on this machine, apart from the network thread, and
+    /// counts time for which the machine was suspended.
     #[must_use]
     pub fn silence_after(mut self, quiet: Duration) -> Self {
-        self.silence_after = Some(quiet);
+        self.quiet.limit(quiet);
         self
     }
 
@@ -142,19 +141,16 @@ impl Attachment {
             if let Some(command) = taken {
                 // Its receipt is to leave now.
                 self.connection.with(Lane::Prompt, |_, _| ());
-                self.quiet_since = Some(Instant::now());
+                self.quiet.restart();
                 return Ok(Signal::Command(command));
             }
-            let silent_at =
-                self.quiet_since.zip(self.silence_after).and_then(|(since, quiet)| since.checked_add(quiet));
             let has_ended = self.post.ended.load(SeqCst);
-            if silent_at.is_some_and(|at| has_ended || at <= Instant::now()) {
-                self.quiet_since = None;
+            if self.quiet.take_silence(has_ended) {
                 return Ok(Signal::Silence);
             } else if has_ended {
                 return Err(Detached);
             }
-            bell.or(async { _ = silent_at.map_or_else(Timer::never, Timer::at).await }).await;
+            bell.or(self.quiet.passed()).await;
         }
     }
 

@@ -3,6 +3,7 @@
 mod attachment;
 mod hub;
 mod orders;
+mod quiet;
 mod sender;
 mod sent;
 
