@@ -9,11 +9,12 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidegate_proto::Grant;
+use tidegate_proto::{Grant, Kinds};
 
 use crate::crypto::{Key, Purpose};
 
 const FILE_VERSION: u32 = 1;
+const GRANT_VERSION: u8 = 2;
 /// A client's name and grant travel in its first datagram.
 const CLAIM_BYTES_MAX: usize = 1024;
 
@@ -62,8 +63,16 @@ pub(crate) struct Claim {
 }
 
 impl Claim {
+    /// What the key is derived from. The first version of a grant ended before `kinds`. A later part is
+    /// there only if it limits the key, so old keys stay valid, and no part can be taken off a new one.
     fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a claim is plain data")
+        let Grant { priority, targets, endpoints, operator, kinds } = &self.grant;
+        let first = (&self.name, priority, targets, endpoints, operator);
+        match kinds {
+            Kinds::All => postcard::to_stdvec(&first),
+            _ => postcard::to_stdvec(&(first, GRANT_VERSION, kinds)),
+        }
+        .expect("a claim is plain data")
     }
 }
 

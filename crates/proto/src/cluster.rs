@@ -134,10 +134,38 @@ pub struct Grant {
     pub endpoints: Option<Vec<EndpointId>>,
     /// Whether it may change the cluster.
     pub operator: bool,
+    /// The kinds of message that it may send.
+    #[serde(default)]
+    pub kinds: Kinds,
+}
+
+/// Kinds of message, by name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kinds {
+    /// Every kind.
+    #[default]
+    All,
+    /// These alone.
+    Only(Vec<String>),
+    /// Every kind but these.
+    AllBut(Vec<String>),
+}
+
+impl Kinds {
+    /// Whether this is one of them.
+    pub fn contains(&self, kind: crate::Kind) -> bool {
+        let is_among = |names: &[String]| names.iter().any(|name| crate::name_hash(name) == kind.0);
+        match self {
+            Self::All => true,
+            Self::Only(names) => is_among(names),
+            Self::AllBut(names) => !is_among(names),
+        }
+    }
 }
 
 impl Grant {
     pub fn everything() -> Self {
-        Self { priority: Priority::Safety, targets: None, endpoints: None, operator: true }
+        Self { priority: Priority::Safety, targets: None, endpoints: None, operator: true, kinds: Kinds::All }
     }
 }

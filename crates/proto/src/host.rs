@@ -5,8 +5,8 @@ use std::{collections::VecDeque, net::SocketAddr, sync::Arc};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    ActorId, ActorType, ClientId, Cluster, Counters, EndpointId, Grant, Instant, Job, Lane, NodeId, Peer,
-    Priority, Program, SetId, ShardId, Span, name_hash,
+    ActorId, ActorType, ClientId, Cluster, Counters, EndpointId, Grant, Instant, Job, Kind, Lane, NodeId,
+    Peer, Priority, Program, SetId, ShardId, Span, name_hash,
     net::{Net, frame::Frame},
     observe::Observer,
     operations::{Newcomer, Operation},
@@ -115,11 +115,13 @@ impl Permit {
     pub(crate) fn may_send(
         &self,
         priority: Priority,
+        kind: Kind,
         to: ActorId,
         actor_type: ActorType,
         is_member: impl Fn(SetId) -> bool,
     ) -> bool {
         priority >= self.grant.priority
+            && self.grant.kinds.contains(kind)
             && (self.grant.targets.is_none()
                 || self.actors.contains(&to)
                 || self.types.contains(&actor_type)

@@ -74,7 +74,8 @@ pub use tidegate_node::{
 /// The protocol's own types, for programs that drive it themselves.
 pub use tidegate_proto as proto;
 pub use tidegate_proto::{
-    ActorId, Address, Age, Grant, Kind, NodeId, Outcome, Pool, Priority, Reason, Settings, Span, Ticket,
+    ActorId, Address, Age, Grant, Kind, Kinds, NodeId, Outcome, Pool, Priority, Reason, Settings, Span,
+    Ticket,
 };
 
 /// What a file of actors needs.

@@ -6,7 +6,12 @@ use tidegate_proto::{Grant, Peer, Priority, Span};
 use crate::net::*;
 
 fn bulk_only() -> Grant {
-    Grant { priority: Priority::Bulk, targets: Some(vec!["yard".into()]), endpoints: None, operator: false }
+    Grant {
+        priority: Priority::Bulk,
+        targets: Some(vec!["yard".into()]),
+        operator: false,
+        ..Grant::everything()
+    }
 }
 
 fn refusal_of(net: &mut Net, end: usize) -> Option<Refusal> {

@@ -278,7 +278,9 @@ impl Leading<'_> {
             let claimed = if priority == Priority::Safety { priority } else { asked };
             let permit = self.host.permit(client);
             if !permit.is_some_and(|permit| {
-                permit.may_send(claimed, subject.to, subject.actor_type, |set| self.is_member(set, message))
+                permit.may_send(claimed, subject.kind, subject.to, subject.actor_type, |set| {
+                    self.is_member(set, message)
+                })
             }) {
                 return Err(Reason::Forbidden);
             }

@@ -136,8 +136,8 @@ impl Failure {
     /// A reason can quote a message's key or a handler's error.
     fn is_open_to(&self, permit: &Permit) -> bool {
         permit.grant.operator
-            || matches!(self.route, Some(Route { to: Address::Actor(to), actor_type: Some(actor_type), .. })
-                if permit.may_send(self.priority, to, actor_type, |_| false))
+            || matches!(self.route, Some(Route { to: Address::Actor(to), actor_type: Some(actor_type), kind, .. })
+                if permit.may_send(self.priority, kind, to, actor_type, |_| false))
     }
 }
 

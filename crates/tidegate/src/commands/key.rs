@@ -4,7 +4,7 @@ use std::{fs::File, path::PathBuf};
 
 use miette::{IntoDiagnostic, ensure};
 use tidegate_node::link::{NodeKeys, Secret};
-use tidegate_proto::{Grant, Priority};
+use tidegate_proto::{Grant, Kinds, Priority};
 
 use super::{ClusterOption, say};
 use crate::{ClusterFile, Directory, Error, Unknown, directory::actors_of, plain};
@@ -149,6 +149,7 @@ impl Issue {
             targets: (!self.any_target).then(|| self.targets.clone()),
             endpoints: Some(endpoints.collect::<Result<_, _>>()?),
             operator: self.operator,
+            kinds: Kinds::All,
         })
     }
 }

@@ -147,6 +147,7 @@ fn a_key_allows_only_what_it_was_granted() {
         targets,
         endpoints: Some(vec![]),
         operator: false,
+        ..Grant::everything()
     });
     let outcome = |index, terms| tool.send(cluster.crane(index), &Note(1), terms).unwrap().blocking_outcome();
     delivered(outcome(0, Terms::normal(secs(10))));
