@@ -49,5 +49,6 @@ pub(crate) fn log_event(what: Happening) {
             warn!(event = "clock_suspect", "two peers contradict this clock, so the node gives up its leads");
         }
         Happening::ClockTrusted => info!(event = "clock_trusted", "this clock is trusted again"),
+        Happening::Troubled { name, detail } => warn!(event = "trouble", name, detail, "a trouble has begun"),
     }
 }

@@ -13,7 +13,7 @@ use crate::{
         Net,
         frame::{Download, Frame, Replicate},
     },
-    observe::{NodeEvent, Observation, Observer},
+    observe::{NodeEvent, Observation, Observer, Trouble},
     operations::Operation,
     rules::Rules,
     screen,
@@ -258,6 +258,11 @@ impl Node {
 
     pub fn observation(&self, status: &NodeStatus) -> Observation {
         self.host.observation(&status.shards)
+    }
+
+    /// For what only the shell can know. Any key may read the detail.
+    pub fn report_trouble(&mut self, trouble: Trouble, detail: impl std::fmt::Display) {
+        self.host.report_trouble(trouble, detail);
     }
 
     /// The next event to log. Only the latest few are kept.

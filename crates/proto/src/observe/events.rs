@@ -10,7 +10,7 @@ const EVENTS_MAX: usize = 32;
 /// A wrong clock contradicts with every packet.
 const CLOCK_EVENT_EVERY: Span = Span::secs(1);
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeEvent {
     /// Counts from 1 in each run of the node.
     pub number: u64,
@@ -19,7 +19,7 @@ pub struct NodeEvent {
     pub what: Happening,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Happening {
     /// Without a cause, the lead was handed over or the shard was starting.
     TookLead {
@@ -44,6 +44,11 @@ pub enum Happening {
     /// Two peers contradict this node's clock, so it gives up its leads.
     ClockSuspect,
     ClockTrusted,
+    /// A [`Trouble`](super::Trouble) has begun to stand.
+    Troubled {
+        name: String,
+        detail: String,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
@@ -74,11 +79,11 @@ impl Events {
     }
 
     pub(super) fn latest(&self) -> Vec<NodeEvent> {
-        self.ring.iter().copied().collect()
+        self.ring.iter().cloned().collect()
     }
 
     pub(crate) fn poll(&mut self) -> Option<NodeEvent> {
-        let next = self.ring.iter().rev().take_while(|event| event.number > self.taken).last().copied()?;
+        let next = self.ring.iter().rev().take_while(|event| event.number > self.taken).last().cloned()?;
         self.taken = next.number;
         Some(next)
     }

@@ -3,16 +3,18 @@
 mod events;
 mod failures;
 mod stops;
+mod troubles;
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, fmt::Display};
 
 use serde::{Deserialize, Serialize};
 
-use self::{events::Events, failures::Failures};
+use self::{events::Events, failures::Failures, troubles::Troubles};
 pub use self::{
     events::{Happening, NodeEvent, TakeoverCause},
     failures::{Failure, FailureCount, Fate, Filter, Hold, Route, Trace},
     stops::StopTimes,
+    troubles::{Trouble, TroubleReport},
 };
 use crate::{
     ClientId, Instant, Lane, NodeId, NodeStatus, Peer, Role, ShardStatus, Span, host::Host, net::frame::Frame,
@@ -47,6 +49,7 @@ pub struct Observation {
     pub stops: StopTimes,
     /// The latest few, the oldest first.
     pub events: Vec<NodeEvent>,
+    pub troubles: Vec<TroubleReport>,
     /// Fellow replicas that it has not heard lately.
     pub silent: Vec<NodeId>,
     pub clock_is_suspect: bool,
@@ -58,13 +61,14 @@ pub(crate) struct Observer {
     pub failures: Failures,
     pub stops: StopTimes,
     pub events: Events,
+    troubles: Troubles,
     questions: VecDeque<(ClientId, Question)>,
 }
 
 impl Observer {
     pub(crate) fn new(started: Instant) -> Self {
-        let (failures, stops, questions) = Default::default();
-        Self { started, failures, stops, events: Events::default(), questions }
+        let (failures, stops, troubles, questions) = Default::default();
+        Self { started, failures, stops, events: Events::default(), troubles, questions }
     }
 
     /// A client has one question open at a time.
@@ -89,6 +93,7 @@ impl Host {
             failures: observer.failures.counts(),
             stops: observer.stops.clone(),
             events: observer.events.latest(),
+            troubles: observer.troubles.reports(now),
             silent,
             clock_is_suspect: self.net.clock_is_suspect(),
             resigned: self.resigned,
@@ -97,6 +102,13 @@ impl Host {
 
     pub(crate) fn note(&mut self, what: Happening) {
         self.observer.events.push(self.net.now(), what);
+    }
+
+    /// Any key may read the detail, so it must quote no payload and no handler's error.
+    pub(crate) fn report_trouble(&mut self, trouble: Trouble, detail: impl Display) {
+        if let Some((name, detail)) = self.observer.troubles.report(self.net.now(), trouble, detail) {
+            self.note(Happening::Troubled { name, detail });
+        }
     }
 
     /// Call it on each tick. It notes what has changed, and answers one question.

@@ -195,7 +195,7 @@ fn a_clock_that_jumps_is_reported() {
     in_lab(|lab| {
         lab.jump_clock(node(0), ms(500));
         lab.run_for(ms(500));
-        let events: Vec<_> = observation(lab, HOME).events.iter().map(|event| event.what).collect();
+        let events: Vec<_> = observation(lab, HOME).events.iter().map(|event| event.what.clone()).collect();
         assert!(events.iter().any(|what| matches!(what, Happening::Recovered { .. })), "{events:?}");
         assert!(events.iter().any(|what| matches!(what, Happening::ClockContradicted { .. })), "{events:?}");
         assert!(events.contains(&Happening::ClockSuspect), "{events:?}");

@@ -132,6 +132,8 @@ impl Scrape {
     fn process(&self, out: &mut Out<'_>) -> fmt::Result {
         let (observation, io, jobs) = (&self.reading.1, &self.io, &self.jobs);
         out.one(Gauge, "ready", "1 if /ready says so.", self.hindrances.is_empty().into())?;
+        let troubles: Vec<_> = observation.troubles.iter().map(|it| (&*it.name, it.stands.into())).collect();
+        out.by(Gauge, "trouble", "1 while this trouble stands. `status` says more.", "name", &troubles)?;
         out.one(Gauge, "uptime_seconds", "Since the start.", seconds(observation.now - observation.started))?;
         out.one(Counter, "cycles", "Rounds of the I/O thread.", io.cycles as f64)?;
         out.one(

@@ -26,7 +26,7 @@ pub use explain::{Explanation, Findings, Stage};
 pub use http::Server;
 pub use live::{LiveOptions, serve_live};
 pub use metrics::serve_metrics;
-pub use overview::{EventView, NodeState, NodeView, Overview, ShardView, ZoneView};
+pub use overview::{EventView, NodeState, NodeView, Overview, ShardView, TroubleView, ZoneView};
 pub use tidegate_proto::observe::Filter;
 pub use totals::{OutcomeCount, StopFigures};
 pub use watcher::Watcher;

@@ -29,6 +29,8 @@ pub struct Overview {
     pub cluster: String,
     /// Every shard has its three replicas, and no node is hindered. A node that holds nothing may be down.
     pub healthy: bool,
+    /// What is wrong, apart from the shards' troubles.
+    pub troubles: Vec<TroubleView>,
     /// In the cluster file's order.
     pub nodes: Vec<NodeView>,
     /// By number.
@@ -39,6 +41,20 @@ pub struct Overview {
     pub outcomes: Vec<OutcomeCount>,
     /// The newest first.
     pub events: Vec<EventView>,
+}
+
+/// Something that is wrong at one node.
+#[derive(Clone, Debug, Serialize)]
+#[non_exhaustive]
+pub struct TroubleView {
+    /// Where.
+    pub node: String,
+    /// Its kind, in snake case.
+    pub name: String,
+    /// A recent case.
+    pub detail: String,
+    /// What to do.
+    pub advice: String,
 }
 
 /// Whether a node can serve.
@@ -148,11 +164,15 @@ impl Overview {
         let mut events: Vec<_> =
             answered().flat_map(|(node, reading)| event_views(cluster, node, reading, 0)).collect();
         keep_newest(&mut events);
+        let troubles: Vec<_> =
+            answered().flat_map(|(node, reading)| trouble_views(cluster, node, reading)).collect();
         Self {
             version: JSON_VERSION,
             cluster: layout.name().into(),
-            healthy: nodes.iter().all(|node| node.state != NodeState::Waiting)
+            healthy: troubles.is_empty()
+                && nodes.iter().all(|node| node.state != NodeState::Waiting)
                 && shards.iter().all(|shard| shard.trouble.is_none()),
+            troubles,
             nodes,
             shards,
             zones: zones(cluster).into_iter().map(zone_view).collect(),
@@ -160,6 +180,19 @@ impl Overview {
             events,
         }
     }
+}
+
+fn trouble_views(
+    cluster: &Cluster,
+    node: NodeId,
+    (_, observation): &Reading,
+) -> impl Iterator<Item = TroubleView> {
+    observation.troubles.iter().filter(|trouble| trouble.stands).map(move |trouble| TroubleView {
+        node: node_name(cluster, node),
+        name: trouble.name.clone(),
+        detail: words::printable(&trouble.detail),
+        advice: trouble.advice.clone(),
+    })
 }
 
 pub(super) fn zones(cluster: &Cluster) -> Vec<&str> {
@@ -180,17 +213,17 @@ pub(super) fn event_views(
     after: u64,
 ) -> Vec<EventView> {
     let mut events: Vec<_> = observation.events.iter().rev().filter(|event| event.number > after).collect();
-    let (text, mut views) = (|event: &NodeEvent| words::happening(event.what).1, Vec::new());
+    let (text, mut views) = (|event: &NodeEvent| words::happening(&event.what).1, Vec::new());
     while let Some(&first) = events.first() {
         let alike =
             events.extract_if(.., |other| text(other) == text(first) && first.at - other.at < AT_ONCE);
-        let shards: BTreeSet<_> = alike.filter_map(|event| words::happening(event.what).2).collect();
+        let shards: BTreeSet<_> = alike.filter_map(|event| words::happening(&event.what).2).collect();
         let numbers: Vec<_> = shards.iter().map(|shard| shard.0.to_string()).collect();
         let shards = format!("shard{} {}", if shards.len() > 1 { "s" } else { "" }, numbers.join(", "));
         views.push(EventView {
             ago_s: seconds(observation.now - first.at),
             node: node_name(cluster, node),
-            is_fault: words::happening(first.what).0,
+            is_fault: words::happening(&first.what).0,
             is_takeover: matches!(first.what, Happening::TookLead { cause: Some(_), .. }),
             text: text(first).replace("{}", &shards),
         });

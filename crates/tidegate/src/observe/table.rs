@@ -46,6 +46,9 @@ impl fmt::Display for Overview {
         let troubles =
             troubles.into_iter().map(|(trouble, shards)| format!("{}\t{trouble}", shards.join(" ")));
         section(f, "SHARDS\tTROUBLE", troubles)?;
+        let troubles =
+            self.troubles.iter().map(|it| format!("{}\t{}\t{}; {}", it.node, it.name, it.detail, it.advice));
+        section(f, "NODE\tTROUBLE\tDETAIL", troubles)?;
 
         let nodes = self.nodes.iter().map(|node| {
             let state = match node.state {

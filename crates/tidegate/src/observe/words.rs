@@ -51,8 +51,8 @@ pub(super) fn printable(text: &str) -> String {
 }
 
 /// Whether it is worth an operator's attention, and what the node did, with `{}` for the shards.
-pub(super) fn happening(what: Happening) -> (bool, &'static str, Option<ShardId>) {
-    match what {
+pub(super) fn happening(what: &Happening) -> (bool, String, Option<ShardId>) {
+    let (is_fault, text, shard) = match *what {
         Happening::TookLead { shard, cause: Some(TakeoverCause::StopWaiting) } => {
             (true, "took over {}: a stop was waiting", Some(shard))
         }
@@ -69,7 +69,11 @@ pub(super) fn happening(what: Happening) -> (bool, &'static str, Option<ShardId>
         }
         Happening::ClockSuspect => (true, "distrusts its clock, and gives up its leads", None),
         Happening::ClockTrusted => (false, "trusts its clock again", None),
-    }
+        Happening::Troubled { ref name, ref detail } => {
+            return (true, format!("reported {name}: {}", printable(detail)), None);
+        }
+    };
+    (is_fault, text.into(), shard)
 }
 
 /// What keeps a node from serving. It is ready if there is nothing.

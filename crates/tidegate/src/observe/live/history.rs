@@ -75,7 +75,8 @@ impl History {
         let fresh =
             self.latest.iter().map(|latest| latest.as_ref().filter(|(at, _)| now - *at < SILENT_AFTER));
         let readings: Vec<_> = fresh.map(|latest| latest.map(|(_, reading)| reading)).collect();
-        let Overview { cluster, healthy, nodes, mut shards, .. } = Overview::new(&self.layout, &readings);
+        let Overview { cluster, healthy, troubles, nodes, mut shards, .. } =
+            Overview::new(&self.layout, &readings);
         let shard_count = shards.len();
         shards.retain(|shard| shard.trouble.is_some());
 
@@ -97,6 +98,7 @@ impl History {
             "cluster": cluster,
             "healthy": healthy,
             "unreachable": is_unreachable.then(|| silence().to_string()),
+            "troubles": troubles,
             "nodes": nodes,
             "shard_count": shard_count,
             "troubled_shards": shards,

@@ -124,13 +124,15 @@ function outcomeRow(outcome, recent) {
 
 function troubles(state) {
   if (state.unreachable) return html("li", { class: "bad" }, state.unreachable);
-  return [...Map.groupBy(state.troubled_shards, (shard) => shard.trouble)].map(([trouble, shards]) =>
+  const ofNodes = state.troubles.map(({ node, detail, advice }) => html("li", { class: "bad" }, `${node}: ${detail}; ${advice}`));
+  const ofShards = [...Map.groupBy(state.troubled_shards, (shard) => shard.trouble)].map(([trouble, shards]) =>
     html(
       "li",
       { class: shards[0].leader ? "warn" : "bad" },
       `Shard${shards.length > 1 ? "s" : ""} ${shards.map((shard) => shard.shard).join(", ")}: ${trouble}`,
     ),
   );
+  return [...ofNodes, ...ofShards];
 }
 
 function showHealth(tone, text) {
