@@ -39,14 +39,15 @@ impl Across {
 impl Leading<'_> {
     /// Takes over the passes that are out, and drops the cells that this node's rules would let go stale.
     pub(super) fn resume_rules(&mut self) {
+        self.leader.rules = self.host.rules.clone();
         self.leader.across.keeper.resume(&self.state.loans);
-        let digest = self.host.rules.digest();
+        let digest = self.leader.rules.digest();
         if self.state.rules.get(&()).copied().unwrap_or(0) == digest {
             return;
         }
         let state = &*self.state;
         let stale =
-            state.cells.keys().filter(|key| !self.host.rules.maintains(key, state.actor_type(key.slot)));
+            state.cells.keys().filter(|key| !self.leader.rules.maintains(key, state.actor_type(key.slot)));
         for key in stale.cloned().collect::<Vec<_>>() {
             self.record(Op::Cell { key, cell: None });
         }
@@ -56,7 +57,7 @@ impl Leading<'_> {
     /// Until when the message's passes let it run. Otherwise it is woken when it has them.
     pub(super) fn claim(&mut self, number: u64, id: MessageId, message: &Message) -> Option<Fast> {
         let (subject, now) = (self.subject(id, message), self.now.fast);
-        let (rules, claims, actor) = (&self.host.rules, &self.leader.across.claims, subject.to);
+        let (rules, claims, actor) = (&self.leader.rules, &self.leader.across.claims, subject.to);
         match message.group.as_deref() {
             None => {}
             // A member of a gathered group has had its claim.
@@ -123,7 +124,14 @@ impl Leading<'_> {
         match word {
             Word::ToClaimant(word) => across.claims.hear(word, &state.uses, present, &mut actions),
             Word::ToKeeper(word) => {
-                across.keeper.hear(word, &self.host.rules, &state.cells, &state.loans, present, &mut actions);
+                across.keeper.hear(
+                    word,
+                    &self.leader.rules,
+                    &state.cells,
+                    &state.loans,
+                    present,
+                    &mut actions,
+                );
             }
         }
         self.perform_apart(actions, false);
@@ -142,7 +150,7 @@ impl Leading<'_> {
             self.give_back_idle_passes();
         }
         if self.has_log_room() {
-            self.leader.across.keeper.serve(&self.host.rules, &self.state.cells, self.now, &mut actions);
+            self.leader.across.keeper.serve(&self.leader.rules, &self.state.cells, self.now, &mut actions);
             self.perform_apart(actions, false);
         }
     }

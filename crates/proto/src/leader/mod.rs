@@ -35,7 +35,10 @@ mod waits;
 mod wide_sends;
 mod workers;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use rustc_hash::FxHashMap;
 
@@ -67,6 +70,7 @@ use crate::{
         frame::{Download, Frame, Leadership},
     },
     replication::Replica,
+    rules::Rules,
     state::{Event, Op, State},
     stream::{Flight, Intake, MessageId, Outbound, Party, Status},
 };
@@ -110,6 +114,8 @@ pub(crate) struct Leader {
     new_votes: Vec<GroupId>,
     tallies: FxHashMap<GroupId, Tally>,
     wide_sends: WideSends,
+    /// Those in force in this shard.
+    rules: Arc<Rules>,
     across: Across,
     upkeep: Upkeep,
     lives: Lives,
@@ -166,6 +172,7 @@ impl Leader {
             new_votes: Vec::new(),
             tallies: FxHashMap::default(),
             wide_sends: WideSends::default(),
+            rules: Arc::default(),
             across: Across::new(shard, leadership.term),
             upkeep: Upkeep::default(),
             lives: Lives::default(),
