@@ -85,6 +85,8 @@ pub enum Reason {
     NotAMember,
     #[error("the client's connection has ended")]
     Disconnected,
+    #[error("the time was lost in a blackout, so its deadline may have passed")]
+    TimeLost,
 }
 
 impl Reason {

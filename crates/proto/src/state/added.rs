@@ -42,7 +42,9 @@ macro_rules! added {
     };
 }
 
-added! {}
+added! {
+    1 => outages: super::Table<(), super::Outages>,
+}
 
 impl State {
     pub(crate) fn encode(&self) -> Blob {

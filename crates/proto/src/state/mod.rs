@@ -9,6 +9,7 @@ mod event;
 mod journal;
 mod lives;
 mod op;
+mod outages;
 mod outboxes;
 mod packed;
 mod sends;
@@ -25,6 +26,7 @@ pub(crate) use self::{
     journal::Window,
     lives::Life,
     op::*,
+    outages::Outages,
     packed::{PackedCells, pack_cells},
     sends::Unsettled,
     sets::{Enrolment, Place, SetChange, Standing},
@@ -298,6 +300,8 @@ impl State {
             Op::Join { id, ref membership } => self.join(index, id, membership, events),
             Op::Decision { group, ref decision } => self.decisions.set(index, group, decision.clone()),
             Op::Seats(seats) => self.seats.set(index, (), Some((index, seats))),
+            Op::Outages(ref outages) => self.added.outages.set(index, (), Some(**outages)),
+            Op::Retime { first, ref times } => self.retime(index, first, times),
             Op::Wishes(ref wishes) => self.wishes.set(index, (), Some(wishes.clone())),
             Op::Set(ref change) => self.apply_set_change(index, change, events),
             Op::Life { slot, ref life } => self.apply_life(index, slot, life, events),

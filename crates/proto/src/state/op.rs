@@ -166,6 +166,12 @@ pub(crate) enum Op {
     },
     /// Stands for several [`Op::Cell`]s that a leader has already applied.
     Cells(Box<PackedCells>),
+    Outages(Box<super::Outages>),
+    /// Their sender has said when messages were sent, after this shard lost the time.
+    Retime {
+        first: MessageId,
+        times: Vec<Option<Moment>>,
+    },
 }
 
 impl Record {
@@ -223,6 +229,8 @@ impl Op {
                 Self::Cell { .. }
                 | Self::Decision { .. }
                 | Self::Wishes(_)
+                | Self::Outages(_)
+                | Self::Retime { .. }
                 | Self::Loan { .. }
                 | Self::Use { .. }
                 | Self::Join { .. } => postcard::experimental::serialized_size(self).unwrap_or(0),

@@ -8,7 +8,7 @@ use super::{Message, Status};
 use crate::{Priority, net::frame::Run, state::Window};
 
 /// An accepted message, with its terms as the rules left them.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Inbound {
     pub message: Message,
     pub priority: Priority,
