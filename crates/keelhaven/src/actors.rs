@@ -18,6 +18,8 @@ use crate::{
     site::{Site, micros, recorded},
 };
 
+/// The drift budget makes a timer this long up to 1 ms late.
+const PRECISE_WAIT_MAX: Nanos = 500_000_000;
 /// Each actor type's name, and what scenarios call it.
 const ROLES: [(&str, Sender, Target); 3] = [
     ("carrier", Sender::Carrier, Target::Carrier),
@@ -131,7 +133,9 @@ impl<const ROLE: usize> Worker<ROLE> {
     /// `turn_began` is no later than the start of this turn, counted from the start of the warm-up.
     fn set_alarm(&self, cx: &mut Context<'_, Self>, site: &Site, schedule: Schedule<'_>, turn_began: Nanos) {
         if let Some(Alarm { earliest, latest }) = Alarm::of(site, schedule, &self.cursor) {
-            let timer = Timer::after(duration(earliest - turn_began));
+            // A timer is late by a share of its wait, so a long one is set short, and then again.
+            let wait = earliest - turn_began;
+            let timer = Timer::after(duration(if wait > PRECISE_WAIT_MAX { wait - wait / 16 } else { wait }));
             cx.set_timer(timer.slack(duration(latest - earliest.max(turn_began))), &Wake);
         }
     }

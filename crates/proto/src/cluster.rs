@@ -111,7 +111,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            drift_ppm: 100,
+            drift_ppm: 1_000,
             report_bound: Span::millis(50),
             settle_within: Span::secs(60),
             tick: Span::millis(10),

@@ -38,7 +38,7 @@ pub(crate) struct Host {
 impl Host {
     /// Whether this node should lead at all.
     pub(crate) fn is_fit_to_lead(&self) -> bool {
-        !self.resigned && !self.net.clock_is_suspect()
+        !self.resigned && !self.net.clock_is_outvoted()
     }
 
     /// What a client may send, by its own session or by another node's word.
@@ -81,7 +81,7 @@ impl Host {
     }
 
     pub(crate) fn answer_invitation(&mut self, from: Peer, shard: ShardId) {
-        if self.is_fit_to_lead() && self.net.cluster.shard(shard).is_some() {
+        if !self.resigned && !self.net.clock_is_suspect() && self.net.cluster.shard(shard).is_some() {
             self.net.send_route(from, shard);
             self.send_operation(from, shard, Operation::Willing);
         }

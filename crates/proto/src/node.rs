@@ -350,7 +350,8 @@ impl Node {
 fn status(host: &Host, shards: &[Shard]) -> NodeStatus {
     let seated = shards.iter().filter(|shard| shard.is_seated());
     let (net, shards) = (&host.net, seated.map(Shard::status).collect::<Vec<_>>());
-    let widths = shards.iter().flat_map(|shard| shard.members).filter_map(|node| net.width(Peer::Node(node)));
+    let widths =
+        shards.iter().flat_map(|shard| shard.members).filter_map(|node| net.clock_doubt(Peer::Node(node)));
     let counters = Counters {
         retransmissions: net.retransmissions,
         clock_contradictions: net.contradictions,

@@ -178,6 +178,21 @@ impl ops::Add for Age {
     }
 }
 
+/// How far a span that an oscillator measured can be out. One that runs slow misses a little more than its drift.
+pub(crate) const fn error_ppm(drift_ppm: u32) -> u32 {
+    let drift_ppm = drift_ppm as u64;
+    (drift_ppm + drift_ppm * drift_ppm / (1_000_000 - drift_ppm) + 1) as u32
+}
+
+/// How much a timeline's fast clock gains on its slow one, while the slow one counts off `wait`.
+pub(crate) fn parting(wait: Span, drift_ppm: u32) -> Span {
+    if wait <= Span::ZERO {
+        return Span::ZERO;
+    }
+    let ppm = i64::from(error_ppm(drift_ppm));
+    wait.scaled(2 * ppm, 1_000_000 - ppm)
+}
+
 /// Reads a timeline from the local clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Timeline {
@@ -188,8 +203,7 @@ pub struct Timeline {
 
 impl Timeline {
     pub fn new(anchor: Instant, at_anchor: Moment, drift_ppm: u32) -> Self {
-        // One more covers the second-order term of an oscillator that runs slow.
-        Self { anchor, at_anchor, drift_ppm: drift_ppm + 1 }
+        Self { anchor, at_anchor, drift_ppm: error_ppm(drift_ppm) }
     }
 
     pub fn at(&self, now: Instant) -> Moment {

@@ -3,7 +3,7 @@
 use crate::clock::Stamp;
 use std::collections::HashMap;
 
-/// The drift that the runtime assumes, in parts per million.
+/// The drift of the hosts' oscillators, in parts per million.
 const DRIFT_PPM: i64 = 100;
 
 #[derive(Default)]

@@ -194,7 +194,7 @@ fn reporting(history: &History, message: &Message, verdict: &mut Verdict) {
 }
 
 fn report_bound(message: &Message) -> Stamp {
-    message.due() + REPORT_BOUND + message.deadline / 5_000
+    message.due() + REPORT_BOUND + message.deadline / 500
 }
 
 /// Whether its sender certainly lived to hear the first outcome, and the last.

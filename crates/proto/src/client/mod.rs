@@ -296,8 +296,17 @@ impl Client {
 
     fn keep_in_touch(&mut self) {
         let nodes = self.net.cluster.nodes.len();
+        let cluster = self.net.cluster.clone();
+        let attached =
+            self.endpoints.iter().filter_map(|(endpoint, _)| cluster.endpoints.get(endpoint.0 as usize));
+        for &shard in attached.flat_map(|spec| &spec.shards) {
+            let members = self.net.route(shard).into_iter().flat_map(|route| route.seats.members);
+            members.for_each(|node| self.net.keep_fresh(node));
+        }
+        // A sender's stop may go anywhere. Gateways are too many to sample every node as often.
+        let keep = if self.endpoints.is_empty() { Net::keep_fresh } else { Net::keep_warm };
         for _ in 0..nodes.min(WARMED_PER_TICK) {
-            self.net.keep_warm(NodeId(self.next_warmed as u32));
+            keep(&mut self.net, NodeId(self.next_warmed as u32));
             self.next_warmed = (self.next_warmed + 1) % nodes;
         }
         if self.attach_at <= self.net.now() {

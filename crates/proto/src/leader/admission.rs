@@ -19,6 +19,7 @@ use crate::{
     observe::Hold,
     state::{Op, Window},
     stream::{Arrival, Inbound, MEMORY_SHARE, Message, MessageId, Party, Slot, Status, StreamKey, Track},
+    time::parting,
 };
 
 /// The share of the workers' time up to each deadline that a priority may fill, in thousandths. The rest
@@ -312,7 +313,9 @@ impl Leading<'_> {
         let part = if priority == Priority::Safety { Part::Latch } else { Part::Body };
         let (slot, now, expires) = (message.target, self.now, message.expires());
         let cost = self.plan(slot, message.kind).1;
-        let opens = |message: &Message| now.fast + (message.opens() - now.slow).max(Span::ZERO);
+        let wait = |message: &Message| (message.opens() - now.slow).max(Span::ZERO);
+        let parts = |message: &Message| parting(wait(message), self.host.net.drift_ppm());
+        let opens = |message: &Message| now.fast + wait(message) + parts(message);
         let clears = |earlier: &Message| {
             opens(earlier)
                 + if earlier.group.is_some() { self.host.net.pace.tick + VERDICT_WAIT } else { Span::ZERO }
@@ -329,7 +332,7 @@ impl Leading<'_> {
         }
         let short_by = start + START_UP + cost - expires;
         if short_by > Span::ZERO {
-            let width = now.since(message.sent).width();
+            let width = now.since(message.sent).width() + parts(message);
             let clocks_to_blame = short_by <= width && width > (message.deadline - message.release) / 4;
             // Rounded up, so that neighbours share one refusal.
             let needed = self.host.net.pace.with_batching(message.deadline + short_by);

@@ -1,4 +1,4 @@
-//! A stop on a link that has been silent so long that drift would make it seem expired.
+//! A stop on a link whose clock sample is so old that drift would make it seem expired.
 
 use super::{Haste, Net};
 use crate::{Lane, NodeId, Peer, Span, Transmit};
@@ -13,10 +13,10 @@ impl Net {
     pub(super) fn warm_up(&mut self, node: NodeId, haste: Haste) -> Haste {
         let (to, now, drift_ppm) = (Peer::Node(node), self.now(), self.drift_ppm());
         let Some(link) = self.links.get_mut(&to).filter(|link| link.is_open()) else { return haste };
-        if (now - link.heard).ppm(4 * drift_ppm) < DOUBT_MAX {
+        if (now - link.sampled).ppm(4 * drift_ppm) < DOUBT_MAX {
             return haste;
         }
-        if link.pinged <= link.heard {
+        if link.pinged <= link.heard && now - link.pinged > PATIENCE {
             link.pinged = now;
             let bytes = link.greeting(now, drift_ppm);
             self.transmits.push_back(Transmit::Envelope { to, lane: Lane::Safety, bytes });

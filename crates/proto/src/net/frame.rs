@@ -23,8 +23,8 @@ pub(crate) struct Header {
     pub wants_reply: bool,
     /// The receiver's last claim about the sender's clock was false.
     pub contradicted: bool,
-    /// It is read as soon as it arrives, so its age tells of the network.
-    pub is_safety: bool,
+    /// A lazy envelope may lie unread for a tick. The age of any other tells of the network and the clocks.
+    pub lane: Lane,
     /// The latest that its sender had heard of when it queued these frames.
     pub era: u32,
 }

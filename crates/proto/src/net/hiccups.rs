@@ -11,6 +11,8 @@ const RISES_EVERY: Span = Span::millis(3);
 /// Together these settle where about one envelope in fifty is slower.
 const RISES_BY_ONE_IN: i64 = 4;
 const FALLS_BY_ONE_IN: i64 = 512;
+/// It also fades with time, or old congestion would slow the first stop after a quiet spell.
+const FADES_IN: Span = Span::secs(10);
 
 #[derive(Debug, Default)]
 pub(super) struct Hiccups {
@@ -30,6 +32,11 @@ impl Hiccups {
         self.usual += rise - self.usual / FALLS_BY_ONE_IN;
     }
 
+    /// Call it on each tick, with the time since the last.
+    pub(super) fn fade(&mut self, elapsed: Span) {
+        self.usual = self.usual * (FADES_IN.0 / 1_000) / ((FADES_IN + elapsed).0 / 1_000);
+    }
+
     /// What they may add to the three hops of a stop.
     pub(super) fn allowance(&self) -> Span {
         self.usual * 3
@@ -46,6 +53,7 @@ mod tests {
         for burst in (0..1000).flat_map(|burst| [burst; 10]) {
             let queued = if burst % every == 0 { delay } else { Span::ZERO };
             hiccups.observe(Instant(0) + Span::millis(100) * burst, queued);
+            hiccups.fade(Span::millis(10));
         }
         hiccups.allowance()
     }

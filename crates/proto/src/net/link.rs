@@ -3,6 +3,7 @@
 use super::{
     Haste, Pace,
     clock_bound::ClockBound,
+    clock_watch::RateWatch,
     frame::{Frame, Header},
 };
 use crate::{ENVELOPE_BYTES_MAX, Instant, Lane, Span};
@@ -27,9 +28,14 @@ pub(super) struct Link {
     /// The run of the peer that is in session.
     pub run: Option<u64>,
     pub clock: ClockBound,
-    /// The doubt about the age of the last envelope: about the best recent round trip.
+    pub rates: RateWatch,
+    /// About the best recent round trip.
     pub width: Option<Span>,
+    /// The doubt about the age of the last envelope.
+    pub doubt: Span,
     pub heard: Instant,
+    /// When it was last heard on a lane that is read at once, which renews the clock bound.
+    pub sampled: Instant,
     /// When it was first sent something that should be answered, since it was last heard.
     pub asked: Option<Instant>,
     pub connected: Instant,
@@ -47,8 +53,11 @@ impl Link {
         Self {
             run: None,
             clock: ClockBound::default(),
+            rates: RateWatch::default(),
             width: None,
+            doubt: Span::ZERO,
             heard: Instant::LONG_AGO,
+            sampled: Instant::LONG_AGO,
             asked: None,
             connected: Instant::LONG_AGO,
             pinged: Instant::LONG_AGO,
@@ -137,16 +146,16 @@ impl Link {
     /// An envelope with no frames, which is all that can go before the peer has been heard.
     pub(super) fn greeting(&mut self, now: Instant, drift_ppm: u32) -> Vec<u8> {
         self.wants_reply = true;
-        self.header(now, drift_ppm, false, 0)
+        self.header(now, drift_ppm, Lane::Prompt, 0)
     }
 
-    fn header(&mut self, now: Instant, drift_ppm: u32, is_safety: bool, room: usize) -> Vec<u8> {
+    fn header(&mut self, now: Instant, drift_ppm: u32, lane: Lane, room: usize) -> Vec<u8> {
         let header = Header {
             sent: now,
             yours_at_least: self.clock.theirs_at_least(now, drift_ppm),
             wants_reply: std::mem::take(&mut self.wants_reply),
             contradicted: std::mem::take(&mut self.contradicted),
-            is_safety,
+            lane,
             era: self.era,
         };
         let mut envelope = Vec::with_capacity(HEADER_BYTES_MAX + room);
@@ -158,7 +167,7 @@ impl Link {
         let own = self.queues[lane].bytes.len();
         let all: usize = self.queues[lane..].iter().map(|queue| queue.bytes.len()).sum();
         let (end, room) = if all <= RIDE_BYTES_MAX { (LANES.len(), all) } else { (lane + 1, own) };
-        let mut envelope = self.header(now, drift_ppm, lane == Lane::Safety as usize, room);
+        let mut envelope = self.header(now, drift_ppm, LANES[lane], room);
         for queue in &mut self.queues[lane..end] {
             envelope.extend_from_slice(&queue.bytes);
             queue.bytes.clear();

@@ -10,7 +10,7 @@ use super::{
     frame::{Frame, Header},
     slices::{self, Gathering, Slice, WHOLE_BYTES_MAX},
 };
-use crate::{Instant, NodeId, Peer, Span, codec};
+use crate::{Instant, Lane, NodeId, Peer, Span, codec};
 
 const TRIAL_BYTES: usize = 512 << 10;
 /// After a trial that saved nothing.
@@ -77,7 +77,7 @@ impl Lossy {
     pub(super) fn slice(&mut self, envelope: &[u8]) -> impl DoubleEndedIterator<Item = Vec<u8>> + use<> {
         let (header, _) = postcard::take_from_bytes::<Header>(envelope).expect("it was sealed here");
         // What asks for action is heard once, when the envelope is whole.
-        let header = Header { wants_reply: false, contradicted: false, is_safety: false, ..header };
+        let header = Header { wants_reply: false, contradicted: false, lane: Lane::Lazy, ..header };
         self.sliced = self.sliced.wrapping_add(1);
         slices::slice(self.sliced, envelope).map(move |slice| {
             let mut bytes = Vec::with_capacity(WHOLE_BYTES_MAX);

@@ -1,6 +1,7 @@
 //! A node's or client's links, and its best guess of who leads each shard.
 
 mod clock_bound;
+mod clock_watch;
 mod cold;
 mod copies;
 pub(crate) mod download;
@@ -19,6 +20,7 @@ use rustc_hash::FxHashMap;
 
 use self::{
     clock_bound::ClockBound,
+    clock_watch::{Disagreements, RateWatch},
     frame::{Frame, Header, Leadership},
     hiccups::Hiccups,
     link::Link,
@@ -35,12 +37,10 @@ use crate::{
 };
 
 const CONNECT_EVERY: Span = Span::millis(50);
-/// A link that a stop may need is asked for a fresh clock sample this often.
+/// A link that a stop may need is asked for a fresh clock sample this often. Its doubt grows by 4 ms a second.
+const FRESH_FOR: Span = Span::millis(500);
+/// Any other link that is kept open is asked this often.
 const WARM_FOR: Span = Span::secs(2);
-/// With more doubt than this, the question wakes the peer, so that it is a good sample too.
-const WIDTH_WANTED: Span = Span::millis(2);
-/// How long a contradiction between clocks is held against this one.
-const SUSPICION: Span = Span::secs(10);
 /// When every stream is overdue at once, the cause is not loss, and retries must not add to it.
 const RETRIES_PER_TICK: u32 = 4;
 const RETRIES_SAVED_MAX: u32 = 128;
@@ -77,7 +77,7 @@ pub(crate) struct Net {
     routes: Vec<Route>,
     /// Shards whose leader has changed since the owner last looked.
     rerouted: Vec<ShardId>,
-    contradicted_by: Vec<(Peer, Instant)>,
+    disagreements: Disagreements,
     to_self: VecDeque<Frame>,
     transmits: VecDeque<Transmit>,
 }
@@ -105,7 +105,7 @@ impl Net {
             flush_at: Instant::NEVER,
             routes: cluster.shards.iter().map(|shard| route(shard.members)).collect(),
             rerouted: Vec::new(),
-            contradicted_by: Vec::new(),
+            disagreements: Disagreements::default(),
             to_self: VecDeque::new(),
             transmits: VecDeque::new(),
             cluster,
@@ -132,6 +132,7 @@ impl Net {
             self.pace.on_tick = true;
 
             self.strain.observe_tick(now - self.next_tick, self.pace.tick);
+            self.hiccups.fade(now - self.next_tick + self.pace.tick);
             self.pace.strained = self.strain.is_high(self.pace.tick);
             let share = if self.pace.strained { 4 } else { 1 };
             self.retries_left = (self.retries_left + RETRIES_PER_TICK / share).min(RETRIES_SAVED_MAX / share);
@@ -204,10 +205,27 @@ impl Net {
         link.contradicted |= observed.is_err();
         let first_word = link.heard == Instant::LONG_AGO;
         (link.heard, link.asked) = (now, None);
-        if let Ok(Some(age)) = observed {
-            // A peer with false timestamps can invert the bounds, and every timeout is made from this.
-            link.width = Some(age.width().max(Span::ZERO));
-            if header.is_safety {
+        if header.lane != Lane::Lazy {
+            link.sampled = now;
+        }
+        if header.contradicted || observed.is_err() {
+            link.rates = RateWatch::default();
+            self.contradictions += 1;
+            self.disagreements.note_broken(now, from);
+        }
+        if let (Ok(Some(age)), Some(echo)) = (&observed, header.yours_at_least) {
+            // A peer with false timestamps can invert the bounds.
+            link.doubt = age.width().max(Span::ZERO);
+            match link.rates.observe(now, header.sent, echo) {
+                Ok(round_trip) => link.width = Some(round_trip),
+                Err(apart) => {
+                    self.contradictions += 1;
+                    self.disagreements.note_apart(now, from, apart);
+                    // The next envelope may be a poor sample to start again from.
+                    link.pinged = Instant::LONG_AGO;
+                }
+            }
+            if header.lane == Lane::Safety {
                 self.hiccups.observe(now, age.least);
             }
         }
@@ -217,11 +235,6 @@ impl Net {
         if header.wants_reply || observed.is_err() || first_word {
             // A lazy envelope lies unread for up to a tick, which spoils it as a sample.
             self.schedule(from, self.pace.at_once(Lane::Prompt));
-        }
-        if header.contradicted || observed.is_err() {
-            self.contradictions += 1;
-            self.contradicted_by.retain(|&(peer, at)| peer != from && now - at < SUSPICION);
-            self.contradicted_by.push((from, now));
         }
         let Ok(Some(age)) = observed else { return Ok(()) };
         while !rest.is_empty() {
@@ -244,11 +257,24 @@ impl Net {
         self.era == era && era < u32::MAX
     }
 
-    /// One link cannot say whose clock is wrong; two that disagree with this one can.
+    /// Two nodes have shown that this clock, or else both of theirs, broke the drift budget.
     pub(crate) fn clock_is_suspect(&self) -> bool {
-        let recent =
-            |(peer, at): &&(Peer, Instant)| matches!(peer, Peer::Node(_)) && self.now() - *at < SUSPICION;
-        self.contradicted_by.iter().filter(recent).count() >= 2
+        self.disagreements.is_shown_broken(self.now())
+    }
+
+    /// Its rate disagrees with those of two nodes, though perhaps within the budget.
+    pub(crate) fn clock_is_outvoted(&self) -> bool {
+        self.disagreements.is_outvoted(self.now())
+    }
+
+    /// The peers whose clocks run over 200 ppm faster or slower than this one.
+    pub(crate) fn clocks_apart(&self) -> Vec<Peer> {
+        self.disagreements.peers(self.now()).collect()
+    }
+
+    /// The doubt about the age of the last envelope from a peer.
+    pub(crate) fn clock_doubt(&self, peer: Peer) -> Option<Span> {
+        self.links.get(&peer).map(|link| link.doubt)
     }
 
     pub(crate) fn send(&mut self, to: Peer, haste: Haste, frame: Frame) {
@@ -335,18 +361,26 @@ impl Net {
         Some(link)
     }
 
-    /// Opens a link, or renews its clock sample.
+    /// Opens a link, and keeps it open.
     pub(crate) fn keep_warm(&mut self, node: NodeId) {
+        self.sample(node, WARM_FOR);
+    }
+
+    /// Opens a link, and keeps its clock bound narrow enough for a stop.
+    pub(crate) fn keep_fresh(&mut self, node: NodeId) {
+        self.sample(node, FRESH_FOR);
+    }
+
+    fn sample(&mut self, node: NodeId, every: Span) {
         let (now, peer) = (self.now(), Peer::Node(node));
         let link = self.links.entry(peer).or_insert_with(Link::new);
         let expected = link.asked.is_some_and(|asked| now - asked > CONNECT_EVERY);
         let unanswered = link.pinged > link.heard || !link.is_open();
-        if now - link.pinged < if unanswered || expected { CONNECT_EVERY * 4 } else { WARM_FOR } {
+        if now - link.pinged < if unanswered || expected { CONNECT_EVERY * 4 } else { every } {
             return;
         }
         (link.pinged, link.wants_reply) = (now, true);
-        let lane = if link.width > Some(WIDTH_WANTED) { Lane::Prompt } else { Lane::Lazy };
-        self.schedule(peer, self.pace.at_once(lane));
+        self.schedule(peer, self.pace.at_once(Lane::Prompt));
         if unanswered {
             self.doubt(node);
         }
@@ -369,7 +403,7 @@ impl Net {
         let Some(peer) = self.peer_of(party) else { return false };
         let Some(link) = self.links.get_mut(&peer).filter(|link| link.is_open()) else { return false };
         let silent = now - link.heard;
-        if silent < WARM_FOR * 2 || silent.ppm(4 * drift_ppm) < slack / 4 || link.pinged > link.heard {
+        if silent < FRESH_FOR * 2 || silent.ppm(4 * drift_ppm) < slack / 4 || link.pinged > link.heard {
             return false;
         }
         link.pinged = now;
@@ -445,6 +479,7 @@ impl Net {
         !self.to_self.is_empty()
     }
 
+    /// About the best recent round trip.
     pub(crate) fn width(&self, peer: Peer) -> Option<Span> {
         self.links.get(&peer)?.width
     }

@@ -1,5 +1,6 @@
 //! What a node remembers for those who watch it, and how they ask. None of it is logged or replicated.
 
+mod clocks;
 mod events;
 mod failures;
 mod stops;
@@ -120,6 +121,7 @@ impl Host {
         let (now, events) = (self.net.now(), &mut self.observer.events);
         roles.for_each(|(shard, role)| events.watch_recovery(now, shard, role == Role::Recovering));
         events.watch_clock(now, self.net.contradictions, self.net.clock_is_suspect());
+        self.report_clocks();
 
         let Some((client, question)) = self.observer.questions.pop_front() else { return };
         let Some(permit) = self.permits.get(&client) else { return };

@@ -125,7 +125,7 @@ impl Bench {
             yours_at_least: Some(now),
             wants_reply: false,
             contradicted: false,
-            is_safety: false,
+            lane: crate::Lane::Lazy,
             era: 0,
         };
         self.nodes[node].handle_envelope(

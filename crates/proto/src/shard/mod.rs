@@ -179,7 +179,7 @@ impl Shard {
                 host.net.now() + if self.snapshots.is_busy() { Span::ZERO } else { CHORES_EVERY };
             self.tend_snapshots(host);
             self.tend_seats(host);
-            self.replica.others().for_each(|node| host.net.keep_warm(node));
+            self.replica.others().for_each(|node| host.net.keep_fresh(node));
         }
         self.settle(host, Lane::Prompt);
     }

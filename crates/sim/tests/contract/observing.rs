@@ -19,7 +19,7 @@ fn ask(lab: &mut Lab, asker: ClientId, node: NodeId, question: Question) -> Answ
     answer.expect("the node never answered").1
 }
 
-fn observation(lab: &mut Lab, node: NodeId) -> Observation {
+pub(crate) fn observation(lab: &mut Lab, node: NodeId) -> Observation {
     let Answer::Status(status) = ask(lab, lab.client, node, Question::Status) else { panic!("wrong answer") };
     status.1
 }

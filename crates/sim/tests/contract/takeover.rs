@@ -195,7 +195,7 @@ fn a_kill_after_minutes_without_a_stop_loses_none() {
         Lab::new(seed, |_| {}).run(|lab| {
             lab.run_for(Span::secs(100));
             let width = lab.nodes().map(|node| lab.status(node).unwrap().clock_width).max().unwrap();
-            assert!(width < ms(2), "{width:?}");
+            assert!(width < ms(3), "{width:?}");
             lab.kill(node(0));
             lab.keep_stopping(0, ms(50));
         });

@@ -3,7 +3,7 @@
 use tidegate_proto::*;
 use tidegate_sim::{Conditions, Ends};
 
-use crate::lab::*;
+use crate::{lab::*, observing::observation};
 
 /// A lab in which what the client sends, or what it is sent, takes `delay` longer from the start.
 fn lopsided(seed: u64, outbound: bool, delay: Span) -> Lab {
@@ -49,18 +49,101 @@ fn a_window_that_the_clock_bound_leaves_no_room_in_is_refused() {
 
 #[test]
 fn windows_hold_for_a_minute_at_the_limits_of_drift() {
-    for ppm in [100.0, -100.0] {
+    for ppm in [1000.0, -1000.0] {
         Lab::new(1, |_| {}).run(|lab| {
             let client = Peer::Client(lab.client);
             lab.set_drift(client, Some(ppm));
             (0..3).for_each(|n| lab.set_drift(node(n), Some(-ppm)));
-            let held = lab.send_note(planner(0, 0), window(60_000, 60_100));
+            let held = lab.send_note(planner(0, 0), window(60_000, 60_200));
             lab.run_for(Span::secs(30));
             lab.kill(node(0));
             lab.keep_stopping(0, ms(100));
             lab.expect_delivered(&held);
         });
     }
+}
+
+#[test]
+fn a_window_that_drift_would_close_is_refused_at_once() {
+    in_lab(|lab| {
+        let sent = lab.send_note(planner(0, 0), window(60_000, 60_100));
+        let reason = lab.failure(&sent);
+        assert!(matches!(reason, Reason::ClockTooUncertain { width } if width > ms(120)), "{reason:?}");
+        assert!(lab.now() - sent.at < Span::secs(1));
+    });
+}
+
+/// The lab's audit holds each turn against its window, and against its outcome's error bar, in true time.
+#[test]
+fn any_clocks_may_change_their_rates_at_any_moment_within_the_budget() {
+    in_lab(|lab| {
+        let peers: Vec<_> = (0..3).map(node).chain([Peer::Client(lab.client)]).collect();
+        let mut sends = Vec::new();
+        for step in 0..2_000_u32 {
+            if step % 130 == 0 {
+                let signs = (step / 130).wrapping_mul(2_654_435_761) >> 28;
+                let ppm = |at: usize| if signs >> at & 1 == 0 { 1000.0 } else { -1000.0 };
+                peers.iter().enumerate().for_each(|(at, &peer)| lab.set_drift(peer, Some(ppm(at))));
+            }
+            let terms = if step % 2 == 0 { window(15, 90) } else { window(2_000, 2_080) };
+            sends.push(lab.send_note(planner(step % 3, step % 2), terms));
+            lab.run_for(ms(10));
+        }
+        lab.keep_stopping(0, ms(200));
+        sends.iter().for_each(|sent| lab.expect_delivered(sent));
+    });
+}
+
+fn clocks_apart(lab: &mut Lab, node: u32) -> Option<String> {
+    let troubles = observation(lab, NodeId(node)).troubles;
+    troubles.into_iter().find(|it| it.name == "clocks_apart" && it.stands).map(|it| it.detail)
+}
+
+#[test]
+fn a_clock_that_stands_out_is_named_and_its_node_leads_again_once_it_is_sound() {
+    for ppm in [400.0, -400.0] {
+        Lab::new(1, |_| {}).run(|lab| {
+            lab.run_for(Span::secs(30));
+            assert_eq!([0, 1, 2].map(|node| clocks_apart(lab, node)), [None, None, None]);
+            lab.set_drift(node(0), Some(ppm));
+            lab.run_for(Span::secs(15));
+            for _ in 0..30 {
+                assert!(!lab.leaders(carrier(0, 0).shard).contains(&NodeId(0)));
+                let [odd, other] = [0, 1].map(|node| clocks_apart(lab, node).expect("it is named"));
+                assert!(odd.contains("node-1") && odd.contains("node-2"), "{odd}");
+                assert!(other.contains("node-0") && !other.contains("node-2"), "{other}");
+                lab.keep_stopping(0, ms(50));
+                lab.run_for(Span::secs(1));
+            }
+            lab.set_drift(node(0), None);
+            lab.run_for(Span::secs(45));
+            assert_eq!(lab.leaders(carrier(0, 0).shard), [NodeId(0)]);
+            assert_eq!(clocks_apart(lab, 0), None);
+        });
+    }
+}
+
+#[test]
+fn congestion_is_forgotten_by_the_first_stop_after_a_long_quiet() {
+    in_lab(|lab| {
+        let jitter = Conditions { jitter: ms(40), ..Conditions::PERFECT };
+        let congestion = lab.impair(Ends::all(), Ends::all(), true, jitter);
+        for _ in 0..200 {
+            lab.stop_zone(0);
+            lab.run_for(ms(10));
+        }
+        lab.heal(congestion);
+        lab.run_for(Span::secs(60));
+        let client = Peer::Client(lab.client);
+        let loss = lab.mute([client]);
+        let stop = lab.send_stop([carrier(0, 0)]);
+        lab.run_for(ms(1));
+        lab.heal(loss);
+        lab.expect_on_time(&stop);
+        lab.kill(node(0));
+        let order = lab.send_note(carrier(0, 1), control(150));
+        lab.expect_delivered(&order);
+    });
 }
 
 #[test]
@@ -74,12 +157,12 @@ fn a_node_whose_clock_runs_wild_stops_leading() {
 }
 
 #[test]
-fn an_idle_client_sends_a_node_less_than_a_datagram_a_second() {
+fn an_idle_client_sends_a_node_under_three_datagrams_a_second() {
     in_lab(|lab| {
         let sent = |lab: &Lab| lab.datagrams_of(Peer::Client(lab.client)).unwrap();
         let before = sent(lab);
         lab.run_for(Span::secs(30));
-        assert!(sent(lab) - before < 30 * lab.nodes().count() as u64, "{}", sent(lab) - before);
+        assert!(sent(lab) - before < 75 * lab.nodes().count() as u64, "{}", sent(lab) - before);
     });
 }
 

@@ -155,7 +155,7 @@ pub(super) fn scenario(seed: u64, rng: &mut Rng, rest: Duration, restarts: bool)
         rng.u32(0..=400),
         [0.0, 0.0, 0.05][rng.usize(..3)],
         [0, 5, 100_000][rng.usize(..3)],
-        [0, 50, 100][rng.usize(..3)],
+        [0, 50, 100, 1_000][rng.usize(..4)],
     );
     let phases =
         [("", format!("stop = \"{}ms\"", STORM.as_millis())), (CALM, format!("start = \"{calm_ms}ms\""))];

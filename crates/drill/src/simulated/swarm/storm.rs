@@ -44,7 +44,7 @@ pub(super) enum Blow {
     SlowLink,
     SlowDisk,
     SlowHandler,
-    /// To the limit that is assumed, either way.
+    /// To any rate within the budget, and often to its limit.
     Drift,
 }
 
@@ -342,7 +342,8 @@ impl<'a> Storm<'a> {
             Blow::SlowHandler => Effect::SlowHandler { factor: self.length(2.0, 200.0).as_secs_f64() * 1e3 },
             Blow::Drift => {
                 let limit = f64::from(self.stage.world.cluster().settings.drift_ppm);
-                Effect::ClockDrift { ppm: if one_way { limit } else { -limit } - self.stage.drift_ppm(node) }
+                let ppm = if self.rng.bool() { limit } else { (limit * self.rng.f64()).round() };
+                Effect::ClockDrift { ppm: if one_way { ppm } else { -ppm } - self.stage.drift_ppm(node) }
             }
         };
         self.log_strike(blow, &nodes, lasts, aim, &format!(": {effect:?}"));
