@@ -1,29 +1,36 @@
 //! Sealing and opening the datagrams of one session.
 //!
-//! After the prefix come a counter (4 bytes), for a piece its index (2) and the envelope's length (3),
-//! then the ciphertext and its tag (16). The whole header is authenticated. Each direction has its own
-//! key, and the nonce is the lane and the counter.
+//! After the prefix come a counter (4 bytes), a salt (7), for a piece its index (2) and the envelope's
+//! length (3), then the ciphertext and its tag (16). The whole header is authenticated. Each direction has
+//! its own key, and the nonce is the lane, the counter and the salt.
+//!
+//! The counter alone would repeat if the process were restored from a snapshot of its memory. The salt is
+//! drawn from the kernel once the envelope is fixed, so two copies of a process share one only to seal the
+//! same bytes.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::UNIX_EPOCH};
 
 use ring::aead::{Aad, LessSafeKey, Nonce};
 use tidegate_proto::Lane;
 
 use crate::{
     Outbox,
-    crypto::Key,
+    crypto::{Key, random},
     datagram::{Dropped, PREFIX_BYTES, Prefix, SessionId, Type},
     reassembly::Piece,
     replay::ReplayWindow,
 };
 
-const WHOLE_HEADER_BYTES: usize = PREFIX_BYTES + 4;
+const SALT_AT: usize = PREFIX_BYTES + 4;
+const WHOLE_HEADER_BYTES: usize = SALT_AT + size_of::<Salt>();
 const PIECE_HEADER_BYTES: usize = WHOLE_HEADER_BYTES + 5;
 const TAG_BYTES: usize = 16;
 /// After this many datagrams on a lane, a new session is asked for.
 const WORN_AT: u32 = 1 << 24;
 /// Nothing more is sealed, so that no nonce repeats. It leaves room for one envelope's pieces.
 const SPENT_AT: u32 = u32::MAX - (1 << 16);
+
+type Salt = [u8; 7];
 
 pub(crate) enum Content<'a> {
     Confirm,
@@ -51,7 +58,7 @@ impl Session {
 
     pub(crate) fn confirm(&mut self, to: SocketAddr, lane: Lane, outbox: &mut Outbox) {
         outbox.push_burst(to, WHOLE_HEADER_BYTES + TAG_BYTES, |out| {
-            self.seal(Type::Confirm, lane, &[], &[], out)
+            self.seal(Type::Confirm, lane, draw_salt(), &[], &[], out)
         });
     }
 
@@ -67,30 +74,32 @@ impl Session {
         if self.sent[lane as usize] >= SPENT_AT {
             return false;
         }
+        let salt = draw_salt();
         outbox.push_burst(to, stride, |out| {
             if WHOLE_HEADER_BYTES + envelope.len() + TAG_BYTES <= stride {
-                return self.seal(Type::Whole, lane, &[], envelope, out);
+                return self.seal(Type::Whole, lane, salt, &[], envelope, out);
             }
             let pieces = envelope.chunks(stride - PIECE_HEADER_BYTES - TAG_BYTES);
             let last = pieces.len() - 1;
             for (index, piece) in pieces.enumerate() {
                 let kind = if index == last { Type::LastPiece } else { Type::Piece };
                 let place = (index as u64 | (envelope.len() as u64) << 16).to_le_bytes();
-                self.seal(kind, lane, &place[..PIECE_HEADER_BYTES - WHOLE_HEADER_BYTES], piece, out);
+                self.seal(kind, lane, salt, &place[..PIECE_HEADER_BYTES - WHOLE_HEADER_BYTES], piece, out);
             }
         });
         true
     }
 
-    fn seal(&mut self, kind: Type, lane: Lane, place: &[u8], plain: &[u8], out: &mut Vec<u8>) {
+    fn seal(&mut self, kind: Type, lane: Lane, salt: Salt, place: &[u8], plain: &[u8], out: &mut Vec<u8>) {
         let (start, counter) = (out.len(), self.sent[lane as usize]);
         self.sent[lane as usize] += 1;
         out.extend_from_slice(&Prefix { kind, lane, session: self.id }.encode());
         out.extend_from_slice(&counter.to_le_bytes());
+        out.extend_from_slice(&salt);
         out.extend_from_slice(place);
         out.extend_from_slice(plain);
         let (header, body) = out[start..].split_at_mut(WHOLE_HEADER_BYTES + place.len());
-        let tag = self.sealing.seal_in_place_separate_tag(nonce(lane, counter), Aad::from(header), body);
+        let tag = self.sealing.seal_in_place_separate_tag(nonce(lane, header), Aad::from(&*header), body);
         out.extend_from_slice(tag.expect("a datagram is far below the cipher's limit").as_ref());
     }
 
@@ -102,8 +111,8 @@ impl Session {
         let is_piece = matches!(prefix.kind, Type::Piece | Type::LastPiece);
         let header_bytes = if is_piece { PIECE_HEADER_BYTES } else { WHOLE_HEADER_BYTES };
         let (header, body) = datagram.split_at_mut_checked(header_bytes).ok_or(Dropped::Malformed)?;
-        let counter = little_endian(&header[PREFIX_BYTES..WHOLE_HEADER_BYTES]);
-        let plain = self.opening.open_in_place(nonce(prefix.lane, counter), Aad::from(&*header), body);
+        let counter = little_endian(&header[PREFIX_BYTES..SALT_AT]);
+        let plain = self.opening.open_in_place(nonce(prefix.lane, header), Aad::from(&*header), body);
         let bytes = &*plain.map_err(|_| Dropped::Unauthentic)?;
         if !self.received[prefix.lane as usize].insert(counter) {
             return Err(Dropped::Replayed);
@@ -128,10 +137,17 @@ pub(crate) fn could_be_sealed(datagram: &[u8]) -> bool {
     datagram.len() >= WHOLE_HEADER_BYTES + TAG_BYTES
 }
 
-fn nonce(lane: Lane, counter: u32) -> Nonce {
+/// The time is mixed in for a virtual machine whose kernel is not told that it was restored.
+fn draw_salt() -> Salt {
+    let (drawn, time): (Salt, _) =
+        (random(), UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos().to_le_bytes());
+    std::array::from_fn(|at| drawn[at] ^ time[at])
+}
+
+fn nonce(lane: Lane, header: &[u8]) -> Nonce {
     let mut nonce = [0; 12];
     nonce[0] = lane as u8;
-    nonce[8..].copy_from_slice(&counter.to_le_bytes());
+    nonce[1..].copy_from_slice(&header[PREFIX_BYTES..WHOLE_HEADER_BYTES]);
     Nonce::assume_unique_for_key(nonce)
 }
 
@@ -142,6 +158,23 @@ fn little_endian(bytes: &[u8]) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn two_copies_of_a_session_never_share_a_keystream() {
+        let key = Key::generate();
+        let [first, second] = [(); 2].map(|()| {
+            let mut outbox = Outbox::default();
+            Session::new(1, &key, &key).send(
+                ([127, 0, 0, 1], 1).into(),
+                Lane::Lazy,
+                &[0; 32],
+                528,
+                &mut outbox,
+            );
+            outbox.bursts().next().unwrap().datagrams().next().unwrap()[WHOLE_HEADER_BYTES..][..32].to_vec()
+        });
+        assert_ne!(first, second);
+    }
 
     #[test]
     fn wears_out_long_before_a_nonce_could_repeat() {

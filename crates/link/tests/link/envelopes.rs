@@ -20,14 +20,14 @@ fn dropped(link: &Link) -> u64 {
 }
 
 #[test]
-fn each_lane_goes_to_its_own_port_encrypted_with_25_bytes_more() {
+fn each_lane_goes_to_its_own_port_encrypted_with_32_bytes_more() {
     for (from, to) in [(A, B), (CLIENT, B)] {
         let mut net = Net::joined(from, to);
         for (lane, (from, to)) in LANES.into_iter().flat_map(|lane| [(lane, (from, to)), (lane, (to, from))])
         {
             net.send(from, to, lane, b"stop the zone");
             let Datagram { to: port, bytes, .. } = &net.in_flight[0];
-            assert_eq!((*port, bytes.len()), (lane_address(address(to), lane), 13 + 25));
+            assert_eq!((*port, bytes.len()), (lane_address(address(to), lane), 13 + 32));
             assert!(!bytes.windows(4).any(|window| window == b"stop"));
             net.settle();
             assert_eq!(
@@ -41,7 +41,7 @@ fn each_lane_goes_to_its_own_port_encrypted_with_25_bytes_more() {
 #[test]
 fn every_size_around_the_edges_of_a_datagram_arrives() {
     let mut net = Net::joined(A, B);
-    for len in [0, 1, ENVELOPE_BYTES_MAX].into_iter().chain(1440..1450).chain(2880..2890) {
+    for len in [0, 1, ENVELOPE_BYTES_MAX].into_iter().chain(1433..1443).chain(2866..2876) {
         net.send(A, B, Lane::Lazy, &pattern(len, 0));
         assert!(net.in_flight.iter().all(|datagram| datagram.bytes.len() <= MTU_DEFAULT - 28));
         net.settle();
