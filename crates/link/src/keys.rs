@@ -2,9 +2,9 @@
 
 use std::{
     collections::BTreeSet,
-    fs::File,
+    fs::{self, File},
     io::{self, Read, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
 };
 
@@ -82,8 +82,8 @@ impl Claim {
 pub struct NodeKeys {
     /// All are accepted. The first opens sessions and issues client keys.
     pub secrets: Vec<Secret>,
-    /// Names of client keys that are no longer accepted.
-    #[serde(default)]
+    /// Names of client keys that are no longer accepted. A file must have the list even if it is empty,
+    /// so that one which is cut short cannot be read.
     pub revoked: BTreeSet<String>,
 }
 
@@ -174,13 +174,20 @@ fn without_quotations(message: &str) -> String {
 
 fn save(keys: &impl Serialize, path: &Path) -> Result<(), KeyError> {
     let text = format!("version = {FILE_VERSION}\n{}", toml::to_string(keys).expect("keys are plain data"));
-    let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let write = || {
+        // Nodes must go on reading the file: so it stays behind its link, and keeps its owner.
+        let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+        let dir = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
         // A temporary file is created with mode 0600.
         let mut file = tempfile::NamedTempFile::new_in(dir)?;
+        if let Ok(old) = fs::metadata(&path)
+            && old.uid() != file.as_file().metadata()?.uid()
+        {
+            fchown(&file, Some(old.uid()), Some(old.gid()))?;
+        }
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
-        file.persist(path)?;
+        file.persist(&path)?;
         File::open(dir)?.sync_all()
     };
     write().map_err(|cause| KeyError::Io { path: path.into(), cause })

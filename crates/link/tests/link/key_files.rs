@@ -1,4 +1,7 @@
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{
+    fs,
+    os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink},
+};
 
 use tidegate_link::*;
 use tidegate_proto::{EndpointId, Grant};
@@ -34,7 +37,7 @@ fn a_bad_file_is_explained_without_showing_the_secret() {
         (format!("version = 1\nsecrets = [\"{secret}]"), "unclosed"),
         (format!("version = 1\nsecrets = [\"{secret}ab\"]"), "length"),
         (format!("version = 1\nsecrets = [\"{secret}\"]\nrevoke = []"), "revoke"),
-        ("version = 1\nsecrets = []".into(), "no cluster secret"),
+        ("version = 1\nsecrets = []\nrevoked = []".into(), "no cluster secret"),
     ] {
         fs::write(&file, text).unwrap();
         let error = NodeKeys::load(file.path()).unwrap_err().to_string();
@@ -47,4 +50,31 @@ fn a_grant_that_would_not_fit_a_datagram_is_not_issued() {
     let grant =
         Grant { targets: Some((0..200).map(|n| format!("carrier-{n}")).collect()), ..Grant::everything() };
     assert!(matches!(NodeKeys::generate().issue("gate", grant), Err(KeyError::GrantTooLarge(_))));
+}
+
+#[test]
+fn a_file_that_is_cut_short_anywhere_is_refused() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    NodeKeys { revoked: ["lost".into(), "stolen".into()].into(), ..NodeKeys::generate() }
+        .save(file.path())
+        .unwrap();
+    let text = fs::read_to_string(&file).unwrap();
+    for end in 0..text.trim_end().len() {
+        fs::write(&file, &text[..end]).unwrap();
+        assert!(NodeKeys::load(file.path()).is_err(), "{end} bytes were read");
+    }
+}
+
+#[test]
+fn a_changed_file_stays_behind_its_link_and_keeps_its_owner() {
+    let dir = tempfile::tempdir().unwrap();
+    let (real, link, mut keys) = (dir.path().join("real"), dir.path().join("link"), NodeKeys::generate());
+    keys.save(&real).unwrap();
+    symlink(&real, &link).unwrap();
+    // Only root can give a file away, and only root can then take it by mistake.
+    _ = chown(&real, Some(65_534), None);
+    let owner = fs::metadata(&real).unwrap().uid();
+    keys.revoked.insert("lost".into());
+    keys.save(&link).unwrap();
+    assert_eq!((NodeKeys::load(&real).unwrap(), fs::metadata(&real).unwrap().uid()), (keys, owner));
 }

@@ -87,7 +87,7 @@ fn a_client_that_edits_its_key_file_is_refused() {
         assert_eq!(refusal_of(&mut net, CLIENT), Some(Refusal::Key));
     }
     let key = &text.parse::<toml::Table>().unwrap()["key"];
-    net.links[A] = node(A, network(), &toml::from_str(&format!("secrets = [{key}]")).unwrap());
+    net.links[A] = node(A, network(), &toml::from_str(&format!("secrets = [{key}]\nrevoked = []")).unwrap());
     assert_eq!(refusal_of(&mut net, A), Some(Refusal::Key));
 }
 
