@@ -27,7 +27,7 @@ pub use clock::host_now;
 pub use engine::JobCounters;
 pub use error::Error;
 pub use faults::{Faults, Impairment, LinkFaults, Remote};
-pub use logging::{LogGuard, log_to_stderr};
+pub use logging::{LogGuard, is_steering, log_to_stderr, printable};
 pub use node::{NodeHandle, NodeSetup, Status, run_node};
 pub use tidegate_link as link;
 pub use wire::IoCounters;

@@ -1,7 +1,12 @@
 //! Logs that never hold up a node.
 
+use std::{
+    backtrace::{Backtrace, BacktraceStatus},
+    io, panic, thread,
+};
+
 use tidegate_proto::observe::Happening;
-use tracing::{info, warn};
+use tracing::{error, info, warn};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 /// Lines beyond this are dropped while standard error is not being read.
@@ -15,13 +20,55 @@ pub struct LogGuard {
 
 /// Sends `tracing` events to standard error through a thread of their own, unless the program already
 /// has a subscriber. A node logs from its I/O thread, so no other subscriber may block either.
+///
+/// Panics are logged too, in place of any earlier hook, since their text may quote a message.
 pub fn log_to_stderr(level: tracing::Level) -> LogGuard {
     let (writer, guard) = NonBlockingBuilder::default()
         .buffered_lines_limit(LINES_MAX)
         .thread_name("log")
-        .finish(std::io::stderr());
+        .finish(OneLineEach(io::stderr()));
     let _ = tracing_subscriber::fmt().with_max_level(level).with_target(false).with_writer(writer).try_init();
+    panic::set_hook(Box::new(log_panic));
     LogGuard { _writer: guard }
+}
+
+fn log_panic(panic: &panic::PanicHookInfo<'_>) {
+    let (thread, text) = (thread::current(), printable(&panic.to_string()));
+    let thread = thread.name().unwrap_or("unnamed");
+    let trace = Some(Backtrace::capture()).filter(|trace| trace.status() == BacktraceStatus::Captured);
+    if cfg!(panic = "abort") {
+        // The process will end before the log's thread runs.
+        eprintln!("thread {thread} {text}{}", trace.map(|trace| format!("\n{trace}")).unwrap_or_default());
+    } else {
+        error!(event = "panic", thread, backtrace = trace.map(|trace| trace.to_string()), "{text}");
+    }
+}
+
+/// Whether a character could steer a terminal, end a line, or reorder the text around it.
+pub fn is_steering(c: char) -> bool {
+    c.is_control()
+        || matches!(c, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+/// A user's text, with [such characters](is_steering) escaped.
+pub fn printable(text: &str) -> String {
+    text.chars()
+        .map(|c| if is_steering(c) { c.escape_default().collect() } else { String::from(c) })
+        .collect()
+}
+
+/// Each write is one event. Whoever logged it, and whatever it quotes, it stays on one line.
+struct OneLineEach<W>(W);
+
+impl<W: io::Write> io::Write for OneLineEach<W> {
+    fn write(&mut self, event: &[u8]) -> io::Result<usize> {
+        let line = printable(String::from_utf8_lossy(event).trim_end_matches('\n')) + "\n";
+        self.0.write_all(line.as_bytes()).map(|()| event.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
 }
 
 pub(crate) fn log_event(what: Happening) {
