@@ -58,6 +58,29 @@ def test_a_script_that_sends_and_ends_loses_nothing(client: Client, site: Site) 
         pass
 
 
+@pytest.mark.parametrize(
+    "start",
+    [
+        "child = multiprocessing.get_context('fork').Process(target=work); child.start(); child.join()",
+        "import tidegate; os.wait() if os.fork() else (work(), os._exit(0))",
+    ],
+)
+def test_a_forked_worker_that_sends_and_ends_loses_nothing(client: Client, site: Site, start: str) -> None:
+    container = f"{len(start)}" * 250_000
+    text = f"""
+    import multiprocessing, os
+    def work():
+        import tidegate
+        client = tidegate.connect("cluster.toml", "keys/operator.key")
+        message = {{"container": "{len(start)}" * 250_000, "crane": "crane/0"}}
+        client.send("carrier/0", "bring", message, tidegate.Terms("bulk", within_ms=20_000))
+    {start}
+    """
+    subprocess.run([sys.executable, "-c", textwrap.dedent(text)], cwd=site.directory, check=True)
+    while container_of(client, "carrier/0") != container:
+        pass
+
+
 def test_a_forked_child_is_told_and_the_parent_goes_on(site: Site) -> None:
     text = """
     if os.fork() == 0:

@@ -2,7 +2,8 @@
 
 import atexit
 import os
-from typing import TypeAlias
+import sys
+from typing import NoReturn, TypeAlias
 
 from . import _native
 from ._errors import ConnectError
@@ -12,6 +13,8 @@ FilePath: TypeAlias = str | os.PathLike[str]
 connections: set[_native.Connection] = set()
 # The native half's timer thread is started once, and a fork does not copy it.
 _timers_process: int | None = None
+_is_forked = False
+_exit_at_once = os._exit
 
 
 def start_connecting(cluster: FilePath, key: FilePath) -> _native.Wait[_native.Connection]:
@@ -21,6 +24,8 @@ def start_connecting(cluster: FilePath, key: FilePath) -> _native.Wait[_native.C
             "this process was forked from one that had connected; fork first, or start processes with 'spawn'"
         )
     _timers_process = os.getpid()
+    if _is_worker():
+        os._exit = _flush_and_exit
     return _native.connect(cluster, key)
 
 
@@ -31,7 +36,23 @@ def _flush_all() -> None:
         connection.flush().block()
 
 
+def _is_worker() -> bool:
+    """A worker may have been forked before it imported this package."""
+    processes = sys.modules.get("multiprocessing")
+    return _is_forked or (processes is not None and processes.parent_process() is not None)
+
+
+def _flush_and_exit(status: int) -> NoReturn:
+    """A forked worker ends with `os._exit` even when all went well, and that runs no exit handler."""
+    try:
+        _flush_all()
+    finally:
+        _exit_at_once(status)
+
+
 def _abandon_all() -> None:
+    global _is_forked
+    _is_forked = True
     while connections:
         connections.pop().abandon()
 
