@@ -1,5 +1,7 @@
 //! The standard commands, run as processes.
 
+#[path = "commands/guarding.rs"]
+mod guarding;
 #[path = "api/ports.rs"]
 mod ports;
 #[path = "commands/seeing.rs"]
@@ -18,6 +20,7 @@ use std::{
     time::Instant,
 };
 
+use guarding::*;
 use libtest_mimic::{Arguments, Trial};
 use rustix::process::{Pid, Signal, kill_process};
 use seeing::*;
@@ -27,8 +30,9 @@ use tidegate::{Client, prelude::*};
 const AS_BINARY: &str = "TIDEGATE_TEST_AS_BINARY";
 
 fn main() -> ExitCode {
-    if env::var_os(AS_BINARY).is_some() {
-        return tidegate::main(terminal::app().starter(terminal::ENTRIES, terminal::RULES));
+    if let Ok(name) = env::var(AS_BINARY) {
+        let usual = || terminal::app().starter(terminal::ENTRIES, terminal::RULES);
+        return tidegate::main(guarding::app(&name).unwrap_or_else(usual));
     }
     macro_rules! trials {
         ($($test:ident),* $(,)?) => {
@@ -42,6 +46,10 @@ fn main() -> ExitCode {
         up_fails_cleanly_when_a_port_is_taken,
         a_terminated_node_exits_well_and_its_actors_carry_on,
         keys_are_revoked_and_rotated_while_running,
+        a_stop_button_cannot_resume_unless_its_key_says_so,
+        a_panic_cannot_forge_a_line_of_the_log,
+        git_leaves_the_keys_out,
+        check_refuses_addresses_on_which_no_node_can_listen,
         status_and_readiness_name_the_replica_that_is_missing,
         explain_names_the_rule_and_keeps_text_as_text,
         metrics_and_the_live_page_count_what_was_sent,

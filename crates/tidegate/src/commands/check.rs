@@ -1,6 +1,6 @@
 //! `check`: reads everything that a node would, and says what it means.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, net::SocketAddr};
 
 use tidegate_proto::{Cluster, ShardSpec};
 
@@ -46,12 +46,29 @@ impl Check {
             .iter()
             .filter_map(|shard| weakness(cluster, shard))
             .chain(empty)
+            .chain(address_notes(deployment.layout().addresses()))
             .collect::<BTreeSet<_>>()
         {
             say!("note: {note}");
         }
         Ok(())
     }
+}
+
+/// What works on some machines only.
+fn address_notes(addresses: &[SocketAddr]) -> impl Iterator<Item = String> {
+    let on_loopback = addresses.iter().filter(|address| address.ip().is_loopback()).count();
+    let notes = [
+        (
+            (1..addresses.len()).contains(&on_loopback),
+            "some nodes are on loopback, which no other machine can reach",
+        ),
+        (
+            addresses.iter().any(|address| address.port() < 1024),
+            "a port below 1024 needs CAP_NET_BIND_SERVICE",
+        ),
+    ];
+    notes.into_iter().filter(|(holds, _)| *holds).map(|(_, note)| note.into())
 }
 
 fn weakness(cluster: &Cluster, shard: &ShardSpec) -> Option<String> {

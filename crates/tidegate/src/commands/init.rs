@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, DirBuilder},
+    io::Write,
     os::unix::fs::DirBuilderExt,
     path::PathBuf,
 };
@@ -61,6 +62,8 @@ impl Init {
         let write = || -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
             fs::create_dir_all(&self.directory)?;
             DirBuilder::new().recursive(true).mode(0o700).create(self.directory.join("keys"))?;
+            let ignored = self.directory.join("keys/.gitignore");
+            fs::OpenOptions::new().create(true).append(true).open(ignored)?.write_all(b"\n*.key\n")?;
             keys.save(&file.keys)?;
             keys.issue("operator", Grant::everything())?.save(&operator_path)?;
             // Rules may well have been written before the cluster.
@@ -89,7 +92,7 @@ impl Init {
 }
 
 fn three_of_each(app: &App) -> String {
-    let entries = app.catalogue().actors.iter().map(|actor| {
+    let entries = app.catalogue().actors.iter().filter(|actor| actor.declarable).map(|actor| {
         let equipment =
             if actor.pool == Pool::Equipment { "equipment = true\nsets = [\"equipment\"]\n" } else { "" };
         format!("[[actors]]\ntype = \"{}\"\ncount = 3\n{equipment}", actor.name)

@@ -7,8 +7,9 @@ use tidegate_node::link::{NodeKeys, Secret};
 use tidegate_proto::{Grant, Kinds, Priority};
 
 use super::{ClusterOption, say};
-use crate::{ClusterFile, Directory, Error, Unknown, directory::actors_of, plain};
+use crate::{ActorInfo, App, ClusterFile, Directory, Error, Unknown, directory::actors_of, plain};
 
+const RESUME: &str = "resume";
 const SPREAD: &str = "Copy the key file to every node and send each a SIGHUP.";
 
 #[derive(Debug, clap::Args)]
@@ -45,6 +46,12 @@ struct Issue {
     /// Let it send to every actor
     #[arg(long, conflicts_with = "targets")]
     any_target: bool,
+    /// A kind of message that it may send; repeat for more [default: all, but a safety key may not resume]
+    #[arg(long = "kind", value_name = "NAME")]
+    kinds: Vec<String>,
+    /// Let it send every kind of message, resumes too
+    #[arg(long, conflicts_with = "kinds")]
+    any_kind: bool,
     /// An endpoint that it may attach as; repeat for more [default: none]
     #[arg(long = "endpoint", value_name = "NAME")]
     endpoints: Vec<String>,
@@ -67,14 +74,14 @@ enum Step {
 }
 
 impl Key {
-    pub(super) fn run(self) -> miette::Result<()> {
+    pub(super) fn run(self, app: &App) -> miette::Result<()> {
         let file = self.cluster.load()?;
         // Of two changes at once, one would be lost.
         let lock = File::open(&self.cluster.path).into_diagnostic()?;
         lock.lock().into_diagnostic()?;
         let mut keys = NodeKeys::load(&file.keys).map_err(Error::from)?;
         let next = match self.action {
-            Action::Issue(issue) => return issue.run(&file, &keys),
+            Action::Issue(issue) => return issue.run(&file, &keys, app),
             Action::Revoke { name } => {
                 if !default_path(&file, &name).exists() {
                     say!("note: there is no {}; check the name", default_path(&file, &name).display());
@@ -117,7 +124,7 @@ fn default_path(file: &ClusterFile, name: &str) -> PathBuf {
 }
 
 impl Issue {
-    fn run(self, file: &ClusterFile, keys: &NodeKeys) -> miette::Result<()> {
+    fn run(self, file: &ClusterFile, keys: &NodeKeys, app: &App) -> miette::Result<()> {
         crate::layout::check_plain_name("name", &self.name).map_err(Error::from)?;
         ensure!(
             self.any_target || self.operator || !self.targets.is_empty() || !self.endpoints.is_empty(),
@@ -127,13 +134,46 @@ impl Issue {
         let path = self.out.clone().unwrap_or_else(|| default_path(file, &self.name));
         let help = "delete it first, or use --out";
         ensure!(path.symlink_metadata().is_err(), help = help, "{} already exists", path.display());
-        let grant = self.grant(file.layout.directory()).map_err(Error::from)?;
-        keys.issue(&self.name, grant).and_then(|key| key.save(&path)).map_err(Error::from)?;
+        let grant = self.grant(file.layout.directory(), self.kinds(file, app)?).map_err(Error::from)?;
+        keys.issue(&self.name, grant.clone()).and_then(|key| key.save(&path)).map_err(Error::from)?;
         say!("Wrote {}. Nodes accept it at once.", path.display());
+        if let Kinds::AllBut(barred) = grant.kinds {
+            say!("It may not send {}; --kind or --any-kind would allow that.", barred.join(" or "));
+        }
         Ok(())
     }
 
-    fn grant(&self, directory: &Directory) -> Result<Grant, Unknown> {
+    /// The right to stop a machine must not bring the right to start it, unless that is asked for.
+    fn kinds(&self, file: &ClusterFile, app: &App) -> miette::Result<Kinds> {
+        // Keys can also be issued with a binary that has other actors.
+        let catalogue = app.program(&file.layout).is_ok().then(|| app.catalogue());
+        if !self.kinds.is_empty() {
+            let is_unknown =
+                |name: &&String| catalogue.is_some_and(|it| it.kinds.iter().all(|kind| kind.name != **name));
+            if let Some(name) = self.kinds.iter().find(is_unknown) {
+                return Err(Error::from(Unknown::new("kind of message", name)).into());
+            }
+            return Ok(Kinds::Only(self.kinds.clone()));
+        }
+        let sends = self.any_target || !self.targets.is_empty();
+        if self.any_kind || self.operator || self.priority != Priority::Safety || !sends {
+            return Ok(Kinds::All);
+        }
+        let resumes = vec![RESUME.to_string()];
+        for ActorInfo { name, handlers, .. } in catalogue.iter().flat_map(|it| &it.actors) {
+            let left = handlers.iter().filter(|it| it.safety && !resumes.contains(&it.kind));
+            let left: Vec<_> = left.map(|it| &*it.kind).collect();
+            ensure!(
+                left.len() <= 1,
+                help = "name what it may send with --kind, or give --any-kind",
+                "a {name} takes the safety messages {}, and one of them may undo a stop",
+                left.join(", ")
+            );
+        }
+        Ok(Kinds::AllBut(resumes))
+    }
+
+    fn grant(&self, directory: &Directory, kinds: Kinds) -> Result<Grant, Unknown> {
         for target in &self.targets {
             let is_type = || {
                 actors_of(directory.cluster())
@@ -149,7 +189,7 @@ impl Issue {
             targets: (!self.any_target).then(|| self.targets.clone()),
             endpoints: Some(endpoints.collect::<Result<_, _>>()?),
             operator: self.operator,
-            kinds: Kinds::All,
+            kinds,
         })
     }
 }

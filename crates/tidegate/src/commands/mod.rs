@@ -70,7 +70,7 @@ impl Standard {
             Self::Check(command) => command.run(app),
             Self::Up(command) => command.run(app),
             Self::Node(command) => command.run(app),
-            Self::Key(command) => command.run(),
+            Self::Key(command) => command.run(app),
             Self::Status(command) => command.run(),
             Self::Explain(command) => command.run(app),
             Self::Live(command) => command.run(),

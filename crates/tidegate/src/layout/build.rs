@@ -5,7 +5,7 @@ mod changing;
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BinaryHeap},
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     sync::Arc,
 };
 
@@ -118,6 +118,17 @@ pub(crate) fn check_plain_name(key: &'static str, name: &str) -> Checked {
     }
 }
 
+/// Whether a socket can be bound there, and be the only one that hears what is sent there.
+fn is_one_host(address: SocketAddr) -> bool {
+    let has_interface = matches!(address, SocketAddr::V6(address) if address.scope_id() != 0);
+    match address.ip().to_canonical() {
+        IpAddr::V4(ip) => !(ip.is_multicast() || matches!(ip.octets(), [0, ..] | [127 | 255, 255, 255, 255])),
+        IpAddr::V6(ip) => {
+            !(ip.is_unspecified() || ip.is_multicast() || ip.is_unicast_link_local() && !has_interface)
+        }
+    }
+}
+
 fn listed<'a>(names: impl Iterator<Item = &'a String>) -> String {
     names.take(12).map(String::as_str).collect::<Vec<_>>().join(", ")
 }
@@ -150,7 +161,7 @@ impl Builder {
         if self.nodes.insert(name.clone(), id).is_some() {
             return Err(wrong("name", format!("two nodes are named {name:?}"), "rename this one"));
         }
-        if address.ip().is_unspecified() || !(1..=u16::MAX - PORTS + 1).contains(&address.port()) {
+        if !is_one_host(address) || !(1..=u16::MAX - PORTS + 1).contains(&address.port()) {
             let fix = "give the IP address that other nodes use for it, and a port from 1 to 65533";
             return Err(wrong("address", format!("nobody can reach a node at {address}"), fix));
         }

@@ -1,0 +1,152 @@
+//! What keys allow, what logs quote, and which files `init` and `check` let through.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::{Command, Stdio},
+};
+
+use serde::{Deserialize, Serialize};
+use tidegate::{HandleSafety, prelude::*};
+
+use crate::{AS_BINARY, Running, Site};
+
+#[derive(Default, Serialize, Deserialize)]
+struct Gate;
+#[derive(Default, Serialize, Deserialize)]
+struct Visit;
+#[derive(Serialize, Deserialize)]
+struct Quote(String);
+#[derive(Serialize, Deserialize)]
+struct Halt;
+#[derive(Serialize, Deserialize)]
+struct Resume;
+#[derive(Serialize, Deserialize)]
+struct Release;
+messages!(Quote = "quote", Halt = "halt", Resume = "resume", Release = "release");
+
+impl Actor for Gate {
+    const NAME: &str = "gate";
+    type Latch = bool;
+}
+
+impl Actor for Visit {
+    const NAME: &str = "visit";
+    type Latch = ();
+}
+
+impl Handle<Quote> for Gate {
+    const BUDGET: Duration = millis(1);
+    fn handle(&mut self, Quote(text): Quote, _: &mut Context<Self>) -> Handled {
+        panic!("{text}")
+    }
+}
+
+macro_rules! latches {
+    ($($kind:ty => $value:expr),*) => {$(
+        impl HandleSafety<$kind> for Gate {
+            const BUDGET: Duration = micros(50);
+            fn handle(is_halted: &mut bool, _: $kind, _: &mut SafetyContext) -> Handled {
+                *is_halted = $value;
+                Ok(())
+            }
+        }
+    )*};
+}
+latches!(Halt => true, Resume => false, Release => false);
+
+/// The programs that this binary can also be.
+pub(crate) fn app(name: &str) -> Option<App> {
+    let gate = ActorDef::<Gate>::default().handles::<Quote>().handles_safety::<Halt>();
+    let gate = match name {
+        "resuming" => gate.handles_safety::<Resume>(),
+        "releasing" => gate.handles_safety::<Release>(),
+        _ => return None,
+    };
+    Some(App::new().actor(gate).actor(ActorDef::<Visit>::spawned()))
+}
+
+fn command(site: &Site, app: &str, line: &str) -> Command {
+    let mut command = site.command(line);
+    command.env(AS_BINARY, app).current_dir(site.path("gates"));
+    command
+}
+
+fn succeeds(site: &Site, app: &str, line: &str) -> bool {
+    command(site, app, line).status().unwrap().success()
+}
+
+/// The program has a type that can only be spawned, which `init` must leave out.
+fn start(site: &Site) -> Running {
+    fs::create_dir(site.path("gates")).unwrap();
+    assert!(succeeds(site, "resuming", &format!("init --port {}", site.port)));
+    let mut child =
+        command(site, "resuming", "up").stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut up = Running { output: BufReader::new(child.stdout.take().unwrap()), child };
+    up.says("All 3 nodes are ready");
+    up
+}
+
+fn send<M: Message>(site: &Site, key: &str, message: &M, terms: Terms) -> Outcome {
+    let key = site.path(&format!("gates/keys/{key}.key"));
+    let client = tidegate::Client::open(site.path("gates/cluster.toml"), key).unwrap();
+    let gate = tidegate::Address::Actor(client.directory().actor("gate/0").unwrap());
+    client.send(gate, message, terms).unwrap().blocking_outcome().outcome
+}
+
+pub(crate) fn a_stop_button_cannot_resume_unless_its_key_says_so(site: &Site) {
+    let (_up, terms) = (start(site), Terms::safety(secs(9)));
+    for (key, options, expected) in [
+        ("button", "", [true, false]),
+        ("named", " --kind halt", [true, false]),
+        ("reset", " --kind resume", [false, true]),
+        ("desk", " --any-kind", [true, true]),
+    ] {
+        assert!(succeeds(
+            site,
+            "resuming",
+            &format!("key issue {key} --priority safety --target gate{options}")
+        ));
+        let outcomes = [send(site, key, &Halt, terms), send(site, key, &Resume, terms)];
+        assert_eq!(outcomes.map(|outcome| outcome != Outcome::Refused(Reason::Forbidden)), expected, "{key}");
+    }
+    assert!(!succeeds(site, "resuming", "key issue slip --priority safety --target gate --kind hlat"));
+    // Nothing says which of `halt` and `release` is the stop.
+    assert!(!succeeds(site, "releasing", "key issue unclear --priority safety --target gate"));
+
+    let path = site.path("gates/keys/named.key");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, &text[..text.find("[client.grant.kinds]").unwrap()]).unwrap();
+    assert!(tidegate::Client::open(site.path("gates/cluster.toml"), path).is_err());
+}
+
+pub(crate) fn a_panic_cannot_forge_a_line_of_the_log(site: &Site) {
+    let mut up = start(site);
+    send(site, "operator", &Quote("x\u{1b}[2J\u{202e}\nINFO forged".into()), Terms::normal(secs(20)));
+    let mut log = BufReader::new(up.child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let line = log.find(|line| line.contains("forged")).unwrap();
+    assert!(line.contains("panicked") && line.is_ascii() && !line.contains('\u{1b}'), "{line:?}");
+}
+
+pub(crate) fn git_leaves_the_keys_out(site: &Site) {
+    site.run("key issue tool --target crane").unwrap();
+    let git =
+        |line: &str| Command::new("git").args(line.split(' ')).current_dir(site.path("")).output().unwrap();
+    git("init");
+    let added = String::from_utf8(git("add --dry-run .").stdout).unwrap();
+    assert!(added.contains("cluster.toml") && !added.contains(".key"), "{added}");
+}
+
+pub(crate) fn check_refuses_addresses_on_which_no_node_can_listen(site: &Site) {
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    let write = |ip| fs::write(site.path("cluster.toml"), file.replace("127.0.0.1", ip)).unwrap();
+    let v4 = ["224.0.0.1", "255.255.255.255", "127.255.255.255", "0.1.2.3"];
+    for ip in v4.into_iter().chain(["[ff02::1]", "[fe80::1]", "[::ffff:0.0.0.0]", "[::ffff:224.0.0.1]"]) {
+        write(ip);
+        site.fails("check", "nobody can reach a node");
+    }
+    for ip in ["192.0.2.255", "[2001:db8::1]", "[fe80::1%2]"] {
+        write(ip);
+        site.run("check").unwrap();
+    }
+}
