@@ -51,5 +51,7 @@ pub use outcome::*;
 pub use program::*;
 pub use sets::{CANDIDATES_MAX, ChangingSet, FOR_MEMBER, JOINED};
 pub use spawning::{FIRST_SPAWNED_SLOT, SHARD_ACTORS_MAX, SpawnError};
+#[doc(hidden)]
+pub use state::{Digest as TableDigest, Sample};
 pub use status::*;
 pub use time::*;

@@ -265,6 +265,12 @@ impl Node {
         self.host.report_trouble(trouble, detail);
     }
 
+    /// For a simulator: states of its replicas since the last call. None are taken before the first.
+    #[doc(hidden)]
+    pub fn take_samples(&mut self) -> impl Iterator<Item = (ShardId, crate::Sample)> {
+        self.shards.iter_mut().flat_map(|shard| std::iter::repeat(shard.id).zip(shard.take_samples()))
+    }
+
     /// The next event to log. Only the latest few are kept.
     pub fn poll_event(&mut self) -> Option<NodeEvent> {
         self.host.observer.events.poll()

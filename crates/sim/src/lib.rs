@@ -6,8 +6,10 @@
 //! sees it: each has a clock of its own.
 //!
 //! The world panics when a process breaks its side of the contract: it spins, leaves a gap in its
-//! log, makes an oversized envelope or cannot read its own disk.
+//! log, makes an oversized envelope or cannot read its own disk. It also panics when two
+//! replicas have different states after the same entry.
 
+mod agreement;
 mod clock;
 mod disk;
 mod driver;

@@ -16,6 +16,7 @@ use tidegate_proto::{
 use self::events::Event;
 use crate::{
     Driver, Journal, Rng, Setup,
+    agreement::Agreement,
     clock::Oscillator,
     driver::Recorder,
     network::Network,
@@ -46,6 +47,8 @@ pub struct Totals {
     pub bytes: u64,
     pub syncs: u64,
     pub wakes: u64,
+    /// Of two replicas' states after the same entry.
+    pub comparisons: u64,
     /// A hash of every packet sent, and when. Equal for equal runs.
     pub digest: u64,
 }
@@ -67,6 +70,7 @@ pub struct World {
     journals: FxHashMap<ClientId, Rc<RefCell<Journal>>>,
     signs: Vec<(NodeId, Sign)>,
     totals: Totals,
+    agreement: Agreement,
     /// Kept only for its capacity.
     inputs: Vec<Input>,
 }
@@ -87,6 +91,7 @@ impl World {
             journals: FxHashMap::default(),
             signs: Vec::new(),
             totals: Totals::default(),
+            agreement: Agreement::default(),
             inputs: Vec::new(),
         };
         for node in world.nodes() {
@@ -110,7 +115,7 @@ impl World {
     }
 
     pub fn totals(&self) -> Totals {
-        self.totals
+        Totals { comparisons: self.agreement.comparisons, ..self.totals }
     }
 
     pub fn run_for(&mut self, span: Span) {

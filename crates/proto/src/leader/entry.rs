@@ -161,6 +161,7 @@ impl Leading<'_> {
         record.ops.clear();
         open.ops = record.ops;
         self.state.set_time(index, self.now);
+        self.state.witness(index, &bytes);
         self.replica.propose(bytes.into());
         self.leader.sealed_until = index;
         let lane = if self.leader.draining || self.uncommitted_share() >= 50 {

@@ -367,3 +367,22 @@ fn a_client_that_speaks_only_to_followers_causes_no_takeover() {
         assert_eq!(bench.total(|counters| counters.takeovers), 0);
     }
 }
+
+#[test]
+fn a_floor_above_a_message_that_its_own_entry_decides_leaves_the_replicas_equal() {
+    let mut bench = Bench::new(Priority::Safety);
+    bench.nodes.iter_mut().for_each(|node| node.take_samples().for_each(drop));
+    let mut two = bench.submit(Priority::Normal);
+    two.items.push(two.items[0].clone());
+    (two.items[0].message.target, two.items[1].message.release) = (5, Span::millis(400));
+    // One entry refuses the first, accepts the second, raises the floor, and has the stop supersede the second.
+    bench.run(3);
+    bench.say(0, Submit { stamp: bench.submit(Priority::Normal).stamp, ..two });
+    bench.nodes[0].advance(bench.clock.get());
+    bench.say(0, Submit { floor: 7, items: Vec::new(), ..bench.submit(Priority::Normal) });
+    bench.say(0, bench.submit(Priority::Safety));
+    bench.run(300);
+    let [leader, follower, _] = bench.nodes.each_mut().map(|node| node.take_samples().collect::<Vec<_>>());
+    assert!(!leader.is_empty() && bench.delivered() == 1);
+    assert_eq!(leader, follower);
+}

@@ -91,6 +91,10 @@ impl Shard {
         }
     }
 
+    pub(crate) fn take_samples(&mut self) -> Vec<crate::Sample> {
+        self.state.take_samples()
+    }
+
     fn commit_state(&mut self) {
         self.replay.committed = self.replica.committed();
         self.state.commit(self.replay.committed);

@@ -3,7 +3,11 @@
 
 use serde::Serialize;
 
-use super::{State, Unreadable, journal::Journaled};
+use super::{
+    State, Unreadable,
+    digest::{self, Digest},
+    journal::Journaled,
+};
 use crate::{Blob, codec};
 
 /// A tag is part of the disk format, and is never reused.
@@ -27,6 +31,10 @@ macro_rules! added {
         impl Added {
             fn tagged(&self) -> impl Serialize {
                 ((), $(($tag as u32, &self.$name),)*)
+            }
+
+            pub(super) fn digests(&self) -> Vec<(&'static str, Digest)> {
+                vec![$((stringify!($name), digest::of(&self.$name)),)*]
             }
 
             /// Gives the bytes after the table.

@@ -5,6 +5,7 @@ mod added;
 mod ahead;
 mod chunks;
 mod delta;
+mod digest;
 mod event;
 mod journal;
 mod lives;
@@ -14,6 +15,7 @@ mod outboxes;
 mod packed;
 mod sends;
 mod sets;
+mod witness;
 
 use std::{borrow::Cow, sync::Arc};
 
@@ -35,7 +37,9 @@ use self::{
     actors::Actors,
     added::Added,
     journal::{CellTable, Journaled, Table, Windows, counted},
+    witness::Witness,
 };
+pub use self::{digest::Digest, witness::Sample};
 use crate::{
     ActorId, ActorType, Blob, ClientId, EndpointId, Moment, SetId, ShardSpec,
     group::{GroupId, Membership},
@@ -101,6 +105,8 @@ pub(crate) struct State {
     counter: u64,
     #[serde(skip)]
     pub added: Added,
+    #[serde(skip)]
+    witness: Witness,
 }
 
 impl State {
@@ -160,6 +166,7 @@ impl State {
             places,
             rolls,
             counter: _,
+            witness: _,
             added,
         } = self;
         [
@@ -205,6 +212,7 @@ impl State {
                 ops.clear();
             }
         }
+        self.witness(index, bytes);
         Ok(messages)
     }
 

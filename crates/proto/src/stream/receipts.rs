@@ -55,8 +55,10 @@ impl Slot {
         *index
     }
 
+    /// An entry leaves out a message that it also decides. Until then a follower has `Accepted` in its place,
+    /// where the leader has the message, and every change must treat the two alike.
     pub(crate) fn is_done(&self) -> bool {
-        matches!(self, Self::Done { .. })
+        matches!(self, Self::Done { status, .. } if !matches!(status, Status::Accepted))
     }
 }
 

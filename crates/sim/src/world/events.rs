@@ -149,6 +149,7 @@ impl World {
         }
         let driver_wake = process.core.advance(now);
         self.perform_outputs(index);
+        self.compare_replicas(index);
 
         let process = self.process(index);
         let next = process.core.next_wake().min(driver_wake);
@@ -162,6 +163,15 @@ impl World {
         );
         let at = machine.oscillator.when(next).max(time + Span(1)) + self.wake_latency();
         self.wake_by(index, at);
+    }
+
+    fn compare_replicas(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        if let (Peer::Node(id), Some(Process { core: Core::Node(node), .. })) =
+            (machine.peer, &mut machine.process)
+        {
+            node.take_samples().for_each(|(shard, sample)| self.agreement.check(id, shard, sample));
+        }
     }
 
     fn receive(&mut self, index: usize, packet: Packet) {
