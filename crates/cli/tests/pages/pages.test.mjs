@@ -49,6 +49,7 @@ test("the demo's pages", async (t) => {
   await t.test("it says so when its server has gone", async () => {
     await ended;
     await page.locator("#health", { hasText: "Not live" }).waitFor();
+    assert.equal(await page.locator("#figures dd").innerText(), "unknown");
   });
 
   await t.test("--open gave the desktop its address", () => {
@@ -56,10 +57,10 @@ test("the demo's pages", async (t) => {
   });
 
   await t.test("with 200 nodes, the zone in trouble is on the first screen and a click away", async () => {
-    const zones = Array.from({ length: 20 }, (_, n) => ({ name: `zone-${n}`, points: [], stops: { delivered: 0, failed: 0 } }));
+    const zones = Array.from({ length: 20 }, (_, n) => ({ name: `zone-${n}`, is_complete: true, points: [], stops: { delivered: 0, failed: 0 } }));
     const node = (_, n) => ({ ...state.nodes[0], name: `node-${n}`, zone: `zone-${Math.floor(n / 10)}`, state: "ready" });
     const troubled_shards = [{ shard: 7, members: ["node-140"], leader: null, trouble: "stopped" }];
-    const body = JSON.stringify({ ...state, zones, nodes: Array.from({ length: 200 }, node), troubled_shards });
+    const body = JSON.stringify({ ...state, zones, nodes: Array.from({ length: 200 }, node), troubles: [], troubled_shards });
     await page.route("**/state", (route) => route.fulfill({ contentType: "application/json", body }));
     await page.locator("#index a.bad", { hasText: "zone-14" }).waitFor();
     const isInView = (selector) => {
@@ -71,6 +72,25 @@ test("the demo's pages", async (t) => {
     await page.locator("#index a.bad").click();
     await page.waitForFunction(isInView, "#zone-14");
     assert.equal(await page.locator("#zones td", { hasText: /^node-\d+$/ }).count(), 200);
+  });
+
+  await t.test("failed stops are never a green zero unless every node counted none", async () => {
+    const nodes = state.nodes.map((node) => ({ ...node, state: "ready" }));
+    const zones = (is_complete) => state.zones.map((zone) => ({ ...zone, is_complete, stops: { delivered: 0, failed: 0 } }));
+    const well = { ...state, nodes, zones: zones(true), healthy: true, troubles: [], troubled_shards: [] };
+    const troubles = [{ node: nodes[0].name, name: "stop_failed", detail: "it was late", advice: "look" }];
+    for (const [change, health, figure, tone] of [
+      [{}, "Healthy", "0", "good"],
+      [{ healthy: false, troubles }, "Stops have failed", "1 or more", "bad"],
+      [{ healthy: false, zones: zones(false) }, "Degraded", "unknown", "warn"],
+      [{ healthy: false, zones: zones(false), nodes: nodes.map((node) => ({ ...node, state: "silent" })) }, "No node answers", "unknown", "warn"],
+    ]) {
+      const body = JSON.stringify({ ...well, ...change });
+      await page.route("**/state", (route) => route.fulfill({ contentType: "application/json", body }));
+      await page.locator("#health", { hasText: health }).waitFor();
+      const shown = page.locator("#figures dd").last();
+      assert.deepEqual([await shown.innerText(), await shown.getAttribute("class")], [figure, tone]);
+    }
   });
 
   await t.test("text stays text", async () => {

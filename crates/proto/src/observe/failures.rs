@@ -115,6 +115,14 @@ pub struct FailureCount {
 
 type Sort = (Priority, Fate, &'static str);
 
+impl FailureCount {
+    /// A broadcast to a set that changes also goes to those who may have joined it. Its sender is not told of
+    /// those who have not, and nothing has failed.
+    pub fn is_harmless(&self) -> bool {
+        self.reason == <&str>::from(Reason::NotAMember)
+    }
+}
+
 impl Failure {
     /// One of a fixed few words, with nothing of the user's in it.
     pub fn reason_name(&self) -> &'static str {
@@ -139,6 +147,28 @@ impl Failure {
             || matches!(self.route, Some(Route { to: Address::Actor(to), actor_type: Some(actor_type), kind, .. })
                 if permit.may_send(self.priority, kind, to, actor_type, |_| false))
     }
+
+    /// An aborted group's reason is that of the member which failed, and the key may have no right to that one.
+    fn as_shown_to(&self, permit: &Permit) -> Self {
+        let mut shown = self.clone();
+        if let Some(Reason::GroupAborted { member, why }) = &mut shown.reason
+            && !permit.grant.operator
+            && member.map(Address::Actor) != self.route.map(|route| route.to)
+        {
+            withhold_text(why);
+        }
+        shown
+    }
+}
+
+fn withhold_text(reason: &mut Reason) {
+    match reason {
+        Reason::HandlerFailed(text) | Reason::Constraint { waited_for: text, .. } => {
+            *text = "(not shown to this key)".into();
+        }
+        Reason::GroupAborted { why, .. } => withhold_text(why),
+        _ => {}
+    }
 }
 
 #[derive(Debug)]
@@ -149,21 +179,32 @@ struct Tally {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Failures(Vec<Tally>);
+pub(crate) struct Failures {
+    tallies: Vec<Tally>,
+    /// The sort of the latest failed stop that is yet to be reported as a trouble.
+    failed_stop: Option<Sort>,
+}
 
 impl Failures {
     pub(crate) fn record(&mut self, now: Instant, failure: Failure) {
         let sort = failure.sort();
-        let at = self.0.iter().position(|tally| tally.sort == sort).unwrap_or_else(|| {
-            self.0.push(Tally { sort, count: 0, kept: VecDeque::new() });
-            self.0.len() - 1
+        if failure.priority == Priority::Safety && failure.reason != Some(Reason::NotAMember) {
+            self.failed_stop = Some(sort);
+        }
+        let at = self.tallies.iter().position(|tally| tally.sort == sort).unwrap_or_else(|| {
+            self.tallies.push(Tally { sort, count: 0, kept: VecDeque::new() });
+            self.tallies.len() - 1
         });
-        let tally = &mut self.0[at];
+        let tally = &mut self.tallies[at];
         tally.count += failure.count;
         if tally.kept.len() == KEPT_MAX {
             tally.kept.pop_front();
         }
         tally.kept.push_back((now, failure));
+    }
+
+    pub(super) fn take_failed_stop(&mut self) -> Option<(Fate, &'static str)> {
+        self.failed_stop.take().map(|(_, fate, reason)| (fate, reason))
     }
 
     pub(super) fn counts(&self) -> Vec<FailureCount> {
@@ -173,21 +214,24 @@ impl Failures {
             reason: reason.into(),
             count,
         };
-        self.0.iter().map(count).collect()
+        self.tallies.iter().map(count).collect()
     }
 
     /// If not all fit, each sort gives its newest in turn.
     pub(super) fn latest(&self, now: Instant, filter: &Filter, permit: &Permit) -> Vec<Failure> {
         let wanted =
             |(_, failure): &&(Instant, Failure)| failure.passes(filter) && failure.is_open_to(permit);
-        let mut found: Vec<_> =
-            self.0.iter().flat_map(|tally| tally.kept.iter().rev().filter(wanted).enumerate()).collect();
+        let mut found: Vec<_> = self
+            .tallies
+            .iter()
+            .flat_map(|tally| tally.kept.iter().rev().filter(wanted).enumerate())
+            .collect();
         found.sort_unstable_by_key(|(turn, (at, _))| (*turn, Reverse(*at)));
         let mut encoded = Vec::new();
         let fitting = found.into_iter().map_while(|(_, (at, failure))| {
             let has_room = encoded.len() < ANSWER_BYTES;
             codec::append(failure, &mut encoded);
-            has_room.then(|| Failure { ago: now - *at, ..failure.clone() })
+            has_room.then(|| Failure { ago: now - *at, ..failure.as_shown_to(permit) })
         });
         let mut answer: Vec<_> = fitting.collect();
         answer.sort_by_key(|failure| failure.ago);

@@ -25,6 +25,7 @@ use crate::{
 const QUESTIONS_MAX: usize = 64;
 /// Idle links are pinged every two seconds.
 const SILENT_AFTER: Span = Span::secs(3);
+const STOP_FAILED: Trouble = Trouble::event("stop_failed", "`explain --priority safety` says which, and why");
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
@@ -122,6 +123,10 @@ impl Host {
         roles.for_each(|(shard, role)| events.watch_recovery(now, shard, role == Role::Recovering));
         events.watch_clock(now, self.net.contradictions, self.net.clock_is_suspect());
         self.report_clocks();
+        if let Some((fate, reason)) = self.observer.failures.take_failed_stop() {
+            let fate: &str = fate.into();
+            self.report_trouble(STOP_FAILED, format_args!("a safety message was {fate} (reason: {reason})"));
+        }
 
         let Some((client, question)) = self.observer.questions.pop_front() else { return };
         let Some(permit) = self.permits.get(&client) else { return };

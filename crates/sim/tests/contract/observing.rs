@@ -191,6 +191,24 @@ fn a_key_sees_only_failures_of_messages_that_it_could_have_sent() {
 }
 
 #[test]
+fn a_key_does_not_see_why_another_member_of_a_group_failed() {
+    in_lab(|lab| {
+        let targets = Some(vec!["Planning-0-1".into()]);
+        let tool = lab.add_client(Grant { targets, operator: false, ..Grant::everything() });
+        lab.await_settled(Span::secs(1));
+        let letters = vec![lab.note(planner(0, 0)), lab.note(planner(0, 1))];
+        lab.script(&letters[0], |_, _| panic!("a secret"));
+        let sent = lab.send_all(letters, Together::Atomic, control(200));
+        lab.outcomes(&sent);
+        let own = failures(lab, tool)
+            .into_iter()
+            .filter(|it| it.route.unwrap().to == Address::Actor(planner(0, 1)));
+        let seen: String = own.map(|it| it.reason.unwrap().to_string()).collect();
+        assert!(seen.contains("the handler failed") && !seen.contains("a secret"), "{seen}");
+    });
+}
+
+#[test]
 fn a_clock_that_jumps_is_reported() {
     in_lab(|lab| {
         lab.jump_clock(node(0), ms(500));

@@ -8,7 +8,7 @@ use tidegate_proto::{Address, Kind, Priority, Reason, name_hash};
 use super::{Access, say};
 use crate::{
     App, Error,
-    observe::{Filter, LiveOptions, Watcher},
+    observe::{Filter, LiveOptions, Watcher, printable_json},
 };
 
 fn watch(access: &Access) -> Result<Watcher, Error> {
@@ -18,7 +18,7 @@ fn watch(access: &Access) -> Result<Watcher, Error> {
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "Exits with 0 if every shard has its three replicas and no node is hindered, else with 1."
+    after_help = "Exits with 0 if every node is ready, every shard has its three replicas and no trouble stands, else with 1."
 )]
 pub struct Status {
     #[command(flatten)]
@@ -82,7 +82,7 @@ impl Explain {
         let mut findings = watcher.explain(&filter, app.catalogue())?;
         findings.failures.truncate(self.last);
         if self.json {
-            say!("{}", serde_json::to_string_pretty(&findings).into_diagnostic()?);
+            say!("{}", printable_json(&serde_json::to_string_pretty(&findings).into_diagnostic()?));
             return Ok(());
         }
         findings.failures.iter().for_each(|failure| say!("{failure}"));

@@ -75,11 +75,14 @@ impl Scrape {
 
     fn messages(&self, out: &mut Out<'_>) -> fmt::Result {
         let mut metric = out.0.encode_descriptor("messages", "Outcomes decided here.", None, Counter)?;
-        for it in Totals::of(&self.reading).outcomes() {
+        let totals = Totals::of(&self.reading).with_every_failed_stop();
+        for it in totals.outcomes() {
             let labels =
                 [("priority", priority_name(it.priority)), ("outcome", it.outcome), ("reason", &it.reason)];
             metric.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&it.count, None)?;
         }
+        let help = "Safety messages that were refused, missed, late or unconfirmed.";
+        out.one(Counter, "failed_stops", help, totals.stops().failed as f64)?;
         let stops = &self.reading.1.stops;
         let bounds = StopTimes::bounds().map(seconds).chain([f64::INFINITY]);
         let help = "From a safety message's send until its turn was synced on two nodes, at most.";
@@ -134,6 +137,14 @@ impl Scrape {
         out.one(Gauge, "ready", "1 if /ready says so.", self.hindrances.is_empty().into())?;
         let troubles: Vec<_> = observation.troubles.iter().map(|it| (&*it.name, it.stands.into())).collect();
         out.by(Gauge, "trouble", "1 while this trouble stands. `status` says more.", "name", &troubles)?;
+        let is_troubled = observation.troubles.iter().any(|trouble| trouble.stands);
+        let is_healthy = self.hindrances.is_empty() && !is_troubled && observation.silent.is_empty();
+        out.one(
+            Gauge,
+            "healthy",
+            "1 if it is ready, hears its peers and has no trouble.",
+            is_healthy.into(),
+        )?;
         out.one(Gauge, "uptime_seconds", "Since the start.", seconds(observation.now - observation.started))?;
         out.one(Counter, "cycles", "Rounds of the I/O thread.", io.cycles as f64)?;
         out.one(

@@ -13,6 +13,7 @@
 //! ```
 
 mod explain;
+mod health;
 mod http;
 mod live;
 mod metrics;
@@ -23,14 +24,15 @@ mod watcher;
 mod words;
 
 pub use explain::{Explanation, Findings, Stage};
+pub use health::TroubleView;
 pub use http::Server;
 pub use live::{LiveOptions, serve_live};
 pub use metrics::serve_metrics;
-pub use overview::{EventView, NodeState, NodeView, Overview, ShardView, TroubleView, ZoneView};
+pub use overview::{EventView, NodeState, NodeView, Overview, ShardView, ZoneView};
 pub use tidegate_proto::observe::Filter;
 pub use totals::{OutcomeCount, StopFigures};
 pub use watcher::Watcher;
-pub(crate) use words::hindrances;
+pub(crate) use words::{hindrances, printable_json};
 
 /// Version of the JSON of [`Overview`] and [`Findings`].
 const JSON_VERSION: u32 = 1;

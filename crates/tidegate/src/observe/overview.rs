@@ -9,7 +9,7 @@ use tidegate_proto::{
 };
 
 use super::{
-    JSON_VERSION, OutcomeCount, StopFigures,
+    JSON_VERSION, OutcomeCount, StopFigures, TroubleView, health,
     totals::Totals,
     watcher::Reading,
     words::{self, hindrances, ms, node_name, node_names, seconds},
@@ -27,7 +27,7 @@ pub struct Overview {
     pub version: u32,
     /// The cluster's name.
     pub cluster: String,
-    /// Every shard has its three replicas, and no node is hindered. A node that holds nothing may be down.
+    /// Every node answers and is ready, every shard has its three replicas, and no trouble stands.
     pub healthy: bool,
     /// What is wrong, apart from the shards' troubles.
     pub troubles: Vec<TroubleView>,
@@ -41,20 +41,6 @@ pub struct Overview {
     pub outcomes: Vec<OutcomeCount>,
     /// The newest first.
     pub events: Vec<EventView>,
-}
-
-/// Something that is wrong at one node.
-#[derive(Clone, Debug, Serialize)]
-#[non_exhaustive]
-pub struct TroubleView {
-    /// Where.
-    pub node: String,
-    /// Its kind, in snake case.
-    pub name: String,
-    /// A recent case.
-    pub detail: String,
-    /// What to do.
-    pub advice: String,
 }
 
 /// Whether a node can serve.
@@ -119,6 +105,8 @@ pub struct ZoneView {
     pub name: String,
     /// As its nodes saw them.
     pub stops: StopFigures,
+    /// Whether all of its nodes answered. If not, more stops may have failed.
+    pub is_complete: bool,
 }
 
 /// A change of leadership, a recovery or a clock fault.
@@ -159,40 +147,31 @@ impl Overview {
             readings.iter().map(|reading| reading.map(Totals::of).unwrap_or_default()).collect();
         let zone_view = |name: &str| {
             let own = totals.iter().zip(&cluster.nodes).filter(|(_, spec)| spec.zone == name);
-            ZoneView { name: name.into(), stops: Totals::sum(own.map(|(totals, _)| totals)).stops() }
+            let is_complete = nodes.iter().all(|node| node.zone != name || node.state != NodeState::Silent);
+            ZoneView {
+                name: name.into(),
+                is_complete,
+                stops: Totals::sum(own.map(|(totals, _)| totals)).stops(),
+            }
         };
         let mut events: Vec<_> =
             answered().flat_map(|(node, reading)| event_views(cluster, node, reading, 0)).collect();
         keep_newest(&mut events);
-        let troubles: Vec<_> =
-            answered().flat_map(|(node, reading)| trouble_views(cluster, node, reading)).collect();
+        let troubles = health::troubles(cluster, readings);
         Self {
             version: JSON_VERSION,
             cluster: layout.name().into(),
             healthy: troubles.is_empty()
                 && nodes.iter().all(|node| node.state != NodeState::Waiting)
                 && shards.iter().all(|shard| shard.trouble.is_none()),
+            zones: zones(cluster).into_iter().map(zone_view).collect(),
             troubles,
             nodes,
             shards,
-            zones: zones(cluster).into_iter().map(zone_view).collect(),
             outcomes: Totals::sum(&totals).outcomes().filter(|outcome| outcome.count > 0).collect(),
             events,
         }
     }
-}
-
-fn trouble_views(
-    cluster: &Cluster,
-    node: NodeId,
-    (_, observation): &Reading,
-) -> impl Iterator<Item = TroubleView> {
-    observation.troubles.iter().filter(|trouble| trouble.stands).map(move |trouble| TroubleView {
-        node: node_name(cluster, node),
-        name: trouble.name.clone(),
-        detail: words::printable(&trouble.detail),
-        advice: trouble.advice.clone(),
-    })
 }
 
 pub(super) fn zones(cluster: &Cluster) -> Vec<&str> {

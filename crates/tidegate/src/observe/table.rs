@@ -65,11 +65,19 @@ impl fmt::Display for Overview {
         });
         section(f, "NODE\tZONE\tUP\tLEADS\tBACKLOG\tCLOCK BOUND\tTAKEOVERS\tSTATE", nodes)?;
 
-        let zones =
-            self.zones.iter().filter(|zone| zone.stops.delivered + zone.stops.failed > 0).map(|zone| {
+        let zones = self
+            .zones
+            .iter()
+            .filter(|zone| !zone.is_complete || zone.stops.delivered + zone.stops.failed > 0)
+            .map(|zone| {
                 let stops = &zone.stops;
                 let times = [stops.p50_ms, stops.p99_ms, stops.max_ms].map(|ms| ms.map_or("-".into(), time));
-                format!("{}\t{}\t{}\t{}", zone.name, stops.delivered, stops.failed, times.join("\t"))
+                let [delivered, failed] = [stops.delivered, stops.failed].map(|count| match count {
+                    _ if zone.is_complete => count.to_string(),
+                    0 => "unknown".into(),
+                    _ => format!("{count} or more"),
+                });
+                format!("{}\t{delivered}\t{failed}\t{}", zone.name, times.join("\t"))
             });
         section(f, "ZONE\tSTOPS\tFAILED\tP50\tP99\tMAX", zones)?;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tidegate_proto::{
-    Priority,
+    Priority, Reason,
     observe::{Fate, StopTimes},
 };
 
@@ -54,13 +54,24 @@ impl Totals {
     pub(super) fn of((status, observation): &Reading) -> Self {
         let delivered = Priority::ALL
             .map(|priority| ((priority, None, "none".into()), status.counters.delivered[priority as usize]));
-        let failures = observation.failures.iter();
+        let failures = observation.failures.iter().filter(|failure| !failure.is_harmless());
         let failed = failures.map(|it| ((it.priority, Some(it.fate), it.reason.to_string()), it.count));
         Self {
             outcomes: delivered.into_iter().chain(failed).collect(),
             stops: observation.stops.clone(),
             takeovers: status.counters.takeovers,
         }
+    }
+
+    /// Gives each sort of failed stop a count, since a series that begins at 1 shows no increase.
+    pub(super) fn with_every_failed_stop(mut self) -> Self {
+        let harmless: &str = Reason::NotAMember.into();
+        let reasons = Reason::NAMES.iter().filter(|&&reason| reason != harmless);
+        let sorts = reasons.flat_map(|&reason| [(Fate::Refused, reason), (Fate::Missed, reason)]);
+        for (fate, reason) in sorts.chain([(Fate::Late, "none"), (Fate::Unconfirmed, "none")]) {
+            self.outcomes.entry((Priority::Safety, Some(fate), reason.into())).or_default();
+        }
+        self
     }
 
     pub(super) fn sum<'a>(all: impl IntoIterator<Item = &'a Self>) -> Self {
@@ -93,5 +104,24 @@ impl Totals {
         let [p50_ms, p99_ms, max_ms] = [0.5, 0.99, 1.0].map(|quantile| self.stops.quantile(quantile).map(ms));
         let failed = failed.map(|(_, count)| count).sum();
         StopFigures { delivered: self.stops.count(), failed, p50_ms, p99_ms, max_ms }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_proto::observe::FailureCount;
+
+    use super::*;
+
+    #[test]
+    fn a_stop_for_one_who_is_not_in_the_set_has_not_failed() {
+        let mut reading = Reading::default();
+        for (reason, count) in [("not_a_member", 5), ("forbidden", 1)] {
+            let (priority, fate) = (Priority::Safety, Fate::Refused);
+            reading.1.failures.push(FailureCount { priority, fate, reason: reason.into(), count });
+        }
+        let totals = Totals::of(&reading).with_every_failed_stop();
+        assert_eq!(totals.stops().failed, 1);
+        assert!(totals.outcomes().all(|outcome| outcome.reason != "not_a_member"));
     }
 }

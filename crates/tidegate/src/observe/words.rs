@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidegate_node::is_steering;
+pub(super) use tidegate_node::printable;
 use tidegate_proto::{
     Cluster, NodeId, Role, ShardId, ShardStatus, Span,
     observe::{Happening, Observation, TakeoverCause},
@@ -44,10 +46,11 @@ pub(super) fn node_names(cluster: &Cluster, nodes: impl IntoIterator<Item = Node
     nodes.into_iter().map(|node| node_name(cluster, node)).collect()
 }
 
-/// A user's text, in a form that cannot steer a terminal or forge a line.
-pub(super) fn printable(text: &str) -> String {
-    let escape = |c: char| if c.is_control() { c.escape_default().collect() } else { String::from(c) };
-    text.chars().map(escape).collect()
+/// The same JSON, in a form that cannot steer a terminal. Below U+007F, `serde_json` has seen to that.
+pub(crate) fn printable_json(json: &str) -> String {
+    let escape =
+        |c| if c >= '\u{7f}' && is_steering(c) { format!("\\u{:04x}", u32::from(c)) } else { c.into() };
+    json.chars().map(escape).collect()
 }
 
 /// Whether it is worth an operator's attention, and what the node did, with `{}` for the shards.

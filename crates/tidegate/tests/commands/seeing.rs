@@ -81,6 +81,25 @@ pub(crate) fn explain_names_the_rule_and_keeps_text_as_text(site: &Site) {
     site.fails("explain --reason slow", "deadline_too_short");
 }
 
+pub(crate) fn the_first_failed_stop_shows_in_status_and_metrics(site: &Site) {
+    let _nodes = site.nodes();
+    site.run("key issue tool --target crane").unwrap();
+    let metrics = || [0, 3, 6].map(|offset| get(site.port + offset, "localhost", "/metrics")).concat();
+    let lines = |text: &str| metrics().lines().filter(|line| line.starts_with(text)).count();
+    let forbidden = r#"tidegate_messages_total{priority="safety",outcome="refused",reason="forbidden"}"#;
+    eventually(|| site.run("status").is_ok() && lines("tidegate_healthy 1") == 3);
+    assert_eq!([lines("tidegate_failed_stops_total 0"), lines(&format!("{forbidden} 0"))], [3, 3]);
+
+    let tool = site.client("tool").unwrap();
+    let sent = tool.send(tool.directory().nth::<Crane>(0).unwrap(), &Stop, Terms::safety(secs(9)));
+    assert_eq!(sent.unwrap().blocking_outcome().outcome, Outcome::Refused(Reason::Forbidden));
+    eventually(|| lines(r#"tidegate_trouble{name="stop_failed"} 1"#) == 1);
+    assert_eq!([lines("tidegate_failed_stops_total 1"), lines(&format!("{forbidden} 1"))], [1, 1]);
+    assert!(lines("tidegate_healthy 0") > 0);
+    site.fails("status", "not healthy");
+    assert!(json_of(site, "status --json")["troubles"].to_string().contains("forbidden"));
+}
+
 pub(crate) fn metrics_and_the_live_page_count_what_was_sent(site: &Site) {
     let nodes = site.nodes();
     let mut child = site

@@ -32,6 +32,8 @@ pub(super) struct History {
     latest: Vec<Option<(Instant, Reading)>>,
     /// When each period ended, and what each zone gained in it.
     periods: VecDeque<(Instant, Vec<Totals>)>,
+    /// For each zone, when one of its nodes was last silent.
+    gaps: Vec<Option<Instant>>,
     /// Their ages count from the end of the last period.
     events: Vec<EventView>,
 }
@@ -43,6 +45,7 @@ impl History {
             zones: zones(layout.cluster()).into_iter().map(String::from).collect(),
             latest: vec![None; layout.addresses().len()],
             periods: VecDeque::new(),
+            gaps: vec![None; zones(layout.cluster()).len()],
             events: Vec::new(),
         }
     }
@@ -50,6 +53,10 @@ impl History {
     /// Ends a period.
     pub(super) fn add(&mut self, now: Instant, readings: impl Iterator<Item = (NodeId, Reading)>) {
         let (cluster, mut gains) = (self.layout.cluster(), vec![Totals::default(); self.zones.len()]);
+        let zone_of = |node: NodeId| {
+            let zone = self.zones.iter().position(|zone| *zone == cluster.nodes[node.0 as usize].zone);
+            zone.expect("every node's zone is listed")
+        };
         let passed = self.periods.back().map_or(Duration::ZERO, |(last, _)| now - *last);
         self.events.iter_mut().for_each(|event| event.ago_s += passed.as_secs_f64());
         for (node, reading) in readings {
@@ -61,10 +68,15 @@ impl History {
                 Some((_, (_, last))) if last.now >= reading.1.now => continue,
                 Some((_, last)) => (Totals::of(last), last.1.events.last().map_or(0, |event| event.number)),
             };
-            let zone = self.zones.iter().position(|zone| *zone == cluster.nodes[node.0 as usize].zone);
-            gains[zone.expect("every node's zone is listed")].add_gain(&before, &after);
+            gains[zone_of(node)].add_gain(&before, &after);
             self.events.extend(event_views(cluster, node, &reading, events_seen));
             *latest = Some((now, reading));
+        }
+        for (node, latest) in (0..).map(NodeId).zip(&self.latest) {
+            let heard = latest.as_ref().map(|(at, _)| *at).or(self.periods.front().map(|(began, _)| *began));
+            if heard.is_some_and(|at| now - at >= SILENT_AFTER) {
+                self.gaps[zone_of(node)] = Some(now);
+            }
         }
         keep_newest(&mut self.events);
         self.periods.push_back((now, gains));
@@ -75,7 +87,7 @@ impl History {
         let fresh =
             self.latest.iter().map(|latest| latest.as_ref().filter(|(at, _)| now - *at < SILENT_AFTER));
         let readings: Vec<_> = fresh.map(|latest| latest.map(|(_, reading)| reading)).collect();
-        let Overview { cluster, healthy, troubles, nodes, mut shards, .. } =
+        let Overview { cluster, healthy, troubles, nodes, zones: present, mut shards, .. } =
             Overview::new(&self.layout, &readings);
         let shard_count = shards.len();
         shards.retain(|shard| shard.trouble.is_some());
@@ -87,7 +99,8 @@ impl History {
                 let stops = gain.stops();
                 ((now - *ended).as_millis() as u64, stops.p50_ms, stops.max_ms, stops.failed, gain.takeovers)
             });
-            json!({ "name": name, "stops": sum.stops(), "points": points.collect::<Vec<_>>() })
+            let is_complete = present[zone].is_complete && self.gaps[zone].is_none_or(|at| now - at > WINDOW);
+            json!({ "name": name, "is_complete": is_complete, "stops": sum.stops(), "points": points.collect::<Vec<_>>() })
         });
         let recent = self.periods.iter().filter(|(ended, _)| now - *ended < RATE_OVER);
         let recent_s = recent.clone().count() as f64 * PERIOD.as_secs_f64();
@@ -100,6 +113,7 @@ impl History {
             "unreachable": is_unreachable.then(|| silence().to_string()),
             "troubles": troubles,
             "nodes": nodes,
+            "watched_s": self.periods.front().map_or(0, |(began, _)| (now - *began + PERIOD).as_secs()),
             "shard_count": shard_count,
             "troubled_shards": shards,
             "zones": zones.collect::<Vec<_>>(),
@@ -136,5 +150,6 @@ mod tests {
             serde_json::from_str(&history.to_json(began + PERIOD * 4, || unreachable!())).unwrap();
         assert_eq!(state["outcomes"][0]["count"], 9 + 4);
         assert_eq!(state["nodes"][1]["state"], "silent");
+        assert_eq!(state["zones"][0]["is_complete"], false);
     }
 }

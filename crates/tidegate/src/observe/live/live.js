@@ -76,15 +76,31 @@ function nodeRow(node) {
   );
 }
 
+// Zero is shown only if every node was there to count.
+function failedStops(state, zones) {
+  const failed = sum(zones, (zone) => zone.stops.failed);
+  const isComplete = zones.every((zone) => zone.is_complete);
+  if (failed) return [isComplete ? count(failed) : `${count(failed)} or more`, "bad"];
+  // A trouble also tells of stops that failed at their senders, or before the watching began.
+  if (troublesIn(state, zones).some(({ name }) => name.startsWith("stop_"))) return ["1 or more", "bad"];
+  return isComplete ? ["0", "good"] : ["unknown", "warn"];
+}
+
+function troublesIn(state, zones) {
+  const nodes = state.nodes.filter((node) => zones.some((zone) => zone.name === node.zone));
+  return state.troubles.filter((trouble) => nodes.some((node) => node.name === trouble.node));
+}
+
 function zoneCard(zone, at, state) {
   const nodes = state.nodes.filter((node) => node.zone === zone.name);
-  const { delivered, failed, p99_ms, max_ms } = zone.stops;
-  const summary = delivered ? `p99 ${bound(p99_ms)} · slowest ${bound(max_ms)}` : "no stop delivered";
+  const { delivered, p99_ms, max_ms } = zone.stops;
+  const summary = delivered ? `p99 ${bound(p99_ms)} · slowest ${bound(max_ms)}` : "no stop seen delivered";
+  const [failures, tone] = failedStops(state, [zone]);
   const heads = ["Leads", "Backlog", "Clock bound"].map((name) => html("th", { class: "number" }, name));
   return html(
     "article",
     { class: "card", id: `zone-${at}` },
-    html("h3", {}, zone.name, html("small", {}, summary, failed ? html("b", { class: "bad" }, ` · ${count(failed)} failed`) : "")),
+    html("h3", {}, zone.name, html("small", {}, summary, tone === "good" ? "" : html("b", { class: tone }, ` · failed: ${failures}`))),
     chart(zone.points, state.zones.length > 2 ? 160 : 300),
     html("table", {}, html("tr", {}, html("th", {}, "Node"), html("th", {}, "State"), heads), nodes.map(nodeRow)),
   );
@@ -96,14 +112,16 @@ function zoneLink(zone, at, state) {
   const isMember = (name) => nodes.some((node) => node.name === name);
   const isStopped = state.troubled_shards.some((shard) => !shard.leader && shard.members.some(isMember));
   const away = nodes.filter((node) => node.state !== "ready").length;
-  const { delivered, failed, max_ms } = zone.stops;
-  const [tone, text] = isStopped
-    ? ["bad", "not serving"]
-    : failed
-      ? ["bad", `${count(failed)} failed`]
-      : away
-        ? ["warn", `${away} not ready`]
-        : ["good", delivered ? bound(max_ms) : "ready"];
+  const [failures, stopsTone] = failedStops(state, [zone]);
+  const [trouble] = troublesIn(state, [zone]);
+  const [, tone, text] = [
+    [isStopped, "bad", "not serving"],
+    [stopsTone === "bad", "bad", `${failures} failed`],
+    [away, "warn", `${away} not ready`],
+    [trouble, "warn", trouble?.name.replaceAll("_", " ")],
+    [stopsTone === "warn", "warn", "stops unknown"],
+    [true, "good", zone.stops.delivered ? bound(zone.stops.max_ms) : "ready"],
+  ].find(([holds]) => holds);
   return html("a", { class: `card ${tone}`, href: `#zone-${at}` }, html("b", {}, zone.name), text);
 }
 
@@ -140,20 +158,33 @@ function showHealth(tone, text) {
   document.getElementById("health").className = tone;
 }
 
+function showFigures(figures) {
+  show("figures", figures.map(([name, value, tone]) => html("div", {}, html("dt", {}, name), html("dd", { class: tone || "" }, value))));
+}
+
 function draw(state) {
   const stopped = state.troubled_shards.filter((shard) => !shard.leader).length;
+  const isBlind = state.nodes.every((node) => node.state === "silent");
+  const known = (...figure) => (isBlind ? ["unknown", "warn"] : figure);
   const delivered = state.recent.outcomes.filter((outcome) => outcome.outcome === "delivered");
-  const failedStops = sum(state.zones, (zone) => zone.stops.failed);
+  const stops = failedStops(state, state.zones);
   const figures = [
     ["Nodes ready", `${state.nodes.filter((node) => node.state === "ready").length} of ${state.nodes.length}`],
-    ["Shards serving", `${state.shard_count - stopped} of ${state.shard_count}`, stopped && "bad"],
-    ["Delivered per second", count(sum(delivered, (outcome) => outcome.count) / state.recent.seconds || 0)],
-    ["Failed stops, last minute", count(failedStops), failedStops ? "bad" : "good"],
+    ["Shards serving", ...known(`${state.shard_count - stopped} of ${state.shard_count}`, stopped && "bad")],
+    ["Delivered per second", ...known(count(sum(delivered, (outcome) => outcome.count) / state.recent.seconds || 0))],
+    [`Failed stops, last ${state.watched_s < 59 ? `${state.watched_s} s` : "minute"}`, ...stops],
   ];
   document.title = `Tidegate: ${state.cluster}`;
   show("cluster", state.cluster);
-  showHealth(...(state.healthy ? ["good", "Healthy"] : stopped ? ["bad", "Shards not serving"] : ["warn", "Degraded"]));
-  show("figures", figures.map(([name, value, tone]) => html("div", {}, html("dt", {}, name), html("dd", { class: tone || "" }, value))));
+  const [, ...health] = [
+    [isBlind, "bad", "No node answers"],
+    [stopped, "bad", "Shards not serving"],
+    [stops[1] === "bad", "bad", "Stops have failed"],
+    [!state.healthy, "warn", "Degraded"],
+    [true, "good", "Healthy"],
+  ].find(([holds]) => holds);
+  showHealth(...health);
+  showFigures(figures);
   show("troubles", troubles(state));
   show("index", state.zones.length > ZONES_AT_A_GLANCE ? state.zones.map((zone, at) => zoneLink(zone, at, state)) : []);
   show("zones", state.zones.map((zone, at) => zoneCard(zone, at, state)));
@@ -167,11 +198,14 @@ function draw(state) {
 }
 
 for (;;) {
-  const state = await fetch("state", { signal: AbortSignal.timeout(2000) })
-    .then((response) => response.json())
-    .catch(() => null);
-  document.body.classList.toggle("stale", !state);
-  if (state) draw(state);
-  else showHealth("bad", "Not live: its server has gone");
+  try {
+    const response = await fetch("state", { signal: AbortSignal.timeout(2000) });
+    draw(await response.json());
+    document.body.classList.remove("stale");
+  } catch {
+    document.body.classList.add("stale");
+    showHealth("bad", "Not live: its server gives no news");
+    showFigures([["Failed stops", "unknown", "warn"]]);
+  }
   await new Promise((resolve) => setTimeout(resolve, 500));
 }

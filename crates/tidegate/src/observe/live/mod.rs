@@ -6,16 +6,22 @@ use std::{
     net::SocketAddr,
     sync::{Arc, Mutex},
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
-use axum::{Router, http::header, routing::get};
+use axum::{
+    Router,
+    http::{StatusCode, header},
+    routing::get,
+};
 use tidegate_proto::observe::Question;
 
 use self::history::{History, PERIOD};
 use super::{Server, Watcher, watcher::reading};
-use crate::Error;
+use crate::{Error, secs};
 
+/// An older picture is not served, so that a poller that has stopped does not leave the page green.
+const STALE_AFTER: Duration = secs(3);
 /// Even text that got into the page as markup could neither run nor load anything.
 const POLICY: &str =
     "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:";
@@ -49,7 +55,7 @@ impl LiveOptions {
 /// Serves a page that shows the watcher's cluster as it runs.
 pub fn serve_live(watcher: Watcher, address: SocketAddr) -> Result<Server, Error> {
     let mut history = History::new(&watcher.layout);
-    let state = Arc::new(Mutex::new(history.to_json(Instant::now(), || watcher.silence())));
+    let state = Arc::new(Mutex::new((Instant::now(), history.to_json(Instant::now(), || watcher.silence()))));
     let shared = Arc::downgrade(&state);
     let respond = |content_type: &'static str, body: String| {
         let headers = [
@@ -60,11 +66,17 @@ pub fn serve_live(watcher: Watcher, address: SocketAddr) -> Result<Server, Error
         std::future::ready((headers, body))
     };
     let asset = move |content_type, body: &'static str| get(move || respond(content_type, body.into()));
+    let latest = move || {
+        let (made, json) = &*state.lock().expect("no panic");
+        let fresh =
+            (made.elapsed() < STALE_AFTER).then(|| respond("application/json", json.clone()).into_inner());
+        std::future::ready(fresh.ok_or(StatusCode::SERVICE_UNAVAILABLE))
+    };
     let routes = Router::new()
         .route("/", asset("text/html; charset=utf-8", include_str!("index.html")))
         .route("/live.css", asset("text/css", include_str!("live.css")))
         .route("/live.js", asset("text/javascript; charset=utf-8", include_str!("live.js")))
-        .route("/state", get(move || respond("application/json", state.lock().expect("no panic").clone())));
+        .route("/state", get(latest));
     let server = Server::start("live-page", address, routes)?;
     thread::spawn(move || {
         loop {
@@ -74,7 +86,7 @@ pub fn serve_live(watcher: Watcher, address: SocketAddr) -> Result<Server, Error
             history.add(Instant::now(), answers.filter_map(|(node, answer)| Some((node, reading(answer)?))));
             let json = history.to_json(Instant::now(), || watcher.silence());
             let Some(state) = shared.upgrade() else { return };
-            *state.lock().expect("no panic") = json;
+            *state.lock().expect("no panic") = (Instant::now(), json);
         }
     });
     Ok(server)

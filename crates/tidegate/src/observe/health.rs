@@ -1,0 +1,75 @@
+//! What is wrong at a node: what it reports, and what its silence or that of its peers shows.
+
+use serde::Serialize;
+use tidegate_proto::{Cluster, NodeId};
+
+use super::{
+    watcher::Reading,
+    words::{node_name, node_names, printable},
+};
+
+/// Something that is wrong at one node.
+#[derive(Clone, Debug, Serialize)]
+#[non_exhaustive]
+pub struct TroubleView {
+    /// Where.
+    pub node: String,
+    /// Its kind, in snake case.
+    pub name: String,
+    /// A recent case.
+    pub detail: String,
+    /// What to do.
+    pub advice: String,
+}
+
+/// `readings` has one place for each node.
+pub(super) fn troubles(cluster: &Cluster, readings: &[Option<&Reading>]) -> Vec<TroubleView> {
+    let answers = |node: &NodeId| readings.get(node.0 as usize).is_some_and(Option::is_some);
+    let mut troubles = Vec::new();
+    for (node, reading) in (0..).map(NodeId).zip(readings) {
+        let mut add = |name: &str, detail: &str, advice: &str| {
+            let (node, detail) = (node_name(cluster, node), printable(detail));
+            troubles.push(TroubleView { node, name: name.into(), detail, advice: advice.into() });
+        };
+        let Some((_, observation)) = reading else {
+            add("node_silent", "no answer, so its counts are unknown", "start it, or check the link to it");
+            continue;
+        };
+        for trouble in observation.troubles.iter().filter(|trouble| trouble.stands) {
+            add(&trouble.name, &trouble.detail, &trouble.advice);
+        }
+        let unheard = node_names(cluster, observation.silent.iter().copied().filter(answers));
+        if !unheard.is_empty() {
+            let detail = format!("it does not hear {}", unheard.join(" or "));
+            add("link_silent", &detail, "both ends run, so check the network between them");
+        }
+    }
+    troubles
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{
+        layout::{Node, Plan},
+        observe::Overview,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_silent_node_or_link_is_not_healthy_though_no_shard_lacks_a_replica() {
+        let mut plan = Plan::default();
+        for n in 0..3 {
+            plan.node(Node::new(format!("node-{n}"), ([127, 0, 0, 1], 7400 + 3 * n).into()));
+        }
+        let (layout, well, mut deaf) = (plan.build().unwrap(), Reading::default(), Reading::default());
+        deaf.1.silent.push(NodeId(0));
+        let seen = |last| {
+            let overview = Overview::new(&layout, &[Some(&well), Some(&well), last]);
+            (overview.healthy, overview.troubles.into_iter().map(|it| it.name).collect::<String>())
+        };
+        assert_eq!(seen(Some(&well)), (true, "".into()));
+        assert_eq!(seen(None), (false, "node_silent".into()));
+        assert_eq!(seen(Some(&deaf)), (false, "link_silent".into()));
+    }
+}
