@@ -40,6 +40,7 @@ impl App {
     pub fn actor<A: Actor>(mut self, def: ActorDef<A>) -> Self {
         let (info, kinds) = def.describe();
         let name = info.name;
+        def.flaw().into_iter().for_each(|flaw| self.note(flaw));
         if let Some(other) =
             self.catalogue.actors.iter().find(|other| name_hash(other.name) == name_hash(name))
         {

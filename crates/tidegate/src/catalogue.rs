@@ -7,8 +7,10 @@ use tidegate_proto::{Blob, Kind, Pool, name_hash};
 
 use crate::{
     CodecError, Json, Message,
+    actor::Edition,
     payload::{self, Format},
     reflect,
+    shape::{self, Shape},
 };
 
 /// What an [`App`](crate::App) knows, for tools that do not have its Rust types.
@@ -33,9 +35,9 @@ pub struct ActorInfo {
     pub spawnable: bool,
     /// What it takes.
     pub handlers: Vec<HandlerInfo>,
-    /// For its state and its latch, each shape that it can read. The first is the one that it writes.
+    /// For its state and its latch, each type that it can read. The first is the one that it writes.
     #[serde(skip)]
-    pub(crate) shapes: [Vec<String>; 2],
+    pub(crate) editions: [Vec<Edition>; 2],
 }
 
 /// How an actor type takes one kind of message.
@@ -58,6 +60,8 @@ pub struct KindInfo {
     pub fields: &'static [&'static str],
     #[serde(skip)]
     pub(crate) rust_type: TypeId,
+    /// Of its whole type. Programs exchange a typed message only if they agree on this.
+    pub fingerprint: u32,
     #[serde(skip)]
     pub(crate) field: fn(&[u8], &str) -> Option<String>,
     #[serde(skip)]
@@ -79,6 +83,7 @@ impl KindInfo {
             name: name.into(),
             fields: reflect::field_names::<M>(),
             rust_type: TypeId::of::<M>(),
+            fingerprint: Shape::cached::<M>().fingerprint,
             // Always through the type, so that a field reads the same however it was sent.
             field: |payload, field| reflect::field_text(&payload::decode::<M>(payload).ok()?.0, field),
             encode_table: encode_table::<M>,
@@ -108,7 +113,7 @@ impl KindInfo {
 /// The payload of a message that a rule sends. It is JSON, since it may go to an endpoint.
 fn encode_table<M: Message>(fields: toml::Table) -> Result<Vec<u8>, String> {
     let encode = || {
-        let text = serde_json::to_string(&fields).map_err(CodecError::new)?;
+        let text = shape::to_json(&fields).map_err(CodecError::new)?;
         let (message, _) =
             payload::decode::<M>(&payload::encode_json(Json { kind: M::NAME, text: &text }, None)?)?;
         payload::encode(&message, Format::Json, None)

@@ -47,6 +47,7 @@ pub mod plain;
 mod reflect;
 mod report;
 mod session;
+mod shape;
 mod tally;
 pub mod testing;
 

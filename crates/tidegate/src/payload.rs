@@ -2,8 +2,9 @@
 //!
 //! | first byte | then |
 //! |---|---|
-//! | 0 | the message in postcard |
-//! | 1 | a [`Thread`], then the message, both in postcard |
+//! | 2 | four bytes of its type's [fingerprint](Shape), then the message in postcard |
+//! | 3 | the fingerprint, then a [`Thread`] and the message, both in postcard |
+//! | 0, 1 | the same with no fingerprint, as logs from before 0.4.0 have them |
 //! | `{` | the rest of `{"kind": NAME, "message": MESSAGE}`, with a `"thread"` if there is one |
 
 use std::cell::Cell;
@@ -14,10 +15,13 @@ use tidegate_proto::{
     self as proto, Address, Blob, Kind, Letter, Priority, Span, append_postcard, name_hash,
 };
 
-use crate::{Json, Message, Terms};
+use crate::{
+    Json, Message, Terms,
+    shape::{self, Shape},
+};
 
-const PLAIN: u8 = 0;
 const THREADED: u8 = 1;
+const SHAPED: u8 = 2;
 const JSON: u8 = b'{';
 /// A thread keeps no larger buffer between messages.
 const SCRATCH_BYTES_MAX: usize = 64 << 10;
@@ -79,6 +83,25 @@ impl Format {
     }
 }
 
+/// A payload in postcard.
+struct Typed<'a> {
+    fingerprint: Option<u32>,
+    threaded: bool,
+    rest: &'a [u8],
+}
+
+impl<'a> Typed<'a> {
+    #[inline]
+    fn of(payload: &'a [u8]) -> Option<Self> {
+        let (&format, rest) = payload.split_first().filter(|(format, _)| **format <= SHAPED | THREADED)?;
+        let (fingerprint, rest) = match format & SHAPED {
+            0 => (None, rest),
+            _ => rest.split_first_chunk().map(|(bytes, rest)| (Some(u32::from_le_bytes(*bytes)), rest))?,
+        };
+        Some(Self { fingerprint, threaded: format & THREADED != 0, rest })
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct JsonPayload<'a> {
     #[serde(borrow)]
@@ -97,16 +120,18 @@ pub(crate) fn encode<M: Message>(
     thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
     let failed = |why: &dyn std::fmt::Display| CodecError::new(format!("cannot encode {}: {why}", M::NAME));
     if format == Format::Json {
-        let text = serde_json::to_string(message).map_err(|why| failed(&why))?;
+        let text = shape::to_json(message).map_err(|why| failed(&why))?;
         return encode_json(Json { kind: M::NAME, text: &text }, thread);
     }
-    let mut bytes = SCRATCH.take();
+    let shape = Shape::cached::<M>();
+    shape.vet(message).map_err(|why| failed(&why))?;
+    let (fingerprint, mut bytes) = (shape.fingerprint.to_le_bytes(), SCRATCH.take());
     bytes.clear();
     match thread {
-        None => append_postcard(&(PLAIN, message), &mut bytes),
-        Some(thread) => append_postcard(&(THREADED, thread, message), &mut bytes),
+        None => append_postcard(&(SHAPED, fingerprint, message), &mut bytes),
+        Some(thread) => append_postcard(&(SHAPED | THREADED, fingerprint, thread, message), &mut bytes),
     }
-    .map_err(|why| failed(&why))?;
+    .map_err(|why| failed(&explain(why)))?;
     let payload = Blob::from(&bytes[..]);
     if bytes.capacity() <= SCRATCH_BYTES_MAX {
         SCRATCH.set(bytes);
@@ -134,11 +159,14 @@ pub(crate) fn json_letter(to: Address, json: Json<'_>, thread: Option<Thread>) -
 }
 
 pub(crate) fn decode<M: Message>(payload: &[u8]) -> Result<(M, Option<Thread>), CodecError> {
-    let decoded = match payload.split_first() {
-        Some((&PLAIN, rest)) => read_whole(rest).map(|message| (message, None)),
-        Some((&THREADED, rest)) => read_whole(rest).map(|(thread, message)| (message, Some(thread))),
-        Some((&JSON, _)) => read_json(payload),
-        _ => Err("its format is unknown".into()),
+    let decoded = match Typed::of(payload) {
+        Some(Typed { fingerprint: Some(theirs), .. }) if theirs != Shape::cached::<M>().fingerprint => {
+            Err("its sender has another type of this name; give a changed message a new name".into())
+        }
+        Some(Typed { threaded: false, rest, .. }) => read_whole(rest).map(|message| (message, None)),
+        Some(Typed { rest, .. }) => read_whole(rest).map(|(thread, message)| (message, Some(thread))),
+        None if Format::of(payload) == Format::Json => read_json(payload),
+        None => Err("its format is unknown".into()),
     };
     decoded.map_err(|why| CodecError::new(format!("cannot decode {}: {why}", M::NAME)))
 }
@@ -149,10 +177,10 @@ pub(crate) fn decode_as<M: Message>(kind: Kind, payload: &[u8]) -> Option<M> {
 }
 
 pub(crate) fn thread(payload: &[u8]) -> Option<Thread> {
-    match payload.split_first()? {
-        (&THREADED, rest) => Some(postcard::take_from_bytes(rest).ok()?.0),
-        (&JSON, _) => serde_json::from_slice::<JsonPayload<'_>>(payload).ok()?.thread,
-        _ => None,
+    match Typed::of(payload) {
+        Some(Typed { threaded: true, rest, .. }) => Some(postcard::take_from_bytes(rest).ok()?.0),
+        Some(_) => None,
+        None => serde_json::from_slice::<JsonPayload<'_>>(payload).ok()?.thread,
     }
 }
 
@@ -173,9 +201,19 @@ fn read_json<M: Message>(payload: &[u8]) -> Result<(M, Option<Thread>), String> 
     Ok((decoded.map_err(|why| why.to_string())?, thread))
 }
 
+/// Postcard's own words for these do not say what to change.
+pub(crate) fn explain(error: postcard::Error) -> String {
+    match error {
+        postcard::Error::WontImplement | postcard::Error::SerializeSeqLengthUnknown => {
+            "use no serde `tag`, `untagged` or `flatten`, and no JSON value".into()
+        }
+        other => other.to_string(),
+    }
+}
+
 /// Postcard does not describe itself, so bytes left over are the sign of a wrong type.
 pub(crate) fn read_whole<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
-    match postcard::take_from_bytes(bytes).map_err(|why| why.to_string())? {
+    match postcard::take_from_bytes(bytes).map_err(explain)? {
         (value, []) => Ok(value),
         (_, rest) => Err(format!("{} bytes are left over", rest.len())),
     }

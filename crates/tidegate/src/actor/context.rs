@@ -270,7 +270,9 @@ impl<'a, A: Actor> Context<'a, A> {
     where
         A: Handle<M>,
     {
-        match payload::encode(message, Format::Postcard, None) {
+        // Nobody waits for a timer, so one that cannot be read back must fail now.
+        let readable = |payload: Blob| payload::decode::<M>(&payload).map(|_| payload);
+        match payload::encode(message, Format::Postcard, None).and_then(readable) {
             Ok(payload) => self.raw.borrow_mut().set_timer(message.kind(), timer, payload),
             Err(why) => self.failure.set(Some(why)),
         }

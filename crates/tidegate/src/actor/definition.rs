@@ -158,15 +158,18 @@ impl<A: Actor> ActorDef<A> {
         if self.latch_handlers.is_empty() { Pool::Planning } else { Pool::Equipment }
     }
 
+    pub(crate) fn flaw(&self) -> Option<String> {
+        self.body.flaw().or_else(|| self.latch.flaw())
+    }
+
     pub(crate) fn describe(&self) -> (ActorInfo, Vec<KindInfo>) {
-        let shapes = [self.body.readable(), self.latch.readable()];
         (
             ActorInfo {
                 name: A::NAME,
                 pool: self.pool(),
                 declarable: self.first_state.is_some(),
                 spawnable: self.spawnable,
-                shapes,
+                editions: [self.body.editions(), self.latch.editions()],
                 handlers: self.handlers.clone(),
             },
             self.kinds.clone(),

@@ -16,6 +16,7 @@ use serde::{Serialize, de::DeserializeOwned};
 pub(crate) use {
     context::UNANSWERED,
     live::{World, read_body, read_current_latch},
+    state::Edition,
 };
 
 use crate::{Message, QuestionId, Report, Set};
@@ -46,7 +47,7 @@ pub trait Actor: Serialize + DeserializeOwned + Send + 'static {
     /// What the cluster file and the rules call this type. Its actors are `NAME/0`, `NAME/1` and so on.
     const NAME: &'static str;
 
-    /// Raise it whenever the state's shape changes, and add an [`ActorDef::migrate`].
+    /// Raise it whenever the state's type changes, however deep inside, and add an [`ActorDef::migrate`].
     const VERSION: u32 = 1;
 
     /// Likewise for the latch, with [`ActorDef::migrate_latch`].

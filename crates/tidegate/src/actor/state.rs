@@ -1,24 +1,49 @@
-//! Saved state: a version, a fingerprint of the field names, then the value in postcard.
+//! Saved state: a version, the fingerprint of its type, then the value in postcard.
 
 use serde::{Serialize, de::DeserializeOwned};
 use tidegate_proto::{append_postcard, name_hash};
 
-use crate::{payload, reflect};
+use crate::{payload, reflect, shape::Shape};
 
 type Migration<T> = Box<dyn Fn(&[u8]) -> Result<T, String> + Send + Sync>;
+
+/// One version of a state's type.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Edition {
+    pub(crate) version: u32,
+    pub(crate) fingerprint: u32,
+    /// What releases before 0.4.0 saved instead: a hash of the top-level fields' names.
+    pub(crate) fields: u32,
+}
+
+impl Edition {
+    fn of<T: DeserializeOwned>(version: u32, shape: &Shape) -> Self {
+        let fields = name_hash(&reflect::field_names::<T>().join(","));
+        Self { version, fingerprint: shape.fingerprint, fields }
+    }
+
+    fn read<T: DeserializeOwned>(self, saved: &[u8]) -> Result<T, String> {
+        let is_known = |mark: &[u8; 4]| [self.fingerprint, self.fields].contains(&u32::from_le_bytes(*mark));
+        let (_, value) = saved
+            .split_first_chunk()
+            .filter(|(mark, _)| is_known(mark))
+            .ok_or("it was saved as another type")?;
+        payload::read_whole(value)
+    }
+}
 
 /// Saves a `T`, and reads every shape that it has had.
 pub(super) struct Shapes<T> {
     what: String,
-    version: u32,
-    /// Catches the commonest change of shape that is made without a new version.
-    fingerprint: [u8; 4],
-    migrations: Vec<(u32, [u8; 4], Migration<T>)>,
+    shape: Shape,
+    current: Edition,
+    migrations: Vec<(Edition, Migration<T>)>,
 }
 
 impl<T: Serialize + DeserializeOwned> Shapes<T> {
     pub(super) fn new(what: String, version: u32) -> Self {
-        Self { what, version, fingerprint: fingerprint::<T>(), migrations: Vec::new() }
+        let shape = Shape::of::<T>();
+        Self { what, current: Edition::of::<T>(version, &shape), shape, migrations: Vec::new() }
     }
 
     pub(super) fn add_migration<Old: DeserializeOwned>(
@@ -26,35 +51,50 @@ impl<T: Serialize + DeserializeOwned> Shapes<T> {
         version: u32,
         migrate: impl Fn(Old) -> T + Send + Sync + 'static,
     ) {
-        let old = fingerprint::<Old>();
-        self.migrations.push((version, old, Box::new(move |saved| read(saved, old).map(&migrate))));
+        let old = Edition::of::<Old>(version, &Shape::of::<Old>());
+        self.migrations.push((old, Box::new(move |saved| old.read(saved).map(&migrate))));
     }
 
-    /// Names each shape that it can read, starting with the one that it writes.
-    pub(super) fn readable(&self) -> Vec<String> {
-        let older = self.migrations.iter().map(|&(version, fingerprint, _)| (version, fingerprint));
-        let name = |(version, fields)| {
-            format!("{}: version {version}, fields {:08x}", self.what, u32::from_le_bytes(fields))
-        };
-        std::iter::once((self.version, self.fingerprint)).chain(older).map(name).collect()
+    /// Those that it can read, starting with the one that it writes.
+    pub(super) fn editions(&self) -> Vec<Edition> {
+        std::iter::once(self.current).chain(self.migrations.iter().map(|&(old, _)| old)).collect()
     }
 
+    /// Why no program could be trusted with this state, if there is a reason.
+    pub(super) fn flaw(&self) -> Option<String> {
+        let (what, editions) = (&self.what, self.editions());
+        let mut twice = editions.iter().enumerate();
+        let twice =
+            twice.find(|&(at, it)| editions[..at].iter().any(|earlier| earlier.version == it.version));
+        let twice = twice.map(|(_, Edition { version, .. })| {
+            format!("{what} has two types for version {version}; give each type a version of its own")
+        });
+        twice.or_else(|| self.shape.blind_spot.as_ref().map(|why| format!("in {what}, {why}")))
+    }
+
+    /// A state that only its memory could give back would be lost at the next takeover, so each is read back.
     pub(super) fn save(&self, value: &T, out: &mut Vec<u8>) -> Result<(), String> {
-        append_postcard(&(self.version, self.fingerprint, value), out)
-            .map_err(|why| format!("cannot save {}: {why}", self.what))
+        let Edition { version, fingerprint, .. } = self.current;
+        let mut write = || {
+            self.shape.vet(value)?;
+            append_postcard(&(version, fingerprint.to_le_bytes()), out).map_err(payload::explain)?;
+            let start = out.len();
+            append_postcard(value, out).map_err(payload::explain)?;
+            payload::read_whole::<T>(&out[start..]).map(drop).map_err(|why| format!("unreadable: {why}"))
+        };
+        write().map_err(|why: String| format!("cannot save {}: {why}", self.what))
     }
 
     pub(super) fn load(&self, saved: &[u8]) -> Result<T, String> {
-        let what = &self.what;
+        let (what, current) = (&self.what, self.current.version);
         let (version, rest) =
             postcard::take_from_bytes::<u32>(saved).map_err(|why| format!("cannot read {what}: {why}"))?;
-        if version == self.version {
-            return read(rest, self.fingerprint).map_err(|why| {
+        if version == current {
+            return self.current.read(rest).map_err(|why| {
                 format!("cannot read {what}: {why}; if its shape has changed, raise its version and add a migration")
             });
         }
-        let Some((.., migrate)) = self.migrations.iter().find(|(from, ..)| *from == version) else {
-            let current = self.version;
+        let Some((_, migrate)) = self.migrations.iter().find(|(old, _)| old.version == version) else {
             return Err(format!(
                 "{what} was saved as version {version}, but this program has version {current} and no \
                  migration from {version}; add one, or run the program that saved it"
@@ -62,12 +102,4 @@ impl<T: Serialize + DeserializeOwned> Shapes<T> {
         };
         migrate(rest).map_err(|why| format!("cannot migrate {what} from version {version}: {why}"))
     }
-}
-
-fn fingerprint<T: DeserializeOwned>() -> [u8; 4] {
-    name_hash(&reflect::field_names::<T>().join(",")).to_le_bytes()
-}
-
-fn read<T: DeserializeOwned>(saved: &[u8], fingerprint: [u8; 4]) -> Result<T, String> {
-    payload::read_whole(saved.strip_prefix(&fingerprint).ok_or("it was saved with other fields")?)
 }

@@ -102,11 +102,17 @@ fn extend_layout(record: &Record<'_>, cluster: &Cluster) -> Result<String, Recor
 fn extend_shapes(record: &Record<'_>, cluster: &Cluster, app: &Catalogue) -> Result<String, RecordError> {
     let in_use: FxHashSet<_> = actors_of(cluster).map(|(_, actor)| actor.actor_type.0).collect();
     let actors = app.actors.iter().filter(|actor| actor.spawnable || in_use.contains(&name_hash(actor.name)));
-    let parts: Vec<_> = actors.flat_map(|actor| &actor.shapes).collect();
+    let lines = |actor: &crate::ActorInfo| {
+        [("state", &actor.editions[0]), ("latch", &actor.editions[1])].map(|(part, editions)| {
+            let line = |it: &crate::actor::Edition| {
+                format!("the {part} of a {}: version {}, fields {:08x}", actor.name, it.version, it.fields)
+            };
+            editions.iter().map(line).collect::<Vec<_>>()
+        })
+    };
+    let parts: Vec<_> = actors.flat_map(lines).collect();
     let mut shapes: BTreeSet<_> = record.text.lines().collect();
-    if let Some(&shape) =
-        shapes.iter().find(|&shape| !parts.iter().copied().flatten().any(|known| known == shape))
-    {
+    if let Some(&shape) = shapes.iter().find(|&shape| !parts.iter().flatten().any(|known| known == shape)) {
         return Err(RecordError::Unreadable { directory: record.directory.into(), shape: shape.into() });
     }
     shapes.extend(parts.iter().map(|readable| readable[0].as_str()));
