@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
+use super::failed_stops::FailedStops;
 use crate::{
     EndpointId, Moment, Report, Span, Ticket,
     sets::as_written,
@@ -23,6 +24,7 @@ pub enum ClientEvent {
 #[derive(Debug, Default)]
 pub(super) struct Events {
     pub queue: VecDeque<ClientEvent>,
+    pub failed_stops: FailedStops,
     /// One refusal refuses a whole group, so no member is called accepted until all are.
     partly_accepted: FxHashMap<Ticket, Vec<Report>>,
 }
@@ -31,6 +33,9 @@ impl Events {
     pub(super) fn reporter(&mut self, now: Moment) -> impl FnMut(MessageId, &Flight, &Status) {
         move |id, flight @ Flight { message, ticket, .. }, status| {
             let report = flight.report(id.stream, status, now);
+            if id.stream.track.is_safety() {
+                self.failed_stops.observe(report.to, &report.outcome);
+            }
             let Some(membership) = &message.group else {
                 return self.queue.push_back(ClientEvent::Report(report));
             };

@@ -3,6 +3,7 @@
 mod census;
 mod commands;
 mod events;
+mod failed_stops;
 mod sets;
 
 use std::{
@@ -92,7 +93,12 @@ impl Client {
             for letter in letters {
                 match self.poster(sender).letter(&letter, &terms) {
                     Ok(posting) => self.post(ticket, posting),
-                    Err(reason) => self.refuse(ticket, letter, reason),
+                    Err(reason) => {
+                        if terms.priority == crate::Priority::Safety {
+                            self.events.failed_stops.observe(letter.to, &Outcome::Refused(reason.clone()));
+                        }
+                        self.refuse(ticket, letter, reason)
+                    }
                 }
             }
         } else {
@@ -168,9 +174,10 @@ impl Client {
         self.commands.addresses()
     }
 
-    /// How many nodes it has a link and a clock bound with.
+    /// How many nodes it has a clock bound with, and has heard in the last four seconds.
     pub fn nodes_connected(&self) -> usize {
-        (0..self.net.cluster.nodes.len() as u32).filter(|&node| self.has_reached(NodeId(node))).count()
+        let nodes = (0..self.net.cluster.nodes.len() as u32).map(NodeId);
+        nodes.filter(|&node| self.has_reached(node) && self.net.is_warm(node)).count()
     }
 
     /// Whether it has a link and a clock bound with this node.
@@ -204,6 +211,7 @@ impl Client {
             self.keep_in_touch();
             self.renew_rolls();
             self.take_census();
+            self.events.failed_stops.tell(&mut self.net);
         }
         self.net.flush(self.net.pace.on_tick);
     }
@@ -256,6 +264,7 @@ impl Client {
                 self.commands.handle_submit(&mut self.net, submit);
             }
             Frame::Route { shard, leader, seats } => self.net.learn_route(shard, leader, seats),
+            Frame::Answer(Answer::Noted(actor)) => self.events.failed_stops.handle_noted(actor),
             Frame::Answer(answer) => {
                 if let Peer::Node(node) = from {
                     self.answers.push_back((node, answer));

@@ -18,20 +18,24 @@ pub use self::{
     troubles::{Trouble, TroubleReport},
 };
 use crate::{
-    ClientId, Instant, Lane, NodeId, NodeStatus, Peer, Role, ShardStatus, Span, host::Host, net::frame::Frame,
+    ActorId, ClientId, Instant, Lane, NodeId, NodeStatus, Peer, Role, ShardStatus, Span, host::Host,
+    net::frame::Frame,
 };
 
 /// Questions beyond this are dropped. With one answer a tick, no number of watchers can take much time.
 const QUESTIONS_MAX: usize = 64;
 /// Idle links are pinged every two seconds.
 const SILENT_AFTER: Span = Span::secs(3);
-const STOP_FAILED: Trouble = Trouble::event("stop_failed", "`explain --priority safety` says which, and why");
+const STOP_FAILED: Trouble =
+    Trouble::event("stop_failed", "see `explain --priority safety`, and the sender's own reports");
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     Status,
     /// The latest failures, among those of messages that the asker's key could have sent.
     Failures(Filter),
+    /// The asker's safety message to this actor failed.
+    StopFailed(ActorId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,6 +43,7 @@ pub enum Answer {
     Status(Box<(NodeStatus, Observation)>),
     /// The newest first.
     Failures(Vec<Failure>),
+    Noted(ActorId),
 }
 
 /// What has happened at a node since it started.
@@ -138,6 +143,16 @@ impl Host {
             }
             Question::Failures(filter) => {
                 Answer::Failures(self.observer.failures.latest(now, &filter, permit))
+            }
+            Question::StopFailed(actor) => {
+                let cluster = self.net.cluster.clone();
+                let spec = cluster.shard(actor.shard).and_then(|shard| shard.actors.get(actor.slot as usize));
+                let name = spec.map_or("an actor", |spec| &spec.name);
+                self.report_trouble(
+                    STOP_FAILED,
+                    format_args!("a client says that its safety message to {name} failed"),
+                );
+                Answer::Noted(actor)
             }
         };
         self.net.send(Peer::Client(client), self.net.pace.at_once(Lane::Lazy), Frame::Answer(answer));

@@ -209,6 +209,43 @@ fn a_key_does_not_see_why_another_member_of_a_group_failed() {
 }
 
 #[test]
+fn a_stop_that_reached_no_node_is_a_trouble_once_one_can_be_told() {
+    in_lab(|lab| {
+        let troubles =
+            |lab: &mut Lab| observation(lab, HOME).troubles.into_iter().map(|it| it.name).collect::<Vec<_>>();
+        let mut stop = lab.stop(carrier(0, 0));
+        let sent = lab.send(&stop, terms(Priority::Safety, 20));
+        lab.expect_delivered(&sent);
+        assert!(troubles(lab).is_empty());
+        stop.payload = vec![0; 1 << 20].into();
+        let sent = lab.send(&stop, terms(Priority::Safety, 20));
+        assert!(matches!(lab.failure(&sent), Reason::TooLarge { .. }));
+        lab.run_for(Span::secs(1));
+        assert_eq!(troubles(lab), ["stop_failed"]);
+        lab.run_for(Span::secs(61));
+        assert!(!observation(lab, HOME).troubles[0].stands, "it was told for ever");
+    });
+}
+
+#[test]
+fn a_stop_to_a_dead_shard_is_a_trouble_on_a_node_that_lives() {
+    in_lab(|lab| {
+        let client = lab.client;
+        let connected = |lab: &mut Lab| lab.with_client(client, |client, _| client.nodes_connected());
+        let all = connected(lab);
+        (0..2).for_each(|number| lab.kill(node(number)));
+        let sent = lab.send_stop([carrier(0, 0)]);
+        lab.run_for(Span::secs(5));
+        assert!(matches!(lab.reports(&sent, 0)[0].1, Outcome::Unconfirmed { .. }));
+        assert!(observation(lab, NodeId(2)).troubles.iter().any(|it| it.name == "stop_failed" && it.stands));
+        assert_eq!(connected(lab), all - 2);
+        (0..2).for_each(|number| lab.restart(NodeId(number)));
+        lab.run_for(Span::secs(2));
+        assert_eq!(connected(lab), all);
+    });
+}
+
+#[test]
 fn a_clock_that_jumps_is_reported() {
     in_lab(|lab| {
         lab.jump_clock(node(0), ms(500));
