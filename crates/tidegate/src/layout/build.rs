@@ -48,8 +48,10 @@ pub(super) fn build(plan: &Plan) -> Checked<Layout> {
         Entry::Endpoints(endpoints) => builder.add_endpoints(endpoints),
         Entry::Set(_) => Ok(()),
     })?;
-    pass(&|builder, entry| {
-        if let Entry::Set(members) = entry { builder.add_members(members) } else { Ok(()) }
+    pass(&|builder, entry| match entry {
+        Entry::Set(set) => builder.check_set_name("name", &set.name).and_then(|()| builder.add_members(set)),
+        Entry::Actors(actors) => actors.sets.iter().try_for_each(|set| builder.check_set_name("sets", set)),
+        Entry::Node(_) | Entry::Endpoints(_) => Ok(()),
     })?;
     for step in changing::STEPS {
         pass(&|builder, entry| {
@@ -275,6 +277,18 @@ impl Builder {
         Ok(self.cluster.sets.entry(name.into()).or_default())
     }
 
+    /// A key names sets, actors and types alike, so one for the set would reach the other too.
+    fn check_set_name(&self, key: &'static str, name: &str) -> Checked {
+        // An actor of that number may be added later.
+        let numbered = name.rsplit_once('/').filter(|(_, index)| index.parse::<u32>().is_ok());
+        let actor_type = numbered.map_or(name, |(actor_type, _)| actor_type);
+        if !self.types.contains_key(actor_type) {
+            return Ok(());
+        }
+        let what = if numbered.is_some() { "an actor" } else { "an actor type" };
+        Err(wrong(key, format!("the set {name:?} has the name of {what}"), "rename the set"))
+    }
+
     /// The actors that a name stands for: a type, one actor, or a set.
     fn select(&self, key: &'static str, name: &str) -> Checked<&[ActorId]> {
         let one = || {
@@ -302,7 +316,7 @@ impl Builder {
         let mut members = Vec::<ActorId>::new();
         for name in &set.members {
             // A set that only partly existed yet would silently leave actors out of a stop.
-            if self.cluster.sets.contains_key(name) && !self.types.contains_key(name) {
+            if self.cluster.sets.contains_key(name) {
                 return Err(wrong("members", format!("{name:?} is a set"), "name its actors or their types"));
             }
             let named = self.select("members", name)?.iter();

@@ -65,6 +65,17 @@ fn each_mistake_gets_its_line_and_a_fix() {
         ("[[actors]]\ntype = 'crane'\ncount = 3\nzone = 'b'", 16, "one of: a"),
         ("[[actors]]\ntype = 'crane'\ncount = 3\nnode = 'n9'", 16, "before these actors"),
         ("[[actors]]\ntype = 'crane'\ncount = 3\nzone = 'a'\nnode = 'n0'", 17, "keep one"),
+        ("[[actors]]\ntype = 'crane'\ncount = 3\nsets = ['crane']", 16, "rename the set"),
+        (
+            "[[actors]]\ntype = 'a'\ncount = 1\nsets = ['b/0']\n[[actors]]\ntype = 'b'\ncount = 1",
+            16,
+            "rename the set",
+        ),
+        (
+            "[[set]]\nname = 'crane/7'\nmembers = ['crane']\n[[actors]]\ntype = 'crane'\ncount = 3",
+            14,
+            "rename the set",
+        ),
         ("[[node]]\nname = 'n1'\naddress = '127.0.0.1:9'", 14, "rename"),
         ("[[node]]\nname = '../x'\naddress = '127.0.0.1:9'", 14, "letters"),
         ("[[node]]\nname = 'x'\naddress = '127.0.0.1:20008'", 15, "3 apart"),
