@@ -106,6 +106,8 @@ pub(crate) struct Seat {
     /// A turn went wrong, which may have left the state half changed.
     pub spoiled: bool,
     pub ran: bool,
+    /// Its state cannot be saved, and any of this many turns may be to blame.
+    pub suspects: u32,
     /// It takes no further turn in this batch.
     pub closed: bool,
     pub retires: bool,
@@ -126,8 +128,8 @@ pub(crate) struct PlannedTurn {
     pub cause: Cause,
     /// The turn must end by then.
     pub until: Fast,
-    /// The limit that rules put on it and on what it sends to endpoints.
-    pub gate: Fast,
+    /// The tightest that its rules and its group set. Its commands and replies expire with it.
+    pub limit: Fast,
     pub end: TurnEnd,
     /// What the reports of its refused sends took.
     pub shedding: Span,
@@ -137,7 +139,19 @@ pub(crate) enum Cause {
     Start,
     Message { from: Address, inbound: Arc<Inbound> },
     Timer { key: u64, kind: Kind, payload: Blob },
+    Alarm { from: Address, kind: Kind, payload: Blob },
     Report(Box<Report>),
+}
+
+impl Cause {
+    /// The kind of message that the turn handles, if it handles one.
+    pub(crate) fn kind(&self) -> Option<Kind> {
+        match self {
+            Self::Message { inbound, .. } => Some(inbound.message.kind),
+            Self::Timer { kind, .. } | Self::Alarm { kind, .. } => Some(*kind),
+            Self::Start | Self::Report(_) => None,
+        }
+    }
 }
 
 pub(crate) enum TurnEnd {
@@ -231,11 +245,11 @@ impl Batch {
         }
         let mut scratch = Vec::with_capacity(SCRATCH_BYTES);
         for seat in 0..seats {
+            let Err(error) = self.seats[seat].save(self.part, &mut scratch) else { continue };
             let ran = |turn: &&mut PlannedTurn| turn.seat == seat && matches!(turn.end, TurnEnd::Ran { .. });
-            if let Err(error) = self.seats[seat].save(self.part, &mut scratch)
-                && let Some(last) = self.turns.iter_mut().rfind(ran)
-            {
-                last.end = TurnEnd::Failed(error);
+            match &mut self.turns.iter_mut().filter(ran).collect::<Vec<_>>()[..] {
+                [only] => only.end = TurnEnd::Failed(error),
+                several => self.seats[seat].suspects = several.len() as u32,
             }
         }
         for at in 0..self.redone.len() {
@@ -274,6 +288,7 @@ impl Batch {
             Cause::Message { from, inbound } => {
                 Input::Message { from: *from, kind: inbound.message.kind, payload: &inbound.message.payload }
             }
+            Cause::Alarm { from, kind, payload } => Input::Message { from: *from, kind: *kind, payload },
             Cause::Start => Input::Start,
             Cause::Report(report) => Input::Report(report),
         };
@@ -289,14 +304,24 @@ impl Batch {
         };
         let started = clock.now();
         *now = started;
-        let start = timeline.at(started).fast;
-        if start >= planned.until {
+        let start = timeline.at(started);
+        if start.fast >= planned.until {
             // A later turn of the same sender must not overtake one that may yet be tried again.
             seat.closed = true;
             return TurnEnd::NotRun;
         }
         let (actor, latch, next_ticket) = (seat.actor, &seat.latch[..], &mut seat.tickets);
-        let mut turn = Turn { actor, now: start, started, latch, clock, next_ticket, nursery, effects };
+        let mut turn = Turn {
+            actor,
+            now: start,
+            limit: planned.limit,
+            started,
+            latch,
+            clock,
+            next_ticket,
+            nursery,
+            effects,
+        };
         let result = guarded(|| live.run(input, &mut turn));
         let ended = clock.now();
         *now = ended;

@@ -1,9 +1,17 @@
 //! What the runtime needs from the user's actors, with their types erased.
 
 use crate::{
-    ActorId, ActorType, Address, Blob, Fast, Instant, Kind, Letter, Report, SetId, Span, Terms, Ticket,
-    Together, spawning::Nursery,
+    ActorId, ActorType, Address, Blob, Fast, Instant, Kind, Letter, Moment, Report, SetId, Span, Terms,
+    Ticket, Together, name_hash, spawning::Nursery,
 };
+
+/// The kind in the report that an actor's first turn has failed.
+pub const START: Kind = Kind(name_hash("tidegate/start"));
+
+impl Ticket {
+    /// Of a report on what the runtime owed an actor: a timer, a hook or an alarm.
+    pub const RUNTIME: Self = Self(u64::MAX);
+}
 
 /// The two separately serialized parts of an actor's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
@@ -76,7 +84,9 @@ pub trait Clock {
 /// A handler's only way to the world. Nothing done here is seen unless the turn counts.
 pub struct Turn<'a> {
     pub(crate) actor: ActorId,
-    pub(crate) now: Fast,
+    pub(crate) now: Moment,
+    /// The tightest that its rules and its group set.
+    pub(crate) limit: Fast,
     /// The reading of `clock` that `now` was made from.
     pub(crate) started: Instant,
     pub(crate) latch: &'a [u8],
@@ -90,7 +100,7 @@ pub struct Turn<'a> {
 pub(crate) enum Effect {
     Send { ticket: Ticket, letter: Letter, terms: Terms },
     Group { ticket: Ticket, letters: Vec<Letter>, terms: Terms, ordered: bool },
-    SetTimer { key: u64, after: Span, slack: Span, kind: Kind, payload: Blob },
+    SetTimer { key: u64, after: Span, slack: Span, deadline: Option<Span>, kind: Kind, payload: Blob },
     CancelTimer { key: u64 },
     Spawn { slot: u32, actor_type: ActorType, saved: Blob },
     Retire,
@@ -109,7 +119,21 @@ impl Turn<'_> {
 
     /// The start of this turn on the shard's timeline, which never goes backwards.
     pub fn now(&self) -> Fast {
+        self.now.fast
+    }
+
+    /// The same, on both of the timeline's clocks.
+    pub fn moment(&self) -> Moment {
         self.now
+    }
+
+    /// These terms, with a deadline that is no later than this turn's limit.
+    pub fn limited(&self, terms: Terms) -> Terms {
+        if self.limit == Fast::NEVER {
+            return terms;
+        }
+        let left = self.limit - self.now.fast + terms.backdate.max(Span::ZERO);
+        Terms { deadline: terms.deadline.min(left), ..terms }
     }
 
     /// How long this turn has run, on the local clock.
@@ -135,7 +159,12 @@ impl Turn<'_> {
         let ticket = self.ticket();
         let letters = letters.into_iter();
         if together == Together::Independent {
-            self.effects.extend(letters.map(|letter| Effect::Send { ticket, letter, terms }));
+            // What leaves the cluster expires with the turn's limit.
+            let limited = self.limited(terms);
+            self.effects.extend(letters.map(|letter| {
+                let terms = if let Address::Actor(_) = letter.to { terms } else { limited };
+                Effect::Send { ticket, letter, terms }
+            }));
         } else {
             let ordered = together == Together::Ordered;
             self.effects.push(Effect::Group { ticket, letters: letters.collect(), terms, ordered });
@@ -150,10 +179,17 @@ impl Turn<'_> {
         ticket
     }
 
-    /// Gives the body an [`Input::Timer`] no sooner than `after` from now, and aims for no more than
-    /// `slack` later than that. It replaces any timer with this key, and is never lost.
+    /// Gives the part that handles this kind an [`Input::Timer`] no sooner than `after` from now, and aims for no
+    /// more than `slack` later than that. It replaces any timer with this key, and is never lost.
     pub fn set_timer(&mut self, key: u64, after: Span, slack: Span, kind: Kind, payload: Blob) {
-        self.effects.push(Effect::SetTimer { key, after, slack, kind, payload });
+        self.effects.push(Effect::SetTimer { key, after, slack, deadline: None, kind, payload });
+    }
+
+    /// The timer that was just set is missed, and reported, unless its turn ends within this of its falling due.
+    pub fn set_timer_deadline(&mut self, within: Span) {
+        if let Some(Effect::SetTimer { deadline, .. }) = self.effects.last_mut() {
+            *deadline = Some(within);
+        }
     }
 
     pub fn cancel_timer(&mut self, key: u64) {

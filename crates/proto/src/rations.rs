@@ -4,7 +4,7 @@
 //! actor hears of it straight after the turn that sent, and both turns count together or not at all.
 
 use crate::{
-    Address, Clock, Input, Instant, Outcome, Reason, Report, Span, Turn,
+    Address, Clock, Fast, Input, Instant, Outcome, Reason, Report, Span, Turn,
     job::{Batch, guarded},
     net::Affordable,
     program::Effect,
@@ -80,7 +80,8 @@ impl Batch {
             let (started, first) = (*now, effects.len());
             let mut turn = Turn {
                 actor: seat.actor,
-                now: timeline.at(started).fast,
+                now: timeline.at(started),
+                limit: Fast::NEVER,
                 started,
                 latch: &seat.latch,
                 clock,

@@ -9,7 +9,7 @@ use super::{
     members::frame,
 };
 use crate::{
-    Fast, Lane, Part, ShardId, Term,
+    Address, Fast, Lane, Part, ShardId, Term,
     group::{GroupMessage, Membership},
     net::frame::{Leadership, Stamp},
     rules::{
@@ -19,6 +19,9 @@ use crate::{
     state::{Op, State},
     stream::{Message, MessageId, Party, Slot},
 };
+
+/// What a message waits for until its keeper has answered.
+pub(super) const A_PASS: &str = "a pass for its key";
 
 pub(super) struct Across {
     claims: Claims,
@@ -55,8 +58,8 @@ impl Leading<'_> {
     }
 
     /// Until when the message's passes let it run. Otherwise it is woken when it has them.
-    pub(super) fn claim(&mut self, number: u64, id: MessageId, message: &Message) -> Option<Fast> {
-        let (subject, now) = (self.subject(id, message), self.now.fast);
+    pub(super) fn claim(&mut self, number: u64, from: Address, message: &Message) -> Option<Fast> {
+        let (subject, now) = (self.subject_from(from, message), self.now.fast);
         let (rules, claims, actor) = (&self.leader.rules, &self.leader.across.claims, subject.to);
         match message.group.as_deref() {
             None => {}
@@ -69,7 +72,7 @@ impl Leading<'_> {
                 return None;
             }
         }
-        let Some(reason) = rules.shared_rule(&subject, "a pass for its key") else {
+        let Some(reason) = rules.shared_rule(&subject, A_PASS) else {
             self.end_claim(number, None);
             return Some(Fast::NEVER);
         };
@@ -205,7 +208,13 @@ impl Leading<'_> {
                 Action::Use(pass, timing) => self.log(Op::Use { pass, timing: timing.map(Box::new) }),
                 Action::Held(number, reason) => {
                     if let Some(item) = self.leader.agenda.get_mut(number) {
+                        let is_news = item.held_by.as_deref().is_some_and(|known| *known != reason);
                         item.held_by = Some(Box::new(reason));
+                        if is_news && item.message().is_none() {
+                            // A timer's slack may have run out.
+                            self.leader.agenda.wake(number);
+                            self.leader.eager = true;
+                        }
                     }
                 }
                 Action::Wake(number) => self.wake_now(number),

@@ -209,6 +209,9 @@ impl Leading<'_> {
 
     /// False if the stream must wait while the message is logged in pieces.
     fn admit(&mut self, id: MessageId, mut message: Message, overtaken: &[(Track, u64)]) -> bool {
+        if self.adopt_alarm(id, &message) {
+            return true;
+        }
         self.resume_sender(id.stream.party, message.sender);
         let vetted = self.vet(id, &mut message).and_then(|priority| self.reserve(id, &message, priority));
         let priority =

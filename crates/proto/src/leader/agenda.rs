@@ -15,7 +15,7 @@ use super::{
     lines::{Awaited, Lines},
 };
 use crate::{
-    Fast, Instant, Moment, Part, Reason, Span,
+    Address, Fast, Instant, Moment, Part, Reason, Span,
     net::Pace,
     rules::Footprint,
     stream::{Inbound, Message, MessageId, Party},
@@ -31,15 +31,51 @@ pub(super) enum Work {
         id: MessageId,
         inbound: Arc<Inbound>,
     },
+    /// It has a message only if rules or a deadline can hold it.
     Timer {
         key: u64,
+        carried: Option<Arc<Carried>>,
     },
-    /// `logged` is when it reached the mailbox, or this leader.
+    Alarm {
+        key: u64,
+        carried: Arc<Carried>,
+    },
+    /// `logged` is when it reached the mailbox, or this leader. One that has failed lets the others pass.
     Notice {
         seq: u64,
         logged: Fast,
+        is_queued: bool,
     },
     Start,
+}
+
+/// What a timer or an alarm brings, as rules see it.
+#[derive(Debug)]
+pub(super) struct Carried {
+    pub from: Address,
+    pub message: Message,
+    /// When it is missed if a rule holds it, and if it only waits for a keeper's answer.
+    pub gives_up: [Fast; 2],
+}
+
+impl Work {
+    pub(super) fn carried(&self) -> Option<&Carried> {
+        match self {
+            Self::Timer { carried, .. } => carried.as_deref(),
+            Self::Alarm { carried, .. } => Some(carried),
+            Self::Message { .. } | Self::Notice { .. } | Self::Start => None,
+        }
+    }
+
+    /// The message that rules see, however it has come, and its sender.
+    pub(super) fn seen(&self) -> Option<(Address, &Message)> {
+        match self {
+            Self::Message { id, inbound } => {
+                Some((id.stream.party.address(inbound.message.sender), &inbound.message))
+            }
+            _ => self.carried().map(|carried| (carried.from, &carried.message)),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,6 +149,11 @@ impl Item {
         if let Work::Message { id, inbound } = &self.work { Some((*id, inbound)) } else { None }
     }
 
+    /// What the runtime owes is never refused, so its load refuses new messages instead. But not a stop.
+    fn is_booked(&self) -> bool {
+        self.part == Part::Body || self.message().is_some()
+    }
+
     pub(super) fn is_waiting(&self) -> bool {
         matches!(self.stage, Stage::Ready | Stage::Blocked)
     }
@@ -129,8 +170,8 @@ impl Item {
             Work::Message { id, inbound } => {
                 Some(Queue::Channel { party: id.stream.party, sender: inbound.message.sender, slot, part })
             }
-            Work::Notice { .. } => Some(Queue::Notices { slot }),
-            Work::Timer { .. } | Work::Start => None,
+            Work::Notice { is_queued, .. } => is_queued.then_some(Queue::Notices { slot }),
+            Work::Timer { .. } | Work::Alarm { .. } | Work::Start => None,
         }
     }
 }
@@ -242,6 +283,8 @@ impl Agenda {
             self.bytes += inbound.message.bytes();
             let Message { deadline, release, .. } = inbound.message;
             item.scale = (release > Span::ZERO).then(|| Demand::scale(deadline - release));
+        }
+        if item.is_booked() {
             book(&mut self.demand, &mut item, Some(now));
         }
         if let Some(promises) = &mut self.promises {
@@ -391,7 +434,7 @@ impl Agenda {
     pub(super) fn put_back(&mut self, now: Fast, number: u64) {
         let Some(item) = self.items.get_mut(&number).filter(|item| !item.is_waiting()) else { return };
         (item.stage, item.ran) = (Stage::Blocked, None);
-        if item.message().is_some() {
+        if item.is_booked() {
             book(&mut self.demand, item, Some(now));
         }
         self.wake(number);
@@ -479,7 +522,7 @@ mod tests {
     fn a_line_lets_all_its_items_go_by_deadline_even_if_one_stands_in_it_twice() {
         let (mut agenda, awaited) = (Agenda::default(), Awaited::Actor(0));
         for number in [3, 1, 2] {
-            let item = Item::new(0, Part::Body, Work::Timer { key: number }, Span::ZERO, Fast(number as i64));
+            let item = Item::new(0, Part::Body, Work::Start, Span::ZERO, Fast(number as i64));
             agenda.insert(Fast(0), number, item, false);
             agenda.wait_in_line(awaited, number);
         }

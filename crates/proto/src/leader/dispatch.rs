@@ -11,11 +11,10 @@ use super::{
     workers::{Class, Running, class_of},
 };
 use crate::{
-    ActorId, Blob, Fast, Instant, Job, Lane, Part, Pool, Reason, Report, Slow, Span,
+    ActorId, Blob, Fast, Instant, Job, Lane, Part, Pool, Reason, Slow, Span,
     cache::{Prefetch, fetch},
     job::{Batch, Cause, PlannedTurn, Seat, Task, TurnEnd},
     rules::Mark,
-    stream::{Inbound, MessageId, Status},
 };
 
 /// A batch of tiny turns stays brief, so that the node can run it on its own thread.
@@ -71,7 +70,7 @@ impl Draft {
 struct Cleared {
     cause: Cause,
     until: Fast,
-    gate: Fast,
+    limit: Fast,
     round: Option<u32>,
 }
 
@@ -145,6 +144,7 @@ impl Leading<'_> {
             rounds: draft.rounds,
             isolated: draft.isolated,
             started: now,
+            watched: (now, Span::ZERO),
             cost: draft.cost,
             overdue_at: now + draft.cost * 2 + patience + self.host.net.lag(),
             cancelled: Arc::clone(&cancelled),
@@ -197,8 +197,9 @@ impl Leading<'_> {
             let (slot, (id, inbound)) = (member.slot, member.message().expect("a member is a message"));
             let (from, until) = (id.stream.party.address(inbound.message.sender), inbound.message.expires());
             let (cause, seat) = (Cause::Message { from, inbound: inbound.clone() }, draft.seats.len());
-            let (gate, end, shedding) = (Fast::NEVER, TurnEnd::NotRun, Span::ZERO);
-            draft.turns.push(PlannedTurn { item, seat, cause, until, gate, end, shedding });
+            let (limit, end, shedding) =
+                (self.standing_limit(from, &inbound.message), TurnEnd::NotRun, Span::ZERO);
+            draft.turns.push(PlannedTurn { item, seat, cause, until, limit, end, shedding });
             draft.rounds.extend(self.round_of(item).map(|round| (item, round)));
             draft.seats.push(self.seat(slot, Part::Body, job, seat));
             ahead
@@ -273,10 +274,10 @@ impl Leading<'_> {
         draft.marks.extend(marks);
         draft.rule_bytes[seat] += rule_bytes;
         draft.rounds.extend(cleared.round.map(|round| (number, round)));
-        let Cleared { cause, until, gate, .. } = cleared;
+        let Cleared { cause, until, limit, .. } = cleared;
         let (end, shedding) = (TurnEnd::NotRun, Span::ZERO);
         draft.seats[seat].may_shed &= !draft.exclusive[seat];
-        draft.turns.push(PlannedTurn { item: number, seat, cause, until, gate, end, shedding });
+        draft.turns.push(PlannedTurn { item: number, seat, cause, until, limit, end, shedding });
         (draft.cost, draft.class, draft.full) = (draft.cost + cost, Some(class), alone);
         draft.first_due.get_or_insert(due);
         draft.expires = draft.expires.into_iter().chain(expires).min();
@@ -302,6 +303,7 @@ impl Leading<'_> {
             whole: None,
             spoiled: false,
             ran: false,
+            suspects: 0,
             closed: false,
             retires: false,
             sends_stop: false,
@@ -314,7 +316,10 @@ impl Leading<'_> {
 
     /// Whether an item may start now, in this job.
     fn clear(&mut self, number: u64, job: u64) -> Option<Cleared> {
-        let item = self.leader.agenda.get(number)?;
+        let mut item = self.leader.agenda.get(number)?;
+        if let Some(debt) = item.debt() {
+            item = self.take_owed(number, debt).then(|| self.leader.agenda.get(number))??;
+        }
         let (slot, part, work) = (item.slot, item.part, item.work.clone());
         let previous = item.previous.and_then(|previous| self.leader.agenda.get(previous));
         let behind = previous.is_some_and(|previous| previous.stage != Stage::Running);
@@ -339,19 +344,22 @@ impl Leading<'_> {
             self.dismiss(number);
             return None;
         };
+        let is_alarmed = self.leader.owed.holds(slot);
         let actor = self.occupancy(slot);
         let is_taken = actor.job[part as usize].is_some_and(|other| other != job);
         let is_held = part == Part::Body && actor.provisional.is_some();
         let mut waits = is_taken || actor.is_stuck(part);
         if part == Part::Body {
             // An ordinary turn that starts after a stop has arrived sees that stop, unless it was sent first.
-            let behind_stop =
-                actor.stops.first().is_some_and(|&stop| stop < number) && !matches!(work, Work::Start);
+            let behind_stop = (is_alarmed || actor.stops.first().is_some_and(|&stop| stop < number))
+                && !matches!(work, Work::Start);
             waits |= !started && !matches!(work, Work::Start)
                 || actor.job[Part::Latch as usize].is_some()
                 || behind_stop;
         }
-        if waits || is_held && !self.may_go_ahead(number) || part == Part::Latch && !self.make_way_for(number)
+        if waits
+            || is_held && !self.may_go_ahead(number)
+            || part == Part::Latch && (self.is_early_resume(number) || !self.make_way_for(number))
         {
             self.contend(number, slot);
             if is_taken && part == Part::Body {
@@ -361,44 +369,11 @@ impl Leading<'_> {
             }
             return None;
         }
-        let cause = match work {
-            Work::Message { id, inbound } => return self.clear_message(number, id, inbound, part),
-            Work::Start => Cause::Start,
-            Work::Timer { key } => {
-                let timer = self.state.timers.get(&(slot, key))?;
-                Cause::Timer { key, kind: timer.kind, payload: timer.payload.clone() }
-            }
-            Work::Notice { seq, .. } => {
-                let notice = self.state.notices.item(slot, seq)?.as_ref()?;
-                let payload =
-                    (!matches!(notice.status, Status::Delivered { .. })).then(|| notice.payload.clone());
-                let outcome = notice.status.outcome(self.now);
-                Cause::Report(Box::new(Report {
-                    ticket: notice.ticket,
-                    to: notice.to,
-                    kind: notice.kind,
-                    outcome,
-                    payload,
-                    held: self.leader.agenda.get(number)?.held,
-                }))
-            }
-        };
-        Some(Cleared { cause, until: Fast::NEVER, gate: Fast::NEVER, round: None })
-    }
-
-    fn clear_message(
-        &mut self,
-        number: u64,
-        id: MessageId,
-        inbound: Arc<Inbound>,
-        part: Part,
-    ) -> Option<Cleared> {
-        let message = &inbound.message;
-        let round = if message.group.is_some() { Some(self.clear_member(number)?) } else { None };
-        let watched = part == Part::Body && self.host.rules.watches(message.kind);
-        let gate = if watched { self.pass_gates(number, id, message)? } else { Fast::NEVER };
-        let (from, until) = (id.stream.party.address(message.sender), gate.min(message.expires()));
-        Some(Cleared { cause: Cause::Message { from, inbound }, until, gate, round })
+        let is_member = work.seen().is_some_and(|(_, message)| message.group.is_some());
+        let round = if is_member { Some(self.clear_member(number)?) } else { None };
+        let limit = self.pass_gate(number, part, &work)?;
+        let until = work.seen().map_or(limit, |(_, message)| limit.min(message.expires()));
+        Some(Cleared { cause: self.cause_of(number, slot, work)?, until, limit, round })
     }
 
     /// The alarm waits for a tick if that leaves the message, and those behind it, time enough.

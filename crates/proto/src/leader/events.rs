@@ -6,22 +6,20 @@ use super::{
     Leading,
     agenda::{Item, Stage, Work},
     commits::AfterCommit,
-    costs::Costs,
+    owed::Debt,
 };
 use crate::{
-    ActorId, Instant, Kind, Lane, Part, Priority, Reason, Span, Ticket,
+    ActorId, Address, Kind, Lane, Part, Priority, Reason, Span, Ticket,
     net::Haste,
-    rules::{Subject, Timing},
+    rules::Subject,
     state::{Event, Op},
     stream::{Inbound, Message, MessageId, Status},
 };
 
-/// How soon an actor should see an outcome, or have its first turn.
-pub(super) const NOTICE_WITHIN: Span = Span::millis(5);
-
 impl Leading<'_> {
     /// Opens the term, and takes on all that earlier leaders left unfinished.
     pub(crate) fn begin(&mut self, lane: Lane) {
+        self.leader.inherited = self.state.time();
         self.begin_findings();
         self.record(Op::Begin);
         self.hasten(self.host.net.pace.at_once(lane));
@@ -29,22 +27,12 @@ impl Leading<'_> {
         self.resume_lives();
         self.begin_backlog();
         self.resume_sets();
-        let state = &*self.state;
-        let mut events: Vec<_> = state.provisionals.keys().map(|&id| Event::Provisional { id }).collect();
-        events.extend(state.timers.keys().map(|&(slot, key)| Event::Timer { slot, key }));
-        for (&slot, notices) in state.notices.iter() {
-            events.extend(
-                notices
-                    .iter()
-                    .filter(|(_, notice)| notice.is_some())
-                    .map(|(seq, _)| Event::Noticed { slot, seq }),
-            );
+        for id in self.state.provisionals.keys().copied().collect::<Vec<_>>() {
+            self.on_provisional(id);
         }
-        let unstarted: Vec<_> =
-            state.actors.iter().filter(|(_, actor)| !actor.started).map(|(&slot, _)| slot).collect();
-        events.into_iter().for_each(|event| self.handle_event(event));
-        unstarted.into_iter().for_each(|slot| self.schedule_soon(slot, None));
+        self.resume_owed();
         self.resume_sends();
+        self.resume_guards();
         self.resume_tallies();
     }
 
@@ -92,14 +80,12 @@ impl Leading<'_> {
             Event::OutboxFloor { stream, floor } => self.after_commit(AfterCommit::Floor { stream, floor }),
             Event::Noticed { slot, seq } => self.schedule_soon(slot, Some(seq)),
             Event::Finished { slot, notice } => {
-                if let Some(number) = self.leader.notices.remove(&(slot, notice)) {
-                    self.leader.agenda.remove(number);
-                }
-                if notice.is_none() {
-                    self.unpark(slot);
-                }
+                self.on_settled(notice.map_or(Debt::Start { slot }, |seq| Debt::Notice { slot, seq }));
             }
-            Event::Timer { slot, key } => self.schedule_timer(slot, key),
+            Event::Timer { id, old } => self.on_timer(id, old),
+            Event::AlarmOwed { key, failed } => self.on_alarm_owed(key, failed),
+            Event::AlarmDone { key } => self.on_alarm_done(key),
+            Event::Withdrawn { id } => self.leader.outbound.withdraw(id),
             Event::Restless { slot } => _ = self.leader.sets.restless.insert(slot),
             Event::Spawned { slot } => self.schedule_soon(slot, None),
             Event::Joined { id } => self.on_joined(id),
@@ -163,8 +149,12 @@ impl Leading<'_> {
     }
 
     pub(super) fn subject<'a>(&'a self, id: MessageId, message: &'a Message) -> Subject<'a> {
+        self.subject_from(id.stream.party.address(message.sender), message)
+    }
+
+    pub(super) fn subject_from<'a>(&'a self, from: Address, message: &'a Message) -> Subject<'a> {
         Subject {
-            from: id.stream.party.address(message.sender),
+            from,
             to: ActorId { shard: self.leader.shard, slot: message.target },
             actor_type: self.state.actor_type(message.target),
             kind: message.kind,
@@ -226,53 +216,7 @@ impl Leading<'_> {
         if message.group.is_some() {
             self.leave_group(id, message, arrival, status);
         }
-        let ran = item.ran.filter(|_| delivered);
-        self.end_claim(arrival, ran.map(|(started, ended)| Timing { sent: message.sent, started, ended }));
-        if delivered && self.host.rules.watches(message.kind) {
-            self.remember(&item);
-        }
-    }
-
-    /// Schedules this notice, or with none the actor's first turn.
-    fn schedule_soon(&mut self, slot: u32, notice: Option<u64>) {
-        let logged = |seq| self.state.notices.item(slot, seq)?.as_ref()?.logged;
-        let work = notice
-            .map_or(Work::Start, |seq| Work::Notice { seq, logged: logged(seq).unwrap_or(self.now.fast) });
-        let (number, cost) = (self.leader.agenda.internal_number(), self.plan(slot, Costs::OTHER).1);
-        // A failure's report has a bound, so it does not queue behind what is overdue if much of that may be gone.
-        let strained = self.host.net.pace.strained;
-        let is_last_resort =
-            notice.and_then(|seq| self.state.notices.item(slot, seq)?.as_ref()).is_some_and(|notice| {
-                match notice.status {
-                    Status::Unconfirmed { last } => !last,
-                    Status::Delivered { .. } => false,
-                    _ => strained,
-                }
-            });
-        let within = if is_last_resort { Span::secs(-1) } else { NOTICE_WITHIN };
-        let item = Item::new(slot, Part::Body, work, cost, self.now.fast + within);
-        self.leader.agenda.insert(self.now.fast, number, item, true);
-        self.leader.notices.insert((slot, notice), number);
-    }
-
-    fn schedule_timer(&mut self, slot: u32, key: u64) {
-        if let Some(replaced) = self.leader.timers.remove(&(slot, key)) {
-            self.leader.agenda.remove(replaced);
-        }
-        let Some(timer) = self.state.timers.get(&(slot, key)) else { return };
-        let (wait, slack, kind, tick) =
-            (timer.due - self.now.slow, timer.slack, timer.kind, self.host.net.pace.tick);
-        // Ringing as late as its slack allows lets one turn do more, and timers on a common grid share a batch.
-        let (exact, due) = (slack < tick, self.leader.timeline.when_slow(timer.due));
-        let spare = if exact { slack * 3 / 4 } else { slack - tick };
-        let grid =
-            if exact { 1 << spare.0.max(1).ilog2() } else { (tick.0 * (spare.0 / tick.0).min(2)).max(1) };
-        let at = Instant((due + spare).0 - (due + spare).0.rem_euclid(grid));
-        let (number, cost) = (self.leader.agenda.internal_number(), self.plan(slot, kind).1);
-        let item = Item::new(slot, Part::Body, Work::Timer { key }, cost, self.now.fast + wait + slack);
-        self.leader.agenda.insert(self.now.fast, number, item, false);
-        self.leader.agenda.set_alarm(number, at, exact);
-        self.leader.timers.insert((slot, key), number);
+        self.conclude(arrival, &item, delivered);
     }
 
     /// Sends again all that is unsettled. Receivers know what they have had.

@@ -165,6 +165,18 @@ impl Leading<'_> {
         self.note_at_sender(failure, self.route(from, to, kind, terms.deadline, terms.release));
     }
 
+    /// A try at a timer, hook, report or alarm has failed. Some change must be logged next.
+    pub(super) fn note_missed(
+        &mut self,
+        (from, to, kind): (Address, Address, Kind),
+        part: Part,
+        reason: &Reason,
+    ) {
+        let priority = if part == Part::Latch { Priority::Safety } else { Priority::Control };
+        let failure = Failure { reason: Some(reason.clone()), ..self.bare(priority, Fate::Missed) };
+        self.note_at_sender(failure, self.route(from, to, kind, Span::ZERO, Span::ZERO));
+    }
+
     /// Call it before logging that these sends are unconfirmed.
     pub(super) fn note_unconfirmed(&mut self, first: MessageId, count: u32) {
         let Some(Some(unsettled)) = self.state.outbox.item(first.stream, first.seq) else { return };

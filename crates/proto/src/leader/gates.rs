@@ -1,19 +1,64 @@
-//! Asks the rules whether a turn may start, and wakes it when that may have changed.
+//! The one gate through which every turn goes, whatever caused it. It gives the turn its limit, or holds it and
+//! wakes it when the rules may have changed their mind.
 
 use std::ops::RangeInclusive;
 
-use super::Leading;
-use crate::{
-    Fast, Span,
-    rules::Gate,
-    stream::{Message, MessageId},
-};
+use super::{Leading, agenda::Work};
+use crate::{Address, Fast, Part, Reason, Span, rules::Gate, stream::Message};
 
 impl Leading<'_> {
-    /// Until when the rules let the message run. Otherwise it is left with something to wake it.
-    pub(super) fn pass_gates(&mut self, number: u64, id: MessageId, message: &Message) -> Option<Fast> {
+    /// The turn's limit, if it may start. Otherwise it is left with something to wake it.
+    pub(super) fn pass_gate(&mut self, number: u64, part: Part, work: &Work) -> Option<Fast> {
+        // No rule can name a report or a hook.
+        let Some((from, message)) = work.seen() else { return Some(Fast::NEVER) };
+        let permitted = if part == Part::Latch {
+            Some(Fast::NEVER)
+        } else if work.carried().is_some() && message.opens() > self.now.slow {
+            let reason = self.leader.rules.release_rule(&self.subject_from(from, message));
+            self.leader.agenda.get_mut(number)?.held_by = reason.map(Box::new);
+            self.wake_at(number, message.opens(), message.expires());
+            None
+        } else if self.leader.rules.watches(message.kind) {
+            self.ask_rules(number, from, message)
+        } else {
+            Some(Fast::NEVER)
+        };
+        if permitted.is_none() {
+            self.hold_owed(number);
+        }
+        Some(permitted?.min(self.standing_limit(from, message)))
+    }
+
+    /// The part of a turn's limit that no history changes: its `deadline` rules, and its group's window.
+    pub(super) fn standing_limit(&self, from: Address, message: &Message) -> Fast {
+        let window = message
+            .group
+            .as_ref()
+            .map_or(Fast::NEVER, |group| group.began(message.sent).fast + group.deadline);
+        match self.leader.rules.has_terms(message.kind) {
+            true => window.min(self.leader.rules.deadline_limit(&self.subject_from(from, message))),
+            false => window,
+        }
+    }
+
+    /// Whether it would open an interlock that a safety alarm is about to close. A stop never waits behind it.
+    pub(super) fn is_early_resume(&mut self, number: u64) -> bool {
+        let Some(item) = self.leader.agenda.get(number).filter(|item| self.leader.owed.holds(item.slot))
+        else {
+            return false;
+        };
+        let resumes = |(from, message)| self.leader.rules.resumes(&self.subject_from(from, message));
+        let waits = !matches!(item.work, Work::Alarm { .. }) && item.work.seen().is_some_and(resumes);
+        if waits && item.next.is_some() {
+            self.miss(number, Reason::Superseded);
+        }
+        waits
+    }
+
+    /// Until when the rules that remember let the message run.
+    fn ask_rules(&mut self, number: u64, from: Address, message: &Message) -> Option<Fast> {
         let known = self.leader.agenda.get_mut(number)?.footprint.take();
-        let (subject, rules) = (self.subject(id, message), &self.host.rules);
+        let (subject, rules) = (self.subject_from(from, message), &self.leader.rules);
         let footprint = known
             .filter(|_| !rules.follow_sets(message.kind))
             .unwrap_or_else(|| Box::new(rules.footprint(&*self.host.program, &subject)));
@@ -25,7 +70,7 @@ impl Leading<'_> {
         let item = self.leader.agenda.get_mut(number)?;
         item.footprint = Some(footprint);
         match gate {
-            Gate::Open { until } => Some(until.min(self.claim(number, id, message)?)),
+            Gate::Open { until } => Some(until.min(self.claim(number, from, message)?)),
             Gate::Closed { retry, reason } => {
                 item.held_by = Some(Box::new(reason));
                 self.end_claim(number, None);

@@ -32,7 +32,7 @@ impl Leading<'_> {
     /// Ends an item whose actor has retired.
     pub(super) fn dismiss(&mut self, number: u64) {
         self.miss(number, Reason::Retired);
-        self.drop_work(number);
+        self.forgo(number);
     }
 
     /// A cell of a rule across actors outlives the actor under whose name it is kept.
@@ -49,6 +49,7 @@ impl Leading<'_> {
             return;
         }
         self.leader.lives.clear_at = Some(now + CLEAR_EVERY);
+        self.leader.owed.reread();
         for number in self.leader.agenda.of_actors(|slot| self.state.leaving.contains_key(&slot)) {
             self.dismiss(number);
         }

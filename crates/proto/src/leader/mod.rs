@@ -16,10 +16,12 @@ mod entry;
 mod events;
 mod findings;
 mod gates;
+mod guards;
 mod headroom;
 mod lines;
 mod lives;
 mod members;
+mod owed;
 mod quotas;
 mod redo;
 mod remember;
@@ -53,6 +55,7 @@ use self::{
     headroom::Headroom,
     lives::Lives,
     members::Members,
+    owed::Ledger,
     resume::Unresumed,
     sets::Sets,
     staged::Staging,
@@ -89,9 +92,9 @@ pub(crate) struct Leader {
     costs: Costs,
     tempo: Tempo,
     actors: FxHashMap<u32, Occupancy>,
-    /// The items of timers, and of notices and first turns.
-    timers: FxHashMap<(u32, u64), u64>,
-    notices: FxHashMap<(u32, Option<u64>), u64>,
+    owed: Ledger,
+    /// The time of the last entry of earlier terms.
+    inherited: Moment,
     jobs: Vec<Running>,
     jobs_started: u64,
 
@@ -154,8 +157,8 @@ impl Leader {
             costs: Costs::default(),
             tempo: Tempo::new(pool),
             actors: FxHashMap::default(),
-            timers: FxHashMap::default(),
-            notices: FxHashMap::default(),
+            owed: Ledger::default(),
+            inherited: Moment::default(),
             jobs: Vec::new(),
             jobs_started: 0,
 
@@ -212,6 +215,7 @@ impl Leader {
             .min(self.agenda.next_alarm())
             .min(self.outbound.next_wake())
             .min(self.next_overdue_job())
+            .min(self.owed.next_wake().map_or(Instant::NEVER, |at| self.timeline.when_slow(at)))
     }
 }
 
@@ -265,6 +269,8 @@ impl Leading<'_> {
             // Before the turns, so that no actor runs while a report that it is owed waits for the next tick.
             self.tend_sends();
         }
+        self.review_cells();
+        self.tend_timers();
         self.ring_alarms();
         self.watch_jobs();
         self.resume_backlog();

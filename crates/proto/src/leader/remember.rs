@@ -2,28 +2,22 @@
 
 use super::{Leading, agenda::Item, entry::UNIT_BYTES_MAX};
 use crate::{
-    Fast, Letter, Span, Terms, Ticket,
-    program::Effect,
-    rules::{Change, Footprint, Recipient, Timing},
-    sets,
-    state::{Author, Op},
+    rules::{Change, Footprint, Timing},
+    state::Op,
 };
-
-/// The ticket under which an actor hears that a rule's message has failed. Its own sends never get this far.
-const ALARM: Ticket = Ticket(u64::MAX);
 
 impl Leading<'_> {
     /// The most that rules will add to the entry that delivers this item.
     pub(super) fn rule_bytes(&self, item: &Item) -> usize {
-        let watched = item.message().filter(|(_, inbound)| self.host.rules.watches(inbound.message.kind));
-        watched.map_or(0, |(id, inbound)| self.host.rules.bytes_max(&self.subject(id, &inbound.message)))
+        let watched = item.work.seen().filter(|(_, message)| self.leader.rules.watches(message.kind));
+        watched.map_or(0, |(from, message)| self.leader.rules.bytes_max(&self.subject_from(from, message)))
     }
 
     /// Logs changes that deliver these items of one actor.
     ///
     /// What rules remember of a turn usually follows it into its entry. If it might not fit, it is worked out
     /// beforehand, which is sound because no other turn of that batch changes the same cells.
-    pub(super) fn log_deliveries(&mut self, mut ops: Vec<Op>, items: &[u64]) {
+    pub(super) fn log_deliveries(&mut self, ops: Vec<Op>, items: &[u64]) {
         let to_follow: usize = items
             .iter()
             .filter_map(|&item| self.leader.agenda.get(item))
@@ -32,58 +26,60 @@ impl Leading<'_> {
         if to_follow <= UNIT_BYTES_MAX {
             return self.log_together(ops, to_follow);
         }
+        let mut memory = Vec::new();
         for &number in items {
             let Some(item) = self.leader.agenda.get(number) else { continue };
-            let changes = self.memory_of(item);
-            ops.extend(self.compile_changes(changes));
+            let read = self.read_footprint(item);
+            let Some(footprint) = item.footprint.as_deref().or(read.as_ref()) else { continue };
+            memory.extend(self.compile_changes(self.memory_of(item, footprint)));
             self.leader.agenda.get_mut(number).expect("it was just there").remembered = true;
         }
-        self.log_together(ops, 0);
+        self.log_together(memory.into_iter().chain(ops).collect(), 0);
     }
 
-    /// The item's message has been delivered, by a change in the open entry.
-    pub(super) fn remember(&mut self, item: &Item) {
-        let changes = self.memory_of(item);
+    /// An item has ended, by a change in the open entry. If its turn `counts`, rules remember it, however it came.
+    pub(super) fn conclude(&mut self, number: u64, item: &Item, counts: bool) {
+        let Some((_, message)) = item.work.seen() else { return };
+        let timing = timing(item).filter(|_| counts);
+        self.end_claim(number, timing);
+        if timing.is_none() || !self.leader.rules.watches(message.kind) {
+            return;
+        }
+        let read = self.read_footprint(item);
+        let Some(footprint) = item.footprint.as_deref().or(read.as_ref()) else { return };
+        let changes = self.memory_of(item, footprint);
         self.compile_changes(changes).into_iter().for_each(|op| self.log(op));
-    }
-
-    fn memory_of(&self, item: &Item) -> Vec<Change> {
-        let (Some((id, inbound)), Some((started, ended)), false) =
-            (item.message(), item.ran, item.remembered)
-        else {
-            return Vec::new();
-        };
-        let (rules, timing) = (&self.host.rules, Timing { sent: inbound.message.sent, started, ended });
-        let delivered = |footprint: &Footprint| rules.delivered(&self.state.cells, footprint, &timing);
-        match &item.footprint {
-            Some(footprint) => delivered(footprint),
-            None => delivered(&rules.footprint(&*self.host.program, &self.subject(id, &inbound.message))),
+        if !self.state.added.guards.is_empty() {
+            self.withdraw_commands(item.slot, footprint);
         }
     }
 
-    pub(super) fn compile_changes(&mut self, changes: Vec<Change>) -> Vec<Op> {
+    /// For a safety turn, which no rule was asked about.
+    fn read_footprint(&self, item: &Item) -> Option<Footprint> {
+        let (from, message) = item.work.seen().filter(|_| item.footprint.is_none())?;
+        Some(self.leader.rules.footprint(&*self.host.program, &self.subject_from(from, message)))
+    }
+
+    fn memory_of(&self, item: &Item, footprint: &Footprint) -> Vec<Change> {
+        let timing = timing(item).filter(|_| !item.remembered);
+        timing.map_or_else(Vec::new, |timing| {
+            self.leader.rules.delivered(&self.state.cells, footprint, &timing)
+        })
+    }
+
+    pub(super) fn compile_changes(&self, changes: Vec<Change>) -> Vec<Op> {
         let mut ops = Vec::new();
         for change in changes {
             match change {
                 Change::Set(key, cell) => ops.push(Op::Cell { key, cell }),
-                Change::Send { slot, to, kind, payload, priority, deadline } => {
-                    let (release, backdate, ticket) = (Span::ZERO, Span::ZERO, ALARM);
-                    let terms = Terms { priority, deadline, release, backdate, report_success: false };
-                    let send = match to {
-                        Recipient::One(to) => {
-                            Effect::Send { ticket, letter: Letter { to, kind, payload }, terms }
-                        }
-                        Recipient::Members(set) => {
-                            Effect::Broadcast { ticket, set, payload: sets::wrap(set, kind, &payload), terms }
-                        }
-                    };
-                    // Each sender has a change of its own.
-                    let mut sends = Vec::new();
-                    self.compile_effect(&send, slot, Author::Rule, self.now, Fast::NEVER, &mut sends);
-                    ops.append(&mut sends);
-                }
+                Change::Send { .. } => self.compile_alarm(change, &mut ops),
             }
         }
         ops
     }
+}
+
+fn timing(item: &Item) -> Option<Timing> {
+    let ((_, message), (started, ended)) = item.work.seen().zip(item.ran)?;
+    Some(Timing { sent: message.sent, started, ended })
 }

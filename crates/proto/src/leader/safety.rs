@@ -21,6 +21,10 @@ impl Leading<'_> {
     pub(super) fn on_safety_admitted(&mut self, number: u64) {
         let Some((slot, queue, give_up)) = self.behind(number) else { return };
         self.occupancy(slot).stops.push(number);
+        if self.leader.owed.holds(slot) {
+            // Its sender's resume may be waiting for an alarm.
+            self.unpark(slot);
+        }
         let last = self.leader.agenda.backwards(queue).next().map(|(number, _)| number);
         if last.is_some() {
             self.leader.agenda.lend(self.now.fast, last, give_up);
@@ -39,7 +43,7 @@ impl Leading<'_> {
 
     /// True once the safety message may run. Otherwise an alarm is set for the end of its patience.
     pub(super) fn make_way_for(&mut self, number: u64) -> bool {
-        let Some((slot, queue, give_up)) = self.behind(number) else { return false };
+        let Some((slot, queue, give_up)) = self.behind(number) else { return true };
         let ahead = || self.leader.agenda.backwards(queue).filter(|(earlier, _)| *earlier < number);
         if ahead().next().is_none() {
             return true;

@@ -7,6 +7,7 @@ use crate::{
     ActorId, Blob, ChangingSet, HORIZON, Instant, JOINED, Moment, Peer, Reason, SetId, ShardId, Slow, Span,
     group::GroupMessage,
     net::frame::Frame,
+    program::Effect,
     sets::{self, LEASE, SetWord},
     state::{Enrolment, Op, Place, SetChange, Standing, Timer},
     stream::{Message, Party},
@@ -48,6 +49,19 @@ impl Leading<'_> {
     pub(super) fn want(&self, slot: u32, set: SetId, wanted: bool) -> Op {
         let founder = self.spec(set).is_some_and(|spec| spec.is_founder(self.own(slot)));
         Op::Set(SetChange::Want { slot, set, wanted, founder })
+    }
+
+    /// The change that comes first in a turn that leaves sets and joins none.
+    pub(super) fn call_off(slot: u32, effects: &[Effect]) -> Option<Op> {
+        let mut sets = Vec::new();
+        for effect in effects {
+            match *effect {
+                Effect::Membership { wanted: true, .. } => return None,
+                Effect::Membership { set, .. } => sets.push(set),
+                _ => {}
+            }
+        }
+        (!sets.is_empty()).then_some(Op::Set(SetChange::CallOff { slot, sets }))
     }
 
     /// Whether the message's target counts as a member for it.
@@ -142,7 +156,7 @@ impl Leading<'_> {
         }
         for slot in std::mem::take(&mut self.leader.sets.restless) {
             let places = self.state.places.get(&slot).cloned().unwrap_or_default();
-            let joining = places.iter().any(|place| place.wanted && place.standing != Standing::In);
+            let joining = places.iter().any(|place| self.state.is_joining(slot, place));
             for place in places {
                 let Some(next) = self.next_step(slot, place, joining) else { continue };
                 self.leader.sets.restless.insert(slot);

@@ -3,16 +3,22 @@
 use std::{ops::Range, sync::Arc};
 
 use super::{
-    Leading, agenda::Work, costs::Costs, entry::UNIT_BYTES_MAX, staged::HeldActor, workers::Running,
+    Leading,
+    agenda::{Item, Work},
+    costs::Costs,
+    entry::UNIT_BYTES_MAX,
+    owed::Again,
+    staged::HeldActor,
+    workers::Running,
 };
 use crate::{
-    Address, Fast, Instant, Letter, Moment, Part, Reason, Span, Terms, Ticket,
+    Address, Instant, Letter, Moment, Part, Reason, Terms, Ticket,
     cache::{Prefetch, fetch},
-    job::{Batch, Cause, PlannedTurn, Seat, TurnEnd},
+    job::{Batch, PlannedTurn, Seat, TurnEnd},
     program::Effect,
     rules::Gate,
     sets,
-    state::{Author, Life, Notice, Op, Outgoing, Provisional, Reports, Timer},
+    state::{Author, Life, Notice, Op, Outgoing, Provisional, Reports},
     stream::{MessageId, Party, Poster, Posting, Status, StreamKey},
 };
 
@@ -93,6 +99,9 @@ impl Leading<'_> {
         for turns in batch.turns.chunk_by(|a, b| a.seat == b.seat) {
             let seat = &mut batch.seats[turns[0].seat];
             turns.iter().for_each(|turn| self.review(seat, turn));
+            if seat.suspects > 0 {
+                self.occupancy(seat.actor.slot).suspect_turns[batch.part as usize] = seat.suspects;
+            }
             if seat.shedding_failed {
                 self.occupancy(seat.actor.slot).fails_reports = true;
             }
@@ -168,13 +177,9 @@ impl Leading<'_> {
         stands
     }
 
-    /// Learns from how a turn went, and ends the item of one that failed.
+    /// Learns from how a turn went, and acts on one that failed.
     fn review(&mut self, seat: &Seat, turn: &PlannedTurn) {
-        let kind = match &turn.cause {
-            Cause::Message { inbound, .. } => inbound.message.kind,
-            Cause::Timer { kind, .. } => *kind,
-            Cause::Start | Cause::Report(_) => Costs::OTHER,
-        };
+        let kind = turn.cause.kind().unwrap_or(Costs::OTHER);
         match &turn.end {
             TurnEnd::NotRun => {}
             TurnEnd::Ran { started, ended, .. } => {
@@ -182,37 +187,20 @@ impl Leading<'_> {
             }
             TurnEnd::Overran { took } => {
                 self.leader.costs.observe(seat.actor_type, kind, *took);
-                let item = self.leader.agenda.get(turn.item);
-                if turn.until < turn.gate && item.is_some_and(|item| *took > item.cost * 2) {
-                    self.miss(
-                        turn.item,
-                        Reason::HandlerFailed(format!("it took {took:?} and passed the deadline").into()),
-                    );
+                let is_to_blame = |item: &Item| match item.message() {
+                    Some((_, inbound)) => turn.until == inbound.message.expires() && *took > item.cost * 2,
+                    // It would be given a fresh deadline at once, and overrun that too.
+                    None => matches!(item.work, Work::Alarm { .. }),
+                };
+                if self.leader.agenda.get(turn.item).is_some_and(is_to_blame) {
+                    let why = format!("it took {took:?} and passed the deadline").into();
+                    self.fail_turn(turn.item, Reason::HandlerFailed(why), Again::Later);
                 }
             }
             TurnEnd::Failed(error) => {
                 self.host.counters.failed_turns += 1;
-                self.miss(turn.item, Reason::HandlerFailed(error.clone()));
-                self.drop_work(turn.item);
+                self.fail_turn(turn.item, Reason::HandlerFailed(error.clone()), Again::Later);
             }
-        }
-    }
-
-    /// Ends an item that is not a message, without a turn.
-    pub(super) fn drop_work(&mut self, number: u64) {
-        if let Some(op) = self.finishing(number) {
-            self.record(op);
-        }
-    }
-
-    /// The change that ends an item that is not a message.
-    fn finishing(&self, number: u64) -> Option<Op> {
-        let item = self.leader.agenda.get(number)?;
-        match item.work {
-            Work::Message { .. } => None,
-            Work::Timer { key } => Some(Op::Timer { slot: item.slot, key, timer: None }),
-            Work::Notice { seq, .. } => Some(Op::Told { slot: item.slot, seq }),
-            Work::Start => Some(Op::Started { slot: item.slot }),
         }
     }
 
@@ -224,10 +212,9 @@ impl Leading<'_> {
         let stands = |turn: &PlannedTurn| {
             let TurnEnd::Ran { started, ended, .. } = turn.end else { return true };
             let Some(item) = self.leader.agenda.get(turn.item) else { return false };
-            let gate_holds = match item.message().zip(item.footprint.as_deref()) {
-                Some(((id, inbound), footprint)) if stopped_at != Instant::NEVER => {
-                    let (subject, at) =
-                        (self.subject(id, &inbound.message), self.leader.timeline.at(started));
+            let gate_holds = match item.work.seen().zip(item.footprint.as_deref()) {
+                Some(((from, message), footprint)) if stopped_at != Instant::NEVER => {
+                    let (subject, at) = (self.subject_from(from, message), self.leader.timeline.at(started));
                     let gate = self.host.rules.gate(&self.state.cells, &subject, footprint, at);
                     matches!(gate, Gate::Open { until } if until >= self.leader.timeline.at(ended).fast)
                 }
@@ -282,19 +269,27 @@ impl Leading<'_> {
             let renews = |fired: u64| {
                 effects.iter().any(|effect| matches!(effect, Effect::SetTimer { key, .. } if *key == fired))
             };
+            unit.ops.extend(Self::call_off(slot, effects));
             match item.work {
                 Work::Message { id, .. } => {
                     unit.delivered.push((id, Status::Delivered { from: started.fast, until: ended.slow }))
                 }
-                Work::Timer { key } if renews(key) => {}
-                _ => unit.ops.extend(self.finishing(turn.item)),
+                Work::Timer { key, .. } if renews(key) => {}
+                _ => unit.ops.extend(item.debt().map(Self::settling)),
             }
-            let (mut at, mut gate) = (started, turn.gate);
+            let (mut at, first_op, is_ruled) = (started, unit.ops.len(), item.footprint.is_some());
+            if is_ruled && matches!(unit.ops.last(), Some(Op::Send { .. })) {
+                // Keeps its sends apart from those of the turn before.
+                unit.ops.push(Op::Nothing);
+            }
             for effect in effects {
                 if let Effect::NextTurn { started } = effect {
-                    (at, gate) = (self.leader.timeline.at(*started), Fast::NEVER);
+                    at = self.leader.timeline.at(*started);
                 }
-                self.compile_effect(effect, slot, author, at, gate, &mut unit.ops);
+                self.compile_effect(effect, slot, author, at, &mut unit.ops);
+            }
+            if is_ruled {
+                self.guard_commands(turn.item, &unit.ops[first_op..]);
             }
             if seat.retires && effects.iter().any(|effect| matches!(effect, Effect::Retire)) {
                 unit.ops.push(Op::Life { slot, life: Life::Retire });
@@ -316,7 +311,6 @@ impl Leading<'_> {
         slot: u32,
         author: Author,
         at: Moment,
-        gate: Fast,
         ops: &mut Vec<Op>,
     ) {
         let attachments = &self.state.attachments;
@@ -330,11 +324,7 @@ impl Leading<'_> {
         let reports = |terms: &Terms| if terms.report_success { Reports::All } else { Reports::Failures };
         match effect {
             Effect::Send { ticket, letter, terms } => match poster.letter(letter, terms) {
-                Ok(mut posting) => {
-                    if let Address::Endpoint(_) = letter.to {
-                        posting.message.deadline =
-                            posting.message.deadline.min(gate - posting.message.sent.fast);
-                    }
+                Ok(posting) => {
                     let post = post(posting, *ticket, reports(terms));
                     match ops.last_mut() {
                         Some(Op::Send { whole: false, posts, .. }) => posts.push(post),
@@ -365,15 +355,7 @@ impl Leading<'_> {
                     }
                 }
             }
-            Effect::SetTimer { key, after, slack, kind, payload } => {
-                let timer = Timer {
-                    due: at.slow + *after,
-                    slack: (*slack).max(Span::ZERO),
-                    kind: *kind,
-                    payload: payload.clone(),
-                };
-                ops.push(Op::Timer { slot, key: *key, timer: Some(timer) });
-            }
+            Effect::SetTimer { .. } => self.compile_timer(slot, effect, at, ops),
             Effect::CancelTimer { key } => ops.push(Op::Timer { slot, key: *key, timer: None }),
             Effect::Spawn { slot, actor_type, saved } => ops.push(Op::Life {
                 slot: *slot,
@@ -383,7 +365,7 @@ impl Leading<'_> {
                 for to in self.recipients(*set, at) {
                     let send =
                         Effect::Send { ticket: *ticket, letter: sets::letter(to, payload), terms: *terms };
-                    self.compile_effect(&send, slot, author, at, gate, ops);
+                    self.compile_effect(&send, slot, author, at, ops);
                 }
             }
             Effect::Membership { set, wanted } => ops.push(self.want(slot, *set, *wanted)),

@@ -18,11 +18,18 @@ pub(super) struct Upkeep {
     /// When this leader had its first tick, and when it will next sweep.
     sweeps: Option<(Instant, Instant)>,
     fade_at: Instant,
+    reviewed_at: Option<Instant>,
     pub usage: Option<Usage>,
 }
 
 impl Leading<'_> {
-    fn review_cells(&mut self) {
+    /// Call it before dispatch, so that after a pause or a takeover no turn gets ahead of an alarm that is overdue.
+    pub(super) fn review_cells(&mut self) {
+        let pace = self.host.net.pace;
+        if !pace.on_tick && self.leader.upkeep.reviewed_at.is_some_and(|at| pace.now - at < pace.tick * 2) {
+            return;
+        }
+        self.leader.upkeep.reviewed_at = Some(pace.now);
         for key in self.state.cells.take_due(self.now.fast) {
             let changes = match self.state.cells.get(&key) {
                 Some(cell) if !self.is_orphan(&key) => self.host.rules.due(&key, cell, self.now),
@@ -34,7 +41,6 @@ impl Leading<'_> {
     }
 
     pub(super) fn upkeep(&mut self) {
-        self.review_cells();
         let now = self.host.net.now();
         if self.leader.upkeep.fade_at <= now {
             self.leader.upkeep.fade_at = now + FADE_EVERY;
@@ -76,6 +82,7 @@ impl Leading<'_> {
             ops.push(Op::ForgetOutbox { stream });
         }
         ops.into_iter().for_each(|op| self.record(op));
+        self.sweep_guards();
         self.leader.upkeep.usage = None;
         self.leader.intake.forget_silent(now - settle_within, |stream| self.state.inbox.contains_key(stream));
         self.leader.agenda.tidy_lines();

@@ -8,16 +8,23 @@ use std::{
     },
 };
 
-use super::{Leader, Leading, agenda::Stage, lines::Awaited};
+use super::{
+    Leader, Leading,
+    agenda::{Stage, Work},
+    lines::Awaited,
+    owed::Again,
+};
 use crate::{
-    Instant, Live, Part, Pool, Span,
+    Instant, Live, Part, Pool, Reason, Span,
     job::{Batch, PlannedTurn},
 };
 
 /// A longer turn runs alone, beside the batches of short ones.
 pub(super) const LONG_TURN: Span = Span::millis(2);
-/// A turn without a deadline is written off after this long.
-const HUNG_AFTER: Span = Span::secs(10);
+/// By [`Part`], a turn without a deadline is written off once the node has run for this long beside it.
+const HUNG_AFTER: [Span; 2] = [Span::secs(10), Span::millis(100)];
+/// A longer gap between two steps is the node's own pause, and not a handler's hang.
+const STEP_TICKS_MAX: i64 = 3;
 /// An actor with this many threads stuck in it gets no more.
 const HUNG_MAX: usize = 3;
 
@@ -39,6 +46,8 @@ pub(super) struct Running {
     /// A stop from a batch that did not come back. Its neighbours cannot wait for it, so it takes no worker.
     pub isolated: bool,
     pub started: Instant,
+    /// When it was last looked at, and for how long the node has run since it started.
+    pub watched: (Instant, Span),
     pub cost: Span,
     /// Until then it counts as occupying a worker.
     pub overdue_at: Instant,
@@ -164,18 +173,19 @@ impl Leading<'_> {
     pub(super) fn watch_jobs(&mut self) {
         let (now, mut at) = (self.host.net.now(), 0);
         while let Some(job) = self.leader.jobs.get_mut(at) {
+            let gap = (now - job.watched.0).min(self.host.net.pace.tick * STEP_TICKS_MAX);
+            job.watched = (now, job.watched.1 + gap);
             if job.overdue_at <= now {
                 job.overdue_at = Instant::NEVER;
                 self.leader.eager = true;
             }
             // Of several turns, any may be the one that hangs. A lone one may take until its deadline.
-            let hopeless =
-                match job.items[..] {
-                    [item] => self.leader.agenda.get(item).is_none_or(|item| {
-                        item.message().is_none() && now - job.started > HUNG_AFTER + job.cost
-                    }),
-                    _ => true,
-                };
+            let hopeless = match job.items[..] {
+                [item] => self.leader.agenda.get(item).is_none_or(|item| {
+                    item.message().is_none() && job.watched.1 > HUNG_AFTER[job.part() as usize] + job.cost
+                }),
+                _ => true,
+            };
             if job.is_overdue() && hopeless {
                 let job = self.leader.jobs.remove(at);
                 self.write_off(&job);
@@ -190,8 +200,13 @@ impl Leading<'_> {
 
         self.host.counters.abandoned_jobs += 1;
         if let ([item], [slot]) = (&job.items[..], &job.slots[..]) {
-            self.occupancy(*slot).hung.push((job.number, job.part()));
-            self.drop_work(*item);
+            let hung = &mut self.occupancy(*slot).hung;
+            hung.push((job.number, job.part()));
+            // One more try could leave the actor without a thread. Only an alarm is worth that.
+            let is_last = hung.len() + 1 >= HUNG_MAX
+                && !self.leader.agenda.get(*item).is_some_and(|item| matches!(item.work, Work::Alarm { .. }));
+            let again = if is_last { Again::Never } else { Again::Later };
+            self.fail_turn(*item, Reason::HandlerFailed("it did not return".into()), again);
         }
         for &item in &job.items {
             if let Some(slot) = self.leader.agenda.get(item).map(|item| item.slot) {

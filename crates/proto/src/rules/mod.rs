@@ -9,6 +9,7 @@ mod cells;
 mod demand;
 mod interlock;
 mod permits;
+mod questions;
 mod replace;
 mod rule;
 mod scope;
@@ -46,6 +47,8 @@ pub struct Rules {
     roaming: FxHashSet<Kind>,
     /// Those that grant or need a permit that soon goes stale.
     perishable: Vec<Kind>,
+    /// Those whose terms a rule changes.
+    termed: Vec<Kind>,
     /// The patterns of rules on one actor, of rules across actors, and of those that only change terms.
     local: Index,
     shared: Index,
@@ -82,6 +85,9 @@ impl From<Vec<Rule>> for Rules {
                     new.watched.insert(pattern.kind);
                 }
                 let index = if matches!(rule.form, Form::Terms(_)) {
+                    if !new.termed.contains(&pattern.kind) {
+                        new.termed.push(pattern.kind);
+                    }
                     &mut new.terms
                 } else if rule.is_shared() {
                     new.watched.insert(pattern.kind);

@@ -52,6 +52,9 @@ macro_rules! added {
 
 added! {
     1 => outages: super::Table<(), super::Outages>,
+    20 => timer_terms: super::journal::Table<super::TimerId, super::TimerTerms>,
+    21 => alarms: super::journal::Table<u64, super::alarms::OwedAlarm>,
+    22 => guards: super::journal::Table<super::guards::Guarded, super::guards::Guard>,
 }
 
 impl State {

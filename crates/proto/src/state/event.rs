@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::{Timer, TimerId};
 use crate::stream::{Inbound, MessageId, Status, StreamKey};
 
 /// What a change means for a leader.
@@ -34,8 +35,20 @@ pub(crate) enum Event {
         notice: Option<u64>,
     },
     Timer {
-        slot: u32,
+        id: TimerId,
+        old: Option<Timer>,
+    },
+    /// It has been raised, or with `failed` has come back undelivered.
+    AlarmOwed {
         key: u64,
+        failed: bool,
+    },
+    AlarmDone {
+        key: u64,
+    },
+    /// No further copy of this command may be handed over.
+    Withdrawn {
+        id: MessageId,
     },
     /// One of the cells that are kept under this actor has changed.
     Cell {

@@ -3,10 +3,12 @@
 mod actors;
 mod added;
 mod ahead;
+mod alarms;
 mod chunks;
 mod delta;
 mod digest;
 mod event;
+mod guards;
 mod journal;
 mod lives;
 mod op;
@@ -15,6 +17,7 @@ mod outboxes;
 mod packed;
 mod sends;
 mod sets;
+mod timers;
 mod witness;
 
 use std::{borrow::Cow, sync::Arc};
@@ -23,8 +26,10 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
     actors::Actor,
+    alarms::{Alarm, AlarmChange},
     delta::Delta,
     event::{Event, Events},
+    guards::GuardChange,
     journal::Window,
     lives::Life,
     op::*,
@@ -32,6 +37,7 @@ pub(crate) use self::{
     packed::{PackedCells, pack_cells},
     sends::Unsettled,
     sets::{Enrolment, Place, SetChange, Standing},
+    timers::{TimerId, TimerTerms, Timers},
 };
 use self::{
     actors::Actors,
@@ -78,7 +84,7 @@ pub(crate) struct State {
     pub inbox: Windows<StreamKey, Slot>,
     pub outbox: Windows<StreamKey, Option<Unsettled>>,
     pub notices: Windows<u32, Option<Notice>>,
-    pub timers: Table<(u32, u64), Timer>,
+    pub timers: Timers,
     pub fences: Table<Channel, Fence>,
     pub cells: CellTable,
     pub attachments: Table<EndpointId, ClientId>,
@@ -281,10 +287,13 @@ impl State {
                 notices.pop_while(|_, notice| notice.is_none());
                 events.emit(|| Event::Finished { slot, notice: Some(seq) });
             }
-            Op::Timer { slot, key, ref timer } => {
-                self.timers.set(index, (slot, key), timer.clone());
-                events.emit(|| Event::Timer { slot, key });
+            Op::Timer { slot, key, ref timer } => self.set_timer(index, (slot, key), timer.clone(), events),
+            Op::TimerWithTerms { slot, key, ref timer, terms } => {
+                self.set_timer(index, (slot, key), Some(timer.clone()), events);
+                self.added.timer_terms.set(index, (slot, key), Some(terms));
             }
+            Op::Alarm(ref change) => self.apply_alarm(index, change, events),
+            Op::Guard(ref change) => self.apply_guard(index, change, events),
             Op::Cell { ref key, ref cell } => {
                 self.cells.set(index, key.clone(), cell.clone());
                 events.emit(|| Event::Cell { slot: key.slot, fingerprint: key.fingerprint() });

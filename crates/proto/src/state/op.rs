@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Delta, Life, PackedCells, SetChange};
+use super::{AlarmChange, Delta, GuardChange, Life, PackedCells, SetChange, TimerTerms};
 use crate::{
     Address, Blob, ClientId, EndpointId, Fast, Kind, Moment, Part, ShardId, Slow, Span, Ticket,
     group::{GroupId, Membership, Verdict},
@@ -172,6 +172,14 @@ pub(crate) enum Op {
         first: MessageId,
         times: Vec<Option<Moment>>,
     },
+    TimerWithTerms {
+        slot: u32,
+        key: u64,
+        timer: Timer,
+        terms: TimerTerms,
+    },
+    Alarm(AlarmChange),
+    Guard(GuardChange),
 }
 
 impl Record {
@@ -219,16 +227,20 @@ impl Op {
                 }
                 Self::Notify { notice, .. } => notice.payload.len() + MESSAGE_OVERHEAD / 2,
                 Self::Timer { timer, .. } => timer.as_ref().map_or(0, |timer| timer.payload.len()),
+                Self::TimerWithTerms { timer, .. } => timer.payload.len() + Self::OVERHEAD / 2,
                 Self::Provisional { turn, .. } => {
                     MESSAGE_OVERHEAD + turn.ops.iter().map(Self::bytes).sum::<usize>()
                 }
                 Self::Piece { bytes, .. } | Self::Life { life: Life::Spawn { saved: bytes, .. }, .. } => {
                     bytes.len()
                 }
+                Self::Set(SetChange::CallOff { sets, .. }) => 5 * sets.len(),
                 Self::Set(_) => Self::SET_CHANGE_BYTES - Self::OVERHEAD,
                 Self::Cell { .. }
                 | Self::Decision { .. }
                 | Self::Wishes(_)
+                | Self::Alarm(_)
+                | Self::Guard(_)
                 | Self::Outages(_)
                 | Self::Retime { .. }
                 | Self::Loan { .. }

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Author, Event, Events, Notice, Outgoing, Reports, State, Unreadable};
+use super::{Alarm, Author, Event, Events, Notice, Outgoing, Reports, State, Unreadable};
 use crate::{
     Address, Reason, Span,
     sets::as_written,
-    stream::{MessageId, Status, StreamKey},
+    stream::{MessageId, Party, Status, StreamKey},
 };
 
 /// The targets of safety turns that an actor remembers one by one.
@@ -57,7 +57,8 @@ impl State {
         let overtaken = |post| overtaken_by.as_ref().is_some_and(|(sends, saw)| sends.since(*saw, to(post)));
         let all_overtaken = whole && posts.iter().any(overtaken);
         for post @ (stream, outgoing) in posts {
-            if all_overtaken || overtaken(post) {
+            let is_command = matches!(stream.party, Party::Client(_));
+            if all_overtaken || overtaken(post) || is_command && self.is_withdrawn(outgoing) {
                 if outgoing.reports != Reports::None {
                     self.notify(
                         index,
@@ -72,6 +73,9 @@ impl State {
             let unsettled = Unsettled { outgoing: outgoing.clone(), order: self.counter, unconfirmed: false };
             self.open_outbox(index, *stream, events);
             let seq = self.outbox.edit(index, *stream).push(Some(unsettled));
+            if is_command {
+                self.follow_guard(index, outgoing.guarded(), Some(MessageId { stream: *stream, seq }));
+            }
             events.emit(|| Event::Posted { id: MessageId { stream: *stream, seq } });
         }
         Ok(())
@@ -85,6 +89,7 @@ impl State {
         status: &Status,
         events: &mut Events<'_>,
     ) {
+        self.settle_withdrawn(index, first, count, status, events);
         let (stream, mut notices) = (first.stream, Vec::new());
         let mut outbox = self.outbox.edit(index, stream);
         outbox.replace(first.seq..first.seq.saturating_add(count.into()), |_, unsettled| {
@@ -110,7 +115,9 @@ impl State {
     }
 
     pub(super) fn notify(&mut self, index: u64, slot: u32, mut notice: Notice, events: &mut Events<'_>) {
-        if self.actors.contains_key(&slot) {
+        if let Some(key) = Alarm::key_of(notice.ticket) {
+            self.hear_of_alarm(index, key, notice.status, events);
+        } else if self.actors.contains_key(&slot) {
             // Only a leader listens, and its open entry has no time yet.
             notice.logged = events.0.is_none().then(|| self.time().fast);
             let seq = self.notices.edit(index, slot).push(Some(notice));

@@ -6,6 +6,7 @@ use super::{Event, Events, State};
 use crate::{
     ActorId, Moment, SetId,
     rules::{Tie, Ties},
+    sets::joined_key,
 };
 
 /// An actor and one set. A candidate has none until it first joins or leaves.
@@ -59,6 +60,11 @@ pub(crate) enum SetChange {
         actor: ActorId,
         enrolment: Enrolment,
     },
+    /// A turn leaves these sets and joins none. It comes before that turn's other changes.
+    CallOff {
+        slot: u32,
+        sets: Vec<SetId>,
+    },
 }
 
 impl Ties for State {
@@ -85,9 +91,27 @@ impl State {
                 self.set_place(index, slot, Place { set, wanted, owed_word: wanted, standing, version });
                 events.emit(|| Event::Restless { slot });
             }
+            SetChange::CallOff { slot, ref sets } => self.call_off(index, slot, sets),
             SetChange::Place { slot, place } => self.set_place(index, slot, place),
             SetChange::Enrol { set, actor, enrolment } => {
                 self.rolls.set(index, (set, actor), Some(enrolment))
+            }
+        }
+    }
+
+    /// Whether the actor has asked to join, and its `joined` turn has yet to count.
+    pub(crate) fn is_joining(&self, slot: u32, place: &Place) -> bool {
+        let is_untold = || place.owed_word || self.timers.get(&(slot, joined_key(place.set))).is_some();
+        place.wanted && (place.standing != Standing::In || is_untold())
+    }
+
+    /// A leave that waits for joins is part of a crossing. If all of those are called off, so is the leave.
+    fn call_off(&mut self, index: u64, slot: u32, sets: &[SetId]) {
+        let places = self.places.get(&slot).cloned().unwrap_or_default();
+        let joins: Vec<_> = places.iter().filter(|place| self.is_joining(slot, place)).collect();
+        if !joins.is_empty() && joins.iter().all(|join| sets.contains(&join.set)) {
+            for place in places.iter().filter(|place| !place.wanted && place.standing == Standing::In) {
+                self.set_place(index, slot, Place { wanted: true, ..*place });
             }
         }
     }

@@ -22,22 +22,28 @@ pub(crate) struct History<'a> {
 
 /// Whether the run's actor was in each zone: surely from its `joined` turn until it asked to leave, and
 /// surely not before it asked to join. By `calm`, every actor is where it wants to be.
+/// One that calls off a crossing stays in the zone that it was waiting to leave.
 pub(crate) fn whereabouts(runs: &[Run], run: &Run, calm: Span) -> [Option<bool>; 2] {
-    [0, 1].map(|zone| {
-        let (mut wanted, mut sure) = (founds(zone, run.actor), true);
-        for step in runs
-            .iter()
-            .filter(|step| (step.actor, step.key) == (run.actor, zone) && step.started < run.started)
-        {
-            if step.kind == JOINED {
-                sure = wanted;
-            } else if [JOIN, LEAVE].map(name_hash).contains(&step.kind.0) {
-                let joins = step.kind.0 == name_hash(JOIN);
-                (sure, wanted) = (sure && joins == wanted, joins);
+    let mut wanted = [0, 1].map(|zone| Some(founds(zone, run.actor)));
+    let (mut sure, mut joining, mut waits_to_leave) = ([true; 2], [false; 2], [false; 2]);
+    for step in runs.iter().filter(|step| step.actor == run.actor && step.started < run.started) {
+        let (zone, other) = (step.key as usize % 2, 1 - step.key as usize % 2);
+        if step.kind == JOINED {
+            (sure[zone], joining[zone], waits_to_leave[other]) = (wanted[zone] == Some(true), false, false);
+        } else if [JOIN, LEAVE].map(name_hash).contains(&step.kind.0) {
+            let joins = step.kind.0 == name_hash(JOIN);
+            if !joins && joining[zone] && wanted[other] == Some(false) && !sure[other] {
+                // A leave that was asked before the join may have been carried out by then.
+                sure[other] = std::mem::take(&mut waits_to_leave[other]);
+                wanted[other] = sure[other].then_some(true);
             }
+            let is_inside = waits_to_leave[zone] || sure[zone] && wanted[zone] == Some(true);
+            waits_to_leave[zone] = !joins && is_inside && joining[other];
+            sure[zone] &= wanted[zone] == Some(joins);
+            (wanted[zone], joining[zone]) = (Some(joins), joins);
         }
-        (sure || run.started >= calm).then_some(wanted)
-    })
+    }
+    [0, 1].map(|zone| wanted[zone].filter(|_| sure[zone] || run.started >= calm))
 }
 
 /// A history, with a way to read the turns of actors that were on their way into or out of a scope.

@@ -137,6 +137,9 @@ impl Outbound {
         let (mut bytes, mut resend_at) = (0, flow.resend_at);
         for (_, flight) in flow.range_mut(first..range.end.min(flow.sent)) {
             let mut item = Item { message: flight.message.clone(), after: flight.after.clone(), large: 0 };
+            if flight.withdrawn {
+                (item.message.deadline, item.message.payload) = Default::default();
+            }
             if item.message.payload.len() > INLINE_BYTES_MAX {
                 item.large = std::mem::take(&mut item.message.payload).len() as u32;
             }

@@ -163,7 +163,16 @@ impl Outbound {
         flow.review_at = flow.review_at.min(review_at);
         self.bytes += message.bytes();
         let (told, resend_at) = (Told::Nothing, Instant::NEVER);
-        flow.push(Flight { message, ticket, after, answered: false, told, voucher: None, resend_at });
+        flow.push(Flight {
+            message,
+            ticket,
+            after,
+            answered: false,
+            told,
+            withdrawn: false,
+            voucher: None,
+            resend_at,
+        });
         if sooner {
             self.schedule_check(id.stream);
         }
@@ -178,6 +187,13 @@ impl Outbound {
     pub(crate) fn restore_told(&mut self, stream: StreamKey, last: bool) {
         if let Some(flight) = self.flows.get_mut(&stream).and_then(|flow| flow.flights.back_mut()) {
             flight.told = if last { Told::Final } else { Told::Unconfirmed };
+        }
+    }
+
+    /// No copy that leaves from now on can be delivered.
+    pub(crate) fn withdraw(&mut self, id: MessageId) {
+        if let Some(flow) = self.flows.get_mut(&id.stream) {
+            flow.range_mut(id.seq..id.seq + 1).for_each(|(_, flight)| flight.withdrawn = true);
         }
     }
 

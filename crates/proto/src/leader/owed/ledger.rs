@@ -1,0 +1,179 @@
+//! What a leader knows of the work that its shard owes, beyond what is logged: which of it is on the agenda, how
+//! often it has failed, and when the other timers ring.
+//!
+//! Nothing here can lose work, since a new leader starts from the log alone. Its job is to keep every step short:
+//! a timer reaches the agenda only just before it rings, and only while few others wait there unseen.
+
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
+
+use crate::{
+    Part, Slow, Span,
+    state::{TimerId, Timers},
+};
+
+/// By [`Part`], the most timers that may be on the agenda before dispatch has looked at them. A stop can wait
+/// behind those of the latch.
+const FRESH_MAX: [usize; 2] = [2048, 32];
+const FIRST_RETRY: Span = Span::millis(10);
+/// By [`Part`].
+const RETRY_MAX: [Span; 2] = [Span::secs(10), Span::millis(500)];
+
+/// One turn that the runtime owes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(in crate::leader) enum Debt {
+    /// An actor's first turn.
+    Start {
+        slot: u32,
+    },
+    Notice {
+        slot: u32,
+        seq: u64,
+    },
+    /// The hooks `joined` and `unanswered` are timers too.
+    Timer(TimerId),
+    Alarm {
+        key: u64,
+    },
+}
+
+#[derive(Debug, Default)]
+struct Entry {
+    /// Its item. An alarm that is out has none.
+    number: Option<u64>,
+    failures: u32,
+    /// What it counts for among the timers that dispatch has not looked at.
+    fresh: Option<(Part, Span)>,
+    /// The actor whose ordinary turns wait for it.
+    holds: Option<u32>,
+}
+
+#[derive(Debug, Default)]
+pub(in crate::leader) struct Ledger {
+    entries: FxHashMap<Debt, Entry>,
+    /// By [`Part`], the timers that are not on the agenda, by when they ring.
+    calendar: [BTreeSet<(Slow, TimerId)>; 2],
+    /// By [`Part`], the number and cost of the fresh ones.
+    fresh: [(usize, Span); 2],
+    /// How many safety alarms each actor is owed.
+    holds: FxHashMap<u32, u32>,
+    /// The next bucket of the log's timers to read. A new leader reads them all at once, in slices.
+    unread: usize,
+    /// Later readings only clear away the timers of actors that have retired.
+    is_rereading: bool,
+    wants_rereading: bool,
+}
+
+impl Ledger {
+    pub(super) fn number(&self, debt: Debt) -> Option<u64> {
+        self.entries.get(&debt)?.number
+    }
+
+    /// It is on the agenda under this number, or with none it has left it for now.
+    pub(super) fn place(&mut self, debt: Debt, number: Option<u64>) {
+        self.entries.entry(debt).or_default().number = number;
+    }
+
+    pub(super) fn place_timer(&mut self, id: TimerId, number: u64, part: Part, cost: Span) {
+        let (count, sum) = &mut self.fresh[part as usize];
+        (*count, *sum) = (*count + 1, *sum + cost);
+        let entry = Entry { number: Some(number), fresh: Some((part, cost)), ..Entry::default() };
+        self.entries.insert(Debt::Timer(id), entry);
+    }
+
+    /// Dispatch has looked at it. Whatever it waits for now must not keep other timers off the agenda.
+    pub(super) fn seen(&mut self, debt: Debt) {
+        if let Some((part, cost)) = self.entries.get_mut(&debt).and_then(|entry| entry.fresh.take()) {
+            let (count, sum) = &mut self.fresh[part as usize];
+            (*count, *sum) = (*count - 1, *sum - cost);
+        }
+    }
+
+    /// The log no longer has it. Gives its item.
+    pub(super) fn settle(&mut self, debt: Debt) -> Option<u64> {
+        self.seen(debt);
+        let entry = self.entries.remove(&debt)?;
+        if let Some(slot) = entry.holds
+            && let Some(count) = self.holds.remove(&slot).filter(|&count| count > 1)
+        {
+            self.holds.insert(slot, count - 1);
+        }
+        entry.number
+    }
+
+    /// Counts a failed try. Gives how many there have been, and how long the next should wait.
+    pub(super) fn fail(&mut self, debt: Debt, part: Part) -> (u32, Span) {
+        let failures = &mut self.entries.entry(debt).or_default().failures;
+        *failures = failures.saturating_add(1);
+        (*failures, (FIRST_RETRY * (1 << (*failures - 1).min(20))).min(RETRY_MAX[part as usize]))
+    }
+
+    pub(super) fn failures(&self, debt: Debt) -> u32 {
+        self.entries.get(&debt).map_or(0, |entry| entry.failures)
+    }
+
+    /// This actor's ordinary turns wait until the debt is settled.
+    pub(super) fn hold(&mut self, debt: Debt, slot: u32) {
+        if self.entries.entry(debt).or_default().holds.replace(slot).is_none() {
+            *self.holds.entry(slot).or_default() += 1;
+        }
+    }
+
+    pub(in crate::leader) fn holds(&self, slot: u32) -> bool {
+        self.holds.contains_key(&slot)
+    }
+
+    pub(super) fn enter(&mut self, part: Part, rings: Slow, id: TimerId) {
+        self.calendar[part as usize].insert((rings, id));
+    }
+
+    pub(super) fn strike(&mut self, part: Part, rings: Slow, id: TimerId) {
+        self.calendar[part as usize].remove(&(rings, id));
+    }
+
+    /// Whether the agenda has room for a timer that rings then. Half of the room is kept for those that are due.
+    pub(super) fn has_room(&self, part: Part, rings: Slow, now: Slow) -> bool {
+        self.fresh[part as usize].0 < FRESH_MAX[part as usize] / if rings <= now { 1 } else { 2 }
+    }
+
+    /// The work of the fresh timers.
+    pub(super) fn backlog(&self, part: Part) -> Span {
+        self.fresh[part as usize].1
+    }
+
+    /// When the first timer that is not on the agenda rings.
+    pub(super) fn first(&self, part: Part) -> Option<Slow> {
+        self.calendar[part as usize].first().map(|&(rings, _)| rings)
+    }
+
+    /// Timers usually reach the agenda at a tick, well before this.
+    pub(in crate::leader) fn next_wake(&self) -> Option<Slow> {
+        let next = |part| self.first(part).filter(|&rings| self.has_room(part, rings, rings));
+        [Part::Body, Part::Latch].into_iter().filter_map(next).min()
+    }
+
+    /// The next timer for the agenda, if one rings by `horizon` and there is room.
+    pub(super) fn poll(&mut self, part: Part, now: Slow, horizon: Slow) -> Option<TimerId> {
+        self.first(part).filter(|&rings| rings <= horizon && self.has_room(part, rings, now))?;
+        self.calendar[part as usize].pop_first().map(|(_, id)| id)
+    }
+
+    pub(in crate::leader) fn reread(&mut self) {
+        self.wants_rereading = true;
+    }
+
+    /// Whether some timer may be neither here nor on the agenda.
+    pub(super) fn is_resuming(&self) -> bool {
+        !self.is_rereading && self.unread < Timers::BUCKETS
+    }
+
+    pub(super) fn next_bucket(&mut self) -> Option<usize> {
+        if self.unread == Timers::BUCKETS && std::mem::take(&mut self.wants_rereading) {
+            (self.unread, self.is_rereading) = (0, true);
+        }
+        let at = Some(self.unread).filter(|&at| at < Timers::BUCKETS)?;
+        self.unread += 1;
+        Some(at)
+    }
+}

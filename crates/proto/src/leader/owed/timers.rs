@@ -1,0 +1,189 @@
+//! How a timer gets from the log to the agenda, and what rules see of it.
+
+use std::sync::Arc;
+
+use super::{
+    super::{
+        Leading,
+        agenda::{Carried, Item, Work},
+    },
+    Debt,
+};
+use crate::{
+    Fast, HORIZON, Instant, Letter, Moment, Part, Priority, Reason, Slow, Span, Terms, Ticket,
+    program::Effect,
+    state::{Author, Op, Timer, TimerId, TimerTerms},
+    stream::Message,
+};
+
+/// Timers that one step reads from the state, or puts on the agenda.
+const SLICE: usize = 512;
+/// A timer reaches the agenda this many ticks before it rings at the latest.
+const LEAD_TICKS: i64 = 4;
+/// What a timer is given to get an answer from the keeper of a rule across actors, however little slack it has.
+const ANSWER_WITHIN: Span = Span::millis(250);
+/// The deadline of a timer that names none.
+const ENDLESS: Span = Span(i64::MAX / 2);
+
+impl Leading<'_> {
+    /// The changes that set a timer in a turn that started then.
+    pub(in crate::leader) fn compile_timer(&self, slot: u32, effect: &Effect, at: Moment, ops: &mut Vec<Op>) {
+        let &Effect::SetTimer { key, after, slack, deadline, kind, ref payload } = effect else { return };
+        let timer =
+            Timer { due: at.slow + after, slack: slack.max(Span::ZERO), kind, payload: payload.clone() };
+        let waited = if self.leader.rules.has_terms(kind) { after } else { Span::ZERO };
+        let terms = TimerTerms { deadline, waited };
+        ops.push(if terms == TimerTerms::default() {
+            Op::Timer { slot, key, timer: Some(timer) }
+        } else {
+            Op::TimerWithTerms { slot, key, timer, terms }
+        });
+    }
+
+    /// A timer has been set, has been cancelled or has had its turn.
+    pub(in crate::leader) fn on_timer(&mut self, id: TimerId, old: Option<Timer>) {
+        if let Some(old) = old
+            && !self.on_settled(Debt::Timer(id))
+        {
+            for part in [Part::Body, Part::Latch] {
+                // With a deadline it was entered for when it was due.
+                [old.due, self.rings(&old, None)]
+                    .into_iter()
+                    .for_each(|at| self.leader.owed.strike(part, at, id));
+            }
+        }
+        self.enter_timer(id);
+    }
+
+    /// Puts the timers that ring soon on the agenda, and goes on reading those that this leader has not seen.
+    pub(in crate::leader) fn tend_timers(&mut self) {
+        let mut left = SLICE;
+        while left > 0
+            && (self.leader.owed.is_resuming() || self.host.net.pace.on_tick)
+            && let Some(at) = self.leader.owed.next_bucket()
+        {
+            for id in self.state.timers.bucket(at).map(|(&id, _)| id).collect::<Vec<_>>() {
+                left = left.saturating_sub(1);
+                if !self.state.actors.contains_key(&id.0) {
+                    self.record(Self::settling(Debt::Timer(id)));
+                } else if self.leader.owed.number(Debt::Timer(id)).is_none() {
+                    self.enter_timer(id);
+                }
+            }
+        }
+        self.leader.unfinished |= self.leader.owed.is_resuming();
+        for part in [Part::Latch, Part::Body] {
+            for _ in 0..SLICE {
+                let Some(id) = self.leader.owed.poll(part, self.now.slow, self.horizon()) else { break };
+                self.schedule_timer(id);
+            }
+        }
+    }
+
+    fn horizon(&self) -> Slow {
+        self.now.slow + self.host.net.pace.tick * LEAD_TICKS
+    }
+
+    fn enter_timer(&mut self, id: TimerId) {
+        let Some(timer) = self.state.timers.get(&id) else { return };
+        let (rings, kind) = (self.rings(timer, self.state.added.timer_terms.get(&id)), timer.kind);
+        let part = self.plan(id.0, kind).0.unwrap_or(Part::Body);
+        let owed = &self.leader.owed;
+        let is_next = rings <= self.horizon() && owed.first(part).is_none_or(|first| rings < first);
+        if is_next && owed.has_room(part, rings, self.now.slow) {
+            self.schedule_timer(id);
+        } else {
+            self.leader.owed.enter(part, rings, id);
+        }
+    }
+
+    /// Ringing as late as its slack allows lets one turn do more. One that can be missed needs all of its time.
+    fn rings(&self, timer: &Timer, terms: Option<&TimerTerms>) -> Slow {
+        let tick = self.host.net.pace.tick;
+        if terms.is_some() || self.leader.rules.watches(timer.kind) {
+            timer.due
+        } else {
+            timer.due + if timer.slack < tick { timer.slack * 3 / 4 } else { timer.slack - tick }
+        }
+    }
+
+    fn schedule_timer(&mut self, id @ (slot, key): TimerId) {
+        let Some(timer) = self.state.timers.get(&id).cloned() else { return };
+        let (terms, pace) = (self.state.added.timer_terms.get(&id).copied(), self.host.net.pace);
+        let (part, cost) = self.plan(slot, timer.kind);
+        let part = part.unwrap_or(Part::Body);
+        let is_ruled = terms.is_some() || self.leader.rules.sees(timer.kind);
+        let carried =
+            is_ruled.then(|| Arc::new(self.carried_by(slot, &timer, terms.unwrap_or_default(), part)));
+        let left = carried.as_ref().map_or(ENDLESS, |carried| carried.message.deadline).min(timer.slack);
+
+        // Timers on a common grid share a batch.
+        let (exact, due) =
+            (left < pace.tick || part == Part::Latch, self.leader.timeline.when_slow(timer.due));
+        let spare =
+            if part == Part::Latch { Span::ZERO } else { self.rings(&timer, terms.as_ref()) - timer.due };
+        let tick = pace.tick.0;
+        let grid = if exact { 1 << spare.0.max(1).ilog2() } else { (tick * (spare.0 / tick).min(2)).max(1) };
+        let at = Instant((due + spare).0 - (due + spare).0.rem_euclid(grid));
+        // However many timers are overdue, they leave accepted messages their time.
+        let earliest = self.now.fast + self.leader.owed.backlog(part) * 2;
+        let ends = self.now.fast + (timer.due - self.now.slow) + left;
+        let (is_due, work) = (at <= pace.now, Work::Timer { key, carried });
+        let item = Item::new(slot, part, work, cost, if is_due { ends.max(earliest) } else { ends });
+        let number = self.leader.agenda.internal_number();
+        self.leader.agenda.insert(self.now.fast, number, item, false);
+        self.leader.agenda.set_alarm(number, at, exact || is_due && timer.due + left < self.now.slow);
+        self.leader.owed.place_timer(id, number, part, cost);
+    }
+
+    /// To rules, a timer is a message from its actor to itself, which was sent as it fell due.
+    fn carried_by(&self, slot: u32, timer: &Timer, terms: TimerTerms, part: Part) -> Carried {
+        let mut sent = self.leader.timeline.at(self.leader.timeline.when_slow(timer.due));
+        let inherited = self.leader.inherited;
+        if timer.due <= inherited.slow {
+            // The time between the last leader and this one counts against it.
+            sent.fast = sent.fast.min(inherited.fast - (inherited.slow - timer.due));
+        }
+        let (kind, payload, deadline) =
+            (timer.kind, timer.payload.clone(), terms.deadline.unwrap_or(ENDLESS));
+        let (from, release) = (self.address(slot), Span::ZERO);
+        let mut message =
+            Message { sender: slot, target: slot, kind, payload, sent, deadline, release, group: None };
+        if part == Part::Body {
+            let tightened = self.leader.rules.tighten(&self.subject_from(from, &message));
+            message.deadline = deadline.min(tightened.deadline.unwrap_or(deadline));
+            message.release = tightened.release.map_or(release, |release| release - terms.waited);
+        }
+        let slack_ends = sent.fast + timer.slack;
+        Carried {
+            from,
+            message,
+            gives_up: [slack_ends, slack_ends.max(self.now.fast.max(sent.fast) + ANSWER_WITHIN)],
+        }
+    }
+
+    /// Whether a timer that dispatch has taken is for a turn of its own. Otherwise it is ended.
+    pub(super) fn take_timer(&mut self, number: u64, (slot, _): TimerId) -> bool {
+        let Some(item) = self.leader.agenda.get(number) else { return false };
+        let Some(Carried { from, message, gives_up }) = item.work.carried() else { return true };
+        let subject = self.subject_from(*from, message);
+        if message.expires() <= self.now.fast {
+            let reason = item.held_by.as_deref().cloned().unwrap_or(Reason::Expired);
+            self.give_up(number, reason);
+            return false;
+        } else if item.part == Part::Latch || !self.leader.rules.gathers(&subject) {
+            return true;
+        }
+        // Only a message can be a member of a group. As one, it has a report if it fails.
+        let ends: Fast = gives_up[1].max(self.now.fast + ANSWER_WITHIN).min(message.expires());
+        let (priority, deadline) = (Priority::Control, (ends - self.now.fast).min(HORIZON));
+        let terms =
+            Terms { priority, deadline, release: Span::ZERO, backdate: Span::ZERO, report_success: false };
+        let letter = Letter { to: *from, kind: message.kind, payload: message.payload.clone() };
+        let mut ops = item.debt().map(Self::settling).into_iter().collect();
+        let send = Effect::Send { ticket: Ticket::RUNTIME, letter, terms };
+        self.compile_effect(&send, slot, Author::Rule, self.now, &mut ops);
+        self.log_together(ops, 0);
+        false
+    }
+}

@@ -1,0 +1,77 @@
+//! What a leader asks of the rules besides the gate: about a turn's limit, and about turns that are no message.
+
+use super::{Footprint, Form, Match, Role, Rule, Rules, Subject, Touch, cells::Cells};
+use crate::{Fast, Kind, Moment, Reason};
+
+impl Rules {
+    /// Whether a `deadline` or a `not_before` is about this kind. Asked for every turn.
+    pub(crate) fn has_terms(&self, kind: Kind) -> bool {
+        self.termed.contains(&kind)
+    }
+
+    /// Whether any rule is about this kind.
+    pub(crate) fn sees(&self, kind: Kind) -> bool {
+        self.watches(kind) || self.has_terms(kind)
+    }
+
+    /// The limit that `deadline` rules put on the message's turn. The sender's own deadline is none.
+    pub(crate) fn deadline_limit(&self, subject: &Subject<'_>) -> Fast {
+        self.tighten(subject).deadline.map_or(Fast::NEVER, |deadline| subject.sent.fast + deadline)
+    }
+
+    /// The rule that holds the message back for the longest after its sending.
+    pub(crate) fn release_rule(&self, subject: &Subject<'_>) -> Option<Reason> {
+        let release = |rule: &Rule| if let Form::Terms(terms) = rule.form { terms.release } else { None };
+        self.matching(&self.terms, subject)
+            .map(|found| found.rule)
+            .max_by_key(|rule| release(rule))
+            .map(|rule| rule.reason(""))
+    }
+
+    /// Whether the message can only run as a member of a gathered group.
+    pub(crate) fn gathers(&self, subject: &Subject<'_>) -> bool {
+        self.matching(&self.shared, subject).any(|Match { role, .. }| matches!(role, Role::Member(_)))
+    }
+
+    /// Whether the message opens an interlock of its actor, and closes none.
+    pub(crate) fn resumes(&self, subject: &Subject<'_>) -> bool {
+        let plays = |wanted| {
+            self.matching(&self.local, subject)
+                .any(|Match { rule, role, .. }| role == wanted && matches!(rule.form, Form::Interlock { .. }))
+        };
+        plays(Role::Ends) && !plays(Role::Starts)
+    }
+
+    /// The cells that permitted a turn, and that a later one can close. A place that it took itself stays its own.
+    pub(crate) fn permitting(&self, footprint: &Footprint) -> Vec<u64> {
+        let touches = &footprint.binding;
+        let is_closable = |touch: &&Touch| {
+            let Some((rule, closer)) = self.closer(touch) else { return false };
+            touch.role == Role::Gated
+                && rule.patterns.iter().any(|(role, _)| *role == closer)
+                && !touches.iter().any(|own| own.cell == touch.cell && own.role == closer)
+        };
+        touches.iter().filter(is_closable).map(|touch| touch.cell.fingerprint()).collect()
+    }
+
+    /// The cells that a turn, which they now remember, has closed.
+    pub(crate) fn closed_by(&self, cells: &Cells, footprint: &Footprint, now: Moment) -> Vec<u64> {
+        let closes = |touch: &&Touch| {
+            let gated = || Touch { role: Role::Gated, ..(*touch).clone() };
+            self.closer(touch).is_some_and(|(rule, closer)| {
+                touch.role == closer && rule.verdict(cells.get(&touch.cell), &gated(), now).is_err()
+            })
+        };
+        footprint.binding.iter().filter(closes).map(|touch| touch.cell.fingerprint()).collect()
+    }
+
+    /// The rule of a cell, and the role that closes it.
+    fn closer(&self, touch: &Touch) -> Option<(&Rule, Role)> {
+        let rule = self.rule(touch.cell.rule)?;
+        match rule.form {
+            Form::Interlock { .. } => Some((rule, Role::Starts)),
+            Form::Requires(_) => Some((rule, Role::Ends)),
+            _ => None,
+        }
+    }
+}

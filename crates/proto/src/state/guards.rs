@@ -1,0 +1,123 @@
+//! Commands that a rule has permitted, for as long as they may not have left.
+//!
+//! A turn can count long after it ran, when its group's verdict comes, and its commands can wait for a commit, a
+//! window or a new leader. If a rule that permitted the turn closes meanwhile, they are *withdrawn*: one that is not
+//! in an outbox yet never gets there, and of one that is, no further copy can be handed over.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Event, Events, Outgoing, State};
+use crate::{
+    Fast, Reason, Ticket,
+    stream::{MessageId, Party, Status},
+};
+
+/// The sender's slot, the ticket and when it was sent. A turn that is undone leaves its tickets to the next.
+pub(crate) type Guarded = (u32, Ticket, Fast);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Guard {
+    /// Their fingerprints.
+    pub cells: Vec<u64>,
+    pub expires: Fast,
+    pub posted: Option<MessageId>,
+    pub is_withdrawn: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum GuardChange {
+    Set {
+        command: Guarded,
+        cells: Vec<u64>,
+        expires: Fast,
+    },
+    /// This cell of the actor has closed.
+    Withdraw {
+        slot: u32,
+        cell: u64,
+    },
+    /// It has expired without being sent.
+    Forget(Guarded),
+}
+
+impl Guard {
+    pub(crate) fn rests_on(&self, cell: u64) -> bool {
+        !self.is_withdrawn && self.cells.contains(&cell)
+    }
+}
+
+impl Outgoing {
+    pub(crate) fn guarded(&self) -> Guarded {
+        (self.message.sender, self.ticket, self.message.sent.fast)
+    }
+}
+
+impl State {
+    pub(super) fn apply_guard(&mut self, index: u64, change: &GuardChange, events: &mut Events<'_>) {
+        let guards = &mut self.added.guards;
+        match *change {
+            GuardChange::Set { command, ref cells, expires } => {
+                let guard = Guard { cells: cells.clone(), expires, posted: None, is_withdrawn: false };
+                guards.set(index, command, Some(guard));
+            }
+            GuardChange::Withdraw { slot, cell } => {
+                let hit = guards.iter().filter(|(command, guard)| command.0 == slot && guard.rests_on(cell));
+                for (command, guard) in
+                    hit.map(|(&command, guard)| (command, guard.clone())).collect::<Vec<_>>()
+                {
+                    if let Some(id) = guard.posted {
+                        events.emit(|| Event::Withdrawn { id });
+                    }
+                    guards.set(index, command, Some(Guard { is_withdrawn: true, ..guard }));
+                }
+            }
+            GuardChange::Forget(command) => guards.set(index, command, None),
+        }
+    }
+
+    pub(super) fn is_withdrawn(&self, outgoing: &Outgoing) -> bool {
+        self.added.guards.get(&outgoing.guarded()).is_some_and(|guard| guard.is_withdrawn)
+    }
+
+    /// Drops the guards of these messages if that is their final outcome. One that was withdrawn looked expired to
+    /// its receiver, and is settled here as what it was.
+    pub(super) fn settle_withdrawn(
+        &mut self,
+        index: u64,
+        first: MessageId,
+        count: u32,
+        status: &Status,
+        events: &mut Events<'_>,
+    ) {
+        if !matches!(first.stream.party, Party::Client(_))
+            || self.added.guards.is_empty()
+            || !status.is_final()
+        {
+            return;
+        }
+        let is_expired =
+            matches!(status, Status::Refused(why) | Status::Missed(why) if **why == Reason::Expired);
+        for seq in first.seq..first.seq.saturating_add(count.into()) {
+            let Some(Some(sent)) = self.outbox.item(first.stream, seq) else { continue };
+            let (command, is_withdrawn) = (sent.outgoing.guarded(), self.is_withdrawn(&sent.outgoing));
+            self.follow_guard(index, command, None);
+            if is_withdrawn && is_expired {
+                self.settle(
+                    index,
+                    MessageId { seq, ..first },
+                    1,
+                    &Status::missed(Reason::Superseded),
+                    events,
+                );
+            }
+        }
+    }
+
+    /// A message is now in an outbox, or with no `id` has settled.
+    pub(super) fn follow_guard(&mut self, index: u64, command: Guarded, id: Option<MessageId>) {
+        if let Some(guard) = self.added.guards.get(&command) {
+            let guard = id.map(|id| Guard { posted: Some(id), ..guard.clone() });
+            self.added.guards.set(index, command, guard);
+        }
+    }
+}
