@@ -23,6 +23,20 @@ An operator needs to know why a message failed and how near stops come to their 
 - Takeover marks were drawn from the last hundred events, which in a storm cover one second. They now come from the counter.
 - The drill report drew each second's figure at the second's start, so latency seemed to rise before the fault. It now draws steps.
 
+## Green must mean known to be well
+
+In 0.3.0 "healthy" meant only that shards had three replicas. So it held while every stop of a zone failed, and again once a dead node's seats had moved. The page summed failed stops over the nodes that answered, which with none answering is a green 0. Prometheus's `increase()` of a series that is born at 1 is 0, so the advised alert missed each first failure.
+
+| Question | Chosen | Not chosen, and why (none of these was built) |
+|---|---|---|
+| How does a new fact reach operators? | A constant beside the code that knows it, and one call. | A field for each fact needs edits to the status frame, the table, the page and the metrics, and one is forgotten. |
+| How does a trouble end? | It lapses unless it is reported again. | With `set` and `clear`, a lost lead or an early return leaves it standing, and one shard clears another's. |
+| How long does a failed stop count? | A minute: four scrapes at 15 s. | Until the next good stop: one crane's success hides its neighbour's failure. Until acknowledged: that needs stored state, and is the alert manager's job. |
+| Who knows of a stop that reached no node? | Its sender tells a live node until one has noted it. | Nobody, as before: a client that is cut off from a zone saw every stop fail beside a healthy cluster. |
+| `not_a_member` | Left out of the counts. | Another `outcome` label would still match the alerts that users already have. |
+
+The limit of a minute is real: where stops are rare, the cluster is green again although the next would fail the same way. An endpoint with no gateway is not a trouble until a stop to it fails, since a new cluster has none.
+
 ## Measurements
 
 All on one shared 32-core machine at a load average of 25 to 100 from other work, release build, data on tmpfs, runs alternating. The noise is larger than most differences.

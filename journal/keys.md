@@ -1,0 +1,34 @@
+# Keys that allow no more than was meant
+
+## A stop button could resume
+
+A grant named a priority and targets. A resume is a safety message to the same actors as the stop, so every button on the quay could also release it.
+
+Grants now name kinds. A key is derived from its encoded grant, so a plain new field would have voided every key. The new part is appended, with a version, only if it limits the key. Old keys are derived as before, and taking the part off a new key gives a claim with another key.
+
+The hard part was the default, since the runtime does not know which safety message is the stop.
+
+| Default for a safety key | Why, or why not |
+|---|---|
+| Only `stop` | A program that calls it `halt` gets a button that cannot stop, and learns so in an emergency. |
+| None: require `--kind` | Safe, but it breaks the command that 0.3.0 documents, even where there is no doubt. |
+| **All but the resume; refuse if a type has two other safety handlers** | Never takes away a stop, and asks only where there is doubt. A binary without the program's actors cannot see that doubt. |
+
+## A revocation that did not revoke
+
+The file is replaced by a rename, so root's edit gave it to root. The nodes could not read it, logged one line and kept the old keys. The same rename replaced a symbolic link and left its target alone. Both are kept now, and a failed reload is a trouble and is retried.
+
+`revoked` was optional and came last, so a file that was cut after `secrets` was valid. A checksum would need a new file version and forbid editing by hand. Requiring the list is enough: it was always written, and a test cuts the file at every byte. An older but whole copy of the file still undoes a revocation.
+
+## Nonces after a restored memory snapshot
+
+A restored process has its old session keys and counters. Two AES-GCM messages under one nonce give away their XOR and the means to forge. This was found by reading; the test seals with two copies of one session.
+
+| Option | |
+|---|---|
+| Notice the restore, and shake hands again | No signal covers every hypervisor and checkpoint tool. |
+| AES-GCM-SIV | `ring` lacks it, and it takes two passes. |
+| A salt for each cycle of the I/O thread | A snapshot within a cycle still repeats it, over different bytes. |
+| **A salt for each envelope** | Drawn once the bytes are fixed. It costs 7 bytes a datagram and one `getrandom`. |
+
+`link_cost`, 100-byte envelopes, three alternating pairs on a busy machine: 0.85, 0.78 and 1.30 µs before, and 2.24, 1.63 and 2.01 µs after. With four bytes, a session of 2^24 datagrams that is run twice would repeat a nonce with a chance of 1 in 256.
