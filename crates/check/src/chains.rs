@@ -7,7 +7,9 @@ use rustc_hash::FxHashMap;
 use tidegate_scenario::Kind;
 
 use crate::{
-    Author, Chain, Event, MessageId, Nanos, Packed, Part, Plan, Record, Run, STALL, Violation,
+    Author, Chain, Event, MessageId, Nanos, Packed, Part, Passed, Plan, Record, Run, STALL, Signal,
+    Violation,
+    equipment::{Heard, Traces, Turn},
     excuses::{Host, is_left_broken},
     tally::Findings,
 };
@@ -39,6 +41,7 @@ pub(crate) struct Evidence {
     /// When each twistlock confirmation's turn ran.
     pub(crate) confirmations: FxHashMap<MessageId, Range<Nanos>>,
     pub(crate) stalls: Vec<(Host, Range<Nanos>)>,
+    pub(crate) traces: Traces,
     pub(crate) findings: Findings,
     pub(crate) unanswered_actors: u64,
     heads: Vec<Option<Head>>,
@@ -57,6 +60,7 @@ struct Sorted {
     turns: Vec<Nanos>,
     confirmations: Vec<(MessageId, Range<Nanos>)>,
     stalls: Vec<(Host, Range<Nanos>)>,
+    traces: Traces,
     findings: Findings,
 }
 
@@ -100,6 +104,9 @@ impl Evidence {
                     sorted.of_clients.extend(pieces.into_iter().map(|piece| (sender, piece)));
                 }
                 Author::Client(zone) => sorted.client(plan, zone, pieces.concat()),
+                Author::Gateway(machine) if machine < plan.scenario.terminal.gateway_count() => {
+                    sorted.gateway(plan, machine, &pieces.concat());
+                }
                 _ => sorted
                     .findings
                     .add(Violation::LostState, || format!("{author:?} is not of this scenario")),
@@ -119,6 +126,7 @@ impl Evidence {
             }
             self.confirmations.extend(sorted.confirmations);
             self.stalls.extend(sorted.stalls);
+            self.traces.add(sorted.traces);
             self.findings.merge(sorted.findings);
         }
         self
@@ -239,6 +247,13 @@ impl Sorted {
         }
         let (sender, stall) = match event {
             Event::Delivery { message, took, .. } => {
+                if counts && plan.is_passed_to_gateway(message) {
+                    let place = packed.after().length + 1;
+                    self.traces.of(actor).turns.push(Turn { message, place, start: at, took });
+                }
+                if message.is_default_stop() {
+                    return;
+                }
                 let Some(sender) = plan.sender(message) else {
                     let example =
                         || format!("{} ran {message:?}, which nobody sent", plan.roster.name(actor));
@@ -257,6 +272,7 @@ impl Sorted {
             }
 
             _ if !counts => return,
+            Event::Named { name, message } => return self.traces.names.push((name, message)),
             Event::Sent { stalled_us, .. } => (actor, at - Nanos::from(stalled_us) * 1000..at),
             _ => (actor, at..at),
         };
@@ -266,12 +282,41 @@ impl Sorted {
         self.counted.entry(sender).or_default().push(*packed);
     }
 
+    fn gateway(&mut self, plan: &Plan, machine: u32, records: &[Packed]) {
+        // Each run is a chain. Times cannot order its records, since a host's clock may be stepped.
+        let mut firsts: Vec<_> = records.iter().filter(|record| record.after().length == 0).collect();
+        firsts.sort_by_key(|record| record.at());
+        let next: FxHashMap<_, _> = records.iter().map(|record| (record.after(), record)).collect();
+        for first in firsts {
+            let run = std::iter::successors(Some(first), |record| next.get(&record.chain()).copied());
+            let mut heard = Vec::new();
+            for record @ Record { at, event, .. } in run.filter_map(Packed::unpack) {
+                match event {
+                    Event::Stall { since } => self.traces.of(machine).stalls.push(since..at),
+                    Event::Signal { signal, doubt_us } => heard.push(Heard { signal, at, doubt_us }),
+                    _ => {}
+                }
+                if let Event::Signal { signal: Signal::Command(Passed { message, turn, stamp }), doubt_us } =
+                    event
+                    && let Some(sender) = plan.sender(message)
+                    && matches!(plan.traffic(message).kind, Kind::Lift { .. })
+                {
+                    let event = Event::HandOver { message, crane: machine, turn, stamp };
+                    let hand_over = Record { at: at - Nanos::from(doubt_us) * 1000, event, ..record };
+                    self.counted.entry(sender).or_default().push(hand_over.pack());
+                }
+            }
+            self.traces.of(machine).runs.push(heard);
+        }
+    }
+
     fn client(&mut self, plan: &Plan, zone: u32, mut records: Vec<Packed>) {
         records.sort_by_key(|record| (record.at(), record.after().length));
         let mut last_turns = FxHashMap::default();
         for packed in records {
             match packed.unpack().map(|record| record.event) {
                 Some(Event::Stall { since }) => self.stalls.push((Host::Client { zone }, since..packed.at())),
+                Some(Event::Named { name, message }) => self.traces.names.push((name, message)),
                 Some(Event::HandOver { message, crane, turn, .. }) => {
                     if last_turns.insert(crane, turn).is_some_and(|last| last > turn) {
                         let name = plan.roster.name(crane);

@@ -17,7 +17,7 @@ pub(crate) const REPORT_BOUND: Nanos = 50 * MILLISECOND;
 /// It is also the time that any sender gets to catch up after a stall.
 const CATCH_UP: Nanos = 20 * MILLISECOND;
 /// For a shard to find a leader when one of its nodes goes or comes back.
-const TAKEOVER: Nanos = 1000 * MILLISECOND;
+pub(crate) const TAKEOVER: Nanos = 1000 * MILLISECOND;
 /// For a shard to recover once it may have lost its quorum.
 const RECOVERY: Nanos = 3000 * MILLISECOND;
 
@@ -93,16 +93,7 @@ impl Excuses {
         for (host, stall) in stalls {
             excuses.entry(*host).or_default().periods.push(stall.start..stall.end + CATCH_UP);
         }
-        for Excuse { periods, .. } in excuses.values_mut() {
-            periods.sort_unstable_by_key(|period| period.start);
-            periods.dedup_by(|next, kept| {
-                let touches = next.start <= kept.end;
-                if touches {
-                    kept.end = kept.end.max(next.end);
-                }
-                touches
-            });
-        }
+        excuses.values_mut().for_each(|excuse| join_overlaps(&mut excuse.periods));
         Self(excuses)
     }
 
@@ -111,12 +102,28 @@ impl Excuses {
     }
 }
 
+/// Leaves them sorted and apart.
+pub(crate) fn join_overlaps(periods: &mut Vec<Range<Nanos>>) {
+    periods.sort_unstable_by_key(|period| period.start);
+    periods.dedup_by(|next, kept| {
+        let touches = next.start <= kept.end;
+        if touches {
+            kept.end = kept.end.max(next.end);
+        }
+        touches
+    });
+}
+
 /// Whether some fault in this zone was never undone.
 pub(crate) fn is_left_broken(plan: &Plan, run: &Run, zone: u32) -> bool {
     in_zone(plan, run, zone).any(|fault| fault.until == Nanos::MAX)
 }
 
-fn in_zone<'a>(plan: &Plan, run: &'a Run, zone: u32) -> impl Iterator<Item = &'a FaultEvent> + use<'a> {
+pub(crate) fn in_zone<'a>(
+    plan: &Plan,
+    run: &'a Run,
+    zone: u32,
+) -> impl Iterator<Item = &'a FaultEvent> + use<'a> {
     let nodes = plan.scenario.nodes_of(zone);
     run.faults.iter().filter(move |fault| fault.nodes.iter().any(|node| nodes.contains(node)))
 }
@@ -127,7 +134,12 @@ fn upsets(plan: &Plan, run: &Run, zone: u32) -> Vec<Range<Nanos>> {
     let upsets_nodes = |it: &&FaultEvent| {
         !matches!(
             it.effect,
-            Effect::ClockStep { .. } | Effect::KillClient | Effect::Add | Effect::Move { .. }
+            Effect::ClockStep { .. }
+                | Effect::KillClient
+                | Effect::KillGateway
+                | Effect::PauseGateway
+                | Effect::Add
+                | Effect::Move { .. }
         )
     };
     let faults: Vec<_> = in_zone(plan, run, zone).filter(upsets_nodes).collect();

@@ -8,6 +8,7 @@ use tidegate_scenario::Kind;
 use crate::{
     Nanos, Operation, Plan, Record, Run, Violation,
     chains::{Dossier, Evidence},
+    equipment::{Equipment, LiftFate},
     excuses::{Excuse, Excuses, REPORT_BOUND},
     ledger::{Ledger, Message, Turn},
     nanos,
@@ -19,6 +20,7 @@ pub(crate) struct Judge<'a> {
     pub(crate) run: &'a Run,
     pub(crate) evidence: &'a Evidence,
     pub(crate) excuses: &'a Excuses,
+    pub(crate) equipment: &'a Equipment,
 }
 
 /// The place of the last turn, by target and the run of the sender.
@@ -76,19 +78,10 @@ fn ms(span: Nanos) -> f64 {
 
 impl Case<'_> {
     fn find(&mut self, violation: Violation, message: &Message, what: Arguments<'_>) {
-        let (plan, id) = (self.judge.plan, self.operation.id);
-        self.tally.findings.add(violation, || {
-            format!(
-                "{}{} #{} from {} to {} (node {}), due at {:.6} s: {what}",
-                plan.traffic(id).name,
-                if id.is_confirmation() { " confirmation" } else { "" },
-                id.number(),
-                plan.sender_name(self.sender),
-                plan.roster.name(message.target),
-                plan.roster.home(message.target),
-                (self.operation.due - plan.measured().start) as f64 / 1e9,
-            )
-        });
+        let (plan, operation) = (self.judge.plan, self.operation);
+        self.tally
+            .findings
+            .add(violation, || format!("{}: {what}", plan.describe(operation, message.target)));
     }
 
     /// Whether we know for certain which of the target's turns counted.
@@ -283,7 +276,7 @@ impl Case<'_> {
 
     fn score(&mut self, messages: &[Message]) {
         let (plan, id) = (self.judge.plan, self.operation.id);
-        let (traffic, is_stop) = (id.traffic(), matches!(plan.traffic(id).kind, Kind::Stop { .. }));
+        let (traffic, is_stop) = (id.traffic(), plan.is_stop(id));
         self.tally.offered_messages += messages.len() as u64;
         let mut slowest = Some(0);
         for message in messages {
@@ -291,14 +284,21 @@ impl Case<'_> {
             slowest = slowest.zip(latency).map(|(slowest, latency)| latency.max(slowest));
             self.tally.on_time_messages += u64::from(latency.is_some());
         }
+        if id.is_resume() {
+            return self.tally.traffic[traffic].add(Count::Resumed, slowest.is_some().into());
+        }
         self.tally.traffic[traffic].add_reasons(messages);
         // A confirmation is no operation of its own. If it fails, its lift does.
         if id.is_confirmation() {
             return;
         }
         self.tally.count(traffic, Count::Offered);
-        if plan.is_valid(id) {
-            self.tally.latency(traffic, self.operation.due - plan.measured().start, slowest);
+        let at = self.operation.due - plan.measured().start;
+        match self.judge.equipment.lifts.get(&id).map(|&(_, fate)| fate) {
+            _ if !plan.is_valid(id) => {}
+            Some(LiftFate::Superseded) => self.tally.count(traffic, Count::SupersededByStop),
+            Some(LiftFate::Lost) => self.tally.latency(traffic, at, None),
+            Some(LiftFate::HandedOver) | None => self.tally.latency(traffic, at, slowest),
         }
         if self.sent.is_none() {
             self.tally.count(traffic, Count::Unsent);

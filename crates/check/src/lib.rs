@@ -7,6 +7,7 @@
 
 mod chains;
 mod digest;
+mod equipment;
 mod excuses;
 mod judge;
 mod ledger;
@@ -21,13 +22,13 @@ use std::{io, path::Path};
 pub use digest::{ClockStep, Digest, digest, digest_dir, merge};
 pub use plan::{Cursor, MessageId, Operation, Plan, PlanError, Role, Roster, Schedule};
 use rayon::prelude::*;
-pub use record::{Author, Chain, Event, Moves, Outcome, Packed, Part, Record, Why};
+pub use record::{Author, Chain, Event, Moves, Outcome, Packed, Part, Passed, Record, Signal, Why};
 use serde::{Deserialize, Serialize};
 pub use sink::{FileSink, MemorySink, RecordFiles, Sink};
 use tidegate_scenario::Effect;
-pub use verdict::{FaultFigures, Moment, Percentiles, TrafficFigures, Verdict, Violation};
+pub use verdict::{BrakeFigures, FaultFigures, Moment, Percentiles, TrafficFigures, Verdict, Violation};
 
-use crate::{chains::Evidence, excuses::Excuses, judge::Judge, tally::Tally};
+use crate::{chains::Evidence, equipment::Equipment, excuses::Excuses, judge::Judge, tally::Tally};
 
 /// Nanoseconds of true time: the host's monotonic clock, or the simulator's.
 pub type Nanos = i64;
@@ -65,7 +66,9 @@ pub fn check(plan: &Plan, run: &Run, records: &[&[Packed]]) -> Verdict {
     let mut evidence = Evidence::gather(plan, run, records);
     let excuses = Excuses::new(plan, run, &evidence.stalls);
     let by_sender = std::mem::take(&mut evidence.by_sender);
-    let judge = Judge { plan, run, evidence: &evidence, excuses: &excuses };
+    let traces = std::mem::take(&mut evidence.traces);
+    let equipment = Equipment::judge(plan, run, traces, 0, |machine| evidence.answered_at(machine));
+    let judge = Judge { plan, run, evidence: &evidence, excuses: &excuses, equipment: &equipment };
     let mut tally = (by_sender.into_par_iter().enumerate())
         .with_max_len(16)
         .fold(
@@ -78,7 +81,7 @@ pub fn check(plan: &Plan, run: &Run, records: &[&[Packed]]) -> Verdict {
         .reduce(|| Tally::new(plan), Tally::merge);
     tally.findings.merge(evidence.findings);
     tally.unanswered_actors = evidence.unanswered_actors;
-    tally.into_verdict(plan, run)
+    tally.into_verdict(plan, run, equipment)
 }
 
 /// Judges a run from the files that its [`FileSink`]s left in `dir`.

@@ -7,6 +7,7 @@ use crate::{MessageId, Nanos};
 
 /// A turn's length is stored in these units, rounded down, so it is never overstated.
 const TOOK_UNIT: Nanos = 16;
+const INDEX_MAX: u32 = (1 << 24) - 1;
 
 /// The two parts of an actor's state, which commit apart and so have a chain each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -22,6 +23,8 @@ pub enum Author {
     ClientSender(u32),
     /// The client of this zone.
     Client(u32),
+    /// The gateway of this carrier or crane.
+    Gateway(u32),
 }
 
 /// The innermost reason for a refusal or a miss.
@@ -56,6 +59,25 @@ pub enum Outcome {
     Unconfirmed,
 }
 
+/// What an actor passes on to its machine: the message, and the place in the actor's chain and the
+/// [stamp](Record::stamp) of that message's turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Passed {
+    pub message: MessageId,
+    pub turn: u32,
+    pub stamp: u32,
+}
+
+/// What a gateway is handed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Signal {
+    Command(Passed),
+    /// With the latest safety command that it stands for.
+    GoSafe(Option<Passed>),
+    /// Of the stop that was [`Event::Named`] so.
+    Trip(u64),
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
     /// A message's turn. `stamp` is the [`Record::stamp`] of the turn that sent it.
@@ -79,6 +101,10 @@ pub enum Event {
     Moved { actor: u32, part: Part, chain: Chain },
     /// The client was not run from `since` until [`Record::at`].
     Stall { since: Nanos },
+    /// A gateway was handed this, at most `doubt_us` before [`Record::at`].
+    Signal { signal: Signal, doubt_us: u32 },
+    /// Trips of this stop will go by this name.
+    Named { name: u64, message: MessageId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -195,11 +221,23 @@ impl Record {
             }
             Event::Stall { since } => (8, 0, 0, since as u64, 0),
             Event::Moved { actor, part, chain } => (9, part as u8, actor, chain.bits(), 0),
+            Event::Signal { signal, doubt_us } => {
+                let words = |it: Passed| (it.message.0, pair(it.turn, it.stamp));
+                let (flags, (first, second)) = match signal {
+                    Signal::Command(passed) => (0, words(passed)),
+                    Signal::GoSafe(Some(passed)) => (1, words(passed)),
+                    Signal::GoSafe(None) => (2, (0, 0)),
+                    Signal::Trip(name) => (3, (name, 0)),
+                };
+                (10, flags, doubt_us.min(INDEX_MAX), first, second)
+            }
+            Event::Named { name, message } => (11, 0, 0, message.0, name),
         };
         let author = match self.author {
-            Author::Actor(actor, part) => actor << 2 | part as u32,
-            Author::ClientSender(sender) => sender << 2 | 2,
-            Author::Client(zone) => zone << 2 | 3,
+            Author::Actor(actor, part) => actor << 3 | part as u32,
+            Author::ClientSender(sender) => sender << 3 | 2,
+            Author::Client(zone) => zone << 3 | 3,
+            Author::Gateway(machine) => machine << 3 | 4,
         };
         let head = pair(author, index << 8 | u32::from(flags) << 4 | u32::from(tag));
         Packed([head, self.after.bits(), self.at as u64, first, second])
@@ -208,12 +246,13 @@ impl Record {
 
 impl Packed {
     pub(crate) fn author(&self) -> Author {
-        let index = self.0[0] as u32 >> 2;
-        match self.0[0] & 3 {
+        let index = self.0[0] as u32 >> 3;
+        match self.0[0] & 7 {
             0 => Author::Actor(index, Part::Body),
             1 => Author::Actor(index, Part::Latch),
             2 => Author::ClientSender(index),
-            _ => Author::Client(index),
+            3 => Author::Client(index),
+            _ => Author::Gateway(index),
         }
     }
 
@@ -274,6 +313,17 @@ impl Packed {
                 let part = if flags == 0 { Part::Body } else { Part::Latch };
                 Event::Moved { actor: index, part, chain: Chain::from_bits(first) }
             }
+            10 => {
+                let passed = Passed { message, turn: low, stamp: high };
+                let signal = match flags {
+                    0 => Signal::Command(passed),
+                    1 => Signal::GoSafe(Some(passed)),
+                    2 => Signal::GoSafe(None),
+                    _ => Signal::Trip(first),
+                };
+                Event::Signal { signal, doubt_us: index }
+            }
+            11 => Event::Named { name: second, message },
             _ => return None,
         };
         Some(Record { author: self.author(), after: self.after(), at: self.at(), event })

@@ -20,7 +20,7 @@ use crate::Packed;
 
 const SUFFIX: &str = ".records";
 /// The first slot of a file: the format's name and version, in the writer's byte order.
-const HEADER: Packed = Packed([u64::from_le_bytes(*b"tidegate"), 1, 0, 0, 0]);
+const HEADER: Packed = Packed([u64::from_le_bytes(*b"tidegate"), 2, 0, 0, 0]);
 /// Only this much is mapped at a time, so that records add little to a node's memory and no single
 /// append takes long. A whole number of records, and of pages of up to 16 KiB.
 const WINDOW_BYTES: usize = 2048 * size_of::<Packed>();

@@ -9,7 +9,7 @@ use strum::IntoEnumIterator;
 
 use crate::{
     FaultFigures, MILLISECOND, Moment, Nanos, Percentiles, Plan, Run, TrafficFigures, Verdict, Violation,
-    Why, ledger::Message,
+    Why, equipment::Equipment, ledger::Message,
 };
 
 const SECOND: Nanos = 1000 * MILLISECOND;
@@ -56,6 +56,8 @@ pub(crate) enum Count {
     Unsent,
     SlowReceipt,
     HandedOver,
+    SupersededByStop,
+    Resumed,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -114,8 +116,7 @@ impl Tally {
         if moments.len() <= moment {
             moments.resize(moment + 1, Vec::new());
         }
-        let micros = |latency: Nanos| ((latency + 999) / 1000).clamp(0, Nanos::from(FAILED - 1)) as u32;
-        moments[moment].push(latency.map_or(FAILED, micros));
+        moments[moment].push(micros(latency));
     }
 
     pub(crate) fn merge(mut self, other: Self) -> Self {
@@ -128,10 +129,20 @@ impl Tally {
         self
     }
 
-    pub(crate) fn into_verdict(self, plan: &Plan, run: &Run) -> Verdict {
-        let traffic = self.traffic.into_par_iter().zip(&plan.scenario.traffic).map(|(tally, traffic)| {
+    pub(crate) fn into_verdict(mut self, plan: &Plan, run: &Run, equipment: Equipment) -> Verdict {
+        self.findings.merge(equipment.findings);
+        let mut faults = fault_figures(plan, run, self.stops);
+        for (fault, of_brakes) in faults.iter_mut().zip(fault_figures(plan, run, equipment.stops)) {
+            fault.stops_not_braked = plan.scenario.terminal.gateways.then_some(of_brakes.stops_failed);
+        }
+        let traffic = self.traffic.into_par_iter().zip(&plan.scenario.traffic).enumerate();
+        let traffic = traffic.map(|(index, (tally, traffic))| {
+            let brakes = equipment.brakes.get(&index).cloned();
             let (kind, priority) = (traffic.kind.name().into(), traffic.priority.name().into());
-            (traffic.name.clone(), TrafficFigures { kind, priority, ..tally.figures(self.moment_length) })
+            (
+                traffic.name.clone(),
+                TrafficFigures { kind, priority, brakes, ..tally.figures(self.moment_length) },
+            )
         });
         let count = |violation| self.findings.0.get(&violation).map_or(0, |(count, _)| *count);
         Verdict {
@@ -139,7 +150,7 @@ impl Tally {
             offered_messages: self.offered_messages,
             violations: Violation::iter().map(|violation| (violation, count(violation))).collect(),
             traffic: traffic.collect(),
-            faults: fault_figures(plan, run, self.stops),
+            faults,
             examples: self.findings.0.into_iter().map(|(kind, (_, examples))| (kind, examples)).collect(),
             excused_reports: self.excused_reports,
             unanswered_actors: self.unanswered_actors,
@@ -209,6 +220,8 @@ impl TrafficTally {
             unsent: count(Count::Unsent),
             slow_receipts: count(Count::SlowReceipt),
             handed_over: count(Count::HandedOver),
+            superseded_by_stops: count(Count::SupersededByStop),
+            resumed: count(Count::Resumed),
             latency: percentiles(&mut self.latencies.concat()),
             reasons: self.reasons.iter().map(reason).collect(),
             timeline,
@@ -217,7 +230,12 @@ impl TrafficTally {
     }
 }
 
-fn percentiles(latencies: &mut [u32]) -> Percentiles {
+/// A latency as [`percentiles`] takes it. `None` is a failure.
+pub(crate) fn micros(latency: Option<Nanos>) -> u32 {
+    latency.map_or(FAILED, |latency| ((latency + 999) / 1000).clamp(0, Nanos::from(FAILED - 1)) as u32)
+}
+
+pub(crate) fn percentiles(latencies: &mut [u32]) -> Percentiles {
     let count = latencies.len();
     Percentiles::by_rank(count, |rank| {
         Some(*latencies.select_nth_unstable(rank).1).filter(|&it| it != FAILED)
@@ -253,6 +271,7 @@ fn fault_figures(plan: &Plan, run: &Run, mut stops: Vec<Stop>) -> Vec<FaultFigur
             nodes: fault.nodes.clone(),
             stops_failed: outages.clone().count() as u64,
             stop_outage_ms: outages.map(|&(_, _, outage)| outage).max().unwrap_or(0) as f64 / 1e6,
+            stops_not_braked: None,
         }
     });
     figures.collect()

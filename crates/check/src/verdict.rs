@@ -40,6 +40,8 @@ pub enum Violation {
     Constraint,
     /// A turn was seen from outside, but is missing from its actor's final state.
     LostState,
+    /// A gateway was not told of a safety command, or was handed an earlier command after it or in its place.
+    LostBrake,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -87,11 +89,35 @@ pub struct TrafficFigures {
     pub slow_receipts: u64,
     /// Lift commands that reached the crane's endpoint.
     pub handed_over: u64,
+    /// Lifts that are not `valid`, because a stop superseded their command.
+    pub superseded_by_stops: u64,
+    /// Stops whose resume was delivered to every recipient.
+    pub resumed: u64,
+    /// Of stops, with gateways.
+    #[serde(flatten)]
+    pub brakes: Option<BrakeFigures>,
     #[serde(flatten)]
     pub latency: Percentiles,
     /// Failed messages, by outcome and reason.
     pub reasons: BTreeMap<String, u64>,
     pub timeline: Vec<Moment>,
+}
+
+/// A stop is braked when every gateway that is not left out has been handed it within the deadline.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BrakeFigures {
+    pub braked: u64,
+    /// From when the stop was due until the last gateway had it. `None` is a failure.
+    pub brake_p50_ms: Option<f64>,
+    pub brake_p99_ms: Option<f64>,
+    pub brake_p999_ms: Option<f64>,
+    pub brake_max_ms: Option<f64>,
+    /// Over all stops, the gateways that were killed, paused or cut off just then.
+    pub gateways_left_out: u64,
+    /// Turns of the stops that gateways sent themselves, the warm-up's too.
+    pub default_stops: u64,
+    /// The first few stops that were not braked, each with its slowest gateway.
+    pub late_brakes: Vec<String>,
 }
 
 /// Over valid operations, rounded up to a microsecond. `None` is a failure, or no operation at all.
@@ -134,4 +160,7 @@ pub struct FaultFigures {
     pub nodes: Vec<u32>,
     pub stops_failed: u64,
     pub stop_outage_ms: f64,
+    /// With gateways.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stops_not_braked: Option<u64>,
 }

@@ -100,7 +100,7 @@ impl Host {
     pub(crate) fn run(self) -> Result<ExitCode> {
         let mut scenario = self.setup.scenario()?;
         if self.real_network {
-            scenario.network = Default::default();
+            (scenario.network, scenario.capacity) = Default::default();
         }
         ensure_writable(&self.result)?;
         let Self { index, port, start, .. } = self;

@@ -8,12 +8,14 @@ use tidegate::{
     Actor, ActorDef, Address, App, Context, Failure, Handle, HandleSafety, Handled, Message, Report,
     SafetyContext, Terms, Timer, Turn, secs,
 };
-use tidegate_check::{Author, Chain, Cursor, Event, Moves, Nanos, Part, Record, STALL, Schedule, nanos};
+use tidegate_check::{
+    Author, Chain, Cursor, Event, Moves, Nanos, Part, Passed, Record, STALL, Schedule, nanos,
+};
 use tidegate_scenario::{Arrival, Kind, Priority, Sender, Target, Traffic};
 
 use crate::{
     filler::Filler,
-    messages::{Hoist, Order, Present, RollCall, Wake},
+    messages::{Order, Present, Relayed, RollCall, Step, Wake},
     sending::{Alarm, Dispatch, OPERATIONS_AT_ONCE, duration, terms},
     site::{Site, micros, recorded},
 };
@@ -36,7 +38,7 @@ const BYTES_PER_NANOSECOND: u32 = 2;
 
 pub(crate) fn app(site: &Arc<Site>) -> App {
     let app = App::new().actor(define::<0>(site)).actor(define::<1>(site)).actor(define::<2>(site));
-    app.command::<Hoist>().command::<Present>().provide(site.clone())
+    app.command::<Relayed>().command::<Present>().provide(site.clone())
 }
 
 fn define<const ROLE: usize>(site: &Arc<Site>) -> ActorDef<Worker<ROLE>> {
@@ -47,11 +49,13 @@ fn define<const ROLE: usize>(site: &Arc<Site>) -> ActorDef<Worker<ROLE>> {
         .handles_as::<Wake>(Wake::NAME, wake_budget(site, sender));
     let takes = |to| to == target || to == Target::Equipment && target != Target::Planner;
     for (index, traffic) in site.plan.scenario.traffic.iter().enumerate().filter(|(_, it)| takes(it.to)) {
-        let is_lift = matches!(traffic.kind, Kind::Lift { .. });
-        // A lift's turn writes its command as JSON too.
-        let budget = traffic.work + message_cost(traffic) * if is_lift { 4 } else { 1 };
-        for name in [false, true].into_iter().take(1 + usize::from(is_lift)).map(|it| Order::name(index, it))
-        {
+        // Such a turn writes its command as JSON too.
+        let passes_on = match traffic.kind {
+            Kind::Stop { .. } => site.plan.scenario.terminal.gateways,
+            kind => matches!(kind, Kind::Lift { .. }),
+        };
+        let budget = traffic.work + message_cost(traffic) * if passes_on { 4 } else { 1 };
+        for name in Step::all_of(traffic).iter().map(|step| step.name(index)) {
             def = match traffic.priority {
                 Priority::Safety => def.handles_safety_as::<Order>(&name, budget),
                 _ => def.handles_as::<Order>(&name, budget),
@@ -72,7 +76,7 @@ fn wake_budget(site: &Site, sender: Sender) -> Duration {
     for (traffic, pace) in scenario.traffic.iter().zip(&site.paces).filter(|(it, _)| it.from == sender) {
         let messages = match traffic.kind {
             Kind::Message { .. } | Kind::Lift { .. } => 1,
-            Kind::Stop { zones } => zones,
+            Kind::Stop { zones, .. } => zones,
             Kind::Group { members, .. } | Kind::Sequence { members, .. } => members,
         };
         let cost = message_cost(traffic) * messages;
@@ -148,14 +152,14 @@ fn dispatch(site: &Site, turn: &Turn<'_>) -> Dispatch {
     Dispatch { at, doubt: (elapsed + elapsed / 1000).0 }
 }
 
-/// Does an order's work, and records its turn.
+/// Does an order's work, records its turn, and passes it on if it is for the machine.
 fn carry_out(
     site: &Site,
     turn: &Turn<'_>,
     order: &Order,
     (part, trail): (Part, &mut Trail),
     latch_turns: u32,
-) -> Result<Nanos, Failure> {
+) -> Handled {
     let start = site.now();
     if !order.filler.intact {
         return Err(Failure::new("the payload was damaged on its way"));
@@ -167,8 +171,13 @@ fn carry_out(
         took = site.now() - start;
     }
     let event = Event::Delivery { message, stamp: order.stamp, took, latch_turns };
-    trail.record(site, Author::Actor(site.number(turn.id()), part), start, event);
-    Ok(start)
+    let me = site.number(turn.id());
+    trail.record(site, Author::Actor(me, part), start, event);
+    if let Some(machine) = site.machine_for(me, message) {
+        let passed = Passed { message, turn: trail.chain.length, stamp: Record::stamp(start) };
+        turn.send(machine, &Relayed(passed), terms(site.plan.traffic(message)));
+    }
+    Ok(())
 }
 
 impl<const ROLE: usize> Actor for Worker<ROLE> {
@@ -201,20 +210,7 @@ impl<const ROLE: usize> Handle<Order> for Worker<ROLE> {
     fn handle(&mut self, order: Order, cx: &mut Context<'_, Self>) -> Handled {
         let site = site(cx)?;
         let latch_turns = if site.orders_latch_and_body { cx.latch()?.chain.length } else { 0 };
-        let start = carry_out(site, cx, &order, (Part::Body, &mut self.trail), latch_turns)?;
-
-        let (lift, traffic) = (order.id(), site.plan.traffic(order.id()));
-        if matches!(traffic.kind, Kind::Lift { .. })
-            && !lift.is_confirmation()
-            && let Some(gateway) = site.gateway(site.plan.roster.zone(site.number(cx.id())))
-        {
-            cx.send(
-                gateway,
-                &Hoist { lift, turn: self.trail.chain.length, stamp: Record::stamp(start) },
-                terms(traffic),
-            );
-        }
-        Ok(())
+        carry_out(site, cx, &order, (Part::Body, &mut self.trail), latch_turns)
     }
 }
 
@@ -222,7 +218,7 @@ impl<const ROLE: usize> HandleSafety<Order> for Worker<ROLE> {
     const BUDGET: Duration = MESSAGE_COST;
 
     fn handle(latch: &mut Trail, order: Order, cx: &mut SafetyContext<'_>) -> Handled {
-        carry_out(site(cx)?, cx, &order, (Part::Latch, latch), 0).map(drop)
+        carry_out(site(cx)?, cx, &order, (Part::Latch, latch), 0)
     }
 }
 

@@ -1,15 +1,18 @@
-//! A zone's client: it sends the clients' traffic, is the gateway of the zone's cranes, and starts and
-//! ends the drill for the zone's actors.
+//! A zone's client: it sends the clients' traffic, and starts and ends the drill for the zone's actors.
+//! In a terminal without gateways, it also takes the commands of the zone's cranes.
 
 use std::{collections::VecDeque, sync::Arc};
 
 use rustc_hash::FxHashSet;
 use tidegate::{Address, Command, Report, Session, Span, Ticket, proto::Instant};
-use tidegate_check::{Author, Chain, Cursor, Event, MILLISECOND, MessageId, Nanos, Part, STALL, Schedule};
+use tidegate_check::{
+    Author, Chain, Cursor, Event, MILLISECOND, MessageId, Nanos, Part, Passed, STALL, Schedule,
+};
 use tidegate_scenario::Sender;
 
 use crate::{
-    messages::{Hoist, Present, RollCall},
+    bracket::Bracket,
+    messages::{Present, Relayed, RollCall},
     roll_call::Roll,
     sending::{Alarm, Dispatch, OPERATIONS_AT_ONCE},
     site::{Site, micros, recorded},
@@ -172,7 +175,7 @@ impl ClientLoad {
     /// after the last call returned.
     pub fn poll(&mut self, session: &mut Session<'_>) -> Instant {
         let now = self.site.now();
-        let last_poll = self.bracket.latest;
+        let last_poll = self.bracket.latest();
         if now - last_poll > STALL && !self.unsettled.is_empty() {
             self.record(now, Event::Stall { since: last_poll });
         }
@@ -286,8 +289,8 @@ impl ClientLoad {
     /// The runtime checked the command's expiry no earlier than the true time `earliest`.
     fn take_command(&mut self, command: &Command, earliest: Nanos) {
         let actor = self.site.number(command.from);
-        if let Some(Hoist { lift, turn, stamp }) = command.message() {
-            self.record(earliest, Event::HandOver { message: lift, crane: actor, turn, stamp });
+        if let Some(Relayed(Passed { message, turn, stamp })) = command.message() {
+            self.record(earliest, Event::HandOver { message, crane: actor, turn, stamp });
         } else if let Some(Present { call, at, body, latch, moves, intact }) = command.message()
             && self.roll.tick_off(actor, call)
             && call == RollCall::Collect
@@ -297,44 +300,5 @@ impl ClientLoad {
             }
             self.record(at, Event::Head { actor, body, latch, intact });
         }
-    }
-}
-
-/// Encloses the true time of a session's clock reading.
-///
-/// The true clock is read just after it, but a pause can fall between the two. So the lower bound is
-/// the last poll's true reading, or the last lower bound moved on by the client's own clock.
-struct Bracket {
-    /// The share of the client's time that has surely passed in truth.
-    sure_share: f64,
-    reading: Option<Instant>,
-    earliest: Nanos,
-    latest: Nanos,
-    next_tightening: Nanos,
-}
-
-impl Bracket {
-    const WIDEST: Nanos = MILLISECOND / 10;
-
-    fn new(now: Nanos, drift_ppm: f64) -> Self {
-        let sure_share = 1.0 - (drift_ppm + 1.0) / 1e6;
-        Self { sure_share, reading: None, earliest: now, latest: now, next_tightening: now }
-    }
-
-    /// Returns the earliest true time of `reading`.
-    fn update(&mut self, reading: Instant, now: Nanos) -> Nanos {
-        let passed = self.reading.replace(reading).map_or(0, |last| (reading - last).0);
-        self.earliest = self.latest.max(self.earliest + (passed as f64 * self.sure_share) as Nanos).min(now);
-        self.latest = now;
-        self.earliest
-    }
-
-    /// Two polls in quick succession narrow it.
-    fn wants_a_second_reading(&mut self) -> bool {
-        let wants = self.latest - self.earliest > Self::WIDEST && self.latest >= self.next_tightening;
-        if wants {
-            self.next_tightening = self.latest + IDLE;
-        }
-        wants
     }
 }

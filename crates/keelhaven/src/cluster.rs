@@ -9,7 +9,7 @@ use tidegate::{
 use tidegate_check::{Plan, Role};
 use tidegate_scenario::{self as scenario, Kind, Party, Scenario, Target};
 
-use crate::messages::Order;
+use crate::messages::Step;
 
 pub(crate) fn zone_equipment(zone: u32) -> String {
     format!("zone-{zone}-equipment")
@@ -19,7 +19,12 @@ pub(crate) fn node_equipment(node: u32) -> String {
     format!("node-{node}-equipment")
 }
 
-/// The endpoint that takes the commands of a zone's cranes.
+/// The endpoint of one carrier or crane.
+pub(crate) fn endpoint(machine: u32) -> String {
+    format!("machine-{machine}")
+}
+
+/// Without gateways, the endpoint that takes the commands of a zone's cranes.
 pub(crate) fn gateway(zone: u32) -> String {
     format!("zone-{zone}-gateway")
 }
@@ -45,7 +50,10 @@ pub(crate) fn layout(plan: &Plan, address: impl Fn(u32) -> SocketAddr) -> Result
         }
         cluster.actors(one);
     }
-    for zone in 0..scenario.terminal.zones {
+    for machine in 0..scenario.terminal.gateway_count() {
+        cluster.endpoints(Endpoints::one(endpoint(machine), [roster.name(machine)]));
+    }
+    for zone in (0..scenario.terminal.zones).filter(|_| !scenario.terminal.gateways) {
         let cranes = roster.targets(Target::Crane).filter(|&crane| roster.zone(crane) == zone);
         let cranes: Vec<_> = cranes.map(|crane| roster.name(crane)).collect();
         if !cranes.is_empty() {
@@ -89,7 +97,7 @@ pub(crate) fn rules(scenario: &Scenario) -> String {
 }
 
 fn twistlock(index: usize, fresh: Duration) -> String {
-    let (lift, confirmation) = (Order::name(index, false), Order::name(index, true));
+    let (lift, confirmation) = (Step::Main.name(index), Step::Confirmation.name(index));
     format!(
         r#"[[synchronizer]]
 name = "twistlock-{index}"
@@ -113,7 +121,7 @@ fn gathering(index: usize, traffic: &scenario::Traffic, members: u32) -> String 
         Target::Planner => &["planner"],
         Target::Equipment => &["carrier", "crane"],
     };
-    let members = vec![Order::name(index, false); members as usize];
+    let members = vec![Step::Main.name(index); members as usize];
     format!(
         r#"[[synchronizer]]
 name = "together-{index}"

@@ -4,17 +4,20 @@
 //! simulated drills run the same code. A drill goes like this:
 //!
 //! 1. Start the nodes from [`Terminal::layout`], [`Terminal::app`] and [`Terminal::rules`].
-//! 2. Poll each zone's [`ClientLoad`] until all are [`Phase::Ready`].
+//! 2. Poll each zone's [`ClientLoad`] until all are [`Phase::Ready`], and each [`Gateway`] until it is
+//!    attached.
 //! 3. [`begin`](ClientLoad::begin) them with one epoch, a little ahead.
 //! 4. After [`Plan::drained`], with every fault undone, [`collect`](ClientLoad::collect) until
 //!    [`Phase::Done`].
 //! 5. Give the records to [`tidegate_check::check`].
 
 mod actors;
+mod bracket;
 mod client;
 mod cluster;
 pub mod equipment;
 mod filler;
+mod gateway;
 mod messages;
 mod roll_call;
 mod sending;
@@ -23,6 +26,7 @@ mod site;
 use std::{net::SocketAddr, sync::Arc};
 
 pub use client::{ClientLoad, Phase};
+pub use gateway::Gateway;
 use site::Site;
 use tidegate::{App, Layout};
 use tidegate_check::{Nanos, Plan, Sink};
@@ -88,6 +92,11 @@ impl Terminal {
     /// drill across hosts each host needs them, to tell which of its own turns counted.
     pub fn auditor(&self, zones: &[u32]) -> ClientLoad {
         ClientLoad::auditor(self.site.clone(), zones)
+    }
+
+    /// One run of the gateway of this carrier or crane. The scenario must have gateways.
+    pub fn gateway(&self, machine: u32) -> Gateway {
+        Gateway::new(self.site.clone(), machine)
     }
 
     /// The load of a zone's client, for one run of that client.

@@ -4,7 +4,8 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use tidegate::{Kind, Message, proto::name_hash};
-use tidegate_check::{Chain, MessageId, Nanos};
+use tidegate_check::{Chain, MessageId, Nanos, Passed};
+use tidegate_scenario::{self as scenario, Traffic};
 
 use crate::filler::Filler;
 
@@ -13,7 +14,7 @@ use crate::filler::Filler;
 pub(crate) struct Order {
     /// Names the operation, so a lift and its confirmation share it.
     container: MessageId,
-    confirms: bool,
+    step: Step,
     /// Of the turn that sent it.
     #[serde(with = "postcard::fixint::le")]
     pub(crate) stamp: u32,
@@ -26,15 +27,20 @@ impl Order {
 
     pub(crate) fn new(id: MessageId, stamp: u32, bytes: usize) -> Self {
         let filler = Filler::taking(bytes.saturating_sub(Self::HEADER_BYTES));
-        Self { container: id.operation(), confirms: id.is_confirmation(), stamp, filler }
+        let step = match (id.is_confirmation(), id.is_resume()) {
+            (true, _) => Step::Confirmation,
+            (_, true) => Step::Resume,
+            _ => Step::Main,
+        };
+        Self { container: id.operation(), step, stamp, filler }
     }
 
     pub(crate) fn id(&self) -> MessageId {
-        if self.confirms { self.container.confirmation() } else { self.container }
-    }
-
-    pub(crate) fn name(traffic: usize, confirms: bool) -> String {
-        format!("{}-{traffic}", if confirms { "twistlock-confirmed" } else { Self::NAME })
+        match self.step {
+            Step::Main => self.container,
+            Step::Confirmation => self.container.confirmation(),
+            Step::Resume => self.container.resume(),
+        }
     }
 }
 
@@ -42,12 +48,35 @@ impl Message for Order {
     const NAME: &str = "order";
 
     fn kind(&self) -> Kind {
-        static KINDS: LazyLock<Vec<[Kind; 2]>> = LazyLock::new(|| {
-            let kinds =
-                |traffic| [false, true].map(|confirms| Kind(name_hash(&Order::name(traffic, confirms))));
+        static KINDS: LazyLock<Vec<[Kind; 3]>> = LazyLock::new(|| {
+            let steps = [Step::Main, Step::Confirmation, Step::Resume];
+            let kinds = |traffic| steps.map(|step| Kind(name_hash(&step.name(traffic))));
             (0..MessageId::TRAFFICS_MAX).map(kinds).collect()
         });
-        KINDS[self.container.traffic()][usize::from(self.confirms)]
+        KINDS[self.container.traffic()][self.step as usize]
+    }
+}
+
+/// Which of an operation's messages an order is.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Step {
+    Main,
+    Confirmation,
+    Resume,
+}
+
+impl Step {
+    pub(crate) fn all_of(traffic: &Traffic) -> &'static [Self] {
+        match traffic.kind {
+            scenario::Kind::Lift { .. } => &[Self::Main, Self::Confirmation],
+            scenario::Kind::Stop { .. } => &[Self::Main, Self::Resume],
+            _ => &[Self::Main],
+        }
+    }
+
+    /// The name of that kind of message.
+    pub(crate) fn name(self, traffic: usize) -> String {
+        format!("{}-{traffic}", [Order::NAME, "twistlock-confirmed", "resume"][self as usize])
     }
 }
 
@@ -59,17 +88,12 @@ impl Message for Wake {
     const NAME: &str = "wake";
 }
 
-/// From a crane to its gateway.
+/// From a carrier or crane to its machine.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Hoist {
-    pub(crate) lift: MessageId,
-    /// The place in the crane's chain, and the stamp, of the lift's turn.
-    pub(crate) turn: u32,
-    pub(crate) stamp: u32,
-}
+pub(crate) struct Relayed(pub(crate) Passed);
 
-impl Message for Hoist {
-    const NAME: &str = "hoist";
+impl Message for Relayed {
+    const NAME: &str = "relayed";
 }
 
 /// Why a client calls the roll of its zone's actors.

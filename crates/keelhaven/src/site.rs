@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tidegate::{ActorId, Address, Directory, Endpoint, Outcome, Reason, Set, Unknown};
-use tidegate_check::{self as check, Author, Chain, Event, Nanos, Plan, Sink, Why};
+use tidegate_check::{self as check, Author, Chain, Event, MessageId, Nanos, Plan, Sink, Why};
+use tidegate_scenario::Kind;
 
 use crate::{TrueClock, cluster, sending::Pace};
 
@@ -23,6 +24,8 @@ pub(crate) struct Site {
     zone_equipment: Vec<Option<Set>>,
     node_equipment: Vec<Option<Set>>,
     gateways: Vec<Option<Endpoint>>,
+    /// By carrier or crane, if they have gateways.
+    endpoints: Vec<Endpoint>,
 }
 
 impl Site {
@@ -50,6 +53,9 @@ impl Site {
                 .collect(),
             node_equipment: nodes.map(|it| directory.set(&cluster::node_equipment(it)).ok()).collect(),
             gateways: zones.map(|it| directory.endpoint(&cluster::gateway(it)).ok()).collect(),
+            endpoints: (0..scenario.terminal.gateway_count())
+                .map(|it| directory.endpoint(&cluster::endpoint(it)))
+                .collect::<Result<_, _>>()?,
             process: clock() as u64 ^ u64::from(std::process::id()) << 32,
             plan,
             clock,
@@ -85,7 +91,23 @@ impl Site {
         set.expect("the actor is equipment, so the set has a member")
     }
 
-    /// A zone without cranes has none.
+    /// The endpoint to which an actor passes this message on, if any.
+    pub(crate) fn machine_for(&self, actor: u32, message: MessageId) -> Option<Endpoint> {
+        match self.plan.traffic(message).kind {
+            Kind::Stop { .. } => self.endpoint_of(actor),
+            Kind::Lift { .. } if !message.is_confirmation() => {
+                self.endpoint_of(actor).or_else(|| self.gateway(self.plan.roster.zone(actor)))
+            }
+            _ => None,
+        }
+    }
+
+    /// `None` in a terminal without gateways.
+    pub(crate) fn endpoint_of(&self, machine: u32) -> Option<Endpoint> {
+        self.endpoints.get(machine as usize).copied()
+    }
+
+    /// The endpoint that a zone's client stands in for. Only a zone with cranes and no gateways has one.
     pub(crate) fn gateway(&self, zone: u32) -> Option<Endpoint> {
         self.gateways[zone as usize]
     }

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, sync::Arc};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tidegate_proto::{Instant, NodeId, Span};
 
 use crate::host_now;
@@ -35,6 +35,7 @@ pub struct LinkFaults {
 }
 
 type Links = dyn Fn(Remote) -> LinkFaults + Send + Sync;
+pub(crate) type SendQueue = Box<dyn FnMut(Instant, usize) -> Option<Span> + Send>;
 
 /// The faults of one node or client. Every clone controls the same ones, also while it runs.
 #[derive(Clone)]
@@ -45,6 +46,7 @@ struct Controls {
     oscillator: RwLock<Oscillator>,
     handler_factor: RwLock<f64>,
     links: RwLock<Box<Links>>,
+    send_queue: Mutex<Option<SendQueue>>,
     disk: Arc<tidegate_store::Faults>,
 }
 
@@ -74,6 +76,7 @@ impl Faults {
             }),
             handler_factor: RwLock::new(1.0),
             links: RwLock::new(Box::new(|_| LinkFaults::default())),
+            send_queue: Mutex::default(),
             disk: Arc::default(),
         }))
     }
@@ -93,6 +96,16 @@ impl Faults {
     /// Replaces the faults of every link. The function runs on the I/O thread for each datagram.
     pub fn set_links(&self, links: impl Fn(Remote) -> LinkFaults + Send + Sync + 'static) {
         *self.0.links.write() = Box::new(links);
+    }
+
+    /// Passes all that is sent through `queue`, which is given the host's time and a datagram's size, and
+    /// says how long that waits, or `None` if it is lost. Set it before the node or client starts.
+    pub fn set_send_queue(&self, queue: impl FnMut(Instant, usize) -> Option<Span> + Send + 'static) {
+        *self.0.send_queue.lock() = Some(Box::new(queue));
+    }
+
+    pub(crate) fn take_send_queue(&self) -> Option<SendQueue> {
+        self.0.send_queue.lock().take()
     }
 
     pub fn disk(&self) -> &Arc<tidegate_store::Faults> {

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use tidegate_link::{LANES, lane_address};
 use tidegate_proto::{Instant, Lane, NodeId, Span};
 
-use crate::{Faults, Impairment, Remote};
+use crate::{Faults, Impairment, Remote, faults::SendQueue};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Direction {
@@ -26,6 +26,7 @@ pub(crate) struct Held {
 pub(crate) struct Shaper {
     faults: Faults,
     nodes: FxHashMap<SocketAddr, NodeId>,
+    send_queue: Option<SendQueue>,
     random: fastrand::Rng,
     held: [[BinaryHeap<Reverse<Held>>; 3]; 2],
     numbers: u64,
@@ -33,9 +34,15 @@ pub(crate) struct Shaper {
 
 impl Shaper {
     pub(crate) fn new(faults: Faults, nodes: &[SocketAddr]) -> Self {
-        let random = fastrand::Rng::with_seed(faults.seed());
-        let mut shaper =
-            Self { faults, nodes: FxHashMap::default(), random, held: Default::default(), numbers: 0 };
+        let (random, send_queue) = (fastrand::Rng::with_seed(faults.seed()), faults.take_send_queue());
+        let mut shaper = Self {
+            faults,
+            nodes: FxHashMap::default(),
+            send_queue,
+            random,
+            held: Default::default(),
+            numbers: 0,
+        };
         nodes.iter().for_each(|&address| shaper.add_node(address));
         shaper
     }
@@ -60,12 +67,17 @@ impl Shaper {
             Direction::Incoming => link.incoming,
             Direction::Outgoing => link.outgoing,
         };
-        if impairment == Impairment::default() {
+        let queue = self.send_queue.as_mut().filter(|_| matches!(direction, Direction::Outgoing));
+        if impairment == Impairment::default() && queue.is_none() {
             return false;
         }
+        let Some(queued) = queue.map_or(Some(Span::ZERO), |queue| queue(since, datagram.len())) else {
+            return true;
+        };
         if self.random.f64() >= impairment.loss {
             for _ in 0..=u8::from(self.random.f64() < impairment.duplicate) {
-                let due = since + impairment.delay + Span(self.random.i64(0..=impairment.jitter.0.max(0)));
+                let due =
+                    since + queued + impairment.delay + Span(self.random.i64(0..=impairment.jitter.0.max(0)));
                 self.numbers += 1;
                 let held = Held { due, number: self.numbers, remote, datagram: datagram.into() };
                 self.held[direction as usize][lane as usize].push(Reverse(held));
@@ -88,6 +100,20 @@ impl Shaper {
 mod tests {
     use super::*;
     use crate::LinkFaults;
+
+    #[test]
+    fn a_send_queue_holds_or_drops_what_leaves_on_any_lane_and_nothing_that_arrives() {
+        let (nodes, faults) = ([([127, 0, 0, 1], 10).into()], Faults::new(7, Span::ZERO));
+        faults.set_send_queue(|_, bytes| (bytes < 3).then_some(Span(100)));
+        let mut shaper = Shaper::new(faults, &nodes);
+        assert!(!shaper.takes(Direction::Incoming, Lane::Safety, nodes[0], b"in", Instant(0)));
+        for datagram in [&b"ok"[..], b"lost"] {
+            assert!(shaper.takes(Direction::Outgoing, Lane::Safety, nodes[0], datagram, Instant(0)));
+        }
+        let mut release =
+            |now| shaper.release(Direction::Outgoing, Lane::Safety, Instant(now)).map(|it| it.datagram);
+        assert_eq!([release(99), release(100), release(1000)], [None, Some(b"ok".into()), None]);
+    }
 
     #[test]
     fn faults_apply_to_their_own_link_and_direction_in_the_stated_shares() {

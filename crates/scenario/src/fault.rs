@@ -5,8 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Draw, Scenario,
+    Draw, Party, Scenario,
     error::{Problem, needed, only_keys, require},
+    file::NEEDS_GATEWAYS,
     values::{Length, Share, SignedNanos},
 };
 
@@ -39,6 +40,9 @@ pub enum Effect {
     CorruptLog,
     /// Kills the client of each zone that has one of the nodes.
     KillClient,
+    /// Of the gateways of the nodes' equipment.
+    KillGateway,
+    PauseGateway,
     Pause,
     Partition {
         one_way: bool,
@@ -85,6 +89,8 @@ impl Effect {
             Self::StaleDisk { .. } => "stale-disk",
             Self::CorruptLog => "corrupt-log",
             Self::KillClient => "kill-client",
+            Self::KillGateway => "kill-gateway",
+            Self::PauseGateway => "pause-gateway",
             Self::Pause => "pause",
             Self::Partition { .. } => "partition",
             Self::SlowLink { .. } => "slow-link",
@@ -178,6 +184,21 @@ impl Scenario {
         incidents
     }
 
+    /// The processes on which a fault acts that names this node.
+    pub fn struck(&self, effect: Effect, node: u32) -> Vec<Party> {
+        match effect {
+            Effect::KillClient => vec![Party::Client(self.zone_of(node))],
+            Effect::KillGateway | Effect::PauseGateway => self.gateways_of(node).collect(),
+            _ => vec![Party::Node(node)],
+        }
+    }
+
+    /// Whether a partition of these nodes takes a zone's client and gateways with it. They stay with the
+    /// zone's first node, unless that is the only node cut off.
+    pub fn cuts_off_clients(&self, nodes: &[u32], zone: u32) -> bool {
+        nodes.len() > 1 && nodes.contains(&self.nodes_of(zone).start)
+    }
+
     fn draw(&self, choice: &Choice, rng: &mut fastrand::Rng) -> Victims {
         let mut nodes = match *choice {
             Choice::Listed(ref nodes) => nodes.clone(),
@@ -225,6 +246,8 @@ enum Action {
     StaleDisk,
     CorruptLog,
     KillClient,
+    KillGateway,
+    PauseGateway,
     Pause,
     Partition,
     SlowLink,
@@ -268,6 +291,9 @@ impl FaultTable {
                 let fits = matches!(&nodes, Choice::Listed(nodes) if to < scenario.cluster.nodes && nodes.iter().all(is_near));
                 require(fits, "to", "must be a node in the zone of all `nodes`, which must be a list")?;
             }
+            Effect::KillGateway | Effect::PauseGateway => {
+                require(scenario.terminal.gateways, "do", NEEDS_GATEWAYS)?
+            }
             _ => {}
         }
         Ok(Fault { at: self.at.0, effect, nodes, lasts, every })
@@ -301,6 +327,8 @@ impl FaultTable {
             Action::StaleDisk => (Effect::StaleDisk { age: needed(self.age, "age", "\"3s\"")?.0 }, &["age"]),
             Action::CorruptLog => (Effect::CorruptLog, &[]),
             Action::KillClient => (Effect::KillClient, &[]),
+            Action::KillGateway => (Effect::KillGateway, &[]),
+            Action::PauseGateway => (Effect::PauseGateway, &[]),
             Action::Pause => (Effect::Pause, &[]),
             Action::Partition => (Effect::Partition { one_way }, &["one_way"]),
             Action::SlowLink => {

@@ -5,7 +5,7 @@ use std::{path::Path, time::Duration};
 use serde::{Deserialize, de::DeserializeOwned};
 
 use crate::{
-    Clocks, Cluster, Error, Network, Placement, Scenario, Terminal,
+    Capacity, Clocks, Cluster, Error, Network, Placement, Radio, Scenario, Terminal,
     error::{Problem, require},
     fault::FaultTable,
     traffic::{BYTES_MAX, TrafficTable},
@@ -15,6 +15,8 @@ use crate::{
 const NODES_MAX: u32 = 4096;
 const ACTORS_MAX: u32 = 1_000_000;
 const TRAFFIC_MAX: usize = 255;
+const GATEWAYS_MAX: u32 = 20_000;
+pub(crate) const NEEDS_GATEWAYS: &str = "needs `gateways = true` under [terminal]; add that";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,6 +31,7 @@ struct File {
     terminal: Terminal,
     #[serde(default)]
     network: NetworkTable,
+    radio: Option<RadioTable>,
     #[serde(default)]
     clocks: ClocksTable,
     #[serde(default)]
@@ -64,6 +67,17 @@ struct NetworkTable {
     jitter: Length,
     loss: Share,
     duplicate: Share,
+    packets_per_s: Option<f64>,
+    mbit_per_s: Option<f64>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct RadioTable {
+    delay: Length,
+    jitter: Length,
+    loss: Share,
+    fade: Length,
 }
 
 #[derive(Default, Deserialize)]
@@ -119,7 +133,18 @@ impl File {
         self.terminal.check(cluster.nodes).map_err(|problem| problem.inside("terminal", 0))?;
         require((0.0..=1e5).contains(&self.clocks.drift_ppm), "drift_ppm", "must be from 0 to 100000")
             .map_err(|problem| problem.inside("clocks", 0))?;
-        let NetworkTable { delay, jitter, loss, duplicate } = self.network;
+        let NetworkTable { delay, jitter, loss, duplicate, packets_per_s, mbit_per_s } = self.network;
+        for (key, limit, least) in [("packets_per_s", packets_per_s, 10.0), ("mbit_per_s", mbit_per_s, 0.1)] {
+            require(limit.is_none_or(|limit| limit >= least), key, format!("must be at least {least}"))
+                .map_err(|problem| problem.inside("network", 0))?;
+        }
+        require(self.radio.is_none() || self.terminal.gateways, "radio", NEEDS_GATEWAYS)?;
+        let radio = |RadioTable { delay, jitter, loss, fade }| Radio {
+            delay: delay.0,
+            jitter: jitter.0,
+            loss: loss.0,
+            fade: fade.0,
+        };
         let mut scenario = Scenario {
             name: self.name,
             seed: self.seed,
@@ -128,6 +153,8 @@ impl File {
             cluster,
             terminal: self.terminal,
             network: Network { delay: delay.0, jitter: jitter.0, loss: loss.0, duplicate: duplicate.0 },
+            capacity: Capacity { packets_per_s, mbit_per_s },
+            radio: self.radio.map(radio),
             clocks: Clocks { offset: self.clocks.offset.0, drift_ppm: self.clocks.drift_ppm },
             traffic: Vec::new(),
             faults: Vec::new(),
@@ -179,6 +206,9 @@ impl Terminal {
         }
         let actors = self.carriers + self.cranes + self.planners;
         require(actors > 0, "planners", "must be at least 1 if there are no carriers or cranes")?;
+        require(self.trips.is_none() || self.gateways, "trips", NEEDS_GATEWAYS)?;
+        let has_machines = !self.gateways || (1..=GATEWAYS_MAX).contains(&self.gateway_count());
+        require(has_machines, "gateways", format!("needs from 1 to {GATEWAYS_MAX} carriers and cranes"))?;
         let fits = self.planner_state_bytes <= BYTES_MAX;
         require(fits, "planner_state_bytes", format!("must be at most {BYTES_MAX}"))
     }

@@ -40,6 +40,15 @@ impl InForce {
             Party::Client(zone) => {
                 scenario.nodes_of(zone).flat_map(|node| self.on(node)).any(|e| e == Effect::KillClient)
             }
+            Party::Gateways { home, .. } => self.has(home, Effect::KillGateway),
+        }
+    }
+
+    pub fn is_paused(&self, party: Party) -> bool {
+        match party {
+            Party::Node(node) => self.has(node, Effect::Pause),
+            Party::Client(_) => false,
+            Party::Gateways { home, .. } => self.has(home, Effect::PauseGateway),
         }
     }
 
@@ -88,7 +97,9 @@ impl InForce {
 }
 
 impl Link {
-    fn then(self, next: Self) -> Self {
+    /// One after the other.
+    #[must_use]
+    pub fn then(self, next: Self) -> Self {
         let either = |a: f64, b: f64| 1.0 - (1.0 - a) * (1.0 - b);
         Self {
             delay: self.delay + next.delay,
@@ -103,10 +114,9 @@ fn has(nodes: &[u32], node: u32) -> bool {
     nodes.binary_search(&node).is_ok()
 }
 
-/// A client stays with its zone's first node, unless that is the only node cut off.
 fn is_cut_off(scenario: &Scenario, nodes: &[u32], party: Party) -> bool {
     match party {
         Party::Node(node) => has(nodes, node),
-        Party::Client(zone) => nodes.len() > 1 && has(nodes, scenario.nodes_of(zone).start),
+        client => scenario.cuts_off_clients(nodes, scenario.zone_around(client)),
     }
 }

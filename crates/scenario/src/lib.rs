@@ -7,6 +7,7 @@ mod error;
 mod fault;
 mod file;
 mod in_force;
+mod links;
 mod traffic;
 mod values;
 
@@ -15,8 +16,11 @@ use std::{ops::Range, time::Duration};
 pub use error::Error;
 pub use fault::{Choice, Effect, Fault, Incident, Step, Victims};
 pub use in_force::{InForce, Link};
+pub use links::{Capacity, Queue, Radio, Reception};
 use serde::{Deserialize, Serialize};
 pub use traffic::{Arrival, Kind, Priority, Sender, Target, Traffic};
+
+const GATEWAYS_PER_PROCESS: usize = 10;
 
 /// A checked scenario. Times of faults and phases count from the end of the warm-up.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +32,8 @@ pub struct Scenario {
     pub cluster: Cluster,
     pub terminal: Terminal,
     pub network: Network,
+    pub capacity: Capacity,
+    pub radio: Option<Radio>,
     pub clocks: Clocks,
     pub traffic: Vec<Traffic>,
     pub faults: Vec<Fault>,
@@ -69,6 +75,22 @@ pub struct Terminal {
     pub planners: u32,
     #[serde(default = "usual_state_bytes")]
     pub planner_state_bytes: u32,
+    /// Whether each carrier and crane has an endpoint, and a gateway attached to it.
+    #[serde(default)]
+    pub gateways: bool,
+    #[serde(default)]
+    trips: Option<bool>,
+}
+
+impl Terminal {
+    pub fn gateway_count(&self) -> u32 {
+        if self.gateways { self.carriers + self.cranes } else { 0 }
+    }
+
+    /// Whether stops are declared as trips.
+    pub fn has_trips(&self) -> bool {
+        self.gateways && self.trips != Some(false)
+    }
 }
 
 fn usual_state_bytes() -> u32 {
@@ -97,6 +119,11 @@ pub enum Party {
     Node(u32),
     /// The client of this zone.
     Client(u32),
+    /// Up to ten gateways of the equipment whose home is this node.
+    Gateways {
+        home: u32,
+        batch: u32,
+    },
 }
 
 impl std::fmt::Display for Party {
@@ -104,6 +131,7 @@ impl std::fmt::Display for Party {
         match self {
             Self::Node(node) => write!(f, "node-{node}"),
             Self::Client(zone) => write!(f, "client-{zone}"),
+            Self::Gateways { home, batch } => write!(f, "gateways-{home}-{batch}"),
         }
     }
 }
@@ -136,17 +164,69 @@ impl Scenario {
         self.duration + self.traffic.iter().map(|traffic| traffic.deadline).max().unwrap_or_default()
     }
 
-    /// Every node, then every client.
-    pub fn parties(&self) -> impl Iterator<Item = Party> + use<> {
-        (0..self.cluster.nodes).map(Party::Node).chain((0..self.terminal.zones).map(Party::Client))
+    /// The home of the `index`th of the carriers and cranes, or of the planners.
+    pub fn home(&self, index: u32) -> u32 {
+        let homes = self.homes_in(index % self.terminal.zones);
+        homes.start + index / self.terminal.zones % homes.len() as u32
     }
 
-    /// The error that this party draws from `[clocks]`.
+    fn homes_in(&self, zone: u32) -> Range<u32> {
+        self.nodes_of(zone).start..self.nodes_of(zone).end.min(self.founders())
+    }
+
+    /// The carriers and cranes that have this home and a gateway.
+    fn machines_at(&self, home: u32) -> impl ExactSizeIterator<Item = u32> + use<> {
+        let (zone, zones) = (self.zone_of(home), self.terminal.zones);
+        let homes = self.homes_in(zone);
+        let end = if homes.contains(&home) { self.terminal.gateway_count() } else { 0 };
+        (zone + zones * (home - homes.start)..end).step_by(zones as usize * homes.len())
+    }
+
+    /// The processes that run the gateways of this node's equipment.
+    pub fn gateways_of(&self, home: u32) -> impl Iterator<Item = Party> + use<> {
+        let batches = self.machines_at(home).len().div_ceil(GATEWAYS_PER_PROCESS) as u32;
+        (0..batches).map(move |batch| Party::Gateways { home, batch })
+    }
+
+    /// The carriers and cranes whose gateways this process runs.
+    pub fn machines_of(&self, party: Party) -> Vec<u32> {
+        let Party::Gateways { home, batch } = party else { return Vec::new() };
+        self.machines_at(home)
+            .skip(batch as usize * GATEWAYS_PER_PROCESS)
+            .take(GATEWAYS_PER_PROCESS)
+            .collect()
+    }
+
+    /// The zone in which a process runs.
+    pub fn zone_around(&self, party: Party) -> u32 {
+        match party {
+            Party::Node(node) | Party::Gateways { home: node, .. } => self.zone_of(node),
+            Party::Client(zone) => zone,
+        }
+    }
+
+    /// Every node, then every client, then the gateways.
+    pub fn parties(&self) -> impl Iterator<Item = Party> + use<> {
+        let (nodes, clients) = (0..self.cluster.nodes, (0..self.terminal.zones).map(Party::Client));
+        let gateways: Vec<_> = nodes.clone().flat_map(|home| self.gateways_of(home)).collect();
+        nodes.map(Party::Node).chain(clients).chain(gateways)
+    }
+
+    /// The error that this party draws from `[clocks]`. Gateways draw [their own](Self::gateway_clock_error).
     pub fn clock_error(&self, party: Party) -> ClockError {
-        let mut rng = match party {
-            Party::Node(node) => self.rng(Draw::NodeClock, node.into()),
-            Party::Client(zone) => self.rng(Draw::ClientClock, zone.into()),
-        };
+        match party {
+            Party::Node(node) => self.draw_clock_error(Draw::NodeClock, node),
+            Party::Client(zone) => self.draw_clock_error(Draw::ClientClock, zone),
+            Party::Gateways { .. } => ClockError::default(),
+        }
+    }
+
+    pub fn gateway_clock_error(&self, machine: u32) -> ClockError {
+        self.draw_clock_error(Draw::GatewayClock, machine)
+    }
+
+    fn draw_clock_error(&self, draw: Draw, index: u32) -> ClockError {
+        let mut rng = self.rng(draw, index.into());
         let mut within = |bound: f64| bound * (2.0 * rng.f64() - 1.0);
         ClockError {
             offset_ns: within(self.clocks.offset.as_nanos() as f64) as i64,
@@ -166,4 +246,6 @@ enum Draw {
     NodeClock,
     ClientClock,
     Victims,
+    GatewayClock,
+    Fades,
 }

@@ -42,8 +42,10 @@ pub enum Kind {
     Message {
         release: Duration,
     },
+    /// Each is followed by a resume to the same equipment, `resume_after` later.
     Stop {
         zones: u32,
+        resume_after: Option<Duration>,
     },
     /// `gap_ns` is the least and most time from the confirmation's send to the lift's.
     Lift {
@@ -177,6 +179,7 @@ pub(crate) struct TrafficTable {
     stop: Option<Length>,
     release: Option<Length>,
     zones: Option<u32>,
+    resume_after: Option<Length>,
     fresh: Option<Length>,
     gap: Option<(SignedNanos, SignedNanos)>,
     unconfirmed: Option<Share>,
@@ -287,7 +290,10 @@ impl TrafficTable {
             KindName::Stop => {
                 let (zones, most) = (self.zones.unwrap_or(1), terminal.zones);
                 require((1..=most).contains(&zones), "zones", format!("must be from 1 to {most}"))?;
-                (Kind::Stop { zones }, &["zones"])
+                let resume_after = self.resume_after.map(|after| after.0);
+                let can_resume = resume_after.is_none() || self.priority == Priority::Safety;
+                require(can_resume, "resume_after", "needs priority = \"safety\"")?;
+                (Kind::Stop { zones, resume_after }, &["zones", "resume_after"])
             }
             KindName::Lift => {
                 let fix = "\"lift\" needs a carrier to confirm it; add some under [terminal]";
@@ -324,6 +330,7 @@ impl TrafficTable {
         let given = [
             ("release", self.release.is_some()),
             ("zones", self.zones.is_some()),
+            ("resume_after", self.resume_after.is_some()),
             ("fresh", self.fresh.is_some()),
             ("gap", self.gap.is_some()),
             ("unconfirmed", self.unconfirmed.is_some()),

@@ -135,6 +135,12 @@ impl World {
         self.network.impair(Box::new(extra))
     }
 
+    /// Passes every datagram through `queue`, which is given its sender and size, and says how long it
+    /// waits to leave, or `None` if it is lost.
+    pub fn queue_sends(&mut self, queue: impl Fn(Peer, usize) -> Option<Span> + 'static) {
+        self.network.send_queue = Some(Box::new(queue));
+    }
+
     /// These processes and the rest cannot reach each other.
     pub fn partition(&mut self, side: impl IntoIterator<Item = Peer>) -> Impairment {
         let side = Ends::only(side);

@@ -9,6 +9,8 @@ use crate::{Rng, up_to};
 
 /// What fits in a datagram of 1,500 bytes beside its headers.
 const DATAGRAM_PAYLOAD_BYTES: usize = 1_400;
+/// What the link layer adds to each datagram.
+const SEAL_BYTES: usize = 32;
 
 pub(crate) fn datagrams(bytes: usize) -> usize {
     bytes.div_ceil(DATAGRAM_PAYLOAD_BYTES).max(1)
@@ -104,7 +106,11 @@ pub(crate) fn damage_between(senders: Ends, receivers: Ends, one_way: bool, extr
     })
 }
 
+/// How long a datagram of this sender and size waits to leave. `None` if it is lost.
+pub(crate) type SendQueue = Box<dyn Fn(Peer, usize) -> Option<Span>>;
+
 pub(crate) struct Network {
+    pub(crate) send_queue: Option<SendQueue>,
     base: Conditions,
     pub(crate) damage: BTreeMap<Impairment, Damage>,
     impairments: u64,
@@ -112,7 +118,7 @@ pub(crate) struct Network {
 
 impl Network {
     pub(crate) fn new(base: Conditions) -> Self {
-        Self { base, damage: BTreeMap::new(), impairments: 0 }
+        Self { send_queue: None, base, damage: BTreeMap::new(), impairments: 0 }
     }
 
     pub(crate) fn impair(&mut self, damage: Damage) -> Impairment {
@@ -123,9 +129,19 @@ impl Network {
 
     /// How long a packet takes, and how long its duplicate does.
     pub(crate) fn carry(&self, rng: &mut Rng, from: Peer, to: Peer, bytes: usize) -> [Option<Span>; 2] {
+        let Some(queued) = self.queued(from, bytes) else { return [None; 2] };
         let link = self.damage.values().fold(self.base, |link, damage| link.and(damage(from, to)));
         let duplicate = if rng.f64() < link.duplicate { link.transit(rng, bytes) } else { None };
-        [link.transit(rng, bytes), duplicate]
+        [link.transit(rng, bytes), duplicate].map(|transit| Some(queued + transit?))
+    }
+
+    /// Until the last datagram has left. Those that fit take their room even if another is lost.
+    fn queued(&self, from: Peer, bytes: usize) -> Option<Span> {
+        let Some(queue) = &self.send_queue else { return Some(Span::ZERO) };
+        let size =
+            |index: usize| (bytes - index * DATAGRAM_PAYLOAD_BYTES).min(DATAGRAM_PAYLOAD_BYTES) + SEAL_BYTES;
+        let waits: Vec<_> = (0..datagrams(bytes)).map(|index| queue(from, size(index))).collect();
+        waits.into_iter().try_fold(Span::ZERO, |_, wait| wait)
     }
 }
 

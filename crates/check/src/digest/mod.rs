@@ -20,12 +20,13 @@ use crate::{
     Author, MessageId, Nanos, Packed, Part, Percentiles, Plan, RecordFiles, Run, Schedule, Verdict,
     Violation,
     chains::{note_damage, note_no_answer},
+    equipment::{Equipment, LiftFate},
     excuses::Excuses,
     tally::{Count, Stop, Tally},
 };
 
-/// One host's records, reduced. It grows with the host's actors and its clients' stops, but not with
-/// the number of other messages.
+/// One host's records, reduced. It grows with the host's actors, its clients' stops and what its
+/// machines are sent, but not with the number of other messages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Digest {
     answers: Answers,
@@ -74,8 +75,9 @@ pub fn merge(
     clock_error: Nanos,
     all_records_present: bool,
 ) -> (Verdict, Vec<String>) {
-    let summary = digests.iter().map(|digest| digest.summary.clone()).fold(Summary::new(plan), Summary::add);
-    let (mut tally, valid) = offered(plan, &summary.stops);
+    let mut summary =
+        digests.iter().map(|digest| digest.summary.clone()).fold(Summary::new(plan), Summary::add);
+    let (mut tally, mut valid) = offered(plan, &summary.stops);
     tally.findings.merge(summary.findings.clone());
     tally.traffic.iter_mut().zip(&summary.traffic).for_each(|(ours, theirs)| ours.merge(theirs.clone()));
     tally.on_time_messages = summary.on_time_messages;
@@ -96,13 +98,18 @@ pub fn merge(
         note(open, "messages were left Unconfirmed; as many losses near them could go unseen");
     } else {
         weaker.push(format!(
-            "silent_loss was NOT checked, nor duplicate and false_outcome between hosts, and the figures may \
+            "silent_loss was NOT checked, nor lost_brake, nor duplicate and false_outcome between hosts, and the figures may \
              be off: {doubtful} answers of actors are missing{}",
             if all_records_present { "" } else { ", and some records are missing" }
         ));
     }
 
-    let mut verdict = Verdict { losses_unchecked: !can_balance, ..tally.into_verdict(plan, run) };
+    let known_until = can_balance.then_some(run.epoch + plan.drained());
+    let traces = std::mem::take(&mut summary.traces);
+    let equipment = Equipment::judge(plan, run, traces, clock_error, |_| known_until);
+    score_lifts(plan, run, &equipment, &mut summary, &mut valid, &mut tally);
+
+    let mut verdict = Verdict { losses_unchecked: !can_balance, ..tally.into_verdict(plan, run, equipment) };
     for (index, traffic) in plan.scenario.traffic.iter().enumerate() {
         let figures = verdict.traffic.get_mut(&traffic.name).expect("every traffic has figures");
         if !matches!(traffic.kind, Kind::Stop { .. }) {
@@ -122,6 +129,30 @@ pub fn merge(
     (verdict, weaker)
 }
 
+/// Of lifts that go to gateways.
+fn score_lifts(
+    plan: &Plan,
+    run: &Run,
+    equipment: &Equipment,
+    summary: &mut Summary,
+    valid: &mut [u64],
+    tally: &mut Tally,
+) {
+    let is_lift = |&traffic: &usize| matches!(plan.scenario.traffic[traffic].kind, Kind::Lift { .. });
+    let lifts = (0..plan.scenario.traffic.len()).filter(is_lift).flat_map(|traffic| plan.operations(traffic));
+    for lift in lifts.filter(|lift| plan.measured().contains(&lift.due) && plan.is_valid(lift.id)) {
+        let traffic = lift.id.traffic();
+        match equipment.lifts.get(&lift.id) {
+            Some((start, LiftFate::HandedOver)) => summary.add_latency(traffic, start - run.epoch - lift.due),
+            Some((_, LiftFate::Superseded)) => {
+                valid[traffic] -= 1;
+                tally.count(traffic, Count::SupersededByStop);
+            }
+            Some((_, LiftFate::Lost)) | None => {}
+        }
+    }
+}
+
 fn always_weaker(clock_error: Nanos) -> Vec<String> {
     vec![
         format!(
@@ -133,7 +164,7 @@ fn always_weaker(clock_error: Nanos) -> Vec<String> {
             .into(),
         "send order is checked within each host, and an actor's report times only while it stays on one"
             .into(),
-        "not checked: the order within a sequence, a command's age at hand-over, and whether a message came \
+        "not checked: the order within a sequence, a lift command's age at hand-over, and whether a message came \
          from a turn that counts"
             .into(),
         "groups and sequences are scored from their senders' receipts, which overstates their latency and \
@@ -156,7 +187,7 @@ fn offered(plan: &Plan, seen: &[SeenStop]) -> (Tally, Vec<u64>) {
             let (id, due) = (operation.id, operation.due);
             plan.targets(id, &mut targets);
             tally.offered_messages += targets.len() as u64;
-            if id.is_confirmation() {
+            if id != id.operation() {
                 continue;
             }
             tally.count(id.traffic(), Count::Offered);

@@ -10,6 +10,7 @@ use tidegate_scenario::Kind;
 use crate::{
     ClockStep, MessageId, Nanos, Packed, Plan, Run, Violation,
     chains::{Dossier, Evidence},
+    equipment::Traces,
     excuses::{Excuses, REPORT_BOUND},
     ledger::{Entry, Ledger, Message, Turn},
     nanos,
@@ -68,6 +69,7 @@ pub(super) struct Summary {
     /// Suspicions for which there was no room.
     pub(super) dropped: u64,
     pub(super) stops: Vec<SeenStop>,
+    pub(super) traces: Traces,
     pub(super) traffic: Vec<TrafficTally>,
     /// Valid operations on time, by traffic and latency in microseconds, rounded up by at most 3%.
     pub(super) latencies: BTreeMap<(u16, u32), u64>,
@@ -107,6 +109,7 @@ impl Summary {
             .map(|(sender, dossier)| reader.sender(sender as u32, dossier))
             .reduce(|| Self::new(plan), Self::add);
         summary.findings.merge(evidence.findings);
+        summary.traces = evidence.traces;
         summary.keep_the_worst(slice_length(plan));
         summary
     }
@@ -126,6 +129,7 @@ impl Summary {
         self.mistimed.extend(other.mistimed);
         self.overdue.extend(other.overdue);
         self.stops.extend(other.stops);
+        self.traces.add(other.traces);
         self.traffic.iter_mut().zip(other.traffic).for_each(|(ours, theirs)| ours.merge(theirs));
         other.latencies.into_iter().for_each(|(key, more)| *self.latencies.entry(key).or_default() += more);
         self.dropped += other.dropped;
@@ -134,6 +138,12 @@ impl Summary {
         self.unchecked_lifts += other.unchecked_lifts;
         self.borderline_lifts += other.borderline_lifts;
         self
+    }
+
+    pub(super) fn add_latency(&mut self, traffic: usize, latency: Nanos) {
+        let micros = (latency.max(1) as u64).div_ceil(1000).min(1 << 31) as u32;
+        let rounded = micros.next_multiple_of(1 << micros.ilog2().saturating_sub(5));
+        *self.latencies.entry((traffic as u16, rounded)).or_default() += 1;
     }
 
     fn keep_the_worst(&mut self, slice: Nanos) {
@@ -167,8 +177,7 @@ struct Reader<'a> {
 }
 
 pub(super) fn describe(plan: &Plan, id: MessageId, what: &str) -> String {
-    let sender = plan.sender(id).map(|sender| plan.sender_name(sender)).unwrap_or_default();
-    format!("{} #{} from {sender}: {what}", plan.traffic(id).name, id.number())
+    format!("{}: {what}", plan.message_name(id))
 }
 
 fn hash(id: MessageId, target: u32) -> u32 {
@@ -319,6 +328,10 @@ impl Reader<'_> {
         let (id, due) = (entry.operation.id, self.run.epoch + entry.operation.due);
         let (is_client, deadline) = (self.plan.as_client(sender).is_some(), self.plan.deadline(id));
         let tally = &mut summary.traffic[id.traffic()];
+        if id.is_resume() {
+            summary.on_time_messages += messages.iter().filter(|it| it.turn.is_some()).count() as u64;
+            return tally.add(Count::Resumed, messages.iter().all(|it| it.receipt.is_some()).into());
+        }
         tally.add_reasons(messages);
         let latency = match self.plan.traffic(id).kind {
             Kind::Stop { .. } => {
@@ -350,10 +363,9 @@ impl Reader<'_> {
         summary.on_time_messages += latency.map_or(0, |_| messages.len() as u64);
         match latency {
             _ if id.is_confirmation() => {}
-            Some(latency) if self.plan.is_valid(id) => {
-                let micros = (latency.max(1) as u64).div_ceil(1000).min(1 << 31) as u32;
-                let rounded = micros.next_multiple_of(1 << micros.ilog2().saturating_sub(5));
-                *summary.latencies.entry((id.traffic() as u16, rounded)).or_default() += 1;
+            // Only the merge knows whether a gateway was handed a lift.
+            Some(latency) if self.plan.is_valid(id) && !self.plan.is_passed_to_gateway(id) => {
+                summary.add_latency(id.traffic(), latency);
             }
             Some(_) => {}
             None if messages.iter().any(|it| it.receipt.is_some()) => {}

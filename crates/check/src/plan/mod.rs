@@ -43,16 +43,19 @@ pub struct PlanError {
 pub struct MessageId(#[serde(with = "postcard::fixint::le")] pub u64);
 
 impl MessageId {
-    pub const TRAFFICS_MAX: usize = 1 << (31 - Self::ORIGIN_BITS);
+    pub const TRAFFICS_MAX: usize = 1 << (30 - Self::ORIGIN_BITS);
     const ORIGIN_BITS: u32 = 21;
     const CONFIRMATION: u64 = 1 << (32 + Self::ORIGIN_BITS);
+    const RESUME: u64 = 1 << 63;
+    /// No sender has this number.
+    const NOBODY: u32 = (1 << Self::ORIGIN_BITS) - 1;
 
     fn new(traffic: usize, origin: u32, number: u32) -> Self {
         Self((traffic as u64) << (33 + Self::ORIGIN_BITS) | u64::from(origin) << 32 | u64::from(number))
     }
 
     pub fn traffic(self) -> usize {
-        (self.0 >> (33 + Self::ORIGIN_BITS)) as usize
+        (self.operation().0 >> (33 + Self::ORIGIN_BITS)) as usize
     }
 
     /// Which of the traffic's senders the operation belongs to, from 0.
@@ -78,9 +81,27 @@ impl MessageId {
         Self(self.0 | Self::CONFIRMATION)
     }
 
-    /// The same for a lift and its confirmation.
+    pub fn is_resume(self) -> bool {
+        self.0 & Self::RESUME != 0
+    }
+
+    /// The resume that follows this stop.
+    pub fn resume(self) -> Self {
+        Self(self.0 | Self::RESUME)
+    }
+
+    /// What a gateway sends when it was tripped by a stop of this traffic, and no turn of that counted.
+    pub fn default_stop(traffic: usize) -> Self {
+        Self::new(traffic, Self::NOBODY, 0)
+    }
+
+    pub fn is_default_stop(self) -> bool {
+        self.origin() == Self::NOBODY
+    }
+
+    /// The same for a lift and its confirmation, and for a stop and its resume.
     pub fn operation(self) -> Self {
-        Self(self.0 & !Self::CONFIRMATION)
+        Self(self.0 & !(Self::CONFIRMATION | Self::RESUME))
     }
 }
 
@@ -177,7 +198,11 @@ impl Plan {
     /// By then every deadline has passed and every report is due.
     pub fn drained(&self) -> Nanos {
         let last_deadline = |(flow, traffic): (&Flow, &Traffic)| {
-            let lag = if let Kind::Lift { gap_ns, .. } = traffic.kind { -gap_ns.0.min(0) } else { 0 };
+            let lag = match traffic.kind {
+                Kind::Lift { gap_ns, .. } => -gap_ns.0.min(0),
+                Kind::Stop { resume_after: Some(after), .. } => nanos(after),
+                _ => 0,
+            };
             flow.phase.end + lag + flow.deadline
         };
         let deadlines = self.flows.iter().zip(&self.scenario.traffic).map(last_deadline);
@@ -186,6 +211,37 @@ impl Plan {
 
     pub fn traffic(&self, id: MessageId) -> &Traffic {
         &self.scenario.traffic[id.traffic()]
+    }
+
+    /// False for a resume.
+    pub fn is_stop(&self, id: MessageId) -> bool {
+        matches!(self.traffic(id).kind, Kind::Stop { .. }) && !id.is_resume()
+    }
+
+    /// Whether this message's turn sends a command to a gateway of its actor's own.
+    pub fn is_passed_to_gateway(&self, id: MessageId) -> bool {
+        let kind = self.scenario.traffic.get(id.traffic()).map(|traffic| traffic.kind);
+        self.scenario.terminal.gateways
+            && matches!(kind, Some(Kind::Stop { .. } | Kind::Lift { .. }))
+            && !id.is_confirmation()
+    }
+
+    pub(crate) fn message_name(&self, id: MessageId) -> String {
+        let name = &self.traffic(id).name;
+        let Some(sender) = self.sender(id) else { return format!("the default {name}") };
+        let part = [(id.is_confirmation(), " confirmation"), (id.is_resume(), " resume")];
+        let part = part.into_iter().find(|it| it.0).map_or("", |it| it.1);
+        format!("{name}{part} #{} from {}", id.number(), self.sender_name(sender))
+    }
+
+    pub(crate) fn describe(&self, operation: Operation, target: u32) -> String {
+        format!(
+            "{} to {} (node {}), due at {:.6} s",
+            self.message_name(operation.id),
+            self.roster.name(target),
+            self.roster.home(target),
+            (operation.due - self.measured().start) as f64 / 1e9,
+        )
     }
 
     pub(crate) fn deadline(&self, id: MessageId) -> Nanos {

@@ -28,11 +28,8 @@ impl Roster {
         // Cranes are dealt on from where the carriers end, since the two share shards.
         for count in [terminal.carriers + terminal.cranes, terminal.planners] {
             for index in 0..count {
-                let zone = index % terminal.zones;
-                let nodes = scenario.nodes_of(zone);
-                let count = nodes.end.min(scenario.founders()) - nodes.start;
-                homes.push(nodes.start + index / terminal.zones % count);
-                zones.push(zone);
+                homes.push(scenario.home(index));
+                zones.push(index % terminal.zones);
             }
         }
         Self { carriers: terminal.carriers, equipment: terminal.carriers + terminal.cranes, homes, zones }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidegate_scenario::{Arrival, Kind, Sender};
 
 use super::{Chance, MessageId, Plan};
-use crate::Nanos;
+use crate::{Nanos, nanos};
 
 const NEVER: Nanos = Nanos::MAX;
 
@@ -57,7 +57,7 @@ impl<'a> Schedule<'a> {
 
     pub fn start(self) -> Cursor {
         let plan = self.plan;
-        let next = match plan.as_client(self.sender) {
+        let mut next: Vec<_> = match plan.as_client(self.sender) {
             Some((zone, traffic)) if plan.scenario.traffic[traffic].from == Sender::Client => {
                 vec![plan.first(traffic, zone)]
             }
@@ -70,6 +70,8 @@ impl<'a> Schedule<'a> {
                 plan.sent_by_role[plan.roster.role(self.sender) as usize].iter().map(first).collect()
             }
         };
+        let resumes: Vec<_> = next.iter().filter_map(|&stop| plan.resume_of(stop)).collect();
+        next.extend(resumes);
         Cursor { next, confirmed: 0 }
     }
 
@@ -100,7 +102,31 @@ impl Plan {
         self.arrival(MessageId::new(traffic, origin, 0), self.flows[traffic].phase.start)
     }
 
+    /// All of one traffic's operations, sender by sender, without confirmations and resumes.
+    pub(crate) fn operations(&self, traffic: usize) -> impl Iterator<Item = Operation> {
+        (0..self.flows[traffic].origins).flat_map(move |origin| self.operations_from(traffic, origin))
+    }
+
+    fn operations_from(&self, traffic: usize, origin: u32) -> impl Iterator<Item = Operation> {
+        let all = std::iter::successors(Some(self.first(traffic, origin)), |&it| Some(self.after(it)));
+        all.take_while(|it| it.due != NEVER)
+    }
+
+    fn resume_after(&self, stop: MessageId) -> Option<Nanos> {
+        let Kind::Stop { resume_after, .. } = self.traffic(stop).kind else { return None };
+        resume_after.map(nanos)
+    }
+
+    fn resume_of(&self, stop: Operation) -> Option<Operation> {
+        Some(Operation { due: stop.due.saturating_add(self.resume_after(stop.id)?), id: stop.id.resume() })
+    }
+
     fn after(&self, operation: Operation) -> Operation {
+        if operation.id.is_resume() {
+            let wait = self.resume_after(operation.id).unwrap_or_default();
+            let next = self.after(Operation { due: operation.due - wait, id: operation.id.operation() });
+            return self.resume_of(next).expect("its traffic has resumes");
+        }
         match operation.id.number() {
             u32::MAX => Operation { due: NEVER, ..operation },
             _ => self.arrival(MessageId(operation.id.0 + 1), operation.due),
@@ -132,9 +158,7 @@ impl Plan {
                 |&origin: &u32| self.sender(MessageId::new(index, origin, 0).confirmation()) == Some(carrier);
             let origins = if matches!(traffic.kind, Kind::Lift { .. }) { flow.origins } else { 0 };
             for origin in (0..origins).filter(is_partner) {
-                let lifts =
-                    std::iter::successors(Some(self.first(index, origin)), |&it| Some(self.after(it)));
-                confirmations.extend(lifts.take_while(|lift| lift.due != NEVER).filter_map(|lift| {
+                confirmations.extend(self.operations_from(index, origin).filter_map(|lift| {
                     Some(Operation { due: lift.due - self.gap(lift.id)?, id: lift.id.confirmation() })
                 }));
             }

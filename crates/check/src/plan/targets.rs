@@ -91,7 +91,7 @@ impl Targets {
             Kind::Message { .. } | Kind::Lift { .. } => {
                 out.push(ranking.draw(rng, |actor| actor != sender).unwrap_or(sender));
             }
-            Kind::Stop { zones: wanted } => {
+            Kind::Stop { zones: wanted, .. } => {
                 let mut zones = Vec::from_iter(ranking.draw(rng, |_| true));
                 for _ in 1..wanted {
                     let next = self.anywhere.draw(rng, |zone| !zones.contains(&zone));

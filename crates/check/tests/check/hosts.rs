@@ -37,7 +37,7 @@ fn digests_after(drill: &Drill, steps: &[ClockStep]) -> Vec<Digest> {
                 drill.plan.roster.home(actor) + term % 3
             }
             (Author::ClientSender(sender), _) => drill.plan.as_client(sender).unwrap().0,
-            (Author::Client(host), _) => host,
+            (Author::Client(host) | Author::Gateway(host), _) => host,
         };
         hosts[host as usize % 6].push(packed);
     }
@@ -52,7 +52,7 @@ fn digests_after(drill: &Drill, steps: &[ClockStep]) -> Vec<Digest> {
     hosts.iter().map(|records| postcard::from_bytes(&sent(records)).unwrap()).collect()
 }
 
-fn merged(drill: &Drill) -> Verdict {
+pub(crate) fn merged(drill: &Drill) -> Verdict {
     let (verdict, weaker) = merge(&drill.plan, &drill.run, &digests(drill), MS, true);
     assert!(!weaker.iter().any(|note| note.contains("NOT checked")), "{weaker:#?}");
     verdict

@@ -29,7 +29,7 @@ fn with_heads(drill: &Drill, change: impl Fn(Event) -> Option<Event>) -> Verdict
 fn a_flawless_run_breaks_nothing_in_whatever_order_its_records_come() {
     let drill = Drill::new();
     drill.finds(&[]);
-    assert_eq!(drill.verdict().violations.len(), 10);
+    assert_eq!(drill.verdict().violations.len(), 11);
     let mut records = drill.records();
     records.reverse();
     let (one, other) = records.split_at(records.len() / 3);

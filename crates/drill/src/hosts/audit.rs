@@ -16,10 +16,7 @@ use crate::real::{
 
 /// The answers go to the host's records until the client is dropped.
 pub(super) fn start(stage: &Stage, parties: &[Party], true_offset: i64) -> Result<ClientHandle<Load>> {
-    let zone = |&party: &Party| match party {
-        Party::Node(node) => stage.scenario.zone_of(node),
-        Party::Client(zone) => zone,
-    };
+    let zone = |&party: &Party| stage.scenario.zone_around(party);
     let (clock, sink) =
         (Arc::new(move || host_now() + true_offset), Arc::new(FileSink::create(&stage.records)?));
     let terminal = Terminal::new(&stage.scenario, |node| stage.addresses[node as usize], clock, sink)?;

@@ -10,7 +10,7 @@ use super::clock::Offset;
 use crate::report::{Crash, Usage};
 
 /// The format's name and version.
-const HEADER: &[u8] = b"tidegate drill host 2\n";
+const HEADER: &[u8] = b"tidegate drill host 3\n";
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Journal {

@@ -56,12 +56,24 @@ fn nodes_of(host: u32, hosts: u32, nodes: u32) -> Range<u32> {
     host * nodes / hosts..(host + 1) * nodes / hosts
 }
 
-/// A run of nodes, and the client of each zone whose first node is among them.
+/// The node beside which the gateways of `home` run: in its zone and on another host, if there is one.
+/// It is half a zone away, so that it is seldom a replica of their shards.
+fn beside(home: u32, hosts: u32, scenario: &Scenario) -> u32 {
+    let (nodes, zone) = (scenario.cluster.nodes, scenario.nodes_of(scenario.zone_of(home)));
+    let host_of = |node: u32| ((node + 1) * hosts - 1) / nodes;
+    let count = zone.len() as u32;
+    let in_zone = (0..count).map(|step| zone.start + (home - zone.start + count / 2 + step) % count);
+    let mut candidates = in_zone.chain((1..nodes).map(|step| (home + step) % nodes));
+    candidates.find(|&node| host_of(node) != host_of(home)).unwrap_or(home)
+}
+
+/// A run of nodes, the client of each zone whose first node is among them, and some gateways.
 pub(super) fn parties_of(host: u32, hosts: u32, scenario: &Scenario) -> Vec<Party> {
     let nodes = nodes_of(host, hosts, scenario.cluster.nodes);
     let is_here = |party: &Party| match *party {
         Party::Node(node) => nodes.contains(&node),
         Party::Client(zone) => nodes.contains(&scenario.nodes_of(zone).start),
+        Party::Gateways { home, .. } => nodes.contains(&beside(home, hosts, scenario)),
     };
     scenario.parties().filter(is_here).collect()
 }
@@ -104,6 +116,28 @@ mod tests {
     fn lists_take_ranges_comments_and_windows_line_ends() {
         let text = "\u{feff}a, b # spare: c\r\nedge{08..10}.yard\r\n";
         assert_eq!(names(text, 9).unwrap(), ["a", "b", "edge08.yard", "edge09.yard", "edge10.yard"]);
+    }
+
+    #[test]
+    fn gateways_run_once_in_their_zone_and_away_from_their_actors() {
+        let file = "name = 'x'\nduration = '1s'\ncluster.nodes = 20\n\
+                    terminal = { zones = 2, carriers = 250, cranes = 6, gateways = true }";
+        let scenario = Scenario::parse("test", file).unwrap();
+        for hosts in [2, 4, 7, 20] {
+            let mut machines = Vec::new();
+            for host in 0..hosts {
+                let nodes = nodes_of(host, hosts, 20);
+                for party in parties_of(host, hosts, &scenario) {
+                    let here = scenario.machines_of(party);
+                    assert!(here.len() <= 10 && here.iter().all(|&it| !nodes.contains(&scenario.home(it))));
+                    let is_near = nodes.clone().any(|it| scenario.zone_of(it) == scenario.zone_around(party));
+                    assert!(is_near || hosts == 2);
+                    machines.extend(here);
+                }
+            }
+            machines.sort_unstable();
+            assert_eq!(machines, Vec::from_iter(0..256));
+        }
     }
 
     #[test]

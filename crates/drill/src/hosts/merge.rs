@@ -74,16 +74,17 @@ fn load(paths: &[PathBuf]) -> Result<Vec<HostResult>> {
     Ok(results.into_values().collect())
 }
 
-/// While the drill was not running on a host, neither were its nodes and clients.
+/// While the drill was not running on a host, neither were its nodes, clients and gateways.
 fn outages(result: &HostResult) -> Vec<FaultEvent> {
-    let (mut nodes, mut clients) = (Vec::new(), Vec::new());
+    let (mut nodes, mut clients, mut gateways) = (Vec::new(), Vec::new(), Vec::new());
     for party in parties_of(result.index, result.hosts, &result.scenario) {
         match party {
             Party::Node(node) => nodes.push(node),
             Party::Client(zone) => clients.push(result.scenario.nodes_of(zone).start),
+            Party::Gateways { home, .. } => gateways.push(home),
         }
     }
-    let struck = [(Effect::Kill, nodes), (Effect::KillClient, clients)];
+    let struck = [(Effect::Kill, nodes), (Effect::KillClient, clients), (Effect::KillGateway, gateways)];
     let events = result.journal.outages.iter().flat_map(|outage| {
         struck.clone().map(|(effect, nodes)| FaultEvent {
             effect,

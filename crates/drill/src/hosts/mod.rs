@@ -32,7 +32,7 @@ use self::{
     list::{Hosts, parties_of},
 };
 use crate::real::{
-    Places, SECOND, conductor::Conductor, fleet::Fleet, host_now, listen_on, orders::Stage, scratch,
+    IDLE, Places, SECOND, conductor::Conductor, fleet::Fleet, host_now, listen_on, orders::Stage, scratch,
 };
 
 /// No host can know when the others have collected the final state, so all stay up for this long.
@@ -168,6 +168,11 @@ fn play(conductor: &mut Conductor, plan: &Plan, epoch: i64) -> Result<Vec<String
         victims(plan, incident);
     }
     let laggards = conductor.muster("starting the nodes", epoch - NOTICE)?.filter(|_| joined < epoch);
+    if plan.scenario.terminal.gateways && laggards.is_none() {
+        // Other hosts may still be starting, so only the last seconds count.
+        conductor.wait(epoch - NOTICE - IDLE)?;
+        conductor.idle(epoch - NOTICE)?;
+    }
     conductor.fleet.set_epoch(epoch);
     notes.extend(laggards.map(|laggards| format!("not ready at the start: {laggards}")));
     // A host that rejoins must not wipe a disk again for a fault that is over.

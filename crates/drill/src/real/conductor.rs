@@ -21,6 +21,8 @@ const SLICES: usize = 20;
 const TICK: i64 = SECOND / SLICES as i64;
 /// A victim is sampled this long before it is struck, so that its run's counts are not lost with it.
 const LAST_SAMPLE: i64 = SECOND / 50;
+/// By then the last greetings are over.
+const IDLE_AFTER: i64 = SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Cue {
@@ -76,6 +78,13 @@ impl<'a> Conductor<'a> {
         }
     }
 
+    /// Measures what the ready processes cost with no traffic, until this true time.
+    pub(crate) fn idle(&mut self, until: i64) -> Result<()> {
+        self.progress.doing("measuring the idle gateways");
+        self.fleet.idle = self.fleet.now() + IDLE_AFTER..until;
+        self.wait(until)
+    }
+
     /// Carries out these incidents, and returns when the last has been undone and traffic has ended.
     pub(crate) fn perform(&mut self, mut incidents: Vec<Incident>) -> Result<Vec<FaultEvent>> {
         let window = self.fleet.window().expect("the epoch is fixed before the faults");
@@ -123,11 +132,7 @@ impl<'a> Conductor<'a> {
     }
 
     fn struck(&self, effect: Effect, nodes: &[u32]) -> Vec<Party> {
-        let party = |&node| match effect {
-            Effect::KillClient => Party::Client(self.fleet.stage.scenario.zone_of(node)),
-            _ => Party::Node(node),
-        };
-        nodes.iter().map(party).collect()
+        nodes.iter().flat_map(|&node| self.fleet.stage.scenario.struck(effect, node)).collect()
     }
 
     fn begin(&mut self, index: usize, effect: Effect, nodes: &[u32], disks: &mut Disks) -> Result<()> {

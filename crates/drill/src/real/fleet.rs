@@ -28,6 +28,8 @@ pub(crate) struct Fleet {
     pub(super) stage: Stage,
     pub(crate) usage: BTreeMap<Party, Usage>,
     pub(crate) crashes: Vec<Crash>,
+    /// The true times in which all are ready and no traffic runs.
+    pub(crate) idle: Range<i64>,
     members: BTreeMap<Party, Member>,
     directions: Directions,
     runs_started: u64,
@@ -67,6 +69,7 @@ impl Fleet {
             stage,
             usage: BTreeMap::new(),
             crashes: Vec::new(),
+            idle: 0..0,
             directions: Directions::default(),
             runs_started: 0,
             inbox: mpsc::channel(),
@@ -167,7 +170,7 @@ impl Fleet {
             } else if let Some(run) = &mut member.run {
                 run.had_disk_fault |= has_disk_fault;
                 // Until a child has spoken, it may not have arranged to die with the drill.
-                let pause = has(Effect::Pause) && run.latest.is_some();
+                let pause = faults.is_paused(party) && run.latest.is_some();
                 if pause != std::mem::replace(&mut run.is_paused, pause) {
                     run.process.signal(if pause { Signal::STOP } else { Signal::CONT });
                     self.direct(&[party]);
@@ -217,7 +220,7 @@ impl Fleet {
             let (window, member) = (self.window(), self.members.get_mut(&party).expect("only members speak"));
             let Some(run) = member.run.as_mut().filter(|run| run.number == number) else { continue };
             match heard {
-                Some(sample) => run.take(sample, self.usage.entry(party).or_default(), window),
+                Some(sample) => run.take(sample, self.usage.entry(party).or_default(), window, &self.idle),
                 None => self.bury(party)?,
             }
         }
@@ -290,10 +293,11 @@ impl Drop for Fleet {
 }
 
 impl Run {
-    fn take(&mut self, sample: Sample, usage: &mut Usage, window: Option<Range<i64>>) {
+    fn take(&mut self, sample: Sample, usage: &mut Usage, window: Option<Range<i64>>, idle: &Range<i64>) {
         let (reading, mark) = (&sample.reading, &self.pace.1);
         let before = self.latest.as_ref().map_or(mark, |latest| &latest.reading);
         usage.add(before, reading, &window.unwrap_or_default());
+        usage.add_idle(before, reading, idle);
         if reading.at - mark.at > SECOND / 2 {
             let seconds = (reading.at - mark.at) as f64 / SECOND as f64;
             self.pace = ((reading.counts.delivered - mark.counts.delivered) / seconds, reading.clone());

@@ -41,6 +41,9 @@ const PATIENCE_PER_NODE: i64 = SECOND / 10;
 const NOTICE: i64 = SECOND / 2;
 const NOTICE_PER_NODE: i64 = SECOND / 400;
 
+/// Long enough for two samples of each process.
+pub(crate) const IDLE: i64 = 7 * SECOND / 2;
+
 /// Where a drill keeps its files.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Places<'a> {
@@ -111,6 +114,9 @@ fn play(conductor: &mut Conductor, plan: &Plan) -> Result<(Run, Vec<String>)> {
     let patience = PATIENCE + nodes * PATIENCE_PER_NODE;
     if let Some(laggards) = conductor.muster("starting the cluster", host_now() + patience)? {
         bail!("the cluster did not become ready: {laggards}");
+    }
+    if plan.scenario.terminal.gateways {
+        conductor.idle(host_now() + IDLE)?;
     }
     let epoch = host_now() + NOTICE + nodes * NOTICE_PER_NODE;
     conductor.fleet.set_epoch(epoch);

@@ -64,7 +64,10 @@ pub(crate) fn place_for_records(scenario: &Scenario, hosts: u32) -> PathBuf {
     let messages = |traffic: &Traffic| match traffic.kind {
         Kind::Message { .. } => 1,
         Kind::Lift { .. } => 2,
-        Kind::Stop { zones } => zones * scenario.terminal.count(traffic.to).div_ceil(scenario.terminal.zones),
+        Kind::Stop { zones, resume_after } => {
+            let recipients = zones * scenario.terminal.count(traffic.to).div_ceil(scenario.terminal.zones);
+            recipients * (1 + u32::from(resume_after.is_some()))
+        }
         Kind::Group { members, .. } | Kind::Sequence { members, .. } => members,
     };
     let rate: f64 = scenario.traffic.iter().map(|traffic| traffic.rate * f64::from(messages(traffic))).sum();

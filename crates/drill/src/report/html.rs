@@ -42,6 +42,9 @@ impl Report {
                 p class=(if conclusion == Conclusion::PromisesKept { "kept" } else { "failed" }) {
                     strong { (conclusion.in_words()) }
                 }
+                @for line in self.stops_in_words() {
+                    p { (line) }
+                }
                 p {
                     "Latency by the time at which operations were due: "
                     b.p50 { "median" } ", " b.p99 { "99th percentile" } " and " b.max { "slowest" } ". "

@@ -40,8 +40,12 @@ pub struct Report {
     pub mode: Mode,
     pub nodes: u32,
     pub seconds: f64,
-    /// CPU seconds of all nodes and clients, per second.
+    /// CPU seconds of all nodes, clients and gateways, per second.
     pub cores: Option<f64>,
+    /// The nodes' part of that.
+    pub node_cores: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub gateways: Option<GatewayCosts>,
     pub median_node_cores: Option<f64>,
     pub max_node_cores: Option<f64>,
     pub peak_node_rss_mb: Option<f64>,
@@ -61,6 +65,52 @@ pub struct Report {
     pub notes: Vec<String>,
     #[serde(skip)]
     scenario: Scenario,
+}
+
+/// What all gateways cost together. The simulator knows only what they send.
+#[derive(Clone, Debug, Serialize)]
+pub struct GatewayCosts {
+    pub count: u32,
+    pub cores: Option<f64>,
+    pub sent_per_s: f64,
+    pub received_per_s: Option<f64>,
+    /// The same before the warm-up, when all were attached and no traffic ran.
+    pub idle_cores: Option<f64>,
+    pub idle_sent_per_s: Option<f64>,
+    pub idle_received_per_s: Option<f64>,
+    /// All that the nodes took just then, which bounds what idle gateways cost them.
+    pub idle_node_cores: Option<f64>,
+}
+
+impl GatewayCosts {
+    fn new(scenario: &Scenario, mode: &Mode, usage: &BTreeMap<Party, Usage>) -> Self {
+        let (mut busy, mut idle, mut idle_nodes) = <(Counts, Counts, Counts)>::default();
+        let mut all_idled = true;
+        for (party, usage) in usage {
+            let sum = match party {
+                Party::Node(_) => &mut idle_nodes,
+                Party::Client(_) => continue,
+                Party::Gateways { .. } => {
+                    busy.add(&usage.counts, 1.0 / scenario.duration.as_secs_f64());
+                    all_idled &= usage.idle_s > 0.0;
+                    &mut idle
+                }
+            };
+            sum.add(&usage.idle, 1.0 / usage.idle_s.max(f64::EPSILON));
+        }
+        let is_real = *mode != Mode::Virtual;
+        let measured_idle = |figure| (is_real && all_idled).then_some(figure);
+        Self {
+            count: scenario.terminal.gateway_count(),
+            cores: is_real.then_some(busy.cpu_s),
+            sent_per_s: busy.datagrams,
+            received_per_s: is_real.then_some(busy.received_datagrams),
+            idle_cores: measured_idle(idle.cpu_s),
+            idle_sent_per_s: all_idled.then_some(idle.datagrams),
+            idle_received_per_s: measured_idle(idle.received_datagrams),
+            idle_node_cores: measured_idle(idle_nodes.cpu_s),
+        }
+    }
 }
 
 /// The node that spent the most time in handlers.
@@ -120,6 +170,8 @@ impl Report {
             nodes: scenario.cluster.nodes,
             seconds,
             cores: measured(Some(total.cpu_s / seconds)),
+            node_cores: measured(Some(node_cores.iter().sum())),
+            gateways: scenario.terminal.gateways.then(|| GatewayCosts::new(scenario, &mode, usage)),
             median_node_cores: measured(node_cores.get(node_cores.len() / 2).copied()),
             max_node_cores: measured(node_cores.last().copied()),
             peak_node_rss_mb: measured(

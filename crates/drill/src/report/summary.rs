@@ -4,9 +4,9 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::HumanCount;
 use tidegate_check::TrafficFigures;
-use tidegate_scenario::Traffic;
+use tidegate_scenario::{Kind, Traffic};
 
-use super::{Conclusion, Mode, Report};
+use super::{Conclusion, GatewayCosts, Mode, Report};
 
 const NODES_NAMED: usize = 6;
 const COUNTERS_PER_LINE: usize = 4;
@@ -64,6 +64,7 @@ impl Report {
                 figures.reasons.iter().map(|(why, &count)| (why.as_str(), count)).collect();
             reasons.push(("operations never sent, their sender being down", figures.unsent));
             reasons.push(("stops that reached everyone, but were confirmed late", figures.slow_receipts));
+            reasons.push(("commands superseded by a stop, and so not valid", figures.superseded_by_stops));
             reasons.retain(|&(_, count)| count > 0);
             reasons.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
             if !reasons.is_empty() {
@@ -78,9 +79,12 @@ impl Report {
 
     fn write_faults(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let mut rows = vec![row("fault|nodes|at|stops failed|longest outage")];
+        rows[0].extend(self.gateways.as_ref().map(|_| "not braked".into()));
         rows.extend(self.verdict.faults.iter().map(|fault| {
             let (at, outage) = (format!("{:.1} s", fault.at_s), format!("{:.0} ms", fault.stop_outage_ms));
-            vec![fault.action.clone(), node_list(&fault.nodes), at, fault.stops_failed.to_string(), outage]
+            let row =
+                [fault.action.clone(), node_list(&fault.nodes), at, fault.stops_failed.to_string(), outage];
+            row.into_iter().chain(fault.stops_not_braked.map(|count| count.to_string())).collect()
         }));
         write_table(f, &rows, 2)
     }
@@ -94,6 +98,7 @@ impl Report {
         }
         let backlog = HumanCount(self.peak_backlog);
         writeln!(f, "\n{:.2} datagrams a message; peak backlog {backlog}", self.datagrams_per_message)?;
+        self.gateways.iter().try_for_each(|gateways| self.write_gateways(f, gateways))?;
         let counted = self.counters.iter().filter(|&(_, &count)| count > 0);
         let counted: Vec<_> =
             counted.map(|(name, &n)| format!("{} {}", name.replace('_', " "), HumanCount(n))).collect();
@@ -107,6 +112,44 @@ impl Report {
                 busiest.node
             )
         })
+    }
+
+    fn write_gateways(&self, f: &mut Formatter<'_>, it: &GatewayCosts) -> fmt::Result {
+        let (count, sent) = (HumanCount(it.count.into()), HumanCount(it.sent_per_s as u64));
+        write!(f, "{count} gateways sent {sent} datagrams a second")?;
+        if let (Some(cores), Some(nodes)) = (it.cores, self.node_cores) {
+            write!(f, " on {cores:.2} cores, beside the nodes' {nodes:.2}")?;
+        }
+        if let Some(sent) = it.idle_sent_per_s {
+            write!(f, "; when idle, {}", HumanCount(sent as u64))?;
+        }
+        if let (Some(cores), Some(nodes)) = (it.idle_cores, it.idle_node_cores) {
+            write!(f, " on {cores:.2} cores, beside {nodes:.2}")?;
+        }
+        writeln!(f)
+    }
+
+    /// A line for each traffic of stops. A drill can keep every promise and still stop nothing.
+    pub(super) fn stops_in_words(&self) -> Vec<String> {
+        let stops = self.traffic().filter(|(traffic, _)| matches!(traffic.kind, Kind::Stop { .. }));
+        let line = |(traffic, figures): (&Traffic, &TrafficFigures)| {
+            let of_all = |count| format!("{} ({})", HumanCount(count), share(count, figures.offered));
+            let (name, offered) = (traffic.name.escape_debug(), HumanCount(figures.offered));
+            let confirmed = format!("{} confirmed within {:?}", of_all(figures.on_time), traffic.deadline);
+            let Some(brakes) = &figures.brakes else {
+                return format!("{name}: of {offered} stops, {confirmed}.");
+            };
+            let [p50, p999] = [brakes.brake_p50_ms, brakes.brake_p999_ms]
+                .map(|ms| ms.map_or("failed".into(), |ms| format!("{ms:.1} ms")));
+            format!(
+                "{name}: of {offered} stops, {} braked and {confirmed}. Button to brake: median {p50}, p99.9 {p999}. \
+                 Struck gateways were left out {} times, and {} default stops ran.",
+                of_all(brakes.braked),
+                HumanCount(brakes.gateways_left_out),
+                HumanCount(brakes.default_stops),
+            )
+        };
+        stops.map(line).collect()
     }
 
     fn write_verdict(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -138,6 +181,7 @@ impl Report {
             let mut examples = self.verdict.examples.get(violation).into_iter().flatten();
             examples.try_for_each(|example| writeln!(f, "  {example}"))?;
         }
+        self.stops_in_words().iter().try_for_each(|line| writeln!(f, "{line}"))?;
         f.write_str(self.conclusion().in_words())
     }
 }

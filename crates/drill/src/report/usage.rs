@@ -12,6 +12,8 @@ const SECOND: i64 = 1_000_000_000;
 pub struct Counts {
     pub cpu_s: f64,
     pub datagrams: f64,
+    /// Only real gateways count these.
+    pub received_datagrams: f64,
     /// Turns that it ran as a leader.
     pub delivered: f64,
     /// In the equipment pool and the planning pool.
@@ -41,6 +43,7 @@ impl Counts {
     pub(crate) fn add(&mut self, other: &Self, times: f64) {
         self.cpu_s += other.cpu_s * times;
         self.datagrams += other.datagrams * times;
+        self.received_datagrams += other.received_datagrams * times;
         self.delivered += other.delivered * times;
         self.handler_s = [0, 1].map(|pool| self.handler_s[pool] + other.handler_s[pool] * times);
         for (name, count) in &other.others {
@@ -70,6 +73,9 @@ pub struct Usage {
     pub peak_rss_mb: f32,
     /// One for each second of the window.
     pub seconds: Vec<Second>,
+    /// In `idle_s` seconds before the warm-up, when all were ready.
+    pub idle: Counts,
+    pub idle_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -79,6 +85,15 @@ pub struct Second {
 }
 
 impl Usage {
+    /// Adds what happened between two readings of one run, if both fall inside `idle`.
+    pub fn add_idle(&mut self, before: &Reading, after: &Reading, idle: &Range<i64>) {
+        if idle.start <= before.at && after.at <= idle.end {
+            self.idle.add(&after.counts, 1.0);
+            self.idle.add(&before.counts, -1.0);
+            self.idle_s += (after.at - before.at) as f64 / SECOND as f64;
+        }
+    }
+
     /// Adds what happened between two readings of one run, as far as it falls inside `window`.
     pub fn add(&mut self, before: &Reading, after: &Reading, window: &Range<i64>) {
         self.peak_backlog = self.peak_backlog.max(after.peak_backlog);

@@ -11,6 +11,8 @@ use crate::report::{Counts, Reading, Usage};
 #[derive(Default)]
 pub(super) struct Meters {
     pub(super) usage: BTreeMap<Party, Usage>,
+    /// The true times in which all are ready and no traffic runs.
+    pub(super) idle: Range<i64>,
     latest: BTreeMap<Party, Reading>,
     /// Messages delivered a nanosecond, between the last two readings.
     pace: BTreeMap<Party, f64>,
@@ -22,14 +24,14 @@ impl Meters {
         self.latest.insert(party, Reading { at: world.now().0, ..Reading::default() });
     }
 
-    pub(super) fn read(&mut self, world: &World, party: Party, peer: Peer, window: &Range<i64>) {
-        let Some(datagrams) = world.datagrams_of(peer) else {
+    pub(super) fn read(&mut self, world: &World, party: Party, peers: &[Peer], window: &Range<i64>) {
+        let Some(datagrams) = peers.iter().map(|&peer| world.datagrams_of(peer)).sum::<Option<u64>>() else {
             self.pace.remove(&party);
             return;
         };
-        let counters = match peer {
-            Peer::Node(node) => world.status(node).unwrap_or_default().counters,
-            Peer::Client(_) => Default::default(),
+        let counters = match *peers {
+            [Peer::Node(node)] => world.status(node).unwrap_or_default().counters,
+            _ => Default::default(),
         };
         let reading = Reading {
             at: world.now().0,
@@ -41,13 +43,20 @@ impl Meters {
         if reading.at > before.at {
             let delivered = reading.counts.delivered - before.counts.delivered;
             self.pace.insert(party, delivered / (reading.at - before.at) as f64);
-            self.usage.entry(party).or_default().add(before, &reading, window);
+            let usage = self.usage.entry(party).or_default();
+            usage.add(before, &reading, window);
+            usage.add_idle(before, &reading, &self.idle);
             *before = reading;
         }
     }
 
     pub(super) fn busiest(&self) -> u32 {
-        match self.pace.iter().max_by(|a, b| a.1.total_cmp(b.1)) {
+        match self
+            .pace
+            .iter()
+            .filter(|(party, _)| !matches!(party, Party::Gateways { .. }))
+            .max_by(|a, b| a.1.total_cmp(b.1))
+        {
             Some((&Party::Node(node), _)) => node,
             _ => 0,
         }

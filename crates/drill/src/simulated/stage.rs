@@ -13,11 +13,11 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use keelhaven::{ClientLoad, Phase, Terminal};
+use keelhaven::{ClientLoad, Gateway, Phase, Terminal};
 use tidegate::{Deployment, Session};
 use tidegate_check::{Event, FaultEvent, MemorySink, Packed, Run, Sink, check};
 use tidegate_proto::{Client, ClientId, Grant, Instant, NodeId, Peer, Span};
-use tidegate_scenario::{Effect, InForce, Kind, Link, Party, Scenario};
+use tidegate_scenario::{Capacity, Effect, InForce, Kind, Link, Party, Queue, Reception, Scenario};
 use tidegate_sim::{Conditions, DiskImage, Hardware, Rng, Setup, TrueClock, World};
 
 use super::meter::Meters;
@@ -30,6 +30,7 @@ use crate::{
 const PATIENCE: Span = Span::secs(30);
 /// From when all are ready to the start of the warm-up.
 const LEAD: Span = Span::millis(300);
+const IDLE: Span = Span::secs(2);
 /// A corrupt log loses up to this many entries.
 const CORRUPT_ENTRIES_MAX: usize = 50;
 
@@ -56,15 +57,30 @@ impl Sink for Records {
 #[derive(Default)]
 struct Weather {
     faults: InForce,
-    zones: BTreeMap<ClientId, u32>,
+    /// Each client's process, and its radio if it has one.
+    clients: BTreeMap<ClientId, (Party, Option<Reception>)>,
+    queues: BTreeMap<Peer, Option<Queue>>,
 }
 
 impl Weather {
-    fn party(&self, peer: Peer) -> Party {
+    fn place(&self, peer: Peer) -> (Party, Option<Reception>) {
         match peer {
-            Peer::Node(node) => Party::Node(node.0),
-            Peer::Client(client) => Party::Client(self.zones[&client]),
+            Peer::Node(node) => (Party::Node(node.0), None),
+            Peer::Client(client) => self.clients[&client],
         }
+    }
+
+    fn link(&self, scenario: &Scenario, from: Peer, to: Peer, now: Span) -> Link {
+        let ((from, sends), (to, hears)) = (self.place(from), self.place(to));
+        let plain = sends.or(hears).map_or(scenario.network, |radio| radio.at(now.0));
+        plain.then(self.faults.harm(scenario, from, to))
+    }
+
+    /// How long a datagram waits to leave, unless it is lost.
+    fn enqueue(&mut self, scenario: &Scenario, from: Peer, now: Span, bytes: usize) -> Option<Span> {
+        let (party, _) = self.place(from);
+        let queue = self.queues.entry(from).or_insert_with(|| scenario.queue_of(party));
+        queue.as_mut().map_or(Some(0), |queue| queue.offer(now.0, bytes)).map(Span)
     }
 }
 
@@ -77,6 +93,8 @@ pub(super) struct Stage {
     weather: Rc<RefCell<Weather>>,
     /// The latest run of each zone's client.
     clients: BTreeMap<u32, (ClientId, Rc<RefCell<ClientLoad>>)>,
+    /// And of each machine's gateway.
+    gateways: BTreeMap<u32, (ClientId, Rc<RefCell<Gateway>>)>,
     epoch: Option<Span>,
     run: Run,
     /// Where each incident in force is in `run.faults`.
@@ -113,9 +131,9 @@ impl Stage {
             cluster: terminal.layout().cluster().clone(),
             rules: deployment.rules().clone(),
             program: deployment.program().clone(),
-            network: conditions(scenario.network),
+            network: Conditions::PERFECT,
             hardware: Hardware { clock_offset: scenario.clocks.offset.into(), ..Hardware::default() },
-            true_clock,
+            true_clock: true_clock.clone(),
         };
         adjust(&mut setup);
         let mut stage = Self {
@@ -125,20 +143,35 @@ impl Stage {
             terminal,
             weather: Rc::default(),
             clients: BTreeMap::new(),
+            gateways: BTreeMap::new(),
             epoch: None,
             run: Run::default(),
             events: BTreeMap::new(),
             meters: Meters::default(),
             rng: Rng::with_seed(scenario.seed),
         };
-        let (weather, copy) = (stage.weather.clone(), scenario.clone());
-        stage.world.impair_each(move |from, to| {
-            let weather = weather.borrow();
-            conditions(weather.faults.harm(&copy, weather.party(from), weather.party(to)))
-        });
-        scenario.parties().for_each(|party| stage.enforce(party));
-        let ready = stage.world.settle(PATIENCE) && stage.muster(Phase::Ready);
-        ensure!(ready, "the simulated cluster was not ready within {PATIENCE:?}");
+        let (weather, copy, clock) = (stage.weather.clone(), scenario.clone(), true_clock.clone());
+        stage
+            .world
+            .impair_each(move |from, to| conditions(weather.borrow().link(&copy, from, to, clock.now())));
+        if scenario.capacity != Capacity::default() {
+            let (weather, copy) = (stage.weather.clone(), scenario.clone());
+            stage.world.queue_sends(move |from, bytes| {
+                weather.borrow_mut().enqueue(&copy, from, true_clock.now(), bytes)
+            });
+        }
+        let (gateways, others): (Vec<_>, Vec<_>) =
+            scenario.parties().partition(|it| matches!(it, Party::Gateways { .. }));
+        others.into_iter().for_each(|party| stage.enforce(party));
+        let settled = stage.world.settle(PATIENCE);
+        gateways.into_iter().for_each(|party| stage.enforce(party));
+        ensure!(
+            settled && stage.muster(Phase::Ready),
+            "the simulated cluster was not ready within {PATIENCE:?}"
+        );
+        if scenario.terminal.gateways {
+            stage.idle();
+        }
         let epoch = stage.world.now() + LEAD;
         (stage.epoch, stage.run.epoch) = (Some(epoch), epoch.0);
         stage.direct_clients(|load| load.begin(epoch.0));
@@ -176,8 +209,8 @@ impl Stage {
     pub(super) fn begin(&mut self, incident: usize, effect: Effect, nodes: Vec<u32>) {
         self.weather.borrow_mut().faults.begin(incident, effect, nodes.clone());
         for &node in &nodes {
-            let (id, party) = (NodeId(node), self.victim(effect, node));
-            self.read_meter(party);
+            let (id, struck) = (NodeId(node), self.scenario().struck(effect, node));
+            struck.iter().for_each(|&party| self.read_meter(party));
             match effect {
                 Effect::PowerLoss => self.world.cut_power(id),
                 Effect::Terminate => self.world.terminate(id),
@@ -192,7 +225,7 @@ impl Stage {
                 }
                 _ => {}
             }
-            self.enforce(party);
+            struck.into_iter().for_each(|party| self.enforce(party));
         }
         self.events.insert(incident, self.run.faults.len());
         self.note(effect, nodes, Span::ZERO);
@@ -207,7 +240,7 @@ impl Stage {
                 // As a service manager would, if it has not ended yet.
                 self.world.kill(Peer::Node(NodeId(node)));
             }
-            self.enforce(self.victim(effect, node));
+            self.scenario().struck(effect, node).into_iter().for_each(|party| self.enforce(party));
         }
     }
 
@@ -229,41 +262,53 @@ impl Stage {
         (Report::new(self.scenario(), Mode::Virtual, verdict, &self.meters.usage), records)
     }
 
-    fn victim(&self, effect: Effect, node: u32) -> Party {
-        match effect {
-            Effect::KillClient => Party::Client(self.scenario().zone_of(node)),
-            _ => Party::Node(node),
-        }
+    /// Measures what the ready processes send when no traffic runs.
+    fn idle(&mut self) {
+        self.world.run_for(IDLE / 2);
+        self.meters.idle = self.world.now().0..(self.world.now() + IDLE).0;
+        self.read_meters();
+        self.world.run_for(IDLE);
+        self.read_meters();
     }
 
-    fn peer(&self, party: Party) -> Option<Peer> {
+    /// The latest runs of all that a process holds. Empty if it never ran.
+    fn peers(&self, party: Party) -> Vec<Peer> {
         match party {
-            Party::Node(node) => Some(Peer::Node(NodeId(node))),
-            Party::Client(zone) => self.clients.get(&zone).map(|&(client, _)| Peer::Client(client)),
+            Party::Node(node) => vec![Peer::Node(NodeId(node))],
+            Party::Client(zone) => Vec::from_iter(self.clients.get(&zone).map(|it| Peer::Client(it.0))),
+            Party::Gateways { .. } => {
+                let machines = self.scenario().machines_of(party);
+                machines.iter().filter_map(|it| Some(Peer::Client(self.gateways.get(it)?.0))).collect()
+            }
         }
     }
 
     fn read_meter(&mut self, party: Party) {
-        let Range { start, end } = self.measured();
-        if let Some(peer) = self.peer(party) {
-            self.meters.read(&self.world, party, peer, &(start.0..end.0));
-        }
+        let window = self.epoch.map_or(0..0, |_| self.measured().start.0..self.measured().end.0);
+        self.meters.read(&self.world, party, &self.peers(party), &window);
     }
 
     /// No process reads a wall clock, so a step of one has nothing to act on.
     fn enforce(&mut self, party: Party) {
-        let (faults, running) = (self.weather.borrow().faults.clone(), self.peer(party));
-        let running = running.filter(|&peer| self.world.is_running(peer));
+        let (faults, mut running) = (self.weather.borrow().faults.clone(), self.peers(party));
+        running.retain(|&peer| self.world.is_running(peer));
         if faults.is_down(self.scenario(), party) {
             return running.into_iter().for_each(|peer| self.world.kill(peer));
         }
-        if running.is_none() {
+        if running.is_empty() {
             self.meters.restart(&self.world, party);
         }
         match party {
             Party::Node(node) => self.enforce_on_node(node, &faults),
-            Party::Client(zone) if running.is_none() => self.start_client(zone),
-            Party::Client(_) => {}
+            _ if !running.is_empty() => {}
+            Party::Client(zone) => self.start_client(zone),
+            Party::Gateways { .. } => {
+                self.scenario().machines_of(party).into_iter().for_each(|it| self.start_gateway(party, it));
+            }
+        }
+        // A client has no fault that pauses it.
+        for peer in self.peers(party).into_iter().filter(|_| !matches!(party, Party::Client(_))) {
+            if faults.is_paused(party) { self.world.pause(peer) } else { self.world.resume(peer) }
         }
     }
 
@@ -277,7 +322,6 @@ impl Stage {
         if !disk_fails && !faults.has(node, Effect::Terminate) {
             self.world.restart(id);
         }
-        if faults.has(node, Effect::Pause) { self.world.pause(peer) } else { self.world.resume(peer) }
     }
 
     fn start_client(&mut self, zone: u32) {
@@ -298,8 +342,21 @@ impl Stage {
             Peer::Client(client),
             Some(self.scenario().clock_error(Party::Client(zone)).drift_ppm),
         );
-        self.weather.borrow_mut().zones.insert(client, zone);
+        self.weather.borrow_mut().clients.insert(client, (Party::Client(zone), None));
         self.clients.insert(zone, (client, load));
+    }
+
+    fn start_gateway(&mut self, party: Party, machine: u32) {
+        let gateway = Rc::new(RefCell::new(self.terminal.gateway(machine)));
+        let (driven, directory) = (gateway.clone(), self.terminal.layout().directory().clone());
+        let grant = gateway.borrow().grant();
+        let client = self.world.add_driven_client(grant, move |client: &mut Client, now: Instant| {
+            driven.borrow_mut().poll(&mut Session::new(client, &directory, now))
+        });
+        self.world
+            .set_drift(Peer::Client(client), Some(self.scenario().gateway_clock_error(machine).drift_ppm));
+        self.weather.borrow_mut().clients.insert(client, (party, self.scenario().reception(machine)));
+        self.gateways.insert(machine, (client, gateway));
     }
 
     fn direct_clients(&mut self, direct: impl Fn(&mut ClientLoad)) {
@@ -308,9 +365,11 @@ impl Stage {
         }
     }
 
-    /// Whether every client has reached this phase in time.
+    /// Whether every client has reached this phase in time, and every gateway is attached.
     fn muster(&mut self, phase: Phase) -> bool {
-        let clients = &self.clients;
-        self.world.run_until(PATIENCE, |_| clients.values().all(|(_, load)| load.borrow().phase() == phase))
+        self.world.run_until(PATIENCE, |_| {
+            self.clients.values().all(|(_, load)| load.borrow().phase() == phase)
+                && self.gateways.values().all(|(_, gateway)| gateway.borrow().is_attached())
+        })
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use keelhaven::{ClientLoad, Phase, Terminal};
 use tidegate::{Directory, Session};
-use tidegate_node::{ClientHandle, ClientSetup, ClientTask, Faults, run_client};
+use tidegate_node::{ClientHandle, ClientSetup, ClientTask, Faults, link::ClientKey, run_client};
 use tidegate_proto::{self as proto, Grant, Instant, Lane};
 use tidegate_scenario::Party;
 
@@ -46,11 +46,20 @@ pub(crate) fn run_load(
     load: ClientLoad,
     faults: Option<Faults>,
 ) -> Result<ClientHandle<Load>> {
+    let setup = setup(stage, terminal, stage.keys.issue(name, Grant::everything())?, faults);
+    Ok(run_client(setup, Load(load, terminal.layout().directory().clone(), None))?)
+}
+
+pub(super) fn setup(
+    stage: &Stage,
+    terminal: &Terminal,
+    key: ClientKey,
+    faults: Option<Faults>,
+) -> ClientSetup {
     let layout = terminal.layout();
-    let key = stage.keys.issue(name, Grant::everything())?;
     let mut setup = ClientSetup { cluster: layout.cluster().clone(), network: layout.network(), key, faults };
     keep_nodes(stage.scenario.founders(), &mut setup.cluster, &mut setup.network);
-    Ok(run_client(setup, Load(load, layout.directory().clone(), None))?)
+    setup
 }
 
 impl Player for Client {

@@ -1,9 +1,10 @@
-//! The inside of a drill's child process: one node, or one zone's client.
+//! The inside of a drill's child process: one node, one zone's client, or a few gateways.
 //!
 //! It takes orders only from the pipe that it inherited, so nothing on the network can inject a fault.
 
 pub(crate) mod client;
 mod faults;
+mod gateways;
 mod node;
 
 use std::{
@@ -22,7 +23,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tidegate_check::FileSink;
 use tidegate_node::{Faults, IoCounters, link::Network};
 use tidegate_proto::{Cluster, Span};
-use tidegate_scenario::Party;
+use tidegate_scenario::{InForce, Party};
 
 use super::{
     host_now,
@@ -36,6 +37,9 @@ pub(super) const DISK_FAILED: i32 = 3;
 
 trait Player {
     fn direct(&mut self, _: &Directions) {}
+
+    /// For one that has other [`Faults`] than the process's.
+    fn inject(&self, _: &InForce) {}
 
     /// What the runtime has counted, and what it is waiting for.
     fn observe(&self) -> Result<(Reading, Option<String>)>;
@@ -68,6 +72,7 @@ pub fn serve() -> Result<()> {
     let mut player: Box<dyn Player> = match party {
         Party::Node(id) => Box::new(node::start(&stage, &terminal, id, &directions, faults.clone())?),
         Party::Client(zone) => Box::new(client::start(&stage, &terminal, zone, faults.clone())?),
+        Party::Gateways { .. } => Box::new(gateways::start(&stage, &terminal, party, &directions.faults)?),
     };
     player.direct(&directions);
 
@@ -75,6 +80,7 @@ pub fn serve() -> Result<()> {
         if let Order::Direct(new) = order {
             if new.faults != directions.faults {
                 faults::inject(&faults, &stage.scenario, party, &new.faults);
+                player.inject(&new.faults);
             }
             true_offset.store(new.true_offset, Relaxed);
             player.direct(&new);
