@@ -28,6 +28,7 @@ pub use engine::JobCounters;
 pub use error::Error;
 pub use faults::{Faults, Impairment, LinkFaults, Remote};
 pub use logging::{LogGuard, is_steering, log_to_stderr, printable};
-pub use node::{NodeHandle, NodeSetup, Status, run_node};
+pub use node::{NodeHandle, NodeSetup, Starting, Status, run_node};
 pub use tidegate_link as link;
+pub use tidegate_store::{Opening, Record};
 pub use wire::IoCounters;

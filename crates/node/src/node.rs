@@ -11,7 +11,7 @@ use tidegate_link::{Link, Network, NodeKeys, lane_address};
 use tidegate_proto::{
     Clock, Cluster, Lane, Node, NodeId, NodeStatus, Program, observe::Observation, rules::Rules,
 };
-use tidegate_store::{Identity, Store};
+use tidegate_store::{Identity, Opening, Record};
 
 use crate::{
     Error, Faults, IoCounters, JobCounters,
@@ -52,34 +52,64 @@ pub struct NodeHandle {
     outcome: Outcome,
 }
 
-/// Binds the node's ports, reads its disk, and runs it on threads of its own.
+/// Both steps of [`Starting`], with nothing checked between them.
 pub fn run_node(setup: NodeSetup) -> Result<NodeHandle, Error> {
-    let NodeSetup { id, cluster_name, cluster, network, listen, keys, rules, program, data_dir, faults } =
-        setup;
-    crate::sys::warm_heap(SETUP_BYTES);
-    let link = Link::node(id, network, keys).map_err(Error::setup)?;
-    let mut address = link.network().nodes[id.0 as usize];
-    address.set_ip(listen.unwrap_or(address.ip()));
-    let disk_faults = faults.as_ref().map(|faults| faults.disk().clone());
-    let wire = Wire::bind(link, |lane| lane_address(address, lane), &cluster, faults)?;
+    Starting::new(setup, |_| Ok::<_, Error>(()))?.0.run(&[])
+}
 
-    let (sender, notices) = mpsc::channel();
-    let inbox = Inbox { notices: sender, alarm: wire.alarm.clone() };
-    let disk_inbox = inbox.clone();
-    let report = move |event| {
-        let (lane, notice) = Notice::of_disk(event);
-        crate::boost::rank_log_thread(lane);
-        disk_inbox.post(lane, notice);
-    };
-    let identity = Identity { cluster: cluster_name, node: cluster.nodes[id.0 as usize].name.clone() };
-    let (store, stored) =
-        Store::open(&data_dir, &identity, disk_faults, report).map_err(|error| Error::Open(error.into()))?;
+/// A node that has its ports, and has locked and read its disk. It has written and sent nothing.
+pub struct Starting {
+    id: NodeId,
+    node: Node,
+    wire: Wire,
+    opening: Opening,
+}
 
-    let node = Node::new(wire.clock.now(), id, cluster.clone(), rules, program, stored);
-    let mut node = node.map_err(|error| Error::Start(error.into()))?;
-    node.list_nodes(cluster, wire.link.network().nodes.clone());
-    let outcome = Engine::start(id, node, wire, store, (inbox.clone(), notices))?;
-    Ok(NodeHandle { inbox, outcome })
+impl Starting {
+    /// `check` is given the disk before its shards are decoded, which under a wrong layout could fail obscurely.
+    pub fn new<T, E: From<Error>>(
+        setup: NodeSetup,
+        check: impl FnOnce(&Opening) -> Result<T, E>,
+    ) -> Result<(Self, T), E> {
+        let NodeSetup { id, cluster_name, cluster, network, listen, keys, rules, program, data_dir, faults } =
+            setup;
+        crate::sys::warm_heap(SETUP_BYTES);
+        let link = Link::node(id, network, keys).map_err(Error::setup)?;
+        let mut address = link.network().nodes[id.0 as usize];
+        address.set_ip(listen.unwrap_or(address.ip()));
+        let disk_faults = faults.as_ref().map(|faults| faults.disk().clone());
+        let wire = Wire::bind(link, |lane| lane_address(address, lane), &cluster, faults)?;
+
+        let identity = Identity { cluster: cluster_name, node: cluster.nodes[id.0 as usize].name.clone() };
+        let opening =
+            Opening::read(&data_dir, &identity, disk_faults).map_err(|error| Error::Open(error.into()))?;
+        let checked = check(&opening)?;
+        let node = Node::new(wire.clock.now(), id, cluster.clone(), rules, program, opening.stored());
+        let mut node = node.map_err(|error| Error::Start(error.into()))?;
+        node.list_nodes(cluster, wire.link.network().nodes.clone());
+        Ok((Self { id, node, wire, opening }, checked))
+    }
+
+    /// The protocol's state, as the disk gave it.
+    pub fn node(&mut self) -> &mut Node {
+        &mut self.node
+    }
+
+    /// Writes these records, and runs the node on threads of its own.
+    pub fn run(self, records: &[Record]) -> Result<NodeHandle, Error> {
+        let Self { id, node, wire, opening } = self;
+        let (sender, notices) = mpsc::channel();
+        let inbox = Inbox { notices: sender, alarm: wire.alarm.clone() };
+        let disk_inbox = inbox.clone();
+        let report = move |event| {
+            let (lane, notice) = Notice::of_disk(event);
+            crate::boost::rank_log_thread(lane);
+            disk_inbox.post(lane, notice);
+        };
+        let store = opening.open(records, report).map_err(|error| Error::Open(error.into()))?;
+        let outcome = Engine::start(id, node, wire, store, (inbox.clone(), notices))?;
+        Ok(NodeHandle { inbox, outcome })
+    }
 }
 
 impl NodeHandle {

@@ -116,6 +116,14 @@ impl Directory {
         self.disk.list(&self.path).cannot("list", &self.path)
     }
 
+    /// Likewise, for a directory that a first start has yet to create.
+    pub(crate) fn list_if_there(&self) -> Result<Vec<String>, DiskError> {
+        match self.disk.list(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            names => names.cannot("list", &self.path),
+        }
+    }
+
     pub(crate) fn remove(&self, name: &str) -> Result<(), DiskError> {
         let path = self.path.join(name);
         self.disk.remove(&path).cannot("remove", &path)

@@ -41,6 +41,13 @@ pub enum OpenError {
         .0.display()
     )]
     Unidentified(PathBuf),
+    #[error(
+        "{} is damaged. The fault is on this node alone, and not in the cluster file or the program. Copy the \
+         file from a healthy node; or, while all other nodes are healthy, move this one directory aside, and the \
+         node catches up from them",
+        .0.display()
+    )]
+    DamagedRecord(PathBuf),
     #[error(transparent)]
     Disk(#[from] DiskError),
 }

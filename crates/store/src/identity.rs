@@ -41,13 +41,26 @@ struct Versions {
 
 const VERSIONS: Versions = Versions { format: FORMAT_VERSION, state: STATE_VERSION as u32 };
 
-/// Checks the directory's identity, or gives it one if it holds no data.
-pub(crate) fn claim(directory: &Directory, path: &Path, wanted: &Identity) -> Result<(), OpenError> {
+/// The first state version whose directories have checksums in their records.
+const CHECKSUMS_SINCE: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Vintage {
+    Unused,
+    /// From before records had checksums.
+    Unsealed,
+    Sealed {
+        is_current: bool,
+    },
+}
+
+/// Whether this build may open the directory as this node.
+pub(crate) fn check(directory: &Directory, path: &Path, wanted: &Identity) -> Result<Vintage, OpenError> {
     let unidentified = || OpenError::Unidentified(path.join(FILE));
     let Some(bytes) = directory.read(FILE)? else {
         let names = directory.list()?;
         let has_data = POOLS.into_iter().any(|pool| names.iter().any(|name| name == name_of(pool)));
-        return if has_data { Err(unidentified()) } else { Ok(write(directory, wanted)?) };
+        return if has_data { Err(unidentified()) } else { Ok(Vintage::Unused) };
     };
     let versions: Versions = toml::from_slice(&bytes).map_err(|_| unidentified())?;
     let Versions { format, state } = versions;
@@ -60,15 +73,19 @@ pub(crate) fn claim(directory: &Directory, path: &Path, wanted: &Identity) -> Re
     if found != *wanted {
         return Err(OpenError::Foreign { directory: path.into(), found, wanted: wanted.clone() });
     }
-    if versions != VERSIONS {
-        // Before anything new is written, so that an older program refuses what it would misread.
-        return Ok(write(directory, wanted)?);
-    }
-    // A run that was killed just after it wrote the file may not have synced its name.
-    Ok(directory.sync()?)
+    Ok(if state < CHECKSUMS_SINCE {
+        Vintage::Unsealed
+    } else {
+        Vintage::Sealed { is_current: versions == VERSIONS }
+    })
 }
 
-fn write(directory: &Directory, identity: &Identity) -> Result<(), DiskError> {
+/// Marks the directory as this node's, in this build's versions.
+pub(crate) fn claim(directory: &Directory, identity: &Identity, vintage: Vintage) -> Result<(), DiskError> {
+    if vintage == (Vintage::Sealed { is_current: true }) {
+        // A run that was killed just after it wrote the file may not have synced its name.
+        return directory.sync();
+    }
     let text =
         toml::to_string(&VERSIONS).expect("plain data") + &toml::to_string(identity).expect("plain data");
     directory.replace(FILE, text.as_bytes(), &[])

@@ -37,9 +37,11 @@ impl Recovered {
         self.segments.iter().filter(|(of, _)| *of == pool).map(|&(_, id)| id).collect()
     }
 
-    pub(crate) fn into_stored(mut self) -> Vec<StoredShard> {
-        self.shards.sort_by_key(|shard| shard.checkpoint.shard);
-        self.shards.into_iter().map(|shard| shard.checkpoint.stored(shard.snapshot)).collect()
+    pub(crate) fn stored(&self) -> Vec<StoredShard> {
+        let mut stored: Vec<_> =
+            self.shards.iter().map(|it| it.checkpoint.stored(it.snapshot.clone())).collect();
+        stored.sort_by_key(|stored| stored.shard);
+        stored
     }
 }
 
@@ -72,7 +74,7 @@ impl fmt::Display for Damage {
 pub(crate) fn read(directories: &Directories) -> Result<Recovered, DiskError> {
     let mut found = Recovered::default();
     for pool in POOLS {
-        let names = directories.of(pool).list()?;
+        let names = directories.of(pool).list_if_there()?;
         for shard in names.iter().filter_map(|name| checkpoint::owner(name)).collect::<BTreeSet<_>>() {
             match Checkpoint::load(directories.of(pool), shard)? {
                 Some((checkpoint, snapshot)) => found.shards.push(FoundShard { pool, checkpoint, snapshot }),
@@ -110,7 +112,7 @@ fn scan_segments(
     let (mut later, mut damage) = (vec![BTreeMap::new(); found.shards.len()], Vec::new());
     found.segments.clear();
     for pool in POOLS {
-        for id in directories.of(pool).list()?.iter().filter_map(|name| SegmentId::parse(name)) {
+        for id in directories.of(pool).list_if_there()?.iter().filter_map(|name| SegmentId::parse(name)) {
             let mut damaged = false;
             frame::scan(
                 &directories.of(pool).read(&id.name())?.unwrap_or_default(),
@@ -141,11 +143,10 @@ fn replay(found: &mut Recovered, later: &mut Later) -> Result<(), DiskError> {
     Ok(())
 }
 
-/// Reads, and makes exactly what was read durable. No record in a segment is needed afterwards.
-pub(crate) fn recover(directories: &Directories) -> Result<Recovered, DiskError> {
+/// Makes exactly what was read durable. No record in a segment is needed afterwards.
+pub(crate) fn make_durable(directories: &Directories, found: &mut Recovered) -> Result<(), DiskError> {
     // A killed process may have left a rename unsynced, and the files that it replaces are about to go.
     POOLS.into_iter().try_for_each(|pool| directories.of(pool).sync())?;
-    let mut found = read(directories)?;
     for FoundShard { pool, checkpoint, .. } in &mut found.shards {
         checkpoint.start_lineage();
         checkpoint.save(directories.of(*pool), None)?;
@@ -153,5 +154,5 @@ pub(crate) fn recover(directories: &Directories) -> Result<Recovered, DiskError>
     for &(pool, shard) in &found.remains {
         checkpoint::erase(directories.of(pool), shard)?;
     }
-    Ok(found)
+    Ok(())
 }

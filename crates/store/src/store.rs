@@ -1,25 +1,14 @@
 //! The handle that a node's I/O thread holds.
 
-use std::{
-    collections::BTreeMap,
-    fs::{self, TryLockError},
-    path::Path,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, fs, path::Path, sync::Arc, time::Duration};
 
 use tidegate_proto::{Lane, Pool, ShardId, Snapshot, StoredShard, Write};
 
 use crate::{
-    DiskError, Faults, Identity, OpenError,
-    disk::{Directories, Directory, Disk, RealDisk},
+    DiskError, Faults, Identity, OpenError, Opening,
+    disk::{Disk, RealDisk},
     error::Context,
-    faults::FaultyDisk,
-    identity,
-    log::Log,
     queue::Request,
-    recovery,
-    segments::SEGMENT_BYTES,
     writer::{BriefWrite, Requests, Writer},
 };
 
@@ -57,32 +46,20 @@ pub struct Store {
 }
 
 impl Store {
-    /// Opens or creates a node's directory. What it returns is durable. Damaged data is logged, and
-    /// leaves its shard in an older state or absent.
+    /// Both steps of an [`Opening`], for a caller that has nothing to check between them.
     pub fn open(
         path: &Path,
         identity: &Identity,
         faults: Option<Arc<Faults>>,
         report: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<(Self, Vec<StoredShard>), OpenError> {
-        let disk: Arc<dyn Disk> = match faults {
-            Some(faults) => Arc::new(FaultyDisk::new(faults)),
-            None => Arc::new(RealDisk),
-        };
-        create_directory(path)?;
-        let lock = lock(path)?;
-        identity::claim(&Directory::new(disk.clone(), path.into()), path, identity)?;
-        POOLS.into_iter().try_for_each(|pool| create_directory(&path.join(name_of(pool))))?;
+        let opening = Opening::read(path, identity, faults)?;
+        let stored = opening.stored();
+        Ok((opening.open(&[], report)?, stored))
+    }
 
-        let directories = Directories::inside(disk, path);
-        let found = recovery::recover(&directories)?;
-        for damage in &found.damage {
-            tracing::warn!("{}: {damage}", path.display());
-        }
-        let log = Log::open(&directories, SEGMENT_BYTES, &found)?;
-        let homes = found.shards.iter().map(|shard| (shard.checkpoint.shard, shard.pool)).collect();
-        let writer = Writer::start(log, &directories, lock, Box::new(report));
-        Ok((Self { homes, gathered: Vec::new(), writer }, found.into_stored()))
+    pub(crate) fn new(homes: BTreeMap<ShardId, Pool>, writer: Writer) -> Self {
+        Self { homes, gathered: Vec::new(), writer }
     }
 
     /// Serves [`Output::Write`](tidegate_proto::Output::Write).
@@ -122,13 +99,4 @@ pub(crate) fn create_directory(path: &Path) -> Result<(), DiskError> {
     // One that exists may come from a run that was killed before this sync.
     let mut parents = path.ancestors().skip(1).take(missing.max(1));
     parents.try_for_each(|parent| RealDisk.sync_directory(parent).cannot("sync", parent))
-}
-
-fn lock(path: &Path) -> Result<fs::File, OpenError> {
-    let directory = fs::File::open(path).cannot("open", path)?;
-    match directory.try_lock() {
-        Ok(()) => Ok(directory),
-        Err(TryLockError::WouldBlock) => Err(OpenError::Locked(path.into())),
-        Err(TryLockError::Error(error)) => Ok(Err(error).cannot("lock", path)?),
-    }
 }

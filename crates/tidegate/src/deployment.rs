@@ -6,7 +6,7 @@ use std::{
 };
 
 use tidegate_node::{
-    NodeHandle, NodeSetup,
+    NodeHandle, NodeSetup, Starting,
     link::{Digest, KeyError, Network, NodeKeys, Refusal},
 };
 use tidegate_proto::{NodeId, Program, rules::Rules};
@@ -15,7 +15,10 @@ use tidegate_rules::{self as rules, PlainWords};
 use crate::{
     ActorInfo, App, AppError, Catalogue, ClusterFile, FileError, Layout, Unknown,
     file_error::{self, Source},
-    layout::{PlanError, RecordError, record},
+    layout::{
+        PlanError, RecordError,
+        record::{self, Records},
+    },
 };
 
 /// Why a node, a client or a simulation could not start.
@@ -157,6 +160,7 @@ impl Deployment {
     }
 
     /// Starts a node in this process, unless the layout or the app contradicts the data in `data_dir`.
+    /// A start that is refused changes no file.
     pub fn start_node(
         &self,
         id: NodeId,
@@ -167,8 +171,11 @@ impl Deployment {
     }
 
     pub(crate) fn start(&self, setup: NodeSetup) -> Result<NodeHandle, Error> {
-        record::claim(&setup.data_dir, &setup.cluster, &self.catalogue, &setup.rules)?;
-        Ok(tidegate_node::run_node(setup)?)
+        let (directory, cluster, rules) =
+            (setup.data_dir.clone(), setup.cluster.clone(), setup.rules.clone());
+        let (starting, records) =
+            Starting::new(setup, |disk| Records::check(disk, &directory, &cluster, &self.catalogue, &rules))?;
+        Ok(starting.run(&records.into_files())?)
     }
 
     /// Tells a running node of the nodes that `layout` has at its end, and records them in its `data_dir`.
@@ -179,7 +186,7 @@ impl Deployment {
         }
         let added = layout.addresses().len() - self.layout.addresses().len();
         if added > 0 {
-            record::claim(data_dir, layout.cluster(), &self.catalogue, &self.rules)?;
+            record::note_nodes(data_dir, layout.cluster())?;
             node.add_nodes(layout.cluster().clone(), layout.addresses().to_vec());
             self.layout = layout;
         }

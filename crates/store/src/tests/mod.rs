@@ -39,10 +39,11 @@ fn open(
     disk: &SimulatedDisk,
     segment_bytes: usize,
 ) -> Result<(Log, Vec<StoredShard>, Vec<Damage>), DiskError> {
-    let mut found = recovery::recover(&directories(disk))?;
+    let mut found = recovery::read(&directories(disk))?;
+    recovery::make_durable(&directories(disk), &mut found)?;
     let (log, damage) =
         (Log::open(&directories(disk), segment_bytes, &found)?, std::mem::take(&mut found.damage));
-    Ok((log, found.into_stored(), damage))
+    Ok((log, found.stored(), damage))
 }
 
 fn entry(term: u64, index: u64, bytes: Vec<u8>) -> Entry {

@@ -3,18 +3,15 @@
 //! Logs name nodes, shards, actors and endpoints by number. If the cluster file came to number them
 //! differently, one crane would wake with another's state.
 
-use std::{
-    collections::BTreeSet,
-    fs::{self, File},
-    io::{self, Write},
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use rustc_hash::FxHashSet;
-use tidegate_proto::{ActorId, Cluster, name_hash, rules::Rules};
+use tidegate_node::{Opening, Record};
+use tidegate_proto::{ActorId, Cluster, rules::Rules};
 
-use crate::{Catalogue, directory::actors_of};
+use crate::{Catalogue, Error, actor::Edition, directory::actors_of};
 
+const LAYOUT: &str = "layout.txt";
 const HEADER: &str = "layout format: 1";
 
 /// A node's data does not go with the cluster file or the program.
@@ -24,7 +21,7 @@ pub enum RecordError {
     #[error("the cluster file contradicts the data in {}: it was written with `{stored}`, but the file now gives {now}", directory.display())]
     #[diagnostic(help(
         "put the earlier entries back as they were, and add new nodes, actors and endpoints at the end of the \
-         file; or, to start afresh and lose every actor's state, delete the data directory of every node"
+         file; or, to start a new cluster with no state, give `data` in the file another directory"
     ))]
     Contradicted {
         /// The node's data.
@@ -38,7 +35,7 @@ pub enum RecordError {
     #[error("this program cannot read the data in {}, which has `{shape}`", directory.display())]
     #[diagnostic(help(
         "when a state's fields change, raise its version and add a migration from the old one; or run the program \
-         that wrote the data; or, to lose every actor's state, delete the data directory of every node"
+         that wrote the data"
     ))]
     Unreadable {
         /// The node's data.
@@ -57,76 +54,102 @@ pub enum RecordError {
         /// The record of where its keys are.
         path: PathBuf,
     },
-    /// The record could not be read or written.
-    #[error("{}: {cause}", path.display())]
-    Io {
+    /// One of the above, by a record that has no checksum.
+    #[error("{cause}")]
+    #[diagnostic(help(
+        "an earlier release wrote {} with no checksum, so first compare it with a healthy node's, and copy that \
+         one if they differ. Otherwise {}",
+        path.display(), cause.help().map(|help| help.to_string()).unwrap_or_default()
+    ))]
+    Unverified {
         /// The record.
         path: PathBuf,
-        /// What failed.
-        cause: io::Error,
+        /// What it contradicts.
+        cause: Box<RecordError>,
     },
 }
 
-/// Checks that the directory's data can be read under this layout and these rules by this app, and records them.
-pub(crate) fn claim(
-    directory: &Path,
-    cluster: &Cluster,
-    app: &Catalogue,
-    rules: &Rules,
-) -> Result<(), RecordError> {
-    let (layout, shapes) = (Record::read(directory, "layout.txt")?, Record::read(directory, "shapes.txt")?);
-    let (layout_now, shapes_now) = (extend_layout(&layout, cluster)?, extend_shapes(&shapes, cluster, app)?);
-    let keepers = Record::read(directory, "keepers.txt")?;
-    let keepers_now = extend_keepers(&keepers, cluster, rules)?;
-    keepers.replace(&keepers_now)?;
-    layout.replace(&layout_now)?;
-    shapes.replace(&shapes_now)
+/// What a node's records are to say once it has started.
+pub(crate) struct Records {
+    layout: Record,
+    shapes: Record,
+    keepers: Record,
 }
 
-fn extend_layout(record: &Record<'_>, cluster: &Cluster) -> Result<String, RecordError> {
+impl Records {
+    /// Checks that the directory's data can be read under this layout and these rules by this app.
+    pub(crate) fn check(
+        disk: &Opening,
+        directory: &Path,
+        cluster: &Cluster,
+        app: &Catalogue,
+        rules: &Rules,
+    ) -> Result<Self, Error> {
+        let read = |name| disk.record(name).map_err(|why| tidegate_node::Error::Open(why.into()));
+        let (layout, shapes, keepers) = (read(LAYOUT)?, read("shapes.txt")?, read("keepers.txt")?);
+        let renew = |old: &Record, text: Result<String, RecordError>| match text {
+            Ok(text) => Ok(Record::new(old.name, text)),
+            Err(why) if old.is_verified => Err(why),
+            Err(why) => Err(RecordError::Unverified { path: directory.join(old.name), cause: why.into() }),
+        };
+        Ok(Self {
+            layout: renew(&layout, extend_layout(&layout, directory, cluster))?,
+            shapes: renew(&shapes, keep_shapes(&shapes, directory, app))?,
+            keepers: renew(&keepers, extend_keepers(&keepers, directory, cluster, rules))?,
+        })
+    }
+
+    pub(crate) fn into_files(self) -> [Record; 3] {
+        [self.keepers, self.layout, self.shapes]
+    }
+}
+
+/// Records a layout that only adds nodes to the one that a running node has checked.
+pub(crate) fn note_nodes(directory: &Path, cluster: &Cluster) -> Result<(), Error> {
+    let written = Record::new(LAYOUT, facts(cluster)).rewrite(directory);
+    Ok(written.map_err(|why| tidegate_node::Error::Open(std::sync::Arc::new(why.into())))?)
+}
+
+fn extend_layout(record: &Record, directory: &Path, cluster: &Cluster) -> Result<String, RecordError> {
     let current = facts(cluster);
     let holding: FxHashSet<_> = current.lines().collect();
     if let Some(broken) = record.text.lines().find(|fact| !holding.contains(fact)) {
         let instead = current.lines().find(|fact| fact.split(':').next() == broken.split(':').next());
         let now = instead.map_or("no such thing".into(), |fact| format!("`{fact}`"));
-        return Err(RecordError::Contradicted {
-            directory: record.directory.into(),
-            stored: broken.into(),
-            now,
-        });
+        return Err(RecordError::Contradicted { directory: directory.into(), stored: broken.into(), now });
     }
     Ok(current)
 }
 
-/// A shape stays on record, since an actor that has had no turn since still has it.
-fn extend_shapes(record: &Record<'_>, cluster: &Cluster, app: &Catalogue) -> Result<String, RecordError> {
-    let in_use: FxHashSet<_> = actors_of(cluster).map(|(_, actor)| actor.actor_type.0).collect();
-    let actors = app.actors.iter().filter(|actor| actor.spawnable || in_use.contains(&name_hash(actor.name)));
-    let lines = |actor: &crate::ActorInfo| {
-        [("state", &actor.editions[0]), ("latch", &actor.editions[1])].map(|(part, editions)| {
-            let line = |it: &crate::actor::Edition| {
-                format!("the {part} of a {}: version {}, fields {:08x}", actor.name, it.version, it.fields)
-            };
-            editions.iter().map(line).collect::<Vec<_>>()
-        })
-    };
-    let parts: Vec<_> = actors.flat_map(lines).collect();
-    let mut shapes: BTreeSet<_> = record.text.lines().collect();
-    if let Some(&shape) = shapes.iter().find(|&shape| !parts.iter().flatten().any(|known| known == shape)) {
-        return Err(RecordError::Unreadable { directory: record.directory.into(), shape: shape.into() });
+/// Releases before 0.4.0 listed their states here. An actor that has had no turn since still has one of those.
+fn keep_shapes(record: &Record, directory: &Path, app: &Catalogue) -> Result<String, RecordError> {
+    let mut known = FxHashSet::default();
+    for actor in &app.actors {
+        for (part, editions) in ["state", "latch"].into_iter().zip(&actor.editions) {
+            known.extend(editions.iter().map(|Edition { version, fields, .. }| {
+                format!("the {part} of a {}: version {version}, fields {fields:08x}", actor.name)
+            }));
+        }
     }
-    shapes.extend(parts.iter().map(|readable| readable[0].as_str()));
-    Ok(shapes.into_iter().flat_map(|shape| [shape, "\n"]).collect())
+    match record.text.lines().find(|&shape| !known.contains(shape)) {
+        Some(shape) => Err(RecordError::Unreadable { directory: directory.into(), shape: shape.into() }),
+        None => Ok(record.text.clone()),
+    }
 }
 
-fn extend_keepers(record: &Record<'_>, cluster: &Cluster, rules: &Rules) -> Result<String, RecordError> {
+fn extend_keepers(
+    record: &Record,
+    directory: &Path,
+    cluster: &Cluster,
+    rules: &Rules,
+) -> Result<String, RecordError> {
     let name = |id: &ActorId| &cluster.shards[id.shard.0 as usize].actors[id.slot as usize].name;
     let mut text = String::new();
     for (rule, keepers) in rules.keepers() {
         let subject = format!("{rule:?}: ");
         let line = format!("{subject}{:?}", keepers.iter().map(name).collect::<Vec<_>>());
         if record.text.lines().any(|stored| stored.starts_with(&subject) && stored != line) {
-            return Err(RecordError::KeysMoved { rule: rule.into(), path: record.path.clone() });
+            return Err(RecordError::KeysMoved { rule: rule.into(), path: directory.join(record.name) });
         }
         text += &(line + "\n");
     }
@@ -165,36 +188,4 @@ fn facts(cluster: &Cluster) -> String {
         .chain(founders)
         .map(|fact| fact + "\n")
         .collect()
-}
-
-/// A small text file in a data directory; empty if it is not there yet.
-struct Record<'a> {
-    directory: &'a Path,
-    path: PathBuf,
-    text: String,
-}
-
-impl<'a> Record<'a> {
-    fn read(directory: &'a Path, name: &str) -> Result<Self, RecordError> {
-        let path = directory.join(name);
-        match fs::read_to_string(&path) {
-            Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(RecordError::Io { path, cause }),
-            text => Ok(Self { directory, path, text: text.unwrap_or_default() }),
-        }
-    }
-
-    fn replace(self, text: &str) -> Result<(), RecordError> {
-        if text == self.text {
-            return Ok(());
-        }
-        let write = || {
-            fs::create_dir_all(self.directory)?;
-            let mut file = tempfile::NamedTempFile::new_in(self.directory)?;
-            file.write_all(text.as_bytes())?;
-            file.as_file().sync_all()?;
-            file.persist(&self.path)?;
-            File::open(self.directory)?.sync_all()
-        };
-        write().map_err(|cause| RecordError::Io { path: self.path, cause })
-    }
 }

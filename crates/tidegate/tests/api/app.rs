@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidegate::{
-    ClusterFile, Deployment, Error, Layout, NodeId, NodeKeys, Pool,
-    layout::RecordError,
+    ClusterFile, Deployment, Error, Layout, Pool,
     prelude::*,
     proto::{ActorType, Part, Program, name_hash},
 };
@@ -119,25 +118,4 @@ fn saved_state_is_migrated_or_refused_but_never_guessed() {
         assert!(resave(ActorDef::<Old>::default(), &saved[..cut]).is_err());
     }
     assert!(resave(ActorDef::<Old>::default(), &[&saved[..], &[0]].concat()).is_err());
-}
-
-#[test]
-fn a_node_starts_only_if_it_can_read_every_shape_in_its_data() {
-    let data = tempfile::tempdir().unwrap();
-    let (nodes, _ports) = crate::client::nodes_on_free_ports();
-    let layout =
-        ClusterFile::parse("c.toml", &(nodes + "[[actors]]\ntype = 'yard'\ncount = 1")).unwrap().layout;
-    let starts = |app: App| {
-        let deployment = Deployment::new(layout.clone(), &app, "").unwrap();
-        match deployment.start_node(NodeId(0), NodeKeys::generate(), data.path()) {
-            Err(Error::Record(RecordError::Unreadable { .. })) => false,
-            started => started.map(|_| true).unwrap(),
-        }
-    };
-    let old = || App::new().actor(ActorDef::<Old>::default());
-    assert!(starts(old()));
-    assert!(!starts(App::new().actor(ActorDef::<Swapped>::default())));
-    assert!(!starts(App::new().actor(ActorDef::<New>::default())));
-    assert!(starts(App::new().actor(ActorDef::default().migrate(1, |old: Old| New { size: old.free }))));
-    assert!(!starts(old()));
 }

@@ -1,0 +1,97 @@
+//! Opening a node's directory, in two steps: all is locked and read, and only then is anything written. So a
+//! start that is refused, here or by whoever looks at what was read, changes no file.
+
+use std::{
+    fs::{self, TryLockError},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use tidegate_proto::StoredShard;
+
+use crate::{
+    Event, Faults, Identity, OpenError, Record, Store,
+    disk::{Directories, Directory, Disk, RealDisk},
+    error::Context,
+    faults::FaultyDisk,
+    identity::{self, Vintage},
+    log::Log,
+    recovery::{self, Recovered},
+    segments::SEGMENT_BYTES,
+    store::{POOLS, create_directory, name_of},
+    writer::Writer,
+};
+
+/// A directory that is locked and has been read. Dropping this leaves it as it was.
+pub struct Opening {
+    path: PathBuf,
+    disk: Arc<dyn Disk>,
+    lock: fs::File,
+    identity: Identity,
+    vintage: Vintage,
+    found: Recovered,
+}
+
+impl Opening {
+    /// Creates the directory if there is none. Damaged data leaves its shard in an older state or absent.
+    pub fn read(path: &Path, identity: &Identity, faults: Option<Arc<Faults>>) -> Result<Self, OpenError> {
+        let disk: Arc<dyn Disk> = match faults {
+            Some(faults) => Arc::new(FaultyDisk::new(faults)),
+            None => Arc::new(RealDisk),
+        };
+        create_directory(path)?;
+        let lock = lock(path)?;
+        let vintage = identity::check(&Directory::new(disk.clone(), path.into()), path, identity)?;
+        let found = recovery::read(&Directories::inside(disk.clone(), path))?;
+        Ok(Self { path: path.into(), disk, lock, identity: identity.clone(), vintage, found })
+    }
+
+    /// Nothing may be said on the strength of these until the store is open, which makes them durable.
+    pub fn stored(&self) -> Vec<StoredShard> {
+        self.found.stored()
+    }
+
+    pub fn record(&self, name: &'static str) -> Result<Record, OpenError> {
+        Record::read(&self.directory(), &self.path, name, !matches!(self.vintage, Vintage::Sealed { .. }))
+    }
+
+    /// Writes these records, and takes the directory into use.
+    pub fn open(
+        mut self,
+        records: &[Record],
+        report: impl Fn(Event) + Send + Sync + 'static,
+    ) -> Result<Store, OpenError> {
+        let (directory, path) = (self.directory(), &self.path);
+        for record in records {
+            if self.record(record.name)? != *record {
+                record.write(&directory)?;
+            }
+        }
+        // After the records, since it says that they have checksums. Before the log, so that an older program
+        // refuses what it would misread.
+        identity::claim(&directory, &self.identity, self.vintage)?;
+        POOLS.into_iter().try_for_each(|pool| create_directory(&path.join(name_of(pool))))?;
+
+        let directories = Directories::inside(self.disk, path);
+        recovery::make_durable(&directories, &mut self.found)?;
+        for damage in &self.found.damage {
+            tracing::warn!("{}: {damage}", path.display());
+        }
+        let log = Log::open(&directories, SEGMENT_BYTES, &self.found)?;
+        let homes = self.found.shards.iter().map(|shard| (shard.checkpoint.shard, shard.pool)).collect();
+        Ok(Store::new(homes, Writer::start(log, &directories, self.lock, Box::new(report))))
+    }
+
+    fn directory(&self) -> Directory {
+        Directory::new(self.disk.clone(), self.path.clone())
+    }
+}
+
+fn lock(path: &Path) -> Result<fs::File, OpenError> {
+    let directory = fs::File::open(path).cannot("open", path)?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(TryLockError::WouldBlock) => Err(OpenError::Locked(path.into())),
+        Err(TryLockError::Error(error)) => Ok(Err(error).cannot("lock", path)?),
+    }
+}
