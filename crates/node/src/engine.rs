@@ -275,6 +275,7 @@ impl Engine {
                 let (node, io, jobs) = (self.node.status(now), self.wire.counters(), self.jobs.clone());
                 let _ = asker.send(Status { observation: self.node.observation(&node), node, io, jobs });
             }
+            Notice::Trouble(trouble, detail) => self.node.report_trouble(trouble, detail),
             Notice::Keys(keys) => {
                 let ended = self.wire.link.set_keys(keys).expect("the handle checked them");
                 ended.into_iter().for_each(|peer| self.node.handle_session_end(peer));

@@ -6,7 +6,7 @@ use std::{
 };
 
 use tidegate_link::NodeKeys;
-use tidegate_proto::{Cluster, JobResult, Lane, ShardId, Span};
+use tidegate_proto::{Cluster, JobResult, Lane, ShardId, Span, observe::Trouble};
 use tidegate_store::Event;
 
 use crate::{Error, Status, alarm::Alarm};
@@ -19,6 +19,7 @@ pub(crate) enum Notice {
     Status(mpsc::Sender<Status>),
     Keys(NodeKeys),
     Nodes(Arc<Cluster>, Vec<SocketAddr>),
+    Trouble(Trouble, String),
     Resign,
     Shutdown,
     Stop(Result<(), Error>),

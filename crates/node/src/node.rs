@@ -9,7 +9,9 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidegate_link::{Link, Network, NodeKeys, lane_address};
 use tidegate_proto::{
-    Clock, Cluster, Lane, Node, NodeId, NodeStatus, Program, observe::Observation, rules::Rules,
+    Clock, Cluster, Lane, Node, NodeId, NodeStatus, Program,
+    observe::{Observation, Trouble},
+    rules::Rules,
 };
 use tidegate_store::{Identity, Opening, Record};
 
@@ -125,6 +127,11 @@ impl NodeHandle {
         keys.current().map_err(Error::setup)?;
         self.inbox.post(Lane::Prompt, Notice::Keys(keys));
         Ok(())
+    }
+
+    /// Any key may read the detail.
+    pub fn report_trouble(&self, trouble: Trouble, detail: String) {
+        self.inbox.post(Lane::Lazy, Notice::Trouble(trouble, detail));
     }
 
     /// Takes a cluster that is the present one with further nodes at the end, and the addresses of all.

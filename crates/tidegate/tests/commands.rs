@@ -48,6 +48,7 @@ fn main() -> ExitCode {
         keys_are_revoked_and_rotated_while_running,
         a_stop_button_cannot_resume_unless_its_key_says_so,
         a_panic_cannot_forge_a_line_of_the_log,
+        a_revocation_that_a_node_cannot_read_is_a_trouble_until_it_can,
         git_leaves_the_keys_out,
         check_refuses_addresses_on_which_no_node_can_listen,
         status_and_readiness_name_the_replica_that_is_missing,

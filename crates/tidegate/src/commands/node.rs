@@ -4,7 +4,7 @@ use std::{
     io,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -15,7 +15,7 @@ use signal_hook::{
     iterator::Signals,
 };
 use tidegate_node::{NodeHandle, NodeSetup, link::NodeKeys};
-use tidegate_proto::Cluster;
+use tidegate_proto::{Cluster, observe::Trouble};
 
 use super::{ClusterOption, say};
 use crate::{
@@ -26,6 +26,7 @@ use crate::{
 
 /// How often a node that cannot serve yet says why.
 const REMINDER: Duration = secs(5);
+const KEYS_STALE: Trouble = Trouble::condition("keys_stale", "mend the file; the node's log says how");
 
 #[derive(Debug, clap::Args)]
 pub struct Node {
@@ -74,10 +75,12 @@ impl Node {
                 .inspect_err(|why| tracing::warn!(%why, "no metrics; give --metrics a free address"))
                 .ok(),
         };
-        let (signalled, key_file, cluster) = (node.clone(), file.keys.clone(), self.cluster);
+        let ((ask_for_keys, asked), keyed, key_file) = (mpsc::channel(), node.clone(), file.keys.clone());
+        thread::spawn(move || reload_keys(&keyed, &key_file, &asked));
+        let (signalled, cluster) = (node.clone(), self.cluster);
         thread::spawn(move || {
             obey(signals, &signalled, || {
-                reload_keys(&signalled, &key_file);
+                _ = ask_for_keys.send(());
                 let file = cluster.load().map_err(Error::from);
                 match file.and_then(|file| deployment.add_nodes(&signalled, &data, file.layout)) {
                     Ok(0) => {}
@@ -116,10 +119,18 @@ fn obey(mut signals: Signals, node: &NodeHandle, mut reload: impl FnMut()) {
     }
 }
 
-fn reload_keys(node: &NodeHandle, key_file: &Path) {
-    match NodeKeys::load(key_file).map_err(Error::from).and_then(|keys| Ok(node.set_keys(keys)?)) {
-        Ok(()) => tracing::info!("reloaded the keys"),
-        Err(why) => tracing::error!(%why, "keeping the old keys"),
+/// Reloads the keys whenever it is asked. After a failure a revoked key may still work, so it says so and
+/// tries again.
+fn reload_keys(node: &NodeHandle, key_file: &Path, asked: &mpsc::Receiver<()>) {
+    let reload = || NodeKeys::load(key_file).map_err(Error::from).and_then(|keys| Ok(node.set_keys(keys)?));
+    for () in asked {
+        let mut result = reload().inspect_err(|why| tracing::error!(%why, "keeping the old keys"));
+        while result.is_err() {
+            node.report_trouble(KEYS_STALE, "its key file cannot be read, so it keeps the old keys".into());
+            thread::sleep(millis(500));
+            result = reload();
+        }
+        tracing::info!("reloaded the keys");
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidegate::{HandleSafety, prelude::*};
 
-use crate::{AS_BINARY, Running, Site};
+use crate::{AS_BINARY, Running, Site, eventually};
 
 #[derive(Default, Serialize, Deserialize)]
 struct Gate;
@@ -126,6 +126,20 @@ pub(crate) fn a_panic_cannot_forge_a_line_of_the_log(site: &Site) {
     let mut log = BufReader::new(up.child.stderr.take().unwrap()).lines().map(Result::unwrap);
     let line = log.find(|line| line.contains("forged")).unwrap();
     assert!(line.contains("panicked") && line.is_ascii() && !line.contains('\u{1b}'), "{line:?}");
+}
+
+pub(crate) fn a_revocation_that_a_node_cannot_read_is_a_trouble_until_it_can(site: &Site) {
+    let (nodes, path) = (site.nodes(), site.path("keys/cluster.key"));
+    site.run("key issue lost --target crane").unwrap();
+    site.run("key revoke lost").unwrap();
+    let whole = fs::read_to_string(&path).unwrap();
+    fs::write(&path, &whole[..whole.find("revoked").unwrap()]).unwrap();
+    nodes.iter().for_each(|node| node.signal(rustix::process::Signal::HUP));
+    eventually(|| {
+        String::from_utf8_lossy(&site.command("status").output().unwrap().stdout).contains("keys_stale")
+    });
+    fs::write(&path, whole).unwrap();
+    eventually(|| site.client("lost").is_err() && site.run("status").is_ok());
 }
 
 pub(crate) fn git_leaves_the_keys_out(site: &Site) {

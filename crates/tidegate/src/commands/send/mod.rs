@@ -19,6 +19,7 @@ use self::request::{Request, Response};
 use super::{Access, say};
 use crate::{
     Client, Priority,
+    observe::printable_json,
     plain::{self, PlainCommand, PlainReport},
 };
 
@@ -208,7 +209,7 @@ fn write_response(output: &mut Vec<u8>, client: &Client, line: u64, response: Re
         entry: Entry<'a>,
     }
     let mut write = |entry: Entry<'_>| -> io::Result<()> {
-        serde_json::to_writer(&mut *output, &Numbered { line, entry })?;
+        output.write_all(printable_json(&serde_json::to_string(&Numbered { line, entry })?).as_bytes())?;
         writeln!(output)
     };
     match response {
@@ -230,6 +231,6 @@ fn print_replies(client: &Client) {
     while let Ok(reply) = client.blocking_next_reply() {
         let entry =
             PlainCommand::new(&reply, client).map_or_else(|why| Entry::Error(why.to_string()), Entry::Reply);
-        say!("{}", serde_json::to_string(&entry).expect("an entry is plain data"));
+        say!("{}", printable_json(&serde_json::to_string(&entry).expect("an entry is plain data")));
     }
 }
