@@ -1,6 +1,7 @@
 //! The first five bytes of every datagram: its type and lane, then its session.
 
-use tidegate_proto::Lane;
+use serde::{Deserialize, Serialize};
+use tidegate_proto::{Instant, Lane};
 
 use crate::LANES;
 
@@ -17,7 +18,8 @@ pub(crate) enum Type {
     Reply,
     /// "I have no such session." It cannot be authenticated, so it only prompts a handshake.
     Unknown,
-    /// Sealed and empty: it proves that the initiator has the session's keys.
+    /// Sealed, and for the link itself. An empty one proves that the initiator has the session's keys. Any
+    /// other is a [`Probe`].
     Confirm,
     Whole,
     Piece,
@@ -55,6 +57,20 @@ impl Prefix {
             session: u32::from_le_bytes(session),
         })
     }
+}
+
+/// The session that a sealed datagram claims to be in. Nothing is authenticated.
+pub fn claimed_session(datagram: &[u8]) -> Option<u32> {
+    let is_sealed = |it: &Prefix| matches!(it.kind, Type::Confirm | Type::Whole | Type::Piece | Type::LastPiece);
+    Prefix::decode(datagram).filter(is_sealed).map(|prefix| prefix.session)
+}
+
+/// Asks whether a packet of this size gets through, by being padded to it. The answer is the same, unpadded.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Probe {
+    pub(crate) is_answer: bool,
+    pub(crate) size: u16,
+    pub(crate) sent: Instant,
 }
 
 /// Why a datagram was dropped.

@@ -10,14 +10,16 @@ mod keys;
 mod link;
 mod network;
 mod outbox;
+mod path;
 mod peers;
 mod reassembly;
 mod replay;
 mod session;
 
+pub use datagram::claimed_session;
 pub use handshake::Refusal;
 pub use keys::{ClientKey, KeyError, NodeKeys, Secret};
-pub use link::{Counters, Link, NewSession, Received, SetupError};
+pub use link::{Counters, Link, NarrowPath, NewSession, Received, SetupError};
 pub use network::{Digest, LANES, MTU_DEFAULT, MTU_RANGE, Network, NetworkError, lane_address};
 pub use outbox::{Burst, Outbox};
 pub use peers::{CLIENT_IDLE_MAX, SESSIONS_MAX};

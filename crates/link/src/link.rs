@@ -8,12 +8,12 @@ use tidegate_proto::{ENVELOPE_BYTES_MAX, Grant, Instant, Lane, NodeId, Peer, Spa
 
 use crate::{
     ClientKey, KeyError, LANES, Network, NetworkError, NodeKeys, Outbox, Refusal, SESSIONS_MAX,
-    datagram::{Dropped, PREFIX_BYTES, Prefix, SessionId, Type},
+    datagram::{Dropped, PREFIX_BYTES, Prefix, Probe, SessionId, Type},
     handshake::{self, Answer, Attempt, Caller, Identity},
     lane_address,
     peers::{Offer, Peers},
     reassembly::Reassembly,
-    session::{Content, could_be_sealed},
+    session::{Content, SEAL_BYTES, could_be_sealed},
 };
 
 /// Strangers are answered at most this often each, and never with more bytes than they sent.
@@ -42,6 +42,14 @@ impl NewSession {
 pub struct Received<'a> {
     pub session: Option<NewSession>,
     pub envelope: Option<(Peer, Cow<'a, [u8]>)>,
+}
+
+/// A path that drops packets of the configured size. Smaller ones are sent instead.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct NarrowPath {
+    pub to: SocketAddr,
+    /// The largest of the sizes tried that gets through.
+    pub mtu: usize,
 }
 
 /// Counts since the link was made.
@@ -73,6 +81,7 @@ pub struct Link {
     outboxes: [Outbox; 3],
     counters: Counters,
     refusal: Option<Refusal>,
+    narrow_path: Option<NarrowPath>,
     next_stranger_answer: Box<[Instant; STRANGER_SLOTS]>,
     next_sweep: Instant,
     next_warning: Instant,
@@ -109,6 +118,7 @@ impl Link {
             outboxes: Default::default(),
             counters: Counters::default(),
             refusal: None,
+            narrow_path: None,
             next_stranger_answer: Box::new([Instant::LONG_AGO; STRANGER_SLOTS]),
             next_sweep: Instant::LONG_AGO,
             next_warning: Instant::LONG_AGO,
@@ -140,6 +150,11 @@ impl Link {
     /// Why a node last turned this end away.
     pub fn refusal(&self) -> Option<Refusal> {
         self.refusal
+    }
+
+    /// The latest finding. It comes again every few seconds, while large envelopes go that way.
+    pub fn poll_narrow_path(&mut self) -> Option<NarrowPath> {
+        self.narrow_path.take()
     }
 
     /// What is to be sent from this lane's socket. The caller clears it.
@@ -183,14 +198,21 @@ impl Link {
             self.counters.unsent_envelopes += 1;
             return self.connect(now, to);
         };
-        let (session, outbox) = (&mut slot.agreed.session, &mut self.outboxes[lane as usize]);
-        if session.send(
-            slot.addresses[lane as usize],
-            lane,
-            &bytes,
-            self.network.datagram_bytes_max(),
-            outbox,
-        ) {
+        let (session, mtu, headers) = (&mut slot.agreed.session, self.network.mtu, self.network.header_bytes());
+        let was_narrow = slot.path.finding().is_some();
+        for size in slot.path.poll_probes(now, mtu, lane, headers + SEAL_BYTES + bytes.len()) {
+            let (to, probe) = (slot.addresses[Lane::Lazy as usize], Probe { is_answer: false, size: size as u16, sent: now });
+            session.probe(to, probe, size - headers, &mut self.outboxes[Lane::Lazy as usize]);
+            self.narrow_path = slot.path.finding().map(|mtu| NarrowPath { to, mtu }).or(self.narrow_path);
+        }
+        if let Some(found) = slot.path.finding().filter(|_| !was_narrow)
+            && is_due(&mut self.next_warning, now, WARNING_GAP)
+        {
+            let ip = slot.addresses[Lane::Lazy as usize].ip();
+            tracing::warn!("the path to {ip} drops packets of the MTU, {mtu} bytes; sending at most {found}");
+        }
+        let stride = slot.path.mtu(mtu, lane) - headers;
+        if session.send(slot.addresses[lane as usize], lane, &bytes, stride, &mut self.outboxes[lane as usize]) {
             self.counters.sent_envelopes += 1;
         } else {
             self.counters.unsent_envelopes += 1;
@@ -350,6 +372,17 @@ impl Link {
             }
         };
         slot.heard = now;
+        match content {
+            Content::Probe(Probe { is_answer: true, size, sent }) => {
+                slot.path.handle_answer(now, self.network.mtu, size.into(), sent)
+            }
+            Content::Probe(probe) => {
+                let to = if let Peer::Client(_) = peer { from } else { slot.addresses[Lane::Lazy as usize] };
+                let answer = Probe { is_answer: true, ..probe };
+                slot.agreed.session.probe(to, answer, 0, &mut self.outboxes[Lane::Lazy as usize]);
+            }
+            _ => {}
+        }
         if let Peer::Client(_) = peer {
             slot.addresses[lane as usize] = from;
             // A node cannot open a session with a client, so it answers in the one that the client uses.
@@ -358,7 +391,7 @@ impl Link {
             self.connect(now, peer);
         }
         let envelope = match content {
-            Content::Confirm => None,
+            Content::Confirm | Content::Probe(_) => None,
             Content::Whole(bytes) => Some(Cow::Borrowed(bytes)),
             Content::Piece(piece) => self.reassembly[lane as usize].add(now, serial, piece)?.map(Cow::Owned),
         };

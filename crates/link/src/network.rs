@@ -64,9 +64,9 @@ impl Network {
         })
     }
 
-    /// The room that the IP and UDP headers leave.
-    pub(crate) fn datagram_bytes_max(&self) -> usize {
-        self.mtu - if self.nodes[0].is_ipv4() { 28 } else { 48 }
+    /// What the IP and UDP headers add to a datagram.
+    pub(crate) fn header_bytes(&self) -> usize {
+        if self.nodes[0].is_ipv4() { 28 } else { 48 }
     }
 }
 

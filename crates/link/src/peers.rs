@@ -15,6 +15,7 @@ use crate::{
     crypto::random,
     datagram::SessionId,
     handshake::{Agreed, Attempt},
+    path::Path,
 };
 
 /// A client that has been silent for this long is forgotten.
@@ -44,6 +45,7 @@ pub(crate) struct Slot {
     /// Where the peer reads each lane.
     pub(crate) addresses: [SocketAddr; 3],
     pub(crate) heard: Instant,
+    pub(crate) path: Path,
 }
 
 #[derive(Default)]
@@ -143,8 +145,8 @@ impl Peers {
             self.attempts.remove(&id);
         }
         self.serials += 1;
-        self.slots
-            .insert(id, Box::new(Slot { agreed, peer, serial: self.serials, offer, addresses, heard: now }));
+        let (serial, path) = (self.serials, Path::default());
+        self.slots.insert(id, Box::new(Slot { agreed, peer, serial, offer, addresses, heard: now, path }));
     }
 
     /// Puts a session to use, now that the other end has completed the handshake.

@@ -16,7 +16,7 @@ use tidegate_proto::Lane;
 use crate::{
     Outbox,
     crypto::{Key, random},
-    datagram::{Dropped, PREFIX_BYTES, Prefix, SessionId, Type},
+    datagram::{Dropped, PREFIX_BYTES, Prefix, Probe, SessionId, Type},
     reassembly::Piece,
     replay::ReplayWindow,
 };
@@ -25,6 +25,8 @@ const SALT_AT: usize = PREFIX_BYTES + 4;
 const WHOLE_HEADER_BYTES: usize = SALT_AT + size_of::<Salt>();
 const PIECE_HEADER_BYTES: usize = WHOLE_HEADER_BYTES + 5;
 const TAG_BYTES: usize = 16;
+/// What sealing adds to an envelope that fits one datagram.
+pub(crate) const SEAL_BYTES: usize = WHOLE_HEADER_BYTES + TAG_BYTES;
 /// After this many datagrams on a lane, a new session is asked for.
 const WORN_AT: u32 = 1 << 24;
 /// Nothing more is sealed, so that no nonce repeats. It leaves room for one envelope's pieces.
@@ -34,6 +36,7 @@ type Salt = [u8; 7];
 
 pub(crate) enum Content<'a> {
     Confirm,
+    Probe(Probe),
     Whole(&'a [u8]),
     Piece(Piece<'a>),
 }
@@ -60,6 +63,17 @@ impl Session {
         outbox.push_burst(to, WHOLE_HEADER_BYTES + TAG_BYTES, |out| {
             self.seal(Type::Confirm, lane, draw_salt(), &[], &[], out)
         });
+    }
+
+    /// Sends on the lazy lane, in a datagram of at least `bytes`.
+    pub(crate) fn probe(&mut self, to: SocketAddr, probe: Probe, bytes: usize, outbox: &mut Outbox) {
+        if self.sent[Lane::Lazy as usize] < SPENT_AT {
+            let mut body = postcard::to_stdvec(&probe).expect("it is plain data");
+            body.resize(body.len().max(bytes.saturating_sub(SEAL_BYTES)), 0);
+            outbox.push_burst(to, body.len() + SEAL_BYTES, |out| {
+                self.seal(Type::Confirm, Lane::Lazy, draw_salt(), &[], &body, out)
+            });
+        }
     }
 
     /// Cuts an envelope into datagrams of at most `stride` bytes. False if the session is spent.
@@ -118,7 +132,8 @@ impl Session {
             return Err(Dropped::Replayed);
         }
         Ok(match prefix.kind {
-            Type::Confirm => Content::Confirm,
+            Type::Confirm if bytes.is_empty() => Content::Confirm,
+            Type::Confirm => Content::Probe(postcard::from_bytes(bytes).map_err(|_| Dropped::Malformed)?),
             Type::Whole => Content::Whole(bytes),
             _ => {
                 let (index, total) = header[WHOLE_HEADER_BYTES..].split_at(2);

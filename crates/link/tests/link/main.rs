@@ -3,5 +3,6 @@
 mod envelopes;
 mod key_files;
 mod net;
+mod paths;
 mod runs;
 mod trust;

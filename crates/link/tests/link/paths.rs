@@ -1,0 +1,63 @@
+//! Paths that drop large packets without a word.
+
+use tidegate_link::*;
+use tidegate_proto::{Lane, Span};
+
+use crate::net::*;
+
+/// Sends one large envelope each tick, and says which of them arrived.
+fn send_through(net: &mut Net, ends: (usize, usize), lane: Lane, ticks: usize, mut passes: impl FnMut(usize) -> bool) -> Vec<bool> {
+    let send = |_| {
+        net.pass(Span::millis(10));
+        net.send(ends.0, ends.1, lane, &[7; 3000]);
+        while let Some(datagram) = net.in_flight.pop_front() {
+            if passes(datagram.bytes.len() + 28) {
+                net.deliver(datagram);
+            }
+        }
+        net.seen[ends.1].pop().is_some()
+    };
+    (0..ticks).map(send).collect()
+}
+
+#[test]
+fn a_tunnel_that_appears_at_any_moment_loses_nothing_urgent() {
+    for lane in [Lane::Safety, Lane::Prompt] {
+        let mut net = Net::joined(A, B);
+        assert!(!send_through(&mut net, (A, B), lane, 100, |_| true).contains(&false));
+        assert!(!send_through(&mut net, (A, B), lane, 500, |size| size <= 1280).contains(&false));
+    }
+}
+
+#[test]
+fn a_narrow_path_is_found_named_and_used_and_its_repair_is_noticed() {
+    for (ends, limit, found) in [((A, B), 1400, 1400), ((B, CLIENT), 1420, 1400), ((CLIENT, B), 1000, 576)] {
+        let mut net = Net::joined(if ends == (A, B) { A } else { CLIENT }, B);
+        send_through(&mut net, ends, Lane::Lazy, 100, |_| true);
+        let arrived = send_through(&mut net, ends, Lane::Lazy, 400, |size| size <= limit);
+        assert!(!arrived[60..].contains(&false), "{arrived:?}");
+        let to = lane_address(address(ends.1), Lane::Lazy);
+        assert_eq!(net.links[ends.0].poll_narrow_path(), Some(NarrowPath { to, mtu: found }));
+
+        send_through(&mut net, ends, Lane::Lazy, 210, |_| true);
+        net.links[ends.0].poll_narrow_path();
+        net.send(ends.0, ends.1, Lane::Lazy, &[7; 3000]);
+        assert_eq!(net.in_flight.iter().map(|it| it.bytes.len() + 28).max(), Some(MTU_DEFAULT));
+        send_through(&mut net, ends, Lane::Lazy, 400, |_| true);
+        assert_eq!(net.links[ends.0].poll_narrow_path(), None);
+    }
+}
+
+#[test]
+fn loss_and_outages_are_not_taken_for_a_narrow_path() {
+    let (mut net, mut sent) = (Net::joined(A, B), 0_u32);
+    let mut one_in_five_is_lost = |_| {
+        sent = sent.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+        !(sent >> 16).is_multiple_of(5)
+    };
+    send_through(&mut net, (A, B), Lane::Lazy, 3000, &mut one_in_five_is_lost);
+    let before = net.history.len();
+    send_through(&mut net, (A, B), Lane::Lazy, 3000, |_| false);
+    assert!(net.history.len() - before < 3000 * 3 + 200, "probes do not back off");
+    assert_eq!(net.links[A].poll_narrow_path(), None);
+}
