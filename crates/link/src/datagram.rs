@@ -61,7 +61,8 @@ impl Prefix {
 
 /// The session that a sealed datagram claims to be in. Nothing is authenticated.
 pub fn claimed_session(datagram: &[u8]) -> Option<u32> {
-    let is_sealed = |it: &Prefix| matches!(it.kind, Type::Confirm | Type::Whole | Type::Piece | Type::LastPiece);
+    let is_sealed =
+        |it: &Prefix| matches!(it.kind, Type::Confirm | Type::Whole | Type::Piece | Type::LastPiece);
     Prefix::decode(datagram).filter(is_sealed).map(|prefix| prefix.session)
 }
 

@@ -147,6 +147,11 @@ impl Link {
         Counters { incomplete_envelopes, ..self.counters.clone() }
     }
 
+    /// How many datagrams have named a session and not been its own.
+    pub fn forged_datagrams(&self) -> u64 {
+        self.counters.unauthentic_datagrams + self.counters.malformed_datagrams
+    }
+
     /// Why a node last turned this end away.
     pub fn refusal(&self) -> Option<Refusal> {
         self.refusal
@@ -198,10 +203,14 @@ impl Link {
             self.counters.unsent_envelopes += 1;
             return self.connect(now, to);
         };
-        let (session, mtu, headers) = (&mut slot.agreed.session, self.network.mtu, self.network.header_bytes());
+        let (session, mtu, headers) =
+            (&mut slot.agreed.session, self.network.mtu, self.network.header_bytes());
         let was_narrow = slot.path.finding().is_some();
         for size in slot.path.poll_probes(now, mtu, lane, headers + SEAL_BYTES + bytes.len()) {
-            let (to, probe) = (slot.addresses[Lane::Lazy as usize], Probe { is_answer: false, size: size as u16, sent: now });
+            let (to, probe) = (
+                slot.addresses[Lane::Lazy as usize],
+                Probe { is_answer: false, size: size as u16, sent: now },
+            );
             session.probe(to, probe, size - headers, &mut self.outboxes[Lane::Lazy as usize]);
             self.narrow_path = slot.path.finding().map(|mtu| NarrowPath { to, mtu }).or(self.narrow_path);
         }
@@ -212,7 +221,13 @@ impl Link {
             tracing::warn!("the path to {ip} drops packets of the MTU, {mtu} bytes; sending at most {found}");
         }
         let stride = slot.path.mtu(mtu, lane) - headers;
-        if session.send(slot.addresses[lane as usize], lane, &bytes, stride, &mut self.outboxes[lane as usize]) {
+        if session.send(
+            slot.addresses[lane as usize],
+            lane,
+            &bytes,
+            stride,
+            &mut self.outboxes[lane as usize],
+        ) {
             self.counters.sent_envelopes += 1;
         } else {
             self.counters.unsent_envelopes += 1;

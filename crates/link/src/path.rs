@@ -54,7 +54,13 @@ impl Path {
     }
 
     /// Call it before sending an envelope that takes `bytes` as one packet. Gives the sizes of the probes to send.
-    pub(crate) fn poll_probes(&mut self, now: Instant, configured: usize, lane: Lane, bytes: usize) -> Vec<usize> {
+    pub(crate) fn poll_probes(
+        &mut self,
+        now: Instant,
+        configured: usize,
+        lane: Lane,
+        bytes: usize,
+    ) -> Vec<usize> {
         let (waited, patience) = (now - self.probed_at, PATIENCE + self.round_trip * 2);
         match self.awaited.take_if(|_| waited >= patience) {
             Some(0) => {

@@ -6,13 +6,17 @@
 //! The raised thread may be spinning in a handler. So its standby is raised above it, and the watcher above both.
 //!
 //! Raised threads can starve the kernel's own, which finish syncs, and stops that wait for those would keep them
-//! raised. So while a stop's sync is overdue, only the [watchdog](crate::watchdog) raises the thread.
+//! raised. So while a stop's sync is overdue, only the [watchdog](crate::watchdog) raises the thread. Where
+//! [every sync needs them](crate::device), no thread is raised at all.
+//!
+//! The watcher has no keys. It raises for a datagram that names a session in which the I/O thread has lately
+//! opened one, and a forgery makes it forget that session.
 
 use std::{
     os::fd::{AsFd, OwnedFd},
     sync::{
         Arc, Once,
-        atomic::{AtomicBool, AtomicI32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering::Relaxed},
     },
     thread,
     time::Duration,
@@ -20,9 +24,11 @@ use std::{
 
 use rustix::{
     event::{EventfdFlags, PollFd, PollFlags, eventfd, poll},
+    net::{RecvFlags, recv},
     process::{Pid, setpriority_process},
     thread::gettid,
 };
+use tidegate_link::claimed_session;
 use tidegate_proto::{Lane, Span};
 
 use crate::{
@@ -41,6 +47,12 @@ const LASTS: Span = Span::millis(3);
 /// After this many in a row, other threads get a moment.
 const IN_A_ROW_MAX: u32 = 16;
 const BREAK: Duration = Duration::from_millis(1);
+/// Sessions that share a slot push each other out. Their stops then wait for the I/O thread to see them.
+const SESSION_SLOTS: usize = 8192;
+/// A datagram of this size holds no frame. It only samples a clock, or keeps a firewall open.
+pub(crate) const EMPTY_BYTES_MAX: usize = 56;
+/// If one is still unread after this long, a stop may be behind it.
+const EMPTY_PATIENCE: Duration = Duration::from_micros(200);
 
 struct Shared {
     /// The I/O thread, which changes when a job holds it up.
@@ -51,6 +63,7 @@ struct Shared {
     yielding: AtomicBool,
     closed: AtomicBool,
     bell: OwnedFd,
+    sessions: Box<[AtomicU32]>,
 }
 
 /// Dropping it ends the watching thread.
@@ -63,10 +76,33 @@ impl Boost {
     pub(crate) fn start(safety: Arc<OwnedFd>, starving: Arc<OwnedFd>) -> Result<Self, Error> {
         let bell = eventfd(0, EventfdFlags::CLOEXEC).map_err(Error::system("create an event"))?;
         let (thread, standby, seen, raised, yielding, closed) = Default::default();
-        let shared = Arc::new(Shared { thread, standby, seen, raised, yielding, closed, bell });
+        let sessions = (0..SESSION_SLOTS).map(|_| AtomicU32::new(0)).collect();
+        let shared = Arc::new(Shared { thread, standby, seen, raised, yielding, closed, bell, sessions });
         let watched = shared.clone();
         let watcher = spawn("tidegate-boost", Rank::Urgent, move || watched.watch(safety, starving))?;
         Ok(Self { shared, watcher: Some(watcher) })
+    }
+
+    /// Nothing is raised from now on.
+    pub(crate) fn switch_off(&mut self) {
+        self.shared.closed.store(true, Relaxed);
+        self.shared.ring();
+        // The watcher holds the port open.
+        let _ = self.watcher.take().map(thread::JoinHandle::join);
+        // So that nobody rings for it.
+        self.shared.raised.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_on(&self) -> bool {
+        self.watcher.is_some()
+    }
+
+    /// The I/O thread has opened a datagram of this session, or has failed to.
+    pub(crate) fn note_session(&self, session: u32, is_authentic: bool) {
+        let slot = self.shared.slot(session);
+        if is_authentic != (slot.load(Relaxed) == session) {
+            slot.store(if is_authentic { session } else { 0 }, Relaxed);
+        }
     }
 
     /// The calling thread is the I/O thread from now on.
@@ -101,14 +137,37 @@ impl Boost {
 
 impl Drop for Boost {
     fn drop(&mut self) {
-        self.shared.closed.store(true, Relaxed);
-        self.shared.ring();
-        // The watcher holds the port open.
-        let _ = self.watcher.take().map(thread::JoinHandle::join);
+        self.switch_off();
     }
 }
 
 impl Shared {
+    fn slot(&self, session: u32) -> &AtomicU32 {
+        &self.sessions[session as usize % SESSION_SLOTS]
+    }
+
+    /// Whether the socket's next datagram may be a stop. If it cannot, this gives the I/O thread time to read it.
+    fn may_hold_stop(&self, socket: impl AsFd) -> bool {
+        let peek = || {
+            let mut start = [0; 8];
+            let (_, bytes) =
+                recv(&socket, &mut start, RecvFlags::PEEK | RecvFlags::TRUNC | RecvFlags::DONTWAIT).ok()?;
+            let is_known = |session: u32| session != 0 && self.slot(session).load(Relaxed) == session;
+            Some((claimed_session(&start).is_some_and(is_known), bytes))
+        };
+        match peek() {
+            Some((true, bytes)) if bytes <= EMPTY_BYTES_MAX => {
+                thread::sleep(EMPTY_PATIENCE);
+                matches!(peek(), Some((true, _)))
+            }
+            Some((false, _)) => {
+                thread::sleep(BREAK);
+                false
+            }
+            found => found.is_some(),
+        }
+    }
+
     fn ring(&self) {
         // It fails only if it has been rung 2^64 times unheard.
         let _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
@@ -131,7 +190,8 @@ impl Shared {
             self.hush(&watched[0]);
             let is_starving =
                 !watched[1].revents().is_empty() && rustix::io::read(&starving, &mut [0; 8]).is_ok();
-            if !is_starving && self.yielding.load(Relaxed) {
+            let is_wanted = || self.seen.load(Relaxed) || self.may_hold_stop(&socket);
+            if !is_starving && (self.yielding.load(Relaxed) || !is_wanted()) {
                 continue;
             }
             self.raised.store(true, Relaxed);
@@ -172,11 +232,11 @@ pub(crate) fn raise_this_thread() {
 }
 
 /// For a log's thread, which has synced writes of this lane. It sleeps at once, so it should not queue to wake.
-pub(crate) fn rank_log_thread(lane: Lane) {
+pub(crate) fn rank_log_thread(lane: Lane, may_raise: bool) {
     thread_local!(static RANKED: () = Rank::Urgent.apply(gettid()));
     thread_local!(static RAISED: Option<RealTime> = RealTime::raise(gettid(), IO_THREAD).map_err(note_refusal).ok());
     RANKED.with(|()| ());
-    if lane == Lane::Safety {
+    if may_raise && lane == Lane::Safety {
         RAISED.with(|_| ());
     }
 }
@@ -193,6 +253,39 @@ mod tests {
     use super::*;
     use crate::{sys::real_time_priority, watchdog::Watchdog};
 
+    const SESSION: u32 = 0x0707_0707;
+
+    fn leave_unread_stop(socket: &UdpSocket) {
+        let mut datagram = [7; 100];
+        datagram[0] = (0..=255).find(|&first| claimed_session(&[first, 7, 7, 7, 7]).is_some()).unwrap();
+        socket.send_to(&datagram, socket.local_addr().unwrap()).unwrap();
+    }
+
+    fn is_raised_within(tries: u32) -> bool {
+        let pause = |_: &u32| thread::sleep(Duration::from_micros(300));
+        (0..tries).inspect(pause).any(|_| real_time_priority(gettid()) == IO_THREAD)
+    }
+
+    #[test]
+    fn only_a_datagram_of_a_known_session_raises_the_thread_and_none_once_switched_off() {
+        if RealTime::raise(gettid(), WATCHER).is_err() {
+            return eprintln!("no thread may be raised here");
+        }
+        let (socket, starving) =
+            (UdpSocket::bind("127.0.0.1:0").unwrap(), Watchdog::new(LASTS).unwrap().timer());
+        let mut boost = Boost::start(Arc::new(socket.try_clone().unwrap().into()), starving).unwrap();
+        boost.follow_this_thread();
+        boost.note_session(SESSION, true);
+        boost.note_session(SESSION, false);
+        leave_unread_stop(&socket);
+        assert!(!is_raised_within(200));
+        boost.note_session(SESSION, true);
+        assert!(is_raised_within(100_000));
+        boost.switch_off();
+        boost.extend();
+        assert!(!is_raised_within(200));
+    }
+
     #[test]
     fn while_a_sync_is_overdue_a_thread_is_raised_if_it_starves_but_not_for_a_stop() {
         if RealTime::raise(gettid(), WATCHER).is_err() {
@@ -202,11 +295,8 @@ mod tests {
         let boost = Boost::start(Arc::new(socket.try_clone().unwrap().into()), watchdog.timer()).unwrap();
         boost.set_yielding(true);
         boost.follow_this_thread();
-        socket.send_to(b"an unread stop", socket.local_addr().unwrap()).unwrap();
-        let is_raised_within = |tries| {
-            let pause = |_: &u32| thread::sleep(Duration::from_micros(300));
-            (0..tries).inspect(pause).any(|_| real_time_priority(gettid()) == IO_THREAD)
-        };
+        boost.note_session(SESSION, true);
+        leave_unread_stop(&socket);
         assert!(!is_raised_within(200));
         watchdog.feed(crate::host_now(), Span::secs(1));
         assert!(is_raised_within(100_000));
@@ -218,10 +308,11 @@ mod tests {
             return eprintln!("no thread may be raised here");
         }
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-        socket.send_to(b"an unread stop", socket.local_addr().unwrap()).unwrap();
+        leave_unread_stop(&socket);
         let starving = Watchdog::new(LASTS).unwrap().timer();
         let (boost, stuck) = (&Boost::start(Arc::new(socket.into()), starving).unwrap(), gettid());
         boost.follow_this_thread();
+        boost.note_session(SESSION, true);
         let standby = move || {
             let expect = |priorities| {
                 let began = Instant::now();

@@ -7,8 +7,8 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidegate_link::{LANES, Received};
-use tidegate_proto::{Clock, Instant, Job, Lane, Node, NodeId, Output, Pool, Span};
+use tidegate_link::{LANES, NarrowPath, Received};
+use tidegate_proto::{Clock, Instant, Job, Lane, Node, NodeId, Output, Pool, Span, observe::Trouble};
 use tidegate_store::Store;
 
 use crate::{
@@ -29,6 +29,11 @@ const HAND_OVER_PATIENCE: Span = Span::secs(1);
 const WARM_BYTES: usize = 20 << 20;
 /// A stop that has waited this long for the disk is lost, unless other nodes have synced it.
 const SYNC_OVERDUE: Span = Span::millis(15);
+
+const NARROW_PATH: Trouble = Trouble::event(
+    "narrow_path",
+    "smaller packets are sent meanwhile; lower `mtu` in the cluster file, or mend the path",
+);
 
 /// Counts since the node started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -196,6 +201,10 @@ impl Engine {
             }
             self.standby.disarm();
             self.runner.overruns.demote();
+            if let Some(NarrowPath { to, mtu }) = self.wire.link.poll_narrow_path() {
+                let detail = format_args!("the path to {} drops larger packets than {mtu} bytes", to.ip());
+                self.node.report_trouble(NARROW_PATH, detail);
+            }
             std::iter::from_fn(|| self.node.poll_event()).for_each(|event| log_event(event.what));
             if self
                 .stop_by

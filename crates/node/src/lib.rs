@@ -7,6 +7,7 @@ mod alarm;
 mod boost;
 mod client;
 mod clock;
+mod device;
 mod engine;
 mod errands;
 mod error;

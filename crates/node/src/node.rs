@@ -80,7 +80,11 @@ impl Starting {
         let mut address = link.network().nodes[id.0 as usize];
         address.set_ip(listen.unwrap_or(address.ip()));
         let disk_faults = faults.as_ref().map(|faults| faults.disk().clone());
-        let wire = Wire::bind(link, |lane| lane_address(address, lane), &cluster, faults)?;
+        let mut wire = Wire::bind(link, |lane| lane_address(address, lane), &cluster, faults)?;
+        if crate::device::syncs_need_threads(&data_dir) {
+            tracing::info!("the disk syncs through other threads, so none is raised to real time for a stop");
+            wire.boost.switch_off();
+        }
 
         let identity = Identity { cluster: cluster_name, node: cluster.nodes[id.0 as usize].name.clone() };
         let opening =
@@ -102,10 +106,10 @@ impl Starting {
         let Self { id, node, wire, opening } = self;
         let (sender, notices) = mpsc::channel();
         let inbox = Inbox { notices: sender, alarm: wire.alarm.clone() };
-        let disk_inbox = inbox.clone();
+        let (disk_inbox, may_raise) = (inbox.clone(), wire.boost.is_on());
         let report = move |event| {
             let (lane, notice) = Notice::of_disk(event);
-            crate::boost::rank_log_thread(lane);
+            crate::boost::rank_log_thread(lane, may_raise);
             disk_inbox.post(lane, notice);
         };
         let store = opening.open(records, report).map_err(|error| Error::Open(error.into()))?;

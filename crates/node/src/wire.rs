@@ -9,13 +9,13 @@ use std::{
 
 use rustix::event::{PollFd, PollFlags, poll};
 use serde::{Deserialize, Serialize};
-use tidegate_link::{LANES, Link, Received};
+use tidegate_link::{LANES, Link, Received, claimed_session};
 use tidegate_proto::{Cluster, Instant, Lane, Span};
 
 use crate::{
     Error, Faults,
     alarm::Alarm,
-    boost::Boost,
+    boost::{Boost, EMPTY_BYTES_MAX},
     clock::{LocalClock, timespec},
     host_now,
     shaper::{Direction, Shaper},
@@ -99,6 +99,7 @@ impl Wire {
             Err(cause) => Err(Error::Listen { address: address_of(lane), cause: Arc::new(cause) }),
         };
         let ports = [port(Lane::Safety)?, port(Lane::Prompt)?, port(Lane::Lazy)?];
+        ports[Lane::Safety as usize].socket.expedite();
         let capacity = ports[0].socket.capacity().map_err(Error::system("read a socket's buffer size"))?;
         if capacity < BUFFER_BYTES_WANTED {
             tracing::warn!(
@@ -176,6 +177,22 @@ impl Wire {
     fn read_lane(&mut self, lane: Lane, handle: &mut impl FnMut(Instant, Received)) -> Instant {
         let port = &mut self.ports[lane as usize];
         let mut slice_end = None;
+        let mut open = |now, from, datagram: &mut [u8]| {
+            let (session, bytes) = (claimed_session(datagram).filter(|_| lane != Lane::Lazy), datagram.len());
+            let forged = self.link.forged_datagrams();
+            let received = self.link.receive(now, from, datagram);
+            if let Some(session) = session {
+                let is_authentic = self.link.forged_datagrams() == forged;
+                let is_new = received.envelope.is_some();
+                if is_new || !is_authentic {
+                    self.boost.note_session(session, is_new);
+                }
+                if lane == Lane::Safety && is_new && bytes > EMPTY_BYTES_MAX {
+                    self.boost.extend();
+                }
+            }
+            handle(now, received);
+        };
         loop {
             let (host, now) = self.clock.host_and_now();
             port.is_behind = host > *slice_end.get_or_insert(host + READ_SLICE);
@@ -184,9 +201,6 @@ impl Wire {
             }
             if let Some(Inbound { from, datagram, arrived }) = port.socket.take() {
                 self.counters.received_datagrams += 1;
-                if lane == Lane::Safety {
-                    self.boost.extend();
-                }
                 if lane == Lane::Lazy {
                     self.lazy_bytes_read += datagram.len() + DATAGRAM_CHARGE_BYTES;
                 }
@@ -194,12 +208,12 @@ impl Wire {
                 if !shaper
                     .is_some_and(|shaper| shaper.takes(Direction::Incoming, lane, from, datagram, arrived))
                 {
-                    handle(now, self.link.receive(now, from, datagram));
+                    open(now, from, datagram);
                 }
             } else if let Some(shaper) = &mut self.shaper
                 && let Some(mut held) = shaper.release(Direction::Incoming, lane, host)
             {
-                handle(now, self.link.receive(now, held.remote, &mut held.datagram));
+                open(now, held.remote, &mut held.datagram);
             } else if port.may_have_more {
                 self.counters.system_calls += 1;
                 port.may_have_more = port.socket.receive();
@@ -218,7 +232,7 @@ impl Wire {
     /// Sends what the link has sealed for this lane.
     pub(crate) fn flush(&mut self, lane: Lane) {
         let outbox = self.link.outbox(lane);
-        if lane == Lane::Safety && !outbox.is_empty() {
+        if lane == Lane::Safety && outbox.bursts().any(|burst| burst.bytes.len() > EMPTY_BYTES_MAX) {
             self.boost.extend();
         }
         if let Some(shaper) = &mut self.shaper

@@ -6,7 +6,13 @@ use tidegate_proto::{Lane, Span};
 use crate::net::*;
 
 /// Sends one large envelope each tick, and says which of them arrived.
-fn send_through(net: &mut Net, ends: (usize, usize), lane: Lane, ticks: usize, mut passes: impl FnMut(usize) -> bool) -> Vec<bool> {
+fn send_through(
+    net: &mut Net,
+    ends: (usize, usize),
+    lane: Lane,
+    ticks: usize,
+    mut passes: impl FnMut(usize) -> bool,
+) -> Vec<bool> {
     let send = |_| {
         net.pass(Span::millis(10));
         net.send(ends.0, ends.1, lane, &[7; 3000]);

@@ -24,6 +24,11 @@ const SLOT_BYTES: usize = (64 << 10) + 320;
 const SEGMENTS_MAX: usize = 64;
 const SEGMENTED_BYTES_MAX: usize = 65_000;
 
+/// The DSCP class "expedited forwarding", in its place in the IP header.
+const EXPEDITED: libc::c_int = 46 << 2;
+/// The first band of the host's own queues, and the highest that needs no privilege.
+const INTERACTIVE: libc::c_int = 6;
+
 /// Room for control messages, aligned as they need.
 type Control = [u64; 12];
 
@@ -64,9 +69,9 @@ impl Socket {
         socket.set_nonblocking(true)?;
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
         socket.set_send_buffer_size(BUFFER_BYTES)?;
-        set_flag(&socket, libc::SOL_UDP, libc::UDP_GRO, true)?;
-        set_flag(&socket, libc::SOL_SOCKET, libc::SO_RXQ_OVFL, true)?;
-        set_flag(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, stamped)?;
+        set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, true)?;
+        set_option(&socket, libc::SOL_SOCKET, libc::SO_RXQ_OVFL, true)?;
+        set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, stamped)?;
         socket.bind(&address.into())?;
         let slots = vec![0; BATCH * SLOT_BYTES];
         Ok(Self {
@@ -78,6 +83,19 @@ impl Socket {
             unread: Vec::new(),
             overflowed: 0,
         })
+    }
+
+    /// Puts its datagrams ahead of others in this host's queues, and asks the network to do the same.
+    pub(crate) fn expedite(&self) {
+        let is_v6 = self.socket.local_addr().is_ok_and(|address| address.is_ipv6());
+        let class =
+            if is_v6 { (libc::IPPROTO_IPV6, libc::IPV6_TCLASS) } else { (libc::IPPROTO_IP, libc::IP_TOS) };
+        // In this order, since setting the class changes the priority.
+        let marked = set_option(&self.socket, class.0, class.1, EXPEDITED)
+            .and_then(|()| set_option(&self.socket, libc::SOL_SOCKET, libc::SO_PRIORITY, INTERACTIVE));
+        if let Err(error) = marked {
+            tracing::warn!("cannot mark stops as urgent, so they may queue behind other packets: {error}");
+        }
     }
 
     pub(crate) fn capacity(&self) -> io::Result<usize> {
@@ -269,8 +287,13 @@ fn read_notes(header: &libc::msghdr) -> Notes {
     notes
 }
 
-fn set_flag(socket: &socket2::Socket, level: i32, name: i32, on: bool) -> io::Result<()> {
-    let value = libc::c_int::from(on);
+fn set_option(
+    socket: &socket2::Socket,
+    level: i32,
+    name: i32,
+    value: impl Into<libc::c_int>,
+) -> io::Result<()> {
+    let value = value.into();
     let size = size_of_val(&value) as _;
     // SAFETY: the kernel only reads `value`, whose size is given.
     match unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), size) } {

@@ -46,7 +46,8 @@ impl Pair {
 
     fn send(&mut self, lane: Lane, bytes: &[u8]) {
         let to = Peer::Node(NodeId(1));
-        self.sender.link.transmit(host_now(), Transmit::Envelope { to, lane, bytes: bytes.into() });
+        // With its time standing still, the link probes the path only once.
+        self.sender.link.transmit(Instant(0), Transmit::Envelope { to, lane, bytes: bytes.into() });
         self.sender.flush(lane);
     }
 
@@ -73,11 +74,14 @@ fn the_largest_envelope_takes_one_system_call_to_send_at_any_mtu() {
     let envelope: Vec<_> = (0..ENVELOPE_BYTES_MAX).map(|at| (at % 251) as u8).collect();
     for mtu in [576, 1500, 9000, 65_000] {
         let mut pair = Pair::new(mtu, Span::millis(5));
+        // The first large one brings a probe with it.
+        pair.send(Lane::Lazy, &[0; 600]);
+        pair.receive(1);
         let before = pair.sender.counters();
         pair.send(Lane::Lazy, &envelope);
         let after = pair.sender.counters();
         assert_eq!(after.system_calls - before.system_calls, 1);
-        assert_eq!(after.sent_datagrams - before.sent_datagrams, envelope.len().div_ceil(mtu - 58) as u64);
+        assert_eq!(after.sent_datagrams - before.sent_datagrams, envelope.len().div_ceil(mtu - 65) as u64);
         assert!(pair.receive(1) == [envelope.clone()]);
     }
 }
@@ -142,6 +146,16 @@ fn a_partition_loses_what_is_sent_while_it_lasts() {
     pair.faults[0].set_links(|_| LinkFaults::default());
     pair.send(Lane::Safety, b"healed");
     assert_eq!(pair.receive(1), [b"healed"]);
+}
+
+#[test]
+fn only_the_safety_lane_is_marked_as_urgent() {
+    let pair = Pair::new(1500, Span::millis(5));
+    let marks = pair.sender.ports.each_ref().map(|port| {
+        let socket = socket2::SockRef::from(&port.socket);
+        (socket.tos_v4().unwrap() >> 2, socket.priority().unwrap())
+    });
+    assert_eq!(marks, [(46, 6), (0, 0), (0, 0)]);
 }
 
 #[test]
