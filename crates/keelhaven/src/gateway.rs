@@ -80,8 +80,7 @@ impl Gateway {
     }
 
     fn take_signal(&self, session: &mut Session<'_>) -> Option<Signal> {
-        let Relayed(passed) =
-            session.take_command(self.endpoint)?.message().expect("actors send nothing else");
+        let Relayed(passed) = session.next_command()?.message().expect("actors send nothing else");
         Some(Signal::Command(passed))
     }
 

@@ -65,12 +65,13 @@ struct State<T> {
 /// Binds three free ports, and starts connecting to every node.
 pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHandle<T>, Error> {
     let ClientSetup { cluster, network, key, faults } = setup;
+    let grant = key.grant().clone();
     let link = Link::client(network, key).map_err(Error::setup)?;
     let Peer::Client(id) = link.id() else { unreachable!("a client's link has a client's id") };
     let address = SocketAddr::new(local_ip(&link.network().nodes), 0);
     let wire = Wire::bind(link, |_| address, &cluster, faults)?;
     let (clock, alarm) = (wire.clock.clone(), wire.alarm.clone());
-    let client = Client::new(clock.now(), id, cluster);
+    let client = Client::new(clock.now(), id, cluster, &grant);
     let state = State { client, task, io: IoCounters::default(), refusal: None, is_stopping: false };
     let state = Arc::new(Mutex::new(state));
     let shared = state.clone();
@@ -99,6 +100,9 @@ fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
     let (clock, mut transmits) = (wire.clock.clone(), Vec::<Transmit>::new());
     loop {
         let mut locked = state.lock();
+        if locked.is_stopping {
+            locked.client.detach_all(clock.now());
+        }
         let wake = locked.advance(&clock);
         std::iter::from_fn(|| locked.client.poll_newcomer()).for_each(|address| wire.add_node(address));
         transmits.extend(std::iter::from_fn(|| locked.client.poll_transmit()));

@@ -78,6 +78,8 @@ pub struct EndpointSpec {
     pub name: String,
     /// The shards whose actors may send to it.
     pub shards: Vec<ShardId>,
+    /// The one actor that it is for, if the cluster file names no other.
+    pub actor: Option<ActorId>,
 }
 
 /// Equipment and planning have separate shards and workers, so that neither waits for the other.

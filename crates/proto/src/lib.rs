@@ -5,6 +5,8 @@
 //! simulator drive the same code.
 
 mod blob;
+#[doc(hidden)]
+pub mod brake;
 mod cache;
 mod client;
 mod cluster;
@@ -37,6 +39,7 @@ mod time;
 mod writes;
 
 pub use blob::Blob;
+pub use brake::{COMMAND_LIFE_MAX, GoSafe, Signal, Trip, TripSpec, Trips};
 pub use client::{Client, ClientEvent, Command};
 pub use cluster::*;
 #[doc(hidden)]

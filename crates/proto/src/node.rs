@@ -319,8 +319,10 @@ impl Node {
             | Frame::SnapshotReady { shard, .. }
             | Frame::Group { to: shard, .. }
             | Frame::Operation { shard, .. }
-            | Frame::RollCall { shard, .. }
-            | Frame::Attach { shard, .. } => Party::Shard(*shard),
+            | Frame::RollCall { shard, .. } => Party::Shard(*shard),
+            Frame::FromGateway(said) => Party::Shard(said.shard),
+            Frame::ToGateway(said) => return (**said).clone().send(net),
+            &Frame::Where(shard) => return net.send_route(from, shard),
             Frame::Question(question) => return self.host.observer.take_question(from, (**question).clone()),
             &Frame::Census { known } => return self.host.answer_census(from, known),
             Frame::Introduce { client, grant } => {
@@ -329,8 +331,7 @@ impl Node {
             &Frame::Saved { bytes } => return net.note_saved(from, bytes),
             Frame::Newcomer(_)
             | Frame::Slice(_)
-            | Frame::Attached { .. }
-            | Frame::Detached { .. }
+            | Frame::Braked { .. }
             | Frame::Roll { .. }
             | Frame::Answer(_) => return,
         };

@@ -9,8 +9,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Address, Blob, Kind, Letter, Moment, SetId, ShardId, Span, Terms, Ticket, Turn, name_hash,
-    program::Effect,
+    ActorId, Address, Blob, Kind, Letter, Moment, SetId, ShardId, Span, Terms, Ticket, Turn, brake::Mark,
+    name_hash, program::Effect,
 };
 
 /// The most actors that may join one set. A roll has a bit for each, and must fit a frame.
@@ -87,9 +87,10 @@ pub(crate) fn unwrap(kind: Kind, payload: &[u8]) -> Option<(SetId, Kind, &[u8])>
 
 /// A message as its sender wrote it. The payload is left out unless it is to be given back.
 pub(crate) fn as_written(kind: Kind, payload: &Blob, give_back: bool) -> (Kind, Option<Blob>) {
-    match unwrap(kind, payload) {
+    let marked = || Mark::read(kind, payload).map(|(_, kind, payload)| (kind, payload));
+    match unwrap(kind, payload).map(|(_, kind, payload)| (kind, payload)).or_else(marked) {
         None => (kind, give_back.then(|| payload.clone())),
-        Some((_, kind, payload)) => (kind, give_back.then(|| payload.into())),
+        Some((kind, payload)) => (kind, give_back.then(|| payload.into())),
     }
 }
 

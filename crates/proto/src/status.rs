@@ -62,6 +62,8 @@ pub struct Counters {
     pub clock_contradictions: u64,
     pub abandoned_jobs: u64,
     pub failed_turns: u64,
+    /// Safety commands that their gateway was not handed in time, or did not confirm in time.
+    pub late_brakes: u64,
     pub peak_backlog: u64,
     /// Time spent in handlers whose turns were logged, by [`Pool`].
     pub handler_time: [Span; 2],

@@ -290,9 +290,13 @@ impl Endpoint {
         self.shared.check_open()?;
         let attachment = self.attachment.clone();
         Ok(self.shared.wait(|shared| async move {
-            match attachment.lock().await.next().await.map_err(|why| shared.detached(why))? {
-                Signal::Command(command) => Command::new(shared, command).map(Heard::Command),
-                Signal::Silence => shared.check_open().map(|()| Heard::Silence(false)),
+            let mut attachment = attachment.lock().await;
+            loop {
+                return match attachment.next().await.map_err(|why| shared.detached(why))? {
+                    Signal::Command(command) => Command::new(shared, command).map(Heard::Command),
+                    Signal::GoSafe(go_safe) if go_safe.is_first() => continue,
+                    _ => shared.check_open().map(|()| Heard::Silence(false)),
+                };
             }
         }))
     }

@@ -2,7 +2,9 @@
 
 use std::{cell::RefCell, rc::Rc};
 
-use tidegate_proto::{Client, ClientEvent, Command, EndpointId, Instant, Report, Span};
+use tidegate_proto::{
+    ActorId, Client, ClientEvent, Command, EndpointId, GoSafe, Instant, Report, Signal, Span, Ticket, Trip,
+};
 
 use crate::TrueClock;
 
@@ -24,6 +26,10 @@ impl<F: FnMut(&mut Client, Instant) -> Instant> Driver for F {
 pub struct Journal {
     pub reports: Vec<(Span, Report)>,
     pub commands: Vec<(Span, Command)>,
+    pub trips: Vec<(Span, Trip)>,
+    pub go_safes: Vec<(Span, GoSafe)>,
+    /// The actors whose gateways have been handed this client's trips, once for each replica that said so.
+    pub braked: Vec<(Span, (Ticket, ActorId))>,
     pub attached: Vec<(Span, EndpointId)>,
     pub detached: Vec<(Span, EndpointId)>,
     /// While set, commands are left waiting in the client.
@@ -40,11 +46,16 @@ impl Driver for Recorder {
         let (mut journal, time) = (self.journal.borrow_mut(), self.true_clock.now());
         if !journal.holds_commands {
             for to in client.addresses_with_commands().collect::<Vec<_>>() {
-                while let Some(command) = client.take_command(now, to) {
-                    journal.commands.push((time, command));
+                while let Some(signal) = client.take_signal(now, to) {
+                    match signal {
+                        Signal::Command(command) => journal.commands.push((time, command)),
+                        Signal::Trip(trip) => journal.trips.push((time, trip)),
+                        Signal::GoSafe(go_safe) => journal.go_safes.push((time, go_safe)),
+                    }
                 }
             }
         }
+        journal.braked.extend(std::iter::from_fn(|| client.poll_braked()).map(|braked| (time, braked)));
         while let Some(event) = client.poll_event() {
             match event {
                 ClientEvent::Report(report) => journal.reports.push((time, report)),

@@ -178,7 +178,7 @@ impl World {
                 let due = |home| if home == node { Role::Leader } else { Role::Follower };
                 status.shards.iter().all(|shard| shard.role == due(shard.home))
             }),
-            (_, Some(Core::Client(client, _))) => client.nodes_connected() == self.cluster().nodes.len(),
+            (_, Some(Core::Client(client, _))) => client.is_in_touch(),
             _ => true,
         })
     }
@@ -230,9 +230,9 @@ impl World {
 
     pub fn add_driven_client(&mut self, grant: Grant, driver: impl Driver + 'static) -> ClientId {
         let id = ClientId(self.rng.u64(..));
-        let index = self.add_machine(Peer::Client(id), grant);
+        let index = self.add_machine(Peer::Client(id), grant.clone());
         self.clients.insert(id, index);
-        let client = Client::new(self.local_now(Peer::Client(id)), id, self.setup.cluster.clone());
+        let client = Client::new(self.local_now(Peer::Client(id)), id, self.setup.cluster.clone(), &grant);
         self.start(index, Core::Client(Box::new(client), Box::new(driver)));
         id
     }

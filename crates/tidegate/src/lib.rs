@@ -48,6 +48,7 @@ mod reflect;
 mod report;
 mod session;
 mod shape;
+mod signal;
 mod tally;
 pub mod testing;
 
@@ -57,7 +58,7 @@ pub use actor::{
 pub use address::{Addr, Endpoint, Group, Recipient, Set, via};
 pub use app::{App, AppError};
 pub use catalogue::{ActorInfo, Catalogue, HandlerInfo, KindInfo};
-pub use client::{AskError, Attachment, Broadcast, Client, Detached, Disconnected, Sender, Sent, Signal};
+pub use client::{AskError, Attachment, Broadcast, Client, Detached, Disconnected, Sender, Sent};
 pub use commands::main;
 pub use deployment::{Deployment, Error};
 pub use directory::{Directory, Unknown};
@@ -67,6 +68,7 @@ pub use message::{Json, Message, Terms, micros, millis, secs};
 pub use payload::{CodecError, QuestionId};
 pub use report::{Command, Report};
 pub use session::{Event, Session};
+pub use signal::{GoSafe, Signal};
 pub use tally::GroupTally;
 pub use tidegate_node::{
     NodeHandle,
@@ -76,7 +78,7 @@ pub use tidegate_node::{
 pub use tidegate_proto as proto;
 pub use tidegate_proto::{
     ActorId, Address, Age, Grant, Kind, Kinds, NodeId, Outcome, Pool, Priority, Reason, Settings, Span,
-    Ticket,
+    Ticket, Trip,
 };
 
 /// What a file of actors needs.

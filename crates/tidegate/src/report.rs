@@ -66,6 +66,8 @@ pub struct Command {
     pub priority: Priority,
     /// On the client's clock. It must not be acted on after this.
     pub expires: Instant,
+    /// If its turn latched a [`Trip`](crate::Trip) that this gateway was handed: that one's sender and ticket.
+    pub trip: Option<(Address, Ticket)>,
     payload: Blob,
 }
 
@@ -91,7 +93,7 @@ impl Command {
 }
 
 impl From<proto::Command> for Command {
-    fn from(proto::Command { from, to, kind, priority, payload, expires }: proto::Command) -> Self {
-        Self { from, to, kind, priority, expires, payload }
+    fn from(proto::Command { from, to, kind, priority, payload, expires, trip }: proto::Command) -> Self {
+        Self { from, to, kind, priority, expires, trip, payload }
     }
 }

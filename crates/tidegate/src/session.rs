@@ -3,8 +3,8 @@
 use tidegate_proto::{self as proto, Address, ClientEvent, Instant, Kind, Letter, SetId, Ticket, Together};
 
 use crate::{
-    CodecError, Command, Directory, Endpoint, Group, Json, Message, QuestionId, Recipient, Report, Set,
-    Terms,
+    ActorId, CodecError, Command, Directory, Endpoint, Group, Json, Message, QuestionId, Recipient, Report,
+    Set, Signal, Terms,
     parcel::{Outlet, Parcel},
     payload::Thread,
     tally::Ledger,
@@ -51,6 +51,11 @@ impl<'a> Session<'a> {
     /// The time on the client's clock.
     pub fn now(&self) -> Instant {
         self.now
+    }
+
+    /// What actors see as the source of this sender's messages.
+    pub fn address(&self) -> Address {
+        Address::Client { client: self.client.id(), sender: self.sender }
     }
 
     /// The cluster's names.
@@ -122,7 +127,7 @@ impl<'a> Session<'a> {
         parcel.ledger(|set| self.client.recipients(self.now, set).len())
     }
 
-    /// Whether it has reached every node, and knows the members of every set.
+    /// Whether it has reached every node that it has a use for, and knows the members of every set.
     pub(crate) fn is_settled(&self) -> bool {
         self.client.has_reached_all() && self.client.has_rolls(self.now)
     }
@@ -141,18 +146,42 @@ impl<'a> Session<'a> {
         })
     }
 
-    /// The next unexpired command for one endpoint or sender. Taking it is what makes it `Delivered`.
-    pub fn take_command(&mut self, to: impl Into<Address>) -> Option<Command> {
-        self.client.take_command(self.now, to.into()).map(Command::from)
+    /// Gives up an attachment, or the attempt at one.
+    pub fn detach(&mut self, endpoint: Endpoint) {
+        self.client.detach(self.now, endpoint.0);
+    }
+
+    /// What is next for one endpoint or sender. Taking a command is what makes it `Delivered`.
+    pub fn take_signal(&mut self, to: impl Into<Address>) -> Option<Signal> {
+        self.client.take_signal(self.now, to.into()).map(Signal::from)
+    }
+
+    /// What is next for any endpoint or sender, and for which.
+    pub fn next_signal(&mut self) -> Option<(Address, Signal)> {
+        self.addresses_with_commands().into_iter().find_map(|to| Some((to, self.take_signal(to)?)))
+    }
+
+    /// The next command for any endpoint or sender. It passes over trips and calls to go safe.
+    pub fn next_command(&mut self) -> Option<Command> {
+        std::iter::from_fn(|| self.next_signal())
+            .find_map(|(_, it)| if let Signal::Command(it) = it { Some(it) } else { None })
+    }
+
+    /// The next unexpired message for this sender.
+    pub fn take_reply(&mut self) -> Option<Command> {
+        match self.take_signal(self.address())? {
+            Signal::Command(reply) => Some(reply),
+            _ => None,
+        }
+    }
+
+    /// An actor whose gateways have been handed the trip of this send. It may be told more than once.
+    pub fn next_braked(&mut self) -> Option<(Ticket, ActorId)> {
+        self.client.poll_braked()
     }
 
     /// The endpoints and senders for which a command waits.
     pub fn addresses_with_commands(&self) -> Vec<Address> {
         self.client.addresses_with_commands().collect()
-    }
-
-    /// The next unexpired command for any endpoint or sender.
-    pub fn next_command(&mut self) -> Option<Command> {
-        self.addresses_with_commands().into_iter().find_map(|to| self.take_command(to))
     }
 }

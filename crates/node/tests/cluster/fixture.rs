@@ -154,7 +154,7 @@ pub(crate) struct Log {
 impl ClientTask for Log {
     fn step(&mut self, client: &mut Client, now: Instant) -> Instant {
         for to in client.addresses_with_commands().collect::<Vec<_>>() {
-            while let Some(command) = client.take_command(now, to) {
+            while let Some(tidegate_proto::Signal::Command(command)) = client.take_signal(now, to) {
                 self.counts.push(u64::from_le_bytes(command.payload[..].try_into().unwrap()));
             }
         }

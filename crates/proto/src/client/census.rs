@@ -28,15 +28,19 @@ impl Client {
         self.census.addresses.pop_front()
     }
 
-    /// Whether a node has said that it knows of no more, and the client has reached them all.
+    /// Whether a node has said that it knows of no more, and the client has reached all that it keeps in touch with.
     pub fn has_reached_all(&self) -> bool {
-        self.census.is_complete && self.nodes_connected() == self.net.cluster.nodes.len()
+        self.census.is_complete && self.is_in_touch()
     }
 
     /// Asks the nodes that have been heard of late, in turn.
     pub(super) fn take_census(&mut self) {
         let (now, known) = (self.net.now(), self.net.cluster.nodes.len() as u32);
-        if now < self.census.ask_at {
+        // Gateways are many, and need to know of a new node only once a shard of theirs has moved there.
+        let is_content = self.census.is_complete
+            && !self.contacts.needs_ticks()
+            && self.contacts.nodes().iter().all(|node| node.0 < known);
+        if now < self.census.ask_at || is_content {
             return;
         }
         let mut in_turn = (1..=known).map(|step| NodeId((self.census.asked.0 + step) % known));
@@ -53,6 +57,7 @@ impl Client {
         {
             Arc::make_mut(&mut self.net.cluster).nodes.push(spec);
             self.census.addresses.push_back(address);
+            self.contacts.relist();
             // There may be more.
             self.census.ask_at = self.net.now();
         }

@@ -5,18 +5,21 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::Range,
+    ops::{Range, RangeBounds},
     sync::Arc,
 };
 
 use rustc_hash::FxHashMap;
 
+use super::endpoints::Endpoints;
 use crate::{
-    ActorId, Address, Blob, ClientId, Instant, Kind, Moment, Priority, Reason, Span, Timeline,
+    ActorId, Address, Blob, ClientId, Fast, Instant, Kind, Moment, Priority, Reason, Span, Ticket, Timeline,
+    brake::{Mark, gate::Passage},
     net::{
         Haste, Net,
         frame::{Download, Frame, Receipt, Stamp, StreamId, Submit},
     },
+    sets::as_written,
     state::{Channel, Window},
     stream::{
         Arrival, Inbound, Intake, Message, MessageId, Party, REJECTED_MAX, SEQ_MAX, Slot, Status, StreamKey,
@@ -35,6 +38,15 @@ pub struct Command {
     pub payload: Blob,
     /// It must not be acted on after this.
     pub expires: Instant,
+    /// The sender and ticket of the trip that its turn latched, if this gateway was handed that.
+    pub trip: Option<(Address, Ticket)>,
+}
+
+impl Command {
+    /// The conversion rounds up, and an expiry must round down.
+    pub(super) fn local_expiry(timeline: &Timeline, expires: Fast) -> Instant {
+        timeline.when_fast(expires) - Span(3)
+    }
 }
 
 pub(super) struct Commands {
@@ -69,6 +81,10 @@ impl Commands {
         self.waiting.iter().filter(|(_, queue)| !queue.is_empty()).map(|(address, _)| *address)
     }
 
+    pub(super) fn is_idle(&self) -> bool {
+        self.waiting.is_empty() && self.unreported.is_empty() && !self.intake.has_waiting()
+    }
+
     pub(super) fn next_wake(&self) -> Instant {
         self.haste.wake()
     }
@@ -101,12 +117,21 @@ impl Commands {
         self.intake.handle_chunk(now, what, offset, bytes);
     }
 
-    pub(super) fn take(&mut self, net: &Net, to: Address) -> Option<Command> {
+    pub(super) fn take(&mut self, net: &Net, to: Address, endpoints: &Endpoints) -> Option<Command> {
         let now = self.timeline.at(net.now());
+        let passage = |id: MessageId, message: &Message| match (to, id.stream.party.address(message.sender)) {
+            (Address::Endpoint(to), Address::Actor(from)) => Mark::read(message.kind, &message.payload)
+                .map_or(Passage::Never, |(mark, ..)| endpoints.passage(to, from, mark, [message.sent, now])),
+            _ => Passage::Now,
+        };
+        if let Address::Endpoint(_) = to {
+            self.drop_waiting(net, to..=to, Reason::Superseded, |id, it| passage(id, it) == Passage::Never);
+        }
         let mut held = Vec::new();
         let ready = |(id, inbound): &(MessageId, Arc<Inbound>)| {
             let (message, sender) = (&inbound.message, (id.stream.party, inbound.message.sender));
-            if message.opens() > now.slow && message.expires() > now.fast {
+            let waits = || message.opens() > now.slow || passage(*id, message) == Passage::Later;
+            if message.expires() > now.fast && waits() {
                 held.push(sender);
             }
             message.expires() > now.fast && !held.contains(&sender)
@@ -121,23 +146,16 @@ impl Commands {
             message.expires() - now.fast,
         );
         let Address::Actor(from) = id.stream.party.address(message.sender) else { return None };
-        // The conversion rounds up, and an expiry must round down.
-        let expires = self.timeline.when_fast(message.expires()) - Span(3);
-        Some(Command {
-            from,
-            to,
-            kind: message.kind,
-            priority: inbound.priority,
-            payload: message.payload.clone(),
-            expires,
-        })
+        let expires = Command::local_expiry(&self.timeline, message.expires());
+        let (kind, payload) = as_written(message.kind, &message.payload, true);
+        Some(Command { from, to, kind, priority: inbound.priority, payload: payload?, expires, trip: None })
     }
 
     pub(super) fn advance(&mut self, net: &mut Net) {
         self.receive(net);
         let now = self.timeline.at(net.now());
         if net.pace.on_tick {
-            self.drop_waiting(net, Reason::Expired, |_, message| message.expires() <= now.fast);
+            self.drop_waiting(net, .., Reason::Expired, |_, message| message.expires() <= now.fast);
             self.waiting.retain(|_, queue| !queue.is_empty());
         }
         if !net.pace.is_due(self.haste) {
@@ -214,7 +232,7 @@ impl Commands {
             let same = |earlier: MessageId, message: &Message| {
                 (earlier.stream.party, message.sender, message.target) == (id.stream.party, sender, target)
             };
-            self.drop_waiting(net, Reason::Superseded, |earlier, message| {
+            self.drop_waiting(net, .., Reason::Superseded, |earlier, message| {
                 same(earlier, message) && message.opens() > now.slow
             });
         }
@@ -224,9 +242,15 @@ impl Commands {
         self.haste = self.haste.sooner(net.pace.within(Span::ZERO));
     }
 
-    fn drop_waiting(&mut self, net: &Net, reason: Reason, doomed: impl Fn(MessageId, &Message) -> bool) {
+    fn drop_waiting(
+        &mut self,
+        net: &Net,
+        targets: impl RangeBounds<Address>,
+        reason: Reason,
+        doomed: impl Fn(MessageId, &Message) -> bool,
+    ) {
         let mut dropped = Vec::new();
-        for queue in self.waiting.values_mut() {
+        for (_, queue) in self.waiting.range_mut(targets) {
             queue.retain(|(id, inbound)| {
                 !doomed(*id, &inbound.message) || {
                     dropped.push(*id);

@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use super::failed_stops::FailedStops;
 use crate::{
     EndpointId, Moment, Report, Span, Ticket,
+    brake::DEFAULT_STOP,
     sets::as_written,
     stream::{Flight, MessageId, Status, StreamKey},
 };
@@ -32,6 +33,10 @@ pub(super) struct Events {
 impl Events {
     pub(super) fn reporter(&mut self, now: Moment) -> impl FnMut(MessageId, &Flight, &Status) {
         move |id, flight @ Flight { message, ticket, .. }, status| {
+            // The gateway asks again until it sees the turn's command, whatever the report says.
+            if message.kind == DEFAULT_STOP {
+                return;
+            }
             let report = flight.report(id.stream, status, now);
             if id.stream.track.is_safety() {
                 self.failed_stops.observe(report.to, &report.outcome);

@@ -2,6 +2,8 @@
 
 mod census;
 mod commands;
+mod contacts;
+mod endpoints;
 mod events;
 mod failed_stops;
 mod sets;
@@ -11,11 +13,15 @@ use std::{
     sync::Arc,
 };
 
-use self::{census::Census, commands::Commands, events::Events, sets::Roll};
+use self::{
+    census::Census, commands::Commands, contacts::Contacts, endpoints::Endpoints, events::Events, sets::Roll,
+};
 pub use self::{commands::Command, events::ClientEvent};
 use crate::{
-    Address, ClientId, Cluster, EndpointId, Instant, Lane, Letter, Moment, NodeId, Order, Outcome, Peer,
-    Reason, Report, Seating, SetId, ShardId, Span, Terms, Ticket, Timeline, Together, Transmit,
+    ActorId, Address, ClientId, Cluster, EndpointId, Grant, Instant, Lane, Letter, Moment, NodeId, Order,
+    Outcome, Peer, Priority, Reason, Report, Seating, SetId, ShardId, Signal, Span, Terms, Ticket, Timeline,
+    Together, Transmit,
+    brake::{DEFAULT_STOP, gate::DEFAULT_STOP_DEADLINE},
     net::{
         Net, Pace, download,
         frame::{Download, Frame},
@@ -26,9 +32,12 @@ use crate::{
     stream::{Flight, MessageId, Outbound, Party, Poster, Posting, Status, StreamKey},
 };
 
-const ATTACH_EVERY: Span = Span::millis(200);
-/// Links looked after in one tick, so that a large cluster is greeted in stages.
-const WARMED_PER_TICK: usize = 32;
+/// Default stops have a sender of their own, so that they wait behind nothing.
+const DEFAULT_STOP_SENDER: u32 = u32::MAX >> 1;
+/// Word of trips that the program has not taken is dropped beyond this.
+const BRAKED_MAX: usize = 1 << 16;
+/// Lazy traffic wakes only a thread that means to sleep for longer than two ticks.
+const REST_TICKS_MIN: i64 = 3;
 
 /// Driven like a [`Node`](crate::Node).
 pub struct Client {
@@ -37,10 +46,11 @@ pub struct Client {
     timeline: Timeline,
     outbound: Outbound,
     commands: Commands,
-    /// Each endpoint, with the shards that have not confirmed it yet.
-    endpoints: Vec<(EndpointId, Vec<ShardId>)>,
-    attach_at: Instant,
-    next_warmed: usize,
+    endpoints: Endpoints,
+    contacts: Contacts,
+    /// It has slept through ticks, for want of anything to do in them.
+    is_resting: bool,
+    braked: VecDeque<(Ticket, ActorId)>,
     tickets: u64,
     events: Events,
     rolls: BTreeMap<SetId, Roll>,
@@ -51,21 +61,22 @@ pub struct Client {
 }
 
 impl Client {
-    /// Starts connecting to every node, and keeps those links warm.
-    pub fn new(now: Instant, id: ClientId, cluster: Arc<Cluster>) -> Self {
+    /// Starts connecting to the nodes that its grant gives it a use for, and keeps those links warm.
+    pub fn new(now: Instant, id: ClientId, cluster: Arc<Cluster>, grant: &Grant) -> Self {
         let timeline = Timeline::new(now, Moment::default(), cluster.settings.drift_ppm);
         let rolls =
             cluster.changing_sets.iter().map(|(&set, spec)| (set, Roll::new(id, set, spec))).collect();
         Self {
             id,
             rolls,
+            contacts: Contacts::new(now, grant, &cluster),
             net: Net::new(now, Peer::Client(id), cluster),
             timeline,
             outbound: Outbound::new(Party::Client(id), None, timeline),
             commands: Commands::new(id, timeline),
-            endpoints: Vec::new(),
-            attach_at: now,
-            next_warmed: 0,
+            endpoints: Endpoints::new(id, timeline),
+            is_resting: false,
+            braked: VecDeque::new(),
             tickets: 0,
             events: Events::default(),
             seatings: VecDeque::new(),
@@ -73,6 +84,10 @@ impl Client {
             census: Census::new(),
             is_closed: false,
         }
+    }
+
+    pub fn id(&self) -> ClientId {
+        self.id
     }
 
     /// Send order is kept for each `sender` and target. Even a local refusal comes as an event.
@@ -85,6 +100,7 @@ impl Client {
         terms: Terms,
     ) -> Ticket {
         self.net.set_now(now);
+        self.contacts.note_send();
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
         if self.is_closed {
@@ -92,7 +108,7 @@ impl Client {
         } else if together == Together::Independent {
             for letter in letters {
                 match self.poster(sender).letter(&letter, &terms) {
-                    Ok(posting) => self.post(ticket, posting),
+                    Ok(posting) => _ = post(&self.net, &mut self.outbound, ticket, posting),
                     Err(reason) => {
                         if terms.priority == crate::Priority::Safety {
                             self.events.failed_stops.observe(letter.to, &Outcome::Refused(reason.clone()));
@@ -104,7 +120,9 @@ impl Client {
         } else {
             let letters: Vec<_> = letters.into_iter().collect();
             match self.poster(sender).group(ticket, &letters, together == Together::Ordered, &terms) {
-                Ok(postings) => postings.into_iter().for_each(|posting| self.post(ticket, posting)),
+                Ok(postings) => postings
+                    .into_iter()
+                    .for_each(|posting| _ = post(&self.net, &mut self.outbound, ticket, posting)),
                 Err(reason) => {
                     letters.into_iter().for_each(|letter| self.refuse(ticket, letter, reason.clone()))
                 }
@@ -121,19 +139,26 @@ impl Client {
             let report = flight.report(stream, &Status::Unconfirmed { last: true }, Moment::default());
             (self.timeline.when_slow(flight.message.expired()), report)
         };
-        self.outbound.unsettled().map(last_word).collect()
+        self.outbound
+            .unsettled()
+            .filter(|(_, flight)| flight.message.kind != DEFAULT_STOP)
+            .map(last_word)
+            .collect()
     }
 
     pub fn attach(&mut self, now: Instant, endpoint: EndpointId) {
-        self.endpoints.retain(|(known, _)| *known != endpoint);
-        match self.net.cluster.endpoints.get(endpoint.0 as usize) {
-            Some(spec) if spec.shards.is_empty() => {
-                self.events.queue.push_back(ClientEvent::Attached(endpoint))
-            }
-            Some(spec) => self.endpoints.push((endpoint, spec.shards.clone())),
-            None => self.events.queue.push_back(ClientEvent::Detached(endpoint)),
-        }
-        self.attach_at = now;
+        self.net.set_now(now);
+        self.contacts.note_gateway();
+        self.events.queue.extend(self.endpoints.attach(&self.net, endpoint));
+    }
+
+    /// Gives up an attachment, or the attempt at one. With no trip open, its successor needs no resume.
+    pub fn detach(&mut self, now: Instant, endpoint: EndpointId) {
+        self.endpoints.detach(now, endpoint);
+    }
+
+    pub fn detach_all(&mut self, now: Instant) {
+        self.endpoints.detach_all(now);
     }
 
     /// Sends an operator's order to a shard's replicas, once. Repeat it until their answers show its effect.
@@ -163,15 +188,30 @@ impl Client {
         self.answers.pop_front()
     }
 
-    /// Hands over the next command for `to` that has not expired; only this makes it `Delivered`.
-    pub fn take_command(&mut self, now: Instant, to: Address) -> Option<Command> {
+    /// Hands over what is next for `to`; only this makes a command `Delivered`. A sender gets only commands.
+    pub fn take_signal(&mut self, now: Instant, to: Address) -> Option<Signal> {
         self.net.set_now(now);
-        self.commands.take(&self.net, to)
+        let urgent =
+            if let Address::Endpoint(to) = to { self.endpoints.take(self.net.now(), to) } else { None };
+        urgent.or_else(|| self.commands.take(&self.net, to, &self.endpoints).map(Signal::Command))
     }
 
-    /// The endpoints and senders for which a command waits.
+    /// The endpoints and senders for which something waits.
     pub fn addresses_with_commands(&self) -> impl Iterator<Item = Address> + '_ {
-        self.commands.addresses()
+        let has_signal = |to: &Address| self.endpoints.with_signals().any(|it| *to == Address::Endpoint(it));
+        let rest = self.commands.addresses().filter(move |to| !has_signal(to));
+        self.endpoints.with_signals().map(Address::Endpoint).chain(rest)
+    }
+
+    /// An actor whose gateways have been handed the trip of this send. Each replica says so.
+    pub fn poll_braked(&mut self) -> Option<(Ticket, ActorId)> {
+        self.braked.pop_front()
+    }
+
+    /// Whether it has reached every node that it keeps in touch with.
+    pub fn is_in_touch(&self) -> bool {
+        let nodes = self.contacts.nodes();
+        !nodes.is_empty() && nodes.iter().all(|&node| self.has_reached(node))
     }
 
     /// How many nodes it has a clock bound with, and has heard in the last four seconds.
@@ -199,7 +239,14 @@ impl Client {
     }
 
     pub fn advance(&mut self, now: Instant) {
+        if self.is_resting {
+            self.net.skip_ticks(now);
+        }
         self.net.begin_step(now);
+        if self.net.pace.on_tick {
+            self.ask_default_stops();
+        }
+        self.endpoints.advance(&mut self.net);
         while let Some(shard) = self.net.poll_rerouted() {
             self.outbound.reroute(self.net.pace, shard);
             self.outbound.ask_new_leader(&mut self.net, shard);
@@ -208,12 +255,13 @@ impl Client {
         self.outbound.advance(&mut self.net, &mut self.events.reporter(now));
         self.commands.advance(&mut self.net);
         if self.net.pace.on_tick {
-            self.keep_in_touch();
+            self.contacts.tick(&mut self.net, self.endpoints.shards());
             self.renew_rolls();
             self.take_census();
             self.events.failed_stops.tell(&mut self.net);
         }
         self.net.flush(self.net.pace.on_tick);
+        self.is_resting = self.rests_until().is_some();
     }
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
@@ -225,19 +273,42 @@ impl Client {
     }
 
     pub fn next_wake(&self) -> Instant {
-        self.net.next_wake().min(self.outbound.next_wake()).min(self.commands.next_wake()).max(self.net.now())
+        let ticking = || self.net.next_wake().min(self.outbound.next_wake()).min(self.commands.next_wake());
+        self.rests_until().unwrap_or_else(|| ticking().min(self.endpoints.next_wake())).max(self.net.now())
+    }
+
+    /// Gateways are many and mostly idle, so one with nothing under way does not tick.
+    fn rests_until(&self) -> Option<Instant> {
+        let until = self.endpoints.next_wake().min(self.contacts.next_wake());
+        let rests = !self.contacts.needs_ticks()
+            && until - self.net.now() > self.net.pace.tick * REST_TICKS_MIN
+            && !self.endpoints.needs_ticks()
+            && self.commands.is_idle()
+            && self.net.is_idle()
+            && self.has_reached_all()
+            && self.outbound.unsettled().next().is_none();
+        rests.then_some(until)
+    }
+
+    fn ask_default_stops(&mut self) {
+        let (id, now) = (self.id, self.net.now());
+        let (from, at) = (Address::Client { client: id, sender: DEFAULT_STOP_SENDER }, self.timeline.at(now));
+        let (net, outbound) = (&self.net, &mut self.outbound);
+        self.endpoints.ask_default_stops(now, |endpoint, actor, kind| {
+            let payload = crate::codec::exactly(&(endpoint, kind));
+            let letter = Letter { to: Address::Actor(actor), kind: DEFAULT_STOP, payload };
+            let (priority, deadline, none) = (Priority::Safety, DEFAULT_STOP_DEADLINE, Span::ZERO);
+            let terms = Terms { priority, deadline, release: none, backdate: none, report_success: false };
+            let mut poster = Poster { from, at, cluster: &net.cluster, outbound, attached: &|_| None };
+            let posting = poster.letter(&letter, &terms).ok()?;
+            let sent = post(net, outbound, Ticket(0), posting);
+            Some(MessageId { stream: StreamKey { party: Party::Client(id), ..sent.stream }, ..sent })
+        });
     }
 
     fn poster(&mut self, sender: u32) -> Poster<'_> {
         let (from, at) = (Address::Client { client: self.id, sender }, self.timeline.at(self.net.now()));
         Poster { from, at, cluster: &self.net.cluster, outbound: &mut self.outbound, attached: &|_| None }
-    }
-
-    fn post(&mut self, ticket: Ticket, Posting { stream, message }: Posting) {
-        let seq = self.outbound.end(stream);
-        self.outbound.push(MessageId { stream, seq }, message, ticket, &self.net.cluster.settings);
-        // Its tick may have passed by the time that this is flushed.
-        self.outbound.publish(Pace { on_tick: false, ..self.net.pace }, stream, seq + 1);
     }
 
     fn refuse(&mut self, ticket: Ticket, Letter { to, kind, payload }: Letter, reason: Reason) {
@@ -285,47 +356,29 @@ impl Client {
             }
             Frame::Newcomer(newcomer) => self.handle_newcomer(newcomer.map(|boxed| *boxed)),
             Frame::Roll { set, asked, bits } => self.handle_roll(set, asked, &bits),
-            Frame::Attached { shard, endpoint } => {
-                let waiting = self
-                    .endpoints
-                    .iter_mut()
-                    .find(|(known, shards)| *known == endpoint && shards.contains(&shard));
-                if let Some((_, shards)) = waiting {
-                    shards.retain(|&waiting| waiting != shard);
-                    self.events.queue.extend(shards.is_empty().then_some(ClientEvent::Attached(endpoint)));
+            Frame::ToGateway(said) => {
+                if let Peer::Node(node) = from {
+                    self.events.queue.extend(self.endpoints.handle(&self.net, node, *said));
                 }
             }
-            Frame::Detached { endpoint } => {
-                let detached = self.endpoints.extract_if(.., |(known, _)| *known == endpoint);
-                self.events.queue.extend(detached.map(|_| ClientEvent::Detached(endpoint)));
+            Frame::Braked { shard, ticket, slots } => {
+                self.braked.extend(slots.into_iter().map(|slot| (ticket, ActorId { shard, slot })));
+                self.braked.drain(..self.braked.len().saturating_sub(BRAKED_MAX));
             }
             _ => {}
         }
     }
+}
 
-    fn keep_in_touch(&mut self) {
-        let nodes = self.net.cluster.nodes.len();
-        let cluster = self.net.cluster.clone();
-        let attached =
-            self.endpoints.iter().filter_map(|(endpoint, _)| cluster.endpoints.get(endpoint.0 as usize));
-        for &shard in attached.flat_map(|spec| &spec.shards) {
-            let members = self.net.route(shard).into_iter().flat_map(|route| route.seats.members);
-            members.for_each(|node| self.net.keep_fresh(node));
-        }
-        // A sender's stop may go anywhere. Gateways are too many to sample every node as often.
-        let keep = if self.endpoints.is_empty() { Net::keep_fresh } else { Net::keep_warm };
-        for _ in 0..nodes.min(WARMED_PER_TICK) {
-            keep(&mut self.net, NodeId(self.next_warmed as u32));
-            self.next_warmed = (self.next_warmed + 1) % nodes;
-        }
-        if self.attach_at <= self.net.now() {
-            self.attach_at = self.net.now() + ATTACH_EVERY;
-            for (endpoint, shards) in &self.endpoints {
-                for &shard in shards {
-                    let attach = Frame::Attach { shard, endpoint: *endpoint };
-                    self.net.send_to_replicas(shard, self.net.pace.at_once(Lane::Prompt), &attach);
-                }
-            }
-        }
-    }
+fn post(
+    net: &Net,
+    outbound: &mut Outbound,
+    ticket: Ticket,
+    Posting { stream, message }: Posting,
+) -> MessageId {
+    let id = MessageId { stream, seq: outbound.end(stream) };
+    outbound.push(id, message, ticket, &net.cluster.settings);
+    // Its tick may have passed by the time that this is flushed.
+    outbound.publish(Pace { on_tick: false, ..net.pace }, stream, id.seq + 1);
+    id
 }

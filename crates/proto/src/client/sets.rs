@@ -1,6 +1,6 @@
 //! A client keeps a fresh roll of each [changing set](crate::sets), so that a broadcast never has to ask.
 
-use super::Client;
+use super::{Client, contacts::Contacts};
 use crate::{
     ActorId, ChangingSet, ClientId, Instant, Kind, Lane, SetId, Span, Terms, Ticket, Together,
     group::scatter,
@@ -25,6 +25,11 @@ pub(super) struct Roll {
 }
 
 impl Roll {
+    /// Without a roll a broadcast still reaches every member, so only a likely sender asks.
+    fn is_wanted(&self, contacts: &Contacts) -> bool {
+        self.candidates.last().is_some_and(|actor| contacts.may_send_to(actor.shard))
+    }
+
     pub(super) fn new(client: ClientId, set: SetId, spec: &ChangingSet) -> Self {
         let (candidates, listed) = listed_first(spec, |at| spec.is_founder(spec.candidates[at]));
         let keeper = scatter((client, set), spec.keepers.len() as u64) as usize;
@@ -50,7 +55,7 @@ impl Client {
 
     /// Whether it has a roll of every changing set that it may still use.
     pub fn has_rolls(&self, now: Instant) -> bool {
-        self.rolls.values().all(|roll| now < roll.good_until)
+        self.rolls.values().all(|roll| now < roll.good_until || !roll.is_wanted(&self.contacts))
     }
 
     /// Sends to a changing set. Each recipient is reported, one that is no member as
@@ -76,6 +81,9 @@ impl Client {
     pub(super) fn renew_rolls(&mut self) {
         let now = self.net.now();
         for (&set, roll) in self.rolls.iter_mut().filter(|(_, roll)| roll.ask_at <= now) {
+            if !roll.is_wanted(&self.contacts) {
+                continue;
+            }
             roll.keeper += usize::from(roll.unanswered);
             (roll.ask_at, roll.unanswered) = (now + PATIENCE, true);
             let keepers = &self.net.cluster.changing_sets[&set].keepers;

@@ -269,6 +269,7 @@ impl Leading<'_> {
     /// Whether the message may be delivered at all. Gives it the terms that the rules demand.
     fn vet(&mut self, id: MessageId, message: &mut Message) -> Result<Priority, Reason> {
         self.unwrap_for_member(message)?;
+        let is_default_stop = self.unwrap_default_stop(id, message)?;
         if !self.state.actors.contains_key(&message.target) {
             return Err(self.state.absence(message.target));
         }
@@ -278,7 +279,9 @@ impl Leading<'_> {
         }
         let tightened = self.host.rules.tighten(&subject);
         let priority = tightened.priority.map_or(asked, |priority| priority.min(asked));
-        if let Party::Client(client) = id.stream.party {
+        if let Party::Client(client) = id.stream.party
+            && !is_default_stop
+        {
             let claimed = if priority == Priority::Safety { priority } else { asked };
             let permit = self.host.permit(client);
             if !permit.is_some_and(|permit| {

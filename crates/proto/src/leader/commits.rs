@@ -5,6 +5,7 @@ use std::ops::Range;
 use super::{Leading, members::frame};
 use crate::{
     Fast, Lane, ShardId,
+    brake::{Addressed, ToGateway},
     group::{GroupId, GroupMessage},
     net::frame::{Frame, Receipt, Stamp, StreamId},
     stream::{Party, StreamKey, runs},
@@ -44,6 +45,7 @@ pub(super) enum AfterCommit {
         lane: Lane,
         frame: Box<Frame>,
     },
+    Gateway(Box<Addressed<ToGateway>>),
     /// For a shard's leader to read at its next tick.
     Leave {
         shard: ShardId,
@@ -116,6 +118,7 @@ impl Leading<'_> {
                 AfterCommit::Send { to, lane, frame } => {
                     self.host.net.send_to(to, pace.at_once(lane), *frame)
                 }
+                AfterCommit::Gateway(word) => word.send_by_all(&mut self.host.net, Lane::Prompt),
                 AfterCommit::Leave { shard, message } => {
                     self.host.net.send_for_tick(shard, frame(shard, *message))
                 }

@@ -228,6 +228,9 @@ impl Leading<'_> {
         let expires = item.message().map(|_| due);
         let rule_bytes = if part == Part::Latch { self.rule_bytes(item) } else { 0 };
         let marks = item.footprint.as_ref().map_or_else(Vec::new, |footprint| footprint.marks.clone());
+        // A resume is judged on the stops that are logged, so none may be ahead of it in its batch.
+        let is_resume = part == Part::Latch
+            && item.message().is_some_and(|(_, it)| self.is_resume(slot, it.message.kind));
         let class = class_of(part, cost);
         if class == Class::Long && !self.has_worker(Class::Long) {
             return self.leader.agenda.wait_in_line(Awaited::LongWorker, number);
@@ -247,6 +250,7 @@ impl Leading<'_> {
         // A gate is judged on the cells as they are now, and a provisional turn must be undoable alone.
         let shares_badly = |seat: usize| {
             draft.exclusive[seat]
+                || is_resume
                 || cleared.round.is_some()
                 || marks.iter().any(|mark| draft.marks.iter().any(|other| mark.clashes_with(*other)))
                 || draft.rule_bytes[seat] + rule_bytes > UNIT_BYTES_MAX
@@ -331,6 +335,9 @@ impl Leading<'_> {
                 // A member that had voted lost its turn to a stalled vote, not to the safety message.
                 let retried = self.round_of(number).is_some_and(|round| round > 0);
                 self.miss(number, if retried { Reason::VotesMissing } else { Reason::Superseded });
+                return None;
+            } else if part == Part::Latch && self.crosses_stop(&inbound.message) {
+                self.miss(number, Reason::Superseded);
                 return None;
             } else if !behind && inbound.message.opens() > self.now.slow {
                 self.wake_at(number, inbound.message.opens(), inbound.message.expires());

@@ -32,6 +32,7 @@ impl Leading<'_> {
         }
         self.resume_owed();
         self.resume_sends();
+        self.resume_lines();
         self.resume_guards();
         self.resume_tallies();
     }
@@ -77,6 +78,7 @@ impl Leading<'_> {
                     self.after_commit(AfterCommit::Hurry { stream: id.stream });
                 }
             }
+            Event::Issued { line, expired } => self.on_issued(line, expired),
             Event::OutboxFloor { stream, floor } => self.after_commit(AfterCommit::Floor { stream, floor }),
             Event::Noticed { slot, seq } => self.schedule_soon(slot, Some(seq)),
             Event::Finished { slot, notice } => {

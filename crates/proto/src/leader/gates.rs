@@ -47,7 +47,10 @@ impl Leading<'_> {
         else {
             return false;
         };
-        let resumes = |(from, message)| self.leader.rules.resumes(&self.subject_from(from, message));
+        let resumes = |(from, message): (_, &Message)| {
+            self.is_resume(item.slot, message.kind)
+                || self.leader.rules.resumes(&self.subject_from(from, message))
+        };
         let waits = !matches!(item.work, Work::Alarm { .. }) && item.work.seen().is_some_and(resumes);
         if waits && item.next.is_some() {
             self.miss(number, Reason::Superseded);

@@ -16,6 +16,7 @@ mod entry;
 mod events;
 mod findings;
 mod gates;
+mod gateways;
 mod guards;
 mod headroom;
 mod lines;
@@ -65,7 +66,7 @@ use self::{
     workers::{Occupancy, Running},
 };
 use crate::{
-    EndpointId, Instant, Lane, Moment, Peer, Pool, Priority, ShardId, Span, Timeline,
+    Instant, Lane, Moment, Peer, Pool, Priority, ShardId, Span, Timeline,
     group::{GroupId, GroupMessage},
     host::Host,
     net::{
@@ -123,6 +124,7 @@ pub(crate) struct Leader {
     upkeep: Upkeep,
     lives: Lives,
     sets: Sets,
+    reviews: gateways::Reviews,
     findings: Findings,
     /// The most urgent lane among the entries sealed since the shard last asked.
     pub sealed: Option<Lane>,
@@ -180,6 +182,7 @@ impl Leader {
             upkeep: Upkeep::default(),
             lives: Lives::default(),
             sets: Sets::default(),
+            reviews: Default::default(),
             findings: Findings::default(),
             sealed: None,
             sealed_until: 0,
@@ -255,7 +258,6 @@ impl Leading<'_> {
                 self.leader.intake.handle_chunk(self.host.net.now(), what, offset, bytes)
             }
             Frame::RollCall { set, asked, .. } => self.answer_roll_call(from, set, asked),
-            Frame::Attach { endpoint, .. } => self.handle_attach(from, endpoint),
             _ => {}
         }
     }
@@ -268,6 +270,7 @@ impl Leading<'_> {
         if self.host.net.pace.on_tick {
             // Before the turns, so that no actor runs while a report that it is owed waits for the next tick.
             self.tend_sends();
+            self.review_lines();
         }
         self.review_cells();
         self.tend_timers();
@@ -324,21 +327,6 @@ impl Leading<'_> {
                 self.leader.unfinished = true;
             }
             self.record(Op::Settle { first, count, status });
-        }
-    }
-
-    fn handle_attach(&mut self, from: Peer, endpoint: EndpointId) {
-        let Peer::Client(client) = from else { return };
-        let haste = self.host.net.pace.at_once(Lane::Prompt);
-        if !self.host.permits.get(&client).is_some_and(|permit| permit.may_attach(endpoint)) {
-            return self.host.net.send(from, haste, Frame::Detached { endpoint });
-        }
-        let before = self.state.attachments.get(&endpoint).copied().filter(|&before| before != client);
-        self.record(Op::Attach { endpoint, client });
-        self.hasten(haste);
-        self.send_after_commit(Party::Client(client), Frame::Attached { shard: self.leader.shard, endpoint });
-        if let Some(before) = before {
-            self.send_after_commit(Party::Client(before), Frame::Detached { endpoint });
         }
     }
 }

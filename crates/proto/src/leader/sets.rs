@@ -66,12 +66,7 @@ impl Leading<'_> {
 
     /// Whether the message's target counts as a member for it.
     pub(super) fn is_member(&self, set: SetId, message: &Message) -> bool {
-        match self.state.place(message.target, set).map(|place| place.standing) {
-            None => self.spec(set).is_some_and(|spec| spec.is_founder(self.own(message.target))),
-            Some(Standing::Never) => false,
-            Some(Standing::Entering | Standing::In) => true,
-            Some(Standing::Left { at, .. }) => sets::sent_before(message.sent, at, self.now),
-        }
+        self.state.is_member(self.own(message.target), set, self.spec(set), Some((message.sent, self.now)))
     }
 
     /// Makes an ordinary message of one that is for a member of a set, or turns it away.

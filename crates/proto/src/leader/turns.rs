@@ -7,6 +7,7 @@ use super::{
     agenda::{Item, Work},
     costs::Costs,
     entry::UNIT_BYTES_MAX,
+    gateways::{go_safe, is_safety_command, issue},
     owed::Again,
     staged::HeldActor,
     workers::Running,
@@ -291,6 +292,9 @@ impl Leading<'_> {
             if is_ruled {
                 self.guard_commands(turn.item, &unit.ops[first_op..]);
             }
+            if part == Part::Latch || seat.sends_stop {
+                self.finish_commands(turn.item, author, &mut unit.ops, first_op);
+            }
             if seat.retires && effects.iter().any(|effect| matches!(effect, Effect::Retire)) {
                 unit.ops.push(Op::Life { slot, life: Life::Retire });
             }
@@ -313,29 +317,52 @@ impl Leading<'_> {
         at: Moment,
         ops: &mut Vec<Op>,
     ) {
-        let attachments = &self.state.attachments;
+        let line = match effect {
+            Effect::Send { letter: Letter { to: Address::Endpoint(to), .. }, .. } => {
+                Some(self.line(slot, *to))
+            }
+            _ => None,
+        };
+        let state = &*self.state;
         let mut poster = Poster {
             from: Party::Shard(self.leader.shard).address(slot),
             at,
             cluster: &self.host.net.cluster,
             outbound: &mut self.leader.outbound,
-            attached: &|endpoint| attachments.get(&endpoint).copied(),
+            attached: &|endpoint| state.attached(endpoint).map(|(client, _)| client),
         };
         let reports = |terms: &Terms| if terms.report_success { Reports::All } else { Reports::Failures };
         match effect {
-            Effect::Send { ticket, letter, terms } => match poster.letter(letter, terms) {
-                Ok(posting) => {
-                    let post = post(posting, *ticket, reports(terms));
-                    match ops.last_mut() {
-                        Some(Op::Send { whole: false, posts, .. }) => posts.push(post),
-                        _ => ops.push(Op::Send { author, whole: false, posts: vec![post] }),
+            Effect::Send { ticket, letter, terms }
+                if let Some(Ok(line)) = line
+                    && is_safety_command(author, letter, terms) =>
+            {
+                match poster.message(letter, terms) {
+                    Ok(message) => {
+                        let outgoing = Outgoing { message, ticket: *ticket, reports: reports(terms) };
+                        ops.push(issue(line, author, outgoing, at));
+                    }
+                    Err(reason) => {
+                        self.note_unsent(slot, (letter.to, letter.kind), terms, &reason);
+                        ops.extend([refusal(slot, *ticket, letter, reason), go_safe(line, author, at)]);
                     }
                 }
-                Err(reason) => {
-                    self.note_unsent(slot, (letter.to, letter.kind), terms, &reason);
-                    ops.push(refusal(slot, *ticket, letter, reason));
+            }
+            Effect::Send { ticket, letter, terms } => {
+                match line.transpose().and_then(|_| poster.letter(letter, terms)) {
+                    Ok(posting) => {
+                        let post = post(posting, *ticket, reports(terms));
+                        match ops.last_mut() {
+                            Some(Op::Send { whole: false, posts, .. }) => posts.push(post),
+                            _ => ops.push(Op::Send { author, whole: false, posts: vec![post] }),
+                        }
+                    }
+                    Err(reason) => {
+                        self.note_unsent(slot, (letter.to, letter.kind), terms, &reason);
+                        ops.push(refusal(slot, *ticket, letter, reason));
+                    }
                 }
-            },
+            }
             Effect::Group { ticket, letters, terms, ordered } => {
                 match poster.group(*ticket, letters, *ordered, terms) {
                     Ok(postings) => {

@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{clock_bound::true_span, slices::Slice};
 use crate::{
-    Age, Blob, ClientId, EndpointId, Grant, Instant, Lane, Moment, NodeId, Position, SetId, ShardId, Term,
+    Age, Blob, ClientId, Grant, Instant, Lane, Moment, NodeId, Position, SetId, ShardId, Term, Ticket,
     Timeline,
+    brake::{Addressed, FromGateway, ToGateway},
     group::GroupMessage,
     observe::{Answer, Question},
     operations::{Newcomer, Operation},
@@ -62,17 +63,16 @@ pub(crate) enum Frame {
         offset: u64,
         bytes: Blob,
     },
-    Attach {
+    ToGateway(Box<Addressed<ToGateway>>),
+    FromGateway(Box<Addressed<FromGateway>>),
+    /// The gateways of these actors have been handed the trip that a client sent.
+    Braked {
         shard: ShardId,
-        endpoint: EndpointId,
+        ticket: Ticket,
+        slots: Vec<u32>,
     },
-    Attached {
-        shard: ShardId,
-        endpoint: EndpointId,
-    },
-    Detached {
-        endpoint: EndpointId,
-    },
+    /// A client asks for a route.
+    Where(ShardId),
     /// A client asks a keeper who is in a changing set. `asked` is on its own clock.
     RollCall {
         shard: ShardId,
@@ -178,6 +178,8 @@ pub(crate) struct Submit {
     pub skipped: u64,
     #[serde(with = "super::copies")]
     pub items: Vec<Item>,
+    /// On a safety stream, each item's ticket. A trip names its stop by that.
+    pub tickets: Vec<Ticket>,
     /// Messages whose outcome is overdue.
     pub asks: Vec<Range<u64>>,
     pub path: Path,
@@ -278,6 +280,8 @@ impl Frame {
             | Self::Receipt(Receipt { stamp, .. })
             | Self::SnapshotReady { stamp, .. } => Some(stamp),
             Self::Group { message, .. } => message.stamp_mut(),
+            Self::ToGateway(said) => Some(&mut said.stamp),
+            Self::FromGateway(said) => Some(&mut said.stamp),
             _ => None,
         }
     }

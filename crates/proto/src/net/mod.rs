@@ -17,6 +17,7 @@ mod strain;
 use std::{collections::VecDeque, sync::Arc};
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use self::{
     clock_bound::ClockBound,
@@ -150,6 +151,16 @@ impl Net {
         if !self.pace.strained {
             self.next_tick = self.next_tick.min(self.now() + self.pace.tick * 2 / 5);
         }
+    }
+
+    /// Whether nothing waits for a tick.
+    pub(crate) fn is_idle(&self) -> bool {
+        self.waiting.iter().all(|to| self.links.get(to).is_none_or(|link| !link.is_open()))
+    }
+
+    /// The owner slept through its ticks by choice, so they were not late.
+    pub(crate) fn skip_ticks(&mut self, now: Instant) {
+        self.next_tick = self.next_tick.max(now);
     }
 
     pub(crate) fn next_wake(&self) -> Instant {
@@ -518,6 +529,11 @@ impl Net {
 
     pub(crate) fn route(&self, shard: ShardId) -> Option<Route> {
         self.routes.get(shard.0 as usize).copied()
+    }
+
+    /// A shard's members, as far as this process knows.
+    pub(crate) fn replicas(&self, shard: ShardId) -> SmallVec<[NodeId; 3]> {
+        self.route(shard).into_iter().flat_map(|route| route.seats.members).collect()
     }
 
     pub(crate) fn peer_of(&self, party: Party) -> Option<Peer> {

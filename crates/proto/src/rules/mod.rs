@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ActorId, ActorType, Address, Blob, Fast, Kind, Moment, Priority, Program, Reason, SetId, Slow, Span,
+    Trips,
 };
 
 /// The most that a change takes in an entry, beyond its keys, cells and payloads.
@@ -53,6 +54,7 @@ pub struct Rules {
     local: Index,
     shared: Index,
     terms: Index,
+    trips: Trips,
 }
 
 /// Leads to places in [`Rules::rules`] and [`Rule::patterns`], and to the target that is named there.
@@ -195,6 +197,14 @@ impl Mark {
 }
 
 impl Rules {
+    pub fn with_trips(self, trips: Trips) -> Self {
+        Self { trips, ..self }
+    }
+
+    pub fn trips(&self) -> &Trips {
+        &self.trips
+    }
+
     /// Tells one set of rules from another. Zero if there are none.
     pub(crate) fn digest(&self) -> u64 {
         self.digest

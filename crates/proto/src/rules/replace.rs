@@ -23,7 +23,8 @@ impl Rules {
                 return Err(Incompatible { old: old.name.clone(), new: new.name.clone() });
             }
         }
-        Ok(leaving().chain(&next.rules).cloned().collect::<Vec<_>>().into())
+        let trips = self.trips.iter().chain(next.trips.iter()).cloned().collect();
+        Ok(Self::from(leaving().chain(&next.rules).cloned().collect::<Vec<_>>()).with_trips(trips))
     }
 
     /// The rules across actors that remember something, and where. With other keepers, one starts empty.

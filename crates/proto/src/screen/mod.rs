@@ -4,6 +4,7 @@
 
 use crate::{
     Address, Cluster, ENVELOPE_BYTES_MAX, GROUP_MEMBERS_MAX, HORIZON, Peer, Reason,
+    brake::FromGateway,
     group::Membership,
     net::frame::{Download, Frame, Item, Run, StreamId, Submit},
     operations::Operation,
@@ -26,8 +27,15 @@ pub(crate) fn allows(from: Peer, frame: &Frame, cluster: &Cluster) -> bool {
         Frame::Chunk { what: Download::Payload { stream, .. }, .. } => sends(stream),
         Frame::Receipt(receipt) => receives(&receipt.stream) && receipt.runs.iter().all(is_hand_over),
         Frame::Fetch { what: Download::Payload { stream, .. }, .. } => receives(stream),
-        Frame::Attach { endpoint, .. } => (endpoint.0 as usize) < cluster.endpoints.len(),
-        Frame::RollCall { .. } | Frame::Question(_) | Frame::Census { .. } => true,
+        Frame::FromGateway(said) => {
+            let spec = cluster.endpoints.get(said.endpoint.0 as usize);
+            let outcomes =
+                if let FromGateway::Received { outcomes, .. } = &said.word { &outcomes[..] } else { &[] };
+            said.client == client
+                && spec.is_some_and(|spec| spec.shards.contains(&said.shard))
+                && outcomes.iter().all(|run| run.status.is_final() && is_hand_over(run))
+        }
+        Frame::Where(_) | Frame::RollCall { .. } | Frame::Question(_) | Frame::Census { .. } => true,
         Frame::Operation { what, .. } => matches!(**what, Operation::Order(_)),
         _ => false,
     }

@@ -153,6 +153,7 @@ impl Bench {
             closed: 0,
             skipped: 0,
             items: vec![Item { message, after: Vec::new(), large: 0 }],
+            tickets: Vec::new(),
             asks: Vec::new(),
             path: Path::Leader,
         }

@@ -3,6 +3,7 @@
 mod feed;
 mod follow;
 mod founding;
+mod gateways;
 mod orders;
 mod replay;
 mod reseating;
@@ -16,6 +17,7 @@ use self::{
 use crate::{
     HORIZON, Instant, Lane, Moment, NodeId, Output, Peer, Pool, Position, Priority, Role, ShardId, ShardSpec,
     ShardStatus, Span, StoredShard, Timeline,
+    brake::{courier::Courier, relay::Relay},
     host::Host,
     job::{Done, Task},
     leader::{Leader, Leading},
@@ -49,6 +51,8 @@ pub(crate) struct Shard {
     vigil: Vigil,
     snapshots: Snapshots,
     steward: Steward,
+    relay: Relay,
+    courier: Courier,
     chores_at: Instant,
     /// When it was read from the disk, and where its log ended then.
     opened: (Instant, Position),
@@ -84,6 +88,8 @@ impl Shard {
             vigil: Vigil::new(now),
             snapshots: Snapshots::new(stored),
             steward: Steward::new(now, spec.members),
+            relay: Relay::new(stored.shard, now),
+            courier: Courier::default(),
             chores_at: now,
         };
         shard.note_logged_seats();
@@ -100,10 +106,16 @@ impl Shard {
     }
 
     pub(crate) fn handle_frame(&mut self, host: &mut Host, from: Peer, frame: Frame) {
+        if let Frame::Submit(submit) = &frame
+            && submit.stream.track.is_safety()
+        {
+            self.pass_trips(host, submit);
+        }
         match (from, frame) {
             (Peer::Node(node), Frame::Replicate(replicate)) => self.handle_replicate(host, node, replicate),
             (_, Frame::Route { seats, .. }) => self.replica.learn_seats(seats),
             (_, frame) if !self.replica.is_seated() => self.turn_away(host, from, frame),
+            (_, Frame::FromGateway(said)) => self.handle_gateway(host, from, *said),
             (_, Frame::Operation { what, .. }) => {
                 self.catch_up();
                 self.handle_operation(host, from, *what);
@@ -163,16 +175,18 @@ impl Shard {
 
     /// The first half of a step: acts on what has arrived or come due.
     pub(crate) fn work(&mut self, host: &mut Host) {
+        self.relay.advance(&mut host.net);
         self.tend_state(host.net.now());
         self.replica.adopt_committed_seats();
         self.settle(host, Lane::Prompt);
         if !self.replica.is_seated() {
-            return;
+            return self.courier = Courier::default();
         }
         match self.leading(host) {
             Some(mut leading) => leading.work(),
             None => self.keep_vigil(host),
         }
+        self.send_commands(host);
         // Each look at something rarely used costs a cold node more than the look is worth.
         if host.net.pace.on_tick && self.chores_at <= host.net.now() {
             self.chores_at =
@@ -195,10 +209,11 @@ impl Shard {
     }
 
     pub(crate) fn next_wake(&self) -> Instant {
-        match &self.leader {
+        let own = match &self.leader {
             Some(leader) => leader.next_wake().min(self.feed.next_wake(leader)),
             None => self.vigil.next_wake().min(self.following.next_wake()),
-        }
+        };
+        own.min(self.relay.next_wake()).min(self.courier.next_wake())
     }
 
     pub(crate) fn expects_batch(&self, since: Instant, until: Instant) -> bool {
@@ -296,7 +311,13 @@ impl Shard {
                     self.state.undo(index);
                     self.note_logged_seats();
                 }
-                Action::Apply(entry) => self.apply_later(host.net.now(), entry),
+                Action::Apply(entry) => {
+                    self.apply_later(host.net.now(), entry);
+                    // It may hold a safety command that this replica has to vouch for.
+                    if lane == Lane::Safety && self.pool == Pool::Equipment {
+                        self.catch_up();
+                    }
+                }
                 Action::Lead => self.take_office(host),
                 Action::StepDown => self.leave_office(host),
                 Action::Reseat { emptied } => self.reseat(host, emptied),

@@ -55,6 +55,13 @@ added! {
     20 => timer_terms: super::journal::Table<super::TimerId, super::TimerTerms>,
     21 => alarms: super::journal::Table<u64, super::alarms::OwedAlarm>,
     22 => guards: super::journal::Table<super::guards::Guarded, super::guards::Guard>,
+    /// Each with the entry that put it here.
+    40 => gateways: super::Table<crate::EndpointId, (u64, super::Gateway)>,
+    41 => commands: super::Windows<crate::brake::Line, super::Issued>,
+    /// The lines with commands that their gateway lacks or has not reported on, and the last that it is known to have.
+    42 => open_lines: super::Table<crate::brake::Line, u64>,
+    /// When each actor's latest turn for a declared stop ended.
+    43 => stopped: super::Table<u32, crate::Moment>,
 }
 
 impl State {

@@ -3,7 +3,11 @@
 use std::sync::Arc;
 
 use super::{Timer, TimerId};
-use crate::stream::{Inbound, MessageId, Status, StreamKey};
+use crate::{
+    Slow,
+    brake::Line,
+    stream::{Inbound, MessageId, Status, StreamKey},
+};
 
 /// What a change means for a leader.
 #[derive(Debug)]
@@ -20,6 +24,11 @@ pub(crate) enum Event {
     },
     Posted {
         id: MessageId,
+    },
+    /// A safety command waits for its gateway.
+    Issued {
+        line: Line,
+        expired: Slow,
     },
     OutboxFloor {
         stream: StreamKey,

@@ -10,6 +10,7 @@ mod digest;
 mod event;
 mod guards;
 mod journal;
+mod lines;
 mod lives;
 mod op;
 mod outages;
@@ -31,6 +32,7 @@ pub(crate) use self::{
     event::{Event, Events},
     guards::GuardChange,
     journal::Window,
+    lines::{Gateway, Issued, LineChange, SafetyCommand, Told},
     lives::Life,
     op::*,
     outages::Outages,
@@ -87,7 +89,8 @@ pub(crate) struct State {
     pub timers: Timers,
     pub fences: Table<Channel, Fence>,
     pub cells: CellTable,
-    pub attachments: Table<EndpointId, ClientId>,
+    /// Written only by state versions up to 3, whose gateways have all gone.
+    attachments: Table<EndpointId, ClientId>,
     pub provisionals: Table<MessageId, Arc<Provisional>>,
     pub decisions: Table<GroupId, Decision>,
     pub rules: Table<(), u64>,
@@ -321,6 +324,7 @@ impl State {
             Op::Retime { first, ref times } => self.retime(index, first, times),
             Op::Wishes(ref wishes) => self.wishes.set(index, (), Some(wishes.clone())),
             Op::Set(ref change) => self.apply_set_change(index, change, events),
+            Op::Line(ref change) => self.apply_line_change(index, change, events)?,
             Op::Life { slot, ref life } => self.apply_life(index, slot, life, events),
             Op::Piece { pile, ref bytes } => _ = self.pieces.edit(index, pile).push(bytes.clone()),
             Op::Assemble { pile, ref whole } => {

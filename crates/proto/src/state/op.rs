@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{AlarmChange, Delta, GuardChange, Life, PackedCells, SetChange, TimerTerms};
+use super::{AlarmChange, Delta, GuardChange, Life, LineChange, PackedCells, SetChange, TimerTerms};
 use crate::{
     Address, Blob, ClientId, EndpointId, Fast, Kind, Moment, Part, ShardId, Slow, Span, Ticket,
     group::{GroupId, Membership, Verdict},
@@ -105,6 +105,7 @@ pub(crate) enum Op {
         key: CellKey,
         cell: Option<Cell>,
     },
+    /// Only in the logs of state versions up to 3.
     Attach {
         endpoint: EndpointId,
         client: ClientId,
@@ -180,6 +181,7 @@ pub(crate) enum Op {
     },
     Alarm(AlarmChange),
     Guard(GuardChange),
+    Line(Box<LineChange>),
 }
 
 impl Record {
@@ -235,6 +237,7 @@ impl Op {
                     bytes.len()
                 }
                 Self::Set(SetChange::CallOff { sets, .. }) => 5 * sets.len(),
+                Self::Line(change) => change.bytes(),
                 Self::Set(_) => Self::SET_CHANGE_BYTES - Self::OVERHEAD,
                 Self::Cell { .. }
                 | Self::Decision { .. }

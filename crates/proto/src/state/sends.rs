@@ -43,42 +43,58 @@ impl State {
     ) -> Result<(), Unreadable> {
         let Some(slot) = posts.first().map(|(_, outgoing)| outgoing.message.sender) else { return Ok(()) };
         let to = |(stream, outgoing): &(StreamKey, Outgoing)| stream.party.address(outgoing.message.target);
-        if let Author::Latch = author {
-            let actor = self.actor(index, slot)?;
-            Arc::make_mut(actor.latch_sends.get_or_insert_default())
-                .note(posts.iter().map(to), actor.latch_version);
-        }
-        let overtaken_by = match (author, self.actors.get(&slot)) {
-            (Author::Body { saw }, Some(actor)) if saw < actor.latch_version => {
-                actor.latch_sends.clone().map(|sends| (sends, saw))
-            }
-            _ => None,
-        };
-        let overtaken = |post| overtaken_by.as_ref().is_some_and(|(sends, saw)| sends.since(*saw, to(post)));
-        let all_overtaken = whole && posts.iter().any(overtaken);
+        self.note_latch_sends(index, slot, author, posts.iter().map(to))?;
+        let all_overtaken = whole && posts.iter().any(|post| self.is_overtaken(slot, author, to(post)));
         for post @ (stream, outgoing) in posts {
             let is_command = matches!(stream.party, Party::Client(_));
-            if all_overtaken || overtaken(post) || is_command && self.is_withdrawn(outgoing) {
-                if outgoing.reports != Reports::None {
-                    self.notify(
-                        index,
-                        slot,
-                        outgoing.notice(*stream, Status::missed(Reason::Superseded)),
-                        events,
-                    );
+            let leaving = if all_overtaken
+                || self.is_overtaken(slot, author, to(post))
+                || is_command && self.is_withdrawn(outgoing)
+            {
+                Err(Reason::Superseded)
+            } else {
+                self.marked(*stream, outgoing).ok_or(Reason::NotAttached)
+            };
+            let outgoing = match leaving {
+                Ok(outgoing) => outgoing,
+                Err(_) if outgoing.reports == Reports::None => continue,
+                Err(reason) => {
+                    self.notify(index, slot, outgoing.notice(*stream, Status::missed(reason)), events);
+                    continue;
                 }
-                continue;
-            }
+            };
             self.counter += 1;
-            let unsettled = Unsettled { outgoing: outgoing.clone(), order: self.counter, unconfirmed: false };
+            let guarded = outgoing.guarded();
+            let unsettled = Unsettled { outgoing, order: self.counter, unconfirmed: false };
             self.open_outbox(index, *stream, events);
             let seq = self.outbox.edit(index, *stream).push(Some(unsettled));
             if is_command {
-                self.follow_guard(index, outgoing.guarded(), Some(MessageId { stream: *stream, seq }));
+                self.follow_guard(index, guarded, Some(MessageId { stream: *stream, seq }));
             }
             events.emit(|| Event::Posted { id: MessageId { stream: *stream, seq } });
         }
         Ok(())
+    }
+
+    pub(super) fn note_latch_sends(
+        &mut self,
+        index: u64,
+        slot: u32,
+        author: Author,
+        targets: impl Iterator<Item = Address>,
+    ) -> Result<(), Unreadable> {
+        if let Author::Latch = author {
+            let actor = self.actor(index, slot)?;
+            Arc::make_mut(actor.latch_sends.get_or_insert_default()).note(targets, actor.latch_version);
+        }
+        Ok(())
+    }
+
+    /// Whether a safety turn that this ordinary one did not see has sent to the same target.
+    pub(super) fn is_overtaken(&self, slot: u32, author: Author, to: Address) -> bool {
+        let Author::Body { saw } = author else { return false };
+        let actor = self.actors.get(&slot).filter(|actor| saw < actor.latch_version);
+        actor.and_then(|actor| actor.latch_sends.as_ref()).is_some_and(|sends| sends.since(saw, to))
     }
 
     pub(super) fn settle(
@@ -127,7 +143,7 @@ impl State {
 }
 
 impl Outgoing {
-    fn notice(&self, stream: StreamKey, mut status: Status) -> Notice {
+    pub(super) fn notice(&self, stream: StreamKey, mut status: Status) -> Notice {
         let Self { message, ticket, .. } = self;
         if let (Status::Delivered { from, until }, Some(_)) = (&mut status, &message.group) {
             // One report speaks for all members, whose turns may lie anywhere in the window.

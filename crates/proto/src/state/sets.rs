@@ -4,9 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, Events, State};
 use crate::{
-    ActorId, Moment, SetId,
+    ActorId, ChangingSet, Moment, SetId,
     rules::{Tie, Ties},
     sets::joined_key,
+    sets::sent_before,
 };
 
 /// An actor and one set. A candidate has none until it first joins or leaves.
@@ -80,6 +81,23 @@ impl Ties for State {
 impl State {
     pub(crate) fn place(&self, slot: u32, set: SetId) -> Option<Place> {
         self.places.get(&slot)?.iter().find(|place| place.set == set).copied()
+    }
+
+    /// Whether an actor counts as a member for a message. `times` are when that was sent, and the present. Without
+    /// them, a former member counts.
+    pub(crate) fn is_member(
+        &self,
+        actor: ActorId,
+        set: SetId,
+        spec: Option<&ChangingSet>,
+        times: Option<(Moment, Moment)>,
+    ) -> bool {
+        match self.place(actor.slot, set).map(|place| place.standing) {
+            None => spec.is_some_and(|spec| spec.is_founder(actor)),
+            Some(Standing::Never) => false,
+            Some(Standing::Entering | Standing::In) => true,
+            Some(Standing::Left { at, .. }) => times.is_none_or(|(sent, now)| sent_before(sent, at, now)),
+        }
     }
 
     pub(super) fn apply_set_change(&mut self, index: u64, change: &SetChange, events: &mut Events<'_>) {

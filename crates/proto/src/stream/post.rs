@@ -6,6 +6,7 @@ use super::{Message, Outbound, Party, StreamKey, Track, local_part};
 use crate::{
     Address, Age, BYTES_MAX, ClientId, Cluster, EndpointId, GROUP_MEMBERS_MAX, HORIZON, Letter, Moment,
     Priority, Reason, SAFETY_BYTES_MAX, Span, Term, Terms, Ticket,
+    brake::{COMMAND_LIFE_MAX, MARK_BYTES_MAX},
     group::{GroupId, Membership},
 };
 
@@ -27,21 +28,30 @@ pub(crate) struct Poster<'a> {
 
 impl Poster<'_> {
     pub(crate) fn letter(&mut self, letter: &Letter, terms: &Terms) -> Result<Posting, Reason> {
+        let message = self.message(letter, terms)?;
+        let stream = StreamKey { party: self.party(letter.to)?, track: Track::for_letter(letter, terms) };
+        self.outbound.make_room(stream, &message, self.at.fast, &self.cluster.settings)?;
+        Ok(Posting { stream, message })
+    }
+
+    /// A letter as a message, which is on no stream yet.
+    pub(crate) fn message(&self, letter: &Letter, terms: &Terms) -> Result<Message, Reason> {
         check_terms(letter, terms, self.cluster.settings.tick)?;
         let backdate = terms.backdate.max(Span::ZERO);
-        let stream = StreamKey { party: self.party(letter.to)?, track: Track::for_letter(letter, terms) };
-        let message = Message {
+        let life = if let Address::Endpoint(_) = letter.to { backdate + COMMAND_LIFE_MAX } else { HORIZON };
+        if terms.release >= life {
+            return Err(Reason::DeadlineTooFar);
+        }
+        Ok(Message {
             sender: local_part(self.from),
             target: local_part(letter.to),
             kind: letter.kind,
             payload: letter.payload.clone(),
             sent: self.at.before(Age { least: backdate, most: backdate }),
-            deadline: terms.deadline,
+            deadline: terms.deadline.min(life),
             release: terms.release,
             group: None,
-        };
-        self.outbound.make_room(stream, &message, self.at.fast, &self.cluster.settings)?;
-        Ok(Posting { stream, message })
+        })
     }
 
     /// All of a group's messages, or the one reason that refuses them all.
@@ -96,7 +106,8 @@ impl Poster<'_> {
 /// Refuses what no receiver could take, whatever its load.
 pub(crate) fn check_terms(letter: &Letter, terms: &Terms, tick: Span) -> Result<(), Reason> {
     let safety = terms.priority == Priority::Safety;
-    let limit = if safety { SAFETY_BYTES_MAX } else { BYTES_MAX };
+    let marked = if let Address::Endpoint(_) = letter.to { MARK_BYTES_MAX } else { 0 };
+    let limit = if safety { SAFETY_BYTES_MAX } else { BYTES_MAX - marked };
     let backdate = terms.backdate.max(Span::ZERO);
     if letter.payload.len() > limit {
         return Err(Reason::TooLarge { limit: limit as u32 });

@@ -19,7 +19,7 @@ pub(crate) fn compile(text: &str) -> Result<Compiled, Error> {
     let actors = vec![actor("crane-0", "Crane"), actor("crane-1", "Crane"), actor("carrier-0", "Carrier")];
     let cluster = Cluster {
         shards: vec![ShardSpec { pool: Pool::Equipment, members: [0, 1, 2].map(NodeId), actors }],
-        endpoints: vec![EndpointSpec { name: "siren".into(), shards: vec![ShardId(0)] }],
+        endpoints: vec![EndpointSpec { name: "siren".into(), shards: vec![ShardId(0)], actor: None }],
         sets: [("quay".into(), vec![crane(0)])].into(),
         ..Cluster::default()
     };

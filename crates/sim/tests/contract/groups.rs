@@ -344,7 +344,10 @@ fn a_later_group_never_makes_an_accepted_backlog_miss() {
             let letter = lab.work(carrier(0, 0), ms(1), ms(1));
             backlog.push(lab.send(&letter, control(170)));
         }
-        lab.run_for(ms(5));
+        // Each client sends at its own tick, so only this makes the group the later one.
+        assert!(lab.run_until(ms(50), |world| {
+            world.status(NodeId(0)).unwrap().shards.iter().any(|it| it.backlog > 0)
+        }));
         let letters: Vec<_> = (0..6).map(|home| lab.work(carrier(home, 0), ms(16), ms(16))).collect();
         World::send(lab, other, letters, Together::Ordered, control(155));
         backlog.iter().for_each(|sent| lab.expect_delivered(sent));

@@ -67,6 +67,7 @@ pub(crate) fn cluster(nodes: u32) -> Cluster {
         endpoints: vec![EndpointSpec {
             name: "gateway".into(),
             shards: (0..3).map(|n| carrier(n, 0).shard).collect(),
+            actor: None,
         }],
         ..Cluster::default()
     }

@@ -16,6 +16,7 @@ pub(crate) const CARRIER: ActorType = ActorType(1);
 pub(crate) const PLANNER: ActorType = ActorType(2);
 
 pub(crate) const STOP: Kind = Kind(1);
+pub(crate) const RESUME: Kind = Kind(5_002);
 pub(crate) const UNKNOWN: Kind = Kind(2);
 /// Answered with the actor's [`History`].
 pub(crate) const QUERY: Kind = Kind(5_001);
@@ -81,7 +82,7 @@ impl Program for Puppets {
     fn handler(&self, actor_type: ActorType, kind: Kind) -> Option<HandlerSpec> {
         match kind {
             UNKNOWN => None,
-            STOP => {
+            STOP | RESUME => {
                 (actor_type == CARRIER).then_some(HandlerSpec { part: Part::Latch, budget: Span::micros(20) })
             }
             Kind(micros) => Some(HandlerSpec { part: Part::Body, budget: Span::micros(micros.into()) }),

@@ -13,17 +13,7 @@ use tidegate_node::host_now;
 use tidegate_proto::Lane;
 
 use super::{Connection, quiet::Quiet};
-use crate::{Command, Endpoint};
-
-/// What an endpoint is told.
-#[derive(Clone, Debug)]
-pub enum Signal {
-    /// From an actor. Commands come in order, at most once, and never after they have expired.
-    Command(Command),
-    /// No command has come for the time given to [`Attachment::silence_after`]. Told once a silence,
-    /// and at once if the connection ends.
-    Silence,
-}
+use crate::{Endpoint, Signal};
 
 /// The endpoint's commands no longer come here.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -67,6 +57,7 @@ impl Post {
 }
 
 /// The receiving end of an endpoint. A command is `Delivered` when [`next`](Self::next) returns it.
+/// Dropping it gives the endpoint up.
 ///
 /// ```no_run
 /// # #[derive(serde::Serialize, serde::Deserialize)] struct Hoist;
@@ -75,12 +66,13 @@ impl Post {
 ///
 /// let client = Client::open("cluster.toml", "keys/gateway-7.key")?;
 /// let mut hoist = client.attach(client.directory().endpoint("hoist/7")?).silence_after(millis(200));
-/// loop {
-///     match hoist.blocking_next()? {
+/// while let Ok(signal) = hoist.blocking_next() {
+///     match signal {
 ///         Signal::Command(command) if command.message::<Hoist>().is_some() => println!("hoisting"),
 ///         _ => println!("braking"),
 ///     }
 /// }
+/// println!("braking, since it is detached");
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
 pub struct Attachment {
@@ -129,7 +121,7 @@ impl Attachment {
         }
     }
 
-    /// The next command, or word of silence. Cancelling the wait loses nothing.
+    /// The next signal. Cancelling the wait loses nothing.
     ///
     /// If the connection ends, a silence that was asked for is told at once, before `Detached`.
     pub async fn next(&mut self) -> Result<Signal, Detached> {
@@ -137,12 +129,14 @@ impl Attachment {
             let bell = self.post.bell.listen();
             self.post.check()?;
             // Waking the I/O thread for a command that is not yet released would have it ring again at once.
-            let taken = self.connection.with(Lane::Lazy, |_, session| session.take_command(self.endpoint));
-            if let Some(command) = taken {
+            let taken = self.connection.with(Lane::Lazy, |_, session| session.take_signal(self.endpoint));
+            if let Some(signal) = taken {
                 // Its receipt is to leave now.
                 self.connection.with(Lane::Prompt, |_, _| ());
-                self.quiet.restart();
-                return Ok(Signal::Command(command));
+                if let Signal::Command(_) = signal {
+                    self.quiet.restart();
+                }
+                return Ok(signal);
             }
             let has_ended = self.post.ended.load(SeqCst);
             if self.quiet.take_silence(has_ended) {
@@ -162,5 +156,16 @@ impl Attachment {
     /// Blocks for [`next`](Self::next).
     pub fn blocking_next(&mut self) -> Result<Signal, Detached> {
         block_on(self.next())
+    }
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        self.connection.with(Lane::Prompt, |hub, session| {
+            if hub.endpoints.get(&self.endpoint).is_some_and(|post| Arc::ptr_eq(post, &self.post)) {
+                hub.endpoints.remove(&self.endpoint);
+                session.detach(self.endpoint);
+            }
+        });
     }
 }

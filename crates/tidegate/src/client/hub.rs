@@ -61,10 +61,10 @@ impl Hub {
     }
 
     /// A reply for which there is no room is left to expire, so that its sender hears of it.
-    fn take_replies(&self, session: &mut Session<'_>, to: Address, sender: u32) {
+    fn take_replies(&self, session: &mut Session<'_>, sender: u32) {
         let Some(replies) = self.replies.get(&sender) else { return };
         while !replies.is_full()
-            && let Some(reply) = session.take_command(to)
+            && let Some(reply) = session.sender(sender).take_reply()
         {
             let queue = reply.answers().map_or(Some(replies), |question| self.questions.get(&question));
             // Nobody may be waiting any more.
@@ -84,7 +84,7 @@ impl ClientTask for Hub {
                 Address::Endpoint(id) => {
                     self.endpoints.get(&Endpoint(id)).into_iter().for_each(|post| post.ring())
                 }
-                Address::Client { sender, .. } => self.take_replies(&mut session, to, sender),
+                Address::Client { sender, .. } => self.take_replies(&mut session, sender),
                 Address::Actor(_) => {}
             }
         }

@@ -15,7 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-pub use attachment::{Attachment, Detached, Signal};
+pub use attachment::{Attachment, Detached};
 use futures_lite::{FutureExt, future::block_on};
 pub use sender::{AskError, Disconnected, Sender};
 pub use sent::{Broadcast, Sent};

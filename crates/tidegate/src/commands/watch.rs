@@ -33,10 +33,12 @@ pub struct Watch {
 }
 
 #[derive(Serialize)]
-#[serde(tag = "event", rename_all = "lowercase")]
+#[serde(tag = "event", rename_all = "snake_case")]
 enum Event<'a> {
     Attached,
     Command(PlainCommand<'a>),
+    Trip { age_ms: Option<f64> },
+    GoSafe { stands_for: Option<PlainCommand<'a>> },
     Silence,
 }
 
@@ -55,6 +57,13 @@ impl Watch {
                 Signal::Command(command) => {
                     commands += 1;
                     print(&Event::Command(PlainCommand::new(&command, &client).into_diagnostic()?))
+                }
+                Signal::Trip(trip) => {
+                    print(&Event::Trip { age_ms: trip.age.map(|age| age.as_secs_f64() * 1e3) })
+                }
+                Signal::GoSafe(go_safe) => {
+                    let stands_for = go_safe.stands_for().and_then(|it| PlainCommand::new(it, &client).ok());
+                    print(&Event::GoSafe { stands_for })
                 }
                 Signal::Silence => print(&Event::Silence),
             };

@@ -331,7 +331,7 @@ impl Builder {
         check_name("name", name)?;
         let actor_type = match (&endpoints.each, &endpoints.from) {
             (Some(actor_type), None) => actor_type,
-            (None, Some(_)) => return self.add_endpoint(name.clone(), Vec::new()),
+            (None, Some(_)) => return self.add_endpoint(name.clone(), None),
             _ => {
                 let fix =
                     "give either `from = [SENDERS]` for one endpoint, or `each = TYPE` for one per actor";
@@ -346,29 +346,36 @@ impl Builder {
         for (index, actor) in actors.iter().enumerate() {
             let name = format!("{name}/{index}");
             if !(continues && self.endpoints.contains_key(&name)) {
-                self.add_endpoint(name, vec![actor.shard])?;
+                self.add_endpoint(name, Some(*actor))?;
             }
         }
         Ok(())
     }
 
-    fn add_endpoint(&mut self, name: String, shards: Vec<ShardId>) -> Checked {
+    fn add_endpoint(&mut self, name: String, actor: Option<ActorId>) -> Checked {
         if self.endpoints.insert(name.clone(), self.cluster.endpoints.len()).is_some() {
             return Err(wrong("name", format!("two endpoints are named {name:?}"), "rename this one"));
         }
-        self.cluster.endpoints.push(EndpointSpec { name, shards });
+        self.cluster.endpoints.push(EndpointSpec {
+            name,
+            shards: actor.iter().map(|actor| actor.shard).collect(),
+            actor,
+        });
         Ok(())
     }
 
     fn add_senders(&mut self, endpoint: &Endpoints) -> Checked {
         let Some(from) = &endpoint.from else { return Ok(()) };
-        let mut shards = Vec::new();
+        let mut senders = std::collections::BTreeSet::new();
         for name in from {
-            shards.extend(self.select("from", name)?.iter().map(|actor| actor.shard));
+            senders.extend(self.select("from", name)?.iter().copied());
         }
-        shards.sort_unstable();
-        shards.dedup();
-        self.cluster.endpoints[self.endpoints[&endpoint.name]].shards = shards;
+        // A type may have spawned actors too.
+        let is_for_one = senders.len() == 1 && from.iter().all(|name| !self.types.contains_key(name));
+        let spec = &mut self.cluster.endpoints[self.endpoints[&endpoint.name]];
+        spec.actor = senders.first().copied().filter(|_| is_for_one);
+        spec.shards = senders.iter().map(|actor| actor.shard).collect();
+        spec.shards.dedup();
         Ok(())
     }
 }

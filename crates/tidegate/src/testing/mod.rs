@@ -48,7 +48,7 @@ pub use tidegate_sim::World;
 use self::probe::{Inspect, Probe};
 use crate::{
     Actor, Addr, App, CodecError, Command, Deployment, Directory, Endpoint, Error, Event, Group, Json,
-    Message, Recipient, Report, Session, Set, Terms, actor,
+    Message, Recipient, Report, Session, Set, Signal, Terms, actor,
     layout::{ClusterFile, Node, Plan},
     parcel::Parcel,
     secs,
@@ -74,6 +74,8 @@ pub struct Simulation {
 struct Heard {
     ledgers: FxHashMap<Ticket, Ledger>,
     commands: Vec<Command>,
+    /// Trips and calls to go safe.
+    brakes: Vec<(Address, Signal)>,
     attached: rustc_hash::FxHashSet<Endpoint>,
 }
 
@@ -90,7 +92,13 @@ impl Heard {
                 Event::Detached(endpoint) => _ = self.attached.remove(&endpoint),
             }
         }
-        self.commands.extend(std::iter::from_fn(|| session.next_command()));
+        while let Some((to, signal)) = session.next_signal() {
+            match signal {
+                Signal::Command(command) => self.commands.push(command),
+                Signal::GoSafe(go_safe) if go_safe.is_first() => {}
+                brake => self.brakes.push((to, brake)),
+            }
+        }
     }
 }
 
@@ -239,6 +247,13 @@ impl Simulation {
     pub fn commands(&mut self, endpoint: &str) -> Vec<Command> {
         let to = Address::from(or_panic(self.directory.endpoint(endpoint)));
         self.heard.borrow_mut().commands.extract_if(.., |command| command.to == to).collect()
+    }
+
+    /// Takes the trips and calls to go safe that have reached this endpoint since it was attached.
+    #[track_caller]
+    pub fn brakes(&mut self, endpoint: &str) -> Vec<Signal> {
+        let endpoint = Address::from(or_panic(self.directory.endpoint(endpoint)));
+        self.heard.borrow_mut().brakes.extract_if(.., |(to, _)| *to == endpoint).map(|(_, it)| it).collect()
     }
 
     /// Takes what actors have sent back to the client so far.

@@ -128,6 +128,7 @@ fn an_endpoint_gets_commands_then_silence_and_yields_to_its_successor() {
     hoist.blocking_attached().unwrap();
     client.send(cluster.crane(2), &locked("A"), patient()).unwrap();
     client.send(cluster.crane(2), &lift("A"), patient()).unwrap();
+    assert!(matches!(hoist.blocking_next(), Ok(Signal::GoSafe(first)) if first.is_first()));
     let Ok(Signal::Command(command)) = hoist.blocking_next() else { panic!("no command") };
     assert_eq!((command.message(), command.from), (Some(lift("A")), cluster.crane(2).id()));
     assert!(gateway.time_left(&command).is_some_and(|left| left <= secs(5)));

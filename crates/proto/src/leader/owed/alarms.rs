@@ -136,6 +136,9 @@ impl Leading<'_> {
         let Some(slot) = self.own_recipient(&alarm) else { return };
         let shard = self.leader.shard.0;
         self.host.report_trouble(ALARM_FAILED, format_args!("actor {shard}.{slot}, try {failures}"));
+        if alarm.priority == Priority::Safety {
+            self.go_safe(slot);
+        }
     }
 
     /// Whether an alarm that dispatch has taken is for a turn here. Otherwise it is sent on.

@@ -134,7 +134,7 @@ impl Outbound {
         let Some(flow) = self.flows.get_mut(&stream) else { return range.end };
         let first = range.start.max(flow.closed);
         let mut items = Vec::with_capacity(range.end.saturating_sub(first).min(256) as usize);
-        let (mut bytes, mut resend_at) = (0, flow.resend_at);
+        let (mut bytes, mut resend_at, mut tickets) = (0, flow.resend_at, Vec::new());
         for (_, flight) in flow.range_mut(first..range.end.min(flow.sent)) {
             let mut item = Item { message: flight.message.clone(), after: flight.after.clone(), large: 0 };
             if flight.withdrawn {
@@ -149,6 +149,7 @@ impl Outbound {
             resend_at = resend_at.min(flight.resend_at);
             bytes += item.message.payload.len() + MESSAGE_OVERHEAD / 2 * (1 + item.after.len());
             items.push(item);
+            tickets.extend(stream.track.is_safety().then_some(flight.ticket));
             if bytes >= FRAME_BYTES_MAX {
                 break;
             }
@@ -163,6 +164,7 @@ impl Outbound {
             closed: flow.closed.min(flow.published).saturating_sub(flow.floor),
             skipped: first - flow.floor,
             items,
+            tickets,
             asks,
             path,
         });

@@ -1,0 +1,195 @@
+//! Sends a shard's safety commands to their gateways, from whichever replica can.
+//!
+//! The leader sends each as it commits. A replica that has synced one and hears of no commit vouches for it, as it
+//! does to the stop's sender. So whenever a sender can be told `Delivered`, the gateway can be handed the command,
+//! with no takeover in between.
+
+use rustc_hash::FxHashMap;
+
+use super::{Addressed, CommandWord, Commands, Line, REPEAT_SLOWLY, ToGateway, repeat_after};
+use crate::{
+    Fast, Instant, Lane, ShardId, Span, Term, Timeline,
+    net::{Net, frame::Stamp},
+    state::{Issued, State, Told, Window},
+    stream::Party,
+};
+
+/// How long a replica that has synced a command gives the commit, beyond a round trip.
+const COMMIT_PATIENCE: Span = Span::micros(1500);
+/// A gateway's link is used alone only if it has been heard this lately.
+const HEARD_WITHIN: Span = Span::secs(1);
+/// A command that the gateway has but its program has not taken is asked about this often.
+const ASK_EVERY: Span = Span::millis(10);
+/// Expired commands that are sent one by one, so that they still close their trips. Earlier ones merge.
+const EXPIRED_MAX: u64 = 4;
+const WORD_BYTES_MAX: usize = 24 << 10;
+
+/// What a replica knows of its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Standing {
+    pub last: u64,
+    pub committed: u64,
+    pub vouched: Option<(Term, u64)>,
+    pub leads: bool,
+}
+
+pub(crate) struct View<'a> {
+    pub shard: ShardId,
+    pub state: &'a State,
+    pub timeline: Timeline,
+    pub standing: Standing,
+    /// To the nearer of the other replicas.
+    pub round_trip: Span,
+    pub leader_heard: Instant,
+}
+
+#[derive(Debug)]
+struct Delivery {
+    /// The gateway has told this replica that it has the commands up to here.
+    received: u64,
+    /// The numbers below these have been sent as committed, and seen synced.
+    sent: u64,
+    synced: u64,
+    due: Instant,
+    tries: u32,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Courier {
+    deliveries: FxHashMap<Line, Delivery>,
+    seen: Standing,
+    wake: Option<Instant>,
+}
+
+impl Courier {
+    pub(crate) fn next_wake(&self) -> Instant {
+        self.wake.unwrap_or(Instant::NEVER)
+    }
+
+    /// Only for the attached gateway's own word.
+    pub(crate) fn handle_received(&mut self, now: Instant, line: Line, number: u64) {
+        if let Some(delivery) = self.deliveries.get_mut(&line).filter(|it| it.received < number) {
+            (delivery.received, delivery.tries) = (number, 0);
+            if number + 1 == delivery.sent {
+                delivery.due = now + ASK_EVERY;
+            }
+            self.seen = Standing::default();
+        }
+    }
+
+    /// Whether [`advance`](Self::advance) may have anything to do.
+    pub(crate) fn is_due(&self, now: Instant, state: &State, standing: Standing) -> bool {
+        (self.wake.is_some() || !state.added.open_lines.is_empty())
+            && (self.seen != standing || self.next_wake() <= now)
+    }
+
+    pub(crate) fn advance(&mut self, net: &mut Net, view: &View<'_>) {
+        let open = &view.state.added.open_lines;
+        if self.seen.leads != view.standing.leads && view.standing.leads {
+            self.deliveries.values_mut().for_each(|delivery| delivery.due = net.now());
+        }
+        self.deliveries.retain(|line, _| open.contains_key(line));
+        (self.seen, self.wake) = (view.standing, None);
+        for (&line, &logged) in open.iter() {
+            let fresh = Delivery { received: 0, sent: 0, synced: 0, due: Instant::NEVER, tries: 0 };
+            let delivery = self.deliveries.entry(line).or_insert(fresh);
+            delivery.received = delivery.received.max(logged);
+            delivery.advance(net, view, line);
+            self.wake = Some(self.wake.map_or(delivery.due, |wake| wake.min(delivery.due)));
+        }
+    }
+}
+
+impl Delivery {
+    fn advance(&mut self, net: &mut Net, view: &View<'_>, line: Line) {
+        let (now, standing) = (net.now(), view.standing);
+        let (Some(window), Some((client, epoch))) =
+            (view.state.added.commands.get(&line), view.state.attached(line.endpoint))
+        else {
+            return self.due = Instant::NEVER;
+        };
+        let committed = end_at(window, standing.committed);
+        let synced = standing.vouched.map_or(0, |(_, index)| end_at(window, index)).max(committed);
+        // An overruled entry takes its numbers with it.
+        (self.sent, self.synced) = (self.sent.min(committed), self.synced.min(synced));
+        if self.sent < committed {
+            (self.sent, self.tries) = (committed, 0);
+            self.due = if standing.leads { now } else { now + REPEAT_SLOWLY };
+            self.synced = committed;
+        }
+        if self.synced < synced {
+            self.synced = synced;
+            self.due = self.due.min(now + COMMIT_PATIENCE + view.round_trip);
+        }
+        if now < self.due {
+            return;
+        }
+        let moment = view.timeline.at(now);
+        let is_pressing = |issued: &Issued| issued.command.outgoing.message.expires() > moment.fast;
+        let can_be_on_time = window.get(synced.saturating_sub(1)).is_some_and(is_pressing);
+        let mut send = |end: u64, vouched: Option<Term>, by_all: bool| {
+            let first = self.received + 1;
+            let commands = word(window, line, epoch, first.min(end)..end, moment.fast, vouched);
+            let stamp = Stamp { at: now, moment };
+            let word = ToGateway::Commands(commands);
+            let word = Addressed { shard: view.shard, client, endpoint: line.endpoint, stamp, word };
+            if vouched.is_none() && (by_all || !net.has_heard(Party::Client(client), HEARD_WITHIN)) {
+                word.send_by_all(net, if can_be_on_time { Lane::Safety } else { Lane::Lazy });
+            } else {
+                word.send(net);
+            }
+        };
+        let lacks = |end: u64| self.received + 1 < end;
+        let stands_in = now - view.leader_heard > REPEAT_SLOWLY * 2 && lacks(committed);
+        let awaits_outcome = || window.range(0..committed).any(|(_, issued)| issued.told != Told::Final);
+        if standing.leads && (lacks(committed) || awaits_outcome()) || stands_in {
+            send(committed, None, standing.leads && self.tries > 0);
+        }
+        if synced > committed && lacks(synced) {
+            send(synced, standing.vouched.map(|(term, _)| term), false);
+        }
+        let is_awaited = standing.leads || synced > committed;
+        let wait = repeat_after(self.tries, can_be_on_time && is_awaited);
+        let least = if lacks(synced) { net.round_trip(Party::Client(client)) } else { ASK_EVERY };
+        (self.due, self.tries) = (now + wait.max(least.min(REPEAT_SLOWLY)), self.tries + 1);
+    }
+}
+
+/// The number after the last command that is in the log up to this entry.
+fn end_at(window: &Window<Issued>, index: u64) -> u64 {
+    let is_later = |number: &u64| window.get(*number).is_some_and(|issued| issued.index > index);
+    (window.base..window.end()).rev().take_while(is_later).last().unwrap_or(window.end())
+}
+
+fn word(
+    window: &Window<Issued>,
+    Line { slot, .. }: Line,
+    epoch: u64,
+    numbers: std::ops::Range<u64>,
+    now: Fast,
+    vouched: Option<Term>,
+) -> Commands {
+    let (end, numbers) = (numbers.end, window.clamp(numbers));
+    let is_wanted = |(number, issued): &(u64, &Issued)| {
+        issued.epoch == Some(epoch)
+            && (issued.command.outgoing.message.expires() > now || number + EXPIRED_MAX >= end)
+    };
+    let first = window.range(numbers.clone()).find(is_wanted).map_or(numbers.end, |(number, _)| number);
+    let (mut commands, mut bytes) = (Vec::new(), 0);
+    for (_, Issued { command, opens_epoch, .. }) in window.range(first..numbers.end) {
+        let message = &command.outgoing.message;
+        if bytes > WORD_BYTES_MAX {
+            break;
+        }
+        bytes += message.bytes();
+        commands.push(CommandWord {
+            kind: message.kind,
+            payload: message.payload.clone(),
+            expires: message.expires(),
+            ended: command.ended,
+            stop: command.stop,
+            opens_epoch: *opens_epoch,
+        });
+    }
+    Commands { slot, epoch, vouched, floor: window.base, first, commands }
+}

@@ -1,0 +1,358 @@
+//! What one endpoint is handed, and when. It has no network and no clock, so the model check drives it too.
+//!
+//! A trip is *open* from its arrival until a command of a turn that latched it is handed over: the turn of that very
+//! stop, or of a default stop that this gate asked for later. While one is open no ordinary command passes, and safety
+//! commands other than stops become "go safe". No time-out closes it. So the latch follows the brake.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use super::{COMMAND_LIFE_MAX, CommandWord, Commands, Epoch, GO_SAFE, Mark, Shift, Stop, TripWord, Welcome};
+use crate::{
+    ActorId, Address, Blob, Command, Fast, Kind, Moment, NodeId, Reason, ShardId, Slow, Span, Term, Ticket,
+    net::frame::Run,
+    sets::sent_before,
+    stream::{MessageId, Status},
+};
+
+/// A trip that is surely older is ignored, so that it need not be remembered for ever.
+pub(crate) const TRIP_AGE_MAX: Span = Span::secs(10);
+const REMEMBERED_FOR: Span = Span::secs(20);
+/// After a blackout nobody knows a trip's age, so this many are remembered for longer.
+const REMEMBERED_MIN: usize = 256;
+/// How long after its deadline a stop's command may still be on its way.
+const COMMAND_GRACE: Span = Span::millis(50);
+pub(crate) const DEFAULT_STOP_DEADLINE: Span = Span::secs(1);
+/// Beyond this many that a program has not taken, trips and late commands merge.
+const WAITING_MAX: usize = 64;
+
+/// What an endpoint is handed.
+#[derive(Debug)]
+pub enum Signal {
+    Command(Command),
+    Trip(Trip),
+    GoSafe(GoSafe),
+}
+
+/// A stop that has come straight from a replica. Its turn may not have run yet, and may never count.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Trip {
+    /// The stop's kind.
+    pub kind: Kind,
+    /// Who sent the stop.
+    pub from: Address,
+    /// What that send returned.
+    pub ticket: Ticket,
+    /// The most that can have passed since, if that is known.
+    pub age: Option<Duration>,
+}
+
+/// The machine must brake. It needs no resume.
+#[derive(Debug)]
+pub struct GoSafe {
+    /// The latest safety command that it stands for. That one has expired, and is only information.
+    pub stands_for: Option<Command>,
+    /// It is the one with which the attachment begins.
+    pub is_first: bool,
+}
+
+/// A [`Signal`] on the gate's timeline.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Handed {
+    Trip(TripWord),
+    Command(Waiting),
+    GoSafe(Waiting),
+}
+
+/// Whether an ordinary command may be handed over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Passage {
+    Now,
+    Later,
+    Never,
+}
+
+/// A safety command that has been received.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Waiting {
+    pub from: ActorId,
+    pub kind: Kind,
+    pub payload: Blob,
+    pub expires: Fast,
+    /// The sender and ticket of the trip that it closed.
+    pub closed: Option<(Address, Ticket)>,
+    /// Zero for the "go safe" that begins an attachment.
+    number: u64,
+    stop: Option<Stop>,
+    /// Its outcome has been given.
+    is_late: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Progress {
+    received: u64,
+    /// When the turn of the last one received ended.
+    ended: Option<Moment>,
+    /// One replica has synced the commands below this number.
+    voucher: Option<(Term, NodeId, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Known {
+    id: (ShardId, MessageId),
+    sender: Option<(Address, Ticket)>,
+    forget_at: Slow,
+}
+
+/// Trips that were traded for a default stop.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Debt {
+    /// The default stops that were asked for since. Any of them pays it.
+    asked: Vec<MessageId>,
+    /// The one that is outstanding, and when to ask again.
+    last: Option<(MessageId, Slow)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Gate {
+    epochs: BTreeMap<ShardId, Epoch>,
+    /// Until then, an earlier gateway may still be handed something.
+    clear_at: Option<Slow>,
+    lines: BTreeMap<ActorId, Progress>,
+    commands: VecDeque<Waiting>,
+    /// Those that the program has not taken yet.
+    trips: VecDeque<(ShardId, TripWord)>,
+    open: Vec<(ShardId, TripWord)>,
+    known: VecDeque<Known>,
+    debts: BTreeMap<(ActorId, Kind), Debt>,
+}
+
+/// Where a gate leaves the outcomes of safety commands.
+pub(crate) type Outcomes = Vec<(ActorId, Run)>;
+
+impl Gate {
+    pub(crate) fn epoch(&self, shard: ShardId) -> Option<Epoch> {
+        self.epochs.get(&shard).copied()
+    }
+
+    pub(crate) fn has_open_trip(&self) -> bool {
+        !self.open.is_empty() || !self.debts.is_empty()
+    }
+
+    pub(crate) fn has_signal(&self) -> bool {
+        !self.trips.is_empty() || !self.commands.is_empty()
+    }
+
+    /// Whether time alone can change anything.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.has_open_trip() || self.commands.iter().any(|waiting| !waiting.is_late)
+    }
+
+    pub(crate) fn received(&self, from: ActorId) -> u64 {
+        self.lines.get(&from).map_or(0, |line| line.received)
+    }
+
+    /// Whether this trip needs no further copy.
+    pub(crate) fn has_handed(&self, shard: ShardId, id: MessageId) -> bool {
+        self.find(shard, id).is_some() && !self.trips.iter().any(|(of, trip)| (*of, trip.id) == (shard, id))
+    }
+
+    pub(crate) fn handle_welcome(&mut self, shard: ShardId, welcome: Welcome, shift: Shift) {
+        let is_first = self.epochs.is_empty();
+        self.epochs.insert(shard, welcome.epoch);
+        self.clear_at = self.clear_at.max(Some(shift.slow(welcome.clear_at)));
+        for (slot, kind) in welcome.owed {
+            self.owe(ActorId { shard, slot }, kind);
+        }
+        if is_first || welcome.latest.is_some() {
+            let (slot, kind, payload) = welcome.latest.unwrap_or((0, GO_SAFE, Blob::default()));
+            self.go_safe(ActorId { shard, slot }, kind, payload);
+        }
+    }
+
+    pub(crate) fn handle_trip(&mut self, shard: ShardId, mut trip: TripWord, shift: Shift) {
+        (trip.sent, trip.expires) = (shift.moment(trip.sent), shift.fast(trip.expires));
+        if shift.ours.since(trip.sent).least > TRIP_AGE_MAX || self.find(shard, trip.id).is_some() {
+            return;
+        }
+        trip.expires = trip.expires.min(shift.ours.fast + COMMAND_LIFE_MAX);
+        self.remember(shard, trip.id, Some((trip.from, trip.ticket)), shift.ours);
+        if self.trips.len() == WAITING_MAX {
+            self.trips.pop_front();
+        }
+        self.trips.push_back((shard, trip));
+        self.open.push((shard, trip));
+    }
+
+    /// `node` is where they came from.
+    pub(crate) fn handle_commands(
+        &mut self,
+        (shard, node): (ShardId, NodeId),
+        word: Commands,
+        shift: Shift,
+        outcomes: &mut Outcomes,
+    ) {
+        if self.epoch(shard) != Some(word.epoch) {
+            return;
+        }
+        let from = ActorId { shard, slot: word.slot };
+        let (line, mut end) = (self.lines.entry(from).or_default(), word.first + word.commands.len() as u64);
+        if let Some(term) = word.vouched {
+            match line.voucher.replace((term, node, end)) {
+                Some((same, other, also)) if same == term && other != node => end = end.min(also),
+                _ => return,
+            }
+        }
+        for (number, command) in (word.first..end).zip(word.commands) {
+            let line = self.lines.entry(from).or_default();
+            if number <= line.received {
+                continue;
+            }
+            let CommandWord { kind, payload, expires, ended, stop, opens_epoch } = command;
+            let lost = line.received + 1..number;
+            (line.received, line.ended) = (number, Some(shift.moment(ended)));
+            if !lost.is_empty() && !opens_epoch {
+                let first = lost.start.max(word.floor).min(lost.end);
+                let count = (lost.end - first) as u32;
+                outcomes.push((from, Run { first, count, status: Status::missed(Reason::Expired) }));
+                self.go_safe(from, GO_SAFE, Blob::default());
+            }
+            let (expires, closed, is_late) = (shift.fast(expires), None, false);
+            self.commands.push_back(Waiting { from, kind, payload, expires, closed, number, stop, is_late });
+        }
+    }
+
+    /// Trips go first. Neighbouring commands that are late, or barred, become one "go safe".
+    pub(crate) fn take(&mut self, now: Moment, outcomes: &mut Outcomes) -> Option<Handed> {
+        if let Some((_, trip)) = self.trips.pop_front() {
+            return Some(Handed::Trip(trip));
+        }
+        let mut go_safe = None;
+        while let Some(next) = self.commands.front() {
+            let status = if next.is_late || next.expires <= now.fast || next.kind == GO_SAFE {
+                Status::missed(Reason::Expired)
+            } else if next.stop.is_none() && self.is_barred(now) {
+                Status::missed(Reason::Superseded)
+            } else if go_safe.is_none() {
+                Status::Delivered { from: now.fast, until: now.slow }
+            } else {
+                break;
+            };
+            let (mut next, passes) = (self.commands.pop_front()?, matches!(status, Status::Delivered { .. }));
+            next.settle(status, outcomes);
+            if let Some(Stop { id: Some(id) }) = next.stop {
+                next.closed = self.close(next.from, id, now);
+            }
+            if passes {
+                return Some(Handed::Command(next));
+            }
+            go_safe = Some(next);
+        }
+        go_safe.map(Handed::GoSafe)
+    }
+
+    /// For an ordinary command, whose turn began no earlier than `sent`.
+    pub(crate) fn passage(&self, from: ActorId, mark: Mark, sent: Moment, now: Moment) -> Passage {
+        let Some(epoch) = self.epoch(from.shard) else { return Passage::Later };
+        // Another actor's numbers say nothing, so there the clocks decide.
+        let may_precede = |(actor, line): (&ActorId, &Progress)| {
+            *actor != from && line.ended.is_some_and(|ended| sent_before(sent, ended, now))
+        };
+        if mark.epoch != epoch || mark.number < self.received(from) || self.lines.iter().any(may_precede) {
+            Passage::Never
+        } else if mark.number > self.received(from) || self.has_signal() || self.is_barred(now) {
+            Passage::Later
+        } else {
+            Passage::Now
+        }
+    }
+
+    /// Gives late commands their outcomes, and trades overdue trips for a default stop.
+    pub(crate) fn advance(&mut self, now: Moment, outcomes: &mut Outcomes) {
+        for waiting in self.commands.iter_mut().filter(|waiting| waiting.expires <= now.fast) {
+            waiting.settle(Status::missed(Reason::Expired), outcomes);
+        }
+        while self.commands.len() > WAITING_MAX && self.commands.iter().take(2).all(|it| it.is_late) {
+            self.commands.pop_front();
+        }
+        let commands = &self.commands;
+        let is_overdue = |(shard, trip): &mut (ShardId, TripWord)| {
+            let names_it =
+                |it: &Waiting| it.from.shard == *shard && it.stop == Some(Stop { id: Some(trip.id) });
+            trip.expires + COMMAND_GRACE <= now.fast && !commands.iter().any(names_it)
+        };
+        for (shard, trip) in self.open.extract_if(.., is_overdue).collect::<Vec<_>>() {
+            self.owe(ActorId { shard, slot: trip.slot }, trip.kind);
+        }
+    }
+
+    /// Has `ask` send each default stop that is due. It gives the name that the actor's shard will know it by.
+    pub(crate) fn ask_default_stops(
+        &mut self,
+        now: Moment,
+        mut ask: impl FnMut(ActorId, Kind) -> Option<MessageId>,
+    ) {
+        for (&(actor, kind), debt) in &mut self.debts {
+            if self.epochs.contains_key(&actor.shard)
+                && debt.last.is_none_or(|(_, again_at)| again_at <= now.slow)
+                && let Some(id) = ask(actor, kind)
+            {
+                if debt.asked.len() == WAITING_MAX {
+                    debt.asked.remove(0);
+                }
+                debt.asked.push(id);
+                debt.last = Some((id, now.slow + DEFAULT_STOP_DEADLINE + COMMAND_GRACE));
+            }
+        }
+    }
+
+    /// Queues a "go safe" that stands for this command.
+    pub(crate) fn go_safe(&mut self, from: ActorId, kind: Kind, payload: Blob) {
+        let (expires, closed, number, stop, is_late) = (Fast::LONG_AGO, None, 0, None, true);
+        self.commands.push_back(Waiting { from, kind, payload, expires, closed, number, stop, is_late });
+    }
+
+    fn is_barred(&self, now: Moment) -> bool {
+        self.has_open_trip() || self.clear_at.is_some_and(|clear_at| now.slow < clear_at)
+    }
+
+    /// A default stop that was asked for before now may have run before the trip that this stands for.
+    fn owe(&mut self, actor: ActorId, kind: Kind) {
+        self.debts.entry((actor, kind)).or_insert(Debt { asked: Vec::new(), last: None }).asked.clear();
+    }
+
+    /// A command of this stop's turn is being handed over.
+    fn close(&mut self, from: ActorId, id: MessageId, now: Moment) -> Option<(Address, Ticket)> {
+        self.open.retain(|(shard, trip)| (*shard, trip.id) != (from.shard, id));
+        self.debts.retain(|&(actor, _), debt| {
+            debt.last.take_if(|(last, _)| actor == from && *last == id);
+            actor != from || !debt.asked.contains(&id)
+        });
+        let known = self.find(from.shard, id).copied();
+        if known.is_none() {
+            self.remember(from.shard, id, None, now);
+        }
+        known?.sender
+    }
+
+    fn find(&self, shard: ShardId, id: MessageId) -> Option<&Known> {
+        self.known.iter().rfind(|known| known.id == (shard, id))
+    }
+
+    fn remember(&mut self, shard: ShardId, id: MessageId, sender: Option<(Address, Ticket)>, now: Moment) {
+        while self.known.len() > REMEMBERED_MIN && self.known[0].forget_at <= now.slow {
+            self.known.pop_front();
+        }
+        self.known.push_back(Known { id: (shard, id), sender, forget_at: now.slow + REMEMBERED_FOR });
+    }
+}
+
+impl Waiting {
+    fn settle(&mut self, status: Status, outcomes: &mut Outcomes) {
+        if !std::mem::replace(&mut self.is_late, true) {
+            outcomes.push((self.from, Run { first: self.number, count: 1, status }));
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! From an actor's stop to the machine's brake.
+//!
+//! A stop reaches a gateway in two ways, and either is enough to brake.
+//!
+//! - A *trip* is passed on by any replica that receives the stop ([`relay`]). It needs no leader, disk or quorum.
+//! - A *safety command* is what the stop's turn sent. It is numbered on its *line*, which joins one actor and one
+//!   endpoint, and stays in the shard's state until the gateway has it. Any replica may send it ([`courier`]).
+//!
+//! The gateway's [`Gate`] decides what is handed over. An ordinary command carries the number that its line had when
+//! its turn began, and passes only while that is the last one handed over and no trip is open. So the machine never
+//! moves on a command whose turn had not seen every stop that the gateway has.
+
+pub(crate) mod courier;
+mod declared;
+pub(crate) mod gate;
+pub(crate) mod relay;
+mod words;
+
+pub use declared::{TripSpec, Trips};
+pub use gate::{GoSafe, Signal, Trip};
+use serde::{Deserialize, Serialize};
+pub(crate) use words::*;
+
+use crate::{Blob, EndpointId, Kind, Span, name_hash, stream::MessageId};
+
+/// Once on its way, a command expires within this time. It bounds what a replaced gateway can still be handed.
+pub const COMMAND_LIFE_MAX: Span = Span::secs(10);
+/// Stands for a safety command that its turn did not send, or could not.
+pub(crate) const GO_SAFE: Kind = Kind(name_hash("tidegate/go-safe"));
+/// A gateway's request for a default stop. Its payload is the endpoint and the stop's kind.
+pub(crate) const DEFAULT_STOP: Kind = Kind(name_hash("tidegate/default-stop"));
+/// An ordinary command. Its payload starts with a [`Mark`] and the true kind.
+const MARKED: Kind = Kind(name_hash("tidegate/command"));
+/// What a mark adds to a payload, at most.
+pub(crate) const MARK_BYTES_MAX: usize = 32;
+
+/// Copies that leave together share a radio's fade, so they are repeated soon.
+const REPEAT_SOON: Span = Span::millis(3);
+const REPEAT_SLOWLY: Span = Span::millis(100);
+/// A gateway that has ignored this many copies is probably gone.
+const QUICK_REPEATS_MAX: u32 = 16;
+
+/// One actor of a shard and one endpoint. Its safety commands are numbered from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Line {
+    pub endpoint: EndpointId,
+    pub slot: u32,
+}
+
+/// Counts a shard's attachments to one endpoint, from 1.
+pub(crate) type Epoch = u64;
+
+/// Marks a command of a turn whose message is a declared trip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Stop {
+    /// As the actor's shard names the message. A timer has no name, and was no trip.
+    pub id: Option<MessageId>,
+}
+
+/// What an ordinary command's turn had seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub epoch: Epoch,
+    /// Of its line's last safety command in that epoch, or zero.
+    pub number: u64,
+}
+
+impl Mark {
+    pub(crate) fn put(self, kind: Kind, payload: &[u8]) -> (Kind, Blob) {
+        let mut bytes = Vec::with_capacity(MARK_BYTES_MAX + payload.len());
+        crate::codec::append(&(self, kind), &mut bytes);
+        bytes.extend_from_slice(payload);
+        (MARKED, bytes.into())
+    }
+
+    /// The mark, kind and payload of an ordinary command.
+    pub(crate) fn read(kind: Kind, payload: &[u8]) -> Option<(Self, Kind, &[u8])> {
+        let ((mark, kind), rest) = postcard::take_from_bytes((kind == MARKED).then_some(payload)?).ok()?;
+        Some((mark, kind, rest))
+    }
+}
+
+/// How long to wait for a gateway's answer to something that has been sent this many times.
+fn repeat_after(tries: u32, can_be_on_time: bool) -> Span {
+    if can_be_on_time && tries < QUICK_REPEATS_MAX { REPEAT_SOON } else { REPEAT_SLOWLY }
+}

@@ -1,0 +1,180 @@
+//! A replica passes a declared stop straight on to the gateways, and tells its sender who has been handed it.
+//!
+//! Nothing here is logged, and none of it waits for a leader, a disk or a quorum. A needless trip is safe, so a replica
+//! acts on whatever it knows, and serves every client that says that it stands for the endpoint.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::{Addressed, ToGateway, TripWord, gate::TRIP_AGE_MAX, repeat_after};
+use crate::{
+    Address, ClientId, EndpointId, Instant, Lane, Moment, Peer, ShardId, Span, Ticket, Timeline,
+    net::{
+        Net,
+        frame::{Frame, Stamp},
+    },
+    stream::MessageId,
+};
+
+/// A replaced gateway is served too until it falls silent, or this many others have spoken since.
+const LISTENERS_MAX: usize = 3;
+/// A gateway's unanswered trips share one datagram. Any of them brakes, so the oldest give way.
+const PENDING_MAX: usize = 16;
+/// A stop's frames repeat their predecessors. A copy that comes later costs only a packet.
+const SEEN_FOR: Span = Span::millis(500);
+/// How long a receipt waits for those of the same stop.
+const GATHER_FOR: Span = Span::millis(2);
+
+#[derive(Debug)]
+struct Pending {
+    trips: Vec<TripWord>,
+    due: Instant,
+    tries: u32,
+}
+
+#[derive(Debug)]
+pub(crate) struct Relay {
+    shard: ShardId,
+    /// The latest to speak comes last.
+    listeners: FxHashMap<EndpointId, SmallVec<[ClientId; 1]>>,
+    pending: BTreeMap<EndpointId, Pending>,
+    /// Each stop, and how many of its endpoints have not been handed it. The older half is dropped in turn.
+    seen: [FxHashMap<MessageId, usize>; 2],
+    turned_at: Instant,
+    /// The actors whose gateways have a client's stop, and when to say so at the latest.
+    receipts: BTreeMap<(ClientId, Ticket), (Vec<u32>, Instant)>,
+    wake: Instant,
+}
+
+impl Relay {
+    pub(crate) fn new(shard: ShardId, now: Instant) -> Self {
+        Self {
+            shard,
+            listeners: FxHashMap::default(),
+            pending: BTreeMap::new(),
+            seen: Default::default(),
+            turned_at: now,
+            receipts: BTreeMap::new(),
+            wake: Instant::NEVER,
+        }
+    }
+
+    pub(crate) fn next_wake(&self) -> Instant {
+        self.wake
+    }
+
+    /// The time on which trips are kept.
+    pub(crate) fn moment(net: &Net) -> Moment {
+        Timeline::new(Instant(0), Moment::default(), net.drift_ppm()).at(net.now())
+    }
+
+    /// This client, whose key allows it, stands for the endpoint.
+    pub(crate) fn listen(&mut self, endpoint: EndpointId, client: ClientId) {
+        let listeners = self.listeners.entry(endpoint).or_default();
+        listeners.retain(|other| *other != client);
+        if listeners.len() == LISTENERS_MAX {
+            listeners.remove(0);
+        }
+        listeners.push(client);
+    }
+
+    pub(crate) fn unlisten(&mut self, endpoint: EndpointId, client: ClientId) {
+        self.listeners.entry(endpoint).or_default().retain(|other| *other != client);
+    }
+
+    pub(crate) fn has_seen(&self, id: MessageId) -> bool {
+        self.seen.iter().any(|seen| seen.contains_key(&id))
+    }
+
+    /// A stop has come from a sender with the right. Each endpoint is given with its gateway in this replica's log.
+    pub(crate) fn handle_stop(
+        &mut self,
+        now: Instant,
+        trip: TripWord,
+        endpoints: impl Iterator<Item = (EndpointId, Option<ClientId>)>,
+    ) {
+        if now - self.turned_at > SEEN_FOR {
+            self.seen.swap(0, 1);
+            self.seen[0].clear();
+            self.turned_at = now;
+        }
+        let awaited = self.seen[0].entry(trip.id).or_default();
+        for (endpoint, attached) in endpoints {
+            *awaited += 1;
+            let listeners = self.listeners.entry(endpoint).or_default();
+            if let Some(client) = attached.filter(|client| !listeners.contains(client)) {
+                listeners.insert(0, client);
+            }
+            if listeners.is_empty() {
+                continue;
+            }
+            let pending =
+                self.pending.entry(endpoint).or_insert(Pending { trips: Vec::new(), due: now, tries: 0 });
+            pending.trips.retain(|other| other.id != trip.id);
+            if pending.trips.len() == PENDING_MAX {
+                pending.trips.remove(0);
+            }
+            pending.trips.push(trip);
+            (pending.due, pending.tries, self.wake) = (now, 0, now);
+        }
+    }
+
+    /// The attached gateway has been handed these trips.
+    pub(crate) fn handle_tripped(&mut self, now: Instant, endpoint: EndpointId, ids: &[MessageId]) {
+        let Some(pending) = self.pending.get_mut(&endpoint) else { return };
+        for trip in pending.trips.extract_if(.., |trip| ids.contains(&trip.id)) {
+            let awaited = self.seen.iter_mut().find_map(|seen| seen.get_mut(&trip.id));
+            let is_last = awaited.is_some_and(|awaited| {
+                *awaited = awaited.saturating_sub(1);
+                *awaited == 0
+            });
+            if let (true, Address::Client { client, .. }) = (is_last, trip.from) {
+                let (slots, _) =
+                    self.receipts.entry((client, trip.ticket)).or_insert((Vec::new(), now + GATHER_FOR));
+                slots.push(trip.slot);
+            }
+        }
+        if pending.trips.is_empty() {
+            self.pending.remove(&endpoint);
+        }
+        self.wake = now;
+    }
+
+    pub(crate) fn advance(&mut self, net: &mut Net) {
+        let (now, shard) = (net.now(), self.shard);
+        if now < self.wake {
+            return;
+        }
+        let (moment, mut wake) = (Self::moment(net), Instant::NEVER);
+        self.pending.retain(|&endpoint, pending| {
+            if pending.due <= now {
+                pending.trips.retain(|trip| moment.since(trip.sent).least <= TRIP_AGE_MAX);
+                for &client in self.listeners.get(&endpoint).into_iter().flatten() {
+                    let (stamp, word) = (Stamp { at: now, moment }, ToGateway::Trips(pending.trips.clone()));
+                    Addressed { shard, client, endpoint, stamp, word }.send(net);
+                }
+                let can_be_on_time = pending.trips.iter().any(|trip| trip.expires > moment.fast);
+                pending.due = now + repeat_after(pending.tries, can_be_on_time);
+                pending.tries += 1;
+            }
+            wake = wake.min(pending.due);
+            !pending.trips.is_empty()
+        });
+        self.receipts.retain(|&(client, ticket), (slots, due)| {
+            let is_same = |trip: &TripWord| {
+                trip.ticket == ticket
+                    && matches!(trip.from, Address::Client { client: from, .. } if from == client)
+            };
+            if now < *due && self.pending.values().any(|pending| pending.trips.iter().any(is_same)) {
+                wake = wake.min(*due);
+                return true;
+            }
+            let braked = Frame::Braked { shard, ticket, slots: std::mem::take(slots) };
+            net.send(Peer::Client(client), net.pace.at_once(Lane::Safety), braked);
+            false
+        });
+        self.wake = wake;
+    }
+}

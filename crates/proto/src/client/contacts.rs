@@ -1,0 +1,143 @@
+//! Which nodes a client keeps in touch with: those that its key may send to. Other links open on first use.
+//!
+//! A gateway is kept in touch with its own replicas by [its attachments](super::endpoints), so what it costs does not
+//! grow with the cluster.
+
+use std::collections::BTreeSet;
+
+use crate::{ActorType, Cluster, Grant, Instant, Lane, NodeId, Peer, ShardId, Span, name_hash, net::Net};
+
+/// Links looked after in one tick, so that a large cluster is greeted in stages.
+const WARMED_PER_TICK: usize = 32;
+/// Shards move, so the nodes are listed anew this often.
+const LIST_EVERY: Span = Span::millis(500);
+/// A firewall forgets each lane by itself, and a node learns each lane's address from what arrives on it. So every
+/// lane of every link carries something in turn: a gateway's within about two seconds, and any other client's in 15.
+const LANES_OPENED_TOGETHER: usize = 4;
+const OPEN_LANES_EVERY: Span = Span::millis(700);
+const OPEN_ALL_WITHIN: Span = Span::millis(7_500);
+
+pub(super) struct Contacts {
+    /// The shards that its key may send to. `None` stands for all.
+    granted: Option<BTreeSet<ShardId>>,
+    /// Those of the endpoints that its key names.
+    attachable: BTreeSet<ShardId>,
+    has_sent: bool,
+    is_gateway: bool,
+    /// The first `kept` are kept fresh here, and the rest by attachments.
+    nodes: Vec<NodeId>,
+    kept: usize,
+    list_at: Instant,
+    next_warmed: usize,
+    next_opened: usize,
+    open_at: Instant,
+}
+
+impl Contacts {
+    pub(super) fn new(now: Instant, grant: &Grant, cluster: &Cluster) -> Self {
+        let specs = grant.endpoints.iter().flatten().filter_map(|id| cluster.endpoints.get(id.0 as usize));
+        Self {
+            granted: granted(grant, cluster),
+            attachable: specs.flat_map(|spec| spec.shards.iter().copied()).collect(),
+            has_sent: false,
+            is_gateway: false,
+            nodes: Vec::new(),
+            kept: 0,
+            list_at: now,
+            next_warmed: 0,
+            next_opened: 0,
+            open_at: now + OPEN_LANES_EVERY,
+        }
+    }
+
+    pub(super) fn note_send(&mut self) {
+        if !std::mem::replace(&mut self.has_sent, true) && self.is_gateway {
+            self.relist();
+        }
+    }
+
+    pub(super) fn note_gateway(&mut self) {
+        (self.is_gateway, self.list_at) = (true, Instant::LONG_AGO);
+    }
+
+    /// It may have a use for further nodes, and is not in touch until it knows.
+    pub(super) fn relist(&mut self) {
+        self.nodes.clear();
+        (self.kept, self.list_at) = (0, Instant::LONG_AGO);
+    }
+
+    /// Whether a message may soon go to this shard. A gateway with a key for everything counts as none until it sends.
+    pub(super) fn may_send_to(&self, shard: ShardId) -> bool {
+        self.granted.as_ref().map_or(self.has_sent || !self.is_gateway, |shards| shards.contains(&shard))
+    }
+
+    /// Empty until the first tick.
+    pub(super) fn nodes(&self) -> &[NodeId] {
+        &self.nodes
+    }
+
+    pub(super) fn needs_ticks(&self) -> bool {
+        self.kept > 0 || self.nodes.is_empty()
+    }
+
+    pub(super) fn next_wake(&self) -> Instant {
+        self.open_at
+    }
+
+    pub(super) fn tick(&mut self, net: &mut Net, attached: impl Iterator<Item = ShardId>) {
+        let now = net.now();
+        if self.list_at <= now {
+            self.list_at = now + LIST_EVERY;
+            self.list(net, attached);
+        }
+        for _ in 0..self.kept.min(WARMED_PER_TICK) {
+            self.next_warmed = (self.next_warmed + 1) % self.kept;
+            net.keep_fresh(self.nodes[self.next_warmed]);
+        }
+        if self.open_at <= now && !self.nodes.is_empty() {
+            let rounds = self.nodes.len().div_ceil(LANES_OPENED_TOGETHER);
+            let every = OPEN_ALL_WITHIN / rounds as i64;
+            self.open_at = now + if self.is_gateway { every.min(OPEN_LANES_EVERY) } else { every };
+            // Clock samples keep the prompt lane open, but a gateway's come on the safety lane.
+            let lanes = if self.is_gateway { 3 } else { 2 };
+            let lane = [Lane::Lazy, Lane::Safety, Lane::Prompt][self.next_opened / rounds % lanes];
+            let nodes = self.nodes.chunks(LANES_OPENED_TOGETHER).nth(self.next_opened % rounds);
+            nodes
+                .into_iter()
+                .flatten()
+                .for_each(|&node| net.hurry_to(Peer::Node(node), net.pace.at_once(lane)));
+            self.next_opened += 1;
+        }
+    }
+
+    fn list(&mut self, net: &Net, attached: impl Iterator<Item = ShardId>) {
+        let attached: BTreeSet<_> = attached.flat_map(|shard| net.replicas(shard)).collect();
+        let attachable = self.attachable.iter().filter(|_| !self.is_gateway);
+        let shards = self.granted.iter().flatten().chain(attachable);
+        let mut nodes: BTreeSet<_> = shards.flat_map(|&shard| net.replicas(shard)).collect();
+        // A key that may do nothing else is for watching.
+        if self.granted.is_none() && self.may_send_to(ShardId(0)) || nodes.is_empty() && attached.is_empty() {
+            nodes.extend((0..net.cluster.nodes.len() as u32).map(NodeId));
+        }
+        self.nodes = nodes.difference(&attached).copied().collect();
+        self.kept = self.nodes.len();
+        self.nodes.extend(attached);
+    }
+}
+
+fn granted(grant: &Grant, cluster: &Cluster) -> Option<BTreeSet<ShardId>> {
+    let names: BTreeSet<_> = grant.targets.as_ref().filter(|_| !grant.operator)?.iter().collect();
+    let types: BTreeSet<_> = names.iter().map(|name| ActorType(name_hash(name))).collect();
+    let fixed = names.iter().filter_map(|name| cluster.sets.get(*name)).flatten();
+    let changing = cluster.changing_sets.values().filter(|set| names.contains(&set.name));
+    let mut shards: BTreeSet<_> = fixed.map(|actor| actor.shard).collect();
+    for set in changing {
+        shards.extend(set.candidates.iter().map(|actor| actor.shard).chain(set.keepers.iter().copied()));
+    }
+    for (shard, spec) in (0..).map(ShardId).zip(&cluster.shards).filter(|_| !names.is_empty()) {
+        if spec.actors.iter().any(|actor| names.contains(&actor.name) || types.contains(&actor.actor_type)) {
+            shards.insert(shard);
+        }
+    }
+    Some(shards)
+}

@@ -1,0 +1,376 @@
+//! A client as a gateway: it attaches, keeps its paths open, and feeds each endpoint's [`Gate`].
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use crate::{
+    ActorId, Address, ClientEvent, ClientId, Command, EndpointId, Instant, Kind, Lane, Moment, NodeId, Peer,
+    Priority, ShardId, Span, Timeline,
+    brake::{
+        Addressed, Epoch, FromGateway, GO_SAFE, GoSafe, Mark, Signal, ToGateway, Trip,
+        gate::{Gate, Handed, Outcomes, Passage, TRIP_AGE_MAX, Waiting},
+    },
+    net::{
+        Net,
+        frame::{Frame, Run, Stamp},
+    },
+    stream::MessageId,
+};
+
+/// Keeps firewalls open and clock bounds narrow, and finds a node that has restarted.
+const HERE_EVERY: Span = Span::millis(500);
+const ASK_AGAIN_AFTER: Span = Span::millis(100);
+/// A gateway that leaves says so this many times, unless it is answered.
+const LEAVES_MAX: u32 = 10;
+/// A command is usually taken at once, and then one receipt does.
+const TAKEN_WITHIN: Span = Span::millis(1);
+/// Outcomes are kept past a replica's floor, since that may rest on an entry that is then overruled.
+const OUTCOMES_KEPT_MIN: usize = 16;
+const OUTCOMES_SENT_MAX: usize = 128;
+
+/// One shard's view of one attachment, as far as the gateway knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Asking { attempt: u32, replaces: Option<Epoch> },
+    Attached(Epoch),
+    Leaving { epoch: Epoch, clean: bool, tries: u32 },
+}
+
+#[derive(Debug)]
+struct Bond {
+    stage: Stage,
+    /// The replicas that have not answered since they were last all spoken to.
+    silent: SmallVec<[NodeId; 3]>,
+    round_at: Instant,
+    again_at: Instant,
+}
+
+/// What an actor is to be told of its safety commands.
+#[derive(Debug, Default)]
+struct Receipt {
+    outcomes: Vec<Run>,
+    floor: u64,
+    /// The replicas that last sent any.
+    to: SmallVec<[NodeId; 3]>,
+    answered: bool,
+    due: Option<Instant>,
+}
+
+#[derive(Debug, Default)]
+struct Attachment {
+    gate: Gate,
+    has_begun: bool,
+    receipts: BTreeMap<ActorId, Receipt>,
+    /// Trips whose replicas wait to hear that they were handed over.
+    unanswered: Vec<(ShardId, NodeId, MessageId)>,
+}
+
+pub(super) struct Endpoints {
+    me: ClientId,
+    timeline: Timeline,
+    attachments: BTreeMap<EndpointId, Attachment>,
+    bonds: BTreeMap<(EndpointId, ShardId), Bond>,
+    attempts: u32,
+    wake: Instant,
+}
+
+impl Endpoints {
+    pub(super) fn new(me: ClientId, timeline: Timeline) -> Self {
+        Self {
+            me,
+            timeline,
+            attachments: BTreeMap::new(),
+            bonds: BTreeMap::new(),
+            attempts: 0,
+            wake: Instant::NEVER,
+        }
+    }
+
+    pub(super) fn next_wake(&self) -> Instant {
+        self.wake
+    }
+
+    pub(super) fn needs_ticks(&self) -> bool {
+        self.attachments.values().any(|attachment| attachment.gate.is_busy())
+    }
+
+    pub(super) fn shards(&self) -> impl Iterator<Item = ShardId> + '_ {
+        self.bonds.keys().map(|&(_, shard)| shard)
+    }
+
+    pub(super) fn with_signals(&self) -> impl Iterator<Item = EndpointId> + '_ {
+        self.attachments.iter().filter(|(_, it)| it.gate.has_signal()).map(|(&endpoint, _)| endpoint)
+    }
+
+    pub(super) fn attach(&mut self, net: &Net, endpoint: EndpointId) -> Option<ClientEvent> {
+        let Some(spec) = net.cluster.endpoints.get(endpoint.0 as usize) else {
+            return Some(ClientEvent::Detached(endpoint));
+        };
+        if let Some(attachment) = self.attachments.get_mut(&endpoint) {
+            // The program that now takes its signals has seen none of the earlier ones.
+            let from = ActorId { shard: spec.shards.first().copied().unwrap_or_default(), slot: 0 };
+            if std::mem::take(&mut attachment.has_begun) {
+                attachment.gate.go_safe(from, GO_SAFE, Default::default());
+            }
+        } else {
+            self.attachments.insert(endpoint, Attachment::default());
+            self.attempts += 1;
+            let stage = Stage::Asking { attempt: self.attempts, replaces: None };
+            for &shard in &spec.shards {
+                self.bonds.insert((endpoint, shard), Bond::new(stage, net.now()));
+            }
+            self.wake = net.now();
+        }
+        self.is_attached(endpoint).then_some(ClientEvent::Attached(endpoint))
+    }
+
+    /// Nothing more is handed over, and no request to attach is repeated.
+    pub(super) fn detach(&mut self, now: Instant, endpoint: EndpointId) {
+        let Some(Attachment { gate, .. }) = self.attachments.remove(&endpoint) else { return };
+        self.bonds.retain(|&(of, _), bond| {
+            let (epoch, clean) = match bond.stage {
+                _ if of != endpoint => return true,
+                Stage::Attached(epoch) => (epoch, !gate.has_open_trip()),
+                // Its request may have gone through, and it does not know what its predecessor owed.
+                Stage::Asking { replaces: Some(old), .. } => (old + 1, false),
+                _ => return false,
+            };
+            *bond = Bond::new(Stage::Leaving { epoch, clean, tries: 0 }, now);
+            true
+        });
+        self.wake = now;
+    }
+
+    pub(super) fn detach_all(&mut self, now: Instant) {
+        for endpoint in self.attachments.keys().copied().collect::<Vec<_>>() {
+            self.detach(now, endpoint);
+        }
+    }
+
+    pub(super) fn handle(
+        &mut self,
+        net: &Net,
+        node: NodeId,
+        said: Addressed<ToGateway>,
+    ) -> Option<ClientEvent> {
+        let (now, Addressed { shard, endpoint, .. }) = (net.now(), &said);
+        let (shard, endpoint, shift) = (*shard, *endpoint, said.shift(net, self.timeline.at(now)));
+        let bond = self.bonds.get_mut(&(endpoint, shard))?;
+        bond.silent.retain(|other| *other != node);
+        self.wake = now;
+        match (said.word, bond.stage) {
+            (ToGateway::Occupied { epoch }, Stage::Asking { attempt, replaces })
+                if replaces != Some(epoch) =>
+            {
+                *bond = Bond::new(Stage::Asking { attempt, replaces: Some(epoch) }, now);
+            }
+            (ToGateway::Attached { attempt: theirs, welcome }, Stage::Asking { attempt, .. })
+                if theirs == attempt =>
+            {
+                *bond = Bond::new(Stage::Attached(welcome.epoch), now);
+                self.attachments.get_mut(&endpoint)?.gate.handle_welcome(shard, welcome, shift);
+                return self.is_attached(endpoint).then_some(ClientEvent::Attached(endpoint));
+            }
+            (ToGateway::Detached { epoch: over }, Stage::Leaving { epoch, .. })
+                if over.is_none_or(|it| it == epoch) =>
+            {
+                self.bonds.remove(&(endpoint, shard));
+            }
+            (ToGateway::Detached { epoch }, stage) if epoch.is_none_or(|it| stage == Stage::Attached(it)) => {
+                self.bonds.remove(&(endpoint, shard));
+                self.detach(now, endpoint);
+                return Some(ClientEvent::Detached(endpoint));
+            }
+            (ToGateway::Trips(trips), _) => {
+                let attachment = self.attachments.get_mut(&endpoint)?;
+                attachment.unanswered.retain(|&(of, from, _)| (of, from) != (shard, node));
+                for trip in trips {
+                    attachment.gate.handle_trip(shard, trip, shift);
+                    attachment.unanswered.push((shard, node, trip.id));
+                }
+            }
+            (ToGateway::Commands(commands), Stage::Attached(epoch)) if commands.epoch == epoch => {
+                let attachment = self.attachments.get_mut(&endpoint)?;
+                let receipt = attachment.receipts.entry(ActorId { shard, slot: commands.slot }).or_default();
+                receipt.ask(node, commands.floor, now + TAKEN_WITHIN);
+                attachment.change(now, |gate, it| gate.handle_commands((shard, node), commands, shift, it));
+            }
+            _ => {}
+        }
+        None
+    }
+
+    pub(super) fn take(&mut self, now: Instant, endpoint: EndpointId) -> Option<Signal> {
+        let moment = self.timeline.at(now);
+        let attachment = self.attachments.get_mut(&endpoint)?;
+        let handed = attachment.change(now, |gate, outcomes| gate.take(moment, outcomes))?;
+        let is_first = !std::mem::replace(&mut attachment.has_begun, true);
+        self.wake = now;
+        let command = |Waiting { from, kind, payload, expires, closed, .. }| Command {
+            from,
+            to: Address::Endpoint(endpoint),
+            kind,
+            priority: Priority::Safety,
+            payload,
+            expires: Command::local_expiry(&self.timeline, expires.max(moment.fast - TRIP_AGE_MAX)),
+            trip: closed,
+        };
+        Some(match handed {
+            Handed::Trip(trip) => {
+                let age = Some(moment.since(trip.sent).most).filter(|&age| age <= TRIP_AGE_MAX * 2);
+                let age = age.map(Span::to_duration);
+                Signal::Trip(Trip { kind: trip.kind, from: trip.from, ticket: trip.ticket, age })
+            }
+            Handed::Command(waiting) => Signal::Command(command(waiting)),
+            Handed::GoSafe(mut waiting) => {
+                waiting.expires = waiting.expires.min(moment.fast);
+                Signal::GoSafe(GoSafe {
+                    stands_for: (waiting.kind != GO_SAFE).then(|| command(waiting)),
+                    is_first,
+                })
+            }
+        })
+    }
+
+    pub(super) fn passage(&self, to: EndpointId, from: ActorId, mark: Mark, times: [Moment; 2]) -> Passage {
+        let [sent, now] = times;
+        self.attachments.get(&to).map_or(Passage::Never, |it| it.gate.passage(from, mark, sent, now))
+    }
+
+    /// `ask` sends a default stop, and gives the name that its shard will know it by.
+    pub(super) fn ask_default_stops(
+        &mut self,
+        now: Instant,
+        mut ask: impl FnMut(EndpointId, ActorId, Kind) -> Option<MessageId>,
+    ) {
+        let moment = self.timeline.at(now);
+        for (&endpoint, attachment) in self.attachments.iter_mut().filter(|(_, it)| it.gate.is_busy()) {
+            attachment.change(now, |gate, outcomes| gate.advance(moment, outcomes));
+            attachment.gate.ask_default_stops(moment, |actor, kind| ask(endpoint, actor, kind));
+            self.wake = now;
+        }
+    }
+
+    pub(super) fn advance(&mut self, net: &mut Net) {
+        let now = net.now();
+        if now < self.wake {
+            return;
+        }
+        let (client, mut wake) = (self.me, Instant::NEVER);
+        let say = |net: &mut Net, node, (endpoint, shard), moment, word| {
+            let said = Addressed { shard, client, endpoint, stamp: Stamp { at: now, moment }, word };
+            net.send(Peer::Node(node), net.pace.at_once(Lane::Safety), Frame::FromGateway(Box::new(said)));
+        };
+        for (&endpoint, Attachment { gate, receipts, unanswered, .. }) in &mut self.attachments {
+            let mut answers = BTreeMap::<_, Vec<_>>::new();
+            for (shard, node, id) in unanswered.extract_if(.., |(shard, _, id)| gate.has_handed(*shard, *id))
+            {
+                answers.entry((shard, node)).or_default().push(id);
+            }
+            for ((shard, node), ids) in answers {
+                let word = FromGateway::Tripped { ids, epoch: gate.epoch(shard) };
+                say(net, node, (endpoint, shard), Moment::default(), word);
+            }
+            for (&from, receipt) in receipts {
+                if receipt.due.take_if(|due| *due <= now).is_some()
+                    && let Some(epoch) = gate.epoch(from.shard)
+                {
+                    let (number, outcomes) = (gate.received(from), receipt.answer());
+                    let word = FromGateway::Received { slot: from.slot, epoch, number, outcomes };
+                    for &node in &receipt.to {
+                        say(net, node, (endpoint, from.shard), self.timeline.at(now), word.clone());
+                    }
+                }
+                wake = wake.min(receipt.due.unwrap_or(Instant::NEVER));
+            }
+        }
+        self.bonds.retain(|&key, bond| {
+            if bond.next_wake() <= now {
+                let word = bond.word();
+                for node in bond.hearers(net, key.1) {
+                    say(net, node, key, Moment::default(), word.clone());
+                }
+            }
+            wake = wake.min(bond.next_wake());
+            !matches!(bond.stage, Stage::Leaving { tries: LEAVES_MAX, .. })
+        });
+        self.wake = wake;
+    }
+
+    fn is_attached(&self, endpoint: EndpointId) -> bool {
+        let mut bonds = self.bonds.range((endpoint, ShardId(0))..=(endpoint, ShardId(u32::MAX)));
+        bonds.all(|(_, bond)| matches!(bond.stage, Stage::Attached(_)))
+    }
+}
+
+impl Attachment {
+    /// Changes the gate, and has the outcomes that this gives reported at once.
+    fn change<R>(&mut self, now: Instant, change: impl FnOnce(&mut Gate, &mut Outcomes) -> R) -> R {
+        let mut outcomes = Outcomes::new();
+        let result = change(&mut self.gate, &mut outcomes);
+        for (from, run) in outcomes {
+            let receipt = self.receipts.entry(from).or_default();
+            receipt.outcomes.push(run);
+            receipt.due = Some(now);
+        }
+        result
+    }
+}
+
+impl Receipt {
+    fn ask(&mut self, node: NodeId, floor: u64, by: Instant) {
+        if std::mem::take(&mut self.answered) {
+            self.to.clear();
+        }
+        if !self.to.contains(&node) {
+            self.to.push(node);
+        }
+        (self.floor, self.due) = (floor, Some(self.due.map_or(by, |due| due.min(by))));
+        let spare = self.outcomes.len().saturating_sub(OUTCOMES_KEPT_MIN);
+        let settled = self.outcomes[..spare].iter().take_while(|run| run.range().end <= floor).count();
+        self.outcomes.drain(..settled);
+    }
+
+    fn answer(&mut self) -> Vec<Run> {
+        self.answered = true;
+        let open = self.outcomes.iter().filter(|run| run.range().end > self.floor);
+        open.take(OUTCOMES_SENT_MAX).cloned().collect()
+    }
+}
+
+impl Bond {
+    fn new(stage: Stage, now: Instant) -> Self {
+        Self { stage, silent: SmallVec::new(), round_at: now, again_at: Instant::NEVER }
+    }
+
+    fn next_wake(&self) -> Instant {
+        let is_content = matches!(self.stage, Stage::Attached(_)) && self.silent.is_empty();
+        if is_content { self.round_at } else { self.round_at.min(self.again_at) }
+    }
+
+    fn word(&mut self) -> FromGateway {
+        match &mut self.stage {
+            &mut Stage::Asking { attempt, replaces } => FromGateway::Attach { attempt, replaces },
+            Stage::Attached(epoch) => FromGateway::Here { epoch: *epoch },
+            Stage::Leaving { epoch, clean, tries } => {
+                *tries += 1;
+                FromGateway::Leave { epoch: *epoch, clean: *clean }
+            }
+        }
+    }
+
+    /// The nodes to speak to now.
+    fn hearers(&mut self, net: &mut Net, shard: ShardId) -> SmallVec<[NodeId; 3]> {
+        let (now, members) = (net.now(), net.replicas(shard));
+        self.silent.retain(|node| members.contains(node));
+        if !self.silent.is_empty() {
+            net.doubt_replicas(shard);
+        }
+        if self.round_at <= now || !matches!(self.stage, Stage::Attached(_)) {
+            (self.silent, self.round_at) = (members, now + HERE_EVERY);
+        }
+        self.again_at = now + ASK_AGAIN_AFTER;
+        self.silent.clone()
+    }
+}

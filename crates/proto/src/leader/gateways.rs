@@ -1,0 +1,299 @@
+//! A leader's part in [the brake](crate::brake): it attaches gateways, logs safety commands, and reports on them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use super::{Leading, agenda::Work, commits::AfterCommit};
+use crate::{
+    ActorId, Address, Blob, ClientId, EndpointId, Kind, Lane, Letter, Moment, Priority, Reason,
+    SAFETY_BYTES_MAX, Slow, Span, Terms, Ticket,
+    brake::{
+        Addressed, COMMAND_LIFE_MAX, DEFAULT_STOP, Epoch, FromGateway, GO_SAFE, Line, Stop, ToGateway,
+        Welcome,
+    },
+    net::frame::{Run, Stamp},
+    sets::sent_before,
+    state::{Author, Gateway, LineChange, Op, Outgoing, Reports, SafetyCommand, Told},
+    stream::{Message, MessageId, Party, Status, local_part},
+};
+
+/// An older request to attach may be from a program that has given up.
+const ATTACH_AGE_MAX: Span = Span::secs(1);
+/// For this long a "go safe" is repeated as quickly as a command that can still be on time.
+const GO_SAFE_PRESSES_FOR: Span = Span::millis(50);
+
+/// When each line next has a report due.
+pub(super) type Reviews = BTreeMap<Line, Slow>;
+
+/// Whether a letter to an endpoint travels on its line. What a safety turn sends does, unless it is held or too large.
+pub(super) fn is_safety_command(author: Author, letter: &Letter, terms: &Terms) -> bool {
+    terms.priority == Priority::Safety
+        || matches!(author, Author::Latch)
+            && terms.release <= Span::ZERO
+            && letter.payload.len() <= SAFETY_BYTES_MAX
+}
+
+pub(super) fn issue(line: Line, author: Author, outgoing: Outgoing, ended: Moment) -> Op {
+    let command = Arc::new(SafetyCommand { outgoing, ended, stop: None });
+    Op::Line(Box::new(LineChange::Issue { line, author, command }))
+}
+
+pub(super) fn go_safe(line: Line, author: Author, now: Moment) -> Op {
+    let message = Message {
+        sender: line.slot,
+        target: local_part(Address::Endpoint(line.endpoint)),
+        kind: GO_SAFE,
+        sent: now,
+        deadline: GO_SAFE_PRESSES_FOR,
+        ..Message::tombstone()
+    };
+    issue(line, author, Outgoing { message, ticket: Ticket(0), reports: Reports::None }, now)
+}
+
+impl Leading<'_> {
+    /// The line on which this actor may send to an endpoint.
+    pub(super) fn line(&self, slot: u32, endpoint: EndpointId) -> Result<Line, Reason> {
+        let spec = self.host.net.cluster.endpoints.get(endpoint.0 as usize).ok_or(Reason::NoSuchTarget)?;
+        // Another actor's commands would not heed the latch that a trip sets.
+        let is_anothers = spec.actor.is_some_and(|owner| {
+            owner != ActorId { shard: self.leader.shard, slot }
+                && self.host.rules.trips().of(owner).any(|trip| trip.endpoint == endpoint)
+        });
+        if !spec.shards.contains(&self.leader.shard) {
+            Err(Reason::NotAttached)
+        } else if is_anothers {
+            Err(Reason::Forbidden)
+        } else {
+            Ok(Line { endpoint, slot })
+        }
+    }
+
+    /// Brakes the machines of an actor: its own endpoints, and those that it has sent a safety command.
+    pub(super) fn go_safe(&mut self, slot: u32) {
+        let actor = Some(ActorId { shard: self.leader.shard, slot });
+        let specs = (0..).map(EndpointId).zip(&self.host.net.cluster.endpoints);
+        let lines = specs.map(|(endpoint, spec)| (Line { endpoint, slot }, spec.actor == actor));
+        let lines = lines.filter(|(line, is_own)| *is_own || self.state.last_issued(*line).is_some());
+        for (line, _) in lines.collect::<Vec<_>>() {
+            self.record(go_safe(line, Author::Rule, self.now));
+        }
+    }
+
+    /// Completes the safety commands of one turn, whose changes start at `first`. A trip's turn always sends one.
+    pub(super) fn finish_commands(&self, number: u64, author: Author, ops: &mut Vec<Op>, first: usize) {
+        let Some((item, (_, ended))) = self.leader.agenda.get(number).and_then(|it| Some((it, it.ran?)))
+        else {
+            return;
+        };
+        let (actor, trips) = (ActorId { shard: self.leader.shard, slot: item.slot }, self.host.rules.trips());
+        let cause = match &item.work {
+            _ if !matches!(author, Author::Latch) => None,
+            Work::Timer { key, .. } => {
+                self.state.timers.get(&(item.slot, *key)).map(|timer| (timer.kind, None))
+            }
+            work => work.seen().map(|(_, message)| (message.kind, item.message().map(|(id, _)| id))),
+        };
+        let tripped = cause.into_iter().flat_map(|(kind, _)| trips.tripped_by(actor, kind));
+        let tripped: Vec<_> = tripped.map(|spec| Line { endpoint: spec.endpoint, slot: item.slot }).collect();
+        for &line in &tripped {
+            if !ops[first..].iter_mut().filter_map(issued).any(|(on, _)| on == line) {
+                ops.push(go_safe(line, author, ended));
+            }
+        }
+        for (line, command) in ops[first..].iter_mut().filter_map(issued) {
+            command.ended = ended;
+            command.stop = cause.filter(|_| tripped.contains(&line)).map(|(_, id)| Stop { id });
+        }
+    }
+
+    pub(super) fn is_resume(&self, slot: u32, kind: Kind) -> bool {
+        self.host.rules.trips().is_resume(ActorId { shard: self.leader.shard, slot }, kind)
+    }
+
+    /// Whether this is a resume whose sender may not have known of its actor's latest stop.
+    pub(super) fn crosses_stop(&self, message: &Message) -> bool {
+        let stopped = self.state.added.stopped.get(&message.target);
+        stopped.is_some_and(|&ended| {
+            self.is_resume(message.target, message.kind) && sent_before(message.sent, ended, self.now)
+        })
+    }
+
+    /// Makes the declared stop of a gateway's request for one. True if it was such a request, which needs no grant.
+    pub(super) fn unwrap_default_stop(&self, id: MessageId, message: &mut Message) -> Result<bool, Reason> {
+        if message.kind != DEFAULT_STOP {
+            return Ok(false);
+        }
+        let (endpoint, kind) = postcard::from_bytes(&message.payload).map_err(|_| Reason::NoHandler)?;
+        let actor = ActorId { shard: self.leader.shard, slot: message.target };
+        let spec = self.host.rules.trips().tripped_by(actor, kind).find(|spec| spec.endpoint == endpoint);
+        if self.state.attached(endpoint).is_none_or(|(client, _)| id.stream.party != Party::Client(client)) {
+            return Err(Reason::Forbidden);
+        }
+        (message.kind, message.payload) = (kind, spec.ok_or(Reason::NoHandler)?.default.clone());
+        Ok(true)
+    }
+
+    pub(crate) fn handle_gateway(&mut self, said: Addressed<FromGateway>) {
+        let Addressed { client, endpoint, .. } = said;
+        let (shift, known) = (said.shift(&self.host.net, self.now), self.state.gateway(endpoint));
+        let current = known.map_or(0, |(_, gateway)| gateway.epoch);
+        let is_attached = |epoch| self.state.attached(endpoint) == Some((client, epoch));
+        match said.word {
+            FromGateway::Attach { attempt, .. }
+                if known.is_some_and(|(_, it)| it.client == Some(client) && it.attempt >= attempt) =>
+            {
+                self.welcome(client, endpoint)
+            }
+            FromGateway::Attach { attempt, replaces: Some(old) }
+                if old == current && shift.theirs.since(Moment::default()).most < ATTACH_AGE_MAX =>
+            {
+                self.attach((client, attempt), endpoint, known.map(|(_, gateway)| gateway))
+            }
+            FromGateway::Attach { .. } => {
+                let word = said.answer(&self.host.net, ToGateway::Occupied { epoch: current });
+                word.send_by_all(&mut self.host.net, Lane::Prompt);
+            }
+            FromGateway::Leave { epoch, clean } if is_attached(epoch) => {
+                let Some((_, left)) = known else { return };
+                let gateway = Gateway { client: None, epoch: epoch + 1, may_owe: !clean, ..left };
+                self.record(Op::Line(Box::new(LineChange::Gateway { endpoint, gateway })));
+                self.tell_gateway(client, endpoint, ToGateway::Detached { epoch: Some(epoch) });
+            }
+            FromGateway::Here { epoch } | FromGateway::Leave { epoch, .. } if !is_attached(epoch) => {
+                // A deposed leader might not know of the attachment, but it cannot commit even nothing.
+                self.record(Op::Nothing);
+                self.tell_gateway(client, endpoint, ToGateway::Detached { epoch: Some(epoch) });
+            }
+            FromGateway::Received { slot, epoch, number, outcomes } if is_attached(epoch) => {
+                let line = Line { endpoint, slot };
+                for Run { first, count, mut status } in outcomes {
+                    status.convert(shift.theirs, shift.ours);
+                    self.settle_commands(line, epoch, first..first.saturating_add(count.into()), status);
+                }
+                let is_news = self.state.added.open_lines.get(&line).is_some_and(|&logged| logged < number);
+                if is_news {
+                    self.record(Op::Line(Box::new(LineChange::Received { line, number })));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn attach(&mut self, (client, attempt): (ClientId, u32), endpoint: EndpointId, before: Option<Gateway>) {
+        let clear_at = before.map_or(Slow::LONG_AGO, |before| self.clear_at(endpoint, before));
+        let gateway = Gateway {
+            client: Some(client),
+            attempt,
+            epoch: before.map_or(0, |before| before.epoch) + 1,
+            clear_at,
+            may_owe: before.is_some_and(|before| before.client.is_some() || before.may_owe),
+        };
+        self.record(Op::Line(Box::new(LineChange::Gateway { endpoint, gateway })));
+        self.welcome(client, endpoint);
+        if let Some(Gateway { client: Some(replaced), epoch, .. }) = before {
+            self.tell_gateway(replaced, endpoint, ToGateway::Detached { epoch: Some(epoch) });
+        }
+    }
+
+    /// When all that this gateway and those before it were sent, and may not have dealt with, has expired.
+    fn clear_at(&self, endpoint: EndpointId, gateway: Gateway) -> Slow {
+        let Some(client) = gateway.client else { return gateway.clear_at };
+        let outboxes = self.state.outbox.iter().filter(|(stream, _)| stream.party == Party::Client(client));
+        let ordinary = outboxes.flat_map(|(_, outbox)| outbox.items.iter().flatten()).map(|it| &it.outgoing);
+        let lines = self.state.added.open_lines.keys().filter_map(|line| self.state.added.commands.get(line));
+        let unsettled = lines.flat_map(|line| line.items.iter()).filter(|issued| issued.told != Told::Final);
+        let messages = ordinary.chain(unsettled.map(|issued| &issued.command.outgoing)).map(|it| &it.message);
+        let own = messages.filter(|message| message.target == local_part(Address::Endpoint(endpoint)));
+        own.map(Message::expired).fold(gateway.clear_at, Slow::max).min(self.now.slow + COMMAND_LIFE_MAX)
+    }
+
+    fn welcome(&mut self, client: ClientId, endpoint: EndpointId) {
+        let Some((_, Gateway { attempt, epoch, clear_at, may_owe, .. })) = self.state.gateway(endpoint)
+        else {
+            return;
+        };
+        let lines = self.state.added.commands.keys().filter(|line| line.endpoint == endpoint);
+        let last = lines.filter_map(|&line| self.state.last_issued(line).map(|(_, issued)| (line, issued)));
+        let latest = last.max_by_key(|(line, issued)| (issued.index, line.slot)).map(|(line, issued)| {
+            let message = &issued.command.outgoing.message;
+            (line.slot, message.kind, Blob::clone(&message.payload))
+        });
+        let owner = self.host.net.cluster.endpoints.get(endpoint.0 as usize).and_then(|spec| spec.actor);
+        let trips = owner.filter(|_| may_owe).into_iter().flat_map(|actor| self.host.rules.trips().of(actor));
+        let owed = trips.filter(|spec| spec.endpoint == endpoint).map(|spec| (spec.actor.slot, spec.stop));
+        let welcome = Welcome { epoch, clear_at, latest, owed: owed.collect() };
+        // A deposed leader must not welcome a gateway that has since been replaced.
+        self.record(Op::Nothing);
+        self.tell_gateway(client, endpoint, ToGateway::Attached { attempt, welcome });
+    }
+
+    fn tell_gateway(&mut self, client: ClientId, endpoint: EndpointId, word: ToGateway) {
+        let stamp = Stamp { at: self.host.net.now(), moment: self.now };
+        self.hasten(self.host.net.pace.at_once(Lane::Prompt));
+        let word = Addressed { shard: self.leader.shard, client, endpoint, stamp, word };
+        self.after_commit(AfterCommit::Gateway(Box::new(word)));
+    }
+
+    /// Takes a gateway's word on the commands that were sent to it, and on no others.
+    fn settle_commands(&mut self, line: Line, epoch: Epoch, numbers: std::ops::Range<u64>, status: Status) {
+        let Some(window) = self.state.added.commands.get(&line) else { return };
+        let mut open =
+            window.range(numbers).filter(|(_, it)| it.epoch == Some(epoch) && it.told != Told::Final);
+        let Some((first, _)) = open.next() else { return };
+        let numbers = first..open.last().map_or(first, |(last, _)| last) + 1;
+        self.record_report(line, numbers, status);
+    }
+
+    fn record_report(&mut self, line: Line, numbers: std::ops::Range<u64>, status: Status) {
+        if !matches!(status, Status::Delivered { .. }) {
+            self.host.counters.late_brakes += u64::from(status != Status::Unconfirmed { last: true });
+            (self.leader.eager, self.leader.unfinished) = (true, true);
+            self.hasten(self.host.net.pace.haste(Priority::Control, Span::ZERO));
+        }
+        self.record(Op::Line(Box::new(LineChange::Settle { line, numbers, status })));
+    }
+
+    pub(super) fn on_issued(&mut self, line: Line, expired: Slow) {
+        self.hasten(self.host.net.pace.at_once(Lane::Safety));
+        let due = expired + self.host.net.cluster.settings.give_up_after();
+        self.leader.reviews.entry(line).and_modify(|at| *at = due.min(*at)).or_insert(due);
+    }
+
+    pub(super) fn resume_lines(&mut self) {
+        self.leader.reviews =
+            self.state.added.open_lines.keys().map(|&line| (line, Slow::LONG_AGO)).collect();
+    }
+
+    /// Reports the safety commands of which no gateway has said anything in time.
+    pub(super) fn review_lines(&mut self) {
+        let (now, settings) = (self.now.slow, &self.host.net.cluster.settings);
+        let waits =
+            |told| if told == Told::Nothing { settings.give_up_after() } else { settings.settle_within };
+        let mut overdue = Vec::new();
+        self.leader.reviews.retain(|&line, at| {
+            if *at <= now {
+                *at = Slow::NEVER;
+                let commands =
+                    self.state.added.commands.get(&line).into_iter().flat_map(|window| window.iter());
+                for (number, issued) in commands.filter(|(_, issued)| issued.told != Told::Final) {
+                    let expired = issued.command.outgoing.message.expired();
+                    if expired + waits(issued.told) > now {
+                        *at = (expired + waits(issued.told)).min(*at);
+                    } else {
+                        overdue.push((line, number, issued.told == Told::Unconfirmed));
+                        *at = (expired + settings.settle_within).min(*at);
+                    }
+                }
+            }
+            *at != Slow::NEVER
+        });
+        for (line, number, last) in overdue {
+            self.record_report(line, number..number + 1, Status::Unconfirmed { last });
+        }
+    }
+}
+
+fn issued(op: &mut Op) -> Option<(Line, &mut SafetyCommand)> {
+    let Op::Line(change) = op else { return None };
+    let LineChange::Issue { line, command, .. } = &mut **change else { return None };
+    Some((*line, Arc::make_mut(command)))
+}

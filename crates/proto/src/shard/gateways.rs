@@ -1,0 +1,132 @@
+//! What every replica does for the gateways of its endpoints, whatever its role.
+
+use super::Shard;
+use crate::{
+    ActorId, Lane, Peer, Priority,
+    brake::{
+        Addressed, FromGateway, Line, Shift, ToGateway, TripWord,
+        courier::{Standing, View},
+        relay::Relay,
+    },
+    host::Host,
+    net::frame::{Frame, Submit},
+    sets,
+    stream::{MessageId, Party},
+};
+
+impl Shard {
+    /// Passes on the declared stops in a frame of a safety stream.
+    pub(super) fn pass_trips(&mut self, host: &mut Host, submit: &Submit) {
+        let (now, stream) = (host.net.now(), submit.stream.at_receiver());
+        let theirs = submit.stamp.timeline(host.net.drift_ppm()).at(now);
+        let shift = Shift { theirs, ours: Relay::moment(&host.net) };
+        for ((seq, item), &ticket) in submit.range().zip(&submit.items).zip(&submit.tickets) {
+            let (id, message) = (MessageId { stream, seq }, &item.message);
+            let unwrapped = sets::unwrap(message.kind, &message.payload);
+            let kind = unwrapped.map_or(message.kind, |(_, kind, _)| kind);
+            let to = ActorId { shard: self.id, slot: message.target };
+            let mut specs = host.rules.trips().tripped_by(to, kind).peekable();
+            if specs.peek().is_none() || self.relay.has_seen(id) {
+                continue;
+            }
+            let is_member = |set| {
+                let spec = host.net.cluster.changing_sets.get(&set);
+                // Whoever has left lately may still be meant.
+                let ours = self.timeline.map(|timeline| timeline.at(now));
+                let times = ours.map(|ours| (Shift { theirs, ours }.moment(message.sent), ours));
+                self.state.is_member(to, set, spec, times)
+            };
+            let has_right = match stream.party {
+                Party::Shard(_) => true,
+                Party::Client(client) => host.permit(client).is_some_and(|permit| {
+                    permit.may_send(Priority::Safety, kind, to, self.state.actor_type(to.slot), is_member)
+                }),
+            };
+            if has_right && unwrapped.is_none_or(|(set, ..)| is_member(set)) {
+                let (from, sent) = (stream.party.address(message.sender), shift.moment(message.sent));
+                let expires = shift.fast(message.expires());
+                let trip = TripWord { id, slot: to.slot, kind, from, ticket, sent, expires };
+                let gateway = |endpoint| self.state.attached(endpoint).map(|(client, _)| client);
+                self.relay.handle_stop(now, trip, specs.map(|spec| (spec.endpoint, gateway(spec.endpoint))));
+            }
+        }
+    }
+
+    /// `from` is the gateway itself, or a replica that has checked its key.
+    pub(super) fn handle_gateway(&mut self, host: &mut Host, from: Peer, said: Addressed<FromGateway>) {
+        let Addressed { client, endpoint, .. } = said;
+        let is_direct = from == Peer::Client(client);
+        if is_direct && !host.permits.get(&client).is_some_and(|permit| permit.may_attach(endpoint)) {
+            return said.answer(&host.net, ToGateway::Detached { epoch: None }).send(&mut host.net);
+        }
+        let (now, known) = (host.net.now(), self.state.gateway(endpoint));
+        let is_over = |epoch| {
+            known.is_some_and(|(index, gateway)| index <= self.replica.committed() && gateway.epoch > epoch)
+        };
+        let is_attached = |epoch| self.state.attached(endpoint) == Some((client, epoch));
+        let concerns_leader = match said.word {
+            FromGateway::Here { epoch } if is_over(epoch) => {
+                let word = said.answer(&host.net, ToGateway::Detached { epoch: Some(epoch) });
+                return reply(host, is_direct, word);
+            }
+            FromGateway::Here { epoch } => {
+                if is_direct {
+                    self.relay.listen(endpoint, client);
+                    said.answer(&host.net, ToGateway::Heard).send(&mut host.net);
+                }
+                !is_attached(epoch)
+            }
+            FromGateway::Tripped { ref ids, epoch } => {
+                if epoch.is_some_and(|epoch| known.is_none_or(|(_, gateway)| gateway.epoch <= epoch)) {
+                    self.relay.handle_tripped(now, endpoint, ids);
+                }
+                false
+            }
+            FromGateway::Received { slot, epoch, number, .. } => {
+                if is_attached(epoch) {
+                    self.courier.handle_received(now, Line { endpoint, slot }, number);
+                }
+                true
+            }
+            FromGateway::Leave { .. } => {
+                self.relay.unlisten(endpoint, client);
+                true
+            }
+            FromGateway::Attach { .. } => true,
+        };
+        if !concerns_leader {
+        } else if let Some(mut leading) = self.leading(host) {
+            leading.handle_gateway(said);
+        } else if is_direct {
+            self.forward(host, Lane::Safety, Frame::FromGateway(Box::new(said)));
+        }
+    }
+
+    /// Sends the safety commands that are due.
+    pub(super) fn send_commands(&mut self, host: &mut Host) {
+        let standing = Standing {
+            last: self.replica.log().last().index,
+            committed: self.replica.committed(),
+            vouched: self.replica.vouched().map(|index| (self.replica.term(), index)),
+            leads: self.leader.is_some(),
+        };
+        if !self.courier.is_due(host.net.now(), &self.state, standing) {
+            return;
+        }
+        let Some(timeline) = self.timeline else { return self.courier = Default::default() };
+        if self.courier.next_wake() <= host.net.now() {
+            self.catch_up();
+        }
+        let leader_heard = match self.leadership() {
+            Some(leader) => host.net.heard(leader.node),
+            None => crate::Instant::LONG_AGO,
+        };
+        let (shard, state, round_trip) = (self.id, &self.state, self.round_trip(host));
+        let view = View { shard, state, timeline, standing, round_trip, leader_heard };
+        self.courier.advance(&mut host.net, &view);
+    }
+}
+
+fn reply(host: &mut Host, is_direct: bool, word: Addressed<ToGateway>) {
+    if is_direct { word.send(&mut host.net) } else { word.send_by_all(&mut host.net, Lane::Prompt) }
+}

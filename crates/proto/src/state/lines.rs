@@ -1,0 +1,242 @@
+//! Which gateway is attached to each endpoint, and the safety commands that it is owed.
+
+use std::{ops::Range, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Author, Event, Events, Outgoing, Reports, State, Unreadable};
+use crate::{
+    Address, ClientId, EndpointId, Moment, Reason, Slow,
+    brake::{Epoch, Line, Mark, Stop},
+    cache::Prefetch,
+    stream::{Party, Status, StreamKey, Track},
+};
+
+/// Beyond this many commands with no outcome on one line, the oldest stays `Unconfirmed` for good.
+const UNSETTLED_MAX: u64 = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Gateway {
+    /// `None` once it has left.
+    pub client: Option<ClientId>,
+    /// Which of that client's attachments it is.
+    pub attempt: u32,
+    pub epoch: Epoch,
+    /// By then all that was sent to earlier gateways has expired.
+    pub clear_at: Slow,
+    /// An earlier gateway, or this one as it left, may have had a trip open.
+    pub may_owe: bool,
+}
+
+/// A safety command. A line always keeps its last one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Issued {
+    pub command: Arc<SafetyCommand>,
+    /// Of the gateway that it is for.
+    pub epoch: Option<Epoch>,
+    pub opens_epoch: bool,
+    /// The entry that put it here.
+    pub index: u64,
+    pub told: Told,
+}
+
+impl Prefetch for Issued {
+    fn prefetch(&self) {}
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SafetyCommand {
+    pub outgoing: Outgoing,
+    /// When its turn ended.
+    pub ended: Moment,
+    pub stop: Option<Stop>,
+}
+
+/// What its actor has been told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Told {
+    Nothing,
+    Unconfirmed,
+    Final,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum LineChange {
+    Gateway {
+        endpoint: EndpointId,
+        gateway: Gateway,
+    },
+    Issue {
+        line: Line,
+        author: Author,
+        command: Arc<SafetyCommand>,
+    },
+    Settle {
+        line: Line,
+        numbers: Range<u64>,
+        status: Status,
+    },
+    /// The gateway has all commands up to this number.
+    Received {
+        line: Line,
+        number: u64,
+    },
+}
+
+impl State {
+    /// With the entry that attached it, or saw it leave.
+    pub(crate) fn gateway(&self, endpoint: EndpointId) -> Option<(u64, Gateway)> {
+        self.added.gateways.get(&endpoint).copied()
+    }
+
+    pub(crate) fn attached(&self, endpoint: EndpointId) -> Option<(ClientId, Epoch)> {
+        self.gateway(endpoint).and_then(|(_, gateway)| Some((gateway.client?, gateway.epoch)))
+    }
+
+    /// With its number.
+    pub(crate) fn last_issued(&self, line: Line) -> Option<(u64, &Issued)> {
+        let window = self.added.commands.get(&line)?;
+        window.range(window.end().saturating_sub(1)..window.end()).next()
+    }
+
+    /// An ordinary command, marked with what its turn has seen. `None` if its gateway has gone since it was made.
+    pub(super) fn marked(&self, stream: StreamKey, outgoing: &Outgoing) -> Option<Outgoing> {
+        let mut outgoing = outgoing.clone();
+        let message = &mut outgoing.message;
+        // Entries of earlier releases have no such gateway, and must mean what they did.
+        if let Address::Endpoint(endpoint) = stream.party.address(message.target)
+            && self.gateway(endpoint).is_some()
+        {
+            let (_, epoch) = self.attached(endpoint).filter(|(to, _)| Party::Client(*to) == stream.party)?;
+            let last = self.last_issued(Line { endpoint, slot: message.sender });
+            let number = last.filter(|(_, last)| last.epoch == Some(epoch)).map_or(0, |(number, _)| number);
+            (message.kind, message.payload) = Mark { epoch, number }.put(message.kind, &message.payload);
+        }
+        Some(outgoing)
+    }
+
+    pub(super) fn apply_line_change(
+        &mut self,
+        index: u64,
+        change: &LineChange,
+        events: &mut Events<'_>,
+    ) -> Result<(), Unreadable> {
+        match *change {
+            LineChange::Gateway { endpoint, gateway } => {
+                self.added.gateways.set(index, endpoint, Some((index, gateway)));
+                let mut open: Vec<_> = self.added.open_lines.keys().copied().collect();
+                open.retain(|line| line.endpoint == endpoint);
+                open.into_iter().for_each(|line| self.tidy_line(index, line, u64::MAX));
+            }
+            LineChange::Issue { line, author, ref command } => {
+                self.issue(index, line, author, command, events)?
+            }
+            LineChange::Settle { line, ref numbers, ref status } => {
+                self.settle_line(index, line, numbers.clone(), status, events)
+            }
+            LineChange::Received { line, number } => self.tidy_line(index, line, number),
+        }
+        Ok(())
+    }
+
+    fn issue(
+        &mut self,
+        index: u64,
+        line: Line,
+        author: Author,
+        command: &Arc<SafetyCommand>,
+        events: &mut Events<'_>,
+    ) -> Result<(), Unreadable> {
+        let to = Address::Endpoint(line.endpoint);
+        self.note_latch_sends(index, line.slot, author, std::iter::once(to))?;
+        if self.is_overtaken(line.slot, author, to) {
+            self.report_command(index, line, command, Status::missed(Reason::Superseded), events);
+            return Ok(());
+        }
+        if command.stop.is_some() {
+            self.added.stopped.set(index, line.slot, Some(command.ended));
+        }
+        let epoch = self.attached(line.endpoint).map(|(_, epoch)| epoch);
+        let opens_epoch = self.last_issued(line).is_none_or(|(_, last)| last.epoch != epoch);
+        let told = if epoch.is_some() { Told::Nothing } else { Told::Final };
+        let mut window = self.added.commands.edit(index, line);
+        if window.end() == 0 {
+            window.rebase(1);
+        }
+        let number = window.push(Issued { command: command.clone(), epoch, opens_epoch, index, told });
+        if !self.added.open_lines.contains_key(&line) {
+            self.added.open_lines.set(index, line, Some(number - 1));
+        }
+        if epoch.is_none() {
+            self.report_command(index, line, command, Status::refused(Reason::NotAttached), events);
+            self.tidy_line(index, line, number);
+        } else {
+            events.emit(|| Event::Issued { line, expired: command.outgoing.message.expired() });
+            let excess = 0..number.saturating_sub(UNSETTLED_MAX);
+            self.settle_line(index, line, excess, &Status::Unconfirmed { last: true }, events);
+        }
+        Ok(())
+    }
+
+    fn settle_line(
+        &mut self,
+        index: u64,
+        line: Line,
+        numbers: Range<u64>,
+        status: &Status,
+        events: &mut Events<'_>,
+    ) {
+        let (told, mut news) = (if status.is_final() { Told::Final } else { Told::Unconfirmed }, Vec::new());
+        self.added.commands.edit(index, line).replace(numbers, |_, issued| {
+            if issued.told == Told::Final || issued.told == told {
+                return None;
+            }
+            let expected = matches!(status, Status::Delivered { .. }) && issued.told == Told::Nothing;
+            if !expected || issued.command.outgoing.reports == Reports::All {
+                news.push(issued.command.clone());
+            }
+            Some(Issued { told, ..issued.clone() })
+        });
+        news.iter().for_each(|command| self.report_command(index, line, command, status.clone(), events));
+        self.tidy_line(index, line, 0);
+    }
+
+    fn report_command(
+        &mut self,
+        index: u64,
+        line: Line,
+        SafetyCommand { outgoing, .. }: &SafetyCommand,
+        status: Status,
+        events: &mut Events<'_>,
+    ) {
+        if outgoing.reports != Reports::None {
+            // Every client's stream spells an endpoint alike.
+            let track = Track::of(crate::Priority::Safety, crate::Span::ZERO);
+            let notice = outgoing.notice(StreamKey { party: Party::Client(ClientId(0)), track }, status);
+            self.notify(index, line.slot, notice, events);
+        }
+    }
+
+    /// Notes that no command up to `received` need be sent any more, and drops what that settles.
+    fn tidy_line(&mut self, index: u64, line: Line, received: u64) {
+        let Some(&before) = self.added.open_lines.get(&line) else { return };
+        let mut window = self.added.commands.edit(index, line);
+        let last = window.end() - 1;
+        window.pop_while(|number, issued| number < last && issued.told == Told::Final);
+        let received = received.clamp(before, last);
+        let is_done = received == last && window.iter().all(|(_, issued)| issued.told == Told::Final);
+        if is_done || received != before {
+            self.added.open_lines.set(index, line, (!is_done).then_some(received));
+        }
+    }
+}
+
+impl LineChange {
+    /// No less than its encoded size, beyond [`Op::OVERHEAD`](super::Op::OVERHEAD).
+    pub(super) fn bytes(&self) -> usize {
+        match self {
+            Self::Issue { command, .. } => command.outgoing.message.bytes() + super::Op::OVERHEAD * 2,
+            _ => super::Op::OVERHEAD,
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Reads `trips`: stops that also go straight to the equipment.
+
+use std::collections::BTreeSet;
+
+use tidegate_proto::{EndpointId, Kind, Part, SAFETY_BYTES_MAX, TripSpec, name_hash};
+
+use crate::{
+    Error, KindInfo, PlainWords,
+    names::{Names, Selection},
+    source::Table,
+};
+
+pub(crate) struct Declared {
+    pub specs: Vec<TripSpec>,
+    pub stop: String,
+    pub resume: String,
+    pub words: PlainWords,
+}
+
+pub(crate) fn read(names: &Names<'_>, name: &str, scope: &Selection, table: Table<'_>) -> Result<Declared, Error> {
+    table.allow(&[&["message", "default", "resume", "endpoint"]])?;
+    let stop = safety_kind(names, scope, table, "message", "\"stop\"")?;
+    let resume = safety_kind(names, scope, table, "resume", "\"resume\"")?;
+    if stop.name == resume.name {
+        return Err(table.error("a trip cannot be its own resume", "name the message that ends the stop"));
+    }
+    let fields = table.get("default").map(|value| value.decode("a table of fields")).transpose()?;
+    let default = (stop.encode)(fields.unwrap_or_default()).map_err(|why| {
+        let fix = format!("give its fields in `default = {{ .. }}`: {}", stop.fields.join(", "));
+        table.error(format!("a default {} cannot be made: {why}", stop.name), fix)
+    })?;
+    if default.len() > SAFETY_BYTES_MAX {
+        return Err(table.error("the default stop is too large", format!("keep it to {SAFETY_BYTES_MAX} bytes")));
+    }
+    let family = table.get("endpoint").map(|value| value.text()).transpose()?;
+    let is_named = |name: &str| {
+        family.is_none_or(|family| name.strip_prefix(family).is_some_and(|it| it.is_empty() || it.starts_with('/')))
+    };
+    let endpoints = (0..).map(EndpointId).zip(&names.cluster.endpoints).filter(|(_, it)| is_named(&it.name));
+    let owned = endpoints.filter_map(|(endpoint, spec)| Some((endpoint, spec.actor?)));
+    let (kinds, default) = ([stop, resume].map(|kind| Kind(name_hash(&kind.name))), tidegate_proto::Blob::from(default));
+    let specs: Vec<_> = (owned.filter(|(_, actor)| scope.actors.contains(actor)))
+        .map(|(endpoint, actor)| TripSpec { actor, endpoint, stop: kinds[0], default: default.clone(), resume: kinds[1] })
+        .collect();
+    let covered: BTreeSet<_> = specs.iter().map(|spec| spec.actor).collect();
+    if let Some(&actor) = scope.actors.difference(&covered).next() {
+        let problem = format!("`{}` has no such endpoint that only it commands", names.spec(actor).name);
+        return Err(table.error(problem, "give it one with `each` in the cluster file, or leave it out of the scope"));
+    } else if !scope.roaming.is_empty() {
+        let problem = "a trip holds for a machine wherever it is, so its scope cannot be a set that changes";
+        return Err(table.error(problem, "name the actors' type"));
+    }
+    let text = format!(
+        "A {} for {} also goes straight to its gateway, and nothing moves there until its turn counts. \
+         A {} is missed unless it was sent after the latest one's turn.",
+        stop.name,
+        scope.written.join(", "),
+        resume.name,
+    );
+    let words = PlainWords { rule: name.into(), line: table.line, text };
+    Ok(Declared { specs, stop: stop.name.clone(), resume: resume.name.clone(), words })
+}
+
+fn safety_kind<'a>(
+    names: &Names<'a>,
+    scope: &Selection,
+    table: Table<'_>,
+    key: &'static str,
+    example: &str,
+) -> Result<&'a KindInfo, Error> {
+    let value = table.need(key, example)?;
+    let kind = names.kind(value)?;
+    if names.types_in(scope).any(|actor_type| names.handler(actor_type, &kind.name) != Some(Part::Latch)) {
+        let problem = format!("not every actor in the scope takes `{}` as a safety message", kind.name);
+        return Err(value.error(problem, "give them a safety handler for it, or narrow the scope"));
+    }
+    Ok(kind)
+}
