@@ -7,6 +7,7 @@ mod forms;
 mod names;
 mod pattern;
 mod source;
+mod trips;
 mod words;
 
 use std::collections::BTreeSet;
@@ -59,7 +60,7 @@ impl Error {
 /// Compiles the text of a synchronizer file.
 pub fn compile(text: &str, cluster: &Cluster, catalogue: &Catalogue) -> Result<Compiled, Error> {
     let names = Names::new(cluster, catalogue);
-    let drafts = read(&Source::parse(text)?, &names)?;
+    let (drafts, trips) = read(&Source::parse(text)?, &names)?;
     drafts.iter().try_for_each(|draft| check::check(draft, &names))?;
     conflict::check(&drafts)?;
     let say = |draft: &Draft<'_>| PlainWords {
@@ -67,32 +68,38 @@ pub fn compile(text: &str, cluster: &Cluster, catalogue: &Catalogue) -> Result<C
         line: draft.line,
         text: draft.plain_words(),
     };
-    let plain_words = drafts.iter().map(say).collect();
-    Ok(Compiled { rules: drafts.into_iter().map(finish).collect::<Vec<_>>().into(), plain_words })
+    let mut plain_words: Vec<_> =
+        drafts.iter().map(say).chain(trips.iter().map(|it| it.words.clone())).collect();
+    plain_words.sort_by_key(|words| words.line);
+    let rules = Rules::from(drafts.into_iter().map(finish).collect::<Vec<_>>());
+    Ok(Compiled { rules: rules.with_trips(trips.into_iter().flat_map(|it| it.specs).collect()), plain_words })
 }
 
-fn read<'a>(source: &Source<'_>, names: &Names<'a>) -> Result<Vec<Draft<'a>>, Error> {
+fn read<'a>(source: &Source<'_>, names: &Names<'a>) -> Result<(Vec<Draft<'a>>, Vec<trips::Declared>), Error> {
     let root = source.root();
     root.allow(&[&["synchronizer"]])?;
-    let mut drafts = Vec::new();
+    let (mut drafts, mut trips) = (Vec::new(), Vec::new());
     for value in root.items("synchronizer")? {
         let table = value.table("a synchronizer")?;
-        table.allow(&[&["name", "scope"], &FORMS])?;
+        table.allow(&[&["name", "scope", "trips"], &FORMS])?;
         let name = table.need("name", "\"twistlock\"")?.text()?;
         let scope = names.scope(&table.need("scope", "[\"Crane\"]")?.items()?)?;
-        let before = drafts.len();
+        let before = drafts.len() + trips.len();
+        for value in table.items("trips")? {
+            trips.push(trips::read(names, name, &scope, value.table("this trip")?)?);
+        }
         for form in FORMS {
             for value in table.items(form)? {
                 drafts.push(Draft::read(names, name, &scope, form, value.table(&format!("this `{form}`"))?)?);
             }
         }
-        if drafts.len() == before {
+        if drafts.len() + trips.len() == before {
             let fix = "add one below it, such as [[synchronizer.requires]]";
             return Err(table.error(format!("the synchronizer `{name}` has no rule"), fix));
         }
     }
     drafts.sort_by_key(|draft| draft.line);
-    Ok(drafts)
+    Ok((drafts, trips))
 }
 
 fn finish(draft: Draft<'_>) -> Rule {

@@ -12,12 +12,15 @@ use crate::{
 
 pub(crate) struct Declared {
     pub specs: Vec<TripSpec>,
-    pub stop: String,
-    pub resume: String,
     pub words: PlainWords,
 }
 
-pub(crate) fn read(names: &Names<'_>, name: &str, scope: &Selection, table: Table<'_>) -> Result<Declared, Error> {
+pub(crate) fn read(
+    names: &Names<'_>,
+    name: &str,
+    scope: &Selection,
+    table: Table<'_>,
+) -> Result<Declared, Error> {
     table.allow(&[&["message", "default", "resume", "endpoint"]])?;
     let stop = safety_kind(names, scope, table, "message", "\"stop\"")?;
     let resume = safety_kind(names, scope, table, "resume", "\"resume\"")?;
@@ -30,25 +33,35 @@ pub(crate) fn read(names: &Names<'_>, name: &str, scope: &Selection, table: Tabl
         table.error(format!("a default {} cannot be made: {why}", stop.name), fix)
     })?;
     if default.len() > SAFETY_BYTES_MAX {
-        return Err(table.error("the default stop is too large", format!("keep it to {SAFETY_BYTES_MAX} bytes")));
+        return Err(
+            table.error("the default stop is too large", format!("keep it to {SAFETY_BYTES_MAX} bytes"))
+        );
     }
     let family = table.get("endpoint").map(|value| value.text()).transpose()?;
     let is_named = |name: &str| {
-        family.is_none_or(|family| name.strip_prefix(family).is_some_and(|it| it.is_empty() || it.starts_with('/')))
+        family.is_none_or(|family| {
+            name.strip_prefix(family).is_some_and(|it| it.is_empty() || it.starts_with('/'))
+        })
     };
     let endpoints = (0..).map(EndpointId).zip(&names.cluster.endpoints).filter(|(_, it)| is_named(&it.name));
     let owned = endpoints.filter_map(|(endpoint, spec)| Some((endpoint, spec.actor?)));
-    let (kinds, default) = ([stop, resume].map(|kind| Kind(name_hash(&kind.name))), tidegate_proto::Blob::from(default));
+    let (kinds, default) =
+        ([stop, resume].map(|kind| Kind(name_hash(&kind.name))), tidegate_proto::Blob::from(default));
     let specs: Vec<_> = (owned.filter(|(_, actor)| scope.actors.contains(actor)))
-        .map(|(endpoint, actor)| TripSpec { actor, endpoint, stop: kinds[0], default: default.clone(), resume: kinds[1] })
+        .map(|(endpoint, actor)| TripSpec {
+            actor,
+            endpoint,
+            stop: kinds[0],
+            default: default.clone(),
+            resume: kinds[1],
+        })
         .collect();
     let covered: BTreeSet<_> = specs.iter().map(|spec| spec.actor).collect();
     if let Some(&actor) = scope.actors.difference(&covered).next() {
         let problem = format!("`{}` has no such endpoint that only it commands", names.spec(actor).name);
-        return Err(table.error(problem, "give it one with `each` in the cluster file, or leave it out of the scope"));
-    } else if !scope.roaming.is_empty() {
-        let problem = "a trip holds for a machine wherever it is, so its scope cannot be a set that changes";
-        return Err(table.error(problem, "name the actors' type"));
+        return Err(
+            table.error(problem, "give it one with `each` in the cluster file, or leave it out of the scope")
+        );
     }
     let text = format!(
         "A {} for {} also goes straight to its gateway, and nothing moves there until its turn counts. \
@@ -58,7 +71,7 @@ pub(crate) fn read(names: &Names<'_>, name: &str, scope: &Selection, table: Tabl
         resume.name,
     );
     let words = PlainWords { rule: name.into(), line: table.line, text };
-    Ok(Declared { specs, stop: stop.name.clone(), resume: resume.name.clone(), words })
+    Ok(Declared { specs, words })
 }
 
 fn safety_kind<'a>(
