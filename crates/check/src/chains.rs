@@ -41,6 +41,7 @@ pub(crate) struct Evidence {
     /// When each twistlock confirmation's turn ran.
     pub(crate) confirmations: FxHashMap<MessageId, Range<Nanos>>,
     pub(crate) stalls: Vec<(Host, Range<Nanos>)>,
+    pub(crate) node_stalls: Vec<(u32, Range<Nanos>)>,
     pub(crate) traces: Traces,
     pub(crate) findings: Findings,
     pub(crate) unanswered_actors: u64,
@@ -60,6 +61,7 @@ struct Sorted {
     turns: Vec<Nanos>,
     confirmations: Vec<(MessageId, Range<Nanos>)>,
     stalls: Vec<(Host, Range<Nanos>)>,
+    node_stalls: Vec<(u32, Range<Nanos>)>,
     traces: Traces,
     findings: Findings,
 }
@@ -104,6 +106,13 @@ impl Evidence {
                     sorted.of_clients.extend(pieces.into_iter().map(|piece| (sender, piece)));
                 }
                 Author::Client(zone) => sorted.client(plan, zone, pieces.concat()),
+                Author::Node(node) if node < plan.scenario.cluster.nodes => {
+                    for record in pieces.iter().flatten().filter_map(Packed::unpack) {
+                        if let Event::Stall { since } = record.event {
+                            sorted.node_stalls.push((node, since..record.at));
+                        }
+                    }
+                }
                 Author::Gateway(machine) if machine < plan.scenario.terminal.gateway_count() => {
                     sorted.gateway(plan, machine, &pieces.concat());
                 }
@@ -126,6 +135,7 @@ impl Evidence {
             }
             self.confirmations.extend(sorted.confirmations);
             self.stalls.extend(sorted.stalls);
+            self.node_stalls.extend(sorted.node_stalls);
             self.traces.add(sorted.traces);
             self.findings.merge(sorted.findings);
         }

@@ -12,7 +12,7 @@ use tidegate_scenario::Effect;
 use crate::{FaultEvent, MILLISECOND, Nanos, Plan, Role, Run};
 
 /// A running sender has a report this long after the deadline.
-pub(crate) const REPORT_BOUND: Nanos = 50 * MILLISECOND;
+const REPORT_BOUND: Nanos = 50 * MILLISECOND;
 /// From an actor's mailbox, where the promise ends, to the start of the turn, which is what is recorded.
 /// It is also the time that any sender gets to catch up after a stall.
 const CATCH_UP: Nanos = 20 * MILLISECOND;
@@ -20,6 +20,12 @@ const CATCH_UP: Nanos = 20 * MILLISECOND;
 pub(crate) const TAKEOVER: Nanos = 1000 * MILLISECOND;
 /// For a shard to recover once it may have lost its quorum.
 const RECOVERY: Nanos = 3000 * MILLISECOND;
+
+/// When a running sender has a report on a message that had `lifetime` until `deadline`. Its clock may be
+/// slow, so it waits 0.2% of the lifetime more.
+pub(crate) fn report_bound(deadline: Nanos, lifetime: Nanos) -> Nanos {
+    deadline + REPORT_BOUND + lifetime / 500
+}
 
 /// Senders that stall together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

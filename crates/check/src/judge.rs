@@ -7,9 +7,10 @@ use tidegate_scenario::Kind;
 
 use crate::{
     Nanos, Operation, Plan, Record, Run, Violation,
+    admission::{Misses, Upsets},
     chains::{Dossier, Evidence},
     equipment::{Equipment, LiftFate},
-    excuses::{Excuse, Excuses, REPORT_BOUND},
+    excuses::{Excuse, Excuses, report_bound},
     ledger::{Ledger, Message, Turn},
     nanos,
     tally::{Count, Stop, Tally},
@@ -21,6 +22,7 @@ pub(crate) struct Judge<'a> {
     pub(crate) evidence: &'a Evidence,
     pub(crate) excuses: &'a Excuses,
     pub(crate) equipment: &'a Equipment,
+    pub(crate) upsets: &'a Upsets,
 }
 
 /// The place of the last turn, by target and the run of the sender.
@@ -30,9 +32,12 @@ impl Judge<'_> {
     pub(crate) fn sender(&self, sender: u32, dossier: Dossier, tally: &mut Tally) {
         let ledger = Ledger::new(self.plan, sender, dossier, &mut tally.findings);
         let excuse = self.excuses.of(self.plan, sender);
-        let mut last_turns = LastTurns::default();
+        let (mut last_turns, mut misses) = (LastTurns::default(), Misses::default());
         for entry in &ledger.entries {
             let (operation, messages) = (entry.operation, &ledger.messages[entry.messages.clone()]);
+            if let Some(miss) = misses.find(self.plan, self.run, operation, messages) {
+                self.upsets.judge(self.plan, self.run, &miss, tally);
+            }
             let due = self.run.epoch + operation.due;
             let deadline = due + self.plan.deadline(operation.id);
             let mut case =
@@ -171,7 +176,7 @@ impl Case<'_> {
 
     fn report_time(&mut self, message: &Message) {
         let Some(sent) = self.sent else { return };
-        let bound = self.deadline.max(sent) + REPORT_BOUND;
+        let bound = report_bound(self.deadline.max(sent), self.deadline - self.due);
         let is_owed = message.turn.is_none() || self.judge.plan.hears_of_success(self.operation.id);
         if message.first_report.map_or(!is_owed, |at| at <= self.excuse.expected(bound)) {
             return;

@@ -5,6 +5,7 @@
 //! count leaves its record behind but not its link, so walking back from the final state finds exactly
 //! the turns that counted. [`check`] holds those against the plan and the senders' reports.
 
+mod admission;
 mod chains;
 mod digest;
 mod equipment;
@@ -28,7 +29,9 @@ pub use sink::{FileSink, MemorySink, RecordFiles, Sink};
 use tidegate_scenario::Effect;
 pub use verdict::{BrakeFigures, FaultFigures, Moment, Percentiles, TrafficFigures, Verdict, Violation};
 
-use crate::{chains::Evidence, equipment::Equipment, excuses::Excuses, judge::Judge, tally::Tally};
+use crate::{
+    admission::Upsets, chains::Evidence, equipment::Equipment, excuses::Excuses, judge::Judge, tally::Tally,
+};
 
 /// Nanoseconds of true time: the host's monotonic clock, or the simulator's.
 pub type Nanos = i64;
@@ -68,7 +71,9 @@ pub fn check(plan: &Plan, run: &Run, records: &[&[Packed]]) -> Verdict {
     let by_sender = std::mem::take(&mut evidence.by_sender);
     let traces = std::mem::take(&mut evidence.traces);
     let equipment = Equipment::judge(plan, run, traces, 0, |machine| evidence.answered_at(machine));
-    let judge = Judge { plan, run, evidence: &evidence, excuses: &excuses, equipment: &equipment };
+    let upsets = Upsets::new(plan, run, &evidence.node_stalls);
+    let judge =
+        Judge { plan, run, evidence: &evidence, excuses: &excuses, equipment: &equipment, upsets: &upsets };
     let mut tally = (by_sender.into_par_iter().enumerate())
         .with_max_len(16)
         .fold(

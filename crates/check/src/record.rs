@@ -25,6 +25,8 @@ pub enum Author {
     Client(u32),
     /// The gateway of this carrier or crane.
     Gateway(u32),
+    /// What watches this node's processor and disk.
+    Node(u32),
 }
 
 /// The innermost reason for a refusal or a miss.
@@ -99,7 +101,7 @@ pub enum Event {
     Head { actor: u32, body: Chain, latch: Chain, intact: bool },
     /// From an actor's answer at the end: one of its [`Moves`].
     Moved { actor: u32, part: Part, chain: Chain },
-    /// The client was not run from `since` until [`Record::at`].
+    /// Its author was stalled from `since` until [`Record::at`].
     Stall { since: Nanos },
     /// A gateway was handed this, at most `doubt_us` before [`Record::at`].
     Signal { signal: Signal, doubt_us: u32 },
@@ -238,6 +240,7 @@ impl Record {
             Author::ClientSender(sender) => sender << 3 | 2,
             Author::Client(zone) => zone << 3 | 3,
             Author::Gateway(machine) => machine << 3 | 4,
+            Author::Node(node) => node << 3 | 5,
         };
         let head = pair(author, index << 8 | u32::from(flags) << 4 | u32::from(tag));
         Packed([head, self.after.bits(), self.at as u64, first, second])
@@ -252,7 +255,8 @@ impl Packed {
             1 => Author::Actor(index, Part::Latch),
             2 => Author::ClientSender(index),
             3 => Author::Client(index),
-            _ => Author::Gateway(index),
+            4 => Author::Gateway(index),
+            _ => Author::Node(index),
         }
     }
 

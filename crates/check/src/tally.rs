@@ -84,6 +84,7 @@ pub(crate) struct Tally {
     pub(crate) offered_messages: u64,
     pub(crate) on_time_messages: u64,
     pub(crate) excused_reports: u64,
+    pub(crate) misses_in_stalls: u64,
     pub(crate) unanswered_actors: u64,
     moment_length: Nanos,
 }
@@ -98,6 +99,7 @@ impl Tally {
             offered_messages: 0,
             on_time_messages: 0,
             excused_reports: 0,
+            misses_in_stalls: 0,
             unanswered_actors: 0,
             moment_length: match length {
                 _ if length < 10 * SECOND => SECOND / 10,
@@ -125,6 +127,7 @@ impl Tally {
         self.offered_messages += other.offered_messages;
         self.on_time_messages += other.on_time_messages;
         self.excused_reports += other.excused_reports;
+        self.misses_in_stalls += other.misses_in_stalls;
         self.traffic.iter_mut().zip(other.traffic).for_each(|(ours, theirs)| ours.merge(theirs));
         self
     }
@@ -153,6 +156,7 @@ impl Tally {
             faults,
             examples: self.findings.0.into_iter().map(|(kind, (_, examples))| (kind, examples)).collect(),
             excused_reports: self.excused_reports,
+            misses_in_stalls: self.misses_in_stalls,
             unanswered_actors: self.unanswered_actors,
             losses_unchecked: false,
         }

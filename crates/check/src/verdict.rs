@@ -42,6 +42,8 @@ pub enum Violation {
     LostState,
     /// A gateway was not told of a safety command, or was handed an earlier command after it or in its place.
     LostBrake,
+    /// An operation was accepted and then missed, with no fault, stall, rule or stop to account for it.
+    BrokenAdmission,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -57,6 +59,8 @@ pub struct Verdict {
     pub faults: Vec<FaultFigures>,
     /// Reports that came after the bound, but while their sender was stalled or its zone had a fault.
     pub excused_reports: u64,
+    /// Operations that were accepted and then missed while a node of their zone lost its processor or disk.
+    pub misses_in_stalls: u64,
     /// Actors that did not say at the end which of their turns counted.
     pub unanswered_actors: u64,
     /// Across hosts, the records did not suffice to tell whether messages were lost.

@@ -79,7 +79,7 @@ impl Yard {
         let report: Value =
             serde_json::from_slice(&fs::read(self.0.path().join("report.json")).unwrap()).unwrap();
         let violations = report["violations"].as_object().unwrap();
-        assert!(violations.len() == 11 && violations.values().all(|count| count == 0), "{said}");
+        assert!(violations.len() == 12 && violations.values().all(|count| count == 0), "{said}");
         assert_eq!(report["crashes"].as_array().unwrap().len(), 0, "{said}");
         for traffic in ["stop", "route", "lift"] {
             assert!(report["traffic"][traffic]["on_time"].as_u64() > Some(0), "{said}");

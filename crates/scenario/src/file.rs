@@ -169,6 +169,7 @@ impl File {
         for (index, table) in self.traffic.into_iter().enumerate() {
             let traffic = table.check(&scenario).map_err(|problem| problem.inside("traffic", index))?;
             scenario.traffic.push(traffic);
+            scenario.check_load().map_err(|problem| problem.inside("traffic", index))?;
         }
         scenario.with_faults(self.fault)
     }

@@ -11,6 +11,11 @@ use crate::{
 };
 
 pub(crate) const BYTES_MAX: u32 = 4 << 20;
+/// Of all traffic together.
+const MESSAGES_PER_S_MAX: f64 = 1e7;
+/// A sender numbers its operations of one traffic in 32 bits.
+const MESSAGES_MAX: f64 = 4e9;
+const BURST_MAX: u32 = 1_000_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Traffic {
@@ -135,6 +140,44 @@ impl Priority {
     }
 }
 
+impl Scenario {
+    /// About how many messages are offered in the whole run.
+    pub fn messages(&self) -> f64 {
+        let seconds = |traffic: &Traffic| {
+            let start = traffic.start.map_or(Duration::ZERO, |start| self.warmup + start);
+            let stop = self.warmup + traffic.stop.map_or(self.duration, |stop| stop.min(self.duration));
+            stop.saturating_sub(start).as_secs_f64()
+        };
+        self.traffic.iter().map(|traffic| self.messages_per_s(traffic) * seconds(traffic)).sum()
+    }
+
+    fn messages_per_s(&self, traffic: &Traffic) -> f64 {
+        let messages = match traffic.kind {
+            Kind::Message { .. } => 1,
+            Kind::Lift { .. } => 2,
+            Kind::Stop { zones, resume_after } => {
+                let recipients = zones * self.terminal.count(traffic.to).div_ceil(self.terminal.zones);
+                recipients * (1 + u32::from(resume_after.is_some()))
+            }
+            Kind::Group { members, .. } | Kind::Sequence { members, .. } => members,
+        };
+        traffic.rate * f64::from(messages)
+    }
+
+    /// Whether a drill can offer and check all the traffic so far.
+    pub(crate) fn check_load(&self) -> Result<(), Problem> {
+        let (rate, all) =
+            (self.traffic.iter().map(|it| self.messages_per_s(it)).sum::<f64>(), self.messages());
+        let fix =
+            format!("brings all traffic to {rate:e} messages a second; the limit is {MESSAGES_PER_S_MAX:e}");
+        require(rate <= MESSAGES_PER_S_MAX, "rate", fix)?;
+        let fix = format!(
+            "brings the run to {all:e} messages; the limit is {MESSAGES_MAX:e}, so lower it or `duration`"
+        );
+        require(all <= MESSAGES_MAX, "rate", fix)
+    }
+}
+
 impl Terminal {
     pub fn count(&self, target: Target) -> u32 {
         match target {
@@ -221,7 +264,7 @@ impl TrafficTable {
         let to = self.target()?;
         require(terminal.senders(self.from) > 0, "from", "names no actor; add some under [terminal]")?;
         require(terminal.count(to) > 0, "to", "names no actor; add some under [terminal]")?;
-        require(self.rate > 0.0 && self.rate <= 1e9, "rate", "must be more than 0, and at most 1e9")?;
+        require(self.rate > 0.0, "rate", "must be more than 0")?;
         require(!self.deadline.0.is_zero(), "deadline", "must be more than zero")?;
         require((0.0..=100.0).contains(&self.zipf), "zipf", "must be from 0 to 100")?;
         require(
@@ -267,7 +310,7 @@ impl TrafficTable {
 
     fn arrival(&self) -> Result<Arrival, Problem> {
         let burst = self.burst.unwrap_or(1);
-        require(burst > 0, "burst", "must be at least 1")?;
+        require((1..=BURST_MAX).contains(&burst), "burst", format!("must be from 1 to {BURST_MAX}"))?;
         let steady = match self.arrival.unwrap_or(ArrivalName::Poisson) {
             ArrivalName::Burst => return Ok(Arrival::Burst(burst)),
             ArrivalName::Poisson => Arrival::Poisson,

@@ -8,7 +8,7 @@ use std::{
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use crate::disk::{AlignedBuffer, Disk, DiskFile, Mode, RealDisk};
@@ -24,6 +24,7 @@ pub struct Faults {
     syncs_fail: AtomicBool,
     full: AtomicBool,
     write_through: AtomicBool,
+    slowest_call_ns: AtomicU64,
 }
 
 impl Faults {
@@ -45,6 +46,17 @@ impl Faults {
     /// Writes reach the kernel at once, as without faults, so that they outlive a killed process.
     pub fn set_write_through(&self, through: bool) {
         self.write_through.store(through, Relaxed);
+    }
+
+    /// The longest that the real disk has taken over one write or sync since this was last asked.
+    pub fn take_slowest_call(&self) -> Duration {
+        Duration::from_nanos(self.slowest_call_ns.swap(0, Relaxed))
+    }
+
+    fn timed(&self, call: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let (began, result) = (Instant::now(), call());
+        self.slowest_call_ns.fetch_max(began.elapsed().as_nanos() as u64, Relaxed);
+        result
     }
 
     fn before_sync(&self) -> io::Result<()> {
@@ -114,7 +126,7 @@ impl DiskFile for FaultyFile {
             return Err(io::Error::from_raw_os_error(libc::ENOSPC));
         }
         if self.faults.write_through.load(Relaxed) {
-            return self.file.write_at(bytes, offset);
+            return self.faults.timed(|| self.file.write_at(bytes, offset));
         }
         let mut copy = AlignedBuffer::default();
         copy.first(bytes.len()).copy_from_slice(bytes);
@@ -125,9 +137,11 @@ impl DiskFile for FaultyFile {
     fn sync(&mut self) -> io::Result<()> {
         let unsynced = std::mem::take(&mut self.unsynced);
         self.faults.before_sync()?;
-        for (mut bytes, length, offset) in unsynced {
-            self.file.write_at(bytes.first(length), offset)?;
-        }
-        self.file.sync()
+        self.faults.timed(|| {
+            for (mut bytes, length, offset) in unsynced {
+                self.file.write_at(bytes.first(length), offset)?;
+            }
+            self.file.sync()
+        })
     }
 }

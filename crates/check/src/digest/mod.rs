@@ -19,6 +19,7 @@ use tidegate_scenario::Kind;
 use crate::{
     Author, MessageId, Nanos, Packed, Part, Percentiles, Plan, RecordFiles, Run, Schedule, Verdict,
     Violation,
+    admission::Upsets,
     chains::{note_damage, note_no_answer},
     equipment::{Equipment, LiftFate},
     excuses::Excuses,
@@ -84,12 +85,17 @@ pub fn merge(
     tally.excused_reports = summary.excused_reports;
     judge_answers(plan, run, digests, all_records_present, &mut tally);
     judge_times(plan, run, &summary, clock_error, &mut tally);
+    let upsets = Upsets::new(plan, run, &summary.node_stalls);
+    summary.misses.iter().for_each(|miss| upsets.judge(plan, run, miss, &mut tally));
 
     let mut weaker = always_weaker(clock_error);
     let mut note = |count: u64, text: &str| weaker.extend((count > 0).then(|| format!("{count} {text}")));
     note(summary.unchecked_lifts, "lifts ran too near a takeover to check their confirmations");
     note(summary.borderline_lifts, "lifts were fresh or stale by less than a step of their host's clock");
-    note(summary.dropped, "doubtful times did not fit in the digests; the worst were checked");
+    note(
+        summary.dropped,
+        "doubtful times and misses did not fit in the digests; the worst times were checked",
+    );
     let doubtful =
         digests.iter().map(|digest| digest.answers.doubtful).sum::<u64>() + tally.unanswered_actors;
     let can_balance = all_records_present && doubtful == 0;

@@ -9,9 +9,10 @@ use tidegate_scenario::Kind;
 
 use crate::{
     ClockStep, MessageId, Nanos, Packed, Plan, Run, Violation,
+    admission::{Miss, Misses, Upsets},
     chains::{Dossier, Evidence},
     equipment::Traces,
-    excuses::{Excuses, REPORT_BOUND},
+    excuses::{Excuses, report_bound},
     ledger::{Entry, Ledger, Message, Turn},
     nanos,
     tally::{Count, Findings, TrafficTally},
@@ -66,6 +67,9 @@ pub(super) struct Summary {
     pub(super) balances: BTreeMap<(u16, u16), Balance>,
     pub(super) mistimed: Vec<Mistimed>,
     pub(super) overdue: Vec<Overdue>,
+    /// Those that no planned fault accounts for. Only the merge knows every host's stalls.
+    pub(super) misses: Vec<Miss>,
+    pub(super) node_stalls: Vec<(u32, Range<Nanos>)>,
     /// Suspicions for which there was no room.
     pub(super) dropped: u64,
     pub(super) stops: Vec<SeenStop>,
@@ -109,7 +113,9 @@ impl Summary {
             .map(|(sender, dossier)| reader.sender(sender as u32, dossier))
             .reduce(|| Self::new(plan), Self::add);
         summary.findings.merge(evidence.findings);
-        summary.traces = evidence.traces;
+        (summary.traces, summary.node_stalls) = (evidence.traces, evidence.node_stalls);
+        let upsets = Upsets::new(plan, run, &[]);
+        summary.misses.retain(|miss| !upsets.had_fault(plan, run, miss));
         summary.keep_the_worst(slice_length(plan));
         summary
     }
@@ -128,6 +134,8 @@ impl Summary {
         }
         self.mistimed.extend(other.mistimed);
         self.overdue.extend(other.overdue);
+        self.misses.extend(other.misses);
+        self.node_stalls.extend(other.node_stalls);
         self.stops.extend(other.stops);
         self.traces.add(other.traces);
         self.traffic.iter_mut().zip(other.traffic).for_each(|(ours, theirs)| ours.merge(theirs));
@@ -157,7 +165,8 @@ impl Summary {
         ranked.sort_by_key(|&(rank, _)| rank);
         self.overdue = ranked.into_iter().map(|(_, it)| it).collect();
         let beyond = |count: usize| count.saturating_sub(SUSPICIONS_MAX) as u64;
-        self.dropped += beyond(self.mistimed.len()) + beyond(self.overdue.len());
+        self.dropped += beyond(self.mistimed.len()) + beyond(self.overdue.len()) + beyond(self.misses.len());
+        self.misses.truncate(SUSPICIONS_MAX);
         self.mistimed.truncate(SUSPICIONS_MAX);
         self.overdue.truncate(SUSPICIONS_MAX);
     }
@@ -191,7 +200,7 @@ impl Reader<'_> {
         let mut summary = Summary::new(self.plan);
         // A report's ticket may be on another host, so a record that fits nothing proves nothing.
         let ledger = Ledger::new(self.plan, sender, dossier, &mut Findings::default());
-        let mut last_turns = FxHashMap::default();
+        let (mut last_turns, mut misses) = (FxHashMap::default(), Misses::default());
         for entry in &ledger.entries {
             let (id, messages) = (entry.operation.id, &ledger.messages[entry.messages.clone()]);
             let hand_overs = ledger.hand_overs.get(&id).map_or(0, Vec::len);
@@ -199,6 +208,7 @@ impl Reader<'_> {
             if entry.sent.is_none() && hand_overs == 0 && !messages.iter().any(is_seen) {
                 continue;
             }
+            summary.misses.extend(misses.find(self.plan, self.run, entry.operation, messages));
             let mut find =
                 |violation, what| summary.findings.add(violation, || describe(self.plan, id, what));
             if hand_overs > 1 {
@@ -258,7 +268,8 @@ impl Reader<'_> {
         if self.plan.as_client(sender).is_none() && !message.first_report.is_some_and(is_unbroken) {
             return;
         }
-        let bound = sent.max(self.run.epoch + entry.operation.due + self.plan.deadline(id)) + REPORT_BOUND;
+        let lifetime = self.plan.deadline(id);
+        let bound = report_bound(sent.max(self.run.epoch + entry.operation.due + lifetime), lifetime);
         let (excuse, at) = (self.excuses.of(self.plan, sender), message.first_report.unwrap_or(Nanos::MAX));
         if at > excuse.latest(sent, bound) {
             summary.overdue.push(Overdue {

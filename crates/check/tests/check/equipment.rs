@@ -174,7 +174,7 @@ fn only_a_default_stop_closes_the_trip_of_a_stop_that_missed() {
     if let Event::Report { outcome, .. } =
         &mut scene.drill.find(|it| is_report(stop.message)(it) && is_mine(it)).event
     {
-        *outcome = Outcome::Missed(Why::Expired);
+        *outcome = Outcome::Missed(Why::Superseded);
     }
     scene.hand(1, Signal::Trip(NAME));
     // The default stop is lost, and the resume and the ten lifts before the next stop pass the open trip.

@@ -1,5 +1,6 @@
 //! The checker on records that are made up: flawless ones, and ones broken in each way that it must see.
 
+mod admission;
 mod equipment;
 mod figures;
 mod hosts;

@@ -4,7 +4,7 @@ use tidegate_check::{Chain, Part, Record, Violation::*, Why};
 
 use super::*;
 
-const MISSED: Outcome = Outcome::Missed(Why::Expired);
+const MISSED: Outcome = Outcome::Missed(Why::Superseded);
 const DELIVERED: Outcome = Outcome::Delivered { ago_us: 0 };
 
 /// A delivered message from an actor that did not ask to hear of its success.
@@ -29,7 +29,7 @@ fn with_heads(drill: &Drill, change: impl Fn(Event) -> Option<Event>) -> Verdict
 fn a_flawless_run_breaks_nothing_in_whatever_order_its_records_come() {
     let drill = Drill::new();
     drill.finds(&[]);
-    assert_eq!(drill.verdict().violations.len(), 11);
+    assert_eq!(drill.verdict().violations.len(), 12);
     let mut records = drill.records();
     records.reverse();
     let (one, other) = records.split_at(records.len() / 3);
@@ -175,9 +175,11 @@ fn a_report_is_found_through_its_ticket() {
 fn a_client_must_have_its_report_unless_it_was_stalled_just_then() {
     let mut drill = Drill::new();
     let (id, due) = drill.last("order");
-    drill.fail(id, MISSED, due + 150 * MS);
+    // The deadline, 0.2% of it for drift, and 50 ms.
+    let bound = due + 100 * MS + MS / 5 + 50 * MS;
+    drill.fail(id, MISSED, bound);
     drill.finds(&[]);
-    drill.fail(id, MISSED, due + 150 * MS + 1);
+    drill.fail(id, MISSED, bound + 1);
     drill.fault(Effect::Pause, &[0, 1, 2, 3, 4, 5], due, due + 1000 * MS);
     drill.finds(&[(LateReport, 1)]);
 

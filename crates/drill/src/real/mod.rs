@@ -64,6 +64,7 @@ pub struct Show {
 /// Runs the scenario and checks it. The program that calls this must [`serve`] when it is started
 /// with [`PARTY_SUBCOMMAND`].
 pub fn run(scenario: &Scenario, places: Places, show: Option<Show>) -> Result<Report> {
+    scratch::ensure_checkable(scenario)?;
     let plan = Plan::new(scenario)?;
     places.record.map_or(Ok(()), scratch::ensure_unused)?;
     let data = Scratch::inside(places.data.unwrap_or(scratch::DISK.as_ref()))?;

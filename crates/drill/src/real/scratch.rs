@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 use tidegate_check::Packed;
-use tidegate_scenario::{Kind, Scenario, Traffic};
+use tidegate_scenario::Scenario;
 
 const PREFIX: &str = "tidegate-scratch-";
 /// Unlike /tmp, this is on a disk nearly everywhere.
@@ -18,6 +18,8 @@ const MEMORY: &str = "/dev/shm";
 const MEMORY_TO_SPARE: u64 = 256 << 20;
 /// At worst: its send, its ticket, its turn and its report.
 const RECORDS_PER_MESSAGE: f64 = 4.0;
+/// The least memory that the checker needs for a message: its turn's record, and two copies.
+const CHECKED_BYTES: f64 = 3.0 * size_of::<Packed>() as f64;
 /// A directory that is younger than this may not be locked yet.
 const GRACE: Duration = Duration::from_secs(10);
 
@@ -61,20 +63,26 @@ fn remove_abandoned(parent: &Path) -> std::io::Result<()> {
 
 /// Memory if there is ample room, so that records do not compete with the nodes' syncs.
 pub(crate) fn place_for_records(scenario: &Scenario, hosts: u32) -> PathBuf {
-    let messages = |traffic: &Traffic| match traffic.kind {
-        Kind::Message { .. } => 1,
-        Kind::Lift { .. } => 2,
-        Kind::Stop { zones, resume_after } => {
-            let recipients = zones * scenario.terminal.count(traffic.to).div_ceil(scenario.terminal.zones);
-            recipients * (1 + u32::from(resume_after.is_some()))
-        }
-        Kind::Group { members, .. } | Kind::Sequence { members, .. } => members,
-    };
-    let rate: f64 = scenario.traffic.iter().map(|traffic| traffic.rate * f64::from(messages(traffic))).sum();
-    let records = RECORDS_PER_MESSAGE * rate * (scenario.warmup + scenario.duration).as_secs_f64();
+    let records = RECORDS_PER_MESSAGE * scenario.messages();
     let bytes = records * size_of::<Packed>() as f64 / f64::from(hosts);
     let free = rustix::fs::statvfs(MEMORY).map_or(0, |space| space.f_bavail * space.f_frsize);
     if free.saturating_sub(MEMORY_TO_SPARE) as f64 > bytes { MEMORY } else { DISK }.into()
+}
+
+/// Fails early if this machine could not hold all of a run's messages while it checks them.
+pub(crate) fn ensure_checkable(scenario: &Scenario) -> Result<()> {
+    let memory = fs::read_to_string("/proc/meminfo").context("cannot read how much memory there is")?;
+    let kibibytes = memory.split_whitespace().nth(1).and_then(|total| total.parse::<f64>().ok());
+    let (has, needs) =
+        (kibibytes.context("the kernel gives no MemTotal")? * 1024.0, scenario.messages() * CHECKED_BYTES);
+    ensure!(
+        needs <= has,
+        "checking {:.0} messages takes over {:.0} GB, and this machine has {:.0}; lower `duration` or `rate`",
+        scenario.messages(),
+        needs / 1e9,
+        has / 1e9
+    );
+    Ok(())
 }
 
 /// Where an earlier run left the directory of this name.

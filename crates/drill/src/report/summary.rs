@@ -170,6 +170,13 @@ impl Report {
                 "Note: {count} reports came late to a sender that was stalled, or whose zone had a fault."
             )?;
         }
+        if self.verdict.misses_in_stalls > 0 {
+            let count = HumanCount(self.verdict.misses_in_stalls);
+            writeln!(
+                f,
+                "Note: {count} accepted operations missed while the machine stalled a node of their zone."
+            )?;
+        }
         if !self.hosts_without_records.is_empty() {
             writeln!(f, "Note: records are missing from hosts {}.", node_list(&self.hosts_without_records))?;
         }

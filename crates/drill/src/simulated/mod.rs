@@ -27,6 +27,7 @@ enum Cue {
 /// Runs the scenario in virtual time. The same scenario and seed give the same report.
 /// The records are kept in `record`, which must be new or empty.
 pub fn run(scenario: &Scenario, record: Option<&Path>) -> Result<Report> {
+    scratch::ensure_checkable(scenario)?;
     record.map_or(Ok(()), scratch::ensure_unused)?;
     let mut progress = Progress::new(scenario);
     let mut stage = Stage::new(scenario, |_| {})?;

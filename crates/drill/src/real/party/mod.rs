@@ -6,6 +6,7 @@ pub(crate) mod client;
 mod faults;
 mod gateways;
 mod node;
+mod stalls;
 
 use std::{
     fs, io,
@@ -64,11 +65,18 @@ pub fn serve() -> Result<()> {
     let offset = true_offset.clone();
     let true_clock = Arc::new(move || host_now() + offset.load(Relaxed));
     let sink = Arc::new(FileSink::create(&stage.records)?);
-    let terminal =
-        Terminal::new(&stage.scenario, |node| stage.addresses[node as usize], true_clock.clone(), sink)?;
+    let terminal = Terminal::new(
+        &stage.scenario,
+        |node| stage.addresses[node as usize],
+        true_clock.clone(),
+        sink.clone(),
+    )?;
     let faults = Faults::new(fastrand::u64(..), Span(clock_offset));
     faults::prepare(&faults, &stage.scenario, party);
     faults::inject(&faults, &stage.scenario, party, &directions.faults);
+    if let Party::Node(node) = party {
+        stalls::watch(node, true_clock.clone(), sink, faults.clone())?;
+    }
     let mut player: Box<dyn Player> = match party {
         Party::Node(id) => Box::new(node::start(&stage, &terminal, id, &directions, faults.clone())?),
         Party::Client(zone) => Box::new(client::start(&stage, &terminal, zone, faults.clone())?),
