@@ -7,6 +7,8 @@
 //! | 0, 1 | the same with no fingerprint, as logs from before 0.4.0 have them |
 //! | `{` | the rest of `{"kind": NAME, "message": MESSAGE}`, with a `"thread"` if there is one |
 
+mod nesting;
+
 use std::cell::Cell;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -207,13 +209,22 @@ pub(crate) fn explain(error: postcard::Error) -> String {
         postcard::Error::WontImplement | postcard::Error::SerializeSeqLengthUnknown => {
             "use no serde `tag`, `untagged` or `flatten`, and no JSON value".into()
         }
+        nesting::TOO_DEEP => "it is nested too deeply".into(),
         other => other.to_string(),
     }
 }
 
-/// Postcard does not describe itself, so bytes left over are the sign of a wrong type.
 pub(crate) fn read_whole<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
-    match postcard::take_from_bytes(bytes).map_err(explain)? {
+    read_within(bytes, nesting::MESSAGE_STACK_BYTES)
+}
+
+pub(crate) fn read_state<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    read_within(bytes, nesting::STATE_STACK_BYTES)
+}
+
+/// Postcard does not describe itself, so bytes left over are the sign of a wrong type.
+fn read_within<T: DeserializeOwned>(bytes: &[u8], stack_bytes: usize) -> Result<T, String> {
+    match nesting::take(bytes, stack_bytes).map_err(explain)? {
         (value, []) => Ok(value),
         (_, rest) => Err(format!("{} bytes are left over", rest.len())),
     }

@@ -28,7 +28,7 @@ impl Edition {
             .split_first_chunk()
             .filter(|(mark, _)| is_known(mark))
             .ok_or("it was saved as another type")?;
-        payload::read_whole(value)
+        payload::read_state(value)
     }
 }
 
@@ -80,7 +80,7 @@ impl<T: Serialize + DeserializeOwned> Shapes<T> {
             append_postcard(&(version, fingerprint.to_le_bytes()), out).map_err(payload::explain)?;
             let start = out.len();
             append_postcard(value, out).map_err(payload::explain)?;
-            payload::read_whole::<T>(&out[start..]).map(drop).map_err(|why| format!("unreadable: {why}"))
+            payload::read_state::<T>(&out[start..]).map(drop).map_err(|why| format!("unreadable: {why}"))
         };
         write().map_err(|why: String| format!("cannot save {}: {why}", self.what))
     }

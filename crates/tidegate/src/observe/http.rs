@@ -1,7 +1,9 @@
 //! A small HTTP server on a thread of its own.
 
 use std::{
-    net::{IpAddr, SocketAddr, TcpListener},
+    collections::VecDeque,
+    net::{IpAddr, Shutdown, SocketAddr, TcpListener, TcpStream},
+    os::fd::AsFd,
     thread,
 };
 
@@ -11,10 +13,14 @@ use axum::{
     http::{StatusCode, header, uri::Authority},
     middleware::{self, Next},
     response::{IntoResponse, Response},
+    serve::ListenerExt,
 };
 use futures_lite::FutureExt;
 
 use crate::Error;
+
+/// Connections need no key, and must not use up the files that the node needs for its disk.
+const CONNECTIONS_MAX: usize = 64;
 
 /// A server that runs until this is dropped.
 #[derive(Debug)]
@@ -35,6 +41,8 @@ impl Server {
             let (address, (running, stopped)) = (listener.local_addr()?, async_channel::bounded(1));
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+            let mut connections = Connections::default();
+            let listener = listener.tap_io(move |stream| connections.admit(stream));
             let serve = async move { _ = axum::serve(listener, routes).await };
             let stop = async move { _ = stopped.recv().await };
             thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(serve.or(stop)))?;
@@ -49,6 +57,25 @@ impl Server {
     }
 }
 
+/// A second handle on each open connection, the oldest first.
+#[derive(Default)]
+struct Connections(VecDeque<TcpStream>);
+
+impl Connections {
+    /// The oldest makes way, so that idle ones cannot keep a scraper out.
+    fn admit(&mut self, stream: &impl AsFd) {
+        let is_open = |stream: &TcpStream| match stream.peek(&mut [0]) {
+            Ok(bytes) => bytes > 0,
+            Err(error) => error.kind() == std::io::ErrorKind::WouldBlock,
+        };
+        self.0.retain(is_open);
+        self.0.extend(stream.as_fd().try_clone_to_owned().map(TcpStream::from));
+        if self.0.len() > CONNECTIONS_MAX {
+            _ = self.0.pop_front().map(|oldest| oldest.shutdown(Shutdown::Both));
+        }
+    }
+}
+
 /// Else a web page could read from loopback, by pointing a name of its own there.
 async fn only_local_names(request: Request, next: Next) -> Response {
     let is_local =
@@ -58,5 +85,31 @@ async fn only_local_names(request: Request, next: Next) -> Response {
         next.run(request).await
     } else {
         (StatusCode::FORBIDDEN, "on loopback, ask for `localhost` or an IP address\n").into_response()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use super::*;
+
+    #[test]
+    fn idle_connections_are_closed_to_make_room_and_keep_nobody_out() {
+        let routes = Router::new().route("/", axum::routing::get(async || "hello"));
+        let server = Server::start("test", ([127, 0, 0, 1], 0).into(), routes).unwrap();
+        let connect = |_| {
+            let stream = TcpStream::connect(server.address()).unwrap();
+            stream.set_read_timeout(Some(crate::secs(30))).unwrap();
+            stream
+        };
+        let idle: Vec<_> = (0..CONNECTIONS_MAX + 40).map(connect).collect();
+        for mut oldest in &idle[..40] {
+            assert_eq!(oldest.read(&mut [0]).unwrap(), 0);
+        }
+        let (mut scraper, mut page) = (connect(0), String::new());
+        scraper.write_all(b"GET / HTTP/1.0\r\n\r\n").unwrap();
+        scraper.read_to_string(&mut page).unwrap();
+        assert!(page.ends_with("hello"), "{page}");
     }
 }
