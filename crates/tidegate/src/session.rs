@@ -1,5 +1,6 @@
 //! A typed view of a client's state machine, free of sockets and clocks.
 
+use rustc_hash::FxHashMap;
 use tidegate_proto::{self as proto, Address, ClientEvent, Instant, Kind, Letter, SetId, Ticket, Together};
 
 use crate::{
@@ -30,6 +31,8 @@ pub struct Session<'a> {
     directory: &'a Directory,
     now: Instant,
     sender: u32,
+    /// If given, each send gets a ledger here.
+    ledgers: Option<&'a mut FxHashMap<Ticket, Ledger>>,
 }
 
 impl Outlet for Session<'_> {
@@ -45,7 +48,12 @@ impl Outlet for Session<'_> {
 impl<'a> Session<'a> {
     /// Sends as sender 0 at first.
     pub fn new(client: &'a mut proto::Client, directory: &'a Directory, now: Instant) -> Self {
-        Self { client, directory, now, sender: 0 }
+        Self { client, directory, now, sender: 0, ledgers: None }
+    }
+
+    #[cfg(feature = "testing")]
+    pub(crate) fn keeping(self, ledgers: &'a mut FxHashMap<Ticket, Ledger>) -> Self {
+        Self { ledgers: Some(ledgers), ..self }
     }
 
     /// The time on the client's clock.
@@ -63,7 +71,7 @@ impl<'a> Session<'a> {
         self.directory
     }
 
-    /// How many nodes the client has a link and a clock bound with.
+    /// How many nodes the client has heard in the last four seconds.
     pub fn nodes_connected(&self) -> usize {
         self.client.nodes_connected()
     }
@@ -119,7 +127,12 @@ impl<'a> Session<'a> {
     }
 
     pub(crate) fn post(&mut self, parcel: Parcel<'_>, terms: Terms) -> Ticket {
-        parcel.hand_over(self, terms)
+        let ledger = self.ledgers.is_some().then(|| self.ledger(&parcel));
+        let ticket = parcel.hand_over(self, terms);
+        if let Some((ledgers, ledger)) = self.ledgers.as_mut().zip(ledger) {
+            ledgers.insert(ticket, ledger);
+        }
+        ticket
     }
 
     /// Somewhere to keep the reports on a parcel that is posted in this session.

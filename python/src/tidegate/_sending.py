@@ -58,7 +58,7 @@ class ClientBase(SenderBase[_Sent, _Broadcast]):
 
     @property
     def nodes_connected(self) -> int:
-        """How many nodes the client has a link and a clock bound with."""
+        """How many nodes the client has heard in the last four seconds."""
         return self._connection.nodes_connected()
 
     def members(self, of_set: str) -> list[str]:

@@ -113,7 +113,7 @@ impl Client {
         self.connection().layout.directory()
     }
 
-    /// How many nodes the client has a link and a clock bound with.
+    /// How many nodes the client has heard in the last four seconds.
     pub fn nodes_connected(&self) -> usize {
         self.connection()
             .with(Lane::Lazy, |hub, session| if hub.has_ended() { 0 } else { session.nodes_connected() })

@@ -11,7 +11,7 @@ use miette::IntoDiagnostic;
 use serde::Serialize;
 
 use super::ClusterOption;
-use crate::{Client, ClientKey, Error, Signal, plain::PlainCommand};
+use crate::{Client, ClientKey, Error, Signal, observe::printable_json, plain::PlainCommand};
 
 #[derive(Debug, clap::Args)]
 pub struct Watch {
@@ -77,7 +77,6 @@ impl Watch {
 }
 
 fn print(event: &Event<'_>) -> io::Result<()> {
-    let mut line = serde_json::to_vec(event)?;
-    line.push(b'\n');
-    io::stdout().write_all(&line)
+    let line = printable_json(&serde_json::to_string(event)?) + "\n";
+    io::stdout().write_all(line.as_bytes())
 }

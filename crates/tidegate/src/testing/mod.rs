@@ -225,8 +225,7 @@ impl Simulation {
         terms: Terms,
     ) -> Option<Answer> {
         let number = self.heard.borrow().ledgers.len() as u32;
-        let (ticket, id) = or_panic(self.session(|session| session.ask(number, to, question, terms)));
-        self.heard.borrow_mut().ledgers.insert(ticket, Ledger::new(1));
+        let (_, id) = or_panic(self.session(|session| session.ask(number, to, question, terms)));
         let mut answer = None;
         let answered = self.world.run_until(terms.0.deadline - terms.0.backdate, |_| {
             answer =
@@ -274,10 +273,11 @@ impl Simulation {
         or_panic(actor::read_current_latch::<A>(&self.inspect(actor.into()).latch))
     }
 
-    /// Acts as the client directly.
+    /// Acts as the client directly, for instance as a second sender. Its tickets have [outcomes](Self::outcome).
     pub fn session<R>(&mut self, act: impl FnOnce(&mut Session<'_>) -> R) -> R {
-        self.world
-            .with_client(self.client, |client, now| act(&mut Session::new(client, &self.directory, now)))
+        self.world.with_client(self.client, |client, now| {
+            act(&mut Session::new(client, &self.directory, now).keeping(&mut self.heard.borrow_mut().ledgers))
+        })
     }
 
     #[track_caller]
@@ -286,7 +286,6 @@ impl Simulation {
         let ticket = or_panic(
             self.session(|session| session.sender(1).send(actor, &Inspect, Terms::control(secs(1)))),
         );
-        self.heard.borrow_mut().ledgers.insert(ticket, Ledger::new(1));
         let report = self.outcome(ticket);
         assert!(report.is_delivered(), "the actor's state cannot be read: {:?}", report.outcome);
         self.probe.take()
@@ -295,9 +294,7 @@ impl Simulation {
     #[track_caller]
     fn post(&mut self, parcel: Result<Parcel<'_>, CodecError>, terms: Terms) -> Ticket {
         let parcel = or_panic(parcel);
-        let (ledger, ticket) = self.session(|session| (session.ledger(&parcel), session.post(parcel, terms)));
-        self.heard.borrow_mut().ledgers.insert(ticket, ledger);
-        ticket
+        self.session(|session| session.post(parcel, terms))
     }
 
     /// Runs until every recipient of an earlier send or broadcast has an outcome.

@@ -265,3 +265,20 @@ fn a_group_that_is_cut_off_is_unconfirmed_until_contact_returns() {
     delivered(sim.outcome(report.ticket));
     assert_eq!([first, second].map(|crane| sim.state(crane).notes), [[1], [2]]);
 }
+
+#[test]
+fn what_a_second_sender_sends_has_outcomes() {
+    let (mut sim, [first, second, _], _) = start();
+    let (quay, group) = (sim.set("quay"), Group::atomic().with(first, &Note(2)).with(second, &Note(3)));
+    let tickets = sim.session(|session| {
+        let session = session.sender(2);
+        [
+            session.send(first, &Note(1), soon()),
+            session.send_group(group, soon()),
+            session.broadcast(quay, &Note(4), soon()),
+        ]
+    });
+    let reports = tickets.map(|ticket| sim.outcomes(ticket.unwrap()));
+    assert_eq!(reports.each_ref().map(Vec::len), [1, 1, 3]);
+    reports.into_iter().flatten().for_each(delivered);
+}
