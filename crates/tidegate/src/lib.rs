@@ -9,6 +9,8 @@
 //! | test on virtual time | [`testing`] |
 //! | describe a cluster in code, or embed a node | [`layout`], [`Deployment`] |
 //!
+//! The features `cli`, `http` and `testing` are on by default. A client needs none of them.
+//!
 //! This is a whole node binary. Its handlers check no times: that a lift needs a fresh confirmation is a
 //! rule in a file of its own.
 //!
@@ -28,12 +30,15 @@
 #![doc = include_str!("../examples/quay/actors.toml")]
 //! ```
 #![warn(missing_docs)]
+// The build with every feature finds what is truly dead.
+#![cfg_attr(not(all(feature = "cli", feature = "testing")), allow(dead_code, unused_imports))]
 
 mod actor;
 mod address;
 mod app;
 mod catalogue;
 mod client;
+#[cfg(feature = "cli")]
 pub mod commands;
 mod deployment;
 mod directory;
@@ -50,6 +55,7 @@ mod session;
 mod shape;
 mod signal;
 mod tally;
+#[cfg(feature = "testing")]
 pub mod testing;
 
 pub use actor::{
@@ -59,6 +65,7 @@ pub use address::{Addr, Endpoint, Group, Recipient, Set, via};
 pub use app::{App, AppError};
 pub use catalogue::{ActorInfo, Catalogue, HandlerInfo, KindInfo};
 pub use client::{AskError, Attachment, Broadcast, Client, Detached, Disconnected, Sender, Sent};
+#[cfg(feature = "cli")]
 pub use commands::main;
 pub use deployment::{Deployment, Error};
 pub use directory::{Directory, Unknown};

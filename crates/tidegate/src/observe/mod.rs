@@ -14,8 +14,11 @@
 
 mod explain;
 mod health;
+#[cfg(feature = "http")]
 mod http;
+#[cfg(feature = "http")]
 mod live;
+#[cfg(feature = "http")]
 mod metrics;
 mod overview;
 mod table;
@@ -25,8 +28,13 @@ mod words;
 
 pub use explain::{Explanation, Findings, Stage};
 pub use health::TroubleView;
+#[cfg(feature = "http")]
 pub use http::Server;
-pub use live::{LiveOptions, serve_live};
+#[cfg(feature = "cli")]
+pub use live::LiveOptions;
+#[cfg(feature = "http")]
+pub use live::serve_live;
+#[cfg(feature = "http")]
 pub use metrics::serve_metrics;
 pub use overview::{EventView, NodeState, NodeView, Overview, ShardView, ZoneView};
 pub use tidegate_proto::observe::Filter;

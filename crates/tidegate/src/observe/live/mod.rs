@@ -27,6 +27,7 @@ const POLICY: &str =
     "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:";
 
 /// The options of a command that serves the live page.
+#[cfg(feature = "cli")]
 #[derive(Clone, Debug, clap::Args)]
 pub struct LiveOptions {
     /// Where to serve the live page. It asks for no key, so take care beyond loopback
@@ -37,6 +38,7 @@ pub struct LiveOptions {
     pub open: bool,
 }
 
+#[cfg(feature = "cli")]
 impl LiveOptions {
     /// Serves the page, says where on standard error, and opens it if asked to.
     pub fn serve(&self, watcher: Watcher) -> Result<Server, Error> {
