@@ -104,6 +104,9 @@ fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
             locked.client.detach_all(clock.now());
         }
         let wake = locked.advance(&clock);
+        if locked.is_stopping {
+            locked.client.advance_last(clock.now());
+        }
         std::iter::from_fn(|| locked.client.poll_newcomer()).for_each(|address| wire.add_node(address));
         transmits.extend(std::iter::from_fn(|| locked.client.poll_transmit()));
         (locked.io, locked.refusal) = (wire.counters(), wire.link.refusal());

@@ -11,6 +11,7 @@ mod cache;
 mod client;
 mod cluster;
 mod codec;
+mod footprint;
 mod group;
 mod host;
 mod ids;
@@ -44,6 +45,8 @@ pub use client::{Client, ClientEvent, Command};
 pub use cluster::*;
 #[doc(hidden)]
 pub use codec::append_postcard;
+#[doc(hidden)]
+pub use footprint::Footprint;
 pub use ids::*;
 pub use io::*;
 pub use job::{Job, JobResult};

@@ -271,6 +271,12 @@ impl Node {
         self.shards.iter_mut().flat_map(|shard| std::iter::repeat(shard.id).zip(shard.take_samples()))
     }
 
+    #[doc(hidden)]
+    pub fn add_footprint(&self, to: &mut crate::Footprint) {
+        self.shards.iter().filter(|shard| shard.is_seated()).for_each(|shard| shard.add_footprint(to));
+        to.add("permits", self.host.permits.len() + self.host.introduced.len());
+    }
+
     /// The next event to log. Only the latest few are kept.
     pub fn poll_event(&mut self) -> Option<NodeEvent> {
         self.host.observer.events.poll()

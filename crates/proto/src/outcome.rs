@@ -87,6 +87,8 @@ pub enum Reason {
     Disconnected,
     #[error("the time was lost in a blackout, so its deadline may have passed")]
     TimeLost,
+    #[error("its sender was restored from an older backup than its target; send it again")]
+    Restored,
 }
 
 impl Reason {

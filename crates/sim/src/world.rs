@@ -253,6 +253,25 @@ impl World {
         result
     }
 
+    /// Ends a client as a program does, which first sends what it owes.
+    pub fn end_client(&mut self, id: ClientId) {
+        self.with_client(id, Client::advance_last);
+        self.run_for(Span::ZERO);
+        self.kill(Peer::Client(id));
+    }
+
+    /// Of all running nodes.
+    #[doc(hidden)]
+    pub fn footprint(&self) -> tidegate_proto::Footprint {
+        let mut footprint = tidegate_proto::Footprint::default();
+        for process in self.machines.iter().filter_map(|machine| machine.process.as_ref()) {
+            if let Core::Node(node) = &process.core {
+                node.add_footprint(&mut footprint);
+            }
+        }
+        footprint
+    }
+
     /// Sends from the client's sender 0.
     pub fn send(
         &mut self,

@@ -22,8 +22,8 @@ use crate::{
     sets::as_written,
     state::{Channel, Window},
     stream::{
-        Arrival, Inbound, Intake, Message, MessageId, Party, REJECTED_MAX, SEQ_MAX, Slot, Status, StreamKey,
-        runs,
+        Arrival, Epochs, Inbound, Intake, Message, MessageId, Party, REJECTED_MAX, SEQ_MAX, Seen, Slot,
+        Status, StreamKey, forgotten, runs,
     },
 };
 
@@ -54,6 +54,7 @@ pub(super) struct Commands {
     timeline: Timeline,
     intake: Intake,
     inbox: FxHashMap<StreamKey, Window<Slot>>,
+    epochs: FxHashMap<StreamKey, Epochs>,
     /// By target, in order of arrival.
     waiting: BTreeMap<Address, VecDeque<(MessageId, Arc<Inbound>)>>,
     /// Below this, a channel's messages were overtaken by a safety message.
@@ -70,6 +71,7 @@ impl Commands {
             timeline,
             intake: Intake::new(me, None, timeline),
             inbox,
+            epochs: FxHashMap::default(),
             waiting,
             fences,
             unreported,
@@ -165,8 +167,14 @@ impl Commands {
         self.unreported.sort_unstable_by_key(|(stream, range)| (*stream, range.start));
         for ranges in std::mem::take(&mut self.unreported).chunk_by(|a, b| a.0 == b.0) {
             let (stream, mut found, mut covered) = (ranges[0].0, Vec::new(), 0);
+            let inbox = &self.inbox[&stream];
             for (_, range) in ranges {
-                runs(&self.inbox[&stream], range.start.max(covered)..range.end, 0, &mut found);
+                forgotten(
+                    inbox,
+                    range.start.max(covered)..range.end.min(range.start.saturating_add(REJECTED_MAX.into())),
+                    &mut found,
+                );
+                runs(inbox, range.start.max(covered)..range.end, 0, &mut found);
                 covered = covered.max(range.end);
             }
             for found in found.chunks(512) {
@@ -178,6 +186,7 @@ impl Commands {
                     stamp,
                     vouched: None,
                     runs: found.to_vec(),
+                    seen: Seen::of(inbox.end(), self.epochs.get(&stream), found),
                     wanted: None,
                 };
                 net.send_to(stream.party, haste, Frame::Receipt(receipt));
@@ -203,7 +212,13 @@ impl Commands {
     fn accept(&mut self, net: &Net, id: MessageId, arrival: Arrival, now: Moment) {
         let inbox = self.inbox.entry(id.stream).or_default();
         let (message, overtaken) = match arrival {
-            Arrival::Message { message, overtaken } => (message, overtaken),
+            Arrival::Message { message, overtaken, epoch } => {
+                let epochs = self.epochs.entry(id.stream).or_default();
+                if epochs.at(id.seq) != epoch {
+                    epochs.begin(inbox.base, id.seq, epoch);
+                }
+                (message, overtaken)
+            }
             Arrival::Outrun(_) => unreachable!("only a shard, which must log a payload, gives one up"),
             Arrival::Expired(count) => {
                 inbox.items.extend(

@@ -264,6 +264,12 @@ impl Client {
         self.is_resting = self.rests_until().is_some();
     }
 
+    /// For a client that is about to end. Its receipts leave now, or their senders would be told `Unconfirmed`.
+    pub fn advance_last(&mut self, now: Instant) {
+        self.net.tick_now(now);
+        self.advance(now);
+    }
+
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
         self.net.poll_transmit()
     }

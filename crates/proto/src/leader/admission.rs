@@ -18,7 +18,9 @@ use crate::{
     net::frame::Submit,
     observe::Hold,
     state::{Op, Window},
-    stream::{Arrival, Inbound, MEMORY_SHARE, Message, MessageId, Party, Slot, Status, StreamKey, Track},
+    stream::{
+        Arrival, Inbound, MEMORY_SHARE, Message, MessageId, Party, Share, Slot, Status, StreamKey, Track,
+    },
     time::parting,
 };
 
@@ -138,11 +140,13 @@ impl Leading<'_> {
         if slice == 0 || rests || !self.is_open_to(stream) || self.leader.staging.holds_stream(stream) {
             return;
         }
-        let floor = self.leader.intake.flow(stream).map_or(0, |flow| flow.floor);
+        let (floor, sieve) = self.leader.intake.take_floor(stream);
         // A client's outcomes count against its quota.
         let step = if let Party::Shard(_) = stream.party { FLOOR_STEP } else { 1 };
         let can_rise = |inbox: &Window<Slot>| {
             (inbox.base + step).min(inbox.end() + 1) <= floor && inbox.items.front().is_none_or(Slot::is_done)
+                || inbox.first() < floor.min(inbox.base)
+                    && inbox.get(inbox.first()).is_some_and(Slot::is_done)
         };
         if self.state.inbox.get(&stream).map_or(floor > 0, can_rise) {
             self.within_quota(stream, |this, room| {
@@ -151,6 +155,9 @@ impl Leading<'_> {
                     this.record(Op::Floor { stream, floor });
                 }
             });
+        }
+        if let Some(sieve) = sieve {
+            self.within_quota(stream, |this, _| this.sift(stream, sieve));
         }
         let mut left = slice;
         self.within_quota(stream, |this, room| this.admit_messages(stream, room, &mut left));
@@ -170,7 +177,7 @@ impl Leading<'_> {
 
     fn admit_messages(&mut self, stream: StreamKey, room: u64, budget: &mut usize) {
         let (mut seq, mut unanswered) = (self.state.inbox.end(stream), 0);
-        let end = seq.saturating_add(room);
+        let (end, mut heard) = (seq.saturating_add(room), None);
         while seq < end && *budget > 0 && self.is_open_to(stream) {
             let (id, inbox) = (MessageId { stream, seq }, &self.state.inbox);
             let next = |track: Track| inbox.end(StreamKey { track, ..stream });
@@ -187,11 +194,16 @@ impl Leading<'_> {
                     *budget = budget.saturating_sub(count as usize / EXPIRED_PER_ARRIVAL);
                 }
                 Arrival::Outrun(message) => {
+                    self.extend_horizon(stream, &message);
                     let retry_after = self.host.net.cluster.settings.retry_after();
                     self.refuse(id, &message, Reason::Overloaded { retry_after });
                     seq += 1;
                 }
-                Arrival::Message { message, overtaken } => {
+                Arrival::Message { message, overtaken, epoch } => {
+                    if heard.replace(epoch) != Some(epoch) {
+                        self.hear_epoch(id, epoch);
+                    }
+                    self.extend_horizon(stream, &message);
                     unanswered += message.window_bytes();
                     if !self.admit(id, message, &overtaken) {
                         break;
@@ -308,7 +320,7 @@ impl Leading<'_> {
             Err(Reason::DeadlineTooFar)
         } else if part == Part::Latch && (message.group.is_some() || message.release > Span::ZERO) {
             Err(Reason::SafetyCannotWait)
-        } else if part == Part::Body && self.is_fenced(id, message) {
+        } else if self.is_fenced(id, message) {
             Err(Reason::Superseded)
         } else {
             Ok(priority)
@@ -354,7 +366,7 @@ impl Leading<'_> {
         let few = (self.leader.agenda.messages as usize / 8).min(MODEST_MESSAGES_MAX);
         let share = SHARE[priority as usize];
         let fits = priority <= self.host.net.strain.affordable()
-            && self.leader.agenda.bytes + message.bytes() <= self.memory_share(priority)
+            && self.has_memory_for(id.stream.party, message, priority)
             && (self.fits(&claim, share)
                 || self.leader.agenda.length(queue) <= few && self.fits(&claim, share + MODEST_SHARE));
         // Bulk that lends its deadline is held to bulk's own share already.
@@ -384,17 +396,19 @@ impl Leading<'_> {
         })
     }
 
-    fn memory_share(&self, priority: Priority) -> usize {
-        self.host.net.cluster.settings.shard_memory / 16 * MEMORY_SHARE[priority as usize]
+    fn has_memory_for(&self, from: Party, message: &Message, priority: Priority) -> bool {
+        let memory = self.host.net.cluster.settings.shard_memory;
+        self.leader.agenda.room.admits(memory, Share::received(from, priority, message))
     }
 
     /// The budget for which a message was refused as overloaded.
-    pub(super) fn spent_share(&self, message: &Message, priority: Priority) -> Hold {
-        let memory = self.memory_share(priority);
-        if self.leader.agenda.bytes + message.bytes() > memory {
-            Hold::MemoryShare(memory as u64)
-        } else {
+    pub(super) fn spent_share(&self, from: Party, message: &Message, priority: Priority) -> Hold {
+        if self.has_memory_for(from, message, priority) {
             Hold::WorkerShare(SHARE[priority as usize])
+        } else {
+            Hold::MemoryShare(
+                (self.host.net.cluster.settings.shard_memory / 16 * MEMORY_SHARE[priority as usize]) as u64,
+            )
         }
     }
 

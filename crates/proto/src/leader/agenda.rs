@@ -18,7 +18,8 @@ use crate::{
     Address, Fast, Instant, Moment, Part, Reason, Span,
     net::Pace,
     rules::Footprint,
-    stream::{Inbound, Message, MessageId, Party},
+    state::shrink,
+    stream::{Inbound, Message, MessageId, Party, Room, Share},
 };
 
 /// Messages are numbered by arrival; the leader numbers other work from here.
@@ -114,6 +115,10 @@ pub(super) struct Item {
     pub remembered: bool,
     /// For a report, how long a group has kept its actor from taking it.
     pub held: Span,
+    /// The rule that held its sender's last message until that expired.
+    pub held_behind: Option<Box<Reason>>,
+    /// What [`Room::take`] said.
+    charged: bool,
     /// Where its cost is booked.
     bucket: Option<Fast>,
     /// For a message with a release, the scale of its window.
@@ -140,6 +145,8 @@ impl Item {
             remembered,
             held,
             bucket,
+            held_behind: None,
+            charged: false,
             scale: None,
             line: None,
         }
@@ -176,12 +183,19 @@ impl Item {
     }
 }
 
+/// A queue's first and last items.
+#[derive(Debug)]
+struct Ends {
+    first: u64,
+    last: u64,
+    length: usize,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Agenda {
     /// Boxed, so that the table stays in the cache and grows without a stall.
     items: FxHashMap<u64, Box<Item>>,
-    /// Each queue's last item, and its length.
-    tails: FxHashMap<Queue, (u64, usize)>,
+    tails: FxHashMap<Queue, Ends>,
     /// By [`Part`]. An entry is stale unless its item is ready and due then.
     ready: [BinaryHeap<Reverse<(Fast, u64)>>; 2],
     /// Alarms that can wait for a tick, and those that cannot.
@@ -201,7 +215,7 @@ pub(super) struct Agenda {
     internal: u64,
     pub messages: u64,
     pub safety_messages: u64,
-    pub bytes: usize,
+    pub room: Room,
 }
 
 impl Agenda {
@@ -254,13 +268,17 @@ impl Agenda {
     }
 
     pub(super) fn length(&self, queue: Queue) -> usize {
-        self.tails.get(&queue).map_or(0, |tail| tail.1)
+        self.tails.get(&queue).map_or(0, |ends| ends.length)
+    }
+
+    pub(super) fn first_of(&self, queue: Queue) -> Option<&Item> {
+        self.get(self.tails.get(&queue)?.first)
     }
 
     /// A queue's items, the latest first.
     pub(super) fn backwards(&self, queue: Queue) -> impl Iterator<Item = (u64, &Item)> {
         let at = |number: Option<u64>| number.and_then(|number| Some((number, self.get(number)?)));
-        std::iter::successors(at(self.tails.get(&queue).map(|tail| tail.0)), move |(_, item)| {
+        std::iter::successors(at(self.tails.get(&queue).map(|ends| ends.last)), move |(_, item)| {
             at(item.previous)
         })
     }
@@ -270,18 +288,19 @@ impl Agenda {
     pub(super) fn insert(&mut self, now: Fast, number: u64, item: Item, ready: bool) {
         let mut item = Box::new(item);
         item.previous = item.queue().and_then(|queue| {
-            let (last, length) = self.tails.entry(queue).or_default();
-            *length += 1;
-            Some(std::mem::replace(last, number)).filter(|_| *length > 1)
+            let ends = self.tails.entry(queue).or_insert(Ends { first: number, last: number, length: 0 });
+            ends.length += 1;
+            Some(std::mem::replace(&mut ends.last, number)).filter(|_| ends.length > 1)
         });
         if let Some(previous) = item.previous.and_then(|previous| self.items.get_mut(&previous)) {
             previous.next = Some(number);
         }
-        if let Some((_, inbound)) = item.message() {
+        if let Some((id, inbound)) = item.message() {
             self.messages += 1;
             self.safety_messages += u64::from(item.part == Part::Latch);
-            self.bytes += inbound.message.bytes();
             let Message { deadline, release, .. } = inbound.message;
+            item.charged =
+                self.room.take(Share::received(id.stream.party, inbound.priority, &inbound.message));
             item.scale = (release > Span::ZERO).then(|| Demand::scale(deadline - release));
         }
         if item.is_booked() {
@@ -326,10 +345,13 @@ impl Agenda {
         {
             promises.remove(&promise);
         }
-        if let Some((_, inbound)) = item.message() {
+        if let Some((id, inbound)) = item.message() {
             self.messages -= 1;
             self.safety_messages -= u64::from(item.part == Part::Latch);
-            self.bytes -= inbound.message.bytes();
+            self.room.give_back(
+                Share::received(id.stream.party, inbound.priority, &inbound.message),
+                item.charged,
+            );
         }
         if let Some(previous) = item.previous.and_then(|previous| self.items.get_mut(&previous)) {
             previous.next = item.next;
@@ -342,9 +364,12 @@ impl Agenda {
             self.wake(next);
         }
         if let Some(Entry::Occupied(mut tail)) = item.queue().map(|queue| self.tails.entry(queue)) {
-            match (*tail.get(), item.previous.filter(|_| item.next.is_none())) {
-                ((_, 1), _) => _ = tail.remove(),
-                ((last, length), new_last) => _ = tail.insert((new_last.unwrap_or(last), length - 1)),
+            tail.get_mut().length -= 1;
+            match (item.previous, item.next) {
+                (None, None) => _ = tail.remove(),
+                (None, Some(next)) => tail.get_mut().first = next,
+                (Some(previous), None) => tail.get_mut().last = previous,
+                (Some(_), Some(_)) => {}
             }
         }
         Some(item)
@@ -384,6 +409,8 @@ impl Agenda {
 
     pub(super) fn tidy_lines(&mut self) {
         self.lines.retain(|number| self.items.contains_key(&number));
+        shrink(&mut self.items);
+        shrink(&mut self.tails);
     }
 
     /// About how many items could start.

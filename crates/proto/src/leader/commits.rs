@@ -8,7 +8,7 @@ use crate::{
     brake::{Addressed, ToGateway},
     group::{GroupId, GroupMessage},
     net::frame::{Frame, Receipt, Stamp, StreamId},
-    stream::{Party, StreamKey, runs},
+    stream::{Party, Sieve, StreamKey, forgotten, runs},
 };
 
 /// Keeps a receipt inside one envelope, whatever its reasons say.
@@ -33,6 +33,10 @@ pub(super) enum AfterCommit {
     Floor {
         stream: StreamKey,
         floor: u64,
+    },
+    Sieve {
+        stream: StreamKey,
+        sieve: Box<Sieve>,
     },
     /// This item has a provisional turn.
     Vote {
@@ -114,6 +118,9 @@ impl Leading<'_> {
                 AfterCommit::Publish { stream, end } => self.leader.outbound.publish(pace, stream, end),
                 AfterCommit::Hurry { stream } => self.leader.outbound.hurry(&mut self.host.net, stream),
                 AfterCommit::Floor { stream, floor } => self.leader.outbound.raise_floor(stream, floor),
+                AfterCommit::Sieve { stream, sieve } => {
+                    self.leader.outbound.send_sieve(&mut self.host.net, stream, *sieve)
+                }
                 AfterCommit::Vote { group, round, member } => self.count_committed(group, round, member),
                 AfterCommit::Send { to, lane, frame } => {
                     self.host.net.send_to(to, pace.at_once(lane), *frame)
@@ -161,6 +168,9 @@ impl Leading<'_> {
         let Some(inbox) = self.state.inbox.get(&stream) else { return };
         let (mut found, mut covered, mut needed) = (Vec::new(), 0, Fast::NEVER);
         for (_, range, also) in receipts {
+            if vouched.is_none() {
+                forgotten(inbox, range.start.max(covered)..range.end, &mut found);
+            }
             runs(inbox, range.start.max(covered)..range.end, index, &mut found);
             (covered, needed) = (covered.max(range.end), needed.min(*also));
         }
@@ -180,6 +190,7 @@ impl Leading<'_> {
                 leader: Some(self.leader.leadership),
                 stamp: Stamp { at: net.now(), moment: self.now },
                 vouched: vouched.map(|_| self.leader.leadership.term),
+                seen: self.state.seen(stream, inbox.end(), &found),
                 runs: std::mem::replace(&mut found, rest),
                 wanted: None,
             };

@@ -93,6 +93,7 @@ impl Leading<'_> {
     /// Applies a change and adds it to the open entry, with any that follow from it.
     pub(super) fn log(&mut self, op: Op) {
         let (index, mut events) = (self.index(), std::mem::take(&mut self.leader.events));
+        self.state.changed_at = self.now.fast;
         if let Err(error) = self.state.apply(index, &op, &mut Events(Some(&mut events))) {
             panic!("a leader's own change does not apply: {error}");
         }

@@ -9,7 +9,7 @@ use super::{
     owed::Debt,
 };
 use crate::{
-    ActorId, Address, Kind, Lane, Part, Priority, Reason, Span, Ticket,
+    ActorId, Address, Kind, Lane, Part, Priority, Reason, Span,
     net::Haste,
     rules::Subject,
     state::{Event, Op},
@@ -22,6 +22,7 @@ impl Leading<'_> {
         self.leader.inherited = self.state.time();
         self.begin_findings();
         self.record(Op::Begin);
+        self.begin_epoch();
         self.hasten(self.host.net.pace.at_once(lane));
         self.resume_rules();
         self.resume_lives();
@@ -133,12 +134,6 @@ impl Leading<'_> {
         }
     }
 
-    pub(super) fn expire(&mut self, number: u64) {
-        if let Some(status) = self.leader.agenda.get(number).map(|item| self.lapse_of(item)) {
-            self.end(number, status);
-        }
-    }
-
     pub(super) fn miss(&mut self, number: u64, reason: Reason) {
         self.end(number, Status::missed(reason));
     }
@@ -219,41 +214,5 @@ impl Leading<'_> {
             self.leave_group(id, message, arrival, status);
         }
         self.conclude(arrival, &item, delivered);
-    }
-
-    /// Sends again all that is unsettled. Receivers know what they have had.
-    fn resume_sends(&mut self) {
-        let mut ordered = Vec::new();
-        for (&stream, outbox) in self.state.outbox.iter() {
-            let mut order = 0;
-            for (seq, unsettled) in outbox.iter() {
-                order = unsettled.as_ref().map_or(order, |unsettled| unsettled.order);
-                ordered.push((order, MessageId { stream, seq }, unsettled));
-            }
-        }
-        ordered.sort_unstable_by_key(|(order, id, _)| (*order, *id));
-        let (outbound, settings) = (&mut self.leader.outbound, &self.host.net.cluster.settings);
-        for (_, id, unsettled) in ordered {
-            match unsettled {
-                Some(unsettled) => {
-                    outbound.push(id, unsettled.outgoing.message.clone(), unsettled.outgoing.ticket, settings)
-                }
-                None => outbound.push(id, Message::tombstone(), Ticket(0), settings),
-            }
-            if unsettled.as_ref().is_none_or(|unsettled| unsettled.unconfirmed) {
-                outbound.restore_told(id.stream, unsettled.is_none());
-            } else if let Some(unsettled) = unsettled {
-                self.leader.wide_sends.note_sent(id, &unsettled.outgoing);
-            }
-        }
-        let busy = self.state.outbox.iter().filter(|(_, outbox)| !outbox.items.is_empty());
-        for (stream, floor, end) in
-            busy.map(|(&stream, outbox)| (stream, outbox.base, outbox.end())).collect::<Vec<_>>()
-        {
-            // Their reports fall due whether or not this term has committed anything yet.
-            self.leader.outbound.schedule_check(stream);
-            self.after_commit(AfterCommit::Floor { stream, floor });
-            self.after_commit(AfterCommit::Publish { stream, end });
-        }
     }
 }

@@ -84,7 +84,7 @@ impl Leading<'_> {
         if let Some(message) = message {
             let part = if priority == Priority::Safety { Part::Latch } else { Part::Body };
             let hold = matches!(failure.reason, Some(Reason::Overloaded { .. }))
-                .then(|| self.spent_share(message, priority));
+                .then(|| self.spent_share(id.stream.party, message, priority));
             let cost = self.plan(message.target, message.kind).1;
             failure.route = Some(self.inbound_route(id, message));
             failure.trace = Some(Trace { hold, ..self.trace(message, part, cost) });

@@ -198,7 +198,9 @@ impl Leading<'_> {
     fn clear_at(&self, endpoint: EndpointId, gateway: Gateway) -> Slow {
         let Some(client) = gateway.client else { return gateway.clear_at };
         let outboxes = self.state.outbox.iter().filter(|(stream, _)| stream.party == Party::Client(client));
-        let ordinary = outboxes.flat_map(|(_, outbox)| outbox.items.iter().flatten()).map(|it| &it.outgoing);
+        let ordinary = outboxes
+            .flat_map(|(_, outbox)| outbox.iter().filter_map(|(_, it)| it.as_ref()))
+            .map(|it| &it.outgoing);
         let lines = self.state.added.open_lines.keys().filter_map(|line| self.state.added.commands.get(line));
         let unsettled = lines.flat_map(|line| line.items.iter()).filter(|issued| issued.told != Told::Final);
         let messages = ordinary.chain(unsettled.map(|issued| &issued.command.outgoing)).map(|it| &it.message);

@@ -15,6 +15,7 @@ mod dispatch;
 mod entry;
 mod events;
 mod findings;
+mod forgetting;
 mod gates;
 mod gateways;
 mod guards;
@@ -29,6 +30,7 @@ mod remember;
 mod resume;
 mod rivals;
 mod safety;
+mod sending;
 mod sets;
 mod staged;
 mod tempo;
@@ -228,7 +230,7 @@ impl Leading<'_> {
         match frame {
             Frame::Submit(submit) => self.handle_submit(submit),
             Frame::Receipt(receipt) => {
-                let mut settled = Vec::new();
+                let (mut settled, stream, seen) = (Vec::new(), receipt.stream.at_sender(), receipt.seen.end);
                 self.leader.outbound.handle_receipt(
                     &mut self.host.net,
                     from,
@@ -236,6 +238,7 @@ impl Leading<'_> {
                     &mut collect(&mut settled),
                 );
                 self.settle(settled);
+                self.skip_to(stream, seen);
             }
             Frame::Group { message, .. } => match message {
                 GroupMessage::Rule { from, stamp, word } => self.handle_word(from, stamp, word),
@@ -305,6 +308,7 @@ impl Leading<'_> {
         let mut settled = Vec::new();
         self.leader.outbound.advance(&mut self.host.net, &mut collect(&mut settled));
         self.settle(settled);
+        self.sift_sends();
     }
 
     fn settle(&mut self, settled: Vec<Settled>) {

@@ -32,7 +32,7 @@ impl Settings {
 }
 
 fn weight(inbox: &Window<Slot>) -> u64 {
-    inbox.items.len() as u64 + STREAM_OVERHEAD
+    inbox.len() as u64 + STREAM_OVERHEAD
 }
 
 impl Leading<'_> {
@@ -49,6 +49,12 @@ impl Leading<'_> {
         let modest = MODEST_OUTCOMES.saturating_sub(own).min((3 * share).saturating_sub(all));
         work(self, large.max(modest));
         self.usage().outcomes = (all + self.state.inbox.get(&stream).map_or(0, weight)).saturating_sub(own);
+    }
+
+    /// By how much clients' streams pass the smallest share, beyond which some may have to wait.
+    pub(super) fn excess_outcomes(&mut self) -> u64 {
+        let share = MEMORY_SHARE[Priority::Bulk as usize] as u64;
+        self.usage().outcomes.saturating_sub(self.host.net.cluster.settings.unsettled_max() * share / 16)
     }
 
     /// Counts the fences that a safety message needs, or refuses it.

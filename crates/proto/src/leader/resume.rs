@@ -16,6 +16,8 @@ use crate::{
 
 /// Slots looked at in one step.
 const SLICE: usize = 512;
+/// Passing this many outcomes costs about as much as one.
+const DONE_PER_SLOT: usize = 64;
 
 /// What one party has in the inbox and not yet on the agenda.
 #[derive(Debug, Default)]
@@ -42,9 +44,9 @@ impl Unresumed {
 
 impl Leading<'_> {
     pub(super) fn begin_backlog(&mut self) {
-        for (&stream, inbox) in self.state.inbox.iter().filter(|(_, inbox)| !inbox.items.is_empty()) {
+        for (&stream, inbox) in self.state.inbox.iter().filter(|(_, inbox)| !inbox.is_empty()) {
             let unresumed = self.leader.unresumed.entry(stream.party).or_default();
-            unresumed.streams.push((stream, inbox.base..inbox.end()));
+            unresumed.streams.push((stream, inbox.first()..inbox.end()));
         }
         // Provisional turns hold their actors, so their messages cannot wait.
         for party in self.state.provisionals.keys().map(|id| id.stream.party).collect::<Vec<_>>() {
@@ -90,7 +92,11 @@ impl Leading<'_> {
             );
             let Some((stream, range)) = next else { break };
             let id = MessageId { stream: *stream, seq: range.start };
-            (range.start, left) = (range.start + 1, left - 1);
+            // It goes on to the next that waits, or else some way towards that.
+            let later = inbox.get(stream).into_iter().flat_map(|inbox| inbox.range(id.seq + 1..range.end));
+            let next =
+                later.enumerate().find(|(passed, (_, slot))| !slot.is_done() || *passed == DONE_PER_SLOT);
+            (range.start, left) = (next.map_or(range.end, |(_, (seq, _))| seq), left - 1);
             unresumed.streams.retain(|(_, range)| !range.is_empty());
             if let Some(Slot::Pending { inbound, arrival, .. }) = inbox.item(id.stream, id.seq) {
                 self.schedule_message(id, inbound.clone(), *arrival);

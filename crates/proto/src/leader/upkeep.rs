@@ -2,21 +2,22 @@
 
 use super::{Leading, quotas::Usage};
 use crate::{
-    HORIZON, Instant, Span,
+    Instant, Span,
     rules::Change,
-    state::Op,
-    stream::{Party, SHORT_DEADLINE_MAX, Slot},
+    state::{Op, Window},
+    stream::Party,
 };
 
 const FADE_EVERY: Span = Span::millis(250);
 pub(super) const SWEEP_EVERY: Span = Span::secs(5);
+/// After a takeover, since the next may not be far off, and while room is short.
+const SWEEP_SOON: Span = Span::secs(1);
 /// Streams to clients that one sweep forgets.
 const OUTBOXES_SLICE: usize = 4096;
 
 #[derive(Debug, Default)]
 pub(super) struct Upkeep {
-    /// When this leader had its first tick, and when it will next sweep.
-    sweeps: Option<(Instant, Instant)>,
+    sweep_at: Option<Instant>,
     fade_at: Instant,
     reviewed_at: Option<Instant>,
     pub usage: Option<Usage>,
@@ -47,36 +48,32 @@ impl Leading<'_> {
             self.leader.costs.fade();
             self.leader.tempo.fade();
         }
-        let (first, next) = self.leader.upkeep.sweeps.get_or_insert((now, now + SWEEP_EVERY));
-        if *next <= now {
-            *next = now + SWEEP_EVERY;
-            let first = *first;
-            self.sweep(first);
+        let next = *self.leader.upkeep.sweep_at.get_or_insert(now + SWEEP_SOON);
+        if next <= now {
+            let is_done = self.forget_clients();
+            self.sweep();
+            let is_pressed = self.excess_outcomes() > 0;
+            let wait = match (is_done, is_pressed) {
+                (false, _) => SWEEP_SOON / 10,
+                (true, true) => SWEEP_SOON,
+                (true, false) => SWEEP_EVERY,
+            };
+            self.leader.upkeep.sweep_at = Some(now + wait);
         }
     }
 
-    fn sweep(&mut self, leading_since: Instant) {
+    fn sweep(&mut self) {
         let (now, settle_within) = (self.host.net.now(), self.host.net.cluster.settings.settle_within);
-        let passed = self.state.fences.iter().filter(|(_, fence)| fence.keep <= self.now.slow);
+        let first = |stream| self.state.inbox.get(stream).map_or(0, Window::first);
+        let passed =
+            self.state.fences.iter().filter(|(channel, fence)| {
+                fence.keep <= self.now.slow || fence.below <= first(&channel.stream)
+            });
         let mut ops: Vec<_> = passed.map(|(&channel, _)| Op::Fence { channel, fence: None }).collect();
-        for (&stream, inbox) in
-            self.state.inbox.iter().filter(|(stream, _)| matches!(stream.party, Party::Client(_)))
-        {
-            // By then every message has expired, and the client has stopped asking about it.
-            let life = if stream.track.is_long() { HORIZON } else { SHORT_DEADLINE_MAX } + settle_within;
-            let heard = self.leader.intake.flow(stream).map_or(leading_since, |flow| flow.heard);
-            if now - heard > life + life / 8 && inbox.items.iter().all(Slot::is_done) {
-                self.leader.intake.forget(stream);
-                ops.push(Op::Forget { stream });
-            }
-        }
         let is_gone =
             |party| matches!(party, Party::Client(client) if !self.host.permits.contains_key(&client));
-        let unused = self
-            .state
-            .outbox
-            .iter()
-            .filter(|(stream, outbox)| is_gone(stream.party) && outbox.items.is_empty());
+        let unused =
+            self.state.outbox.iter().filter(|(stream, outbox)| is_gone(stream.party) && outbox.is_empty());
         for (&stream, _) in unused.take(OUTBOXES_SLICE) {
             self.leader.outbound.forget(stream);
             ops.push(Op::ForgetOutbox { stream });

@@ -24,6 +24,12 @@ const DELAY_MAX: Span = Span::millis(20);
 /// What it may take to log an actor's last turn in pieces.
 const STAGING_TAKES: Span = Span::millis(200);
 
+impl Item {
+    fn holding_rule(&self) -> Option<&Reason> {
+        self.held_by.as_deref().or(self.held_behind.as_deref())
+    }
+}
+
 impl Leading<'_> {
     /// Whether it would fit only if nothing at all were delayed.
     pub(super) fn is_close_call(&self, message: &Message) -> bool {
@@ -66,13 +72,24 @@ impl Leading<'_> {
         in_the_way.map(|member| member.expires() + VERDICT_WAIT).max().unwrap_or(Fast::LONG_AGO)
     }
 
-    /// What becomes of a message whose deadline has passed.
-    pub(super) fn lapse_of(&self, item: &Item) -> Status {
+    /// Ends a message whose deadline has passed.
+    pub(super) fn expire(&mut self, number: u64) {
+        let Some(item) = self.leader.agenda.get(number) else { return };
+        let (status, rule) = (self.lapse_of(item), item.holding_rule().cloned().map(Box::new));
+        // The next may expire before it is ever up for a turn, and has waited for the same rule.
+        let next = item.next.filter(|_| item.previous.is_none());
+        if let Some(next) = next.and_then(|next| self.leader.agenda.get_mut(next)) {
+            next.held_behind = rule;
+        }
+        self.end(number, status);
+    }
+
+    fn lapse_of(&self, item: &Item) -> Status {
         if let Some(reason) = &item.held_by {
             return Status::missed((**reason).clone());
         }
-        let previous = item.previous.and_then(|previous| self.leader.agenda.get(previous));
-        if let Some(Reason::Constraint { rule, waited_for }) = previous.and_then(|it| it.held_by.as_deref()) {
+        let first = item.queue().and_then(|queue| self.leader.agenda.first_of(queue));
+        if let Some(Reason::Constraint { rule, waited_for }) = first.and_then(Item::holding_rule) {
             let waited_for = format!("{waited_for}, for an earlier message of the same sender").into();
             return Status::missed(Reason::Constraint { rule: rule.clone(), waited_for });
         }

@@ -13,7 +13,7 @@ use crate::{
     observe::{Answer, Question},
     operations::{Newcomer, Operation},
     replication::{self, Seats},
-    stream::{Message, Party, Status, StreamKey, Track},
+    stream::{Epoch, Message, Party, Seen, Sieve, Status, StreamKey, Track},
 };
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -180,6 +180,9 @@ pub(crate) struct Submit {
     pub items: Vec<Item>,
     /// On a safety stream, each item's ticket. A trip names its stop by that.
     pub tickets: Vec<Ticket>,
+    /// Of all its items.
+    pub epoch: Epoch,
+    pub sieve: Option<Box<Sieve>>,
     /// Messages whose outcome is overdue.
     pub asks: Vec<Range<u64>>,
     pub path: Path,
@@ -222,6 +225,7 @@ pub(crate) struct Receipt {
     /// The runs are only synced by one follower in this term. A second such receipt makes them final.
     pub vouched: Option<Term>,
     pub runs: Vec<Run>,
+    pub seen: Seen,
     /// Messages that seem to have been lost.
     pub wanted: Option<Range<u64>>,
 }

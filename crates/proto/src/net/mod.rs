@@ -163,6 +163,10 @@ impl Net {
         self.next_tick = self.next_tick.max(now);
     }
 
+    pub(crate) fn tick_now(&mut self, now: Instant) {
+        self.next_tick = self.next_tick.min(now);
+    }
+
     pub(crate) fn next_wake(&self) -> Instant {
         self.next_tick.min(self.flush_at)
     }

@@ -8,7 +8,7 @@ use crate::{
     group::Membership,
     net::frame::{Download, Frame, Item, Run, StreamId, Submit},
     operations::Operation,
-    stream::{Party, SEQ_MAX, Status, Track},
+    stream::{Party, SEQ_MAX, Sieve, Status, Track},
 };
 
 /// A frame that is passed on gets a new header and stamp, which may be longer.
@@ -50,6 +50,7 @@ fn is_sound(submit: &Submit, cluster: &Cluster) -> bool {
             && message.group.as_deref().is_none_or(|membership| is_own_group(membership, cluster))
     };
     submit.stream.track.exists()
+        && submit.sieve.as_ref().is_none_or(|sieve| sieve.kept.len() <= Sieve::KEPT_MAX)
         && submit.range().end.max(submit.floor.saturating_add(submit.closed)) < SEQ_MAX
         && submit.items.iter().all(is_sound_item)
 }
@@ -66,9 +67,9 @@ fn is_own_group(membership: &Membership, cluster: &Cluster) -> bool {
 /// Whether a command can end this way. The status is logged, so it must carry no text.
 fn is_hand_over(run: &Run) -> bool {
     match &run.status {
-        Status::Accepted | Status::Delivered { .. } => true,
+        Status::Accepted | Status::Delivered { .. } | Status::Unconfirmed { last: true } => true,
         Status::Refused(why) | Status::Missed(why) => matches!(**why, Reason::Expired | Reason::Superseded),
-        Status::Unconfirmed { .. } | Status::Waitlisted => false,
+        Status::Unconfirmed { last: false } | Status::Waitlisted => false,
     }
 }
 

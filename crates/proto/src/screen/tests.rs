@@ -154,6 +154,8 @@ impl Bench {
             skipped: 0,
             items: vec![Item { message, after: Vec::new(), large: 0 }],
             tickets: Vec::new(),
+            epoch: Default::default(),
+            sieve: None,
             asks: Vec::new(),
             path: Path::Leader,
         }
@@ -163,7 +165,15 @@ impl Bench {
         let Submit { stream, stamp, .. } = self.submit(Priority::Normal);
         let stream = StreamId { from: stream.to, to: stream.from, ..stream };
         let runs = vec![Run { first: 0, count: 1, status: Status::missed(why) }];
-        encoded(&Frame::Receipt(Receipt { stream, leader: None, stamp, vouched: None, runs, wanted: None }))
+        encoded(&Frame::Receipt(Receipt {
+            stream,
+            leader: None,
+            stamp,
+            vouched: None,
+            runs,
+            seen: Default::default(),
+            wanted: None,
+        }))
     }
 
     fn total(&self, count: impl Fn(&Counters) -> u64) -> u64 {

@@ -95,6 +95,11 @@ impl Shard {
         self.state.take_samples()
     }
 
+    pub(crate) fn add_footprint(&self, to: &mut crate::Footprint) {
+        to.add_state(&self.state);
+        self.leader.iter().for_each(|leader| leader.add_footprint(to));
+    }
+
     fn commit_state(&mut self) {
         self.replay.committed = self.replica.committed();
         self.state.commit(self.replay.committed);

@@ -468,6 +468,7 @@ impl Shard {
             leader: self.leadership(),
             stamp: Stamp::of(&timeline, host.net.now()),
             vouched: vouched.map(|_| self.replica.term()),
+            seen: self.state.seen(submit.stream.at_receiver(), 0, &found),
             runs: found,
             wanted: None,
         };

@@ -8,7 +8,13 @@ use super::{
     digest::{self, Digest},
     journal::Journaled,
 };
-use crate::{Blob, codec};
+use crate::{
+    Blob, Fast, codec,
+    stream::{Epoch, Epochs, StreamKey},
+};
+
+/// Stands before what the older tables hold and their own encoding has no place for.
+const REST: u32 = 0;
 
 /// A tag is part of the disk format, and is never reused.
 macro_rules! added {
@@ -62,19 +68,47 @@ added! {
     42 => open_lines: super::Table<crate::brake::Line, u64>,
     /// When each actor's latest turn for a declared stop ended.
     43 => stopped: super::Table<u32, crate::Moment>,
+    /// Of the last leader's messages.
+    60 => epoch: super::Table<(), Epoch>,
+    /// For the outboxes that had messages when it began.
+    61 => sent_epochs: super::Table<StreamKey, Epochs>,
+    62 => heard_epochs: super::Table<StreamKey, Epochs>,
+    63 => horizons: super::Table<StreamKey, super::Horizon>,
 }
 
 impl State {
     pub(crate) fn encode(&self) -> Blob {
-        codec::exactly(&(self, self.added.tagged()))
+        codec::exactly(&(self, self.added.tagged(), REST, self.all_aside(), self.notice_times()))
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
         let (mut state, mut rest): (Self, _) = postcard::take_from_bytes(bytes)?;
         while !rest.is_empty() {
             let (tag, bytes) = postcard::take_from_bytes(rest)?;
-            rest = state.added.read(tag, bytes)?;
+            rest = if tag == REST { state.read_rest(bytes)? } else { state.added.read(tag, bytes)? };
         }
         Ok(state)
+    }
+
+    pub(super) fn all_aside(&self) -> impl Serialize {
+        (self.inbox.all_aside(), self.outbox.all_aside())
+    }
+
+    fn notice_times(&self) -> Vec<(u32, u64, Fast)> {
+        let all = self.notices.iter().flat_map(|(&slot, notices)| notices.iter().map(move |it| (slot, it)));
+        all.filter_map(|(slot, (seq, notice))| Some((slot, seq, notice.as_ref()?.logged?))).collect()
+    }
+
+    fn read_rest<'a>(&mut self, bytes: &'a [u8]) -> Result<&'a [u8], Unreadable> {
+        let ((inbox, outbox, times), rest) =
+            postcard::take_from_bytes::<(_, _, Vec<(u32, u64, Fast)>)>(bytes)?;
+        self.inbox.restore_aside(inbox);
+        self.outbox.restore_aside(outbox);
+        for (slot, seq, logged) in times {
+            self.notices.edit(0, slot).replace(seq..seq.saturating_add(1), |_, notice| {
+                Some(notice.clone().map(|notice| super::Notice { logged: Some(logged), ..notice }))
+            });
+        }
+        Ok(rest)
     }
 }

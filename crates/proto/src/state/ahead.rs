@@ -2,7 +2,7 @@
 
 use std::hash::Hash;
 
-use super::{Notice, Op, State, Unsettled, journal::Windows};
+use super::{Notice, Op, State, Unsettled, window::Windows};
 use crate::{
     cache::{AHEAD_MAX, Prefetch, fetch, fetch_counts},
     stream::{Slot, StreamKey},

@@ -18,7 +18,9 @@ mod outboxes;
 mod packed;
 mod sends;
 mod sets;
+mod streams;
 mod timers;
+mod window;
 mod witness;
 
 use std::{borrow::Cow, sync::Arc};
@@ -31,7 +33,7 @@ pub(crate) use self::{
     delta::Delta,
     event::{Event, Events},
     guards::GuardChange,
-    journal::Window,
+    journal::{shrink, shrink_queue},
     lines::{Gateway, Issued, LineChange, SafetyCommand, Told},
     lives::Life,
     op::*,
@@ -39,12 +41,15 @@ pub(crate) use self::{
     packed::{PackedCells, pack_cells},
     sends::Unsettled,
     sets::{Enrolment, Place, SetChange, Standing},
+    streams::{Horizon, StreamChange},
     timers::{TimerId, TimerTerms, Timers},
+    window::Window,
 };
 use self::{
     actors::Actors,
     added::Added,
-    journal::{CellTable, Journaled, Table, Windows, counted},
+    journal::{CellTable, Journaled, Table, counted},
+    window::Windows,
     witness::Witness,
 };
 pub use self::{digest::Digest, witness::Sample};
@@ -116,6 +121,9 @@ pub(crate) struct State {
     pub added: Added,
     #[serde(skip)]
     witness: Witness,
+    /// When the change that is being applied was made. Replicas differ in it, so nothing replicated may rest on it.
+    #[serde(skip)]
+    pub changed_at: crate::Fast,
 }
 
 impl State {
@@ -176,6 +184,7 @@ impl State {
             rolls,
             counter: _,
             witness: _,
+            changed_at: _,
             added,
         } = self;
         [
@@ -210,6 +219,7 @@ impl State {
         let mut reader = postcard::Deserializer::from_bytes(bytes);
         let Record { now, ops: count, .. } = Record::<usize>::deserialize(&mut reader)?;
         self.set_time(index, now);
+        self.changed_at = now.fast;
         // A few changes at a time, so that they reuse the memory of the last few.
         let (mut ops, mut messages) = (Vec::with_capacity(count.min(DECODED_AT_ONCE)), 0);
         for left in (0..count).rev() {
@@ -233,13 +243,7 @@ impl State {
             Op::Nothing => {}
             Op::Floor { floor, .. } if floor >= SEQ_MAX => return Err(Unreadable::out_of_range()),
             Op::Reject { count, .. } if count > REJECTED_MAX => return Err(Unreadable::out_of_range()),
-            Op::Floor { stream, floor } => {
-                let mut inbox = self.inbox.edit(index, stream);
-                inbox.pop_while(|seq, slot| seq < floor && slot.is_done());
-                if inbox.items.is_empty() && inbox.base < floor {
-                    inbox.rebase(floor);
-                }
-            }
+            Op::Floor { stream, floor } => self.raise_floor(index, stream, floor),
             Op::Admit { stream, ref messages } => {
                 let mut inbox = self.inbox.edit(index, stream);
                 for inbound in messages {
@@ -268,7 +272,8 @@ impl State {
                     Some(Slot::Done { status: status.clone(), index })
                 });
             }
-            Op::Forget { stream } => self.inbox.remove(index, stream),
+            Op::Forget { stream } => self.forget_inbox(index, stream),
+            Op::Stream(ref change) => self.apply_stream_change(index, change, events)?,
             Op::ForgetOutbox { stream } => self.forget_outbox(index, stream),
             Op::Fence { channel, fence } => self.fences.set(index, channel, fence),
             Op::State { slot, part, ref delta, tickets, ref whole } => {

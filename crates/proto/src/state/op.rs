@@ -182,6 +182,7 @@ pub(crate) enum Op {
     Alarm(AlarmChange),
     Guard(GuardChange),
     Line(Box<LineChange>),
+    Stream(super::StreamChange),
 }
 
 impl Record {
@@ -238,6 +239,7 @@ impl Op {
                 }
                 Self::Set(SetChange::CallOff { sets, .. }) => 5 * sets.len(),
                 Self::Line(change) => change.bytes(),
+                Self::Stream(super::StreamChange::Sift { sieve, .. }) => 10 * sieve.kept.len(),
                 Self::Set(_) => Self::SET_CHANGE_BYTES - Self::OVERHEAD,
                 Self::Cell { .. }
                 | Self::Decision { .. }
@@ -297,7 +299,7 @@ pub(crate) struct Notice {
     pub kind: Kind,
     pub status: Status,
     pub payload: Blob,
-    /// The time of its entry, if this replica took it from one. It was in the mailbox by then.
+    /// When it reached the mailbox, as this replica saw it. A snapshot has it among its added tables.
     #[serde(skip)]
     pub logged: Option<Fast>,
 }

@@ -16,7 +16,7 @@ fn high_water() -> StreamKey {
 
 impl State {
     pub(super) fn forget_outbox(&mut self, index: u64, stream: StreamKey) {
-        if self.outbox.get(&stream).is_none_or(|outbox| outbox.items.is_empty()) {
+        if self.outbox.get(&stream).is_none_or(|outbox| outbox.is_empty()) {
             let end = self.outbox.end(stream).max(self.outbox.end(high_water()));
             self.outbox.edit(index, high_water()).rebase(end);
             self.outbox.remove(index, stream);
@@ -25,7 +25,7 @@ impl State {
 
     /// Comes before each message that is put in an outbox.
     pub(super) fn open_outbox(&mut self, index: u64, stream: StreamKey, events: &mut Events<'_>) {
-        let is_idle = || self.outbox.get(&stream).is_none_or(|outbox| outbox.items.is_empty());
+        let is_idle = || self.outbox.get(&stream).is_none_or(|outbox| outbox.is_empty());
         if !matches!(stream.party, Party::Client(_)) || !is_idle() {
             return;
         }

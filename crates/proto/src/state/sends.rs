@@ -125,8 +125,11 @@ impl State {
             }
             Some((!status.is_final()).then(|| Unsettled { unconfirmed: true, ..unsettled.clone() }))
         });
+        outbox.drop_aside(first.seq..first.seq.saturating_add(count.into()), |_, unsettled| {
+            unsettled.is_none()
+        });
         outbox.pop_while(|_, unsettled| unsettled.is_none());
-        events.emit(|| Event::OutboxFloor { stream, floor: outbox.base });
+        events.emit(|| Event::OutboxFloor { stream, floor: outbox.first() });
         notices.into_iter().for_each(|(slot, notice)| self.notify(index, slot, notice, events));
     }
 
@@ -134,8 +137,7 @@ impl State {
         if let Some(key) = Alarm::key_of(notice.ticket) {
             self.hear_of_alarm(index, key, notice.status, events);
         } else if self.actors.contains_key(&slot) {
-            // Only a leader listens, and its open entry has no time yet.
-            notice.logged = events.0.is_none().then(|| self.time().fast);
+            notice.logged = Some(self.changed_at);
             let seq = self.notices.edit(index, slot).push(Some(notice));
             events.emit(|| Event::Noticed { slot, seq });
         }

@@ -47,6 +47,7 @@ impl State {
 
     pub(crate) fn digests(&self) -> Vec<(&'static str, Digest)> {
         let mut tables = digest::of_fields(self);
+        tables.push(("aside", digest::of(&self.all_aside())));
         tables.extend(self.added.digests());
         tables
     }

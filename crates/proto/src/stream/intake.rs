@@ -4,7 +4,7 @@ use std::{collections::VecDeque, ops::Range};
 
 use rustc_hash::FxHashMap;
 
-use super::{Message, MessageId, Party, REJECTED_MAX, StreamKey, Track};
+use super::{Epoch, Message, MessageId, Party, REJECTED_MAX, Seen, Sieve, StreamKey, Track};
 use crate::{
     BYTES_MAX, Blob, Instant, Lane, Moment, Span, Timeline,
     net::{
@@ -12,6 +12,7 @@ use crate::{
         download::{Downloader, ROUND_BYTES, widened},
         frame::{Download, Frame, Item, Leadership, Receipt, Stamp, StreamId, Submit},
     },
+    state::shrink,
 };
 
 /// What one stream may have waiting here. The sender repeats whatever is dropped.
@@ -28,8 +29,9 @@ const LOGGING_FACTOR: i64 = 3;
 
 /// The next thing in a stream.
 pub(crate) enum Arrival {
-    /// Its times are on the receiver's timeline. Only a safety message goes ahead of any predecessor.
-    Message { message: Message, overtaken: Vec<(Track, u64)> },
+    /// Its times are on the receiver's timeline. Only a safety message goes ahead of any predecessor, and only
+    /// of ordinary ones.
+    Message { message: Message, overtaken: Vec<(Track, u64)>, epoch: Epoch },
     /// This many messages never came, and have expired.
     Expired(u32),
     /// Its payload was not fetched. It would have come too late, and made those behind it late too.
@@ -41,14 +43,16 @@ struct Batch {
     first: u64,
     items: VecDeque<Item>,
     timeline: Timeline,
+    epoch: Epoch,
     bytes: usize,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Inflow {
-    pub floor: u64,
+    floor: u64,
     pub heard: Instant,
     closed: u64,
+    sieve: Option<Box<Sieve>>,
     /// In order, though they may overlap.
     batches: VecDeque<Batch>,
     download: Option<Downloader>,
@@ -116,6 +120,15 @@ impl Intake {
         self.flows.get(&stream)
     }
 
+    /// What a stream's sender no longer needs.
+    pub(crate) fn take_floor(&mut self, stream: StreamKey) -> (u64, Option<Box<Sieve>>) {
+        self.flows.get_mut(&stream).map_or((0, None), |flow| (flow.floor, flow.sieve.take()))
+    }
+
+    pub(crate) fn streams(&self) -> impl Iterator<Item = StreamKey> {
+        self.flows.keys().copied()
+    }
+
     pub(crate) fn forget(&mut self, stream: StreamKey) {
         self.flows.remove(&stream);
     }
@@ -124,6 +137,7 @@ impl Intake {
     pub(crate) fn forget_silent(&mut self, since: Instant, is_logged: impl Fn(&StreamKey) -> bool) {
         self.flows.retain(|stream, flow| flow.heard >= since || is_logged(stream));
         self.flows.values_mut().filter(|flow| flow.heard < since).for_each(Inflow::drop_waiting);
+        shrink(&mut self.flows);
     }
 
     /// The clients' streams that hold the most lose it, and their senders repeat it.
@@ -147,13 +161,14 @@ impl Intake {
         }
     }
 
-    pub(crate) fn offer(&mut self, net: &Net, submit: Submit) {
+    pub(crate) fn offer(&mut self, net: &Net, mut submit: Submit) {
         let (stream, range) = (submit.stream.at_receiver(), submit.range());
         self.limit_clients();
         let flow = self.flows.entry(stream).or_default();
         flow.heard = net.now();
         flow.floor = flow.floor.max(submit.floor);
         flow.closed = flow.closed.max(submit.floor.saturating_add(submit.closed));
+        flow.sieve = submit.sieve.take().or(flow.sieve.take());
         let covered =
             |batch: &Batch| batch.first <= range.start && range.end <= batch.first + batch.items.len() as u64;
         let mut waiting: usize = flow.batches.iter().map(|batch| batch.bytes).sum();
@@ -166,8 +181,16 @@ impl Intake {
             self.unchecked += bytes;
             let timeline = submit.stamp.timeline(net.drift_ppm());
             let at = flow.batches.iter().rposition(|batch| batch.first <= range.start).map_or(0, |at| at + 1);
-            flow.batches
-                .insert(at, Batch { first: range.start, items: submit.items.into(), timeline, bytes });
+            flow.batches.insert(
+                at,
+                Batch {
+                    first: range.start,
+                    items: submit.items.into(),
+                    timeline,
+                    epoch: submit.epoch,
+                    bytes,
+                },
+            );
         }
         // What fills a gap is always taken, so the furthest must make room for it.
         while waiting > 2 * WAITING_BYTES_MAX
@@ -263,10 +286,11 @@ impl Intake {
         };
         let item = &mut batch.items[0];
         item.after.retain(|&(track, seq)| seq >= next(track));
-        let missing = match item.after.first() {
+        let awaited = item.after.iter().find(|(track, _)| track.is_safety() || !id.stream.track.is_safety());
+        let missing = match awaited {
             _ if batch.first > id.seq => Some((id.stream.track, id.seq..batch.first)),
-            Some(&(track, _)) if !id.stream.track.is_safety() => Some((track, next(track)..u64::MAX)),
-            _ => None,
+            Some(&(track, _)) => Some((track, next(track)..u64::MAX)),
+            None => None,
         };
         let stream = StreamId { from: id.stream.party, to: self.me, track: id.stream.track };
         if let Some((track, wanted)) = missing {
@@ -283,6 +307,7 @@ impl Intake {
                             stamp,
                             vouched: None,
                             runs: Vec::new(),
+                            seen: Seen::default(),
                             wanted: Some(wanted),
                         };
                         net.send_to(stream.from, net.pace.at_once(Lane::Prompt), Frame::Receipt(receipt));
@@ -302,7 +327,7 @@ impl Intake {
             return self.pull_large(net, id, stream, now);
         }
         let (message, overtaken) = batch.pop(net.now(), now)?;
-        Some(Arrival::Message { message, overtaken })
+        Some(Arrival::Message { message, overtaken, epoch: batch.epoch })
     }
 
     /// The same, once it is the turn of a message whose payload must be fetched.
@@ -333,8 +358,9 @@ impl Intake {
         });
         let payload = download.advance(net, net.peer_of(stream.from)?)?.into();
         (flow.download, flow.round_took) = (None, (net.now() - flow.download_began) / rounds);
-        let (message, overtaken) = flow.batches.front_mut()?.pop(net.now(), now)?;
-        Some(Arrival::Message { message: Message { payload, ..message }, overtaken })
+        let batch = flow.batches.front_mut()?;
+        let (message, overtaken) = batch.pop(net.now(), now)?;
+        Some(Arrival::Message { message: Message { payload, ..message }, overtaken, epoch: batch.epoch })
     }
 
     fn may_download(&self, net: &Net, StreamKey { party, track }: StreamKey) -> bool {

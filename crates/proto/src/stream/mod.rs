@@ -6,11 +6,14 @@
 //! message names its predecessors on the others.
 
 mod echo;
+mod epochs;
 mod intake;
 mod outbound;
 mod outflow;
 mod post;
 mod receipts;
+mod room;
+mod sieve;
 mod throttle;
 
 use std::sync::Arc;
@@ -18,11 +21,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
+    epochs::{Epoch, Epochs, Seen},
     intake::{Arrival, Intake},
     outbound::Outbound,
     outflow::Flight,
     post::{Poster, Posting, check_terms},
-    receipts::{Inbound, Slot, runs},
+    receipts::{Inbound, Slot, forgotten, runs},
+    room::{Room, Share},
+    sieve::Sieve,
 };
 use crate::{
     ActorId, Address, Age, Blob, ClientId, EndpointId, Fast, Kind, Letter, Moment, Outcome, Priority, Reason,

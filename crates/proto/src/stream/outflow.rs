@@ -1,11 +1,18 @@
 //! The sending end of one stream: what is on its way, and what is overdue.
+//!
+//! A message that waits for long is set *aside* once it has arrived or expired, so that it does not keep the
+//! settled ones behind it in memory. It is never sent again, only asked about.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap, VecDeque},
+    ops::Range,
+};
 
 use rustc_hash::FxHashMap;
 
-use super::{Message, Party, Status, Track, throttle::Throttle};
-use crate::{Fast, Instant, Moment, NodeId, Settings, Slow, Span, Term, Ticket, net::Haste};
+use super::{Epoch, Message, Party, Room, Share, Sieve, Status, StreamKey, Track, throttle::Throttle};
+use crate::{Fast, Instant, NodeId, Settings, Slow, Span, Term, Ticket, net::Haste, state::shrink_queue};
 
 /// The most messages that one frame asks about.
 const ASKED_MAX: usize = 1024;
@@ -16,11 +23,20 @@ const UNINDEXED_MAX: u64 = 4096;
 const JAM_MESSAGES: u64 = 2048;
 const JAM_LASTS: Span = Span::millis(40);
 const JAM_CLEARS_WITHIN: Span = Span::millis(500);
+/// A message is set aside after this long, if what has settled behind it is this much, and no less than the rest.
+const ASIDE_AFTER: Span = Span::secs(1);
+const ASIDE_FREES_MIN: usize = 16 << 10;
+const ASIDE_SLICE: u64 = 4096;
+/// Fewer outcomes than this are not worth a frame to have their receiver forget them.
+const OUTCOMES_LEFT_MAX: u64 = 64;
 
 #[derive(Debug)]
 pub(crate) struct Flight {
     pub message: Message,
     pub ticket: Ticket,
+    pub(super) epoch: Epoch,
+    /// What [`Room::take`] said.
+    pub(super) charged: bool,
     pub(super) after: Vec<(Track, u64)>,
     /// The receiver has logged it.
     pub(super) answered: bool,
@@ -52,10 +68,30 @@ pub(super) struct BackedUp {
 #[derive(Debug)]
 pub(super) struct Outflow {
     pub base: u64,
-    pub flights: VecDeque<Flight>,
-    /// What the receiver may forget.
+    flights: VecDeque<Flight>,
+    aside: BTreeMap<u64, Flight>,
+    /// Of `flights`, and of those of them that are final.
+    bytes: usize,
+    final_bytes: usize,
+    /// Those set aside that have just become final.
+    final_aside: Vec<u64>,
+    /// How many are `Unconfirmed`, and when that becomes final. Some of these may have settled since.
+    unconfirmed: usize,
+    last_words: BinaryHeap<Reverse<(Slow, u64)>>,
+    /// What the receiver may forget, and what it was last told of that.
     pub floor: u64,
-    /// Below this, each has a final outcome or has expired.
+    pub floor_said: u64,
+    /// Its first number. The log has nothing unsettled below.
+    pub began_at: u64,
+    /// Outcomes above the floor that the receiver could forget, and where the next sieve starts.
+    pub unsieved: u64,
+    pub sieve_from: u64,
+    /// For the next frame.
+    pub sieve: Option<Box<Sieve>>,
+    /// The outcomes of those set aside may have come and gone unheard.
+    pub asks_aside: bool,
+    pub has_chores: bool,
+    /// Below this, each has a final outcome, has expired or is set aside.
     pub closed: u64,
     /// Below this, each is answered or closed.
     pub unanswered: u64,
@@ -73,7 +109,11 @@ pub(super) struct Outflow {
     pub haste: Haste,
     pub listed: bool,
     /// No open flight's outcome is overdue before this.
-    pub review_at: Slow,
+    review_at: Slow,
+    review_aside_at: Slow,
+    /// When an overdue one must be reported, and the exact alarm for that.
+    pub give_up_at: Slow,
+    pub alarm_at: Instant,
     /// No unanswered flight is overdue before this.
     pub resend_at: Instant,
     /// Retries back off until something is answered.
@@ -87,7 +127,20 @@ impl Outflow {
         Self {
             base,
             flights: VecDeque::new(),
+            aside: BTreeMap::new(),
+            bytes: 0,
+            final_bytes: 0,
+            final_aside: Vec::new(),
+            unconfirmed: 0,
+            last_words: BinaryHeap::new(),
             floor: 0,
+            floor_said: 0,
+            began_at: base,
+            unsieved: 0,
+            sieve_from: 0,
+            sieve: None,
+            asks_aside: false,
+            has_chores: false,
             closed: base,
             unanswered: base,
             sent: base,
@@ -101,6 +154,9 @@ impl Outflow {
             haste: Haste::NONE,
             listed: false,
             review_at: Slow::NEVER,
+            review_aside_at: Slow::NEVER,
+            give_up_at: Slow::NEVER,
+            alarm_at: Instant::NEVER,
             resend_at: Instant::NEVER,
             tries: 0,
             quiet_until: Instant::LONG_AGO,
@@ -112,6 +168,37 @@ impl Outflow {
         self.base + self.flights.len() as u64
     }
 
+    /// The lowest number that it has, or else its end.
+    pub(super) fn first(&self) -> u64 {
+        self.aside.first_key_value().map_or(self.base, |(&seq, _)| seq)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.flights.is_empty() && self.aside.is_empty()
+    }
+
+    pub(super) fn has_unconfirmed(&self) -> bool {
+        self.unconfirmed > 0
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (u64, &Flight)> {
+        self.aside.iter().map(|(&seq, flight)| (seq, flight)).chain((self.base..).zip(&self.flights))
+    }
+
+    pub(super) fn aside_from(&self, from: u64) -> impl Iterator<Item = u64> {
+        self.aside.range(from..).map(|(&seq, _)| seq)
+    }
+
+    /// The numbers that it has of this range.
+    pub(super) fn numbers(&self, range: Range<u64>) -> impl Iterator<Item = u64> + use<> {
+        let mut aside = Vec::new();
+        if range.start < self.base {
+            aside.extend(self.aside_from(range.start).take_while(|&seq| seq < range.end));
+        }
+        aside.into_iter().chain(range.start.max(self.base)..range.end.min(self.end()))
+    }
+
+    /// Leaves out those set aside.
     pub(super) fn range_mut(&mut self, range: Range<u64>) -> impl Iterator<Item = (u64, &mut Flight)> {
         let start = range.start.clamp(self.base, self.end());
         let end = range.end.clamp(start, self.end());
@@ -119,10 +206,45 @@ impl Outflow {
     }
 
     pub(super) fn flight(&self, seq: u64) -> Option<&Flight> {
-        self.flights.get(seq.checked_sub(self.base)? as usize)
+        match seq.checked_sub(self.base) {
+            Some(at) => self.flights.get(at as usize),
+            None => self.aside.get(&seq),
+        }
     }
 
-    pub(super) fn push(&mut self, flight: Flight) {
+    pub(super) fn flight_mut(&mut self, seq: u64) -> Option<&mut Flight> {
+        match seq.checked_sub(self.base) {
+            Some(at) => self.flights.get_mut(at as usize),
+            None => self.aside.get_mut(&seq),
+        }
+    }
+
+    /// Notes that its sender has been told more than before.
+    pub(super) fn mark(&mut self, seq: u64, told: Told, settings: &Settings) -> &Flight {
+        let flight = self.flight_mut(seq).expect("it is still here");
+        let (before, bytes, expired) =
+            (std::mem::replace(&mut flight.told, told), flight.message.bytes(), flight.message.expired());
+        self.unconfirmed -= usize::from(before == Told::Unconfirmed);
+        if told == Told::Unconfirmed {
+            self.unconfirmed += 1;
+            self.last_words.push(Reverse((expired + settings.settle_within, seq)));
+        } else if seq < self.base {
+            self.final_aside.push(seq);
+        } else {
+            self.final_bytes += bytes;
+        }
+        self.flight(seq).expect("it is still here")
+    }
+
+    /// When something may next have to be asked about or reported.
+    pub(super) fn review_at(&self) -> Slow {
+        let last_word = self.last_words.peek().map_or(Slow::NEVER, |first| first.0.0);
+        self.review_at.min(self.review_aside_at).min(last_word)
+    }
+
+    pub(super) fn push(&mut self, flight: Flight, settings: &Settings) {
+        self.review_at = self.review_at.min(flight.message.expired() + settings.ask_after());
+        self.bytes += flight.message.bytes();
         self.flights.push_back(flight);
         self.index_until(self.end().saturating_sub(UNINDEXED_MAX));
     }
@@ -181,8 +303,85 @@ impl Outflow {
         (self.sent, self.bytes_in_flight) = (self.unanswered, 0);
     }
 
-    /// Moves the cursors past what is settled, and gives the bytes that this frees.
-    pub(super) fn tidy(&mut self) -> usize {
+    /// Frees what is settled.
+    pub(super) fn tidy(&mut self, stream: StreamKey, room: &mut Room, now: Slow) {
+        self.move_cursors();
+        for seq in self.final_aside.drain(..) {
+            self.aside.remove(&seq).into_iter().for_each(|flight| flight.give_back(stream, room));
+            self.unsieved += 1;
+        }
+        let slice_end = self.base + ASIDE_SLICE;
+        while let Some(first) = self.flights.front() {
+            let is_in_the_way = || {
+                self.final_bytes >= ASIDE_FREES_MIN.max(self.bytes / 2)
+                    && self.base < self.unanswered.min(self.published).min(slice_end)
+                    && now - first.message.sent.slow > ASIDE_AFTER
+            };
+            if first.told != Told::Final && !is_in_the_way() {
+                break;
+            }
+            self.pass_first(stream, room);
+        }
+        self.move_cursors();
+        let open = (self.end() - self.unanswered) as usize;
+        if open == 0 {
+            self.latest.clear();
+            self.resend_at = Instant::NEVER;
+        } else if self.latest.len() > 2 * open + 64 {
+            self.latest.retain(|_, seq| *seq >= self.unanswered);
+        }
+        if self.flights.is_empty() {
+            self.review_at = Slow::NEVER;
+            self.latest.shrink_to(UNINDEXED_MAX as usize);
+        }
+        if self.aside.is_empty() {
+            (self.review_aside_at, self.unsieved) = (Slow::NEVER, 0);
+        }
+        if self.unconfirmed == 0 {
+            self.last_words = BinaryHeap::new();
+        }
+        shrink_queue(&mut self.flights);
+    }
+
+    /// Moves on to `base`, which may lie past its end. All below have arrived or expired.
+    pub(super) fn pass(&mut self, stream: StreamKey, room: &mut Room, base: u64) {
+        self.closed = self.closed.max(base.min(self.end()));
+        self.move_cursors();
+        while self.base < base.min(self.end()) {
+            self.pass_first(stream, room);
+            self.asks_aside = true;
+        }
+        for cursor in [&mut self.base, &mut self.closed, &mut self.unanswered, &mut self.sent] {
+            *cursor = base.max(*cursor);
+        }
+    }
+
+    fn pass_first(&mut self, stream: StreamKey, room: &mut Room) {
+        let flight = self.flights.pop_front().expect("there is a first");
+        self.bytes -= flight.message.bytes();
+        if flight.told == Told::Final {
+            self.final_bytes -= flight.message.bytes();
+            self.unsieved += 1;
+            flight.give_back(stream, room);
+        } else {
+            self.review_aside_at = self.review_aside_at.min(flight.message.expired().max(self.review_at));
+            self.aside.insert(self.base, flight);
+        }
+        self.base += 1;
+    }
+
+    pub(super) fn needs_sieve(&self) -> bool {
+        self.unsieved >= OUTCOMES_LEFT_MAX
+    }
+
+    /// Whether no frame may follow soon, and the receiver would keep much, or keep it for long.
+    pub(super) fn owes_floor(&self, track: Track) -> bool {
+        let unsaid = self.floor - self.floor_said;
+        self.flights.is_empty() && unsaid >= if track.is_long() { 1 } else { OUTCOMES_LEFT_MAX }
+    }
+
+    fn move_cursors(&mut self) {
+        self.closed = self.closed.max(self.base);
         while self.flight(self.closed).is_some_and(|flight| flight.told != Told::Nothing) {
             self.closed += 1;
         }
@@ -195,77 +394,70 @@ impl Outflow {
             self.unanswered += 1;
         }
         self.sent = self.sent.max(self.unanswered);
-        let mut freed = 0;
-        while let Some(flight) = self.flights.pop_front_if(|flight| flight.told == Told::Final) {
-            freed += flight.message.bytes();
-            self.base += 1;
-        }
-        let open = (self.end() - self.unanswered) as usize;
-        if open == 0 {
-            self.latest.clear();
-            self.resend_at = Instant::NEVER;
-        } else if self.latest.len() > 2 * open + 64 {
-            self.latest.retain(|_, seq| *seq >= self.unanswered);
-        }
-        if self.flights.is_empty() {
-            self.review_at = Slow::NEVER;
-        }
-        freed
     }
 
     /// Reports what can wait no longer. True if some outcome should be asked for.
     pub(super) fn review(
         &mut self,
-        now: Moment,
+        now: Slow,
         settings: &Settings,
         tell: &mut impl FnMut(u64, &Flight, &Status),
     ) -> bool {
-        for (seq, flight) in self.range_mut(self.base..self.closed) {
-            if flight.message.expired() + settings.settle_within > now.slow {
-                break;
+        let (mut given_up, mut give_up_at) = (Vec::new(), Slow::NEVER);
+        let mut look = |flights: &mut dyn Iterator<Item = (u64, &Flight)>| {
+            let mut next = Slow::NEVER;
+            for (seq, flight) in flights.filter(|(_, flight)| flight.told == Told::Nothing) {
+                let expired = flight.message.expired();
+                if expired + settings.ask_after() > now {
+                    next = next.min(expired + settings.ask_after());
+                } else if expired + settings.give_up_after() > now {
+                    give_up_at = give_up_at.min(expired + settings.give_up_after());
+                    next = next.min(give_up_at);
+                } else {
+                    given_up.push(seq);
+                }
             }
-            if std::mem::replace(&mut flight.told, Told::Final) != Told::Final {
-                tell(seq, flight, &Status::Unconfirmed { last: true });
+            next
+        };
+        let kept = if now < self.give_up_at { self.give_up_at } else { Slow::NEVER };
+        if self.review_aside_at <= now {
+            self.review_aside_at = look(&mut self.aside.iter().map(|(&seq, flight)| (seq, flight)));
+        }
+        if self.review_at <= now {
+            let open = self.flights.range((self.closed - self.base) as usize..);
+            self.review_at = look(&mut (self.closed..).zip(open));
+        }
+        let is_overdue = give_up_at != Slow::NEVER;
+        self.give_up_at = give_up_at.min(kept);
+        for seq in given_up {
+            tell(seq, self.mark(seq, Told::Unconfirmed, settings), &Status::Unconfirmed { last: false });
+        }
+        while let Some(&Reverse((_, seq))) = self.last_words.peek().filter(|first| first.0.0 <= now) {
+            self.last_words.pop();
+            if self.flight(seq).is_some_and(|flight| flight.told == Told::Unconfirmed) {
+                tell(seq, self.mark(seq, Told::Final, settings), &Status::Unconfirmed { last: true });
             }
         }
-        if now.slow < self.review_at {
-            return self.base < self.closed;
-        }
-        let (mut next, mut overdue) = (Slow::NEVER, self.base < self.closed);
-        for (seq, flight) in
-            self.range_mut(self.closed..u64::MAX).filter(|(_, flight)| flight.told == Told::Nothing)
-        {
-            let expired = flight.message.expired();
-            if expired + settings.ask_after() > now.slow {
-                next = next.min(expired + settings.ask_after());
-                continue;
-            }
-            overdue = true;
-            if expired + settings.give_up_after() > now.slow {
-                next = next.min(expired + settings.give_up_after());
-            } else {
-                flight.told = Told::Unconfirmed;
-
-                tell(seq, flight, &Status::Unconfirmed { last: false });
-            }
-        }
-        self.review_at = next;
-        overdue
+        is_overdue || self.has_unconfirmed()
     }
 
-    /// The first messages that are past their deadline without an outcome.
-    pub(super) fn overdue(&mut self, now: Moment) -> Vec<Range<u64>> {
+    /// The first messages below `end` that have left, have no outcome, and are `wanted`.
+    pub(super) fn asks(&self, end: u64, wanted: impl Fn(&Flight) -> bool) -> Vec<Range<u64>> {
         let mut asks: Vec<Range<u64>> = Vec::new();
-        let overdue = |flight: &Flight| flight.told != Told::Final && flight.message.expired() <= now.slow;
-        for (seq, _) in
-            self.range_mut(self.base..self.published).filter(|(_, flight)| overdue(flight)).take(ASKED_MAX)
-        {
+        let left = self.iter().take_while(|(seq, _)| *seq < end.min(self.published));
+        for (seq, _) in left.filter(|(_, it)| it.told != Told::Final && wanted(it)).take(ASKED_MAX) {
             match asks.last_mut() {
                 Some(last) if last.end == seq => last.end += 1,
                 _ => asks.push(seq..seq + 1),
             }
         }
         asks
+    }
+}
+
+impl Flight {
+    fn give_back(self, stream: StreamKey, room: &mut Room) {
+        room.give_back(Share::sent(stream.party, stream.track.priority(), &self.message), self.charged);
     }
 }
 

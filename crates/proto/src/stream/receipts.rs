@@ -80,3 +80,17 @@ pub(crate) fn runs(window: &Window<Slot>, range: Range<u64>, index: u64, out: &m
         }
     }
 }
+
+/// Appends the numbers in `range` that have come and gone. Nothing more can be said of them, or happen to them.
+pub(crate) fn forgotten(window: &Window<Slot>, range: Range<u64>, out: &mut Vec<Run>) {
+    let (mut first, end) = (range.start, range.end.min(window.base));
+    if first >= end {
+        return;
+    }
+    for kept in window.aside(first..end).map(|(seq, _)| seq).chain([end]) {
+        if first < kept {
+            out.push(Run { first, count: (kept - first) as u32, status: Status::Unconfirmed { last: true } });
+        }
+        first = kept + 1;
+    }
+}

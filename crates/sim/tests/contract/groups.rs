@@ -264,6 +264,17 @@ fn a_new_leader_knows_how_long_a_report_has_been_held() {
     hold_a_report(|lab| lab.kill(node(0)));
 }
 
+#[test]
+fn a_leader_that_returns_knows_how_long_a_report_has_been_held() {
+    hold_a_report(|lab| {
+        lab.pause(node(0));
+        lab.run_for(ms(400));
+        lab.resume(node(0));
+        lab.run_for(Span::secs(2));
+        assert_eq!(lab.leaders(carrier(0, 0).shard), [NodeId(0)]);
+    });
+}
+
 /// The group takes the actor soon after it has sent, but no report can be there before the message's deadline.
 fn hold_a_report(meanwhile: impl Fn(&mut Lab)) {
     let longest = std::cell::Cell::new(Span::ZERO);

@@ -18,6 +18,8 @@ pub(crate) const PLANNER: ActorType = ActorType(2);
 pub(crate) const STOP: Kind = Kind(1);
 pub(crate) const RESUME: Kind = Kind(5_002);
 pub(crate) const UNKNOWN: Kind = Kind(2);
+/// Leaves no trace, so that there can be many.
+pub(crate) const QUIET: Kind = Kind(19);
 /// Answered with the actor's [`History`].
 pub(crate) const QUERY: Kind = Kind(5_001);
 
@@ -124,6 +126,7 @@ impl Live for Puppet {
                 self.answer(from, turn);
                 return Ok(());
             }
+            Input::Message { kind: QUIET, .. } => return Ok(()),
             Input::Start => (Cause::Start, 0),
             Input::Message { payload, .. } => (Cause::Message(note_of(payload)), payload.len()),
             Input::Timer { payload, .. } => (Cause::Timer(note_of(payload)), payload.len()),

@@ -55,11 +55,12 @@ impl Outbound {
         if self.leader.is_none() || flow.throttle.is_some() {
             haste = haste.no_later_than(net.now());
         }
-        self.send(net, stream, haste);
+        self.send(net, stream, haste, stream.track.is_safety());
     }
 
-    /// Sends what has not been sent, as far as the window allows.
-    fn send(&mut self, net: &mut Net, stream: StreamKey, haste: Haste) {
+    /// Sends what has not been sent, as far as the window allows. Only the first stream `takes_along` others,
+    /// since two safety streams can each have predecessors on the other.
+    fn send(&mut self, net: &mut Net, stream: StreamKey, haste: Haste, takes_along: bool) {
         let Some(flow) = self.flows.get_mut(&stream) else { return };
         let mut haste = haste.sooner(std::mem::replace(&mut flow.haste, Haste::NONE));
         let (first, mut end, mut bytes, mut lenders) = (flow.sent, flow.sent, flow.bytes_in_flight, 0);
@@ -99,12 +100,10 @@ impl Outbound {
                     let lender = StreamKey { track, ..stream };
                     // A stop would supersede what it overtakes on the way, so it takes a few along again.
                     let is_few = |flow: &&mut Outflow| flow.bytes_in_flight <= TAKEN_ALONG_BYTES_MAX;
-                    if let Some(flow) =
-                        self.flows.get_mut(&lender).filter(is_few).filter(|_| stream.track.is_safety())
-                    {
+                    if let Some(flow) = self.flows.get_mut(&lender).filter(is_few).filter(|_| takes_along) {
                         flow.rewind();
                     }
-                    self.send(net, lender, haste);
+                    self.send(net, lender, haste, false);
                 }
                 net.hurry(stream.party, haste);
             }
@@ -115,7 +114,7 @@ impl Outbound {
                 next = self.submit(net, stream, next..end, haste, path, Vec::new());
             }
         }
-        self.schedule_check(stream);
+        self.schedule_check(stream, &net.cluster.settings);
     }
 
     /// Sends one frame with as much of `range` as fits, and says where it ended.
@@ -135,7 +134,10 @@ impl Outbound {
         let first = range.start.max(flow.closed);
         let mut items = Vec::with_capacity(range.end.saturating_sub(first).min(256) as usize);
         let (mut bytes, mut resend_at, mut tickets) = (0, flow.resend_at, Vec::new());
-        for (_, flight) in flow.range_mut(first..range.end.min(flow.sent)) {
+        let epoch = flow.flight(first).map(|flight| flight.epoch).unwrap_or_default();
+        for (_, flight) in
+            flow.range_mut(first..range.end.min(flow.sent)).take_while(|(_, it)| it.epoch == epoch)
+        {
             let mut item = Item { message: flight.message.clone(), after: flight.after.clone(), large: 0 };
             if flight.withdrawn {
                 (item.message.deadline, item.message.payload) = Default::default();
@@ -154,7 +156,7 @@ impl Outbound {
                 break;
             }
         }
-        flow.resend_at = resend_at;
+        (flow.resend_at, flow.floor_said) = (resend_at, flow.floor);
         let end = if items.is_empty() { range.end } else { first + items.len() as u64 };
         let frame = Frame::Submit(Submit {
             stream: StreamId { from: self.me, to: stream.party, track: stream.track },
@@ -165,6 +167,8 @@ impl Outbound {
             skipped: first - flow.floor,
             items,
             tickets,
+            epoch,
+            sieve: flow.sieve.take(),
             asks,
             path,
         });

@@ -1,25 +1,28 @@
 //! All that a client or a shard's leader has sent and not yet seen settled.
 
+mod chores;
 mod frames;
+mod news;
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 use rustc_hash::FxHashMap;
 
+use self::chores::Chores;
 use super::{
-    MEMORY_SHARE, Message, MessageId, Party, Status, StreamKey, Track,
+    Epoch, Message, MessageId, Party, Room, Share, Status, StreamKey, Track,
     echo::Echoes,
     outflow::{Flight, Outflow, Told},
-    throttle::{THROTTLE_LASTS, Throttle},
 };
 use crate::{
-    Fast, Instant, Lane, Peer, Reason, Settings, ShardId, Span, Ticket, Timeline,
+    Fast, Instant, Lane, Reason, Settings, ShardId, Slow, Span, Ticket, Timeline,
     cache::{AHEAD_MAX, Prefetch, fetch},
     net::{
         Affordable, Net, Pace,
-        frame::{Leadership, Path, Receipt},
+        frame::{Leadership, Path},
     },
     rations::Rations,
+    state::shrink,
 };
 
 /// About what it takes to send one frame and read its receipts.
@@ -28,8 +31,6 @@ const STREAM_COST: Span = Span::micros(25);
 const WIDE_STOP_STREAMS: usize = 32;
 /// That queue is taken to be read once none has come for this long.
 const RECEIPTS_PAUSE: Span = Span::millis(1);
-/// A receipt that was hurried may pass an earlier one by this much.
-const RECEIPTS_CROSS_WITHIN: Span = Span::millis(50);
 const RETRY_WAIT_MAX: Span = Span::millis(200);
 
 pub(crate) struct Outbound {
@@ -45,9 +46,12 @@ pub(crate) struct Outbound {
     /// Streams that had a throttle or a jam lately.
     throttled: Vec<StreamKey>,
     echoes: Echoes,
-    /// Checks that can wait for a tick, and those of safety streams, which cannot.
+    /// Checks that can wait for a tick, and those that cannot: of safety streams, and for reports that fall due.
     checks: [BinaryHeap<Reverse<(Instant, StreamKey)>>; 2],
-    bytes: usize,
+    room: Room,
+    chores: Chores,
+    /// Of new messages.
+    epoch: Epoch,
     affordable: Affordable,
     /// Each step towards a report is slower when processor time is short, so they start this much sooner.
     head_start: Span,
@@ -72,7 +76,9 @@ impl Outbound {
             throttled: Vec::new(),
             echoes: Echoes::default(),
             checks,
-            bytes: 0,
+            room: Room::default(),
+            chores: Chores::default(),
+            epoch: Epoch::default(),
             affordable: Affordable::ALL,
             head_start: Span::ZERO,
             queueing: Span::ZERO,
@@ -94,8 +100,9 @@ impl Outbound {
         let sheds = matches!(stream.party, Party::Shard(_))
             && !self.affordable.allows(stream.track.priority(), message.expires() - now);
         if sheds
-            || self.bytes + message.bytes()
-                > settings.shard_memory / 16 * MEMORY_SHARE[stream.track.priority() as usize]
+            || !self
+                .room
+                .admits(settings.shard_memory, Share::sent(stream.party, stream.track.priority(), message))
         {
             return overloaded;
         }
@@ -157,24 +164,30 @@ impl Outbound {
         let mut after = Vec::new();
         Track::among(others).filter_map(predecessor).for_each(|earlier| after.push(earlier));
         let flow = self.flows.entry(id.stream).or_insert_with(|| Outflow::starting_at(id.seq));
+        if flow.end() < id.seq {
+            flow.pass(id.stream, &mut self.room, id.seq);
+        }
         debug_assert_eq!(flow.end(), id.seq);
-        let review_at = message.expired() + settings.ask_after();
-        let sooner = review_at < flow.review_at;
-        flow.review_at = flow.review_at.min(review_at);
-        self.bytes += message.bytes();
+        let sooner = message.expired() + settings.ask_after() < flow.review_at();
+        let charged = self.room.take(Share::sent(id.stream.party, id.stream.track.priority(), &message));
         let (told, resend_at) = (Told::Nothing, Instant::NEVER);
-        flow.push(Flight {
-            message,
-            ticket,
-            after,
-            answered: false,
-            told,
-            withdrawn: false,
-            voucher: None,
-            resend_at,
-        });
+        flow.push(
+            Flight {
+                message,
+                ticket,
+                epoch: self.epoch,
+                charged,
+                after,
+                answered: false,
+                told,
+                withdrawn: false,
+                voucher: None,
+                resend_at,
+            },
+            settings,
+        );
         if sooner {
-            self.schedule_check(id.stream);
+            self.schedule_check(id.stream, settings);
         }
     }
 
@@ -183,17 +196,37 @@ impl Outbound {
         self.flows.get(&stream).map_or(0, Outflow::end)
     }
 
-    /// After a takeover: the log says that the message just pushed has been reported.
-    pub(crate) fn restore_told(&mut self, stream: StreamKey, last: bool) {
-        if let Some(flight) = self.flows.get_mut(&stream).and_then(|flow| flow.flights.back_mut()) {
-            flight.told = if last { Told::Final } else { Told::Unconfirmed };
+    /// Messages that are pushed from now on have this epoch.
+    pub(crate) fn set_epoch(&mut self, epoch: Epoch) {
+        self.epoch = epoch;
+    }
+
+    /// After a takeover: the log says that this message has been reported.
+    pub(crate) fn restore_told(&mut self, id: MessageId, last: bool, settings: &Settings) {
+        if let Some(flow) = self.flows.get_mut(&id.stream) {
+            flow.mark(id.seq, if last { Told::Final } else { Told::Unconfirmed }, settings);
         }
+    }
+
+    /// Moves a stream on to `base`, which may lie past its end. All below have arrived or expired.
+    pub(crate) fn pass(&mut self, stream: StreamKey, base: u64) {
+        if let Some(flow) = self.flows.get_mut(&stream) {
+            flow.pass(stream, &mut self.room, base);
+        }
+    }
+
+    pub(crate) fn streams(&self) -> impl Iterator<Item = StreamKey> {
+        self.flows.keys().copied()
+    }
+
+    pub(crate) fn messages(&self) -> usize {
+        self.flows.values().map(|flow| flow.iter().count()).sum()
     }
 
     /// No copy that leaves from now on can be delivered.
     pub(crate) fn withdraw(&mut self, id: MessageId) {
-        if let Some(flow) = self.flows.get_mut(&id.stream) {
-            flow.range_mut(id.seq..id.seq + 1).for_each(|(_, flight)| flight.withdrawn = true);
+        if let Some(flight) = self.flows.get_mut(&id.stream).and_then(|flow| flow.flight_mut(id.seq)) {
+            flight.withdrawn = true;
         }
     }
 
@@ -202,10 +235,13 @@ impl Outbound {
         let now = self.timeline.at(pace.now);
         let Some(flow) = self.flows.get_mut(&stream) else { return };
         let fresh = flow.range_mut(flow.published..end);
-        let Some(expires) = fresh.map(|(_, flight)| flight.message.expires()).min() else { return };
-        flow.published = end;
-        self.bytes -= flow.tidy();
-        self.list(stream, pace.frame_haste(stream.track.priority(), expires - now.fast));
+        let expires = fresh.map(|(_, flight)| flight.message.expires()).min();
+        (flow.published, flow.floor) = (flow.published.max(end), flow.floor.max(flow.began_at));
+        flow.tidy(stream, &mut self.room, now.slow);
+        self.chores.note(stream, flow, false);
+        if let Some(expires) = expires {
+            self.list(stream, pace.frame_haste(stream.track.priority(), expires - now.fast));
+        }
     }
 
     /// Sends what is published now, behind whatever of the stream already waits on the link.
@@ -219,6 +255,7 @@ impl Outbound {
     pub(crate) fn raise_floor(&mut self, stream: StreamKey, floor: u64) {
         if let Some(flow) = self.flows.get_mut(&stream) {
             flow.floor = flow.floor.max(floor);
+            self.chores.note(stream, flow, false);
         }
     }
 
@@ -253,95 +290,12 @@ impl Outbound {
     /// A shard's last leader may have died owing receipts. Otherwise they are asked for only at the deadline.
     pub(crate) fn ask_new_leader(&mut self, net: &mut Net, shard: ShardId) {
         for stream in Track::all().map(|track| StreamKey { party: Party::Shard(shard), track }) {
-            if let Some(flow) = self.flows.get(&stream).filter(|flow| flow.base < flow.unanswered) {
-                let (accepted, nothing) = (flow.base..flow.unanswered, flow.unanswered..flow.unanswered);
-                self.submit(net, stream, nothing, net.pace.within(Span::ZERO), Path::Leader, vec![accepted]);
+            if let Some(flow) = self.flows.get(&stream).filter(|flow| flow.first() < flow.unanswered) {
+                let mut asks = flow.asks(flow.base, |_| true);
+                asks.push(flow.base..flow.unanswered);
+                self.submit(net, stream, 0..0, net.pace.within(Span::ZERO), Path::Leader, asks);
             }
         }
-    }
-
-    pub(crate) fn handle_receipt(
-        &mut self,
-        net: &mut Net,
-        from: Peer,
-        receipt: Receipt,
-        tell: &mut impl FnMut(MessageId, &Flight, &Status),
-    ) {
-        let stream = receipt.stream.at_sender();
-        let Some(flow) = self.flows.get_mut(&stream) else { return };
-        let now = self.timeline.at(net.now());
-        if net.now() < self.wide_until && stream.track.is_safety() {
-            self.wide_receipt_at = net.now();
-        }
-        let theirs = receipt.stamp.timeline(net.drift_ppm()).at(net.now());
-        let settle_within = net.cluster.settings.settle_within;
-        let (unanswered, mut refused, mut answered_until) = (flow.unanswered, None, 0);
-        for mut run in receipt.runs {
-            run.status.convert(theirs, now);
-            let range = run.range();
-            if matches!(&run.status, Status::Refused(reason) if matches!(**reason, Reason::Overloaded { .. }))
-            {
-                refused = refused.max(Some(range.end));
-            }
-            if matches!(&run.status, Status::Refused(reason) if matches!(**reason, Reason::DeadlineTooShort { .. }))
-                && !stream.track.is_safety()
-            {
-                flow.sheds_until = now.fast + THROTTLE_LASTS;
-            }
-            for (seq, flight) in flow.range_mut(range.start..range.end.min(flow.published)) {
-                if let (Some(term), Peer::Node(node)) = (receipt.vouched, from) {
-                    let second = flight.voucher.is_some_and(|first| first.0 == term && first.1 != node);
-                    if !second || !run.status.is_final() {
-                        flight.voucher =
-                            Some((term, node)).filter(|_| run.status.is_final()).max(flight.voucher);
-                        continue;
-                    }
-                }
-                // The receiver may have forgotten a message this old, and takes it for a new one.
-                let forgotten = flight.message.expired() + settle_within <= now.slow;
-                let news = if run.status.is_final() {
-                    flight.told != Told::Final
-                } else {
-                    !flight.answered && flight.told == Told::Nothing && run.status != Status::Waitlisted
-                };
-                (flight.answered, answered_until) = (true, seq);
-                if news && !forgotten {
-                    if run.status.is_final() {
-                        flight.told = Told::Final;
-                        flight.message.payload.prefetch();
-                    }
-                    tell(MessageId { stream, seq }, flight, &run.status);
-                }
-            }
-        }
-        let base = flow.base;
-        self.bytes -= flow.tidy();
-        flow.doubt_hole(answered_until, net.now() + RECEIPTS_CROSS_WITHIN);
-        if flow.unanswered > unanswered || flow.base > base {
-            (flow.tries, flow.quiet_until) = (0, Instant::LONG_AGO);
-        }
-        if self.leader.is_none() {
-            flow.floor = flow.base;
-        }
-        flow.throttle.take_if(|throttle| throttle.is_over(net.now()));
-        let (end, answered) = (flow.end(), flow.unanswered - unanswered);
-        if let Some(throttle) = &mut flow.throttle {
-            throttle.adjust(net.now(), end, answered, refused);
-        } else if refused.is_some() && !stream.track.is_safety() {
-            flow.throttle = Some(Throttle::new(net.now(), stream.track.priority(), unanswered..end));
-            if !self.throttled.contains(&stream) {
-                self.throttled.push(stream);
-            }
-        }
-        if flow.sent < flow.published && flow.unanswered > unanswered {
-            self.list(stream, net.pace.at_once(Lane::Prompt));
-        }
-        if let Some(wanted) = receipt.wanted {
-            self.echoes.note_loss();
-            net.retransmissions += 1;
-            self.submit(net, stream, wanted, net.pace.at_once(Lane::Prompt), Path::Leader, Vec::new());
-        }
-        self.schedule_check(stream);
     }
 
     /// Sends what is due, and chases what is overdue.
@@ -359,6 +313,9 @@ impl Outbound {
             if self.flows.get(&stream).is_some_and(|flow| flow.unanswered < range.end) {
                 self.submit(net, stream, range, net.pace.within(Span::ZERO), Path::Leader, Vec::new());
             }
+        }
+        if net.pace.on_tick {
+            self.do_chores(net);
         }
         if net.pace.on_tick || self.send_at <= net.now() {
             self.send_at = Instant::NEVER;
@@ -381,7 +338,7 @@ impl Outbound {
                 self.checks[heap].peek().filter(|check| check.0.0 <= net.now())
             {
                 self.checks[heap].pop();
-                if self.flows.get(&stream).is_some_and(|flow| flow.check_at == at) {
+                if self.flows.get(&stream).is_some_and(|flow| flow.check_at == at || flow.alarm_at == at) {
                     self.check(net, stream, tell);
                 }
             }
@@ -400,14 +357,14 @@ impl Outbound {
     ) {
         let (local, now) = (net.now(), self.timeline.at(net.now()));
         let Some(flow) = self.flows.get_mut(&stream) else { return };
-        flow.check_at = Instant::NEVER;
+        for at in [&mut flow.check_at, &mut flow.alarm_at].into_iter().filter(|at| **at <= local) {
+            *at = Instant::NEVER;
+        }
         let mut tell =
             |seq, flight: &Flight, status: &Status| tell(MessageId { stream, seq }, flight, status);
-        let ask = flow.review(now + self.head_start, &net.cluster.settings, &mut tell);
-        self.bytes -= flow.tidy();
-        if self.leader.is_none() {
-            flow.floor = flow.base;
-        }
+        let ask = flow.review(now.slow + self.head_start, &net.cluster.settings, &mut tell);
+        flow.tidy(stream, &mut self.room, now.slow);
+        self.chores.note(stream, flow, self.leader.is_none());
         if flow.resend_at <= local {
             let unanswered =
                 flow.range_mut(flow.unanswered..flow.sent).filter(|(_, flight)| !flight.answered);
@@ -432,8 +389,8 @@ impl Outbound {
                 self.echoes.note_loss();
             }
             flow.tries += 1;
-            let (asks, range) =
-                (if ask { flow.overdue(now) } else { Vec::new() }, flow.unanswered..flow.sent);
+            let overdue = || flow.asks(u64::MAX, |flight| flight.message.expired() <= now.slow);
+            let (asks, range) = (if ask { overdue() } else { Vec::new() }, flow.unanswered..flow.sent);
             let stalled = flow.sent < flow.published;
             net.retransmissions += 1;
             self.submit(net, stream, range, net.pace.haste(stream.track.priority(), Span::ZERO), path, asks);
@@ -444,31 +401,47 @@ impl Outbound {
                 net.doubt_replicas(shard);
             }
         }
-        self.schedule_check(stream);
+        self.schedule_check(stream, &net.cluster.settings);
     }
 
     /// The messages that have no final outcome yet.
     pub(crate) fn unsettled(&self) -> impl Iterator<Item = (StreamKey, &Flight)> {
         let flights =
-            self.flows.iter().flat_map(|(&stream, flow)| flow.flights.iter().map(move |it| (stream, it)));
+            self.flows.iter().flat_map(|(&stream, flow)| flow.iter().map(move |(_, it)| (stream, it)));
         flights.filter(|(_, flight)| flight.told != Told::Final)
     }
 
     /// Drops a stream whose messages have all settled.
     pub(crate) fn forget(&mut self, stream: StreamKey) {
-        self.flows.remove(&stream);
+        if let Some(mut flow) = self.flows.remove(&stream) {
+            flow.pass(stream, &mut self.room, flow.end());
+        }
         if Track::all().all(|track| !self.flows.contains_key(&StreamKey { track, ..stream })) {
             self.tracks.remove(&stream.party);
         }
+        shrink(&mut self.flows);
+        shrink(&mut self.tracks);
     }
 
-    pub(crate) fn schedule_check(&mut self, stream: StreamKey) {
-        let Some(flow) = self.flows.get_mut(&stream).filter(|flow| !flow.flights.is_empty()) else { return };
-        let chase = if flow.base < flow.closed { Instant::LONG_AGO } else { flow.resend_at };
-        let at = self.timeline.when_slow(flow.review_at - self.head_start).min(chase.max(flow.quiet_until));
+    pub(crate) fn schedule_check(&mut self, stream: StreamKey, settings: &Settings) {
+        let Some(flow) = self.flows.get_mut(&stream).filter(|flow| !flow.is_empty()) else { return };
+        let chase = if flow.has_unconfirmed() { Instant::LONG_AGO } else { flow.resend_at };
+        let at = self.timeline.when_slow(flow.review_at() - self.head_start).min(chase.max(flow.quiet_until));
         if at < flow.check_at {
             flow.check_at = at;
             self.checks[usize::from(stream.track.is_safety())].push(Reverse((at, stream)));
+        }
+        // A report does not wait for a tick. Nor does asking, if a tick could use up the time for that.
+        let ticks_fit = settings.tick * 3 / 2 <= settings.give_up_after() - settings.ask_after();
+        let due = if ticks_fit { flow.give_up_at } else { flow.review_at() };
+        if due != Slow::NEVER {
+            // On a grid, so that a stream of reports costs few wake-ups.
+            let (at, grid) = (self.timeline.when_slow(due - self.head_start), settings.report_bound / 20);
+            let at = at + Span(grid.0 - at.0.rem_euclid(grid.0));
+            if at < flow.alarm_at {
+                flow.alarm_at = at;
+                self.checks[1].push(Reverse((at, stream)));
+            }
         }
     }
 }

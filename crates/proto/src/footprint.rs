@@ -1,0 +1,52 @@
+//! What a node holds that traffic and clients can make grow. A simulator checks that it all comes back.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    state::{State, Window},
+    stream::{Party, StreamKey},
+};
+
+/// An idle stream between shards keeps fewer outcomes than this, since they are not worth a frame.
+const OUTCOMES_AT_REST: usize = 80;
+/// Tables that programs and operators fill, or that have a row for each actor or pair of shards.
+const LASTING: [&str; 8] =
+    ["actors", "seats", "wishes", "outages", "epoch", "sent_epochs", "heard_epochs", "stopped"];
+
+/// Counts, by name. A table's is of the numbers and strings in it.
+#[derive(Clone, Debug, Default)]
+pub struct Footprint(BTreeMap<&'static str, u64>);
+
+impl Footprint {
+    /// By how much each count has risen, if it has.
+    pub fn growth_since(&self, earlier: &Self) -> BTreeMap<&'static str, u64> {
+        let risen = self
+            .0
+            .iter()
+            .map(|(&name, count)| (name, count.saturating_sub(*earlier.0.get(name).unwrap_or(&0))));
+        risen.filter(|(_, by)| *by > 0).collect()
+    }
+
+    pub(crate) fn add(&mut self, name: &'static str, count: usize) {
+        *self.0.entry(name).or_default() += count as u64;
+    }
+
+    pub(crate) fn add_state(&mut self, state: &State) {
+        fn weigh<T>((stream, window): (&StreamKey, &Window<T>), at_rest: usize) -> usize {
+            match stream.party {
+                Party::Shard(_) => window.len().saturating_sub(at_rest),
+                Party::Client(_) => window.len() + 1,
+            }
+        }
+        for (name, digest) in state.digests().into_iter().filter(|(name, _)| !LASTING.contains(name)) {
+            let count = match name {
+                "inbox" => state.inbox.iter().map(|it| weigh(it, OUTCOMES_AT_REST)).sum(),
+                "outbox" => state.outbox.iter().map(|it| weigh(it, 0)).sum(),
+                "notices" => state.notices.values().map(Window::len).sum(),
+                "aside" => 0,
+                _ => digest.values as usize,
+            };
+            self.add(name, count);
+        }
+    }
+}

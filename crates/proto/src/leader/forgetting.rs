@@ -1,0 +1,122 @@
+//! Forgets outcomes that nobody will ask for, and the streams of clients that have gone.
+//!
+//! A client that was only cut off repeats what it has not heard about. So a stream is kept until the client has
+//! stopped asking about every message in it, which the log records as its [`Horizon`]. Where that is hours away
+//! and the room is needed, the outcomes go first. What is left still tells a repeat from a new message.
+
+use std::cmp::Reverse;
+
+use super::{Leader, Leading};
+use crate::{
+    Footprint, HORIZON, Span,
+    state::{Horizon, Op, StreamChange},
+    stream::{Message, Party, SHORT_DEADLINE_MAX, Sieve, StreamKey},
+};
+
+/// A client that runs and can be heard is never silent for this long.
+const SILENT_FOR: Span = Span::secs(5);
+/// The changes that one look makes, and the outcomes that they may drop.
+const CHANGES_SLICE: usize = 1024;
+const OUTCOMES_SLICE: usize = 32 << 10;
+
+/// A wait, as long as any client's clock may take over it.
+fn with_drift(wait: Span) -> Span {
+    wait + wait / 8
+}
+
+impl Leader {
+    pub(crate) fn add_footprint(&self, to: &mut Footprint) {
+        to.add("accepted", self.agenda.messages as usize);
+        to.add("unsettled", self.outbound.messages());
+        to.add(
+            "client streams",
+            self.intake.streams().chain(self.outbound.streams()).filter(is_a_client_s).count(),
+        );
+        to.add("groups", self.groups.len() + self.tallies.len());
+        to.add("uncommitted", self.after_commit.len());
+    }
+}
+
+fn is_a_client_s(stream: &StreamKey) -> bool {
+    matches!(stream.party, Party::Client(_))
+}
+
+impl Leading<'_> {
+    /// Drops outcomes above the floor.
+    pub(super) fn sift(&mut self, stream: StreamKey, mut sieve: Box<Sieve>) {
+        let Some(inbox) = self.state.inbox.get(&stream) else { return };
+        // What has never come is still to be refused.
+        sieve.range.end = sieve.range.end.min(inbox.end());
+        if inbox.range(sieve.range.clone()).any(|(seq, slot)| slot.is_done() && sieve.drops(seq)) {
+            self.record(Op::Stream(StreamChange::Sift { stream, sieve }));
+        }
+    }
+
+    /// Call it before a message that may have a far deadline is logged or turned away.
+    pub(super) fn extend_horizon(&mut self, stream: StreamKey, message: &Message) {
+        if !stream.track.is_long() || !matches!(stream.party, Party::Client(_)) {
+            return;
+        }
+        let known = self.state.added.horizons.get(&stream).filter(|known| known.end == u64::MAX);
+        let unknown = known.is_none() && self.state.inbox.get(&stream).is_some_and(|inbox| !inbox.is_empty());
+        let wait = with_drift(if unknown { HORIZON } else { message.deadline.min(HORIZON) });
+        if known.is_none_or(|known| known.until < self.now.slow + wait) {
+            // Further than needed, so that the next messages need no change of their own.
+            let horizon = Horizon { end: u64::MAX, until: self.now.slow + with_drift(wait) };
+            self.record(Op::Stream(StreamChange::Horizon { stream, horizon }));
+        }
+    }
+
+    /// False if it has left some for the next look.
+    pub(super) fn forget_clients(&mut self) -> bool {
+        let (now, net) = (self.now.slow, &self.host.net);
+        let is_silent = |stream: StreamKey| {
+            matches!(stream.party, Party::Client(_))
+                && self.leader.intake.flow(stream).is_none_or(|flow| net.now() - flow.heard > SILENT_FOR)
+        };
+        let (mut ops, mut gone, mut outcomes) = (Vec::new(), Vec::new(), 0);
+        let is_full = |ops: &[Op], outcomes| ops.len() >= CHANGES_SLICE || outcomes >= OUTCOMES_SLICE;
+        for (&stream, inbox) in self.state.inbox.iter().filter(|(stream, _)| is_silent(**stream)) {
+            match self.state.added.horizons.get(&stream).filter(|horizon| inbox.end() <= horizon.end) {
+                _ if is_full(&ops, outcomes) => break,
+                None => {
+                    let is_far = stream.track.is_long() && !inbox.is_empty();
+                    let (end, wait) =
+                        if is_far { (u64::MAX, HORIZON) } else { (inbox.end(), SHORT_DEADLINE_MAX) };
+                    let horizon = Horizon { end, until: now + with_drift(wait) };
+                    ops.push(Op::Stream(StreamChange::Horizon { stream, horizon }));
+                }
+                Some(horizon) if horizon.until + with_drift(net.cluster.settings.settle_within) <= now => {
+                    outcomes += inbox.len();
+                    if inbox.iter().all(|(_, slot)| slot.is_done()) {
+                        ops.push(Op::Forget { stream });
+                    }
+                }
+                Some(_) if !inbox.items.is_empty() && !net.has_heard(stream.party, SILENT_FOR) => {
+                    gone.push((Reverse(inbox.len()), stream, inbox.end()));
+                }
+                Some(_) => {}
+            }
+        }
+        let mut excess = self.excess_outcomes();
+        if excess > 0 {
+            gone.sort_unstable();
+        }
+        for (Reverse(count), stream, end) in gone {
+            if excess == 0 || is_full(&ops, outcomes) {
+                break;
+            }
+            (excess, outcomes) = (excess.saturating_sub(count as u64), outcomes + count);
+            let sieve = Box::new(Sieve { range: 0..end, kept: Vec::new() });
+            ops.push(Op::Stream(StreamChange::Sift { stream, sieve }));
+        }
+        let is_done = !is_full(&ops, outcomes);
+        for op in ops {
+            if let Op::Forget { stream } = op {
+                self.leader.intake.forget(stream);
+            }
+            self.record(op);
+        }
+        is_done
+    }
+}

@@ -1,0 +1,133 @@
+//! What a shard remembers about its streams, apart from their messages.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Event, Events, State, Unreadable};
+use crate::{
+    Slow,
+    net::frame::Run,
+    stream::{Epoch, Epochs, MessageId, Party, SEQ_MAX, Seen, Sieve, Slot, StreamKey},
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum StreamChange {
+    /// A new leader's messages have this epoch.
+    Epoch(Epoch),
+    /// So have a stream's next arrivals.
+    Heard {
+        stream: StreamKey,
+        epoch: Epoch,
+    },
+    /// Moves an outbox up to `base`, past messages that have arrived or expired.
+    Pass {
+        stream: StreamKey,
+        base: u64,
+    },
+    Sift {
+        stream: StreamKey,
+        sieve: Box<Sieve>,
+    },
+    Horizon {
+        stream: StreamKey,
+        horizon: Horizon,
+    },
+}
+
+/// By `until`, a client's own clock has passed the deadlines of all that it has sent below `end`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Horizon {
+    pub end: u64,
+    pub until: Slow,
+}
+
+impl State {
+    pub(super) fn apply_stream_change(
+        &mut self,
+        index: u64,
+        change: &StreamChange,
+        events: &mut Events<'_>,
+    ) -> Result<(), Unreadable> {
+        match *change {
+            StreamChange::Pass { base, .. } if base >= SEQ_MAX => return Err(Unreadable::out_of_range()),
+            StreamChange::Sift { ref sieve, .. } if sieve.range.end >= SEQ_MAX => {
+                return Err(Unreadable::out_of_range());
+            }
+            StreamChange::Epoch(epoch) => self.begin_epoch(index, epoch),
+            StreamChange::Heard { stream, epoch } => {
+                let mut epochs = self.added.heard_epochs.get(&stream).cloned().unwrap_or_default();
+                let first = self.inbox.get(&stream).map_or(0, |inbox| inbox.first());
+                epochs.begin(first, self.inbox.end(stream), epoch);
+                self.added.heard_epochs.set(index, stream, Some(epochs));
+            }
+            StreamChange::Pass { stream, base } => {
+                let mut outbox = self.outbox.edit(index, stream);
+                outbox.move_to(base, |_, unsettled| unsettled.is_some());
+                outbox.pop_while(|_, unsettled| unsettled.is_none());
+                events.emit(|| Event::OutboxFloor { stream, floor: outbox.first() });
+            }
+            StreamChange::Sift { stream, ref sieve } => {
+                let mut inbox = self.inbox.edit(index, stream);
+                let goes = |seq, slot: &Slot| slot.is_done() && sieve.drops(seq);
+                inbox.drop_aside(sieve.range.clone(), goes);
+                inbox.move_to(sieve.range.end, |seq, slot| !goes(seq, slot));
+            }
+            StreamChange::Horizon { stream, horizon } => {
+                self.added.horizons.set(index, stream, Some(horizon))
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn raise_floor(&mut self, index: u64, stream: StreamKey, floor: u64) {
+        let mut inbox = self.inbox.edit(index, stream);
+        inbox.drop_aside(0..floor, |_, slot| slot.is_done());
+        inbox.pop_while(|seq, slot| seq < floor && slot.is_done());
+        if inbox.items.is_empty() && inbox.base < floor {
+            inbox.rebase(floor);
+        }
+        // Its sender has heard all, and will repeat nothing.
+        if stream.track.is_long() && inbox.is_empty() && floor >= inbox.end() {
+            self.added.horizons.set(index, stream, None);
+        }
+    }
+
+    pub(super) fn forget_inbox(&mut self, index: u64, stream: StreamKey) {
+        self.inbox.remove(index, stream);
+        self.added.horizons.set(index, stream, None);
+    }
+
+    fn begin_epoch(&mut self, index: u64, epoch: Epoch) {
+        let (ended, mut rows) = (self.epoch(), Vec::new());
+        for (&stream, outbox) in self.outbox.iter().filter(|(_, outbox)| !outbox.is_empty()) {
+            let mut epochs =
+                self.added.sent_epochs.get(&stream).cloned().unwrap_or_else(|| Epochs::all(ended));
+            epochs.begin(outbox.first(), outbox.end(), epoch);
+            rows.push((stream, Some(epochs)));
+        }
+        let old: Vec<_> = self.added.sent_epochs.keys().map(|&stream| (stream, None)).collect();
+        old.into_iter().chain(rows).for_each(|(stream, row)| self.added.sent_epochs.set(index, stream, row));
+        self.added.epoch.set(index, (), Some(epoch));
+    }
+
+    pub(crate) fn epoch(&self) -> Epoch {
+        self.added.epoch.get(&()).copied().unwrap_or_default()
+    }
+
+    /// Of a message that was unsettled when the last leader began.
+    pub(crate) fn sent_epoch(&self, id: MessageId) -> Epoch {
+        self.added.sent_epochs.get(&id.stream).map_or_else(|| self.epoch(), |epochs| epochs.at(id.seq))
+    }
+
+    /// What an arrival with this number would be taken to have.
+    pub(crate) fn heard_epoch(&self, id: MessageId) -> Epoch {
+        self.added.heard_epochs.get(&id.stream).map_or_else(Epoch::default, |epochs| epochs.at(id.seq))
+    }
+
+    /// For a receipt with these runs, from a replica that has had the stream up to `end`.
+    pub(crate) fn seen(&self, stream: StreamKey, end: u64, runs: &[Run]) -> Seen {
+        match stream.party {
+            Party::Shard(_) => Seen::of(end, self.added.heard_epochs.get(&stream), runs),
+            Party::Client(_) => Seen::default(),
+        }
+    }
+}

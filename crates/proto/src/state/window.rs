@@ -1,0 +1,356 @@
+//! Numbered items that come and go roughly in order, with the means to undo each change.
+//!
+//! An item that stays for hours would keep all later ones in place. So it can be set *aside*: the window moves
+//! on, and still finds it by its number.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    hash::Hash,
+    ops::Range,
+};
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{
+    chunks::Chunks,
+    journal::{Journal, Journaled, counted, shrink, shrink_queue},
+};
+use crate::cache::Prefetch;
+
+/// Consecutively numbered items, of which the oldest are dropped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Window<T> {
+    #[serde(deserialize_with = "counted")]
+    pub base: u64,
+    pub items: Chunks<T>,
+    /// All are below `base`. A snapshot has them among its added tables.
+    #[serde(skip, default = "BTreeMap::new")]
+    aside: BTreeMap<u64, T>,
+}
+
+impl<T> Default for Window<T> {
+    fn default() -> Self {
+        Self { base: 0, items: Chunks::default(), aside: BTreeMap::new() }
+    }
+}
+
+impl<T> Window<T> {
+    pub(crate) fn end(&self) -> u64 {
+        self.base + self.items.len() as u64
+    }
+
+    /// The lowest number that it has, or else its end.
+    pub(crate) fn first(&self) -> u64 {
+        self.aside.first_key_value().map_or(self.base, |(&seq, _)| seq)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.items.len() + self.aside.len()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.items.is_empty() && self.aside.is_empty()
+    }
+
+    pub(crate) fn get(&self, seq: u64) -> Option<&T> {
+        match seq.checked_sub(self.base) {
+            Some(at) => self.items.get(at as usize),
+            None => self.aside.get(&seq),
+        }
+    }
+
+    pub(crate) fn get_mut(&mut self, seq: u64) -> Option<&mut T>
+    where
+        T: Clone,
+    {
+        match seq.checked_sub(self.base) {
+            Some(at) => self.items.get_mut(at as usize),
+            None => self.aside.get_mut(&seq),
+        }
+    }
+
+    /// The items of this range that have been set aside.
+    pub(crate) fn aside(&self, range: Range<u64>) -> impl Iterator<Item = (u64, &T)> {
+        self.aside.range(range.start.min(range.end)..range.end).map(|(&seq, item)| (seq, item))
+    }
+
+    /// The numbers that it still has of this range, but for those set aside.
+    pub(crate) fn clamp(&self, range: Range<u64>) -> Range<u64> {
+        let start = range.start.clamp(self.base, self.end());
+        start..range.end.clamp(start, self.end())
+    }
+
+    /// The items that it still has of this range.
+    pub(crate) fn range(&self, range: Range<u64>) -> impl Iterator<Item = (u64, &T)> {
+        let Range { start, end } = self.clamp(range.clone());
+        let items = self.items.range((start - self.base) as usize..(end - self.base) as usize);
+        self.aside(range).chain((start..).zip(items))
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (u64, &T)> {
+        self.range(0..u64::MAX)
+    }
+}
+
+/// Neighbouring items share one.
+#[derive(Clone, Copy, Debug)]
+enum Change {
+    Pushed { count: usize },
+    Replaced { first: u64, count: usize },
+    Popped { count: usize },
+    Rebased(u64),
+    SetAside(u64),
+    DroppedAside(u64),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(bound = "K: Serialize + DeserializeOwned + Hash + Eq, T: Serialize + DeserializeOwned")]
+pub(crate) struct Windows<K, T> {
+    windows: FxHashMap<K, Window<T>>,
+    #[serde(skip)]
+    journal: Journal<(K, Change)>,
+    /// The items that the journal's changes have replaced or popped, in that order.
+    #[serde(skip)]
+    displaced: VecDeque<T>,
+}
+
+impl<K, T> Default for Windows<K, T> {
+    fn default() -> Self {
+        Self { windows: FxHashMap::default(), journal: Journal::default(), displaced: VecDeque::new() }
+    }
+}
+
+impl<K, T> std::ops::Deref for Windows<K, T> {
+    type Target = FxHashMap<K, Window<T>>;
+    fn deref(&self) -> &Self::Target {
+        &self.windows
+    }
+}
+
+impl<K: Hash + Eq + Copy, T: Clone> Windows<K, T> {
+    pub(crate) fn end(&self, key: K) -> u64 {
+        self.windows.get(&key).map_or(0, Window::end)
+    }
+
+    pub(crate) fn item(&self, key: K, seq: u64) -> Option<&T> {
+        self.windows.get(&key)?.get(seq)
+    }
+
+    pub(super) fn edit(&mut self, index: u64, key: K) -> Editor<'_, K, T> {
+        let Self { windows, journal, displaced } = self;
+        Editor { window: windows.entry(key).or_default(), journal, displaced, index, key }
+    }
+
+    /// An absent window is the same as an empty one that starts at zero.
+    pub(super) fn remove(&mut self, index: u64, key: K) {
+        let mut editor = self.edit(index, key);
+        editor.drop_aside(0..u64::MAX, |_, _| true);
+        editor.pop_while(|_, _| true);
+        editor.rebase(0);
+        self.windows.remove(&key);
+    }
+
+    pub(super) fn all_aside(&self) -> FxHashMap<K, &BTreeMap<u64, T>> {
+        let some = self.windows.iter().filter(|(_, window)| !window.aside.is_empty());
+        some.map(|(&key, window)| (key, &window.aside)).collect()
+    }
+
+    /// For a snapshot that is being read.
+    pub(super) fn restore_aside(&mut self, all: FxHashMap<K, BTreeMap<u64, T>>) {
+        all.into_iter().for_each(|(key, aside)| self.windows.entry(key).or_default().aside = aside);
+    }
+}
+
+impl<K: Hash + Eq + Copy, T: Clone + Prefetch> Journaled for Windows<K, T> {
+    fn undo(&mut self, index: u64) {
+        while let Some((key, change)) = self.journal.pop_after(index) {
+            let window = self.windows.entry(key).or_default();
+            let mut old = || self.displaced.pop_back().expect("it was displaced");
+            match change {
+                Change::Pushed { count } => (0..count).for_each(|_| drop(window.items.pop_back())),
+                Change::Replaced { first, count } => {
+                    for seq in (first..first + count as u64).rev() {
+                        *window.get_mut(seq).expect("it was replaced") = old();
+                    }
+                }
+                Change::Popped { count } => {
+                    (0..count).for_each(|_| window.items.push_front(old()));
+                    window.base -= count as u64;
+                }
+                Change::Rebased(base) => window.base = base,
+                Change::SetAside(seq) => drop(window.aside.remove(&seq)),
+                Change::DroppedAside(seq) => drop(window.aside.insert(seq, old())),
+            }
+        }
+    }
+
+    fn commit(&mut self, index: u64) {
+        let mut gone = 0;
+        self.journal.commit(index, |(_, change)| match change {
+            Change::Replaced { count, .. } | Change::Popped { count } => gone += count,
+            Change::DroppedAside(_) => gone += 1,
+            Change::Pushed { .. } | Change::Rebased(_) | Change::SetAside(_) => {}
+        });
+        self.displaced.range(..gone).for_each(T::prefetch);
+        self.displaced.drain(..gone);
+        shrink_queue(&mut self.displaced);
+        shrink(&mut self.windows);
+    }
+}
+
+pub(super) struct Editor<'a, K, T> {
+    window: &'a mut Window<T>,
+    journal: &'a mut Journal<(K, Change)>,
+    displaced: &'a mut VecDeque<T>,
+    index: u64,
+    key: K,
+}
+
+impl<K, T> std::ops::Deref for Editor<'_, K, T> {
+    type Target = Window<T>;
+    fn deref(&self) -> &Window<T> {
+        self.window
+    }
+}
+
+impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
+    /// Gives the new item's number.
+    pub(super) fn push(&mut self, item: T) -> u64 {
+        self.window.items.push_back(item);
+        self.note(Change::Pushed { count: 1 });
+        self.window.end() - 1
+    }
+
+    /// Replaces the items in this range, but for those that `new` leaves alone.
+    pub(super) fn replace(&mut self, range: Range<u64>, mut new: impl FnMut(u64, &T) -> Option<T>) {
+        let mut aside = Vec::new();
+        if range.start < self.window.base {
+            aside.extend(self.window.aside(range.clone()).map(|(seq, _)| seq));
+        }
+        for seq in aside.into_iter().chain(self.window.clamp(range)) {
+            let item = self.window.get_mut(seq).expect("it is in the window");
+            if let Some(new) = new(seq, item) {
+                let old = std::mem::replace(item, new);
+                self.displace(old);
+                self.note(Change::Replaced { first: seq, count: 1 });
+            }
+        }
+    }
+
+    pub(super) fn pop_while(&mut self, done: impl Fn(u64, &T) -> bool) {
+        let base = self.window.base;
+        while let Some(old) = self.window.items.pop_front_if(|item| done(self.window.base, item)) {
+            self.window.base += 1;
+            self.displace(old);
+        }
+        if self.window.base > base {
+            self.note(Change::Popped { count: (self.window.base - base) as usize });
+        }
+    }
+
+    /// Moves the window up to `base`, and sets aside what it passes that is still `needed`.
+    pub(super) fn move_to(&mut self, base: u64, needed: impl Fn(u64, &T) -> bool) {
+        let passed = self.window.range(self.window.base..base).filter(|(seq, item)| needed(*seq, item));
+        let passed: Vec<_> = passed.map(|(seq, item)| (seq, item.clone())).collect();
+        self.pop_while(|seq, _| seq < base);
+        if self.window.base < base {
+            self.rebase(base);
+        }
+        for (seq, item) in passed {
+            self.window.aside.insert(seq, item);
+            self.note(Change::SetAside(seq));
+        }
+    }
+
+    pub(super) fn drop_aside(&mut self, range: Range<u64>, done: impl Fn(u64, &T) -> bool) {
+        if self.window.aside.is_empty() {
+            return;
+        }
+        let range = range.start.min(range.end)..range.end;
+        for (seq, old) in
+            self.window.aside.extract_if(range, |&seq, item| done(seq, item)).collect::<Vec<_>>()
+        {
+            self.displace(old);
+            self.note(Change::DroppedAside(seq));
+        }
+    }
+
+    /// Renumbers an empty window.
+    pub(super) fn rebase(&mut self, base: u64) {
+        assert!(self.window.items.is_empty());
+        let old = std::mem::replace(&mut self.window.base, base);
+        self.note(Change::Rebased(old));
+    }
+
+    #[inline]
+    fn displace(&mut self, old: T) {
+        if self.journal.needs(self.index) {
+            self.displaced.push_back(old);
+        }
+    }
+
+    #[inline]
+    fn note(&mut self, change: Change) {
+        if !self.journal.needs(self.index) {
+            return;
+        }
+        let last = self.journal.last_of(self.index).filter(|(key, _)| *key == self.key);
+        match (last.map(|(_, last)| last), change) {
+            (Some(Change::Pushed { count }), Change::Pushed { count: more }) => *count += more,
+            (Some(Change::Replaced { first, count }), Change::Replaced { first: next, count: more })
+                if *first + *count as u64 == next =>
+            {
+                *count += more
+            }
+            _ => self.journal.note(self.index, || (self.key, change)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    impl Prefetch for u64 {
+        fn prefetch(&self) {}
+    }
+
+    proptest! {
+        #[test]
+        fn it_acts_as_a_map_and_undoes_each_step(steps in prop::collection::vec((0u8..5, 0u64..60, 1u64..5), 1..60)) {
+            let (mut windows, mut map, mut earlier) = (Windows::<(), u64>::default(), BTreeMap::new(), Vec::new());
+            let items = |windows: &Windows<(), u64>| -> BTreeMap<u64, u64> {
+                windows.values().flat_map(Window::iter).map(|(seq, item)| (seq, *item)).collect()
+            };
+            for (index, (step, seq, every)) in (1..).zip(steps) {
+                earlier.push((map.clone(), windows.end(())));
+                let mut window = windows.edit(index, ());
+                let base = window.base;
+                match step {
+                    0 | 1 => (0..every * 2).for_each(|_| _ = map.insert(window.push(index), index)),
+                    2 => {
+                        window.replace(seq..seq + every, |_, _| Some(index));
+                        map.range_mut(seq..seq + every).for_each(|(_, item)| *item = index);
+                    }
+                    3 => {
+                        window.move_to(seq, |seq, _| seq % every == 0);
+                        map.retain(|key, _| !(base..seq).contains(key) || key % every == 0);
+                    }
+                    _ => {
+                        window.drop_aside(0..seq, |seq, _| seq % every == 0);
+                        map.retain(|&key, _| key >= seq.min(base) || key % every != 0);
+                    }
+                }
+                prop_assert_eq!(&items(&windows), &map);
+                prop_assert!((0..300).all(|seq| windows.item((), seq) == map.get(&seq)));
+            }
+            while let Some(expected) = earlier.pop() {
+                windows.undo(earlier.len() as u64);
+                prop_assert_eq!((items(&windows), windows.end(())), expected);
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! What a receipt tells a sender, and which of it the sender may believe.
+
+use super::Outbound;
+use crate::{
+    Instant, Lane, Peer, Reason, Span,
+    cache::Prefetch,
+    net::{
+        Net,
+        frame::{Path, Receipt},
+    },
+    stream::{
+        Epoch, MessageId, Status,
+        outflow::{Flight, Told},
+        throttle::{THROTTLE_LASTS, Throttle},
+    },
+};
+
+/// A receipt that was hurried may pass an earlier one by this much.
+const RECEIPTS_CROSS_WITHIN: Span = Span::millis(50);
+
+impl Outbound {
+    pub(crate) fn handle_receipt(
+        &mut self,
+        net: &mut Net,
+        from: Peer,
+        receipt: Receipt,
+        tell: &mut impl FnMut(MessageId, &Flight, &Status),
+    ) {
+        let stream = receipt.stream.at_sender();
+        let Some(flow) = self.flows.get_mut(&stream) else { return };
+        let now = self.timeline.at(net.now());
+        if net.now() < self.wide_until && stream.track.is_safety() {
+            self.wide_receipt_at = net.now();
+        }
+        let theirs = receipt.stamp.timeline(net.drift_ppm()).at(net.now());
+        let settle_within = net.cluster.settings.settle_within;
+        let (unanswered, mut refused, mut answered_until) = (flow.unanswered, None, 0);
+        let mut settled = false;
+        for mut run in receipt.runs {
+            run.status.convert(theirs, now);
+            let range = run.range();
+            if matches!(&run.status, Status::Refused(reason) if matches!(**reason, Reason::Overloaded { .. }))
+            {
+                refused = refused.max(Some(range.end));
+            }
+            if matches!(&run.status, Status::Refused(reason) if matches!(**reason, Reason::DeadlineTooShort { .. }))
+                && !stream.track.is_safety()
+            {
+                flow.sheds_until = now.fast + THROTTLE_LASTS;
+            }
+            for seq in flow.numbers(range.start..range.end.min(flow.published)) {
+                let flight = flow.flight_mut(seq).expect("it has that number");
+                let is_another = flight.epoch != receipt.seen.epochs.at(seq);
+                if is_another && receipt.vouched.is_some() {
+                    continue;
+                }
+                let is_new = flight.epoch == self.epoch && self.epoch != Epoch::default();
+                let instead = is_another.then(|| displaced(&run.status, is_new));
+                let status = instead.as_ref().unwrap_or(&run.status);
+                if let (Some(term), Peer::Node(node)) = (receipt.vouched, from) {
+                    let second = flight.voucher.is_some_and(|first| first.0 == term && first.1 != node);
+                    if !second || !run.status.is_final() {
+                        flight.voucher =
+                            Some((term, node)).filter(|_| run.status.is_final()).max(flight.voucher);
+                        continue;
+                    }
+                }
+                // The receiver may have forgotten a message this old, and takes it for a new one.
+                let forgotten = flight.message.expired() + settle_within <= now.slow;
+                let news = if status.is_final() {
+                    flight.told != Told::Final
+                } else {
+                    !flight.answered && flight.told == Told::Nothing && *status != Status::Waitlisted
+                };
+                (flight.answered, answered_until) = (true, seq);
+                if news && !forgotten {
+                    let mut flight = &*flight;
+                    if status.is_final() {
+                        flight.message.payload.prefetch();
+                        (flight, settled) = (flow.mark(seq, Told::Final, &net.cluster.settings), true);
+                    }
+                    tell(MessageId { stream, seq }, flight, status);
+                }
+            }
+        }
+        flow.tidy(stream, &mut self.room, now.slow);
+        flow.doubt_hole(answered_until, net.now() + RECEIPTS_CROSS_WITHIN);
+        if flow.unanswered > unanswered || settled {
+            (flow.tries, flow.quiet_until) = (0, Instant::LONG_AGO);
+        }
+        self.chores.note(stream, flow, self.leader.is_none());
+        flow.throttle.take_if(|throttle| throttle.is_over(net.now()));
+        let (end, answered) = (flow.end(), flow.unanswered - unanswered);
+        if let Some(throttle) = &mut flow.throttle {
+            throttle.adjust(net.now(), end, answered, refused);
+        } else if refused.is_some() && !stream.track.is_safety() {
+            flow.throttle = Some(Throttle::new(net.now(), stream.track.priority(), unanswered..end));
+            if !self.throttled.contains(&stream) {
+                self.throttled.push(stream);
+            }
+        }
+        if flow.sent < flow.published && flow.unanswered > unanswered {
+            self.list(stream, net.pace.at_once(Lane::Prompt));
+        }
+        if let Some(wanted) = receipt.wanted {
+            self.echoes.note_loss();
+            net.retransmissions += 1;
+            self.submit(net, stream, wanted, net.pace.at_once(Lane::Prompt), Path::Leader, Vec::new());
+        }
+        self.schedule_check(stream, &net.cluster.settings);
+    }
+}
+
+/// The outcome of a message whose number the receiver has under another epoch, with this status.
+fn displaced(status: &Status, is_new: bool) -> Status {
+    match status {
+        // These are said of messages that were never looked at, so with no epoch.
+        Status::Refused(why) if matches!(**why, Reason::Expired | Reason::Overloaded { .. }) => {
+            status.clone()
+        }
+        // The receiver has forgotten the number. An older message may have had it there, and have run.
+        Status::Unconfirmed { .. } if !is_new => status.clone(),
+        _ => Status::refused(Reason::Restored),
+    }
+}

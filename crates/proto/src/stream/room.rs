@@ -1,0 +1,135 @@
+//! Shares the memory for messages, so that no sender or receiver can use up everyone's.
+//!
+//! A priority and those below it may fill a fixed part. Within that, a message is refused once its sender, its
+//! target and the party at the other end hold much more than is still free. So whoever holds the most is refused
+//! first, and leaves room for those that hold less.
+
+use rustc_hash::FxHashMap;
+
+use super::{MEMORY_SHARE, Message, Party};
+use crate::Priority;
+
+/// Until this much is held, nobody is asked who holds it.
+const UNCOUNTED_MAX: usize = 2 << 20;
+/// A message's three owners may together hold this many times what is free. One pair alone gets 8/11 of a share.
+const GREED_MAX: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Owner {
+    Party(Party),
+    /// An actor, endpoint or sender of that party.
+    Far(Party, u32),
+    Near(u32),
+}
+
+/// What one message takes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Share {
+    priority: Priority,
+    party: Party,
+    far: u32,
+    near: u32,
+    bytes: usize,
+}
+
+impl Share {
+    pub(crate) fn sent(to: Party, priority: Priority, message: &Message) -> Self {
+        Self { priority, party: to, far: message.target, near: message.sender, bytes: message.bytes() }
+    }
+
+    pub(crate) fn received(from: Party, priority: Priority, message: &Message) -> Self {
+        Self { priority, party: from, far: message.sender, near: message.target, bytes: message.bytes() }
+    }
+
+    fn owners(self) -> [(Priority, Owner); 3] {
+        let owners = [Owner::Party(self.party), Owner::Far(self.party, self.far), Owner::Near(self.near)];
+        owners.map(|owner| (self.priority, owner))
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Room {
+    /// By each priority together with those below it.
+    held: [usize; 4],
+    owners: FxHashMap<(Priority, Owner), usize>,
+}
+
+impl Room {
+    pub(crate) fn held(&self) -> usize {
+        self.held[0]
+    }
+
+    pub(crate) fn admits(&self, memory: usize, share: Share) -> bool {
+        let left = |level: usize| (memory / 16 * MEMORY_SHARE[level]).saturating_sub(self.held[level]);
+        let free = (0..=share.priority as usize).map(left).min().unwrap_or(0);
+        let owned = || share.owners().iter().filter_map(|owner| self.owners.get(owner)).sum::<usize>();
+        share.bytes <= free && (self.owners.is_empty() || owned() / GREED_MAX <= free - share.bytes)
+    }
+
+    /// Says whether its owners were charged, which [`give_back`](Self::give_back) must be told.
+    pub(crate) fn take(&mut self, share: Share) -> bool {
+        self.held[..=share.priority as usize].iter_mut().for_each(|held| *held += share.bytes);
+        let charged = self.held() > UNCOUNTED_MAX;
+        if charged {
+            share
+                .owners()
+                .into_iter()
+                .for_each(|owner| *self.owners.entry(owner).or_default() += share.bytes);
+        }
+        charged
+    }
+
+    pub(crate) fn give_back(&mut self, share: Share, charged: bool) {
+        self.held[..=share.priority as usize].iter_mut().for_each(|held| *held -= share.bytes);
+        if !charged {
+            return;
+        }
+        for owner in share.owners() {
+            let owned = self.owners.get_mut(&owner).expect("it was charged");
+            *owned -= share.bytes;
+            if *owned == 0 {
+                self.owners.remove(&owner);
+            }
+        }
+        if self.owners.is_empty() {
+            self.owners.shrink_to(64);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ShardId;
+
+    const MEMORY: usize = 64 << 20;
+
+    fn share(priority: Priority, shard: u32, far: u32) -> Share {
+        Share { priority, party: Party::Shard(ShardId(shard)), far, near: 0, bytes: 4000 }
+    }
+
+    #[test]
+    fn receivers_that_have_stalled_leave_room_for_another_at_every_priority() {
+        for (stalled, shards, actors) in
+            Priority::ALL.into_iter().flat_map(|it| [(it, 1, 1), (it, 1, 30), (it, 40, 5)])
+        {
+            let (mut room, mut taken) = (Room::default(), Vec::new());
+            for n in 0..40_000 {
+                let share = share(stalled, n % shards, n / shards % actors);
+                if room.admits(MEMORY, share) {
+                    taken.push((share, room.take(share)));
+                }
+            }
+            let allowed = MEMORY / 16 * MEMORY_SHARE[stalled as usize];
+            assert!((allowed * 7 / 10..allowed).contains(&room.held()), "{} of {allowed}", room.held());
+            for priority in Priority::ALL {
+                assert!(
+                    room.admits(MEMORY, share(priority, 99, 0))
+                        && room.admits(MEMORY, share(priority, 0, 99))
+                );
+            }
+            taken.into_iter().for_each(|(share, charged)| room.give_back(share, charged));
+            assert!(room.held() == 0 && room.owners.is_empty());
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! Send order between messages that travel on different streams.
+
+use tidegate_proto::*;
+use tidegate_sim::{Conditions, Rng};
+
+use crate::{lab::*, puppet::*};
+
+#[test]
+fn a_stop_waits_for_a_lost_safety_message_with_a_far_deadline() {
+    in_lab(|lab| {
+        let client = Peer::Client(lab.client);
+        let (cut, resume) = (lab.mute([client]), lab.stop(carrier(0, 0)));
+        let resume = lab.send(&resume, terms(Priority::Safety, 11_000));
+        lab.run_for(Span::micros(500));
+        lab.heal(cut);
+        let stop = lab.send_stop([carrier(0, 0)]);
+        lab.expect_on_time(&stop);
+        lab.expect_delivered(&resume);
+    });
+}
+
+/// The lab's audit checks the order.
+#[test]
+fn order_holds_for_any_mix_of_deadlines_sizes_and_priorities() {
+    for seed in 1..=6 {
+        let network = Conditions {
+            delay: Span::micros(250),
+            jitter: ms(1),
+            loss: 0.1,
+            duplicate: 0.1,
+            straggle: 0.1,
+            straggle_by: ms(20),
+        };
+        Lab::new(seed, |setup| setup.network = network).run(|lab| {
+            let (mut rng, mut sends) = (Rng::with_seed(seed), Vec::new());
+            for _ in 0..300 {
+                let (to, priority) = (carrier(2, rng.u32(..2)), Priority::ALL[rng.usize(..4)]);
+                let mut letter = if priority == Priority::Safety { lab.stop(to) } else { lab.note(to) };
+                if priority != Priority::Safety && rng.u8(..8) == 0 {
+                    letter = lab.letter(letter.to, letter.kind, 20_000);
+                }
+                sends.push(lab.send(&letter, terms(priority, [300, 2_000, 11_000][rng.usize(..3)])));
+                lab.run_for(Span::micros(rng.i64(0..2_000)));
+            }
+            // Stops supersede many ordinary messages, and never each other.
+            sends
+                .iter()
+                .filter(|sent| sent.letters[0].kind == STOP)
+                .for_each(|sent| lab.expect_delivered(sent));
+        });
+    }
+}

@@ -1,0 +1,86 @@
+//! When reports come, whatever else is on their stream and whatever the settings.
+
+use std::sync::Arc;
+
+use tidegate_proto::*;
+
+use crate::lab::*;
+
+/// Cuts the client off, and sends a message that expires long before the one ahead of it on its stream.
+fn unconfirmed_behind_another(
+    lab: &mut Lab,
+    (ahead, behind): (i64, i64),
+) -> (Sent, tidegate_sim::Impairment) {
+    let held =
+        lab.send_note(planner(0, 0), Terms { release: ms(ahead - 1_000), ..terms(Priority::Normal, ahead) });
+    lab.await_acceptance(&held);
+    let client = Peer::Client(lab.client);
+    let (cut, sent) =
+        (lab.partition([client]), lab.send_note(planner(0, 1), terms(Priority::Normal, behind)));
+    lab.run_for(ms(behind + 1_000));
+    assert_eq!(lab.reports(&sent, 0).pop().unwrap().1, Outcome::Unconfirmed { last: false });
+    (sent, cut)
+}
+
+#[test]
+fn unconfirmed_settles_behind_a_message_with_a_later_deadline() {
+    for deadlines in [(9_000, 200), (100_000, 11_000)] {
+        let mut lab = Lab::new(1, |_| {});
+        let (sent, cut) = unconfirmed_behind_another(&mut lab, deadlines);
+        lab.heal(cut);
+        lab.run_for(Span::secs(1));
+        let reports = lab.reports(&sent, 0);
+        assert!(matches!(reports[..], [_, (_, Outcome::Refused(_))]), "{reports:?}");
+    }
+}
+
+#[test]
+fn unconfirmed_becomes_final_on_time_behind_a_message_with_a_later_deadline() {
+    let mut lab =
+        Lab::new(1, |setup| Arc::make_mut(&mut setup.cluster).settings.settle_within = Span::secs(2));
+    let (sent, _) = unconfirmed_behind_another(&mut lab, (100_000, 11_000));
+    lab.run_for(ms(1_100));
+    assert_eq!(lab.reports(&sent, 0).pop().unwrap().1, Outcome::Unconfirmed { last: true });
+}
+
+#[test]
+fn reports_leave_a_fifth_of_their_bound_to_spare_with_any_tick() {
+    for tick in [1, 10, 13, 50, 100] {
+        let mut lab = Lab::new(1, |setup| Arc::make_mut(&mut setup.cluster).settings.tick = ms(tick));
+        lab.run_for(Span::secs(1));
+        lab.partition((3..6).map(node));
+        let (mut sends, mut triggers) = (Vec::new(), Vec::new());
+        for _ in 0..30 {
+            sends.push(lab.send_note(carrier(3, 0), control(500)));
+            let (trigger, onward) = (lab.note(planner(0, 0)), lab.note(carrier(3, 0)));
+            lab.relay(&trigger, &onward, control(500));
+            lab.send(&trigger, control(900));
+            triggers.push(trigger);
+            lab.run_for(ms(7));
+        }
+        lab.run_for(Span::secs(2));
+        let mut waits: Vec<_> = sends.iter().map(|sent| lab.reports(sent, 0)[0].0 - sent.at).collect();
+        let reports = lab.reports_to(planner(0, 0));
+        assert_eq!(reports.len(), 30);
+        for (trigger, (at, ..)) in triggers.iter().zip(reports) {
+            waits.push(at - lab.turn_of(trigger).unwrap().started);
+        }
+        assert!(waits.iter().all(|&wait| (ms(500)..ms(540)).contains(&wait)), "tick {tick}: {waits:?}");
+    }
+}
+
+#[test]
+fn a_client_that_ends_first_tells_of_the_commands_that_it_has_taken() {
+    let mut lab = Lab::new(1, |_| {});
+    let asker = lab.add_client(Grant::everything());
+    lab.await_settled(Span::secs(1));
+    let question = lab.note(planner(0, 0));
+    let answer = lab.letter(Address::Client { client: asker, sender: 0 }, Kind(20), 4);
+    lab.relay(&question, &answer, Terms { report_success: true, ..control(500) });
+    lab.send(&question, control(100));
+    assert!(lab.run_until(Span::secs(1), |world| !world.journal(asker).commands.is_empty()));
+    lab.end_client(asker);
+    lab.run_for(Span::secs(1));
+    let reports = lab.reports_to(planner(0, 0));
+    assert!(matches!(reports[..], [(_, _, Outcome::Delivered(_))]), "{reports:?}");
+}

@@ -1,0 +1,101 @@
+//! Zones that are restored from backups of different moments.
+
+use std::ops::Range;
+
+use tidegate_proto::*;
+use tidegate_sim::DiskImage;
+
+use crate::{lab::*, puppet::*};
+
+const SENDER: ActorId = ActorId { shard: ShardId(0), slot: 0 };
+
+fn back_up(lab: &mut Lab, nodes: Range<u32>) -> Vec<(NodeId, DiskImage)> {
+    nodes.clone().for_each(|number| lab.kill(node(number)));
+    let copies: Vec<_> = nodes.map(NodeId).map(|node| (node, lab.copy_disk(node))).collect();
+    restore(lab, &copies);
+    copies
+}
+
+fn restore(lab: &mut Lab, copies: &[(NodeId, DiskImage)]) {
+    copies.iter().for_each(|(node, copy)| lab.replace_disk(*node, copy.clone()));
+    copies.iter().for_each(|(node, _)| lab.restart(*node));
+    // The answers to the lab's old client have lost their numbers too.
+    lab.client = lab.add_client(Grant::everything());
+    lab.await_settled(Span::secs(10));
+    lab.run_for(Span::secs(2));
+}
+
+/// Has the sender send these at once, and gives what it is told of them.
+fn relay(lab: &mut Lab, letters: &[Letter]) -> Vec<Outcome> {
+    let (trigger, letters, told) = (lab.note(SENDER), letters.to_vec(), lab.reports_to(SENDER).len());
+    let terms = Terms { report_success: true, ..control(300) };
+    lab.script(&trigger, move |turn, _| _ = turn.send(letters.clone(), Together::Independent, terms));
+    lab.send(&trigger, control(500));
+    lab.run_for(ms(600));
+    lab.reports_to(SENDER).into_iter().skip(told).map(|(.., outcome)| outcome).collect()
+}
+
+fn count_delivered(outcomes: &[Outcome]) -> usize {
+    let is_clear = |it: &Outcome| matches!(it, Outcome::Delivered(_) | Outcome::Refused(Reason::Restored));
+    assert!(outcomes.iter().all(is_clear), "{outcomes:?}");
+    outcomes.iter().filter(|it| matches!(it, Outcome::Delivered(_))).count()
+}
+
+#[test]
+fn a_sender_that_is_older_than_its_receiver_is_told_only_of_turns_that_ran_and_goes_on() {
+    // The burst ends below the receiver's floor, among its outcomes, or past its end.
+    for burst in [1, 25, 40] {
+        let (mut lab, target) = (Lab::new(1, |_| {}), planner(3, 0));
+        let notes = |lab: &mut Lab, count| (0..count).map(|_| lab.note(target)).collect::<Vec<_>>();
+        let backup = back_up(&mut lab, 0..3);
+        for _ in 0..2 {
+            for _ in 0..3 {
+                let letters = notes(&mut lab, 10);
+                relay(&mut lab, &letters);
+            }
+            restore(&mut lab, &backup);
+            for (count, least) in [(burst, 0), (5, 5)] {
+                let (letters, before) = (notes(&mut lab, count), lab.history(target).body.len());
+                let told = relay(&mut lab, &letters);
+                let ran = lab.history(target).body.len() - before;
+                assert!(
+                    told.len() == count && count_delivered(&told) == ran && ran >= least,
+                    "{ran} ran: {told:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_receiver_that_is_older_than_its_sender_takes_new_messages() {
+    let (mut lab, target) = (Lab::new(1, |_| {}), planner(3, 0));
+    let backup = back_up(&mut lab, 3..6);
+    for round in 0..4 {
+        if round == 2 {
+            restore(&mut lab, &backup);
+        }
+        let letters: Vec<_> = (0..10).map(|_| lab.note(target)).collect();
+        assert_eq!(count_delivered(&relay(&mut lab, &letters)), 10);
+    }
+    assert_eq!(lab.history(target).body.len(), 21);
+}
+
+#[test]
+fn a_gateway_that_ran_through_a_restore_is_handed_what_is_reported_delivered() {
+    let mut lab = Lab::new(1, |_| {});
+    let gateway = lab.attach_gateway();
+    let command = |lab: &mut Lab| {
+        let (letter, before) = (lab.command(), lab.handed_to(gateway).len());
+        let told = relay(lab, std::slice::from_ref(&letter));
+        let handed = lab.handed_to(gateway)[before..].contains(&note_of(&letter.payload));
+        assert_eq!(count_delivered(&told), usize::from(handed), "{told:?}");
+        handed
+    };
+    assert!(command(&mut lab));
+    let backup = back_up(&mut lab, 0..3);
+    assert!(command(&mut lab) && command(&mut lab) && command(&mut lab));
+    restore(&mut lab, &backup);
+    command(&mut lab);
+    assert!(command(&mut lab));
+}
