@@ -240,6 +240,9 @@ impl<const ROLE: usize> Handle<Wake> for Worker<ROLE> {
                 if site.plan.hears_of_success(message) {
                     self.record(site, me, dispatch.at, Event::Ticket { ticket: ticket.0, message });
                 }
+                if let Some(event) = site.naming(message, site.address(me), ticket) {
+                    self.record(site, me, dispatch.at, event);
+                }
             })?;
             count += 1;
         }

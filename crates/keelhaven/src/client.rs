@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use rustc_hash::FxHashSet;
-use tidegate::{Address, Command, Report, Session, Span, Ticket, proto::Instant};
+use tidegate::{Address, Command, Report, Session, Signal, Span, Ticket, proto::Instant};
 use tidegate_check::{
     Author, Chain, Cursor, Event, MILLISECOND, MessageId, Nanos, Part, Passed, STALL, Schedule,
 };
@@ -190,8 +190,11 @@ impl ClientLoad {
                 tidegate::Event::Detached(_) => self.attached = false,
             }
         }
-        while let Some(command) = session.next_command() {
-            self.take_command(&command, earliest);
+        // It stands for no machine that is sent stops, so there is nothing to brake.
+        while let Some((_, signal)) = session.next_signal() {
+            if let Signal::Command(command) = signal {
+                self.take_command(&command, earliest);
+            }
         }
         let patience = match self.bracket.wants_a_second_reading() {
             true => 0,
@@ -229,7 +232,7 @@ impl ClientLoad {
         let (site, local) = (&*self.site, session.now());
         let alarms = self.streams.iter_mut().enumerate().filter_map(|(index, stream)| {
             let schedule = Schedule::new(&site.plan, stream.sender);
-            session.sender(stream.traffic as u32);
+            let me = session.sender(stream.traffic as u32).address();
             let (first, mut count) = (stream.cursor.position(), 0);
             while count < OPERATIONS_AT_ONCE * 8
                 && let Some(operation) = schedule.pop(&mut stream.cursor, at - epoch)
@@ -244,6 +247,9 @@ impl ClientLoad {
                         accepted: None,
                     };
                     self.unsettled.insert(ticket, unsettled);
+                    if let Some(event) = site.naming(message, me, ticket) {
+                        site.record(&mut self.chain, Author::Client(self.zone), at, event);
+                    }
                 });
                 sent.expect("an order can be encoded");
                 count += 1;

@@ -9,7 +9,7 @@ use tidegate::{
 use tidegate_check::{Plan, Role};
 use tidegate_scenario::{self as scenario, Kind, Party, Scenario, Target};
 
-use crate::messages::Step;
+use crate::messages::{Order, Step};
 
 pub(crate) fn zone_equipment(zone: u32) -> String {
     format!("zone-{zone}-equipment")
@@ -91,9 +91,28 @@ pub(crate) fn rules(scenario: &Scenario) -> String {
     let rule = |(index, traffic): (usize, &scenario::Traffic)| match traffic.kind {
         Kind::Lift { fresh, .. } => Some(twistlock(index, fresh)),
         Kind::Group { members, gathered: true, .. } => Some(gathering(index, traffic, members)),
+        Kind::Stop { .. }
+            if scenario.terminal.has_trips() && traffic.priority == scenario::Priority::Safety =>
+        {
+            Some(trip(index, &scenario.terminal))
+        }
         _ => None,
     };
     scenario.traffic.iter().enumerate().filter_map(rule).collect::<Vec<_>>().join("\n")
+}
+
+fn trip(index: usize, terminal: &scenario::Terminal) -> String {
+    let types = [("carrier", terminal.carriers), ("crane", terminal.cranes)];
+    let scope: Vec<_> = types.into_iter().filter(|&(_, count)| count > 0).map(|(name, _)| name).collect();
+    let (stop, default, resume) =
+        (Step::Main.name(index), Order::default_stop(index), Step::Resume.name(index));
+    format!(
+        r#"[[synchronizer]]
+name = "trip-{index}"
+scope = {scope:?}
+trips = [{{ message = "{stop}", default = {default}, resume = "{resume}" }}]
+"#
+    )
 }
 
 fn twistlock(index: usize, fresh: Duration) -> String {

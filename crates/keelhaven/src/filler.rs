@@ -31,6 +31,12 @@ impl Filler {
     }
 }
 
+impl Default for Filler {
+    fn default() -> Self {
+        Self::taking(0)
+    }
+}
+
 impl Serialize for Filler {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         // Rules read a message's key through JSON, where megabytes of filler would only be in the way.
@@ -58,6 +64,9 @@ impl<'de> Deserialize<'de> for Filler {
                 let intact = bytes.chunks(PATTERN.len()).all(|chunk| PATTERN.starts_with(chunk));
                 Ok(Filler { length: bytes.len(), intact })
             }
+        }
+        if deserializer.is_human_readable() {
+            return <()>::deserialize(deserializer).map(|()| Self::default());
         }
         deserializer.deserialize_bytes(Bytes)
     }

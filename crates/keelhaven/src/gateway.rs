@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use tidegate::{Endpoint, Grant, Priority, Session, Span, proto::Instant};
+use tidegate::{Command, Endpoint, Grant, Priority, Session, Span, proto::Instant};
 use tidegate_check::{Author, Chain, Event, MILLISECOND, Nanos, STALL, Signal};
 
 use crate::{
     bracket::Bracket,
     messages::Relayed,
-    site::{Site, micros},
+    site::{Site, micros, trip_name},
 };
 
 /// It asks to run this often, so that a longer gap shows that it could not hear.
@@ -80,8 +80,13 @@ impl Gateway {
     }
 
     fn take_signal(&self, session: &mut Session<'_>) -> Option<Signal> {
-        let Relayed(passed) = session.next_command()?.message().expect("actors send nothing else");
-        Some(Signal::Command(passed))
+        let passed = |command: &Command| command.message::<Relayed>().expect("actors send nothing else").0;
+        Some(match session.take_signal(self.endpoint)? {
+            tidegate::Signal::Command(command) => Signal::Command(passed(&command)),
+            tidegate::Signal::Trip(trip) => Signal::Trip(trip_name(trip.from, trip.ticket)),
+            tidegate::Signal::GoSafe(go_safe) => Signal::GoSafe(go_safe.stands_for().map(passed)),
+            other => unreachable!("a session is never told {other:?}"),
+        })
     }
 
     fn record(&mut self, at: Nanos, event: Event) {

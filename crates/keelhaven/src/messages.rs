@@ -18,6 +18,7 @@ pub(crate) struct Order {
     /// Of the turn that sent it.
     #[serde(with = "postcard::fixint::le")]
     pub(crate) stamp: u32,
+    #[serde(default)]
     pub(crate) filler: Filler,
 }
 
@@ -33,6 +34,12 @@ impl Order {
             _ => Step::Main,
         };
         Self { container: id.operation(), step, stamp, filler }
+    }
+
+    /// The fields of a traffic's default stop, for the rules file.
+    pub(crate) fn default_stop(traffic: usize) -> String {
+        let container = MessageId::default_stop(traffic).0.to_le_bytes();
+        format!(r#"{{ container = {container:?}, step = "Main", stamp = [0, 0, 0, 0] }}"#)
     }
 
     pub(crate) fn id(&self) -> MessageId {

@@ -1,8 +1,11 @@
 //! What all of a process's actors and clients share. It is never saved, and holds no actor's state.
 
-use std::sync::Arc;
+use std::{
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    sync::Arc,
+};
 
-use tidegate::{ActorId, Address, Directory, Endpoint, Outcome, Reason, Set, Unknown};
+use tidegate::{ActorId, Address, Directory, Endpoint, Outcome, Reason, Set, Ticket, Unknown};
 use tidegate_check::{self as check, Author, Chain, Event, MessageId, Nanos, Plan, Sink, Why};
 use tidegate_scenario::Kind;
 
@@ -91,6 +94,12 @@ impl Site {
         set.expect("the actor is equipment, so the set has a member")
     }
 
+    /// What its sender must record of this send, if that trips gateways.
+    pub(crate) fn naming(&self, message: MessageId, from: Address, ticket: Ticket) -> Option<Event> {
+        (self.plan.scenario.terminal.has_trips() && self.plan.is_stop(message))
+            .then(|| Event::Named { name: trip_name(from, ticket), message })
+    }
+
     /// The endpoint to which an actor passes this message on, if any.
     pub(crate) fn machine_for(&self, actor: u32, message: MessageId) -> Option<Endpoint> {
         match self.plan.traffic(message).kind {
@@ -111,6 +120,11 @@ impl Site {
     pub(crate) fn gateway(&self, zone: u32) -> Option<Endpoint> {
         self.gateways[zone as usize]
     }
+}
+
+/// What the sender of a stop and a gateway that it trips both call it.
+pub(crate) fn trip_name(from: Address, ticket: Ticket) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((from, ticket.0))
 }
 
 /// An outcome in the checker's words. Acceptance is none.
