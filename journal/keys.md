@@ -12,7 +12,7 @@ The hard part was the default, since the runtime does not know which safety mess
 |---|---|
 | Only `stop` | A program that calls it `halt` gets a button that cannot stop, and learns so in an emergency. |
 | None: require `--kind` | Safe, but it breaks the command that 0.3.0 documents, even where there is no doubt. |
-| **All but the resume; refuse if a type has two other safety handlers** | Never takes away a stop, and asks only where there is doubt. A binary without the program's actors cannot see that doubt. |
+| **All but `resume` and the resumes that trips name; refuse if a type has two other safety handlers** | Never takes away a stop, and asks only where there is doubt. A binary without the program's actors cannot see that doubt. |
 
 ## A revocation that did not revoke
 

@@ -4,10 +4,12 @@ use std::{fs::File, path::PathBuf};
 
 use miette::{IntoDiagnostic, ensure};
 use tidegate_node::link::{NodeKeys, Secret};
-use tidegate_proto::{Grant, Kinds, Priority};
+use tidegate_proto::{Grant, Kinds, Priority, name_hash};
 
 use super::{ClusterOption, say};
-use crate::{ActorInfo, App, ClusterFile, Directory, Error, Unknown, directory::actors_of, plain};
+use crate::{
+    ActorInfo, App, ClusterFile, Deployment, Directory, Error, Unknown, directory::actors_of, plain,
+};
 
 const RESUME: &str = "resume";
 const SPREAD: &str = "Copy the key file to every node and send each a SIGHUP.";
@@ -119,6 +121,16 @@ fn rotate(secrets: &mut Vec<Secret>, step: Step) -> miette::Result<&'static str>
     })
 }
 
+/// The kinds that are known to undo a stop: by their name, or because a trip says so.
+fn resumes(file: &ClusterFile, app: &App) -> Vec<String> {
+    let deployment = Deployment::from_file(file, app);
+    let declared: Vec<_> =
+        deployment.iter().flat_map(|it| it.rules().trips().iter()).map(|trip| trip.resume.0).collect();
+    let names = app.catalogue().kinds.iter().map(|kind| &*kind.name);
+    let others = names.filter(|&name| name != RESUME && declared.contains(&name_hash(name)));
+    others.chain([RESUME]).map(String::from).collect()
+}
+
 fn default_path(file: &ClusterFile, name: &str) -> PathBuf {
     file.keys.with_file_name(format!("{name}.key"))
 }
@@ -159,7 +171,7 @@ impl Issue {
         if self.any_kind || self.operator || self.priority != Priority::Safety || !sends {
             return Ok(Kinds::All);
         }
-        let resumes = vec![RESUME.to_string()];
+        let resumes = resumes(file, app);
         for ActorInfo { name, handlers, .. } in catalogue.iter().flat_map(|it| &it.actors) {
             let left = handlers.iter().filter(|it| it.safety && !resumes.contains(&it.kind));
             let left: Vec<_> = left.map(|it| &*it.kind).collect();

@@ -118,6 +118,18 @@ pub(crate) fn a_stop_button_cannot_resume_unless_its_key_says_so(site: &Site) {
     let text = fs::read_to_string(&path).unwrap();
     fs::write(&path, &text[..text.find("[client.grant.kinds]").unwrap()]).unwrap();
     assert!(tidegate::Client::open(site.path("gates/cluster.toml"), path).is_err());
+
+    // A trip says which.
+    let cluster = fs::read_to_string(site.path("gates/cluster.toml")).unwrap();
+    let endpoints = "[[endpoint]]\nname = 'boom'\neach = 'gate'\n";
+    fs::write(site.path("gates/cluster.toml"), cluster + endpoints).unwrap();
+    let trips = "trips = [{ message = 'halt', resume = 'release' }]";
+    let rules = format!("[[synchronizer]]\nname = 'halts'\nscope = ['gate']\n{trips}");
+    fs::write(site.path("gates/rules.toml"), rules).unwrap();
+    assert!(succeeds(site, "releasing", "check"));
+    assert!(succeeds(site, "releasing", "key issue clear --priority safety --target gate"));
+    let key = tidegate::ClientKey::load(&site.path("gates/keys/clear.key")).unwrap();
+    assert_eq!(key.grant().kinds, tidegate::Kinds::AllBut(vec!["release".into(), "resume".into()]));
 }
 
 pub(crate) fn a_panic_cannot_forge_a_line_of_the_log(site: &Site) {
