@@ -6,8 +6,7 @@ use std::{
 };
 
 use tidegate_proto::{
-    ActorId, Address, EndpointId, GROUP_MEMBERS_MAX, HORIZON, Kind, Part, Priority, SAFETY_BYTES_MAX, Span,
-    name_hash,
+    ActorId, Address, EndpointId, GROUP_MEMBERS_MAX, HORIZON, Kind, Part, Priority, Span, name_hash,
     rules::{Alarm, Form, Key, Recurring, Requires, Role, Tightened},
 };
 
@@ -221,21 +220,26 @@ impl<'s> Reader<'_, 's> {
         to.extend(actors.iter().copied().map(Address::Actor));
         actors.extend(sets.values().copied().flatten());
         let sets: Vec<_> = sets.into_iter().map(|(set, candidates)| (set, candidates.len())).collect();
-        if written.is_empty() && !self.table.flag("shared")? {
+        let is_own = written.is_empty() && !self.table.flag("shared")?;
+        if is_own {
             actors.extend(senders());
             written.push("that actor");
         } else if to.is_empty() && sets.is_empty() {
             return Err(table.error("nobody would get this message", "name an actor or an endpoint in `to`"));
         }
 
-        let handler = |&actor| names.handler(names.spec(actor).actor_type, &kind.name);
-        let is_safety = actors.first().and_then(handler) == Some(Part::Latch);
+        // A type that is only ever spawned has no actor to list.
+        let mut types: BTreeSet<_> = actors.iter().map(|&actor| names.spec(actor).actor_type).collect();
+        types.extend(self.matchers.iter().filter(|_| is_own).flat_map(|matcher| &matcher.to.types));
+        let handler = |&actor_type| names.handler(actor_type, &kind.name);
+        let is_safety = types.first().and_then(handler) == Some(Part::Latch);
         let usual = if is_safety { Priority::Safety } else { Priority::Control };
         let priority = table.get("priority").map_or(Ok(usual), |value| value.decode(PRIORITIES))?;
         let part = if priority == Priority::Safety { Part::Latch } else { Part::Body };
-        if let Some(&actor) = actors.iter().find(|actor| handler(actor) != Some(part)) {
-            let problem =
-                format!("`{}` does not take {} at this priority", names.spec(actor).name, kind.name);
+        if let Some(&unfit) = types.iter().find(|actor_type| handler(actor_type) != Some(part)) {
+            let listed = actors.iter().map(|&actor| names.spec(actor)).find(|spec| spec.actor_type == unfit);
+            let name = listed.map_or(names.type_name(unfit), |spec| &spec.name);
+            let problem = format!("`{name}` does not take {} at this priority", kind.name);
             return Err(table.error(problem, "change `send`, `to` or `priority`"));
         }
         let deadline = within_horizon(table.need("deadline", "\"20ms\"")?)?;
@@ -248,7 +252,7 @@ impl<'s> Reader<'_, 's> {
             priority,
             deadline,
         };
-        let too_large = alarm.bytes() > Alarm::BYTES_MAX || alarm.payload.len() > SAFETY_BYTES_MAX;
+        let too_large = alarm.bytes() > Alarm::BYTES_MAX || alarm.payload.len() > Alarm::PAYLOAD_BYTES_MAX;
         if too_large {
             let fix = "send a small message to at most a few thousand, or to an actor that passes it on";
             return Err(table.error("this alarm is too large, or has too many recipients", fix));

@@ -48,6 +48,10 @@ impl<'a> Names<'a> {
         &self.cluster.shards[actor.shard.0 as usize].actors[actor.slot as usize]
     }
 
+    pub(crate) fn type_name(&self, actor_type: ActorType) -> &'a str {
+        self.types.get(&actor_type).map_or("", |info| &info.name)
+    }
+
     pub(crate) fn kind(&self, value: Value<'_>) -> Result<&'a KindInfo, Error> {
         let (name, kinds) = (value.text()?, &self.catalogue.kinds);
         kinds.iter().find(|kind| kind.name == name).ok_or_else(|| {

@@ -59,7 +59,7 @@ mod tally;
 pub mod testing;
 
 pub use actor::{
-    Actor, ActorDef, Birth, Context, Failure, Handle, HandleSafety, Handled, SafetyContext, Timer, Turn,
+    Actor, ActorDef, Birth, Context, Failure, Handle, HandleSafety, Handled, SafetyContext, Time, Timer, Turn,
 };
 pub use address::{Addr, Endpoint, Group, Recipient, Set, via};
 pub use app::{App, AppError};

@@ -33,6 +33,12 @@ impl Report {
         matches!(self.outcome, Outcome::Delivered(_))
     }
 
+    /// Whether it concerns no send of a handler, but a timer, a hook or a rule's alarm in this actor's name.
+    /// [`message`](Self::message) gives what a timer carried.
+    pub fn is_timer(&self) -> bool {
+        self.ticket == Ticket::RUNTIME
+    }
+
     /// Why it was refused or missed. `Unconfirmed` is not a failure: the message may yet turn out to count.
     pub fn failure(&self) -> Option<&Reason> {
         match &self.outcome {

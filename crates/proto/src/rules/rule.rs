@@ -111,6 +111,8 @@ pub struct Alarm {
 impl Alarm {
     /// A stop can wait behind all its copies in the log, so [`bytes`](Self::bytes) may be no more than this.
     pub const BYTES_MAX: usize = 512 << 10;
+    /// With its terms, it must fit the safety message that hands it to another shard.
+    pub const PAYLOAD_BYTES_MAX: usize = crate::SAFETY_BYTES_MAX - 128;
 
     pub fn bytes(&self) -> usize {
         let copies = self.to.len() + self.sets.iter().map(|(_, candidates)| candidates).sum::<usize>();

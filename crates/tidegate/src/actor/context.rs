@@ -7,14 +7,14 @@ use std::{
 };
 
 use tidegate_proto::{
-    self as proto, ActorId, ActorType, Address, Blob, Fast, Input, Kind, Letter, Priority, SetId, Span,
-    SpawnError, Ticket, Together, name_hash,
+    self as proto, ActorId, ActorType, Address, Blob, Input, Kind, Letter, Priority, SetId, Span, SpawnError,
+    Ticket, Together, name_hash,
 };
 
-use super::{World, live::read_latch, state::Shapes};
+use super::{Time, World, live::read_latch, state::Shapes};
 use crate::{
-    Actor, Addr, CodecError, Directory, Endpoint, Failure, Group, Handle, Handled, Message, QuestionId,
-    Recipient, Set, Terms, Unknown,
+    Actor, Addr, CodecError, Directory, Endpoint, Failure, Group, Handle, HandleSafety, Handled, Message,
+    QuestionId, Recipient, Set, Terms, Unknown,
     directory::index_in,
     parcel::{Outlet, Parcel},
     payload::{self, Format, Thread},
@@ -45,6 +45,9 @@ impl RawTurn for proto::Turn<'_> {
 
     fn set_timer(&mut self, kind: Kind, timer: Timer, payload: Blob) {
         proto::Turn::set_timer(self, timer_key(kind, timer.key), timer.after, timer.slack, kind, payload);
+        if let Some(within) = timer.deadline {
+            self.set_timer_deadline(within);
+        }
     }
 
     fn cancel_timer(&mut self, kind: Kind, key: u32) {
@@ -84,18 +87,26 @@ fn timer_key(kind: Kind, key: u32) -> u64 {
 pub struct Timer {
     after: Span,
     slack: Span,
+    deadline: Option<Span>,
     key: u32,
 }
 
 impl Timer {
     /// No sooner than this after the start of the turn, with a tenth of that as slack and key 0.
     pub fn after(wait: Duration) -> Self {
-        Self { after: wait.into(), slack: Span::from(wait) / 10, key: 0 }
+        Self { after: wait.into(), slack: Span::from(wait) / 10, deadline: None, key: 0 }
     }
 
-    /// How much later it aims to fire at the latest. Slack lets timers share a wake-up.
+    /// How much later it aims to fire at the latest. Slack lets timers share a wake-up. A timer that a rule
+    /// still holds by then is missed, and [`Actor::outcome`] is told.
     pub fn slack(self, slack: Duration) -> Self {
         Self { slack: slack.into(), ..self }
+    }
+
+    /// It is missed, and [`Actor::outcome`] is told, unless its turn ends within this of its falling due. Without a
+    /// deadline it runs however late an outage has made it.
+    pub fn deadline(self, within: Duration) -> Self {
+        Self { deadline: Some(within.into()), ..self }
     }
 
     /// Tells this timer from others that carry the same kind of message.
@@ -149,10 +160,15 @@ impl<'a> Turn<'a> {
         index_in(self.name())
     }
 
-    /// The start of this turn. It never goes backwards, even at a takeover, and never understates the
-    /// time that has passed. It means nothing to another actor.
-    pub fn now(&self) -> Fast {
-        self.raw.borrow().view().now()
+    /// The start of this turn. Subtract an earlier one for bounds on the time between them.
+    pub fn now(&self) -> Time {
+        Time::of(self.raw.borrow().view().moment())
+    }
+
+    /// These terms, with a deadline that is no later than this turn's limit: the tightest that its rules and its
+    /// group set. Commands and replies to clients always have it, and a message to an actor only through this.
+    pub fn limited(&self, terms: Terms) -> Terms {
+        Terms(self.raw.borrow().view().limited(terms.0))
     }
 
     /// How long ago this turn started, on the node's own clock.
@@ -219,6 +235,26 @@ impl<'a> Turn<'a> {
         self.send_back(answer, Some(Thread::Answer(id)), Terms::new(priority, answer_within.to_duration()))
     }
 
+    /// Hands `message` to this actor's safety handler later. `A` is this actor's type. Such a timer fires as soon as
+    /// it is due, and no rule, group or ordinary turn holds it up. It is otherwise like [`Context::set_timer`]'s.
+    pub fn set_safety_timer<A: HandleSafety<M>, M: Message>(&self, timer: Timer, message: &M) {
+        self.start_timer(timer, message);
+    }
+
+    /// Cancels the safety timer for `M` with this key, if there is one.
+    pub fn cancel_safety_timer<A: HandleSafety<M>, M: Message>(&self, key: u32) {
+        self.raw.borrow_mut().cancel_timer(Kind(name_hash(M::NAME)), key);
+    }
+
+    fn start_timer<M: Message>(&self, timer: Timer, message: &M) {
+        // Nobody waits for a timer, so one that cannot be read back must fail now.
+        let readable = |payload: Blob| payload::decode::<M>(&payload).map(|_| payload);
+        match payload::encode(message, Format::Postcard, None).and_then(readable) {
+            Ok(payload) => self.raw.borrow_mut().set_timer(message.kind(), timer, payload),
+            Err(why) => self.failure.set(Some(why)),
+        }
+    }
+
     fn send_back<M: Message>(
         &self,
         message: &M,
@@ -265,17 +301,13 @@ impl<'a, A: Actor> Context<'a, A> {
     }
 
     /// Hands `message` to this actor later. The timer survives crashes, and replaces any with the same
-    /// kind of message and key.
+    /// kind of message and key. Rules hold and remember it like any other message. If its turn fails, it is tried
+    /// again, and [`Actor::outcome`] is told once.
     pub fn set_timer<M: Message>(&mut self, timer: Timer, message: &M)
     where
         A: Handle<M>,
     {
-        // Nobody waits for a timer, so one that cannot be read back must fail now.
-        let readable = |payload: Blob| payload::decode::<M>(&payload).map(|_| payload);
-        match payload::encode(message, Format::Postcard, None).and_then(readable) {
-            Ok(payload) => self.raw.borrow_mut().set_timer(message.kind(), timer, payload),
-            Err(why) => self.failure.set(Some(why)),
-        }
+        self.start_timer(timer, message);
     }
 
     /// Cancels the timer for `M` with this key, if there is one.

@@ -92,8 +92,8 @@ impl<A: Actor> Latch<A> {
 
 impl<A: Actor> Live for Latch<A> {
     fn run(&mut self, input: Input<'_>, turn: &mut proto::Turn<'_>) -> Result<(), String> {
-        let Input::Message { kind, payload, .. } = input else {
-            return Err("a latch takes only messages".into());
+        let (Input::Message { kind, payload, .. } | Input::Timer { kind, payload }) = input else {
+            return Err("a latch takes only messages and timers".into());
         };
         let mut cx = SafetyContext::new(Turn::new(turn, &self.world, &input));
         let handled = handler::<A, _>(&self.def.latch_handlers, kind)?(&mut self.state, payload, &mut cx);

@@ -55,6 +55,9 @@ impl<A: Actor> Context<'_, A> {
     /// Leaves such a set, if the turn counts, once this actor's joins are all confirmed. So an actor that
     /// joins one set and leaves another in one turn is never in neither. Broadcasts sent before it has left
     /// still reach it.
+    ///
+    /// Leaving a set that is still being joined calls that crossing off: unless the same turn joins another set, the
+    /// actor stays in those that it was waiting to leave.
     pub fn leave(&mut self, set: Set) -> Handled {
         self.set_membership(set, false)
     }

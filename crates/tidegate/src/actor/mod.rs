@@ -6,6 +6,7 @@ mod live;
 mod membership;
 mod spawning;
 mod state;
+mod time;
 
 use std::{fmt, time::Duration};
 
@@ -13,6 +14,7 @@ pub use context::{Context, SafetyContext, Timer, Turn};
 pub(crate) use definition::AnyDef;
 pub use definition::{ActorDef, Birth};
 use serde::{Serialize, de::DeserializeOwned};
+pub use time::Time;
 pub(crate) use {
     context::UNANSWERED,
     live::{World, read_body, read_current_latch},
@@ -57,7 +59,7 @@ pub trait Actor: Serialize + DeserializeOwned + Send + 'static {
     /// for an actor that takes no safety messages. It starts as its default.
     type Latch: Default + Serialize + DeserializeOwned + Send + 'static;
 
-    /// The actor's first turn, once in its life.
+    /// The actor's first turn, once in its life. If it fails four times, [`outcome`](Self::outcome) is told.
     fn start(&mut self, cx: &mut Context<'_, Self>) -> Handled {
         let _ = cx;
         Ok(())
@@ -65,6 +67,9 @@ pub trait Actor: Serialize + DeserializeOwned + Send + 'static {
 
     /// Hears what became of this actor's sends, its latch's too: failures always, and successes if
     /// [`Terms::report_success`](crate::Terms::report_success) asked. A group has one report.
+    ///
+    /// It also hears of a timer or a hook that has failed or was missed: see [`Report::is_timer`]. If it fails
+    /// itself, it is tried again for about five seconds, and the operator is told.
     fn outcome(&mut self, report: Report, cx: &mut Context<'_, Self>) -> Handled {
         let _ = (report, cx);
         Ok(())

@@ -1,0 +1,7 @@
+//! Where rules, groups and faults meet the turns that the runtime owes, and what those turns send.
+
+mod alarms;
+mod limits;
+mod owed;
+mod site;
+mod timers;

@@ -1,0 +1,327 @@
+//! Three machines, each at home on a node of its own, which do what their messages say.
+
+use std::sync::{Arc, Mutex};
+
+use serde::{Deserialize, Serialize};
+use tidegate::{Command, NodeId, QuestionId, Span, Time, prelude::*, proto::Peer, testing::Simulation};
+
+const ENTRIES: &str = "
+    actors = [{ type = 'machine', count = 3, equipment = true }]
+    endpoint = [{ name = 'motor', each = 'machine' }]
+    set = [{ name = 'north', members = ['machine/0'], may_join = ['machine'] },
+           { name = 'south', members = ['machine/1'], may_join = ['machine'] },
+           { name = 'east', members = ['machine/2'], may_join = ['machine'] }]";
+
+/// One thing that a turn does. Times are in milliseconds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Step {
+    /// Sends [`Run`] to its motor, with a deadline of a second.
+    Command,
+    Reply,
+    /// Sends [`Chat`] to another machine.
+    Tell {
+        to: u32,
+        release: u64,
+        limited: bool,
+    },
+    /// Sets a timer for a message of this kind, with these steps.
+    Later {
+        kind: String,
+        after: u64,
+        slack: u64,
+        deadline: Option<u64>,
+        then: Vec<Step>,
+    },
+    /// Sets this many timers for [`Chat`].
+    Many {
+        count: u32,
+        after: u64,
+    },
+    /// Sets a timer for [`Tick`] that sets itself again.
+    Every(u64),
+    StopIn(u64),
+    Ask(u32),
+    Join(String),
+    Leave(String),
+    Spend(u64),
+    Weigh(usize),
+    Retire,
+}
+
+pub(crate) fn later(kind: &str, after: u64, slack: u64, then: &[Step]) -> Step {
+    Step::Later { kind: kind.into(), after, slack, deadline: None, then: then.into() }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Machine {
+    /// Each turn's kind and start. Those of [`Chat`] are only counted.
+    pub(crate) turns: Vec<(String, Time)>,
+    pub(crate) chats: usize,
+    /// Whether each concerned a timer, and its outcome.
+    pub(crate) reports: Vec<(bool, Outcome)>,
+    load: String,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Latch {
+    pub(crate) stopped: bool,
+    pub(crate) stops: u32,
+}
+
+/// The handlers and hooks that fail, each with how many more times it will.
+#[derive(Clone, Default)]
+pub(crate) struct Defects(Arc<Mutex<Vec<(&'static str, u32)>>>);
+
+impl Defects {
+    pub(crate) fn set(&self, name: &'static str, times: u32) {
+        let mut defects = self.0.lock().unwrap();
+        defects.retain(|(known, _)| *known != name);
+        defects.push((name, times));
+    }
+
+    fn check(&self, name: &str) -> Handled {
+        match self.0.lock().unwrap().iter_mut().find(|(known, left)| *known == name && *left > 0) {
+            Some((_, left)) => {
+                *left -= 1;
+                Err(Failure::new("a defect"))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+/// A command, with the start of the turn that sent it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Run(pub(crate) Time);
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Stop {}
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Resume {}
+/// A safety message that has its machine stop `machine/2`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Shout {}
+messages!(Run = "run", Stop = "stop", Resume = "resume", Shout = "shout");
+
+macro_rules! ordinary {
+    ($($kind:ident = $name:literal),*) => {
+        $(#[derive(Default, Serialize, Deserialize)]
+        #[serde(default)]
+        pub(crate) struct $kind {
+            pub(crate) steps: Vec<Step>,
+        }
+
+        messages!($kind = $name);
+
+        impl Handle<$kind> for Machine {
+            const BUDGET: Duration = micros(20);
+            fn handle(&mut self, message: $kind, cx: &mut Context<Self>) -> Handled {
+                self.take($name, message.steps, cx)
+            }
+        })*
+
+        fn machine() -> ActorDef<Machine> {
+            ActorDef::default()$(.handles::<$kind>())*
+        }
+
+        fn set_timer(kind: &str, timer: Timer, steps: Vec<Step>, cx: &mut Context<Machine>) {
+            match kind {
+                $($name => cx.set_timer(timer, &$kind { steps }),)*
+                _ => panic!("no message is called {kind}"),
+            }
+        }
+    };
+}
+ordinary!(Chat = "chat", Tick = "tick", Permit = "permit", Revoke = "revoke", Drive = "drive", Park = "park");
+
+impl Machine {
+    pub(crate) fn count(&self, kind: &str) -> usize {
+        self.turns.iter().filter(|(known, _)| known == kind).count()
+    }
+
+    pub(crate) fn time_of(&self, kind: &str) -> Time {
+        self.turns.iter().rfind(|(known, _)| known == kind).expect("it had no such turn").1
+    }
+
+    fn take(&mut self, kind: &str, steps: Vec<Step>, cx: &mut Context<Self>) -> Handled {
+        cx.resource::<Defects>()?.check(kind)?;
+        match kind {
+            "chat" => self.chats += 1,
+            _ => self.turns.push((kind.into(), cx.now())),
+        }
+        steps.into_iter().try_for_each(|step| self.act(step, cx))
+    }
+
+    fn act(&mut self, step: Step, cx: &mut Context<Self>) -> Handled {
+        let directory = cx.directory();
+        match step {
+            Step::Command => _ = cx.send(cx.own_endpoint("motor")?, &Run(cx.now()), control(1000)),
+            Step::Reply => _ = cx.reply(&Run(cx.now()), control(1000))?,
+            Step::Tell { to, release, limited } => {
+                let terms = control(release + 1000).release(millis(release));
+                let terms = if limited { cx.limited(terms) } else { terms };
+                cx.send(directory.nth::<Self>(to)?, &Chat::default(), terms);
+            }
+            Step::Later { kind, after, slack, deadline, then } => {
+                let timer = Timer::after(millis(after)).slack(millis(slack));
+                set_timer(&kind, deadline.map_or(timer, |within| timer.deadline(millis(within))), then, cx);
+            }
+            Step::Many { count, after } => (0..count)
+                .for_each(|key| cx.set_timer(Timer::after(millis(after)).key(key), &Chat::default())),
+            Step::Every(period) => cx.set_timer(Timer::after(millis(period)), &Tick { steps: vec![step] }),
+            Step::StopIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Shout {}),
+            Step::Ask(whom) => _ = cx.ask(directory.nth::<Self>(whom)?, &Chat::default(), control(100)),
+            Step::Join(set) => cx.join(directory.set(&set)?)?,
+            Step::Leave(set) => cx.leave(directory.set(&set)?)?,
+            Step::Spend(work) => cx.spend(millis(work)),
+            Step::Weigh(bytes) => self.load = "x".repeat(bytes),
+            Step::Retire => cx.retire(),
+        }
+        Ok(())
+    }
+}
+
+impl Actor for Machine {
+    const NAME: &str = "machine";
+    type Latch = Latch;
+
+    fn start(&mut self, cx: &mut Context<Self>) -> Handled {
+        if cx.index() == 0 { self.take("start", Vec::new(), cx) } else { Ok(()) }
+    }
+
+    fn outcome(&mut self, report: Report, cx: &mut Context<Self>) -> Handled {
+        self.reports.push((report.is_timer(), report.outcome));
+        cx.resource::<Defects>()?.check("outcome")
+    }
+
+    fn joined(&mut self, _: Set, cx: &mut Context<Self>) -> Handled {
+        self.take("joined", Vec::new(), cx)
+    }
+
+    fn unanswered(&mut self, _: QuestionId, cx: &mut Context<Self>) -> Handled {
+        self.take("unanswered", Vec::new(), cx)
+    }
+}
+
+impl HandleSafety<Stop> for Machine {
+    const BUDGET: Duration = micros(5);
+    fn handle(latch: &mut Latch, _: Stop, cx: &mut SafetyContext) -> Handled {
+        *latch = Latch { stopped: true, stops: latch.stops + 1 };
+        if cx.index() == 2 {
+            cx.send(cx.own_endpoint("motor")?, &Stop {}, safety());
+        }
+        cx.resource::<Defects>()?.check("stop")
+    }
+}
+
+impl HandleSafety<Resume> for Machine {
+    const BUDGET: Duration = micros(5);
+    fn handle(latch: &mut Latch, _: Resume, _: &mut SafetyContext) -> Handled {
+        latch.stopped = false;
+        Ok(())
+    }
+}
+
+impl HandleSafety<Shout> for Machine {
+    const BUDGET: Duration = micros(5);
+    fn handle(_: &mut Latch, _: Shout, cx: &mut SafetyContext) -> Handled {
+        cx.send(cx.directory().nth::<Self>(2)?, &Stop {}, safety());
+        Ok(())
+    }
+}
+
+pub(crate) fn control(ms: u64) -> Terms {
+    Terms::control(millis(ms))
+}
+
+pub(crate) fn safety() -> Terms {
+    Terms::safety(millis(20))
+}
+
+pub(crate) fn node(number: u32) -> Peer {
+    Peer::Node(NodeId(number))
+}
+
+pub(crate) fn app(defects: &Defects) -> App {
+    let machine = machine().handles_safety::<Stop>().handles_safety::<Resume>().handles_safety::<Shout>();
+    App::new().actor(machine.spawnable()).provide(defects.clone())
+}
+
+pub(crate) struct Site {
+    pub(crate) sim: Simulation,
+    pub(crate) at: [Addr<Machine>; 3],
+    pub(crate) defects: Defects,
+}
+
+impl Site {
+    /// These rules hold for every machine.
+    pub(crate) fn new(rules: &str) -> Self {
+        Self::with("machine", rules, Defects::default())
+    }
+
+    pub(crate) fn with(scope: &str, rules: &str, defects: Defects) -> Self {
+        let file = format!("[[synchronizer]]\nname = 'site'\nscope = ['{scope}']\n{rules}");
+        let mut sim =
+            Simulation::new(&app(&defects), ENTRIES, if rules.is_empty() { "" } else { &file }).unwrap();
+        sim.run_for(secs(1));
+        let at = [0, 1, 2].map(|number| sim.find(&format!("machine/{number}")));
+        Self { sim, at, defects }
+    }
+
+    /// Has a machine take these steps in a turn that no rule is about.
+    #[track_caller]
+    pub(crate) fn run(&mut self, machine: usize, steps: &[Step]) {
+        let report = self.sim.deliver(self.at[machine], &Chat { steps: steps.into() }, control(500));
+        assert!(report.is_delivered(), "{report:?}");
+    }
+
+    pub(crate) fn passes<M: Message>(&mut self, machine: usize, message: &M) -> bool
+    where
+        Machine: Handle<M>,
+    {
+        self.sim.deliver(self.at[machine], message, control(100)).is_delivered()
+    }
+
+    pub(crate) fn state(&mut self, machine: usize) -> Machine {
+        self.sim.state(self.at[machine])
+    }
+
+    pub(crate) fn latch(&mut self, machine: usize) -> Latch {
+        self.sim.latch(self.at[machine])
+    }
+
+    /// What reaches a machine's motor in this time, and after how many milliseconds.
+    pub(crate) fn watch(&mut self, machine: usize, ms: u64) -> Vec<(u64, Command)> {
+        let mut seen = Vec::new();
+        for at in 0..ms {
+            self.sim.run_for(millis(1));
+            seen.extend(
+                self.sim.commands(&format!("motor/{machine}")).into_iter().map(|command| (at, command)),
+            );
+        }
+        seen
+    }
+
+    /// No shard has a quorum for this long.
+    pub(crate) fn lose_quorum(&mut self, lasts: Duration) {
+        [1, 2].into_iter().for_each(|number| self.sim.world().pause(node(number)));
+        self.sim.run_for(lasts);
+        [1, 2].into_iter().for_each(|number| self.sim.world().resume(node(number)));
+    }
+
+    pub(crate) fn black_out(&mut self, lasts: Duration) {
+        (0..3).for_each(|number| self.sim.world().cut_power(NodeId(number)));
+        self.sim.run_for(lasts);
+        (0..3).for_each(|number| self.sim.world().restart(NodeId(number)));
+        assert!(self.sim.world().settle(Span::secs(30)));
+    }
+}
+
+/// The rule that each report on a timer names, or else its outcome.
+pub(crate) fn timer_reports(machine: &Machine) -> Vec<String> {
+    let word = |(_, outcome): &(bool, Outcome)| match outcome {
+        Outcome::Missed(Reason::Constraint { rule, .. }) => rule.to_string(),
+        Outcome::Missed(why) => <&str>::from(why).into(),
+        other => format!("{other:?}"),
+    };
+    machine.reports.iter().filter(|(is_timer, _)| *is_timer).map(word).collect()
+}
