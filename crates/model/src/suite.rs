@@ -18,6 +18,12 @@ pub const QUICK: &[&str] = &[
      --spares 1 --swaps 4",
     "replication --walks 5000 --takeovers 6 --epochs 8 --proposals 3 --restarts 5 --delayed 4 --spares 2 --swaps 3 \
      --forced --snapshots",
+    "replication --walks 1500 --spells --takeovers 4 --epochs 20 --proposals 8 --restarts 12 --bad-disks 10 \
+     --delayed 3 --spares 2 --swaps 5",
+    "replication --walks 1000 --spells --takeovers 4 --epochs 20 --proposals 8 --restarts 8 --bad-disks 4 \
+     --delayed 3 --swaps 6",
+    "replication --walks 500 --spells --wipes --takeovers 4 --epochs 20 --proposals 8 --restarts 8 --bad-disks 6 \
+     --delayed 3 --spares 1 --swaps 2",
     "replication --takeovers 2 --instant-syncs",
     "replication --takeovers 1 --delayed 1",
     "replication --takeovers 1 --restarts 1 --bad-disks 1",
@@ -36,6 +42,10 @@ pub const DEEP: &[&str] = &[
      --spares 1 --swaps 4",
     "replication --walks 1000000 --takeovers 4 --epochs 8 --proposals 3 --restarts 4 --bad-disks 3 --delayed 4 \
      --spares 3 --swaps 6 --snapshots --instant-syncs",
+    "replication --walks 100000 --spells --takeovers 4 --epochs 20 --proposals 8 --restarts 16 --bad-disks 14 \
+     --delayed 3 --spares 3 --swaps 6",
+    "replication --walks 100000 --spells --takeovers 4 --epochs 20 --proposals 8 --restarts 8 --bad-disks 4 \
+     --delayed 3 --swaps 6 --snapshots",
     "replication --spares 1 --swaps 1 --restarts 1 --bad-disks 1 --epochs 1 --instant-syncs",
     "replication --takeovers 2 --proposals 1 --unheard-acks",
     "replication --takeovers 3 --instant-syncs",

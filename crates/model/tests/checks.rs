@@ -20,8 +20,8 @@ fn the_quick_suite_finds_no_violation() {
 
 #[test]
 fn replication_fails_without_any_one_of_its_assumptions() {
-    let bounds =
-        "--walks 200000 --takeovers 12 --epochs 8 --proposals 5 --restarts 8 --bad-disks 4 --delayed 6";
+    let bounds = "--walks 200000 --takeovers 12 --epochs 8 --proposals 5 --restarts 8 --bad-disks 4 --delayed 6 \
+         --instant-syncs";
     for assumption in ["one-bad-disk-at-a-time", "old-runs-are-silenced", "envelopes-reach-one-run"] {
         let check = Check::from_arguments(&format!("replication {bounds} --without {assumption}"));
         assert!(check.run().is_err(), "no counterexample without {assumption}");

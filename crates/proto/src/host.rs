@@ -5,11 +5,18 @@ use std::{collections::VecDeque, net::SocketAddr, sync::Arc};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    ActorId, ActorType, ClientId, Cluster, Counters, EndpointId, Grant, Instant, Job, Kind, Lane, NodeId,
-    Peer, Priority, Program, SetId, ShardId, Span, name_hash,
-    net::{Net, frame::Frame},
+    ActorId, ActorType, Boot, ClientId, Cluster, Counters, EndpointId, Grant, Instant, Job, Kind, Lane,
+    NodeId, Peer, Priority, Program, SetId, ShardId, Span,
+    disk_watch::{DISK_HUNG, DiskWatch},
+    name_hash,
+    net::{
+        Net,
+        frame::{Frame, Note, Replicate},
+    },
     observe::Observer,
     operations::{Newcomer, Operation},
+    register::Register,
+    replication::Message,
     rules::Rules,
     stream::{Party, StreamKey},
     writes::Writes,
@@ -25,6 +32,9 @@ pub(crate) struct Host {
     pub program: Arc<dyn Program>,
     pub jobs: VecDeque<Job>,
     pub writes: Writes,
+    pub disk: DiskWatch,
+    pub register: Register,
+    pub boot: Option<Boot>,
     pub counters: Counters,
     pub observer: Observer,
     pub permits: FxHashMap<ClientId, Permit>,
@@ -38,7 +48,7 @@ pub(crate) struct Host {
 impl Host {
     /// Whether this node should lead at all.
     pub(crate) fn is_fit_to_lead(&self) -> bool {
-        !self.resigned && !self.net.clock_is_outvoted()
+        !self.resigned && self.disk.hung_for().is_none() && !self.net.clock_is_outvoted()
     }
 
     /// What a client may send, by its own session or by another node's word.
@@ -80,8 +90,28 @@ impl Host {
         self.net.send(from, self.net.pace.at_once(Lane::Lazy), Frame::Newcomer(newcomer));
     }
 
+    pub(crate) fn answer_roll(&mut self, from: Peer, shard: ShardId, version: u32, round: u32) {
+        let Some(route) = self.net.route(shard) else { return };
+        let message = Message::roll_answer(route.seats, self.register.has_run(shard), version, round);
+        let answer = Replicate { shard, version: route.seats.version(), message, note: Note::None };
+        self.net.send(from, self.net.pace.at_once(Lane::Prompt), Frame::Replicate(answer));
+    }
+
+    /// Call it on each tick.
+    pub(crate) fn tend_disk(&mut self) {
+        let now = self.net.now();
+        self.disk.handle_tick(now, self.net.pace.tick);
+        if let Some(waited) = self.disk.hung_for() {
+            let seconds = waited.to_duration().as_secs();
+            self.report_trouble(DISK_HUNG, format_args!("its disk has finished no sync for {seconds} s"));
+        } else if self.register.is_unwritten() || self.disk.is_idle(now) {
+            self.writes.hold(now, self.register.write());
+        }
+    }
+
     pub(crate) fn answer_invitation(&mut self, from: Peer, shard: ShardId) {
-        if !self.resigned && !self.net.clock_is_suspect() && self.net.cluster.shard(shard).is_some() {
+        let is_sound = !self.net.clock_is_suspect() && self.disk.hung_for().is_none();
+        if !self.resigned && is_sound && self.net.cluster.shard(shard).is_some() {
             self.net.send_route(from, shard);
             self.send_operation(from, shard, Operation::Willing);
         }

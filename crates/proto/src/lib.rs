@@ -11,6 +11,7 @@ mod cache;
 mod client;
 mod cluster;
 mod codec;
+mod disk_watch;
 mod footprint;
 mod group;
 mod host;
@@ -26,6 +27,7 @@ mod operations;
 mod outcome;
 mod program;
 mod rations;
+mod register;
 #[doc(hidden)]
 pub mod replication;
 pub mod rules;

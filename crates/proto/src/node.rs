@@ -5,8 +5,9 @@ use std::{collections::VecDeque, net::SocketAddr, ops::Range, sync::Arc};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Cluster, Counters, Grant, Instant, JobResult, NodeId, NodeStatus, Output, Peer, Pool, Program, ShardId,
-    Span, StoredShard,
+    Boot, Cluster, Counters, Grant, Instant, JobResult, NodeId, NodeStatus, Output, Peer, Pool, Program,
+    ShardId, Span, StoredShard, Term,
+    disk_watch::DiskWatch,
     group::GroupMessage,
     host::{Host, Permit},
     net::{
@@ -15,6 +16,8 @@ use crate::{
     },
     observe::{NodeEvent, Observation, Observer, Trouble},
     operations::Operation,
+    register::Register,
+    replication::Message,
     rules::Rules,
     screen,
     shard::Shard,
@@ -80,6 +83,7 @@ impl Node {
     ) -> Result<Self, StartError> {
         let mut stored: FxHashMap<_, _> = stored.into_iter().map(|stored| (stored.shard, stored)).collect();
         let untold = 0..if stored.is_empty() { 0 } else { cluster.nodes.len() as u32 };
+        let register = Register::read(stored.get(&ShardId::REGISTER));
         let mut own: Vec<_> = (0..).map(ShardId).zip(&cluster.shards).collect();
         own.retain(|(shard, spec)| spec.members.contains(&id) || stored.contains_key(shard));
         own.sort_by_key(|(_, spec)| spec.pool != Pool::Equipment);
@@ -87,7 +91,7 @@ impl Node {
             let stored = stored.remove(&shard).unwrap_or(StoredShard { shard, ..StoredShard::default() });
             Shard::new(now, id, spec, &stored).map_err(|why| StartError::Unreadable { shard, why: why.0 })
         };
-        let shards: Vec<Shard> = own.into_iter().map(open).collect::<Result<_, _>>()?;
+        let mut shards: Vec<Shard> = own.into_iter().map(open).collect::<Result<_, _>>()?;
         let mut host = Host {
             id,
             net: Net::new(now, Peer::Node(id), cluster),
@@ -95,6 +99,9 @@ impl Node {
             program,
             jobs: VecDeque::new(),
             writes: Writes::default(),
+            disk: DiskWatch::new(now),
+            register,
+            boot: None,
             counters: Counters::default(),
             observer: Observer::new(now),
             permits: FxHashMap::default(),
@@ -102,8 +109,16 @@ impl Node {
             resigned: false,
             addresses: Vec::new(),
         };
-        shards.iter().for_each(|shard| shard.share_seats(&mut host));
+        shards.iter_mut().for_each(|shard| shard.join(&mut host));
         Ok(Self { host, shards, frames: Vec::new(), stage: Stage::Over, untold })
+    }
+
+    /// Says which boot of its host this is, before any other input and again whenever `ahead` changes. The node
+    /// can then tell how long it was down, if the host has not booted since.
+    pub fn handle_boot(&mut self, now: Instant, boot: Boot) {
+        if self.host.boot.replace(boot).is_none() {
+            self.shards.iter_mut().for_each(|shard| shard.recall_marks(now, boot));
+        }
     }
 
     /// A session has begun. `run` is the random number that the peer's process drew when it started.
@@ -143,6 +158,7 @@ impl Node {
     pub fn handle_synced(&mut self, now: Instant, shard: ShardId, number: u64) {
         self.host.net.set_now(now);
         self.host.writes.handle_synced(shard, number);
+        self.host.disk.handle_synced(now, shard, number);
         if let Some(shard) = self.shards.iter_mut().find(|own| own.id == shard) {
             shard.handle_synced(&mut self.host, number);
         }
@@ -175,6 +191,7 @@ impl Node {
     /// that they lack.
     pub fn list_nodes(&mut self, cluster: Arc<Cluster>, addresses: Vec<SocketAddr>) {
         (self.host.net.cluster, self.host.addresses) = (cluster, addresses);
+        self.shards.iter_mut().for_each(|shard| shard.join(&mut self.host));
     }
 
     /// Hands over every shard that this node leads, and takes none back.
@@ -191,6 +208,7 @@ impl Node {
         let is_behind = begins && self.stage.ends() != Instant::NEVER;
         if begins {
             self.stage = Stage::Turns { began: now };
+            self.host.tend_disk();
             if let Some(node) = self.untold.next().map(NodeId).filter(|&node| node != self.host.id) {
                 self.host.net.keep_warm(node);
             }
@@ -235,8 +253,9 @@ impl Node {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         self.host.net.poll_transmit().map(Output::Transmit).or_else(|| {
-            let Host { net, writes, jobs, .. } = &mut self.host;
-            writes.poll(net.now()).or_else(|| jobs.pop_front().map(Output::Job))
+            let Host { net, writes, disk, jobs, .. } = &mut self.host;
+            let write = writes.poll(net.now()).inspect(|write| disk.handle_output(net.now(), write));
+            write.or_else(|| jobs.pop_front().map(Output::Job))
         })
     }
 
@@ -308,6 +327,9 @@ impl Node {
             }
             &Frame::Route { shard, leader, seats } => {
                 net.exchange_routes(from, shard, leader, seats);
+                if leader.term > Term(0) && net.cluster.shard(shard).is_some() {
+                    self.host.register.note_run(shard);
+                }
                 Party::Shard(shard)
             }
             Frame::Operation { shard, what } if matches!(**what, Operation::Invite) => {
@@ -318,6 +340,9 @@ impl Node {
             Frame::Group { to, message: GroupMessage::Vote(vote), .. } => {
                 net.learn_leader(Party::Shard(vote.shard), Some(vote.leader));
                 Party::Shard(*to)
+            }
+            &Frame::Replicate(Replicate { shard, version, message: Message::Roll { round }, .. }) => {
+                return self.host.answer_roll(from, shard, version, round);
             }
             Frame::Replicate(replicate) => Party::Shard(replicate.shard),
             Frame::Fetch { what: Download::Snapshot { shard, .. }, .. }
@@ -351,6 +376,7 @@ impl Node {
             let at = if spec.pool == Pool::Equipment { 0 } else { self.shards.len() };
             let empty = Shard::new(host.net.now(), host.id, spec, &stored).expect("there is nothing to read");
             self.shards.insert(at, empty);
+            self.shards[at].join(&mut self.host);
             self.shards[at].handle_frame(&mut self.host, from, frame);
         } else if let Party::Shard(shard) = to
             && !matches!(frame, Frame::Route { .. })
@@ -361,8 +387,8 @@ impl Node {
 }
 
 fn status(host: &Host, shards: &[Shard]) -> NodeStatus {
-    let seated = shards.iter().filter(|shard| shard.is_seated());
-    let (net, shards) = (&host.net, seated.map(Shard::status).collect::<Vec<_>>());
+    let held = shards.iter().filter(|shard| shard.is_member(host));
+    let (net, shards) = (&host.net, held.map(|shard| shard.status(host)).collect::<Vec<_>>());
     let widths =
         shards.iter().flat_map(|shard| shard.members).filter_map(|node| net.clock_doubt(Peer::Node(node)));
     let counters = Counters {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, NodeSpec, Role, ShardId};
+use crate::{NodeId, NodeSpec, Role, ShardId, Wait};
 
 /// An operator's order to one shard. Each may be repeated freely.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub enum Order {
         new: NodeId,
     },
     /// A shard that waits for `missing` alone goes on without it. What only its disk still has is lost.
-    /// A shard with empty replicas that waits for it among others of the zone starts, and ignores `new`.
+    /// A shard that waits for it among others, for [data or the zone's word](Wait), starts and ignores `new`.
     GoOnWithout {
         missing: NodeId,
         new: NodeId,
@@ -67,12 +67,14 @@ impl Wishes {
 pub struct Seating {
     pub shard: ShardId,
     pub members: [NodeId; 3],
+    pub out: Option<NodeId>,
     pub home: NodeId,
     pub role: Role,
     pub wishes: Wishes,
     /// From a leader: the members that are up to date, and have the wishes on disk.
     pub in_step: Vec<NodeId>,
-    /// From a recovering replica: those that it still has to hear from.
+    /// From a replica of a shard that cannot start: what it needs, and of whom.
+    pub wait: Wait,
     pub waiting_for: Vec<NodeId>,
     /// The sender's key is not an operator's, so the order was ignored.
     pub forbidden: bool,
@@ -85,6 +87,13 @@ pub(crate) enum Operation {
     /// Asks a node whether it would take a replica, and where it last knew the shard to be.
     Invite,
     Willing,
+    /// Asks a member whether it still works.
+    Hail,
+    Here,
+    /// A leader misses this member, and asks its other follower to hail it.
+    Missing(NodeId),
+    /// That has long been in vain.
+    Gone(NodeId),
 }
 
 /// A node that is not in a client's cluster file.

@@ -29,6 +29,8 @@ pub struct ShardStatus {
     pub shard: ShardId,
     pub pool: Pool,
     pub members: [NodeId; 3],
+    /// The member that was silent, and that the other two do without until it returns or is replaced.
+    pub out: Option<NodeId>,
     /// The member that leads whenever it can.
     pub home: NodeId,
     pub role: Role,
@@ -38,7 +40,8 @@ pub struct ShardStatus {
     pub backlog: u64,
     /// How many keys the rules remember something about.
     pub rule_keys: u64,
-    /// While recovering, the replicas that it still has to hear from.
+    /// While the shard cannot start, what it needs, and of whom.
+    pub wait: Wait,
     pub waiting_for: Vec<NodeId>,
 }
 
@@ -47,6 +50,18 @@ pub enum Role {
     Recovering,
     Follower,
     Leader,
+}
+
+/// What a shard needs of some nodes before it can start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Wait {
+    /// They hold its other replicas, and must answer.
+    #[default]
+    Replicas,
+    /// They must say that it has not moved. All but one will do, except at a first start.
+    Zone,
+    /// Their replicas are empty or damaged, and all but one must get their data back.
+    Data,
 }
 
 /// Counts since this node started. Arrays are indexed by [`Priority`](crate::Priority).
@@ -67,4 +82,12 @@ pub struct Counters {
     pub peak_backlog: u64,
     /// Time spent in handlers whose turns were logged, by [`Pool`].
     pub handler_time: [Span; 2],
+}
+
+/// Names one boot of a host. Within it, the host's clock runs on from one process to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Boot {
+    pub id: u128,
+    /// How far this process's clock is ahead of the host's. Only injected faults make them differ.
+    pub ahead: Span,
 }

@@ -1,6 +1,6 @@
 //! What a script can do to a world. Nothing is undone unless the script undoes it.
 
-use tidegate_proto::{Instant, Node, NodeId, Peer, Span};
+use tidegate_proto::{Boot, Instant, Node, NodeId, Peer, Span, observe::Observation};
 
 use crate::{
     Conditions, DiskImage, Ends, Impairment, World,
@@ -29,6 +29,7 @@ impl World {
         self.kill(Peer::Node(node));
         let (now, uptime) = (self.now(), up_to(&mut self.rng, Span::secs(7200)));
         self.machine(node).oscillator.set(now, Instant(uptime.0));
+        self.machine(node).boots += 1;
     }
 
     /// Starts the node from its disk, unless it is running.
@@ -38,10 +39,18 @@ impl World {
         }
         let stored = self.copy_disk(node).shards.into_values().collect();
         let (now, setup) = (self.local_now(Peer::Node(node)), &self.setup);
-        let core =
+        let mut core =
             Node::new(now, node, setup.cluster.clone(), setup.rules.clone(), setup.program.clone(), stored)
                 .unwrap_or_else(|error| panic!("{node:?} did not start: {error}"));
+        let id = u128::from(node.0) << 64 | u128::from(self.machine(node).boots);
+        core.handle_boot(now, Boot { id, ahead: Span::ZERO });
         self.start(node.0 as usize, Core::Node(Box::new(core)));
+    }
+
+    /// `None` unless the node is running.
+    pub fn observation(&self, node: NodeId) -> Option<Observation> {
+        let Core::Node(core) = &self.machines[node.0 as usize].process.as_ref()?.core else { return None };
+        Some(core.observation(&self.status(node)?))
     }
 
     /// Nodes that start from now on have these rules.

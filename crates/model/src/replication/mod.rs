@@ -10,18 +10,23 @@
 //!   committed, and every later leader has it;
 //! - such an entry is on two disks, counting a bad one whose replica has not yet recovered.
 //!
-//! Checked in every state: if the faults end there, all three become healthy and commit a new entry.
+//! Checked in every state: if the faults end there, the seated members become healthy and commit a new entry.
+//! Where two of them are blank, that takes an operator's word.
+//!
+//! One disk among the shard's *keepers* may be bad. They are its members, except that one that has left counts
+//! until its seat's next holder has caught up. Any other disk may be anything that it has ever been.
 
 mod disk;
 mod ledger;
 mod seats;
+mod spells;
 mod world;
 
 use std::sync::Arc;
 
 use tidegate_proto::{
-    Blob, Role,
-    replication::{BATCH_BYTES_MAX, Message, Replica},
+    Blob, Role, Wait,
+    replication::{BATCH_BYTES_MAX, Message, Replica, Seats},
 };
 
 use self::{
@@ -91,6 +96,12 @@ pub struct Replication {
     /// Let a lost replica once go on without another, which is safe only while no disk is bad
     #[arg(long)]
     pub forced: bool,
+    /// In walks, take long steps too: calm spells among some of the nodes, and restores of several disks
+    #[arg(long)]
+    pub spells: bool,
+    /// Only wipe disks, but any two of the keepers'
+    #[arg(long)]
+    pub wipes: bool,
     /// Break this assumption
     #[arg(long)]
     pub without: Option<Assumption>,
@@ -99,6 +110,12 @@ pub struct Replication {
 impl Replication {
     fn assumes(&self, assumption: Assumption) -> bool {
         self.without != Some(assumption)
+    }
+
+    fn open(&self, id: usize, disk: &Contents) -> Replica {
+        let mut replica = Replica::new(node_id(id), MEMBERS, &disk.stored());
+        replica.set_zone((0..3 + usize::from(self.spares)).map(node_id).collect());
+        replica
     }
 
     /// A position names an entry as long as no term has two leaders, so all can have the same bytes.
@@ -112,29 +129,34 @@ impl Model for Replication {
     type State = World;
 
     fn start(&self) -> World {
-        let node = |me| {
+        let node = |id| {
             let disk = Disk { past: (self.bad_disks > 0).then(Vec::new), ..Disk::default() };
-            let replica = Replica::new(me, MEMBERS, &disk.synced.stored());
+            let replica = self.open(id, &disk.synced);
             Arc::new(Node { replica, disk, bad_disk: false, runs: Default::default() })
         };
         let mut world = World {
-            nodes: (0..3 + usize::from(self.spares)).map(node_id).map(node).collect(),
+            nodes: (0..3 + usize::from(self.spares)).map(node).collect(),
             swaps: Vec::new(),
             delayed: Vec::new(),
             ledger: Arc::default(),
             spent: Spent::default(),
+            keepers: Seats::first(MEMBERS),
         };
         if !self.cold {
             let choices = &mut Choices::default();
             let mut step = Step::new(self, &mut world, choices, true);
-            step.recover().expect("a new shard starts");
+            step.recover().ok().flatten().expect("a new shard starts");
         }
         world
     }
 
     fn step(&self, world: &mut World, choices: &mut Choices) -> Result<(), Stop> {
         let mut step = Step::new(self, world, choices, false);
-        step.anything()?;
+        if self.spells && step.choices.pick(3) > 0 {
+            step.long_step()?
+        } else {
+            step.anything()?
+        }
         let epochs = u64::from(self.epochs) + u64::from(!self.cold);
         require(step.ids().all(|id| step.replica(id).term().epoch() <= epochs))?;
         step.tidy();
@@ -144,7 +166,7 @@ impl Model for Replication {
     fn finish(&self, world: &mut World, choices: &mut Choices) -> Result<(), Stop> {
         choices.note(format_args!("the faults end"));
         let mut step = Step::new(self, world, choices, true);
-        let leader = step.recover()?;
+        let Some(leader) = step.recover()? else { return Ok(()) };
         step.drive(leader, |replica| replica.propose(self.entry_bytes()))?;
         step.recover().map(drop)
     }
@@ -153,11 +175,11 @@ impl Model for Replication {
 impl Step<'_> {
     fn anything(&mut self) -> Result<(), Stop> {
         let id = self.choices.pick(self.world.nodes.len());
-        if self.model.spares > 0 && self.choices.rarely(10) {
+        if self.model.swaps > 0 && self.choices.rarely(10) {
             return self.change_seats(id);
         }
         if self.choices.rarely(12) {
-            return if self.choices.either() { self.restart(id) } else { self.take_over(id) };
+            return if self.choices.either() { self.restart(id, None) } else { self.take_over(id) };
         }
         if self.choices.rarely(3) {
             return match self.choices.pick(4) {
@@ -181,8 +203,8 @@ impl Step<'_> {
     }
 
     fn other(&mut self, id: usize) -> usize {
-        let which = self.choices.pick(2);
-        self.replica(id).others().nth(which).expect("a shard has three members").0 as usize
+        let which = self.choices.pick(self.replica(id).others().count());
+        self.replica(id).others().nth(which).expect("it was counted").0 as usize
     }
 
     fn lead(&mut self, id: usize) -> Result<(), Stop> {
@@ -256,25 +278,32 @@ impl Step<'_> {
         self.deliver(&envelope)
     }
 
-    fn restart(&mut self, id: usize) -> Result<(), Stop> {
+    /// With `version`, it finds a disk from when it knew that version of the seats.
+    fn restart(&mut self, id: usize, version: Option<u32>) -> Result<(), Stop> {
         spend(&mut self.world.spent.restarts, self.model.restarts)?;
         let mut node = Node::clone(&self.world.nodes[id]);
         for _ in 0..self.choices.pick(node.disk.unsynced.len() + 1) {
             node.disk.sync_one();
         }
         node.disk.unsynced.clear();
-        if self.choices.rarely(3) {
+        if version.is_some() || self.choices.rarely(3) {
             spend(&mut self.world.spent.bad_disks, self.model.bad_disks)?;
-            let alone = self.ids().all(|other| other == id || !self.world.nodes[other].bad_disk);
-            require(alone || !self.model.assumes(Assumption::OneBadDiskAtATime))?;
+            let keeps = |id| self.world.keepers.members.contains(&node_id(id));
+            let is_bad = |&other: &usize| other != id && keeps(other) && self.world.nodes[other].bad_disk;
+            let allowed = !keeps(id) || self.ids().filter(is_bad).count() <= usize::from(self.model.wipes);
+            require(allowed || !self.model.assumes(Assumption::OneBadDiskAtATime))?;
             // The first of them is the empty disk.
-            let past: &[Contents] = node.disk.past.as_deref().unwrap_or_default();
+            let past = node.disk.past.iter().flatten().take(if self.model.wipes { 1 } else { 250 });
+            let fits = |disk: &&Contents| {
+                self.model.wipes || version.is_none_or(|it| self.model.open(id, disk).seats().version() == it)
+            };
+            let past: Vec<_> = past.filter(fits).collect();
             require(!past.is_empty())?;
             *node.disk.change() = past[self.choices.pick(past.len())].clone();
-            node.bad_disk = true;
+            node.bad_disk = keeps(id);
         }
         self.choices.note(format_args!("{id} restarts with {:x?}", node.disk.synced));
-        node.replica = Replica::new(node_id(id), MEMBERS, &node.disk.synced.stored());
+        node.replica = self.model.open(id, &node.disk.synced);
         self.ids()
             .for_each(|peer| node.runs[peer] = self.world.nodes[peer].runs[peer] + u8::from(peer == id));
         self.world.nodes[id] = Arc::new(node);
@@ -308,8 +337,9 @@ impl Step<'_> {
         self.world.delayed = delayed;
     }
 
-    /// Runs without faults until all three are healthy and have committed one log. Gives the leader.
-    fn recover(&mut self) -> Result<usize, Stop> {
+    /// Runs without faults until the seated members are healthy and have committed one log. Gives the leader,
+    /// unless the shard rightly waits for two wiped disks.
+    fn recover(&mut self) -> Result<Option<usize>, Stop> {
         for (id, peer) in self.ids().flat_map(|id| self.ids().map(move |peer| (id, peer))).collect::<Vec<_>>()
         {
             if_possible(self.connect(id, peer))?;
@@ -321,11 +351,17 @@ impl Step<'_> {
                     self.sync_one(id)?;
                 }
             }
-            for id in members {
+            for &id in &members {
+                if let (Wait::Data, blanks) = self.replica(id).waiting_for() {
+                    if self.model.wipes {
+                        return Ok(None);
+                    }
+                    self.drive(id, |replica| replica.waive(blanks[0]))?;
+                }
                 if_possible(self.acknowledge(id, false))?;
             }
             let with_role =
-                |role| members.into_iter().filter(|&id| self.replica(id).role() == role).collect();
+                |role| members.iter().copied().filter(|&id| self.replica(id).role() == role).collect();
             let [leaders, healthy, recovering]: [Vec<_>; 3] =
                 [Role::Leader, Role::Follower, Role::Recovering].map(with_role);
             let Some(&leader) = leaders.first() else {
@@ -335,7 +371,7 @@ impl Step<'_> {
                 }
                 continue;
             };
-            for follower in members.into_iter().filter(|&id| id != leader) {
+            for follower in members.iter().copied().filter(|&id| id != leader) {
                 self.node_mut(leader).replica.rewind(node_id(follower));
                 // A heartbeat tells the follower whose snapshot it may take.
                 if_possible(self.replicate(leader, follower, false))?;
@@ -350,10 +386,10 @@ impl Step<'_> {
                     && replica.role() != Role::Recovering
                     && !replica.is_changing_seats()
             };
-            if members.into_iter().all(|id| settled(self.replica(id))) {
-                return Ok(leader);
+            if members.iter().copied().all(|id| settled(self.replica(id))) {
+                return Ok(Some(leader));
             }
         }
-        ensure(false, "recovery does not finish").map(|()| 0)
+        ensure(false, "recovery does not finish").map(|()| None)
     }
 }

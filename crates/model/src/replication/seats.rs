@@ -1,4 +1,4 @@
-//! Steps that give a seat to another node. The one that leaves goes on running, with whatever it believes.
+//! Steps that give a seat to another node or to nobody. The one that leaves goes on running, with whatever it believes.
 
 use tidegate_proto::{
     NodeId, Role,
@@ -26,7 +26,10 @@ impl Step<'_> {
             return require(self.drive(id, |replica| replica.go_on_without(leaving, joining))?);
         }
         spend(&mut self.world.spent.swaps, self.model.swaps)?;
-        let seats = self.replica(id).seats().swap(leaving, joining).ok_or(Stop::Disabled)?;
+        let seats = self.replica(id).seats();
+        let vacates = leaving.0 as usize != id && self.choices.rarely(3);
+        let seats = if vacates { seats.vacate(leaving) } else { seats.swap(leaving, joining) };
+        let seats = seats.ok_or(Stop::Disabled)?;
         self.choices.note(format_args!("{id} proposes {seats:?}"));
         let bytes = self.model.entry_bytes();
         self.node_mut(id).replica.propose(bytes);
@@ -39,8 +42,8 @@ impl Step<'_> {
         self.drive(id, Replica::adopt_committed_seats)
     }
 
-    /// Lets every node hear from one that knows the latest seats, and gives their members.
-    pub(super) fn spread_seats(&mut self) -> Result<[usize; 3], Stop> {
+    /// Lets every node hear from one that knows the latest seats, and gives the seated members.
+    pub(super) fn spread_seats(&mut self) -> Result<Vec<usize>, Stop> {
         for id in self.ids() {
             if self.replica(id).is_changing_seats() {
                 self.adopt_seats(id)?;
@@ -52,7 +55,7 @@ impl Step<'_> {
                 self.send(knower, NodeId(id as u32), Payload::Message(Message::Probe))?;
             }
         }
-        Ok(seats.members.map(|node| node.0 as usize))
+        Ok(seats.seated().map(|node| node.0 as usize).collect())
     }
 
     pub(super) fn latest_seats(&self) -> (usize, Seats) {

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{Choices, Stop, ensure, require};
 
-const CHAIN_MAX: usize = 16;
+const CHAIN_MAX: usize = 24;
 const NODES_MAX: usize = 6;
 
 /// The first members.
@@ -28,7 +28,7 @@ pub(super) fn node_id(id: usize) -> NodeId {
 pub(super) struct Node {
     pub(super) replica: Replica,
     pub(super) disk: Disk,
-    /// From a wipe or rollback until the replica is healthy again, or knows that it has no seat.
+    /// From a wipe or rollback of a keeper's disk until its replica is healthy again.
     pub(super) bad_disk: bool,
     /// The run of each node that it is in session with. Its own place holds its own run.
     pub(super) runs: [u8; NODES_MAX],
@@ -69,6 +69,8 @@ pub struct World {
     pub(super) delayed: Vec<Arc<Envelope>>,
     pub(super) ledger: Arc<Ledger>,
     pub(super) spent: Spent,
+    /// The latest seats whose newcomer has caught up.
+    pub(super) keepers: Seats,
 }
 
 /// One step in progress.
@@ -81,6 +83,8 @@ pub(super) struct Step<'a> {
     pub(super) changed: [bool; NODES_MAX],
     /// The envelopes that led to the one being handled.
     chain: usize,
+    /// A bit for each node that neither sends nor hears.
+    pub(super) cut: u8,
 }
 
 impl<'a> Step<'a> {
@@ -90,7 +94,7 @@ impl<'a> Step<'a> {
         choices: &'a mut Choices,
         reliable: bool,
     ) -> Self {
-        Self { model, world, choices, reliable, changed: [false; NODES_MAX], chain: 0 }
+        Self { model, world, choices, reliable, changed: [false; NODES_MAX], chain: 0, cut: 0 }
     }
 
     pub(super) fn ids(&self) -> Range<usize> {
@@ -109,7 +113,6 @@ impl<'a> Step<'a> {
     /// Gives a replica an input, and follows all that comes of it.
     pub(super) fn drive<T>(&mut self, id: usize, input: impl FnOnce(&mut Replica) -> T) -> Result<T, Stop> {
         self.changed[id] = true;
-        let latest = self.latest_seats().1;
         let node = Arc::make_mut(&mut self.world.nodes[id]);
         let result = input(&mut node.replica);
         let mut sends = Vec::new();
@@ -117,7 +120,7 @@ impl<'a> Step<'a> {
             match action {
                 Action::Send(to, message) => sends.push((to, message)),
                 Action::Write(number, write) => node.disk.unsynced.push_back((number, write)),
-                Action::Lead => {
+                Action::Lead { .. } => {
                     self.choices.note(format_args!("{id} leads in {:x?}", node.replica.term()));
                     Arc::make_mut(&mut self.world.ledger).note_leader(node.replica.term())?;
                     node.replica.propose(self.model.entry_bytes());
@@ -130,9 +133,12 @@ impl<'a> Step<'a> {
             log.holds(entry) || entry.index <= log.base().index && ledger.is_committed(entry)
         });
         node.replica.note_logged_seats(logged.map(|&(entry, seats)| (entry.index, seats)));
-        let knows_it_left =
-            !node.replica.is_seated() && node.replica.seats() == latest && node.disk.unsynced.is_empty();
-        node.bad_disk &= node.replica.role() == Role::Recovering && !knows_it_left;
+        let (seats, is_recovering) = (node.replica.seats(), node.replica.role() == Role::Recovering);
+        node.bad_disk &= is_recovering;
+        if !is_recovering && seats.is_newcomer(node_id(id)) && seats.version() > self.world.keepers.version()
+        {
+            self.world.keepers = seats;
+        }
         Ledger::observe(&mut self.world.ledger, id, node)?;
         // Going on without a replica gives up its copies.
         self.world.ledger.check(&self.world.nodes, 2 - usize::from(self.world.spent.forced))?;
@@ -210,6 +216,10 @@ impl<'a> Step<'a> {
         }
         self.choices.note(format_args!("{from} -> {to}: {:x?}", envelope.payload));
         match &envelope.payload {
+            &Payload::Message(Message::Roll { round }) => {
+                let answer = Message::roll_answer(self.replica(to).seats(), false, version, round);
+                self.send(to, node_id(from), Payload::Message(answer))
+            }
             Payload::Message(message) => {
                 let handle = |replica: &mut Replica| {
                     replica
@@ -239,7 +249,7 @@ impl<'a> Step<'a> {
 
     /// An envelope arrives now, later, both, or never.
     fn transmit(&mut self, envelope: Envelope) -> Result<(), Stop> {
-        if self.is_barred(&envelope) {
+        if self.is_barred(&envelope) || self.cut & (1 << envelope.from | 1 << envelope.to) != 0 {
             return Ok(());
         }
         let has_room = self.world.delayed.len() < self.model.delayed;

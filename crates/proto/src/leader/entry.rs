@@ -49,7 +49,7 @@ impl Leading<'_> {
     }
 
     /// Logs a change that stands alone.
-    pub(super) fn record(&mut self, op: Op) {
+    pub(crate) fn record(&mut self, op: Op) {
         self.make_room(op.bytes());
         self.log(op);
     }

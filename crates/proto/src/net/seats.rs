@@ -18,8 +18,8 @@ impl Net {
             return;
         }
         route.seats = seats;
-        if !seats.members.contains(&route.leader.node) {
-            route.leader.node = seats.members[0];
+        if let (None, Some(first)) = (seats.rank(route.leader.node), seats.seated().next()) {
+            route.leader.node = first;
             self.rerouted.push(shard);
         }
     }

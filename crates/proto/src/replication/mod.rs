@@ -19,23 +19,30 @@
 //! *If two are unhealthy*, all three elect the best log. One disk at most is bad, so that log holds every
 //! committed entry. Forgotten terms cannot come back to outrank the winner, because this election opens a
 //! new epoch (the high bits of a term), and nobody votes in an epoch before it is on their disk.
+//! It waits for a [roll call](roll), since the members may all be former ones. It also waits while two members
+//! are *blank*, since then more than one disk is known to be bad.
 
 mod election;
 mod log;
+mod meta;
 mod recovery;
+mod roll;
 mod seats;
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{log::Log, seats::Seats};
+pub use self::{log::Log, meta::mark_damaged, seats::Seats};
 use self::{
-    recovery::{FullBid, Health, Standing},
-    seats::Meta,
+    meta::{Meta, Since4},
+    recovery::{FullBid, Health, Impasse, Standing},
+    roll::Roll,
 };
 use crate::{Blob, Entry, NodeId, Position, Role, Snapshot, StoredShard, Term, Write};
 
+/// How much of the log stays in memory for a member that is out, so that it can return without a snapshot.
+const KEPT_FOR_RETURN: usize = 2 << 20;
 /// The most entry bytes in one message, unless a single entry is larger.
 pub const BATCH_BYTES_MAX: usize = 48 << 10;
 
@@ -108,6 +115,15 @@ pub enum Message {
     /// A newcomer asks whether the receiver has the present seats on disk.
     Knock,
     Welcome,
+    /// A candidate asks a node without a seat for newer seats. See [`Message::roll_answer`].
+    Roll {
+        round: u32,
+    },
+    /// It knows none. With `has_run`, it knows that the shard has had a leader.
+    Present {
+        round: u32,
+        has_run: bool,
+    },
 }
 
 /// What the shard must do, in this order.
@@ -120,7 +136,10 @@ pub enum Action {
     /// Apply an entry that came from another replica.
     Apply(Entry),
     /// Propose an entry at once: nothing commits until one of this term does.
-    Lead,
+    Lead {
+        /// No member has run on since the last leader.
+        after_full_stop: bool,
+    },
     StepDown,
     /// The seats have changed. If `emptied`, this replica has left or joined, and its log is gone.
     Reseat {
@@ -170,10 +189,9 @@ pub struct Replica {
     synced_version: u32,
     /// Whose welcome a newcomer still needs, by rank.
     unwelcomed: [bool; 3],
-    /// Whether it may start the shard with two empty replicas, which could be former members that were wiped.
-    may_found: bool,
-    /// Its last probe found both others empty.
-    is_alone: bool,
+    kept: Since4,
+    roll: Roll,
+    impasse: Impasse,
     term: Term,
     office: Office,
     health: Health,
@@ -197,7 +215,7 @@ impl Replica {
         Self::with(me, Meta::read(stored, members), stored)
     }
 
-    fn with(me: NodeId, Meta { epoch, seats }: Meta, stored: &StoredShard) -> Self {
+    fn with(me: NodeId, Meta { epoch, seats, since_4 }: Meta, stored: &StoredShard) -> Self {
         let base = stored.snapshot.as_ref().map_or_else(Position::default, |snapshot| snapshot.position);
         let mut log = Log::starting_after(base);
         stored.entries.iter().cloned().for_each(|entry| log.push(entry));
@@ -208,8 +226,9 @@ impl Replica {
             coming_seats: None,
             synced_version: seats.version(),
             unwelcomed: Self::welcomers(me, seats),
-            may_found: true,
-            is_alone: false,
+            kept: since_4,
+            roll: Roll::default(),
+            impasse: Impasse::default(),
             term,
             office: Office::Follower { leader: None, matched: base.index },
             health: Health::Lost { voted: None },
@@ -230,9 +249,10 @@ impl Replica {
         self.seats.members
     }
 
+    /// The other members that have a seat.
     pub fn others(&self) -> impl Iterator<Item = NodeId> + use<> {
         let me = self.me;
-        self.members().into_iter().filter(move |&member| member != me)
+        self.seats.seated().filter(move |&member| member != me)
     }
 
     pub fn rank(&self, node: NodeId) -> Option<usize> {
@@ -311,7 +331,7 @@ impl Replica {
             Message::FullVote { term } => self.on_full_vote(rank, term),
             Message::Knock => self.on_knock(from),
             Message::Welcome => self.on_welcome(rank),
-            Message::Seats(_) => {}
+            Message::Seats(_) | Message::Roll { .. } | Message::Present { .. } => {}
         }
         Effect::None
     }
@@ -388,7 +408,18 @@ impl Replica {
 
     /// Drops committed entries from memory, up to `index`.
     pub fn trim(&mut self, index: u64) {
-        self.log.trim(index.min(self.committed));
+        let kept = self.seats.out().map_or(index, |_| self.log.index_keeping(KEPT_FOR_RETURN));
+        self.log.trim(index.min(kept).min(self.committed));
+    }
+
+    /// The shard's own bytes beside the log. They go when the log does.
+    pub fn note(&self) -> &Blob {
+        &self.kept.note
+    }
+
+    pub fn keep_note(&mut self, note: Blob) {
+        self.kept.note = note;
+        self.write_meta(Unsynced::Index(0), self.term.epoch());
     }
 
     fn on_append(
@@ -495,20 +526,23 @@ impl Replica {
         self.actions.push_back(Action::Write(self.writes, write));
     }
 
+    fn write_meta(&mut self, what: Unsynced, epoch: u64) {
+        self.write(what, Meta { epoch, seats: self.seats, since_4: self.kept.clone() }.write());
+    }
+
     /// Promises to ignore every lower term.
     fn raise_term(&mut self, term: Term) {
         if term <= self.term {
             return;
         }
         if term.epoch() > self.term.epoch() {
-            let epoch = term.epoch();
-            self.write(Unsynced::Epoch(epoch), Meta { epoch, seats: self.seats }.write());
+            self.write_meta(Unsynced::Epoch(term.epoch()), term.epoch());
         }
         self.step_down();
         self.term = term;
         self.office = Office::Follower { leader: None, matched: self.committed };
         self.full_bid = None;
-        (self.heard, self.is_alone) = ([None; 3], false);
+        self.forget_standings();
         if let Health::CatchingUp { target } = &mut self.health {
             *target = None;
         }
@@ -522,10 +556,10 @@ impl Replica {
         }
     }
 
-    fn lead(&mut self) {
+    fn lead(&mut self, after_full_stop: bool) {
         let sent = self.log.last().index;
         self.office = Office::Leader([Progress { sent, ..Progress::default() }; 3]);
-        self.actions.push_back(Action::Lead);
+        self.actions.push_back(Action::Lead { after_full_stop });
     }
 
     fn send(&mut self, to: NodeId, message: Message) {

@@ -1,4 +1,4 @@
-//! Giving one of the three seats to another node.
+//! Giving one of the three seats to another node, or to nobody.
 //!
 //! The new [`Seats`] are an ordinary entry, and nothing changes until it is committed. From then on they are
 //! a fact that anyone may pass on. To the two that stay, the change is a restart of that rank with an empty
@@ -9,25 +9,55 @@
 //! - A message counts only under the version of the seats in which it was made.
 //! - The newcomer is silent until both others have the new seats on disk. If one of them then loses them, it
 //!   cannot recover under the old seats, since it needs an answer from the other.
-//! - A node that has left keeps the new seats on disk, so former members cannot start the shard a second time.
+//! - A node that has left keeps the new seats on disk, and tells them to any [roll call](super::roll).
+//!
+//! A member that is *out* has left its seat to nobody, under the same rules. The other two then hold every
+//! committed entry, so they elect without it. It keeps its log, and returns as a newcomer.
 
 use serde::{Deserialize, Serialize};
 
-use super::{Action, Health, Message, Office, Replica, Unsynced};
+use super::{Action, Health, Message, Meta, Office, Replica, Unsynced};
 use crate::{Blob, NodeId, Position, Snapshot, StoredShard, Write};
+
+/// A member goes out and returns in this many versions. One that has missed more may have missed a loss.
+const OUT_AND_IN: u32 = 2;
 
 /// A shard's three nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "CodedSeats", into = "CodedSeats")]
 pub struct Seats {
-    /// By rank.
+    /// By rank. One may be out.
     pub members: [NodeId; 3],
-    /// The version in which each took its seat.
+    /// The version in which each took or left its seat.
     since: [u32; 3],
+    out: Option<NodeId>,
+}
+
+/// The form that state version 2 gave them. A member that is out has [`Self::OUT`] set.
+#[derive(Serialize, Deserialize)]
+struct CodedSeats([u32; 3], [u32; 3]);
+
+impl CodedSeats {
+    const OUT: u32 = 1 << 31;
+}
+
+impl From<Seats> for CodedSeats {
+    fn from(Seats { members, since, out }: Seats) -> Self {
+        Self(members.map(|node| if out == Some(node) { node.0 | Self::OUT } else { node.0 }), since)
+    }
+}
+
+impl From<CodedSeats> for Seats {
+    fn from(CodedSeats(members, since): CodedSeats) -> Self {
+        let node = |coded| NodeId(coded & !CodedSeats::OUT);
+        let out = members.into_iter().find(|coded| coded & CodedSeats::OUT != 0).map(node);
+        Self { members: members.map(node), since, out }
+    }
 }
 
 impl Seats {
     pub fn first(members: [NodeId; 3]) -> Self {
-        Self { members, since: [0; 3] }
+        Self { members, since: [0; 3], out: None }
     }
 
     pub fn version(&self) -> u32 {
@@ -39,18 +69,55 @@ impl Seats {
         (0..3).max_by_key(|&rank| self.since[rank]).unwrap_or(0)
     }
 
-    /// `None` unless `leaving` has a seat and `joining` has none.
-    pub fn swap(self, leaving: NodeId, joining: NodeId) -> Option<Self> {
-        self.swap_in_version(leaving, joining, self.version() + 1)
+    /// The member whose seat is vacant.
+    pub fn out(&self) -> Option<NodeId> {
+        self.out
     }
 
-    fn swap_in_version(mut self, leaving: NodeId, joining: NodeId, version: u32) -> Option<Self> {
-        let rank = self.rank(leaving).filter(|_| self.rank(joining).is_none())?;
-        (self.members[rank], self.since[rank]) = (joining, version);
+    /// The members that are not out, by rank.
+    pub fn seated(self) -> impl Iterator<Item = NodeId> {
+        self.members.into_iter().filter(move |&node| self.out != Some(node))
+    }
+
+    /// `None` unless `leaving` is a member and `joining` has no seat. A vacant seat is filled before any other
+    /// changes, by the member that is out or by another node.
+    pub fn swap(mut self, leaving: NodeId, joining: NodeId) -> Option<Self> {
+        let rank = self.place(leaving).filter(|_| self.rank(joining).is_none())?;
+        let is_next = self.out.take().is_none_or(|out| out == leaving);
+        (self.members[rank], self.since[rank]) = (joining, self.version() + 1);
+        is_next.then_some(self)
+    }
+
+    /// `None` unless all three are seated.
+    pub fn vacate(mut self, leaving: NodeId) -> Option<Self> {
+        let rank = self.rank(leaving).filter(|_| self.out.is_none())?;
+        (self.since[rank], self.out) = (self.version() + 1, Some(leaving));
         Some(self)
     }
 
-    pub(super) fn rank(&self, node: NodeId) -> Option<usize> {
+    /// `joining` may be the member that is out. Then `missing` is out instead.
+    fn without(mut self, missing: NodeId, joining: NodeId) -> Option<Self> {
+        // The log may hold a change that only the missing node saw committed, and its log must not be kept.
+        let version = self.version() + 2 + OUT_AND_IN;
+        let rank = self.rank(missing).filter(|_| self.rank(joining).is_none())?;
+        self.since[rank] = version;
+        match self.place(joining) {
+            Some(place) => (self.since[place], self.out) = (version, Some(missing)),
+            None => self.members[rank] = joining,
+        }
+        Some(self)
+    }
+
+    /// Whether this node took its seat in the latest change.
+    pub fn is_newcomer(&self, node: NodeId) -> bool {
+        self.version() > 0 && self.seated_since(node) == Some(self.version())
+    }
+
+    pub fn rank(&self, node: NodeId) -> Option<usize> {
+        self.place(node).filter(|_| self.out != Some(node))
+    }
+
+    fn place(&self, node: NodeId) -> Option<usize> {
         self.members.iter().position(|&member| member == node)
     }
 
@@ -59,32 +126,12 @@ impl Seats {
     }
 }
 
-/// What a replica keeps beside its log.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Meta {
-    pub epoch: u64,
-    pub seats: Seats,
-}
-
-impl Meta {
-    pub(super) fn read(stored: &StoredShard, first: [NodeId; 3]) -> Self {
-        // Bytes that cannot be read count as an empty disk, which recovery allows for.
-        postcard::from_bytes(&stored.meta).unwrap_or(Self { epoch: 0, seats: Seats::first(first) })
-    }
-
-    pub(super) fn write(&self) -> Write {
-        let mut bytes = Vec::new();
-        crate::codec::append(self, &mut bytes);
-        Write::Meta(bytes.into())
-    }
-}
-
 impl Replica {
     pub fn seats(&self) -> Seats {
         self.seats
     }
 
-    /// A replica without a seat holds nothing, and only tells others who has one.
+    /// A replica without a seat only tells others who has one. Unless it is out, it holds nothing.
     pub fn is_seated(&self) -> bool {
         self.rank(self.me).is_some()
     }
@@ -111,53 +158,47 @@ impl Replica {
         if seats.version() <= self.seats.version() {
             return;
         }
-        let (old, stays) = (self.seats, self.is_seated());
-        let stays = stays && seats.seated_since(self.me) == old.seated_since(self.me);
+        let (old, me) = (self.seats, self.me);
+        let stays = self.is_seated() && seats.seated_since(me) == old.seated_since(me);
+        let keeps_place = old.place(me).is_some() && old.place(me) == seats.place(me);
+        let keeps_log = stays || keeps_place && seats.version() - old.version() <= OUT_AND_IN;
         let holds_data = self.log.last().index > 0;
-        if stays {
-            self.seats = seats;
-            self.coming_seats.take_if(|(_, coming)| coming.version() <= seats.version());
-            (0..3).filter(|&rank| seats.since[rank] != old.since[rank]).for_each(|rank| {
-                self.handle_restart(seats.members[rank]);
-                if let Office::Follower { leader, .. } = &mut self.office {
-                    leader.take_if(|leader| *leader == old.members[rank]);
-                }
-            });
-            (self.full_bid, self.unwelcomed) = (None, [false; 3]);
-        } else {
-            self.step_down();
-            let empty = Self::with(self.me, Meta { epoch: 0, seats }, &StoredShard::default());
-            let (writes, actions) = (self.writes, std::mem::take(&mut self.actions));
-            *self = Self { writes, actions, synced_version: 0, may_found: self.may_found, ..empty };
+        self.seats = seats;
+        self.coming_seats.take_if(|(_, coming)| coming.version() <= seats.version());
+        for rank in (0..3).filter(|&rank| seats.since[rank] != old.since[rank]) {
+            self.forget_rank(rank);
+            if let Office::Follower { leader, .. } = &mut self.office {
+                leader.take_if(|leader| *leader == old.members[rank]);
+            }
         }
-        self.write(Unsynced::Seats(seats.version()), Meta { epoch: self.term.epoch(), seats }.write());
-        if !stays && holds_data {
+        (self.full_bid, self.unwelcomed) = (None, [false; 3]);
+        if !stays {
+            self.step_down();
+            self.office = Office::Follower { leader: None, matched: self.committed };
+            (self.health, self.unwelcomed) = (Health::Lost { voted: None }, Self::welcomers(me, seats));
+        }
+        if !keeps_log {
+            let empty = Self::with(me, Meta::blank(seats), &StoredShard::default());
+            let (actions, roll) = (std::mem::take(&mut self.actions), std::mem::take(&mut self.roll));
+            *self = Self { writes: self.writes, actions, roll, synced_version: 0, ..empty };
+        }
+        self.write_meta(Unsynced::Seats(seats.version()), self.term.epoch());
+        if !keeps_log && holds_data {
             let nothing = Snapshot { position: Position::default(), bytes: Blob::default() };
             self.write(Unsynced::Index(0), Write::Install(nothing));
         }
-        self.actions.push_back(Action::Reseat { emptied: !stays });
+        self.actions.push_back(Action::Reseat { emptied: !keeps_log });
     }
 
-    /// Gives away the seat of the one replica that this lost one cannot hear, without the log. If only that
-    /// replica's disk still has a committed entry, the entry is lost. True if it did.
+    /// Gives away a seat without the log: that of the one replica that this lost one cannot hear, or of the
+    /// other half of a pair. If only that replica's disk still has a committed entry, the entry is lost. True if
+    /// it did.
     pub fn go_on_without(&mut self, missing: NodeId, joining: NodeId) -> bool {
-        // One version is skipped, since the log may hold a change that only the missing node saw committed.
-        let seats = self.seats.swap_in_version(missing, joining, self.seats.version() + 2);
-        seats.filter(|_| self.unheard() == [missing]).map(|seats| self.adopt_and_tell(seats)).is_some()
-    }
-
-    /// Whether it would start the shard with two empty replicas. The first of a new shard expects to.
-    pub fn would_found(&self) -> bool {
-        self.is_alone
-            || self.log.last().index == 0 && self.seats.version() == 0 && self.rank(self.me) == Some(0)
-    }
-
-    pub fn waits_to_found(&self) -> bool {
-        !self.may_found && self.would_found()
-    }
-
-    pub fn allow_founding(&mut self, allowed: bool) {
-        self.may_found = allowed;
+        let is_awaited = self.unheard() == [missing] || self.is_seated() && self.others().eq([missing]);
+        let Some(seats) = self.seats.without(missing, joining).filter(|_| is_awaited) else { return false };
+        self.step_down();
+        self.adopt_and_tell(seats);
+        true
     }
 
     /// Whether a message that was made under this version of the seats may be [handled](Self::handle).
@@ -166,6 +207,7 @@ impl Replica {
         let own = self.seats.version();
         match *message {
             Message::Seats(seats) if seats.version() >= own => self.learn_seats(seats),
+            Message::Present { round, has_run } => self.on_present(from, round, has_run),
             _ if version != own => self.send(from, Message::Seats(self.seats)),
             Message::Welcome => return self.is_seated(),
             _ => return self.is_seated() && self.is_welcome(),
@@ -175,8 +217,7 @@ impl Replica {
 
     /// Whom a replica must hear a welcome from, by rank.
     pub(super) fn welcomers(me: NodeId, seats: Seats) -> [bool; 3] {
-        let newest = seats.version() > 0 && seats.seated_since(me) == Some(seats.version());
-        seats.members.map(|member| newest && member != me)
+        seats.members.map(|member| seats.is_newcomer(me) && member != me && seats.out != Some(member))
     }
 
     pub(super) fn is_welcome(&self) -> bool {
@@ -210,7 +251,7 @@ impl Replica {
     }
 
     fn adopt_and_tell(&mut self, seats: Seats) {
-        let joining = seats.members.into_iter().filter(|&node| self.rank(node).is_none());
+        let joining = seats.seated().filter(|&node| self.rank(node).is_none());
         let told: Vec<_> = self.others().chain(joining).collect();
         self.learn_seats(seats);
         told.into_iter().for_each(|node| self.send(node, Message::Seats(seats)));

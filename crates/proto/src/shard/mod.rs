@@ -1,9 +1,10 @@
 //! One replica of a shard: its log, its state, and whichever role it has.
 
+mod absence;
 mod feed;
 mod follow;
-mod founding;
 mod gateways;
+mod marks;
 mod orders;
 mod replay;
 mod reseating;
@@ -12,11 +13,12 @@ mod steward;
 mod takeover;
 
 use self::{
-    feed::Feed, follow::Following, replay::Replay, snapshots::Snapshots, steward::Steward, takeover::Vigil,
+    feed::Feed, follow::Following, marks::Marks, replay::Replay, snapshots::Snapshots, steward::Steward,
+    takeover::Vigil,
 };
 use crate::{
-    HORIZON, Instant, Lane, Moment, NodeId, Output, Peer, Pool, Position, Priority, Role, ShardId, ShardSpec,
-    ShardStatus, Span, StoredShard, Timeline,
+    Instant, Lane, NodeId, Output, Peer, Pool, Position, Priority, Role, ShardId, ShardSpec, ShardStatus,
+    Span, StoredShard, Timeline,
     brake::{courier::Courier, relay::Relay},
     host::Host,
     job::{Done, Task},
@@ -27,12 +29,9 @@ use crate::{
     },
     observe::{Happening, TakeoverCause},
     replication::{Action, Effect, Message, Replica},
-    state::{State, Unreadable},
+    state::{Op, State, Unreadable},
     stream::Party,
 };
-
-/// When nobody knows how long a shard was down, its fast clock jumps past every deadline and freshness.
-const BLACKOUT: Span = Span(HORIZON.0 * 2);
 
 const CHORES_EVERY: Span = Span::millis(45);
 const ANNOUNCING_GAP: Span = Span::micros(600);
@@ -45,6 +44,7 @@ pub(crate) struct Shard {
     replay: Replay,
     /// The shard's time, if this replica has heard it since the last entry in its log was made.
     timeline: Option<Timeline>,
+    marks: Marks,
     leader: Option<Box<Leader>>,
     feed: Feed,
     following: Following,
@@ -78,28 +78,28 @@ impl Shard {
             opened: (now, replica.log().last()),
             id: stored.shard,
             pool: spec.pool,
+            steward: Steward::new(now, spec.members, replica.members()),
             replica,
             state,
             replay: Replay::default(),
             timeline: None,
+            marks: Marks::default(),
             leader: None,
             feed: Feed::default(),
             following: Following::default(),
             vigil: Vigil::new(now),
             snapshots: Snapshots::new(stored),
-            steward: Steward::new(now, spec.members),
             relay: Relay::new(stored.shard, now),
             courier: Courier::default(),
             chores_at: now,
         };
         shard.note_logged_seats();
-        shard.replica.allow_founding(false);
         Ok(shard)
     }
 
     pub(crate) fn handle_restart(&mut self, host: &Host, node: NodeId) {
+        self.replica.handle_restart(node);
         if self.replica.rank(node).is_some() {
-            self.replica.handle_restart(node);
             self.following.forget(node);
             self.vigil.probe_soon(host.net.now());
         }
@@ -202,6 +202,7 @@ impl Shard {
     pub(crate) fn flush(&mut self, host: &mut Host) {
         if let Some(mut leading) = self.leading(host) {
             leading.flush();
+            self.mark_time(host);
             self.settle(host, Lane::Prompt);
             self.feed_followers(host);
             self.settle(host, Lane::Prompt);
@@ -230,18 +231,21 @@ impl Shard {
         self.replica.role()
     }
 
-    pub(crate) fn status(&self) -> ShardStatus {
+    pub(crate) fn status(&self, host: &Host) -> ShardStatus {
+        let (wait, waiting_for) = self.waiting_for(host);
         ShardStatus {
             shard: self.id,
             pool: self.pool,
             members: self.replica.members(),
+            out: self.replica.seats().out(),
             home: self.home(),
             role: self.replica.role(),
             leader: self.replica.leader(),
             committed: self.replica.committed(),
             backlog: self.leader.as_ref().map_or(0, |leader| leader.backlog()),
             rule_keys: self.state.cells.len() as u64,
-            waiting_for: self.waiting_for(),
+            wait,
+            waiting_for,
         }
     }
 
@@ -271,6 +275,9 @@ impl Shard {
             Message::Append { .. } => return self.handle_append(host, from, message, note),
             Message::Bid { last, .. } if !self.agrees_to_takeover(host, from, last, note) => return,
             Message::Ack { matched, ref mut gap, .. } => {
+                if !matches!(note, Note::Unwilling) {
+                    self.hear_member(host.net.now(), from);
+                }
                 self.feed.acknowledged(host.net.now(), self.replica.rank(from), note);
                 *gap = *gap && self.may_resend(host, from, matched);
             }
@@ -279,6 +286,7 @@ impl Shard {
         let term = self.replica.term();
         let effect = self.replica.handle(from, &message);
         self.adopt_time(host, effect, note);
+        self.exchange_marks(&message, note, term);
         if self.replica.term() != term {
             self.vigil.new_term(host.net.now());
         }
@@ -289,6 +297,7 @@ impl Shard {
     fn adopt_time(&mut self, host: &Host, effect: Effect, note: Note) {
         if let (Effect::InStep, Note::Log { stamp, .. }) = (effect, note) {
             self.timeline = stamp.map(|stamp| stamp.timeline(host.net.drift_ppm()));
+            self.mark_time(host);
         }
     }
 
@@ -318,7 +327,7 @@ impl Shard {
                         self.catch_up();
                     }
                 }
-                Action::Lead => self.take_office(host),
+                Action::Lead { after_full_stop } => self.take_office(host, after_full_stop),
                 Action::StepDown => self.leave_office(host),
                 Action::Reseat { emptied } => self.reseat(host, emptied),
             }
@@ -330,6 +339,11 @@ impl Shard {
         let (lane, note) = match message {
             Message::Vote { .. } => (Lane::Safety, self.log_note(host, Lane::Safety, false)),
             Message::Bid { .. } => (Lane::Safety, self.vigil.cause),
+            Message::FullVote { .. } => (Lane::Prompt, self.time_note()),
+            Message::Roll { .. } => {
+                host.net.doubt(to);
+                (Lane::Prompt, Note::None)
+            }
             // Entries under the new seats must not overtake the news of them.
             Message::Seats(_) => (Lane::Safety, Note::None),
             _ => (Lane::Prompt, Note::None),
@@ -347,19 +361,9 @@ impl Shard {
         Note::Log { stamp: self.timeline.map(|timeline| Stamp::of(&timeline, host.net.now())), answer, idle }
     }
 
-    fn take_office(&mut self, host: &mut Host) {
+    fn take_office(&mut self, host: &mut Host, after_full_stop: bool) {
         self.catch_up();
-        let (now, logged) = (host.net.now(), self.state.time());
-        let moment = match self.timeline.map(|timeline| timeline.at(now)) {
-            Some(heard) => Moment { fast: heard.fast.max(logged.fast), slow: heard.slow.max(logged.slow) },
-            None if self.replica.log().last().index == 0 => logged,
-            None => {
-                // If its last entry was on the disk already, at least the time since it was read has passed.
-                let since = if self.opened.1 == self.replica.log().last() { self.opened.0 } else { now };
-                let slow = Timeline::new(since, logged, host.net.drift_ppm()).at(now).slow;
-                Moment { fast: logged.fast + BLACKOUT, slow }
-            }
-        };
+        let (now, (moment, outages)) = (host.net.now(), self.resume_time(host, after_full_stop));
         let timeline = Timeline::new(now, moment, host.net.drift_ppm());
         let leadership = Leadership { term: self.replica.term(), node: host.id };
         self.timeline = Some(timeline);
@@ -380,6 +384,7 @@ impl Shard {
             Lane::Prompt
         };
         if let Some(mut leading) = self.leading(host) {
+            outages.into_iter().for_each(|outages| leading.record(Op::Outages(Box::new(outages))));
             leading.begin(lane);
             // Nothing may be said on the strength of older entries until one of this term commits.
             leading.seal();

@@ -1,28 +1,34 @@
 //! A replica takes an operator's orders, and answers with how its shard stands.
 
-use super::Shard;
-use crate::{NodeId, Order, Peer, Seating, host::Host, operations::Operation, state::Op};
+use super::{Shard, absence::OUT_AFTER};
+use crate::{NodeId, Order, Peer, Seating, Wait, host::Host, operations::Operation, state::Op};
 
 impl Shard {
     pub(super) fn handle_operation(&mut self, host: &mut Host, from: Peer, operation: Operation) {
         match (from, operation) {
-            (Peer::Node(node), Operation::Willing) => {
-                self.steward.note_willing(host.net.now(), node);
-                self.consider_founding(host);
+            (Peer::Node(node), Operation::Willing) => self.handle_willing(host, node),
+            (_, Operation::Hail) if host.disk.hung_for().is_none() => {
+                host.send_operation(from, self.id, Operation::Here)
             }
+            (Peer::Node(node), Operation::Here) => self.hear_member(host.net.now(), node),
+            (Peer::Node(leader), Operation::Missing(node)) => self.handle_missing(host, leader, node),
+            (Peer::Node(witness), Operation::Gone(node)) => self.handle_gone(host, witness, node),
             (Peer::Client(client), Operation::Order(order)) => {
                 let operator = host.permits.get(&client).is_some_and(|permit| permit.grant.operator);
                 if operator {
                     self.obey(host, order);
                 }
+                let (wait, waiting_for) = self.waiting_for(host);
                 let seating = Seating {
                     shard: self.id,
                     members: self.replica.members(),
+                    out: self.replica.seats().out(),
                     home: self.home(),
                     role: self.replica.role(),
                     wishes: self.wishes(),
                     in_step: self.in_step(host),
-                    waiting_for: self.waiting_for(),
+                    wait,
+                    waiting_for,
                     forbidden: !operator,
                 };
                 host.net.send_route(from, self.id);
@@ -32,15 +38,26 @@ impl Shard {
         }
     }
 
+    /// What keeps the shard from starting, and whom it needs for that.
+    pub(super) fn waiting_for(&self, host: &Host) -> (Wait, Vec<NodeId>) {
+        let is_pair = self.replica.seats().out().is_some() && self.replica.is_seated();
+        let lost_half = self.replica.others().find(|&node| is_pair && is_silent(host, node));
+        lost_half.map_or_else(|| self.replica.waiting_for(), |node| (Wait::Replicas, vec![node]))
+    }
+
     fn obey(&mut self, host: &mut Host, order: Order) {
-        let known = |node: NodeId| (node.0 as usize) < host.net.cluster.nodes.len();
+        // A roll call would not find the shard anywhere else.
+        let is_near = |node| host.net.cluster.nodes_near(self.id).contains(&node);
         match order {
-            Order::Drain(node) | Order::MoveTo(node) if !known(node) => {}
-            Order::Replace { new, .. } | Order::GoOnWithout { new, .. } if !known(new) => {}
-            Order::GoOnWithout { missing, .. } if self.steward.silent.contains(&missing) => {
-                self.replica.allow_founding(true)
+            Order::Drain(node) if node.0 as usize >= host.net.cluster.nodes.len() => {}
+            Order::GoOnWithout { missing, .. } if self.replica.waive(missing) => {}
+            Order::MoveTo(new) | Order::Replace { new, .. } | Order::GoOnWithout { new, .. }
+                if !is_near(new) => {}
+            Order::GoOnWithout { missing, new } => {
+                if is_silent(host, missing) {
+                    self.replica.go_on_without(missing, new);
+                }
             }
-            Order::GoOnWithout { missing, new } => _ = self.replica.go_on_without(missing, new),
             _ => {
                 let mut wishes = self.wishes();
                 wishes.obey(order);
@@ -50,4 +67,8 @@ impl Shard {
             }
         }
     }
+}
+
+fn is_silent(host: &Host, node: NodeId) -> bool {
+    host.net.now() - host.net.heard(node) >= OUT_AFTER
 }

@@ -1,10 +1,11 @@
 //! What a shard does when its seats change, and how senders come to know.
 
-use super::{Feed, Following, Shard, Snapshots, Steward, Vigil};
+use super::{Feed, Following, Marks, Shard, Snapshots, Vigil};
 use crate::{
     Lane, Peer, StoredShard,
     host::Host,
     net::frame::{Frame, Leadership, Path, Submit},
+    operations::Operation,
     state::State,
 };
 
@@ -13,15 +14,25 @@ impl Shard {
         self.replica.is_seated()
     }
 
-    /// Lets the other shards on this node find this one.
-    pub(crate) fn share_seats(&self, host: &mut Host) {
+    /// Whether it has a seat, or is out and waits to return.
+    pub(crate) fn is_member(&self, host: &Host) -> bool {
+        self.replica.members().contains(&host.id)
+    }
+
+    /// Learns its zone, and lets the other shards on this node find this one.
+    pub(crate) fn join(&mut self, host: &mut Host) {
+        self.replica.set_zone(host.net.cluster.nodes_near(self.id).into_iter().collect());
         host.net.learn_seats(self.id, self.replica.seats());
     }
 
-    /// A peer that has just started knows only the cluster file's seats.
+    /// A peer that has just started knows only the cluster file's seats, and perhaps not that the shard has run.
     pub(crate) fn greet(&self, host: &mut Host, peer: Peer) {
-        if self.leader.is_some() && self.replica.seats().version() > 0 {
+        let seats = self.replica.seats();
+        if self.leader.is_some() && (seats.version() > 0 || matches!(peer, Peer::Node(_))) {
             host.net.send_route(peer, self.id);
+        }
+        if self.leader.is_some() && seats.out().map(Peer::Node) == Some(peer) {
+            host.send_operation(peer, self.id, Operation::Invite);
         }
     }
 
@@ -32,22 +43,27 @@ impl Shard {
     pub(super) fn reseat(&mut self, host: &mut Host, emptied: bool) {
         let Some(spec) = host.net.cluster.shard(self.id) else { return };
         let now = host.net.now();
-        self.steward = Steward::new(now, spec.members);
+        let has_moved = self.steward.reseat(now, self.replica.members());
         if emptied {
             self.discard_after(0);
             self.state = State::default();
             self.state.declare(spec);
             (self.timeline, self.snapshots) = (None, Snapshots::new(&StoredShard::default()));
+            self.marks = Marks::default();
+        }
+        if emptied || !self.replica.is_seated() {
             (self.feed, self.vigil) = (Feed::default(), Vigil::new(now));
         }
         self.following = Following::default();
-        self.share_seats(host);
+        host.net.learn_seats(self.id, self.replica.seats());
         if self.leader.is_none() {
             // An acknowledgement on its way was made under the old seats.
             return self.send_ack(host, Lane::Safety, false);
         }
         self.feed.forget(self.replica.seats().newest_rank());
-        self.announce(host, Leadership { term: self.replica.term(), node: host.id });
+        if has_moved {
+            self.announce(host, Leadership { term: self.replica.term(), node: host.id });
+        }
     }
 
     /// This node has no seat any more, and a sender has not heard.

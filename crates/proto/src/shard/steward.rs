@@ -5,7 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use super::Shard;
+use super::{
+    Shard,
+    absence::{Absence, OUT_AFTER},
+};
 use crate::{Instant, NodeId, Peer, Span, Wishes, host::Host, operations::Operation, state::Op};
 
 const REVIEW_EVERY: Span = Span::millis(100);
@@ -14,7 +17,7 @@ const WILLING_FOR: Span = Span::millis(450);
 /// A good replica makes way only for a node that has answered for this long.
 const STEADY_AFTER: Span = Span::secs(2);
 const TELL_ZONE_EVERY: Span = Span::secs(1);
-/// How long the zone is told of a shard that is back where the cluster file has it.
+/// How long the zone is told of a shard that has started or is back where the cluster file has it.
 const TELL_ZONE_FOR: Span = Span::secs(10);
 
 #[derive(Debug)]
@@ -22,6 +25,9 @@ pub(super) struct Steward {
     /// The cluster file's.
     places: [NodeId; 3],
     seated_at: Instant,
+    /// When the shard last changed its members, or this replica started.
+    moved_at: Instant,
+    members: [NodeId; 3],
     reviewed_at: Instant,
     told_at: Instant,
     /// When each member was last heard, by rank.
@@ -29,8 +35,7 @@ pub(super) struct Steward {
     /// The commit at the last review, or the last order's entry. A follower that has synced it is up to date.
     committed: u64,
     willing: Vec<Willing>,
-    /// The nodes that have yet to say whether a shard with two empty replicas has moved.
-    pub silent: Vec<NodeId>,
+    pub absence: Absence,
     /// When the invitations began.
     inviting_since: Option<Instant>,
 }
@@ -50,28 +55,38 @@ struct Swap {
 }
 
 impl Steward {
-    pub(super) fn new(now: Instant, places: [NodeId; 3]) -> Self {
+    pub(super) fn new(now: Instant, places: [NodeId; 3], members: [NodeId; 3]) -> Self {
         Self {
             places,
             seated_at: now,
+            moved_at: now,
+            members,
             reviewed_at: now - REVIEW_EVERY,
             told_at: Instant::LONG_AGO,
             heard: [now; 3],
             committed: 0,
             willing: Vec::new(),
-            silent: Vec::new(),
+            absence: Absence::new(),
             inviting_since: None,
         }
     }
 
-    pub(super) fn note_willing(&mut self, now: Instant, node: NodeId) {
+    /// Starts afresh. True if the members have changed, and not only who is out.
+    pub(super) fn reseat(&mut self, now: Instant, members: [NodeId; 3]) -> bool {
+        let has_moved = members != self.members;
+        let moved_at = if has_moved { now } else { self.moved_at };
+        *self = Self { moved_at, ..Self::new(now, self.places, members) };
+        has_moved
+    }
+
+    fn note_willing(&mut self, now: Instant, node: NodeId) {
         match self.willing.iter_mut().find(|willing| willing.node == node) {
             Some(willing) => willing.last = now,
             None => self.willing.push(Willing { node, since: now, last: now }),
         }
     }
 
-    pub(super) fn has_answered_for(&self, node: NodeId, span: Span) -> bool {
+    fn has_answered_for(&self, node: NodeId, span: Span) -> bool {
         self.willing.iter().any(|willing| willing.node == node && willing.last - willing.since >= span)
     }
 }
@@ -108,11 +123,24 @@ impl Shard {
                 .filter(|node| !self.steward.places.contains(node))
                 .for_each(|node| host.net.doubt(node));
             self.tell_zone(host);
+            self.look_for_absence(host);
             self.review_seats(host, inviting_since);
         }
-        self.tend_founding(host);
         self.steward.committed =
             self.steward.committed.min(self.replica.log().last().index).max(self.replica.committed());
+    }
+
+    /// A member that is out returns at once, since the pair cannot afford to lose either of its own.
+    pub(super) fn handle_willing(&mut self, host: &mut Host, node: NodeId) {
+        self.steward.note_willing(host.net.now(), node);
+        if self.replica.seats().out() == Some(node)
+            && !self.wishes().drained.contains(&node)
+            && self.in_step(host).len() == 2
+            && !self.replica.is_changing_seats()
+            && let Some(seats) = self.replica.seats().swap(node, node)
+        {
+            self.record(host, Op::Seats(seats));
+        }
     }
 
     pub(super) fn wishes(&self) -> Wishes {
@@ -165,8 +193,10 @@ impl Shard {
         let (cluster, wishes, members) = (&host.net.cluster, self.wishes(), self.replica.members());
         let mut swaps = Vec::new();
         for (leaving, heard) in members.into_iter().zip(self.steward.heard) {
+            let is_out = self.replica.seats().out() == Some(leaving);
+            let heard = if is_out { self.steward.seated_at - OUT_AFTER } else { heard };
             let away = host.net.now() - heard >= cluster.settings.replace_after;
-            if leaving == host.id || wishes.wants(leaving) && !away {
+            if leaving == host.id || wishes.wants(leaving) && !away && !is_out {
                 continue;
             }
             let in_step = self.in_step(host);
@@ -181,27 +211,31 @@ impl Shard {
             stand_ins.rotate_left(first);
             let free = |node: &NodeId| !members.contains(node) && !wishes.drained.contains(node);
             let candidates = wishes.places.into_iter().chain(stand_ins).filter(free);
+            let candidates = candidates.filter(|_| away || !wishes.wants(leaving));
             swaps.extend(candidates.map(|joining| Swap { leaving, joining, urgent }));
+            swaps.extend(is_out.then_some(Swap { leaving, joining: leaving, urgent: true }));
         }
         let domain = |node: NodeId| cluster.nodes.get(node.0 as usize)?.domain.as_deref();
         swaps.sort_by_key(|&Swap { leaving, joining, urgent }| {
             let beside =
                 |&node: &NodeId| node != leaving && domain(node).is_some() && domain(node) == domain(joining);
-            (!urgent, !wishes.wants(joining), members.iter().any(beside))
+            (!urgent, wishes.drained.contains(&joining), !wishes.wants(joining), members.iter().any(beside))
         });
         swaps
     }
 
-    /// Repeats where a moved shard is, to those whom a sender with an old route can reach.
+    /// Repeats that the shard runs, and where. A sender with an old route can reach the zone, and the zone must
+    /// not take the shard for a new one.
     fn tell_zone(&mut self, host: &mut Host) {
         let (now, steward, seats) = (host.net.now(), &mut self.steward, self.replica.seats());
-        let is_news = seats.members != steward.places || now - steward.seated_at < TELL_ZONE_FOR;
-        if seats.version() == 0 || !is_news || now - steward.told_at < TELL_ZONE_EVERY {
+        let is_news = seats.members != steward.places || now - steward.moved_at < TELL_ZONE_FOR;
+        if !is_news || now - steward.told_at < TELL_ZONE_EVERY {
             return;
         }
         steward.told_at = now;
         let zone = host.net.cluster.zone_of(steward.places[0]).map(Peer::Node);
-        let peers: Vec<_> = zone.chain(host.permits.keys().copied().map(Peer::Client)).collect();
+        let clients = host.permits.keys().filter(|_| seats.version() > 0).copied().map(Peer::Client);
+        let peers: Vec<_> = zone.chain(clients).collect();
         peers.into_iter().for_each(|peer| host.net.send_route(peer, self.id));
     }
 }

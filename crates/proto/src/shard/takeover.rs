@@ -478,10 +478,9 @@ impl Shard {
 
     /// Followers fire in a fixed order, so that they do not cross. One that should not lead goes last.
     fn place_in_line(&self, host: &Host) -> i64 {
-        let members = self.replica.members();
-        let first = if self.replica.term_owner() == members[0] { members[1] } else { members[0] };
+        let first = self.replica.seats().seated().find(|&node| node != self.replica.term_owner());
         if host.is_fit_to_lead() && self.vigil.is_rested(host.net.now()) {
-            i64::from(first != host.id)
+            i64::from(first != Some(host.id))
         } else {
             2
         }

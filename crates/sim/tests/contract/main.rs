@@ -11,6 +11,7 @@ mod handlers;
 mod lab;
 mod lossy;
 mod mayhem;
+mod members;
 mod memory;
 mod observing;
 mod order;

@@ -7,14 +7,14 @@ use tidegate_sim::{Conditions, DiskImage, Ends};
 
 use crate::lab::*;
 
-const REPLACE_AFTER: Span = Span::secs(3);
+pub(crate) const REPLACE_AFTER: Span = Span::secs(3);
 /// Time for every change that is due.
-const CHANGES: Span = Span::secs(2);
+pub(crate) const CHANGES: Span = Span::secs(2);
 /// Node 0's equipment, on nodes 0, 1 and 2.
-const SHARD: ShardId = ShardId(0);
+pub(crate) const SHARD: ShardId = ShardId(0);
 
 /// All six nodes are in one zone, in three racks, so nodes 3 to 5 can stand in for nodes 0 to 2.
-fn in_one_zone(test: impl Fn(&mut Lab)) {
+pub(crate) fn in_one_zone(test: impl Fn(&mut Lab)) {
     for seed in 1..=3 {
         let lab = Lab::new(seed, |setup| {
             let cluster = Arc::make_mut(&mut setup.cluster);
@@ -29,7 +29,7 @@ fn in_one_zone(test: impl Fn(&mut Lab)) {
 
 impl Lab {
     /// The members, sorted, according to each running replica that has recovered.
-    fn views(&self, shard: ShardId) -> Vec<[u32; 3]> {
+    pub(crate) fn views(&self, shard: ShardId) -> Vec<[u32; 3]> {
         let shards = self.nodes().filter_map(|node| self.status(node)).flat_map(|status| status.shards);
         let recovered = shards.filter(|status| status.shard == shard && status.role != Role::Recovering);
         let mut views: Vec<_> = recovered.map(|status| status.members.map(|node| node.0)).collect();
@@ -38,7 +38,7 @@ impl Lab {
     }
 
     #[track_caller]
-    fn expect_members(&self, members: [u32; 3]) {
+    pub(crate) fn expect_members(&self, members: [u32; 3]) {
         assert_eq!(self.views(SHARD), [members; 3]);
     }
 
@@ -46,19 +46,24 @@ impl Lab {
         self.status(NodeId(node)).map_or(0, |status| status.shards.len())
     }
 
-    fn order_as(&mut self, client: ClientId, shard: ShardId, order: Order) -> Vec<(NodeId, Seating)> {
+    pub(crate) fn order_as(
+        &mut self,
+        client: ClientId,
+        shard: ShardId,
+        order: Order,
+    ) -> Vec<(NodeId, Seating)> {
         self.with_client(client, |client, now| client.order(now, shard, order));
         self.run_for(ms(30));
         self.with_client(client, |client, _| std::iter::from_fn(|| client.poll_seating()).collect())
     }
 
-    fn order_all(&mut self, order: Order) {
+    pub(crate) fn order_all(&mut self, order: Order) {
         for shard in 0..2 * NODES {
             self.order_as(self.client, ShardId(shard), order);
         }
     }
 
-    fn replace_dead(&mut self, dead: u32) {
+    pub(crate) fn replace_dead(&mut self, dead: u32) {
         self.cut_power(NodeId(dead));
         self.keep_stopping(0, REPLACE_AFTER + CHANGES);
     }
@@ -277,22 +282,18 @@ fn first_members_that_all_come_back_empty_do_not_take_the_shard_for_a_new_one() 
 }
 
 #[test]
-fn a_new_shard_starts_with_one_node_of_its_zone_down_and_with_two_only_when_told() {
-    for down in [1, 2] {
-        in_one_zone(|lab| {
-            lab.nodes().for_each(|node| lab.replace_disk(node, DiskImage::default()));
-            (0..NODES - down).for_each(|node| lab.restart(NodeId(node)));
-            lab.run_for(REPLACE_AFTER);
-            if down == 2 {
-                let answers = lab.order_as(lab.client, SHARD, Order::Report);
-                assert!(answers.iter().any(|(_, seating)| seating.waiting_for == [NodeId(4), NodeId(5)]));
-                assert!(lab.views(SHARD).is_empty());
-                lab.order_as(lab.client, SHARD, Order::GoOnWithout { missing: NodeId(4), new: NodeId(4) });
-                lab.run_for(Span::secs(1));
-            }
-            lab.expect_members([0, 1, 2]);
-        });
-    }
+fn a_new_shard_starts_without_a_node_of_its_zone_only_when_told() {
+    in_one_zone(|lab| {
+        lab.nodes().for_each(|node| lab.replace_disk(node, DiskImage::default()));
+        (0..NODES - 1).for_each(|node| lab.restart(NodeId(node)));
+        lab.run_for(REPLACE_AFTER);
+        let answers = lab.order_as(lab.client, SHARD, Order::Report);
+        assert!(answers.iter().any(|(_, seating)| seating.waiting_for == [NodeId(5)]), "{answers:?}");
+        assert!(lab.views(SHARD).is_empty());
+        lab.order_as(lab.client, SHARD, Order::GoOnWithout { missing: NodeId(5), new: NodeId(5) });
+        lab.run_for(Span::secs(1));
+        lab.expect_members([0, 1, 2]);
+    });
 }
 
 #[test]
@@ -352,12 +353,15 @@ fn a_former_member_and_two_that_come_back_empty_do_not_go_on_from_its_old_log() 
 }
 
 #[test]
-fn a_shard_with_one_disk_left_goes_on_from_it_once_its_zone_has_answered() {
+fn a_shard_with_one_disk_left_goes_on_from_it_only_when_told() {
     in_one_zone(|lab| {
         lab.keep_stopping(0, ms(100));
         (0..3).for_each(|node| lab.cut_power(NodeId(node)));
         (0..2).for_each(|node| lab.replace_disk(NodeId(node), DiskImage::default()));
         (0..3).for_each(|node| lab.restart(NodeId(node)));
+        lab.run_for(CHANGES);
+        assert!(lab.views(SHARD).is_empty());
+        lab.order_all(Order::GoOnWithout { missing: NodeId(0), new: NodeId(0) });
         lab.run_for(CHANGES);
         lab.expect_members([0, 1, 2]);
         lab.keep_stopping(0, ms(100));

@@ -1,0 +1,55 @@
+//! What a replica keeps on disk beside its log.
+
+use serde::{Deserialize, Serialize};
+
+use super::Seats;
+use crate::{Blob, NodeId, StoredShard, Write, codec};
+
+pub(super) struct Meta {
+    pub epoch: u64,
+    pub seats: Seats,
+    pub since_4: Since4,
+}
+
+/// Follows the rest from state version 4 on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Since4 {
+    /// It started empty or damaged, or is new to the shard, and has neither caught up nor voted in a first start.
+    pub blank: bool,
+    /// The shard's own bytes.
+    pub note: Blob,
+}
+
+impl Meta {
+    pub(super) fn blank(seats: Seats) -> Self {
+        Self { epoch: 0, seats, since_4: Since4 { blank: true, ..Since4::default() } }
+    }
+
+    pub(super) fn read(stored: &StoredShard, first: [NodeId; 3]) -> Self {
+        let base = stored.snapshot.as_ref().map_or(0, |snapshot| snapshot.position.index);
+        let older = Since4 { blank: base == 0 && stored.entries.is_empty(), ..Since4::default() };
+        // Bytes that cannot be read count as an old disk, which recovery allows for.
+        let unread = Self { epoch: 0, seats: Seats::first(first), since_4: older.clone() };
+        Self::decode(&stored.meta, older).unwrap_or(unread)
+    }
+
+    fn decode(bytes: &[u8], older: Since4) -> Option<Self> {
+        let ((epoch, seats), rest) = postcard::take_from_bytes(bytes).ok()?;
+        Some(Self { epoch, seats, since_4: postcard::from_bytes(rest).unwrap_or(older) })
+    }
+
+    fn encode(&self) -> Blob {
+        codec::exactly(&(self.epoch, self.seats, &self.since_4))
+    }
+
+    pub(super) fn write(&self) -> Write {
+        Write::Meta(self.encode())
+    }
+}
+
+/// What a store makes of a shard's [`StoredShard::meta`] when it finds that writes after it were lost.
+pub fn mark_damaged(meta: &Blob) -> Blob {
+    let Some(mut decoded) = Meta::decode(meta, Since4::default()) else { return meta.clone() };
+    decoded.since_4.blank = true;
+    decoded.encode()
+}

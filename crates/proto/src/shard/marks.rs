@@ -1,0 +1,203 @@
+//! How a shard's time outlives its leader, when the next one has not heard it.
+//!
+//! A *mark* is a reading of the shard's clocks on this host's own, taken when the log ended at some entry. Every
+//! replica keeps marks, also on disk, where they stay good for as long as the host keeps its boot. In an election
+//! of all members, each gives the winner a mark for an entry that the winner holds.
+//!
+//! # Why it is safe
+//!
+//! A mark bounds the time since its entry. The two entries' own times bound how much of that had passed when the
+//! winner's last entry was made. The difference bounds the time since that last entry, which is all that the new
+//! timeline needs. It works out as the mark's reading, with the clocks parted by as much more as they parted
+//! between the two entries. So a mark holds its reading with its entry's width taken out, and the winner puts its
+//! own last entry's in.
+
+use serde::{Deserialize, Serialize};
+
+use super::Shard;
+use crate::{
+    Boot, HORIZON, Instant, Lane, Moment, Position, Slow, Span, Term, Timeline, codec,
+    host::Host,
+    net::frame::{Note, Stamp},
+    replication::Message,
+    state::{Outages, Record},
+};
+
+/// When nobody knows how long a shard was down, its fast clock jumps past every deadline and freshness.
+const BLACKOUT: Span = Span(HORIZON.0 * 2);
+/// An older mark would add over 2 ms of doubt for the entries since.
+const MARK_EVERY: Span = Span::secs(1);
+/// Two processes may reckon a host's suspended time this differently.
+const BOOT_DOUBT: Span = Span::micros(200);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Mark {
+    entry: Position,
+    made: Slow,
+    reading: Stamp,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Marks {
+    latest: Option<Mark>,
+    /// One whose entry is committed, so that every winner holds it.
+    settled: Option<Mark>,
+    /// The last entry that has been looked at.
+    seen: Position,
+    /// Where the log of the latest candidate ends.
+    candidate: Position,
+    /// What voters have given this one.
+    given: Vec<Stamp>,
+}
+
+fn parted(moment: Moment, by: Span) -> Moment {
+    Moment { fast: moment.fast + by, slow: moment.slow - by }
+}
+
+fn width(moment: Moment) -> Span {
+    Span(moment.fast.0) - Span(moment.slow.0)
+}
+
+impl Mark {
+    /// The same on a clock that is this much ahead.
+    fn shifted(self, by: Span) -> Self {
+        Self { reading: Stamp { at: self.reading.at + by, ..self.reading }, ..self }
+    }
+}
+
+impl Marks {
+    /// The best reading for a log that is at least as good as this replica's, and ends at `last`.
+    fn reading_for(&self, last: Position) -> Option<Stamp> {
+        let latest = self.latest.filter(|mark| mark.entry.term == last.term);
+        latest.into_iter().chain(self.settled).find(|mark| mark.entry <= last).map(|mark| mark.reading)
+    }
+}
+
+/// The narrowest bounds that these give together. A host that was frozen unseen understates the time, so a
+/// reading that `least` or another one contradicts is left out.
+fn narrowest(readings: &[Moment], last: Moment, least: Slow) -> Option<Moment> {
+    let slow = readings.iter().map(|reading| reading.slow).fold(least, Slow::max);
+    let fasts = readings.iter().map(|reading| reading.fast);
+    Some(Moment { fast: fasts.filter(|&fast| fast - last.fast >= slow - last.slow).min()?, slow })
+}
+
+impl Shard {
+    /// Takes up the marks on the disk, if they were made in this boot of the host.
+    pub(crate) fn recall_marks(&mut self, now: Instant, boot: Boot) {
+        let Ok((id, marks)) = postcard::from_bytes::<(u128, [Option<Mark>; 2])>(self.replica.note()) else {
+            return;
+        };
+        [self.marks.latest, self.marks.settled] = marks.map(|mark| {
+            let mut mark = mark?.shifted(boot.ahead);
+            mark.reading.moment = parted(mark.reading.moment, BOOT_DOUBT);
+            Some(mark).filter(|mark| id == boot.id && mark.reading.at <= now)
+        });
+    }
+
+    /// Call it when the timeline is good for the whole log. The mark shares its entry's sync.
+    pub(super) fn mark_time(&mut self, host: &Host) {
+        let entry = self.replica.log().last();
+        let Some(timeline) = self.timeline.filter(|_| entry != self.marks.seen) else { return };
+        let Some(time) =
+            self.replica.log().entry(entry.index).and_then(|it| time_of(&it.bytes)).or_else(|| {
+                self.catch_up();
+                (entry.index > 0).then(|| self.state.time())
+            })
+        else {
+            return;
+        };
+        self.settle_mark();
+        let (marks, now) = (&mut self.marks, host.net.now());
+        marks.seen = entry;
+        if marks
+            .latest
+            .is_some_and(|mark| mark.entry.term == entry.term && time.slow - mark.made < MARK_EVERY)
+        {
+            return;
+        }
+        let reading = Stamp { at: now, moment: parted(timeline.at(now), Span::ZERO - width(time)) };
+        marks.latest = Some(Mark { entry, made: time.slow, reading });
+        if let Some(Boot { id, ahead }) = host.boot {
+            let kept =
+                [marks.latest, marks.settled].map(|mark| mark.map(|it| it.shifted(Span::ZERO - ahead)));
+            self.replica.keep_note(codec::exactly(&(id, kept)));
+        }
+    }
+
+    fn settle_mark(&mut self) {
+        let (log, committed) = (self.replica.log(), self.replica.committed());
+        // An entry of the log's last term cannot have been undone.
+        let is_kept = |entry: Position| log.holds(entry) || entry.term == log.last().term;
+        let latest = self.marks.latest.filter(|mark| mark.entry.index <= committed && is_kept(mark.entry));
+        self.marks.settled = latest.or(self.marks.settled);
+    }
+
+    /// Call it once the replica has handled a message, and before it acts.
+    pub(super) fn exchange_marks(&mut self, message: &Message, note: Note, term_before: Term) {
+        if self.replica.term() != term_before {
+            self.marks.given.clear();
+        }
+        match (message, note) {
+            (&Message::FullBid { term, last }, _) if term == self.replica.term() => {
+                self.settle_mark();
+                self.marks.candidate = last;
+            }
+            (&Message::FullVote { term }, Note::Log { stamp, .. }) if term == self.replica.term() => {
+                self.marks.given.extend(stamp.filter(|_| self.leader.is_none()));
+            }
+            _ => {}
+        }
+    }
+
+    /// What goes with a vote in an election of all members.
+    pub(super) fn time_note(&self) -> Note {
+        Note::Log { stamp: self.marks.reading_for(self.marks.candidate), answer: Lane::Prompt, idle: false }
+    }
+
+    /// The time at which a new leader starts, and what it must log of the outage, if there was one.
+    pub(super) fn resume_time(&mut self, host: &Host, after_full_stop: bool) -> (Moment, Option<Outages>) {
+        let (now, drift_ppm, logged) = (host.net.now(), host.net.drift_ppm(), self.state.time());
+        let (last, given) = (self.replica.log().last(), std::mem::take(&mut self.marks.given));
+        if last.index == 0 {
+            return (logged, None);
+        }
+        let stopped = Outages { full_stop: Some(logged), ..self.state.outages() };
+        if let Some(heard) = self.timeline.map(|timeline| timeline.at(now)) {
+            let moment = Moment { fast: heard.fast.max(logged.fast), slow: heard.slow.max(logged.slow) };
+            return (moment, after_full_stop.then_some(stopped));
+        }
+        // If its last entry was on the disk already, at least the time since it was read has passed.
+        let since = if self.opened.1 == last { self.opened.0 } else { now };
+        let least = Timeline::new(since, logged, drift_ppm).at(now).slow;
+        let readings = given.into_iter().chain(self.marks.reading_for(last));
+        let readings: Vec<_> =
+            readings.map(|it| parted(it.timeline(drift_ppm).at(now), width(logged))).collect();
+        match narrowest(&readings, logged, least) {
+            Some(moment) => (moment, after_full_stop.then_some(stopped)),
+            None => (
+                Moment { fast: logged.fast + BLACKOUT, slow: least },
+                Some(Outages { time_lost: Some(logged), ..stopped }),
+            ),
+        }
+    }
+}
+
+/// The time at the head of an entry.
+fn time_of(entry: &[u8]) -> Option<Moment> {
+    postcard::take_from_bytes::<Record<()>>(entry).ok().map(|(record, _)| record.now)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Fast;
+
+    #[test]
+    fn a_host_that_was_frozen_is_overruled_by_any_clock_that_shows_more() {
+        let moment = |fast, slow| Moment { fast: Fast(fast), slow: Slow(slow) };
+        let (last, frozen, sound, loose) =
+            (moment(100, 90), moment(103, 91), moment(160, 140), moment(190, 120));
+        assert_eq!(narrowest(&[frozen, loose, sound], last, Slow(90)), Some(sound));
+        assert_eq!(narrowest(&[frozen], last, Slow(95)), None);
+    }
+}
