@@ -10,7 +10,7 @@ import argparse
 import sys
 
 import tidegate
-from tidegate import Command, Silence
+from tidegate import Command, GoSafe, Silence, Trip
 
 SILENCE_MS = 500
 
@@ -36,7 +36,11 @@ def obey(hoist: Hoist, signal: Command | Silence) -> None:
             pass  # The brake stays on until the next lift.
         case Command(kind=kind):
             hoist.brake(kind)
-        case Silence():
+        case Trip():
+            hoist.brake("a trip")
+        case GoSafe():
+            hoist.brake("told to go safe")
+        case _:
             hoist.brake("silence")
 
 

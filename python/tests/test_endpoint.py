@@ -7,11 +7,12 @@ from local_cluster import Site, read_line
 from quay import PATIENT, SAFETY, bring, repeating
 
 import tidegate
-from tidegate import Client, Command, Silence
+from tidegate import Client, Command, GoSafe, Silence, Trip
 
 
 def test_a_command_arrives_and_then_expires(client: Client) -> None:
     drive = client.attach("drive/1")
+    assert isinstance(next(drive), GoSafe)
     with repeating(lambda: client.send("carrier/1", "bring", bring("box"), PATIENT)):
         command = next(drive)
     assert isinstance(command, Command)
@@ -24,6 +25,7 @@ def test_a_command_arrives_and_then_expires(client: Client) -> None:
 
 def test_a_command_that_expired_unread_is_never_handed_over(client: Client) -> None:
     drive = client.attach("drive/1")
+    assert isinstance(next(drive), GoSafe)
     assert client.send("carrier/1", "bring", bring("stale"), PATIENT).settled().delivered
     time.sleep(0.15)
     with pytest.raises(TimeoutError):
@@ -40,6 +42,7 @@ def test_silence_is_told_once_even_with_the_cluster_gone(idle_site: Site) -> Non
         start = time.monotonic()
         hoist = client.attach("hoist/0", silence_after_ms=1_000)
     with client:
+        assert hoist.next() == GoSafe(None)
         assert hoist.next() == Silence()
         assert time.monotonic() - start >= 1
         with pytest.raises(TimeoutError):
@@ -48,10 +51,24 @@ def test_silence_is_told_once_even_with_the_cluster_gone(idle_site: Site) -> Non
 
 def test_a_second_client_takes_the_endpoint_over(client: Client, site: Site) -> None:
     hoist = client.attach("hoist/0")
+    assert isinstance(hoist.next(), GoSafe)
     with tidegate.connect(site.cluster, site.key()) as other:
         other.attach("hoist/0")
         with pytest.raises(tidegate.Detached):
             hoist.next()
+
+
+def test_a_stop_trips_the_gateways_that_are_there_and_names_the_rest(client: Client) -> None:
+    drive = client.attach("drive/2")
+    assert isinstance(drive.next(), GoSafe)
+    stop = client.broadcast("quay", "stop", None, tidegate.Terms("safety", within_ms=3_000))
+    assert isinstance(drive.next(), Trip)
+    assert set(stop.not_braked()) == {report.to for report in stop.outcomes()} - {"carrier/2"}
+    del drive
+    told = client.attach("drive/2").next()
+    assert isinstance(told, GoSafe)
+    assert told.stands_for is not None
+    assert told.stands_for.kind == "stop"
 
 
 def test_a_key_names_its_endpoints(site: Site) -> None:
@@ -80,7 +97,7 @@ def test_the_example_gateway_lifts_and_brakes(client: Client, site: Site) -> Non
             says("hoisting box")
         says("braking: silence")
         with repeating(lambda: client.send("crane/0", "stop", None, SAFETY)):
-            says("braking: stop")
+            says("braking: a trip")
         client.attach("hoist/0")
         says("braking: this gateway is ending")
         assert gateway.wait() == 1

@@ -266,6 +266,14 @@ impl Ticket {
         self.reports(|sent| async move { sent.outcomes().await })
     }
 
+    fn not_braked(&self) -> Wait {
+        let sent = self.sent.clone();
+        self.shared.wait(|shared| async move {
+            let name = |to| shared.client.directory().name(to).unwrap_or_default().to_string();
+            Ok(sent.not_braked().await.into_iter().map(name).collect::<Vec<_>>())
+        })
+    }
+
     fn settled(&self) -> Wait {
         self.reports(|sent| async move { sent.settled().await })
     }
@@ -280,8 +288,8 @@ pub(crate) struct Endpoint {
 #[derive(IntoPyObject)]
 enum Heard {
     Command(Command),
-    /// Always `False`, since `None` means that a wait has not ended.
-    Silence(bool),
+    /// Its name, a trip's age in milliseconds, and the command that a call to go safe stands for.
+    Brake((&'static str, Option<f64>, Option<Command>)),
 }
 
 #[pymethods]
@@ -290,14 +298,16 @@ impl Endpoint {
         self.shared.check_open()?;
         let attachment = self.attachment.clone();
         Ok(self.shared.wait(|shared| async move {
-            let mut attachment = attachment.lock().await;
-            loop {
-                return match attachment.next().await.map_err(|why| shared.detached(why))? {
-                    Signal::Command(command) => Command::new(shared, command).map(Heard::Command),
-                    Signal::GoSafe(go_safe) if go_safe.is_first() => continue,
-                    _ => shared.check_open().map(|()| Heard::Silence(false)),
-                };
-            }
+            let brake = match attachment.lock().await.next().await.map_err(|why| shared.detached(why))? {
+                Signal::Command(command) => return Command::new(shared, command).map(Heard::Command),
+                Signal::Trip(trip) => ("trip", trip.age.map(|age| age.as_secs_f64() * 1e3), None),
+                Signal::GoSafe(go_safe) => {
+                    let command = go_safe.stands_for().and_then(|it| Command::new(shared, it.clone()).ok());
+                    ("go_safe", None, command)
+                }
+                _ => shared.check_open().map(|()| ("silence", None, None))?,
+            };
+            Ok(Heard::Brake(brake))
         }))
     }
 }

@@ -63,6 +63,7 @@ pub fn compile(text: &str, cluster: &Cluster, catalogue: &Catalogue) -> Result<C
     let (drafts, trips) = read(&Source::parse(text)?, &names)?;
     drafts.iter().try_for_each(|draft| check::check(draft, &names))?;
     conflict::check(&drafts)?;
+    trips.iter().try_for_each(|trip| trip.check(&drafts))?;
     let say = |draft: &Draft<'_>| PlainWords {
         rule: draft.name.clone(),
         line: draft.line,

@@ -23,8 +23,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut hoist = client.attach(directory.endpoint("hoist/0")?).silence_after(secs(1));
     hoist.blocking_attached()?;
     let gateway = std::thread::spawn(move || {
-        while let Ok(Signal::Command(command)) = hoist.blocking_next() {
-            println!("hoist/0 gets {:?}", command.json());
+        while let Ok(signal) = hoist.blocking_next() {
+            match signal {
+                Signal::Command(command) => println!("hoist/0 gets {:?}", command.json()),
+                Signal::Silence => break,
+                _ => println!("hoist/0 brakes"),
+            }
         }
         println!("hoist/0 hears nothing, and brakes");
     });

@@ -1,6 +1,7 @@
 //! Gathering the reports that a client gets on the several recipients of one send.
 
-use tidegate_proto::{Age, Instant, Outcome, Reason};
+use rustc_hash::FxHashSet;
+use tidegate_proto::{Address, Age, Instant, Outcome, Reason};
 
 use crate::Report;
 
@@ -42,6 +43,13 @@ impl Ledger {
         }
         newly_reached.iter_mut().for_each(|count| *count += 1);
         newly_reached.contains(&self.size)
+    }
+
+    /// Whether every recipient is surely among these.
+    pub(crate) fn is_covered_by(&self, recipients: &FxHashSet<Address>) -> bool {
+        let is_covered =
+            |it: &Report| recipients.contains(&it.to) || it.failure() == Some(&Reason::NotAMember);
+        recipients.len() >= self.size || self.all_heard() && self.latest.iter().all(is_covered)
     }
 
     pub(crate) fn all_heard(&self) -> bool {

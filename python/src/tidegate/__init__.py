@@ -10,7 +10,8 @@ This module blocks. `tidegate.aio` has the same classes for asyncio.
 from ._blocking import Broadcast, Client, Endpoint, Sender, Sent, connect
 from ._errors import Closed, ConnectError, Detached, Error, NotDelivered, Unanswered, UnknownName
 from ._native import Command, Report, Terms
-from ._sending import Member, Silence
+from ._sending import Member
+from ._signals import GoSafe, Silence, Trip
 
 __all__ = [
     "Broadcast",
@@ -21,6 +22,7 @@ __all__ = [
     "Detached",
     "Endpoint",
     "Error",
+    "GoSafe",
     "Member",
     "NotDelivered",
     "Report",
@@ -28,6 +30,7 @@ __all__ = [
     "Sent",
     "Silence",
     "Terms",
+    "Trip",
     "Unanswered",
     "UnknownName",
     "connect",

@@ -5,7 +5,8 @@ from __future__ import annotations
 from . import _native
 from ._native import Command, Report, Terms
 from ._process import FilePath, start_connecting
-from ._sending import ClientBase, SenderBase, Silence
+from ._sending import ClientBase, SenderBase
+from ._signals import Silence, signal_of
 
 
 class Sent:
@@ -28,6 +29,10 @@ class Sent:
         """Like `outcome`, but waits for `unconfirmed` to settle."""
         return self._ticket.settled().block()[0]
 
+    def braked(self) -> bool:
+        """Whether the gateway is known by the deadline to have been handed this stop as a trip."""
+        return not self._ticket.not_braked().block()
+
 
 class Broadcast:
     """Like `Sent`, with a report for each member of the set."""
@@ -46,19 +51,26 @@ class Broadcast:
     def settled(self) -> list[Report]:
         return self._ticket.settled().block()
 
+    def not_braked(self) -> list[str]:
+        """The members whose gateways are not known by the deadline to have been handed this trip."""
+        return self._ticket.not_braked().block()
+
 
 class Endpoint:
-    """An endpoint's commands, in order and at most once. Iterating calls `next` for ever."""
+    """An endpoint's commands, in order and at most once. Iterating calls `next` for ever.
+
+    Dropping it gives the endpoint up.
+    """
 
     def __init__(self, endpoint: _native.Endpoint) -> None:
         self._endpoint = endpoint
 
     def next(self, *, timeout_ms: float | None = None) -> Command | Silence:
-        """The next command that has not expired. Only this call makes it `delivered`.
+        """The next command that has not expired, or a call to brake. Only this makes a command `delivered`.
 
         Raises `Detached` or `TimeoutError`.
         """
-        return self._endpoint.next().block(timeout_ms) or Silence()
+        return signal_of(self._endpoint.next().block(timeout_ms))
 
     def __iter__(self) -> Endpoint:
         return self

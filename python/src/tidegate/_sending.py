@@ -1,7 +1,6 @@
 """What the blocking and asyncio forms share: everything that does not wait."""
 
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
 from typing import Generic, NamedTuple, TypeVar
 
 from . import _native, _process
@@ -17,11 +16,6 @@ class Member(NamedTuple):
     to: str
     kind: str
     message: object
-
-
-@dataclass(frozen=True)
-class Silence:
-    """No command has come for the time given to `attach`. Told once a silence."""
 
 
 class SenderBase(Generic[_Sent, _Broadcast]):

@@ -13,7 +13,8 @@ from . import _native
 from ._loop import finish
 from ._native import Command, Report, Terms
 from ._process import FilePath, start_connecting
-from ._sending import ClientBase, SenderBase, Silence
+from ._sending import ClientBase, SenderBase
+from ._signals import Silence, signal_of
 
 __all__ = ["Broadcast", "Client", "Endpoint", "Sender", "Sent", "connect"]
 
@@ -33,6 +34,9 @@ class Sent:
     async def settled(self) -> Report:
         return (await finish(self._ticket.settled()))[0]
 
+    async def braked(self) -> bool:
+        return not await finish(self._ticket.not_braked())
+
 
 class Broadcast:
     __slots__ = ("_ticket",)
@@ -49,13 +53,16 @@ class Broadcast:
     async def settled(self) -> list[Report]:
         return await finish(self._ticket.settled())
 
+    async def not_braked(self) -> list[str]:
+        return await finish(self._ticket.not_braked())
+
 
 class Endpoint:
     def __init__(self, endpoint: _native.Endpoint) -> None:
         self._endpoint = endpoint
 
     async def next(self) -> Command | Silence:
-        return await finish(self._endpoint.next()) or Silence()
+        return signal_of(await finish(self._endpoint.next()))
 
     def __aiter__(self) -> Endpoint:
         return self

@@ -3,4 +3,5 @@
 mod forms;
 mod histories;
 mod rejections;
+mod trips;
 mod yard;

@@ -14,12 +14,20 @@ fn with_container(fields: toml::Table) -> Result<Vec<u8>, String> {
     Ok(fields.get("container").ok_or("missing field `container`")?.to_string().into())
 }
 
+fn hoist(slot: u32) -> EndpointSpec {
+    EndpointSpec { name: format!("hoist/{slot}"), shards: vec![ShardId(0)], actor: Some(crane(slot)) }
+}
+
 pub(crate) fn compile(text: &str) -> Result<Compiled, Error> {
     let actor = |name: &str, of| ActorSpec { name: name.into(), actor_type: ActorType(name_hash(of)) };
     let actors = vec![actor("crane-0", "Crane"), actor("crane-1", "Crane"), actor("carrier-0", "Carrier")];
     let cluster = Cluster {
         shards: vec![ShardSpec { pool: Pool::Equipment, members: [0, 1, 2].map(NodeId), actors }],
-        endpoints: vec![EndpointSpec { name: "siren".into(), shards: vec![ShardId(0)], actor: None }],
+        endpoints: vec![
+            EndpointSpec { name: "siren".into(), shards: vec![ShardId(0)], actor: None },
+            hoist(0),
+            hoist(1),
+        ],
         sets: [("quay".into(), vec![crane(0)])].into(),
         ..Cluster::default()
     };

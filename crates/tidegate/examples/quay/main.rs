@@ -13,7 +13,9 @@ struct Lift {
 }
 #[derive(Serialize, Deserialize)]
 struct Stop;
-messages!(Locked = "locked", Lift = "lift", Stop = "stop");
+#[derive(Serialize, Deserialize)]
+struct Resume;
+messages!(Locked = "locked", Lift = "lift", Stop = "stop", Resume = "resume");
 
 #[derive(Serialize, Deserialize)]
 struct Crane;
@@ -50,7 +52,16 @@ impl HandleSafety<Stop> for Crane {
     }
 }
 
+impl HandleSafety<Resume> for Crane {
+    const BUDGET: Duration = micros(5);
+    fn handle(stopped: &mut bool, _: Resume, _: &mut SafetyContext) -> Handled {
+        *stopped = false; // the hoist stays braked until the next lift
+        Ok(())
+    }
+}
+
 fn main() -> std::process::ExitCode {
-    let crane = ActorDef::new(|_| Crane).handles::<Locked>().handles::<Lift>().handles_safety::<Stop>();
+    let crane = ActorDef::new(|_| Crane).handles::<Locked>().handles::<Lift>();
+    let crane = crane.handles_safety::<Stop>().handles_safety::<Resume>();
     tidegate::main(App::new().actor(crane).starter(include_str!("actors.toml"), include_str!("rules.toml")))
 }

@@ -1,6 +1,10 @@
 //! Runs on the client's I/O thread, and passes what arrives to whoever waits for it.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{
+    collections::VecDeque,
+    convert::Infallible,
+    sync::{Arc, Weak},
+};
 
 use rustc_hash::FxHashMap;
 use tidegate_node::ClientTask;
@@ -13,6 +17,8 @@ pub(super) struct Hub {
     directory: Arc<Directory>,
     /// Sends that have reports still to come.
     pub(super) tickets: FxHashMap<Ticket, Arc<Progress>>,
+    /// Safety sends, oldest first, for as long as someone may wait for their brakes.
+    stops: VecDeque<(Ticket, Weak<Progress>)>,
     pub(super) endpoints: FxHashMap<Endpoint, Arc<Post>>,
     /// Each sender's queue of replies.
     pub(super) replies: FxHashMap<u32, async_channel::Sender<Command>>,
@@ -28,6 +34,7 @@ impl Hub {
         Self {
             directory,
             tickets: FxHashMap::default(),
+            stops: VecDeque::new(),
             endpoints: FxHashMap::default(),
             replies: FxHashMap::default(),
             questions: FxHashMap::default(),
@@ -41,7 +48,22 @@ impl Hub {
         self.open.is_closed()
     }
 
+    pub(super) fn note_stop(&mut self, ticket: Ticket, progress: &Arc<Progress>) {
+        if self.stops.len() == self.stops.capacity() {
+            self.stops.retain(|(_, progress)| progress.strong_count() > 0);
+            self.stops.reserve(self.stops.len());
+        }
+        self.stops.push_back((ticket, Arc::downgrade(progress)));
+    }
+
     pub(super) fn pass_on_events(&mut self, session: &mut Session<'_>) {
+        while let Some((ticket, actor)) = session.next_braked() {
+            let at = self.stops.binary_search_by_key(&ticket, |(ticket, _)| *ticket);
+            at.ok()
+                .and_then(|at| self.stops[at].1.upgrade())
+                .into_iter()
+                .for_each(|it| it.record_brake(actor));
+        }
         while let Some(event) = session.next_event() {
             match event {
                 Event::Report(report) => {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures_lite::{FutureExt, future::block_on};
-use tidegate_proto::{Address, Lane, Priority};
+use tidegate_proto::{Address, HORIZON, Lane, Priority};
 
 use super::{Broadcast, Connection, Sent, sent::Progress};
 use crate::{
@@ -188,6 +188,10 @@ impl Sender {
             let awaits_reports = !ledger.all_settled();
             let progress = Progress::new(ledger);
             let ticket = session.sender(self.0.number).post(parcel, terms);
+            if lane == Lane::Safety {
+                progress.expect_brakes((terms.0.deadline - terms.0.backdate).min(HORIZON).to_duration());
+                hub.note_stop(ticket, &progress);
+            }
             if awaits_reports {
                 hub.tickets.insert(ticket, progress.clone());
             }

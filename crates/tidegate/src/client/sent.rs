@@ -1,10 +1,14 @@
 //! Tickets that can be awaited.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
 
 use async_io::Timer;
 use futures_lite::{FutureExt, future::block_on};
-use tidegate_proto::{Instant, Outcome, Ticket};
+use rustc_hash::FxHashSet;
+use tidegate_proto::{ActorId, Address, Instant, Outcome, Ticket};
 
 use super::Connection;
 use crate::{Report, tally::Ledger};
@@ -18,6 +22,13 @@ pub(super) struct Progress {
 struct Known {
     ledger: Ledger,
     last_words: Option<Box<LastWords>>,
+    brakes: Option<Box<Brakes>>,
+}
+
+/// Whose gateways have been handed a safety send's trip.
+struct Brakes {
+    handed: FxHashSet<Address>,
+    deadline: std::time::Instant,
 }
 
 /// Reports that a connection left behind as it ended. They become true at the send's deadline.
@@ -31,7 +42,7 @@ struct LastWords {
 impl Progress {
     pub(super) fn new(ledger: Ledger) -> Arc<Self> {
         Arc::new(Self {
-            known: Mutex::new(Known { ledger, last_words: None }),
+            known: Mutex::new(Known { ledger, last_words: None, brakes: None }),
             changed: event_listener::Event::new(),
         })
     }
@@ -57,6 +68,43 @@ impl Progress {
         words.reports.push(report);
     }
 
+    /// For a safety send, with this much time left.
+    pub(super) fn expect_brakes(&self, within: Duration) {
+        let deadline = std::time::Instant::now() + within;
+        self.known().brakes = Some(Box::new(Brakes { handed: FxHashSet::default(), deadline }));
+    }
+
+    pub(super) fn record_brake(&self, actor: ActorId) {
+        let Known { ledger, brakes, .. } = &mut *self.known();
+        if let Some(brakes) = brakes
+            && brakes.handed.insert(Address::Actor(actor))
+            && ledger.is_covered_by(&brakes.handed)
+        {
+            self.wake();
+        }
+    }
+
+    async fn not_braked(&self) -> Vec<Address> {
+        loop {
+            let (changed, deadline) = {
+                let Known { ledger, brakes, .. } = &*self.known();
+                match brakes {
+                    Some(brakes) if ledger.is_covered_by(&brakes.handed) => return Vec::new(),
+                    Some(brakes) if std::time::Instant::now() < brakes.deadline => {
+                        (self.changed.listen(), brakes.deadline)
+                    }
+                    _ => break,
+                }
+            };
+            changed.or(async { _ = Timer::at(deadline).await }).await;
+        }
+        // Only the outcomes say who was a member.
+        let reports = self.reports_once(Ledger::all_reported).await;
+        let known = self.known();
+        let is_braked = |to: &Address| known.brakes.as_ref().is_some_and(|brakes| brakes.handed.contains(to));
+        reports.iter().map(|report| report.to).filter(|to| !is_braked(to)).collect()
+    }
+
     pub(super) fn wake(&self) {
         self.changed.notify(usize::MAX);
     }
@@ -68,7 +116,7 @@ impl Progress {
     async fn reports_once(&self, ready: fn(&Ledger) -> bool) -> Vec<Report> {
         loop {
             let (changed, wake) = {
-                let Known { ledger, last_words } = &mut *self.known();
+                let Known { ledger, last_words, .. } = &mut *self.known();
                 if let Some(words) = last_words.take_if(|words| words.wake <= std::time::Instant::now()) {
                     words.reports.into_iter().for_each(|report| _ = ledger.record(words.due, report));
                 }
@@ -118,6 +166,17 @@ impl Broadcast {
         self.progress.reports_once(Ledger::all_settled).await
     }
 
+    /// Waits until every recipient's gateway has been handed this stop as a trip, and gives the recipients of which
+    /// that is not known by the deadline. That is all of them, unless the rules file declares the trip.
+    pub async fn not_braked(&self) -> Vec<Address> {
+        self.progress.not_braked().await
+    }
+
+    /// Blocks for [`not_braked`](Self::not_braked).
+    pub fn blocking_not_braked(&self) -> Vec<Address> {
+        block_on(self.not_braked())
+    }
+
     /// Blocks for [`acceptances`](Self::acceptances).
     pub fn blocking_acceptances(&self) -> Vec<Report> {
         block_on(self.acceptances())
@@ -165,6 +224,16 @@ impl Sent {
     /// Like [`outcome`](Self::outcome), but waits for `Unconfirmed` to settle.
     pub async fn settled(&self) -> Report {
         self.0.settled().await.remove(0)
+    }
+
+    /// Whether the recipient's gateway is known by the deadline to have been handed this stop as a trip.
+    pub async fn braked(&self) -> bool {
+        self.0.not_braked().await.is_empty()
+    }
+
+    /// Blocks for [`braked`](Self::braked).
+    pub fn blocking_braked(&self) -> bool {
+        block_on(self.braked())
     }
 
     /// Blocks for [`accepted`](Self::accepted).

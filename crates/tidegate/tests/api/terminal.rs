@@ -23,7 +23,12 @@ name = "nobody"
 members = []
 "#;
 
-pub(crate) const RULES: &str = include_str!("../../examples/quay/rules.toml");
+pub(crate) const RULES: &str = r#"
+[[synchronizer]]
+name = "twistlock"
+scope = ["crane"]
+requires = [{ message = "lift", after = "locked", key = "container", within = "150ms", once = true }]
+"#;
 
 pub(crate) fn app() -> App {
     let crane = ActorDef::new(|birth| Crane { berth: 100 + birth.index, ..Crane::default() })

@@ -76,6 +76,9 @@ struct DefaultTerms {
     /// Not to be delivered earlier than this
     #[arg(long, default_value = "0s", value_name = "TIME", value_parser = parse_duration)]
     release: Duration,
+    /// For a declared trip: also wait for the gateways, and fail unless all have been handed it
+    #[arg(long)]
+    braked: bool,
 }
 
 /// A send whose response has not been printed.
@@ -196,6 +199,8 @@ enum Entry<'a> {
     Answer(PlainCommand<'a>),
     Reply(PlainCommand<'a>),
     Error(String),
+    #[serde(rename = "not_braked")]
+    NotBraked(Vec<&'a str>),
     #[serde(untagged)]
     Report(PlainReport<'a>),
 }
@@ -218,6 +223,11 @@ fn write_response(output: &mut Vec<u8>, client: &Client, line: u64, response: Re
                 write(Entry::Report(PlainReport::new(report, client.directory())))?;
             }
             Ok(reports.iter().all(crate::Report::is_delivered))
+        }
+        Response::Stop(reports, not_braked) => {
+            let names = not_braked.iter().filter_map(|&to| client.directory().name(to));
+            write(Entry::NotBraked(names.collect()))?;
+            Ok(write_response(output, client, line, Response::Reports(reports))? && not_braked.is_empty())
         }
         Response::Answer(answer) => match PlainCommand::new(&answer, client) {
             Ok(answer) => write(Entry::Answer(answer)).map(|()| true),

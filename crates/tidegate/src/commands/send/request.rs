@@ -14,6 +14,8 @@ type Mistake = Box<dyn std::error::Error + Send + Sync>;
 /// What came of a request.
 pub(super) enum Response {
     Reports(Vec<Report>),
+    /// With the recipients that are not known to be braked.
+    Stop(Vec<Report>, Vec<Address>),
     Answer(Command),
     Error(Mistake),
 }
@@ -88,6 +90,11 @@ impl<'a> Request<'a> {
             }
             _ => return Err("give exactly one of `to`, `broadcast`, `ask`, `atomic` and `ordered`".into()),
         };
+        if defaults.braked {
+            return Ok(Box::pin(
+                async move { Response::Stop(sent.outcomes().await, sent.not_braked().await) },
+            ));
+        }
         Ok(Box::pin(async move { Response::Reports(sent.outcomes().await) }))
     }
 

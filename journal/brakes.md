@@ -1,0 +1,56 @@
+# From the stop to the brake
+
+## The problem, and how we knew
+
+0.3.0 timed a stop to its actor. What the turn then sent to the machine was an ordinary message on a stream, and that failed in five ways.
+
+- Followers vouched for the stop to its sender, but only a leader sent the command. A leader that failed 0.5 to 1.5 ms after the press left the button told `Delivered` and the machine running: 23 of 48 real tries. The followers saw no reason to hurry, and took over after 16 ms, when the command had expired.
+- An expired command was dropped unseen, so a gateway that was 30 ms slow was handed "drive" after the stop, and never the stop.
+- A node that had restarted led again before its gateways had found it.
+- Nothing kept the safety port open through a firewall, told a replaced gateway so, or told a new one of a standing stop.
+- Every gateway kept a link to every node, and woke every tick. That is 1% of a core each, or 12 cores for the port.
+
+With gateways in the drill and the old runtime (41c275a), simulated `two-zones-equipment` had 625 lost brakes.
+
+## Shapes of the path
+
+A probe that sends only each shape's packets and syncs ran on two sets of 200 machines. Share of zone stops braked later than 20 ms:
+
+| path | hops | noisy set, beside the peak | another set, alone |
+|---|---|---|---|
+| the leader's command, after the commit | 4 | 7.8% | 10.8% |
+| trips from the two followers | 2 | 0.7% | 1.3% |
+| trips from all three replicas | 2 | 0.6% | 1.1% |
+| straight from the sender | 1 | 0.5% | |
+
+Straight from the sender needs a session between each button and each gateway, and a second place that checks keys. Trips come within a tenth of a point of it. They go from all three, since any two nodes may be down.
+
+## Where safety commands live
+
+| option | verdict |
+|---|---|
+| Shorter waits before a takeover | Only narrows the window, and more takeovers made real machines worse ([real-machines.md](real-machines.md)). |
+| Keep them on streams, and let followers send from the outbox | Not built. A stream is taken strictly in order and forgets what an expired message was, so "go safe, in place of that stop" needed a second path anyway. Outboxes do not know which entry made a message, so a follower could not tell what is committed. |
+| **A numbered line for each actor and endpoint, in the replicated state** | Chosen. It costs a second, small way to report outcomes. In return the gateway's whole logic is one pure `Gate`. |
+
+Keeping trips' identities in the log lost in an earlier model: it dropped stops when a gateway restarted, and could fence a machine for ever. So the log keeps only numbers, and the gateway trades an unanswered trip for a default stop. That stop's place in its stream serves as its count, so no counter was added.
+
+## Who sends a command
+
+Sending from all three replicas as each syncs would save a hop, at three times the packets for each of 6,300 commands a second. With a trip declared the brake does not wait for the command at all. So the leader sends alone, at the commit. A replica that has synced the command and has heard of no commit 1.5 ms and a round trip later vouches for it, and the gateway takes two vouchers of one term as a commit. That is the very evidence on which the button is told `Delivered`, so the two cannot part.
+
+The sweep in `brakes.rs` (kill, pause, power cut and planned stop, every 0.1 ms over 3 ms, and a hand-back over 6 ms) brakes inside 20 ms every time, with and without trips.
+
+## The mark on an ordinary command
+
+It has to be the line's number as of the turn's start. Stamping it when the leader compiles the turn is wrong in one case: a group's provisional turn is compiled long before it counts, and an alarm in between takes the number that it had assumed. So the state stamps it as the send is applied, after the check that no safety turn has overtaken that turn. Old logs must replay as they did, so that happens only for endpoints in the new table of gateways.
+
+## Attaching
+
+The first design named only the epoch to replace. A delayed copy of the first question then drew the answer "occupied, by epoch n + 1", which was the asker itself, and it attached again. To the shard that looks like a crashed predecessor, which costs a resume. Each attachment now has its own number.
+
+## Wrong guesses
+
+- Keeping all three ports of every client open every two seconds broke the bound on an idle client's packets. Only gateways need that pace, since only they are called first.
+- We meant to keep `Session::next_command` and have it pass over trips. A replica would then be told that a trip was handed over when no program had seen it. It is gone, so that such a gateway fails to compile.
+- A default stop is sent in the gateway's name. Under an interlock that is paired by sender, no button could ever have opened what it closed. Such a rules file is refused.
