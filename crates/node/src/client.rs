@@ -60,6 +60,8 @@ struct State<T> {
     io: IoCounters,
     refusal: Option<Refusal>,
     is_stopping: bool,
+    /// Dropped once the next cycle has sent all that waits for a tick.
+    flushes: Vec<Box<dyn Send>>,
 }
 
 /// Binds three free ports, and starts connecting to every node.
@@ -72,7 +74,14 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
     let wire = Wire::bind(link, |_| address, &cluster, faults)?;
     let (clock, alarm) = (wire.clock.clone(), wire.alarm.clone());
     let client = Client::new(clock.now(), id, cluster, &grant);
-    let state = State { client, task, io: IoCounters::default(), refusal: None, is_stopping: false };
+    let state = State {
+        client,
+        task,
+        io: IoCounters::default(),
+        refusal: None,
+        is_stopping: false,
+        flushes: Vec::new(),
+    };
     let state = Arc::new(Mutex::new(state));
     let shared = state.clone();
     let thread = spawn("tidegate-client", Rank::Urgent, move || {
@@ -104,7 +113,8 @@ fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
             locked.client.detach_all(clock.now());
         }
         let wake = locked.advance(&clock);
-        if locked.is_stopping {
+        let flushes = std::mem::take(&mut locked.flushes);
+        if locked.is_stopping || !flushes.is_empty() {
             locked.client.advance_last(clock.now());
         }
         std::iter::from_fn(|| locked.client.poll_newcomer()).for_each(|address| wire.add_node(address));
@@ -120,8 +130,12 @@ fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
         }
         transmits.drain(..).for_each(|transmit| wire.link.transmit(now, transmit));
         wire.link.expire(now);
+        if is_stopping || !flushes.is_empty() {
+            LANES.into_iter().for_each(|lane| wire.flush(lane));
+        }
+        drop(flushes);
         if is_stopping {
-            return LANES.into_iter().for_each(|lane| wire.flush(lane));
+            return;
         }
         wire.wait(wake);
         wire.read(|_, Received { session, envelope }| {
@@ -187,6 +201,12 @@ impl<T> ClientHandle<T> {
     /// False once it was stopped, or its task has panicked.
     pub fn is_running(&self) -> bool {
         self.thread.lock().as_ref().is_some_and(|thread| !thread.is_finished())
+    }
+
+    /// Sends what would wait for a tick, such as receipts, and then drops `done`. Not after the thread has ended.
+    pub fn flush(&self, done: impl Send + 'static) {
+        self.state.lock().flushes.push(Box::new(done));
+        self.alarm.ring(Lane::Prompt);
     }
 
     /// Runs one more cycle and ends the I/O thread.

@@ -136,13 +136,17 @@ impl Client {
     }
 
     /// Waits until every send so far has been accepted or has an outcome, or the connection has ended. One
-    /// that has neither is lost if the program ends.
+    /// that has neither is lost if the program ends. It also tells actors which of their replies and commands
+    /// have been taken, which they would otherwise hear of as `Unconfirmed`.
     pub async fn flush(&self) {
         let open: Vec<_> =
             self.connection().with(Lane::Prompt, |hub, _| hub.tickets.values().cloned().collect());
         for progress in open {
             async { _ = progress.first_words().await }.or(self.connection().ended()).await;
         }
+        let (done, is_done) = async_channel::bounded::<Infallible>(1);
+        self.connection().handle.flush(done);
+        async { _ = is_done.recv().await }.or(self.connection().ended()).await;
     }
 
     /// Blocks for [`flush`](Self::flush).

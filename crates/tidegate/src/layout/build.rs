@@ -90,8 +90,10 @@ fn check_settings(plan: &Plan) -> Checked {
     check_name("name", &plan.name)?;
     within("mtu", plan.mtu, *MTU_RANGE.start(), *MTU_RANGE.end())?;
     within("drift_ppm", settings.drift_ppm, 1, 10_000)?;
-    within("report_bound", settings.report_bound, Span::millis(1), Span::secs(60))?;
-    within("settle_within", settings.settle_within, settings.report_bound, Span::secs(3600))?;
+    // A third of it must do for logging an actor's report.
+    within("report_bound", settings.report_bound, Span::millis(20), Span::secs(60))?;
+    // Contact that has returned takes up to a second to be noticed.
+    within("settle_within", settings.settle_within, settings.report_bound + Span::secs(1), Span::secs(3600))?;
     within("tick", settings.tick, Span::micros(100), Span::millis(100))?;
     within("takeover_delay", settings.takeover_delay, Span::micros(100), Span::secs(10))?;
     within("replace_after", settings.replace_after, Span::secs(3), Span::secs(24 * 3600))?;

@@ -237,3 +237,12 @@ fn a_disconnect_ends_waits_that_have_an_hour_left() {
         assert!(matches!(later, Some(Err(AskError::NotDelivered(_)))), "{later:?}");
     });
 }
+
+#[test]
+fn a_flush_ends_whether_or_not_the_connection_has() {
+    let (cluster, client) = Cluster::start();
+    client.blocking_ask::<Notes, _, _>(cluster.crane(0), &Query, patient()).unwrap();
+    client.blocking_flush();
+    client.disconnect().unwrap();
+    client.blocking_flush();
+}

@@ -90,6 +90,8 @@ fn each_mistake_gets_its_line_and_a_fix() {
         ("[settings]\ntick = 5", 14, "a unit"),
         ("[settings]\ntick = '5'", 14, "a unit"),
         ("[settings]\ntick = '5s'", 14, "to 100ms"),
+        ("[settings]\nreport_bound = '5ms'", 14, "use 20ms"),
+        ("[settings]\nsettle_within = '100ms'", 14, "use 1.05s"),
         ("[settings]\nshard_memory_mib = 0", 14, "use 16"),
         ("mtu = 9000", 13, "above the first"),
     ];

@@ -6,6 +6,7 @@ mod client;
 mod cluster_file;
 mod faults;
 mod large;
+mod order;
 mod placement;
 mod ports;
 mod simulated;
