@@ -1,7 +1,7 @@
 //! An alarm is owed to each recipient until its turn counts.
 
 use serde::{Deserialize, Serialize};
-use tidegate::{NodeId, Span, prelude::*, testing::Simulation};
+use tidegate::{Grant, NodeId, Span, prelude::*, proto::{EndpointId, Peer}, testing::Simulation};
 
 use crate::site::*;
 
@@ -104,6 +104,45 @@ fn an_alarm_neither_waits_for_its_actors_mail_nor_supersedes_it() {
         site.sim.run_for(secs(4));
         assert_eq!(site.state(1).chats, 1);
     }
+}
+
+#[test]
+fn an_alarm_to_equipment_does_not_wait_for_one_that_its_last_gateway_left_unconfirmed() {
+    let mut site = Site::new(&watchdog("send = 'stop', to = 'motor/0', priority = 'safety', deadline = '20ms'"));
+    let motor = site.sim.directory().endpoint("motor/0").unwrap();
+    assert!(site.passes(0, &Permit::default()));
+    let cut = site.sim.world().partition((0..3).map(node));
+    site.sim.run_for(millis(500));
+    // Another gateway takes the endpoint, and dies.
+    let other = site.sim.world().add_client(Grant::everything());
+    site.sim.world().heal(cut);
+    let cut = site.sim.world().partition((0..3).map(node).chain([Peer::Client(other)]));
+    site.sim.world().with_client(other, |client, now| client.attach(now, EndpointId(0)));
+    site.sim.run_for(secs(1));
+    site.sim.world().kill(Peer::Client(other));
+    site.sim.world().heal(cut);
+    site.sim.run_for(secs(2));
+    site.sim.session(|session| session.attach(motor));
+    site.watch(0, 2000);
+    assert!(site.passes(0, &Permit::default()));
+    assert_eq!(site.watch(0, 300).len(), 1);
+}
+
+#[test]
+fn after_an_outage_every_overdue_alarm_comes_before_ordinary_turns() {
+    const MACHINES: u32 = 4500;
+    let entries = format!("actors = [{{ type = 'machine', count = {MACHINES}, equipment = true }}]");
+    let rules = format!("[[synchronizer]]\nname = 'site'\nscope = ['machine']\n{}", watchdog(OWN_STOP));
+    let mut sim = Simulation::new(&app(&Defects::default()), &entries, &rules).unwrap();
+    let machines: Vec<_> = (0..MACHINES).map(|n| sim.find::<Machine>(&format!("machine/{n}"))).collect();
+    let permits: Vec<_> = machines.iter().map(|&to| sim.send(to, &Permit::default(), control(150))).collect();
+    assert!(permits.into_iter().all(|permit| sim.outcome(permit).is_delivered()));
+    (0..3).for_each(|number| sim.world().pause(node(number)));
+    sim.run_for(secs(1));
+    let drives: Vec<_> = machines.iter().step_by(50).map(|&to| sim.send(to, &Drive::default(), control(900))).collect();
+    sim.run_for(millis(5));
+    (0..3).for_each(|number| sim.world().resume(node(number)));
+    assert_eq!(drives.into_iter().filter(|&drive| sim.outcome(drive).is_delivered()).count(), 0);
 }
 
 #[test]

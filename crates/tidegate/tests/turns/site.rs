@@ -40,6 +40,7 @@ pub(crate) enum Step {
     /// Sets a timer for [`Tick`] that sets itself again.
     Every(u64),
     StopIn(u64),
+    ResumeIn(u64),
     Ask(u32),
     Join(String),
     Leave(String),
@@ -169,6 +170,7 @@ impl Machine {
                 .for_each(|key| cx.set_timer(Timer::after(millis(after)).key(key), &Chat::default())),
             Step::Every(period) => cx.set_timer(Timer::after(millis(period)), &Tick { steps: vec![step] }),
             Step::StopIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Shout {}),
+            Step::ResumeIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Resume {}),
             Step::Ask(whom) => _ = cx.ask(directory.nth::<Self>(whom)?, &Chat::default(), control(100)),
             Step::Join(set) => cx.join(directory.set(&set)?)?,
             Step::Leave(set) => cx.leave(directory.set(&set)?)?,

@@ -159,6 +159,19 @@ fn a_safety_turn_raises_a_stop_while_its_actor_is_in_a_long_turn() {
 }
 
 #[test]
+fn a_resume_by_timer_does_not_undo_a_stop_that_came_after_it_was_set() {
+    let mut site = Site::new("trips = [{ message = 'stop', resume = 'resume' }]");
+    site.run(0, &[Step::ResumeIn(200)]);
+    assert!(site.sim.deliver(site.at[0], &Stop {}, safety()).is_delivered());
+    site.sim.run_for(secs(1));
+    assert!(site.latch(0).stopped);
+    assert_eq!(timer_reports(&site.state(0)), ["superseded"]);
+    site.run(0, &[Step::ResumeIn(200)]);
+    site.sim.run_for(secs(1));
+    assert!(!site.latch(0).stopped);
+}
+
+#[test]
 fn an_avalanche_of_timers_runs_whole_and_holds_up_no_stop() {
     let mut site = Site::new("");
     site.run(0, &[Step::Many { count: 30_000, after: 1000 }]);
