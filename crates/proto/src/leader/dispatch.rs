@@ -86,6 +86,7 @@ impl Leading<'_> {
         while self.leader.eager
             && self.has_worker(Class::Safety)
             && self.has_log_room()
+            && !self.leader.upkeep.is_catching_up
             && self.has_worker(Class::Short)
             && self.start_batch(Part::Body)
         {}
@@ -230,7 +231,7 @@ impl Leading<'_> {
         let marks = item.footprint.as_ref().map_or_else(Vec::new, |footprint| footprint.marks.clone());
         // A resume is judged on the stops that are logged, so none may be ahead of it in its batch.
         let is_resume = part == Part::Latch
-            && item.message().is_some_and(|(_, it)| self.is_resume(slot, it.message.kind));
+            && item.work.seen().is_some_and(|(_, message)| self.is_resume(slot, message.kind));
         let class = class_of(part, cost);
         if class == Class::Long && !self.has_worker(Class::Long) {
             return self.leader.agenda.wait_in_line(Awaited::LongWorker, number);

@@ -3,7 +3,7 @@
 use super::{Leading, quotas::Usage};
 use crate::{
     Instant, Span,
-    rules::Change,
+    rules::{Cells, Change},
     state::{Op, Window},
     stream::Party,
 };
@@ -20,6 +20,8 @@ pub(super) struct Upkeep {
     sweep_at: Option<Instant>,
     fade_at: Instant,
     reviewed_at: Option<Instant>,
+    /// An outage has left more cells due than one step can review, and any of them may raise an alarm.
+    pub is_catching_up: bool,
     pub usage: Option<Usage>,
 }
 
@@ -27,11 +29,16 @@ impl Leading<'_> {
     /// Call it before dispatch, so that after a pause or a takeover no turn gets ahead of an alarm that is overdue.
     pub(super) fn review_cells(&mut self) {
         let pace = self.host.net.pace;
-        if !pace.on_tick && self.leader.upkeep.reviewed_at.is_some_and(|at| pace.now - at < pace.tick * 2) {
+        let is_overdue = self.leader.upkeep.is_catching_up
+            || self.leader.upkeep.reviewed_at.is_none_or(|at| pace.now - at >= pace.tick * 2);
+        if !pace.on_tick && !is_overdue || self.leader.upkeep.is_catching_up && !self.has_log_room() {
             return;
         }
+        let due = self.state.cells.take_due(self.now.fast);
         self.leader.upkeep.reviewed_at = Some(pace.now);
-        for key in self.state.cells.take_due(self.now.fast) {
+        self.leader.upkeep.is_catching_up = is_overdue && due.len() >= Cells::DUE_SLICE;
+        self.leader.unfinished |= self.leader.upkeep.is_catching_up;
+        for key in due {
             let changes = match self.state.cells.get(&key) {
                 Some(cell) if !self.is_orphan(&key) => self.host.rules.due(&key, cell, self.now),
                 _ => vec![Change::Set(key, None)],

@@ -13,8 +13,6 @@ use crate::{Fast, group::scatter};
 
 /// The table has a bucket for about this many cells.
 const LOAD: usize = 64;
-/// One look for due cells ends once it has found this many, or has been through this many buckets.
-const DUE_SLICE: usize = 512;
 
 #[derive(Clone, Debug, Default)]
 pub struct Cells {
@@ -38,6 +36,9 @@ impl Default for Bucket {
 }
 
 impl Cells {
+    /// One look for due cells ends once it has found this many, or has been through this many buckets.
+    pub(crate) const DUE_SLICE: usize = 512;
+
     pub fn len(&self) -> usize {
         self.len
     }
@@ -85,7 +86,7 @@ impl Cells {
                 }
             }
             opened += 1;
-            if found.len().max(opened) >= DUE_SLICE {
+            if found.len().max(opened) >= Self::DUE_SLICE {
                 break;
             }
         }

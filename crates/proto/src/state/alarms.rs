@@ -33,8 +33,8 @@ pub(crate) struct Alarm {
 pub(crate) struct OwedAlarm {
     pub alarm: Alarm,
     pub times: u32,
-    /// It is in an outbox, whose outcome decides what happens next.
-    pub is_out: bool,
+    /// How many of those are in an outbox, whose outcomes decide what happens next.
+    pub out: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,17 +72,17 @@ impl State {
             AlarmChange::Raise(ref alarm) => {
                 let key = alarm.key();
                 let old = self.added.alarms.get(&key);
-                let (times, is_out) = old.map_or((1, false), |old| (old.times.saturating_add(1), old.is_out));
-                self.added.alarms.set(
-                    index,
-                    key,
-                    Some(OwedAlarm { alarm: (**alarm).clone(), times, is_out }),
-                );
+                let (times, out) = old.map_or((1, 0), |old| (old.times.saturating_add(1), old.out));
+                self.added.alarms.set(index, key, Some(OwedAlarm { alarm: (**alarm).clone(), times, out }));
                 events.emit(|| Event::AlarmOwed { key, failed: false });
             }
-            AlarmChange::Out(key) => self.edit_alarm(index, key, |owed| owed.is_out = true),
+            AlarmChange::Out(key) => {
+                self.edit_alarm(index, key, |owed| owed.out = owed.out.saturating_add(1))
+            }
             AlarmChange::Done(key) => {
-                self.edit_alarm(index, key, |owed| (owed.times, owed.is_out) = (owed.times - 1, false));
+                self.edit_alarm(index, key, |owed| {
+                    (owed.times, owed.out) = (owed.times - 1, owed.out.saturating_sub(1))
+                });
                 events.emit(|| Event::AlarmDone { key });
             }
         }
@@ -98,7 +98,7 @@ impl State {
                 self.notify(index, slot, notice, events);
             }
             _ => {
-                self.edit_alarm(index, key, |owed| owed.is_out = false);
+                self.edit_alarm(index, key, |owed| owed.out = owed.out.saturating_sub(1));
                 return events.emit(|| Event::AlarmOwed { key, failed: true });
             }
         }
@@ -115,5 +115,5 @@ impl State {
 }
 
 fn is_hopeless(why: &Reason) -> bool {
-    matches!(why, Reason::Retired | Reason::NoSuchTarget | Reason::TooLarge { .. })
+    matches!(why, Reason::Retired | Reason::NoSuchTarget | Reason::Forbidden | Reason::TooLarge { .. })
 }

@@ -21,7 +21,7 @@ pub(crate) type TimerId = (u32, u64);
 pub(crate) struct TimerTerms {
     /// Its turn must end within this of its falling due.
     pub deadline: Option<Span>,
-    /// How long before that it was set. Only kept if a rule holds its kind back for some time.
+    /// How long before that it was set. Only kept for a resume, or if a rule changes its terms.
     pub waited: Span,
 }
 

@@ -1,7 +1,12 @@
 //! An alarm is owed to each recipient until its turn counts.
 
 use serde::{Deserialize, Serialize};
-use tidegate::{Grant, NodeId, Span, prelude::*, proto::{EndpointId, Peer}, testing::Simulation};
+use tidegate::{
+    Grant, NodeId, Span,
+    prelude::*,
+    proto::{EndpointId, Peer},
+    testing::Simulation,
+};
 
 use crate::site::*;
 
@@ -108,7 +113,8 @@ fn an_alarm_neither_waits_for_its_actors_mail_nor_supersedes_it() {
 
 #[test]
 fn an_alarm_to_equipment_does_not_wait_for_one_that_its_last_gateway_left_unconfirmed() {
-    let mut site = Site::new(&watchdog("send = 'stop', to = 'motor/0', priority = 'safety', deadline = '20ms'"));
+    let rules = watchdog("send = 'stop', to = 'motor/0', priority = 'safety', deadline = '20ms'");
+    let mut site = Site::with("machine/0", &rules, Defects::default());
     let motor = site.sim.directory().endpoint("motor/0").unwrap();
     assert!(site.passes(0, &Permit::default()));
     let cut = site.sim.world().partition((0..3).map(node));
@@ -139,7 +145,8 @@ fn after_an_outage_every_overdue_alarm_comes_before_ordinary_turns() {
     assert!(permits.into_iter().all(|permit| sim.outcome(permit).is_delivered()));
     (0..3).for_each(|number| sim.world().pause(node(number)));
     sim.run_for(secs(1));
-    let drives: Vec<_> = machines.iter().step_by(50).map(|&to| sim.send(to, &Drive::default(), control(900))).collect();
+    let drives: Vec<_> =
+        machines.iter().step_by(50).map(|&to| sim.send(to, &Drive::default(), control(900))).collect();
     sim.run_for(millis(5));
     (0..3).for_each(|number| sim.world().resume(node(number)));
     assert_eq!(drives.into_iter().filter(|&drive| sim.outcome(drive).is_delivered()).count(), 0);

@@ -96,7 +96,7 @@ impl Leading<'_> {
         Item::new(slot, part, Work::Alarm { key, carried }, cost, due)
     }
 
-    /// Puts an alarm on the agenda, unless it is there, is out or is no longer owed.
+    /// Puts an alarm on the agenda, unless it is there, is all out or is no longer owed.
     pub(super) fn schedule_alarm(&mut self, key: u64) {
         let debt = Debt::Alarm { key };
         let Some(owed) = self.state.added.alarms.get(&key).cloned() else { return };
@@ -105,7 +105,7 @@ impl Leading<'_> {
         {
             self.leader.owed.hold(debt, slot);
         }
-        if !owed.is_out && self.leader.owed.number(debt).is_none() {
+        if owed.out < owed.times && self.leader.owed.number(debt).is_none() {
             let item = self.item_of(key, &owed.alarm);
             self.schedule_owed(item, true);
             self.press();
@@ -115,6 +115,12 @@ impl Leading<'_> {
 
     /// An alarm has been raised, or with `failed` has come back undelivered.
     pub(in crate::leader) fn on_alarm_owed(&mut self, key: u64, failed: bool) {
+        if let Some(number) = self.leader.owed.number(Debt::Alarm { key }) {
+            // A new silence does not wait out the back-off of an earlier one.
+            return if !failed {
+                self.leader.agenda.wake(number)
+            };
+        }
         let Some(owed) = self.state.added.alarms.get(&key).filter(|_| failed).cloned() else {
             return self.schedule_alarm(key);
         };
@@ -155,10 +161,13 @@ impl Leading<'_> {
             self.leader.agenda.remove(number);
             self.leader.owed.place(Debt::Alarm { key }, None);
             self.send_alarm(key, alarm);
+            self.schedule_alarm(key);
             return false;
         }
         // A safety alarm's commands run from this try, and an ordinary one keeps its wait for a release.
-        if item.part == Part::Latch || message.expires() <= self.now.fast {
+        if item.part == Part::Latch
+            || message.expires().min(self.standing_limit(*from, message)) <= self.now.fast
+        {
             let work = self.item_of(key, &alarm).work;
             self.end_claim(number, None);
             self.leader.agenda.amend(number, work);

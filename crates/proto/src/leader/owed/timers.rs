@@ -31,7 +31,8 @@ impl Leading<'_> {
         let &Effect::SetTimer { key, after, slack, deadline, kind, ref payload } = effect else { return };
         let timer =
             Timer { due: at.slow + after, slack: slack.max(Span::ZERO), kind, payload: payload.clone() };
-        let waited = if self.leader.rules.has_terms(kind) { after } else { Span::ZERO };
+        let waited =
+            if self.leader.rules.has_terms(kind) || self.is_resume(slot, kind) { after } else { Span::ZERO };
         let terms = TimerTerms { deadline, waited };
         ops.push(if terms == TimerTerms::default() {
             Op::Timer { slot, key, timer: Some(timer) }
@@ -112,7 +113,8 @@ impl Leading<'_> {
         let (terms, pace) = (self.state.added.timer_terms.get(&id).copied(), self.host.net.pace);
         let (part, cost) = self.plan(slot, timer.kind);
         let part = part.unwrap_or(Part::Body);
-        let is_ruled = terms.is_some() || self.leader.rules.sees(timer.kind);
+        let is_ruled =
+            terms.is_some() || self.leader.rules.sees(timer.kind) || self.is_resume(slot, timer.kind);
         let carried =
             is_ruled.then(|| Arc::new(self.carried_by(slot, &timer, terms.unwrap_or_default(), part)));
         let left = carried.as_ref().map_or(ENDLESS, |carried| carried.message.deadline).min(timer.slack);
@@ -162,14 +164,27 @@ impl Leading<'_> {
         }
     }
 
+    /// Whether it would undo a stop that the turn which set it did not follow.
+    fn is_stale_resume(&self, id: TimerId) -> bool {
+        let Some((timer, stopped)) = self.state.timers.get(&id).zip(self.state.added.stopped.get(&id.0))
+        else {
+            return false;
+        };
+        let waited = self.state.added.timer_terms.get(&id).map_or(Span::ZERO, |terms| terms.waited);
+        self.is_resume(id.0, timer.kind) && timer.due - waited <= stopped.slow
+    }
+
     /// Whether a timer that dispatch has taken is for a turn of its own. Otherwise it is ended.
-    pub(super) fn take_timer(&mut self, number: u64, (slot, _): TimerId) -> bool {
+    pub(super) fn take_timer(&mut self, number: u64, id @ (slot, _): TimerId) -> bool {
         let Some(item) = self.leader.agenda.get(number) else { return false };
         let Some(Carried { from, message, gives_up }) = item.work.carried() else { return true };
         let subject = self.subject_from(*from, message);
         if message.expires() <= self.now.fast {
             let reason = item.held_by.as_deref().cloned().unwrap_or(Reason::Expired);
             self.give_up(number, reason);
+            return false;
+        } else if self.is_stale_resume(id) {
+            self.give_up(number, Reason::Superseded);
             return false;
         } else if item.part == Part::Latch || !self.leader.rules.gathers(&subject) {
             return true;
