@@ -71,7 +71,10 @@ impl Leading<'_> {
                 self.hasten(
                     self.host.net.pace.haste(id.stream.track.priority(), message.expires() - self.now.fast),
                 );
-                let perishable = self.host.rules.is_perishable(message.kind);
+                // The next stop supersedes a command that is still on its way, however far off its deadline is.
+                let is_command = matches!(id.stream.party.address(message.target), Address::Endpoint(_))
+                    && matches!(id.stream.track.priority(), Priority::Control | Priority::Normal);
+                let perishable = is_command || self.host.rules.is_perishable(message.kind);
                 self.leader.outbound.push(id, message, ticket, &self.host.net.cluster.settings);
                 self.after_commit(AfterCommit::Publish { stream: id.stream, end: id.seq + 1 });
                 if perishable {
