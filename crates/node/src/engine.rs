@@ -191,6 +191,10 @@ impl Engine {
                 return ControlFlow::Continue(errand);
             }
             self.take_notices()?;
+            if self.wire.clock.0.is_some() {
+                // A clock with injected drift parts from the host's.
+                crate::host::tell_boot(&mut self.node, &self.wire.clock);
+            }
             let now = self.wire.clock.now();
             self.node.advance(now);
             self.carry_out(now)?;

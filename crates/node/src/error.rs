@@ -1,6 +1,6 @@
 //! Why a node or client did not start, or stopped.
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -16,6 +16,8 @@ pub enum Error {
     Start(Arc<tidegate_proto::StartError>),
     #[error("stopped, since it can no longer store what it accepts: {0}")]
     Disk(Arc<tidegate_store::DiskError>),
+    #[error("stopped, since {} was removed, emptied or unmounted; restore it, and start the node again", .0.display())]
+    Vanished(PathBuf),
     #[error("cannot {action}: {cause}")]
     System { action: &'static str, cause: Arc<io::Error> },
     #[error("stopped by a panic; its message is on standard error")]

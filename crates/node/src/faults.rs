@@ -43,6 +43,7 @@ pub struct Faults(Arc<Controls>);
 
 struct Controls {
     seed: u64,
+    clock_offset: Span,
     oscillator: RwLock<Oscillator>,
     handler_factor: RwLock<f64>,
     links: RwLock<Box<Links>>,
@@ -69,6 +70,7 @@ impl Faults {
         let host_anchor = host_now();
         Self(Arc::new(Controls {
             seed,
+            clock_offset,
             oscillator: RwLock::new(Oscillator {
                 host_anchor,
                 anchor: host_anchor + clock_offset,
@@ -79,6 +81,10 @@ impl Faults {
             send_queue: Mutex::default(),
             disk: Arc::default(),
         }))
+    }
+
+    pub(crate) fn clock_offset(&self) -> Span {
+        self.0.clock_offset
     }
 
     /// From now on the clock runs this much fast. It never jumps or runs backwards.

@@ -12,6 +12,7 @@ mod engine;
 mod errands;
 mod error;
 mod faults;
+mod host;
 mod inbox;
 mod logging;
 mod node;

@@ -18,6 +18,7 @@ use tidegate_store::{Identity, Opening, Record};
 use crate::{
     Error, Faults, IoCounters, JobCounters,
     engine::{Engine, Outcome},
+    host,
     inbox::{Inbox, Notice},
     wire::Wire,
 };
@@ -52,6 +53,7 @@ const SETUP_BYTES: usize = 6 << 20;
 pub struct NodeHandle {
     inbox: Inbox,
     outcome: Outcome,
+    _directory_watch: mpsc::Sender<()>,
 }
 
 /// Both steps of [`Starting`], with nothing checked between them.
@@ -65,6 +67,7 @@ pub struct Starting {
     node: Node,
     wire: Wire,
     opening: Opening,
+    data_dir: PathBuf,
 }
 
 impl Starting {
@@ -93,7 +96,8 @@ impl Starting {
         let node = Node::new(wire.clock.now(), id, cluster.clone(), rules, program, opening.stored());
         let mut node = node.map_err(|error| Error::Start(error.into()))?;
         node.list_nodes(cluster, wire.link.network().nodes.clone());
-        Ok((Self { id, node, wire, opening }, checked))
+        host::tell_boot(&mut node, &wire.clock);
+        Ok((Self { id, node, wire, opening, data_dir }, checked))
     }
 
     /// The protocol's state, as the disk gave it.
@@ -103,7 +107,7 @@ impl Starting {
 
     /// Writes these records, and runs the node on threads of its own.
     pub fn run(self, records: &[Record]) -> Result<NodeHandle, Error> {
-        let Self { id, node, wire, opening } = self;
+        let Self { id, node, wire, opening, data_dir } = self;
         let (sender, notices) = mpsc::channel();
         let inbox = Inbox { notices: sender, alarm: wire.alarm.clone() };
         let (disk_inbox, may_raise) = (inbox.clone(), wire.boost.is_on());
@@ -113,8 +117,12 @@ impl Starting {
             disk_inbox.post(lane, notice);
         };
         let store = opening.open(records, report).map_err(|error| Error::Open(error.into()))?;
+        let stopper = inbox.clone();
+        let watch = host::watch_directory(&data_dir, move |error| {
+            stopper.post(Lane::Prompt, Notice::Stop(Err(error)))
+        })?;
         let outcome = Engine::start(id, node, wire, store, (inbox.clone(), notices))?;
-        Ok(NodeHandle { inbox, outcome })
+        Ok(NodeHandle { inbox, outcome, _directory_watch: watch })
     }
 }
 

@@ -17,7 +17,7 @@ pub(crate) struct Checkpoint {
     pub(crate) lineage: u64,
     /// Counts the shard's writes.
     pub(crate) serial: u64,
-    meta: Blob,
+    pub(crate) meta: Blob,
     snapshot: Option<SnapshotFile>,
     entries: Vec<Entry>,
 }

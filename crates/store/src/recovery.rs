@@ -5,7 +5,7 @@ use std::{
     fmt,
 };
 
-use tidegate_proto::{Blob, Pool, ShardId, StoredShard};
+use tidegate_proto::{Blob, Pool, ShardId, StoredShard, replication::mark_damaged};
 
 use crate::{
     DiskError,
@@ -99,7 +99,8 @@ pub(crate) fn read(directories: &Directories) -> Result<Recovered, DiskError> {
         }
         replay(&mut found, &mut later)?;
     }
-    for (shard, changes) in found.shards.iter().zip(later).filter(|(_, changes)| !changes.is_empty()) {
+    for (shard, changes) in found.shards.iter_mut().zip(later).filter(|(_, changes)| !changes.is_empty()) {
+        shard.checkpoint.meta = mark_damaged(&shard.checkpoint.meta);
         found.damage.push(Damage::Records { shard: shard.checkpoint.shard, dropped: changes.len() });
     }
     Ok(found)

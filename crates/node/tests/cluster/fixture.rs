@@ -90,7 +90,7 @@ pub(crate) struct Site {
     pub(crate) keys: NodeKeys,
     pub(crate) faults: [Faults; 3],
     pub(crate) hangs: mpsc::Receiver<()>,
-    dir: TempDir,
+    pub(crate) dir: TempDir,
 }
 
 impl Site {

@@ -91,3 +91,19 @@ fn a_node_cannot_be_started_twice() {
     let _first = site.start(0).unwrap();
     assert!(matches!(site.start(0), Err(Error::Listen { .. })));
 }
+
+#[test]
+fn a_node_whose_directory_is_taken_away_stops() {
+    let site = Site::new();
+    let (nodes, client, dir) = (site.start_all(), site.client(), site.dir.path());
+    assert_eq!(client.count(0), 1);
+    std::fs::rename(dir.join("0"), dir.join("unmounted")).unwrap();
+    std::fs::create_dir(dir.join("0")).unwrap();
+    std::fs::rename(dir.join("1/equipment"), dir.join("moved")).unwrap();
+    for node in &nodes[..2] {
+        eventually("the node stops", || node.status().is_none());
+        // The store may be the first to miss its files.
+        assert!(matches!(node.wait(), Err(Error::Vanished(_) | Error::Disk(_))));
+    }
+    assert!(nodes[2].status().is_some());
+}

@@ -1,0 +1,69 @@
+//! What a node needs to know of its host: which boot this is, and that its data directory is still there.
+
+use std::{
+    fs, io,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    sync::{LazyLock, mpsc},
+    time::Duration,
+};
+
+use tidegate_proto::{Boot, Node};
+
+use crate::{
+    Error,
+    clock::LocalClock,
+    sys::{Rank, spawn},
+};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// Tells the node which boot this is. It is the same for two processes only if their clocks have the same origin.
+pub(crate) fn tell_boot(node: &mut Node, clock: &LocalClock) {
+    static HOST: LazyLock<Option<u128>> = LazyLock::new(|| {
+        let id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        let id = u128::from_str_radix(&id.trim().replace('-', ""), 16).ok()?;
+        // A container can have a clock of its own.
+        let offsets = fs::read("/proc/self/timens_offsets").unwrap_or_default();
+        Some(offsets.into_iter().fold(id, |id, byte| id.wrapping_mul(257).wrapping_add(byte.into())))
+    });
+    let (host, now) = clock.host_and_now();
+    if let Some(id) = *HOST {
+        let injected = clock.0.as_ref().map_or(0, |faults| faults.clock_offset().0);
+        node.handle_boot(now, Boot { id: id ^ injected as u128, ahead: now - host });
+    }
+}
+
+/// A directory's device and inode, if it holds anything.
+fn identify(path: &Path) -> io::Result<Option<(u64, u64)>> {
+    let found = fs::metadata(path).and_then(|it| Ok((it, fs::read_dir(path)?.next().is_some())));
+    match found {
+        Ok((metadata, is_filled)) => Ok(is_filled.then(|| (metadata.dev(), metadata.ino()))),
+        Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+            Ok(None)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Calls `stop` if this directory, or a pool's within it, is removed, emptied, moved or unmounted. Writes to its open files
+/// would go on succeeding, and be gone at the next start. Dropping the result ends the watch.
+pub(crate) fn watch_directory(
+    data_dir: &Path,
+    stop: impl FnOnce(Error) + Send + 'static,
+) -> Result<mpsc::Sender<()>, Error> {
+    let paths = [data_dir.into(), data_dir.join("equipment"), data_dir.join("planning")];
+    let known: Vec<_> = paths.into_iter().filter_map(|path| Some((identify(&path).ok()??, path))).collect();
+    let (keeper, kept) = mpsc::channel();
+    spawn("tidegate-dirs", Rank::Background, move || {
+        while kept.recv_timeout(LOOK_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+            // Any other error is for the store to meet, or is no fault of the disk.
+            if let Some((_, path)) =
+                known.iter().find(|(id, path)| identify(path).is_ok_and(|it| it != Some(*id)))
+            {
+                return stop(Error::Vanished(path.clone()));
+            }
+        }
+    })?;
+    Ok(keeper)
+}
