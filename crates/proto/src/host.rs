@@ -18,6 +18,7 @@ use crate::{
     register::Register,
     replication::Message,
     rules::Rules,
+    shard::Build,
     stream::{Party, StreamKey},
     writes::Writes,
 };
@@ -113,6 +114,9 @@ impl Host {
         let is_sound = !self.net.clock_is_suspect() && self.disk.hung_for().is_none();
         if !self.resigned && is_sound && self.net.cluster.shard(shard).is_some() {
             self.net.send_route(from, shard);
+            // Without the shard's data it cannot tell whether it is able.
+            let build = Build { digest: self.program.manifest().digest(), able: false };
+            self.send_operation(from, shard, Operation::Build { build, asks: false });
             self.send_operation(from, shard, Operation::Willing);
         }
     }

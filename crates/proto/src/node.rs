@@ -5,8 +5,8 @@ use std::{collections::VecDeque, net::SocketAddr, ops::Range, sync::Arc};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Boot, Cluster, Counters, Grant, Instant, JobResult, NodeId, NodeStatus, Output, Peer, Pool, Program,
-    ShardId, Span, StoredShard, Term,
+    Boot, Cluster, Counters, Grant, Instant, JobResult, Misfit, NodeId, NodeStatus, Output, Peer, Pool,
+    Program, ShardId, Span, StoredShard, Term,
     disk_watch::DiskWatch,
     group::GroupMessage,
     host::{Host, Permit},
@@ -119,6 +119,12 @@ impl Node {
         if self.host.boot.replace(boot).is_none() {
             self.shards.iter_mut().for_each(|shard| shard.recall_marks(now, boot));
         }
+    }
+
+    /// Tries the program on the stored data, before the node runs. Gives the first reason for which it should not.
+    pub fn examine(&mut self) -> Option<Misfit> {
+        let held = self.shards.iter_mut().filter(|shard| shard.is_member(&self.host));
+        held.fold(None, |first, shard| first.or(shard.examine(&self.host)))
     }
 
     /// A session has begun. `run` is the random number that the peer's process drew when it started.

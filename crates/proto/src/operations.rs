@@ -73,6 +73,8 @@ pub struct Seating {
     pub wishes: Wishes,
     /// From a leader: the members that are up to date, and have the wishes on disk.
     pub in_step: Vec<NodeId>,
+    /// From a leader: the members whose programs may not run the shard.
+    pub barred: Vec<NodeId>,
     /// From a replica of a shard that cannot start: what it needs, and of whom.
     pub wait: Wait,
     pub waiting_for: Vec<NodeId>,
@@ -94,6 +96,11 @@ pub(crate) enum Operation {
     Missing(NodeId),
     /// That has long been in vain.
     Gone(NodeId),
+    /// Which program the sender has. With `asks`, it wants to be told the same.
+    Build {
+        build: crate::shard::Build,
+        asks: bool,
+    },
 }
 
 /// A node that is not in a client's cluster file.

@@ -1,8 +1,8 @@
 //! What the runtime needs from the user's actors, with their types erased.
 
 use crate::{
-    ActorId, ActorType, Address, Blob, Fast, Instant, Kind, Letter, Moment, Report, SetId, Span, Terms,
-    Ticket, Together, name_hash, spawning::Nursery,
+    ActorId, ActorType, Address, Blob, Fast, Instant, Kind, Letter, Manifest, Moment, Report, SetId, Span,
+    Terms, Ticket, Together, name_hash, spawning::Nursery,
 };
 
 /// The kind in the report that an actor's first turn has failed.
@@ -44,6 +44,21 @@ pub trait Program: Send + Sync {
         part: Part,
         saved: &[u8],
     ) -> Result<Box<dyn Live>, String>;
+
+    /// The types that it stores. Nodes that differ in this do not all run turns.
+    fn manifest(&self) -> &Manifest {
+        Manifest::NONE
+    }
+
+    /// Whether these bytes were read back when they were saved, so that a failure to load them is this program's.
+    fn was_readable(&self, _part: Part, _saved: &[u8]) -> bool {
+        false
+    }
+
+    /// Whether a stored timer of this kind would get a turn.
+    fn takes_timer(&self, actor_type: ActorType, kind: Kind) -> bool {
+        self.handler(actor_type, kind).is_some()
+    }
 }
 
 /// One part of one actor, deserialized. It is dropped and loaded again whenever a turn is undone.

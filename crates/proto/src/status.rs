@@ -34,6 +34,7 @@ pub struct ShardStatus {
     /// The member that leads whenever it can.
     pub home: NodeId,
     pub role: Role,
+    pub program: ProgramStanding,
     pub leader: Option<NodeId>,
     pub committed: u64,
     /// Accepted messages that have not run. Counted by the leader alone.
@@ -62,6 +63,17 @@ pub enum Wait {
     Zone,
     /// Their replicas are empty or damaged, and all but one must get their data back.
     Data,
+}
+
+/// How a node's program stands with a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ProgramStanding {
+    /// It is the one that runs the shard's turns.
+    Adopted,
+    /// It can read the shard's data, and may lead once a second replica has it.
+    Waiting,
+    /// It cannot read the data, so it only follows.
+    Unfit,
 }
 
 /// Counts since this node started. Arrays are indexed by [`Priority`](crate::Priority).

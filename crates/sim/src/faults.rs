@@ -39,9 +39,9 @@ impl World {
         }
         let stored = self.copy_disk(node).shards.into_values().collect();
         let (now, setup) = (self.local_now(Peer::Node(node)), &self.setup);
-        let mut core =
-            Node::new(now, node, setup.cluster.clone(), setup.rules.clone(), setup.program.clone(), stored)
-                .unwrap_or_else(|error| panic!("{node:?} did not start: {error}"));
+        let program = self.machines[node.0 as usize].program.as_ref().unwrap_or(&setup.program).clone();
+        let mut core = Node::new(now, node, setup.cluster.clone(), setup.rules.clone(), program, stored)
+            .unwrap_or_else(|error| panic!("{node:?} did not start: {error}"));
         let id = u128::from(node.0) << 64 | u128::from(self.machine(node).boots);
         core.handle_boot(now, Boot { id, ahead: Span::ZERO });
         self.start(node.0 as usize, Core::Node(Box::new(core)));
@@ -51,6 +51,11 @@ impl World {
     pub fn observation(&self, node: NodeId) -> Option<Observation> {
         let Core::Node(core) = &self.machines[node.0 as usize].process.as_ref()?.core else { return None };
         Some(core.observation(&self.status(node)?))
+    }
+
+    /// The node runs this program from its next start. It is not examined, as if the node had an empty disk.
+    pub fn set_program(&mut self, node: NodeId, program: std::sync::Arc<dyn tidegate_proto::Program>) {
+        self.machine(node).program = Some(program);
     }
 
     /// Nodes that start from now on have these rules.

@@ -1,6 +1,10 @@
 //! A machine and the node or client that runs on it.
 
-use tidegate_proto::{Client, Grant, Instant, Job, JobResult, Lane, Node, Output, Peer, ShardId, Span};
+use std::sync::Arc;
+
+use tidegate_proto::{
+    Client, Grant, Instant, Job, JobResult, Lane, Node, Output, Peer, Program, ShardId, Span,
+};
 
 use crate::{
     Driver, NEVER,
@@ -137,6 +141,8 @@ pub(crate) struct Machine {
     pub(crate) oscillator: Oscillator,
     pub(crate) boots: u32,
     pub(crate) disk: Disk,
+    /// What its next process runs, if not the world's.
+    pub(crate) program: Option<Arc<dyn Program>>,
     pub(crate) handler_slowdown: f64,
     pub(crate) trap: Option<Trap>,
     pub(crate) run: Run,
@@ -151,6 +157,7 @@ impl Machine {
             oscillator,
             boots: 0,
             disk: Disk::default(),
+            program: None,
             handler_slowdown: 1.0,
             trap: None,
             run: Run::default(),

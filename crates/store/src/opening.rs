@@ -63,7 +63,7 @@ impl Opening {
     ) -> Result<Store, OpenError> {
         let (directory, path) = (self.directory(), &self.path);
         for record in records {
-            if self.record(record.name)? != *record {
+            if record.text.is_empty() || self.record(record.name)? != *record {
                 record.write(&directory)?;
             }
         }

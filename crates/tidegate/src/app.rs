@@ -4,7 +4,8 @@ use std::{any::Any, sync::Arc};
 
 use rustc_hash::FxHashMap;
 use tidegate_proto::{
-    ActorId, ActorType, FOR_MEMBER, HandlerSpec, JOINED, Kind, Live, Part, Pool, Program, name_hash,
+    ActorId, ActorType, FOR_MEMBER, HandlerSpec, JOINED, Kind, Live, Manifest, Part, Pool, Program, Purpose,
+    name_hash,
 };
 
 use crate::{
@@ -12,6 +13,9 @@ use crate::{
     actor::{AnyDef, UNANSWERED, World},
     directory::{actors_of, type_in, type_of},
 };
+
+/// The runtime's own kinds.
+const RESERVED: &[Kind] = &[UNANSWERED, JOINED, FOR_MEMBER];
 
 /// An app is inconsistent, or does not fit the cluster.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -93,6 +97,10 @@ impl App {
             return Err(mistake.clone());
         }
         self.check_fits(layout.directory())?;
+        let manifest = crate::shape::manifest(&self.catalogue, layout.cluster());
+        if !manifest.is_small_enough() {
+            return Err(AppError("the names of the app's actor types and messages take over 32 KiB".into()));
+        }
         let mut handlers = FxHashMap::default();
         for actor in &self.catalogue.actors {
             let actor_type = ActorType(name_hash(actor.name));
@@ -103,6 +111,7 @@ impl App {
             }
         }
         Ok(Arc::new(Bound {
+            manifest,
             handlers,
             kinds: self.catalogue.kinds.iter().map(|info| (info.kind(), info.clone())).collect(),
             world: Arc::new(World {
@@ -142,7 +151,7 @@ impl App {
         match self.catalogue.kind(new.kind()) {
             Some(old) if old.rust_type == new.rust_type && old.name == new.name => {}
             Some(old) => self.note(clash("messages", &old.name, &new.name)),
-            None if [UNANSWERED, JOINED, FOR_MEMBER].contains(&new.kind()) => {
+            None if RESERVED.contains(&new.kind()) => {
                 self.note(format!("the name {:?} is reserved", new.name))
             }
             None => self.catalogue.kinds.push(new),
@@ -164,12 +173,28 @@ fn clash(what: &str, first: &str, second: &str) -> String {
 
 /// An app in a cluster, with its types erased.
 struct Bound {
+    manifest: Manifest,
     handlers: FxHashMap<(ActorType, Kind), HandlerSpec>,
     kinds: FxHashMap<Kind, KindInfo>,
     world: Arc<World>,
 }
 
 impl Program for Bound {
+    fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    fn was_readable(&self, part: Part, saved: &[u8]) -> bool {
+        crate::actor::mark_of(part, saved).is_some_and(|(version, mark)| {
+            let purpose = Purpose::State { part, version };
+            self.manifest.forms().any(|form| (form.purpose, form.fingerprint) == (purpose, mark))
+        })
+    }
+
+    fn takes_timer(&self, actor_type: ActorType, kind: Kind) -> bool {
+        RESERVED.contains(&kind) || self.handlers.contains_key(&(actor_type, kind))
+    }
+
     fn handler(&self, actor_type: ActorType, kind: Kind) -> Option<HandlerSpec> {
         self.handlers.get(&(actor_type, kind)).copied()
     }

@@ -173,9 +173,11 @@ impl Deployment {
     pub(crate) fn start(&self, setup: NodeSetup) -> Result<NodeHandle, Error> {
         let (directory, cluster, rules) =
             (setup.data_dir.clone(), setup.cluster.clone(), setup.rules.clone());
-        let (starting, records) =
+        let program = setup.program.manifest().digest();
+        let (mut starting, records) =
             Starting::new(setup, |disk| Records::check(disk, &directory, &cluster, &self.catalogue, &rules))?;
-        Ok(starting.run(&records.into_files())?)
+        let misfit = starting.node().examine();
+        Ok(starting.run(&records.for_program(&directory, program, misfit)?)?)
     }
 
     /// Tells a running node of the nodes that `layout` has at its end, and records them in its `data_dir`.

@@ -4,10 +4,14 @@
 mod guarding;
 #[path = "api/ports.rs"]
 mod ports;
+#[path = "api/releases.rs"]
+mod releases;
 #[path = "commands/seeing.rs"]
 mod seeing;
 #[path = "api/terminal.rs"]
 mod terminal;
+#[path = "commands/upgrading.rs"]
+mod upgrading;
 
 use std::{
     env, fs,
@@ -26,13 +30,16 @@ use rustix::process::{Pid, Signal, kill_process};
 use seeing::*;
 use terminal::{Crane, Note, Notes, Query, lift, locked};
 use tidegate::{Client, prelude::*};
+use upgrading::*;
 
 const AS_BINARY: &str = "TIDEGATE_TEST_AS_BINARY";
 
 fn main() -> ExitCode {
     if let Ok(name) = env::var(AS_BINARY) {
         let usual = || terminal::app().starter(terminal::ENTRIES, terminal::RULES);
-        return tidegate::main(guarding::app(&name).unwrap_or_else(usual));
+        return tidegate::main(
+            guarding::app(&name).or_else(|| releases::release(&name)).unwrap_or_else(usual),
+        );
     }
     macro_rules! trials {
         ($($test:ident),* $(,)?) => {
@@ -60,6 +67,9 @@ fn main() -> ExitCode {
         a_shard_goes_on_without_a_lost_node_only_when_told_what_that_risks,
         a_drain_sees_the_shards_that_another_zone_has_moved_to_the_node,
         rules_are_replaced_while_running,
+        a_program_is_upgraded_under_load_while_nodes_are_killed,
+        a_refused_start_changes_no_file,
+        a_flipped_bit_in_a_record_is_called_damage,
         a_shared_rule_does_not_forget_when_actors_are_added,
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()

@@ -135,7 +135,7 @@ impl Shard {
         let now = host.net.now();
         (self.following.news, self.following.asked, self.following.acknowledged_at) = (false, false, now);
         if let Some((leader, ack)) = self.replica.ack(gap) {
-            let willing = host.is_fit_to_lead() && self.vigil.is_rested(now);
+            let willing = host.is_fit_to_lead() && self.vigil.is_rested(now) && self.is_fit(host);
             self.send(host, leader, lane, ack, if willing { Note::None } else { Note::Unwilling });
         }
     }

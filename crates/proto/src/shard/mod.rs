@@ -6,15 +6,18 @@ mod follow;
 mod gateways;
 mod marks;
 mod orders;
+mod programs;
 mod replay;
 mod reseating;
 mod snapshots;
 mod steward;
+mod succession;
 mod takeover;
 
+pub(crate) use self::succession::Build;
 use self::{
-    feed::Feed, follow::Following, marks::Marks, replay::Replay, snapshots::Snapshots, steward::Steward,
-    takeover::Vigil,
+    feed::Feed, follow::Following, marks::Marks, programs::Programs, replay::Replay, snapshots::Snapshots,
+    steward::Steward, takeover::Vigil,
 };
 use crate::{
     Instant, Lane, NodeId, Output, Peer, Pool, Position, Priority, Role, ShardId, ShardSpec, ShardStatus,
@@ -53,6 +56,7 @@ pub(crate) struct Shard {
     steward: Steward,
     relay: Relay,
     courier: Courier,
+    programs: Programs,
     chores_at: Instant,
     /// When it was read from the disk, and where its log ended then.
     opened: (Instant, Position),
@@ -91,6 +95,7 @@ impl Shard {
             snapshots: Snapshots::new(stored),
             relay: Relay::new(stored.shard, now),
             courier: Courier::default(),
+            programs: Programs::default(),
             chores_at: now,
         };
         shard.note_logged_seats();
@@ -101,6 +106,7 @@ impl Shard {
         self.replica.handle_restart(node);
         if self.replica.rank(node).is_some() {
             self.following.forget(node);
+            self.programs.succession.forget(node);
             self.vigil.probe_soon(host.net.now());
         }
     }
@@ -162,6 +168,7 @@ impl Shard {
     pub(crate) fn handle_job(&mut self, host: &mut Host, done: Done) {
         match done {
             Done::Turns(batch) if batch.term == self.replica.term() => {
+                self.review_batch(host, &batch);
                 if let Some(mut leading) = self.leading(host) {
                     leading.handle_batch(batch);
                 }
@@ -182,7 +189,10 @@ impl Shard {
         if !self.replica.is_seated() {
             return self.courier = Courier::default();
         }
+        self.tend_program(host);
+        let is_caretaker = self.programs.is_caretaker;
         match self.leading(host) {
+            Some(_) if is_caretaker => {}
             Some(mut leading) => leading.work(),
             None => self.keep_vigil(host),
         }
@@ -193,6 +203,7 @@ impl Shard {
                 host.net.now() + if self.snapshots.is_busy() { Span::ZERO } else { CHORES_EVERY };
             self.tend_snapshots(host);
             self.tend_seats(host);
+            self.report_program(host);
             self.replica.others().for_each(|node| host.net.keep_fresh(node));
         }
         self.settle(host, Lane::Prompt);
@@ -211,6 +222,7 @@ impl Shard {
 
     pub(crate) fn next_wake(&self) -> Instant {
         let own = match &self.leader {
+            Some(leader) if self.programs.is_caretaker => self.feed.next_wake(leader),
             Some(leader) => leader.next_wake().min(self.feed.next_wake(leader)),
             None => self.vigil.next_wake().min(self.following.next_wake()),
         };
@@ -240,6 +252,7 @@ impl Shard {
             out: self.replica.seats().out(),
             home: self.home(),
             role: self.replica.role(),
+            program: self.standing(host),
             leader: self.replica.leader(),
             committed: self.replica.committed(),
             backlog: self.leader.as_ref().map_or(0, |leader| leader.backlog()),

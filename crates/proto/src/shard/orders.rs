@@ -13,6 +13,7 @@ impl Shard {
             (Peer::Node(node), Operation::Here) => self.hear_member(host.net.now(), node),
             (Peer::Node(leader), Operation::Missing(node)) => self.handle_missing(host, leader, node),
             (Peer::Node(witness), Operation::Gone(node)) => self.handle_gone(host, witness, node),
+            (Peer::Node(node), Operation::Build { build, asks }) => self.hear_build(host, node, build, asks),
             (Peer::Client(client), Operation::Order(order)) => {
                 let operator = host.permits.get(&client).is_some_and(|permit| permit.grant.operator);
                 if operator {
@@ -27,6 +28,7 @@ impl Shard {
                     role: self.replica.role(),
                     wishes: self.wishes(),
                     in_step: self.in_step(host),
+                    barred: self.barred(host),
                     wait,
                     waiting_for,
                     forbidden: !operator,

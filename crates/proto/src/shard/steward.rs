@@ -182,7 +182,12 @@ impl Shard {
             let steady = if swap.urgent { Span::ZERO } else { STEADY_AFTER };
             now - inviting_since >= WILLING_FOR && self.steward.has_answered_for(swap.joining, steady)
         };
-        let swap = swaps.into_iter().find(answered);
+        let mut swaps: Vec<_> = swaps.into_iter().filter(answered).collect();
+        // A seat that nobody fills is better given to a node that can only follow.
+        swaps.sort_by_key(|swap| !self.keeps_a_pair(host, swap.leaving, swap.joining));
+        let swap = swaps.into_iter().find(|swap| {
+            self.keeps_a_pair(host, swap.leaving, swap.joining) || !self.in_step(host).contains(&swap.leaving)
+        });
         if let Some(seats) = swap.and_then(|swap| self.replica.seats().swap(swap.leaving, swap.joining)) {
             self.record(host, Op::Seats(seats));
         }

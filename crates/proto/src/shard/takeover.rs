@@ -28,6 +28,8 @@ const STALLED_AFTER: Span = Span::millis(250);
 /// A node that was deposed waits this long before it leads again, and twice as long each further time.
 const REST: Span = Span::millis(500);
 const REST_MAX: Span = Span::secs(16);
+/// A replica whose program may not run the shard could only hand over, so it gives the other this long to win.
+const CARETAKER_AFTER: Span = Span::millis(200);
 
 /// A frame that reached this follower, until the log has dealt with it.
 #[derive(Debug)]
@@ -418,6 +420,9 @@ impl Shard {
     }
 
     fn bid(&mut self, host: &Host, cause: Note) {
+        if !self.is_fit(host) && host.net.now() - self.vigil.heard < CARETAKER_AFTER {
+            return;
+        }
         if !self.vigil.has_bid(host.net.now()) || self.vigil.bidding_since == Instant::LONG_AGO {
             self.vigil.bidding_since = host.net.now();
         }
@@ -480,7 +485,8 @@ impl Shard {
     fn place_in_line(&self, host: &Host) -> i64 {
         let first = self.replica.seats().seated().find(|&node| node != self.replica.term_owner());
         if host.is_fit_to_lead() && self.vigil.is_rested(host.net.now()) {
-            i64::from(first != Some(host.id))
+            // Nobody waits for a replica that will not bid.
+            i64::from(first.is_some_and(|first| first != host.id && !self.is_barred(host, first)))
         } else {
             2
         }

@@ -74,6 +74,7 @@ added! {
     61 => sent_epochs: super::Table<StreamKey, Epochs>,
     62 => heard_epochs: super::Table<StreamKey, Epochs>,
     63 => horizons: super::Table<StreamKey, super::Horizon>,
+    50 => adopted: super::Table<(), std::sync::Arc<crate::manifest::Adopted>>,
 }
 
 impl State {

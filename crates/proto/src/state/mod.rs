@@ -327,6 +327,7 @@ impl State {
             Op::Seats(seats) => self.seats.set(index, (), Some((index, seats))),
             Op::Outages(ref outages) => self.added.outages.set(index, (), Some(**outages)),
             Op::Retime { first, ref times } => self.retime(index, first, times),
+            Op::Adopt(ref adopted) => self.added.adopted.set(index, (), Some(adopted.clone())),
             Op::Wishes(ref wishes) => self.wishes.set(index, (), Some(wishes.clone())),
             Op::Set(ref change) => self.apply_set_change(index, change, events),
             Op::Line(ref change) => self.apply_line_change(index, change, events)?,

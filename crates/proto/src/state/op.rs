@@ -9,6 +9,7 @@ use super::{AlarmChange, Delta, GuardChange, Life, LineChange, PackedCells, SetC
 use crate::{
     Address, Blob, ClientId, EndpointId, Fast, Kind, Moment, Part, ShardId, Slow, Span, Ticket,
     group::{GroupId, Membership, Verdict},
+    manifest::Adopted,
     operations::Wishes,
     replication::Seats,
     rules::{
@@ -183,6 +184,8 @@ pub(crate) enum Op {
     Guard(GuardChange),
     Line(Box<LineChange>),
     Stream(super::StreamChange),
+    /// From here on, this program runs the turns.
+    Adopt(Arc<Adopted>),
 }
 
 impl Record {
@@ -244,6 +247,7 @@ impl Op {
                 Self::Cell { .. }
                 | Self::Decision { .. }
                 | Self::Wishes(_)
+                | Self::Adopt(_)
                 | Self::Alarm(_)
                 | Self::Guard(_)
                 | Self::Outages(_)

@@ -120,6 +120,13 @@ fn split_body<A: Actor>(shapes: &Shapes<A>, saved: &[u8]) -> Result<(u32, A), St
     Ok((u32::from_le_bytes(*asked), shapes.load(state)?))
 }
 
+/// The version and the fingerprint that a saved part begins with.
+pub(crate) fn mark_of(part: proto::Part, saved: &[u8]) -> Option<(u32, u32)> {
+    let state = if part == proto::Part::Body { saved.get(size_of::<u32>()..)? } else { saved };
+    let ((version, mark), _) = postcard::take_from_bytes(state).ok()?;
+    Some((version, u32::from_le_bytes(mark)))
+}
+
 /// Reads a body that this very program saved.
 pub(crate) fn read_body<A: Actor>(saved: &[u8]) -> Result<A, String> {
     Ok(split_body(&Shapes::new(A::NAME.into(), A::VERSION), saved)?.1)

@@ -17,7 +17,7 @@ use serde::{Serialize, de::DeserializeOwned};
 pub use time::Time;
 pub(crate) use {
     context::UNANSWERED,
-    live::{World, read_body, read_current_latch},
+    live::{World, mark_of, read_body, read_current_latch},
     state::Edition,
 };
 

@@ -66,6 +66,10 @@ impl Node {
         let data = self.data.unwrap_or_else(|| file.data.join(&self.name));
         let mut deployment = Deployment::from_file(&file, app)?;
         let setup = deployment.node_setup(id, NodeKeys::load(&file.keys)?, &data);
+        if let Some(address) = self.metrics {
+            // Tried first, so that a start that is refused for it has changed no file.
+            std::net::TcpListener::bind(address).map_err(|cause| Error::Serve { address, cause })?;
+        }
         let node = Arc::new(deployment.start(NodeSetup { listen: self.listen, ..setup })?);
         let serve = |address| serve_metrics(node.clone(), &file.layout, address);
         let _metrics = match self.metrics {

@@ -7,11 +7,12 @@ use std::path::{Path, PathBuf};
 
 use rustc_hash::FxHashSet;
 use tidegate_node::{Opening, Record};
-use tidegate_proto::{ActorId, Cluster, rules::Rules};
+use tidegate_proto::{ActorId, Cluster, Misfit, rules::Rules};
 
 use crate::{Catalogue, Error, actor::Edition, directory::actors_of};
 
 const LAYOUT: &str = "layout.txt";
+const PROGRAM: &str = "last program: ";
 const HEADER: &str = "layout format: 1";
 
 /// A node's data does not go with the cluster file or the program.
@@ -31,7 +32,16 @@ pub enum RecordError {
         /// What the file says instead.
         now: String,
     },
-    /// The program cannot read some actors' state.
+    /// The program would misread or drop something in the data.
+    #[error("this program does not fit the data in {}: {misfit}", directory.display())]
+    #[diagnostic(help("no file has been changed, so the program that ran before can be started again"))]
+    Misfit {
+        /// The node's data.
+        directory: PathBuf,
+        /// The first thing that does not fit.
+        misfit: Misfit,
+    },
+    /// The program cannot read some state that a release before 0.4.0 saved.
     #[error("this program cannot read the data in {}, which has `{shape}`", directory.display())]
     #[diagnostic(help(
         "when a state's fields change, raise its version and add a migration from the old one; or run the program \
@@ -99,8 +109,20 @@ impl Records {
         })
     }
 
-    pub(crate) fn into_files(self) -> [Record; 3] {
-        [self.keepers, self.layout, self.shapes]
+    /// Refuses a program that does not fit the data, unless it is the one that last ran here. That one could
+    /// follow then and still can, and a node that could run must be able to start again.
+    pub(crate) fn for_program(
+        mut self,
+        directory: &Path,
+        digest: u64,
+        misfit: Option<Misfit>,
+    ) -> Result<[Record; 3], RecordError> {
+        let (line, text) = (format!("{PROGRAM}{digest:016x}"), &mut self.shapes.text);
+        if let Some(misfit) = misfit.filter(|_| text.lines().all(|stored| stored != line)) {
+            return Err(RecordError::Misfit { directory: directory.into(), misfit });
+        }
+        *text = old_shapes(text).chain([&line[..]]).flat_map(|line| [line, "\n"]).collect();
+        Ok([self.keepers, self.layout, self.shapes])
     }
 }
 
@@ -131,10 +153,14 @@ fn keep_shapes(record: &Record, directory: &Path, app: &Catalogue) -> Result<Str
             }));
         }
     }
-    match record.text.lines().find(|&shape| !known.contains(shape)) {
+    match old_shapes(&record.text).find(|&shape| !known.contains(shape)) {
         Some(shape) => Err(RecordError::Unreadable { directory: directory.into(), shape: shape.into() }),
         None => Ok(record.text.clone()),
     }
+}
+
+fn old_shapes(text: &str) -> impl Iterator<Item = &str> {
+    text.lines().filter(|line| !line.starts_with(PROGRAM))
 }
 
 fn extend_keepers(

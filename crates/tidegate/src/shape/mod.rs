@@ -5,6 +5,7 @@
 //! them. It covers every field's and variant's name, place and type, at any depth. It leaves out the names of
 //! types, so that a migration can read with a renamed copy. It is part of the disk format.
 
+mod manifest;
 mod probe;
 #[cfg(test)]
 mod tests;
@@ -17,7 +18,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tidegate_proto::name_hash;
 
 use self::probe::{Form, Sight, look};
-pub(crate) use self::vet::to_json;
+pub(crate) use self::{manifest::manifest, vet::to_json};
 
 /// A type with more places than this, or one nested more deeply, is not described.
 const PLACES_MAX: usize = 200_000;

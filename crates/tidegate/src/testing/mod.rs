@@ -48,7 +48,7 @@ pub use tidegate_sim::World;
 use self::probe::{Inspect, Probe};
 use crate::{
     Actor, Addr, App, CodecError, Command, Deployment, Directory, Endpoint, Error, Event, Group, Json,
-    Message, Recipient, Report, Session, Set, Signal, Terms, actor,
+    Layout, Message, Recipient, Report, Session, Set, Signal, Terms, actor,
     layout::{ClusterFile, Node, Plan},
     parcel::Parcel,
     secs,
@@ -66,6 +66,7 @@ pub struct Simulation {
     world: World,
     client: ClientId,
     directory: Arc<Directory>,
+    layout: Layout,
     probe: Arc<Probe>,
     heard: Rc<RefCell<Heard>>,
 }
@@ -131,7 +132,7 @@ impl Simulation {
         let ready = world.settle(PATIENCE)
             && world.run_until(PATIENCE, |_| heard.borrow().attached.len() == endpoints);
         assert!(ready, "the simulated cluster did not start");
-        Self { world, client, directory, probe, heard }
+        Self { world, client, directory, layout: deployment.layout().clone(), probe, heard }
     }
 
     /// The cluster's actors, sets and endpoints, by name.
@@ -159,6 +160,13 @@ impl Simulation {
     /// The simulator itself, to kill, pause and cut off nodes.
     pub fn world(&mut self) -> &mut World {
         &mut self.world
+    }
+
+    /// Gives a node another release of the program, from its next [`restart`](World::restart). One that a real
+    /// node would refuse starts here, and only follows.
+    pub fn install(&mut self, node: NodeId, app: &App) -> Result<(), Error> {
+        self.world.set_program(node, Arc::new(self.probe.beside(app.program(&self.layout)?)));
+        Ok(())
     }
 
     /// Virtual time since the cluster started.

@@ -3,7 +3,9 @@
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
-use tidegate_proto::{ActorId, ActorType, HandlerSpec, Input, Kind, Live, Part, Program, Span, Turn};
+use tidegate_proto::{
+    ActorId, ActorType, HandlerSpec, Input, Kind, Live, Manifest, Part, Program, Span, Turn,
+};
 
 use crate::Message;
 
@@ -31,12 +33,21 @@ impl Probe {
         Self { program, seen: Arc::default() }
     }
 
+    /// One for another program, whose findings are taken from here too.
+    pub(super) fn beside(&self, program: Arc<dyn Program>) -> Self {
+        Self { program, seen: self.seen.clone() }
+    }
+
     pub(super) fn take(&self) -> Saved {
         std::mem::take(&mut self.seen.lock().expect("nothing panics under this lock"))
     }
 }
 
 impl Program for Probe {
+    fn manifest(&self) -> &Manifest {
+        self.program.manifest()
+    }
+
     fn handler(&self, actor_type: ActorType, kind: Kind) -> Option<HandlerSpec> {
         let inspect = HandlerSpec { part: Part::Body, budget: Span::micros(1) };
         (kind == Inspect.kind()).then_some(inspect).or_else(|| self.program.handler(actor_type, kind))

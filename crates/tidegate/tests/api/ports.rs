@@ -12,5 +12,7 @@ pub(crate) fn reserve(count: u16) -> (u16, File) {
             .all(|port| UdpSocket::bind(("127.0.0.1", port)).is_ok())
             .then_some((first, lock))
     };
-    (9_000..10_000).step_by(count.into()).find_map(claim).expect("free ports")
+    // One stride for all, or two tests could hold different locks on the same ports.
+    assert!(count <= 16);
+    (9_000..11_000).step_by(16).find_map(claim).expect("free ports")
 }

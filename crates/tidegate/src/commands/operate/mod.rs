@@ -81,7 +81,7 @@ fn has_left(seating: &Seating, node: NodeId) -> bool {
 
 /// Whether it shows the node in every role that the shard's wishes give it.
 fn has_joined(seating: &Seating, leader: NodeId, node: NodeId) -> bool {
-    let leads_if_home = seating.wishes.places[0] != node || leader == node;
+    let leads_if_home = seating.wishes.places[0] != node || leader == node || seating.barred.contains(&node);
     !seating.wishes.drained.contains(&node)
         && seating.in_step.len() >= 2
         && (!seating.wishes.wants(node) || seating.in_step.contains(&node) && leads_if_home)
