@@ -4,4 +4,5 @@ mod alarms;
 mod limits;
 mod owed;
 mod site;
+mod storm;
 mod timers;

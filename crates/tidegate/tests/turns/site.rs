@@ -60,6 +60,10 @@ pub(crate) struct Machine {
     pub(crate) chats: usize,
     /// Whether each concerned a timer, and its outcome.
     pub(crate) reports: Vec<(bool, Outcome)>,
+    /// How many timers it has set for one turn, and how many of those turns it has had.
+    pub(crate) timers_set: u32,
+    pub(crate) timers_run: u32,
+    pub(crate) drove_while_stopped: bool,
     load: String,
 }
 
@@ -145,8 +149,14 @@ impl Machine {
 
     fn take(&mut self, kind: &str, steps: Vec<Step>, cx: &mut Context<Self>) -> Handled {
         cx.resource::<Defects>()?.check(kind)?;
+        let is_own = cx.sender().is_none_or(|sender| sender == cx.me().into());
+        self.timers_run += u32::from(is_own && matches!(kind, "permit" | "revoke" | "drive" | "park"));
+        self.drove_while_stopped |= kind == "drive" && cx.latch()?.stopped;
         match kind {
-            "chat" => self.chats += 1,
+            "chat" => {
+                cx.spend(micros(20));
+                self.chats += 1;
+            }
             _ => self.turns.push((kind.into(), cx.now())),
         }
         steps.into_iter().try_for_each(|step| self.act(step, cx))
@@ -163,7 +173,8 @@ impl Machine {
                 cx.send(directory.nth::<Self>(to)?, &Chat::default(), terms);
             }
             Step::Later { kind, after, slack, deadline, then } => {
-                let timer = Timer::after(millis(after)).slack(millis(slack));
+                self.timers_set += 1;
+                let timer = Timer::after(millis(after)).slack(millis(slack)).key(self.timers_set);
                 set_timer(&kind, deadline.map_or(timer, |within| timer.deadline(millis(within))), then, cx);
             }
             Step::Many { count, after } => (0..count)

@@ -172,6 +172,17 @@ fn a_resume_by_timer_does_not_undo_a_stop_that_came_after_it_was_set() {
 }
 
 #[test]
+fn no_accepted_message_misses_behind_an_avalanche_of_timers() {
+    let mut site = Site::new("");
+    site.run(0, &[Step::Many { count: 30_000, after: 1000 }]);
+    site.sim.run_for(millis(900));
+    let outcomes: Vec<_> =
+        (0..40).map(|_| site.sim.deliver(site.at[0], &Park::default(), control(150)).outcome).collect();
+    assert!(!outcomes.iter().any(|outcome| matches!(outcome, Outcome::Missed(_))), "{outcomes:?}");
+    assert!(outcomes.iter().filter(|outcome| matches!(outcome, Outcome::Delivered(_))).count() > 20);
+}
+
+#[test]
 fn an_avalanche_of_timers_runs_whole_and_holds_up_no_stop() {
     let mut site = Site::new("");
     site.run(0, &[Step::Many { count: 30_000, after: 1000 }]);
