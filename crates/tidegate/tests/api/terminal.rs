@@ -23,11 +23,16 @@ name = "nobody"
 members = []
 "#;
 
-pub(crate) const RULES: &str = r#"
-[[synchronizer]]
+pub(crate) const RULES: &str = r#"[[synchronizer]]
 name = "twistlock"
 scope = ["crane"]
-requires = [{ message = "lift", after = "locked", key = "container", within = "150ms", once = true }]
+
+[[synchronizer.requires]]
+message = "lift"
+after = "locked"
+key = "container"
+within = "150ms"
+once = true
 "#;
 
 pub(crate) fn app() -> App {
