@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use tidegate_proto::{Lane, Pool, Position, ShardId, Snapshot, StoredShard, Term, Write};
+use tidegate_proto::{
+    Lane, Pool, Position, ShardId, Snapshot, StoredShard, Term, Write, replication::mark_damaged,
+};
 
 use super::{SEGMENT_BYTES, SimulatedDisk, directory, entry, open};
 use crate::{
@@ -12,6 +14,7 @@ use crate::{
     disk::BLOCK,
     log::{Frame, Log, SHARED_BYTES_MAX, Written},
     queue::{Request, Synced},
+    recovery::Damage,
     store::POOLS,
 };
 
@@ -167,6 +170,12 @@ impl World {
         assert!(self.corrupted || damage.is_empty(), "seed {seed}: a crash was reported as {damage:?}");
         for (&shard, history) in &mut self.shards {
             let found = found.iter().find(|found| found.shard == shard).cloned().unwrap_or(empty(shard));
+            if damage.iter().any(|it| matches!(it, Damage::Records { shard: which, .. } if *which == shard)) {
+                history
+                    .states
+                    .iter_mut()
+                    .for_each(|state| state.stored.meta = mark_damaged(&state.stored.meta));
+            }
             let (older, current) = history.states.split_at(history.acknowledged);
             if !current.iter().any(|state| state.explains(&found)) {
                 let honest = found == empty(shard) || older.iter().any(|state| state.explains(&found));
