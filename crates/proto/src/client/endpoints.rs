@@ -8,7 +8,7 @@ use crate::{
     ActorId, Address, ClientEvent, ClientId, Command, EndpointId, Instant, Kind, Lane, Moment, NodeId, Peer,
     Priority, ShardId, Span, Timeline,
     brake::{
-        Addressed, Epoch, FromGateway, GO_SAFE, GoSafe, Mark, Signal, ToGateway, Trip,
+        Addressed, CommandWord, Epoch, FromGateway, GO_SAFE, GoSafe, Mark, Signal, ToGateway, Trip,
         gate::{Gate, Handed, Outcomes, Passage, TRIP_AGE_MAX, Waiting},
     },
     net::{
@@ -54,6 +54,8 @@ struct Receipt {
     /// The replicas that last sent any.
     to: SmallVec<[NodeId; 3]>,
     answered: bool,
+    /// When the last new command came.
+    received_at: Option<Moment>,
     due: Option<Instant>,
 }
 
@@ -192,9 +194,24 @@ impl Endpoints {
             }
             (ToGateway::Commands(commands), Stage::Attached(epoch)) if commands.epoch == epoch => {
                 let attachment = self.attachments.get_mut(&endpoint)?;
-                let receipt = attachment.receipts.entry(ActorId { shard, slot: commands.slot }).or_default();
+                let from = ActorId { shard, slot: commands.slot };
+                let (receipt, before) =
+                    (attachment.receipts.entry(from).or_default(), attachment.gate.received(from));
+                // A shard that was restored from a backup uses numbers again, for turns that ended after those came.
+                let is_newer = |it: &CommandWord| {
+                    receipt
+                        .received_at
+                        .is_some_and(|at| shift.theirs.since(it.ended).most < shift.ours.since(at).least)
+                };
+                if (commands.first..=before).zip(&commands.commands).any(|(_, command)| is_newer(command)) {
+                    self.detach(now, endpoint);
+                    return Some(ClientEvent::Detached(endpoint));
+                }
                 receipt.ask(node, commands.floor, now + TAKEN_WITHIN);
                 attachment.change(now, |gate, it| gate.handle_commands((shard, node), commands, shift, it));
+                if attachment.gate.received(from) > before {
+                    attachment.receipts.entry(from).or_default().received_at = Some(shift.ours);
+                }
             }
             _ => {}
         }

@@ -99,3 +99,24 @@ fn a_gateway_that_ran_through_a_restore_is_handed_what_is_reported_delivered() {
     command(&mut lab);
     assert!(command(&mut lab));
 }
+
+#[test]
+fn a_gateway_does_not_take_a_restored_shard_s_stop_for_a_repeat() {
+    let mut lab = Lab::new(1, |_| {});
+    let gateway = lab.attach_gateway();
+    let stop = |lab: &mut Lab| {
+        let (stop, command) = (lab.stop(SENDER), lab.command());
+        lab.relay(&stop, &command, Terms { report_success: true, ..terms(Priority::Safety, 100) });
+        lab.send(&stop, terms(Priority::Safety, 100));
+        lab.run_for(ms(500));
+    };
+    stop(&mut lab);
+    let backup = back_up(&mut lab, 0..3);
+    (0..2).for_each(|_| stop(&mut lab));
+    assert!(lab.handed_to(gateway).len() == 3 && lab.journal(gateway).detached.is_empty());
+    restore(&mut lab, &backup);
+    stop(&mut lab);
+    let told = lab.reports_to(SENDER).pop().unwrap().2;
+    assert!(!matches!(told, Outcome::Delivered(_)), "{told:?}");
+    assert_eq!(lab.journal(gateway).detached.len(), 1);
+}
