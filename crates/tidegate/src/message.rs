@@ -18,7 +18,8 @@ use tidegate_proto::{self as proto, Kind, Priority, Span, name_hash};
 /// }
 /// ```
 ///
-/// Messages wait in logs, so give a message a new name when its fields change.
+/// Messages wait in logs, so give a message a new name when its type changes. A node refuses a program that
+/// does not, and a sender with another type of the same name fails its turn.
 pub trait Message: Serialize + DeserializeOwned + 'static {
     /// What rules, logs and JSON clients call it.
     const NAME: &'static str;
