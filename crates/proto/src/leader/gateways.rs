@@ -217,7 +217,11 @@ impl Leading<'_> {
         let last = lines.filter_map(|&line| self.state.last_issued(line).map(|(_, issued)| (line, issued)));
         let latest = last.max_by_key(|(line, issued)| (issued.index, line.slot)).map(|(line, issued)| {
             let message = &issued.command.outgoing.message;
-            (line.slot, message.kind, Blob::clone(&message.payload))
+            // A repeated welcome must not name a command that is still to come, behind earlier ones.
+            match issued.epoch == Some(epoch) {
+                true => (line.slot, GO_SAFE, Blob::default()),
+                false => (line.slot, message.kind, Blob::clone(&message.payload)),
+            }
         });
         let owner = self.host.net.cluster.endpoints.get(endpoint.0 as usize).and_then(|spec| spec.actor);
         let trips = owner.filter(|_| may_owe).into_iter().flat_map(|actor| self.host.rules.trips().of(actor));
