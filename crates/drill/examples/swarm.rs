@@ -1,5 +1,6 @@
 //! Searches simulated seeds for a broken promise: `cargo run --release --example swarm -- 0 10000`.
 //! With one number it runs that seed alone, and prints its records, scenario, faults and report.
+//! With `--gateways` it searches only the seeds whose terminals have gateways.
 
 use std::{
     process::ExitCode,
@@ -10,12 +11,17 @@ use std::{
 use tidegate_drill::simulated::swarm;
 
 fn main() -> ExitCode {
-    let numbers: Result<Vec<u64>, _> = std::env::args().skip(1).map(|number| number.parse()).collect();
+    let (flags, numbers): (Vec<_>, Vec<_>) = std::env::args().skip(1).partition(|it| it == "--gateways");
+    let numbers: Result<Vec<u64>, _> = numbers.iter().map(|number| number.parse()).collect();
     let passed = match numbers.as_deref() {
         Ok(&[seed]) => explain(seed),
-        Ok(&[first, end]) if first < end => search(first, end),
+        Ok(&[first, end]) if first < end => {
+            search((first..end).filter(|&seed| flags.is_empty() || swarm::has_gateways(seed)))
+        }
         _ => {
-            eprintln!("usage: swarm SEED, or swarm FIRST END for the seeds from FIRST to before END");
+            eprintln!(
+                "usage: swarm SEED, or swarm [--gateways] FIRST END for the seeds from FIRST to before END"
+            );
             return ExitCode::from(2);
         }
     };
@@ -33,16 +39,16 @@ fn explain(seed: u64) -> bool {
     trial.problems.is_empty()
 }
 
-fn search(first: u64, end: u64) -> bool {
+fn search(seeds: impl Iterator<Item = u64> + Send + Clone) -> bool {
     let (started, faults, messages) = (Instant::now(), AtomicU64::new(0), AtomicU64::new(0));
-    let failed = swarm::search(first..end, |trial| {
+    let failed = swarm::search(seeds.clone(), |trial| {
         faults.fetch_add(trial.faults.len() as u64, Relaxed);
         messages.fetch_add(trial.report.as_ref().map_or(0, |it| it.verdict.offered_messages), Relaxed);
         if !trial.problems.is_empty() {
             print!("{trial}");
         }
     });
-    let (seeds, took) = (end - first, started.elapsed());
+    let (seeds, took) = (seeds.count(), started.elapsed());
     println!(
         "{} of {seeds} seeds failed, with {faults:?} faults and {messages:?} messages, in {took:.0?}",
         failed.len()

@@ -134,10 +134,36 @@ fn lifts_at_the_edge_of_their_freshness_are_on_time() {
 #[test]
 fn the_first_seeds_of_the_swarm_pass_and_so_do_those_that_once_failed() {
     let once_failed = [224, 595, 624, 822, 841, 2_011, 2_308, 2_437, 3_953, 7_910, 9_608, 11_207, 11_461];
-    let mut failed = swarm::search((0..60).chain(once_failed), |_| {});
+    let mut failed = swarm::search(
+        (0..60).chain((60..180).filter(|&seed| swarm::has_gateways(seed))).chain(once_failed),
+        |_| {},
+    );
     // Admission still accepts some groups and held messages that then miss. The swarm reports those.
     failed.retain(|trial| trial.problems.iter().any(|problem| !problem.starts_with("broken_admission")));
     assert!(failed.is_empty(), "{}", failed.iter().map(ToString::to_string).collect::<String>());
+}
+
+#[test]
+fn gateways_get_their_stops_and_lifts_through_every_single_fault() {
+    let lifts = r#"[[traffic]]; name = "lift"; kind = "lift"; from = "planner"; rate = 100; priority = "control"
+        deadline = "100ms"; gap = ["50ms", "60ms"]"#;
+    let faults = ["kill", "pause", "power-loss", "partition", "kill-gateway", "pause-gateway"];
+    for (fault, trips) in faults.into_iter().flat_map(|fault| [(fault, true), (fault, false)]) {
+        let terminal = TERMINAL
+            .replace("planners = 12 }", &format!("planners = 12, gateways = true, trips = {trips} }}"));
+        // Node 2 has no crane.
+        let text =
+            format!("{terminal}{lifts}\n[[fault]]; at = '1s'; lasts = '300ms'; nodes = [2]; do = '{fault}'");
+        let report =
+            simulated::run(&Scenario::parse("test", &text.replace("; ", "\n")).unwrap(), None).unwrap();
+        assert_eq!(report.conclusion(), Conclusion::PromisesKept, "{report}");
+        let (stops, lifts) = (&report.verdict.traffic["stop"], &report.verdict.traffic["lift"]);
+        let brakes = stops.brakes.as_ref().unwrap();
+        assert!(stops.offered > 500 && brakes.braked == stops.offered, "{report}");
+        assert_eq!(brakes.gateways_left_out > 0, fault.ends_with("gateway"), "{report}");
+        // Each crane is stopped a hundred times a second, so a command that lingers is superseded.
+        assert!(lifts.valid * 2 > lifts.offered && lifts.on_time * 100 >= lifts.valid * 99, "{report}");
+    }
 }
 
 #[test]

@@ -55,7 +55,9 @@ fn silences(plan: &Plan, run: &Run, zone: u32) -> Vec<Range<Nanos>> {
     let nodes = plan.scenario.nodes_of(zone);
     // A restarted node is not whole until it has recovered.
     let out_until = |fault: &FaultEvent| match fault.effect {
-        Effect::Pause | Effect::Partition { .. } | Effect::SlowLink { .. } => Some(fault.until),
+        Effect::Drain | Effect::Pause | Effect::Partition { .. } | Effect::SlowLink { .. } => {
+            Some(fault.until)
+        }
         Effect::SlowDisk { delay } => Some(fault.until.saturating_add(nanos(delay))),
         Effect::Terminate | Effect::FullDisk | Effect::FailedSync => {
             Some(fault.until.saturating_add(TAKEOVER))

@@ -13,6 +13,33 @@ const PULSES_PER_S: u32 = 5;
 /// Enough for other turns to go ahead of the group.
 const WIDE_MEMBERS: u32 = 16;
 
+/// How a terminal with gateways uses them.
+#[derive(Clone, Copy)]
+pub(super) struct Equipment {
+    trips: bool,
+    /// Short waits cross their own stop's turn, and long ones the next stop.
+    resume_after_us: Option<u32>,
+    radio_delay_us: Option<u32>,
+}
+
+impl Equipment {
+    pub(super) fn draw(rng: &mut Rng) -> Self {
+        Self {
+            trips: rng.u32(..4) > 0,
+            resume_after_us: [None, Some(rng.u32(..4_000)), Some(rng.u32(..60_000))][rng.usize(..3)],
+            radio_delay_us: (rng.u32(..4) == 0).then(|| rng.u32(..2_000)),
+        }
+    }
+
+    /// More keys of `[terminal]`, and the tables that follow it.
+    fn tables(self) -> String {
+        let radio = self
+            .radio_delay_us
+            .map(|us| format!("\n[radio]\ndelay = \"{us}us\"\njitter = \"{}us\"\n", 2 * us));
+        format!("gateways = true\ntrips = {}\n{}", self.trips, radio.unwrap_or_default())
+    }
+}
+
 /// What follows `name`, `rate` and the phase in a traffic table.
 fn kinds(rng: &mut Rng, in_storm: bool) -> Vec<(&'static str, u32, String)> {
     let mut sender = |actor: &str| if rng.bool() { "client".to_owned() } else { actor.to_owned() };
@@ -135,7 +162,13 @@ fn kinds(rng: &mut Rng, in_storm: bool) -> Vec<(&'static str, u32, String)> {
 }
 
 /// The text of a scenario file, in which the calm begins `rest` after the storm.
-pub(super) fn scenario(seed: u64, rng: &mut Rng, rest: Duration, restarts: bool) -> String {
+pub(super) fn scenario(
+    seed: u64,
+    rng: &mut Rng,
+    rest: Duration,
+    restarts: bool,
+    equipment: Option<Equipment>,
+) -> String {
     let nodes = rng.u32(3..=9);
     let zones = rng.u32(1..=nodes / 3);
     let (carriers, planners) = (rng.u32(nodes + 3..=2 * nodes + 3), rng.u32(nodes + 1..=2 * nodes));
@@ -143,7 +176,7 @@ pub(super) fn scenario(seed: u64, rng: &mut Rng, rest: Duration, restarts: bool)
     let mut text = format!(
         "name = \"swarm-{seed}\"\nseed = {seed}\nwarmup = \"100ms\"\nduration = \"{}ms\"\n\n\
          [cluster]\nnodes = {nodes}\nplanning_workers = {}\nplacement = \"{}\"\n\n\
-         [terminal]\nzones = {zones}\ncarriers = {carriers}\ncranes = {}\nplanners = {planners}\nplanner_state_bytes = {}\n\n\
+         [terminal]\nzones = {zones}\ncarriers = {carriers}\ncranes = {}\nplanners = {planners}\nplanner_state_bytes = {}\n{}\n\
          [network]\ndelay = \"{}us\"\njitter = \"{}us\"\nduplicate = {:?}\n\n\
          [clocks]\noffset = \"{}ms\"\ndrift_ppm = {}\n",
         calm_ms + CALM_LASTS_MS,
@@ -151,6 +184,7 @@ pub(super) fn scenario(seed: u64, rng: &mut Rng, rest: Duration, restarts: bool)
         ["triples", "ring"][rng.usize(..2)],
         rng.u32(zones..=2 * zones),
         [256, 256, 256, 20_000][rng.usize(..4)],
+        equipment.map(Equipment::tables).unwrap_or_default(),
         rng.u32(20..=500),
         rng.u32(0..=400),
         [0.0, 0.0, 0.05][rng.usize(..3)],
@@ -163,6 +197,13 @@ pub(super) fn scenario(seed: u64, rng: &mut Rng, rest: Duration, restarts: bool)
         for (name, rate, rest) in kinds(rng, prefix.is_empty()) {
             let _ =
                 write!(text, "\n[[traffic]]\nname = \"{prefix}{name}\"\nrate = {rate}\n{phase}\n{rest}\n");
+            // A resume supersedes lifts and excuses none, so the calm has no resumes.
+            if let Some(us) = equipment.and_then(|it| it.resume_after_us)
+                && prefix.is_empty()
+                && rest.starts_with("kind = \"stop\"")
+            {
+                let _ = writeln!(text, "resume_after = \"{us}us\"");
+            }
         }
     }
     if carriers >= WIDE_MEMBERS {

@@ -30,6 +30,9 @@ const REST_AFTER_HEAL: Duration = Duration::from_millis(500);
 /// And this long after the last restart.
 const REST_AFTER_RESTART: Duration = Duration::from_secs(3);
 
+/// A gateway whose default stop failed in the storm stays tripped until it asks again, this much later.
+const DEFAULT_STOP: Duration = Duration::from_millis(1_050);
+
 /// Far less than a cluster file allows, so that seats change hands within a storm.
 const REPLACE_AFTER: Span = Span::millis(100);
 
@@ -55,14 +58,28 @@ impl fmt::Display for Trial {
     }
 }
 
+/// Such seeds are several times slower, so only every sixth is one.
+pub fn has_gateways(seed: u64) -> bool {
+    seed % 6 == 3
+}
+
 /// Runs one seed. It always does the same.
 pub fn trial(seed: u64) -> Trial {
     let mut rng = Rng::with_seed(seed).fork();
-    let kinds = [2, 4, 8, Blow::VARIANTS.len()][rng.usize(..4)];
-    let blows = rng.choose_multiple(Blow::VARIANTS.iter().copied(), kinds);
+    let on_nodes = Blow::VARIANTS.iter().copied().filter(|blow| !Blow::ON_GATEWAYS.contains(blow));
+    let kinds = [2, 4, 8, on_nodes.clone().count()][rng.usize(..4)];
+    let mut blows = rng.choose_multiple(on_nodes, kinds);
+    let equipment = has_gateways(seed).then(|| draw::Equipment::draw(&mut rng));
+    blows.extend(Blow::ON_GATEWAYS.into_iter().filter(|_| equipment.is_some() && rng.u32(..3) > 0));
     let restarts = blows.iter().any(|blow| blow.restarts());
-    let rest = if restarts { REST_AFTER_RESTART } else { REST_AFTER_HEAL };
-    let (scenario, mut faults) = (draw::scenario(seed, &mut rng, rest, restarts), Vec::new());
+    let rest = if restarts {
+        REST_AFTER_RESTART
+    } else if equipment.is_some() {
+        REST_AFTER_HEAL + DEFAULT_STOP
+    } else {
+        REST_AFTER_HEAL
+    };
+    let (scenario, mut faults) = (draw::scenario(seed, &mut rng, rest, restarts, equipment), Vec::new());
     let outcome = catch_unwind(AssertUnwindSafe(|| weather(&scenario, rng, &blows, &mut faults)));
     let (problems, report, records) = match outcome {
         Ok(Ok((report, records))) => (problems(&report), Some(report), records),
@@ -116,6 +133,9 @@ fn problems(report: &Report) -> Vec<String> {
         problems.push(format!("no recovery: {} actors never answered", verdict.unanswered_actors));
     }
     for (name, traffic) in verdict.traffic.iter().filter(|(name, _)| name.starts_with(draw::CALM)) {
+        if let Some(late) = traffic.brakes.as_ref().and_then(|brakes| brakes.late_brakes.first()) {
+            problems.push(format!("no recovery: not braked: {late}"));
+        }
         if traffic.on_time < traffic.valid {
             let (on_time, valid, reasons) = (traffic.on_time, traffic.valid, &traffic.reasons);
             problems.push(format!("no recovery: {name} had {on_time} of {valid} on time; {reasons:?}"));

@@ -46,9 +46,14 @@ pub(super) enum Blow {
     SlowHandler,
     /// To any rate within the budget, and often to its limit.
     Drift,
+    /// Only in a terminal with gateways.
+    KillGateway,
+    PauseGateway,
 }
 
 impl Blow {
+    pub(super) const ON_GATEWAYS: [Self; 2] = [Self::KillGateway, Self::PauseGateway];
+
     pub(super) fn restarts(self) -> bool {
         use Blow::*;
         matches!(
@@ -276,6 +281,8 @@ impl<'a> Storm<'a> {
             Blow::CorruptLog => Effect::CorruptLog,
             Blow::FailedSync => Effect::FailedSync,
             Blow::KillClient => Effect::KillClient,
+            Blow::KillGateway => Effect::KillGateway,
+            Blow::PauseGateway => Effect::PauseGateway,
             Blow::Blackout => {
                 nodes = if self.rng.bool() { everyone } else { self.zone_around(node) }.collect();
                 Effect::PowerLoss
