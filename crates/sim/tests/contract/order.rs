@@ -9,13 +9,16 @@ use crate::{lab::*, puppet::*};
 fn a_stop_waits_for_a_lost_safety_message_with_a_far_deadline() {
     in_lab(|lab| {
         let client = Peer::Client(lab.client);
-        let (cut, resume) = (lab.mute([client]), lab.stop(carrier(0, 0)));
-        let resume = lab.send(&resume, terms(Priority::Safety, 11_000));
+        // Too many for the stop to take along.
+        let (cut, resumes) =
+            (lab.mute([client]), (0..20).map(|_| lab.stop(carrier(0, 0))).collect::<Vec<_>>());
+        let resumes: Vec<_> =
+            resumes.iter().map(|it| lab.send(it, terms(Priority::Safety, 11_000))).collect();
         lab.run_for(Span::micros(500));
         lab.heal(cut);
         let stop = lab.send_stop([carrier(0, 0)]);
         lab.expect_on_time(&stop);
-        lab.expect_delivered(&resume);
+        resumes.iter().for_each(|resume| lab.expect_delivered(resume));
     });
 }
 

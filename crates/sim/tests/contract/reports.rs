@@ -6,7 +6,7 @@ use tidegate_proto::*;
 
 use crate::lab::*;
 
-/// Cuts the client off, and sends a message that expires long before the one ahead of it on its stream.
+/// Sends a message that expires long before the one ahead of it on its stream, and cuts the client off before it runs.
 fn unconfirmed_behind_another(
     lab: &mut Lab,
     (ahead, behind): (i64, i64),
@@ -14,9 +14,11 @@ fn unconfirmed_behind_another(
     let held =
         lab.send_note(planner(0, 0), Terms { release: ms(ahead - 1_000), ..terms(Priority::Normal, ahead) });
     lab.await_acceptance(&held);
+    let sent =
+        lab.send_note(planner(0, 1), Terms { release: ms(behind / 2), ..terms(Priority::Normal, behind) });
+    lab.await_acceptance(&sent);
     let client = Peer::Client(lab.client);
-    let (cut, sent) =
-        (lab.partition([client]), lab.send_note(planner(0, 1), terms(Priority::Normal, behind)));
+    let cut = lab.partition([client]);
     lab.run_for(ms(behind + 1_000));
     assert_eq!(lab.reports(&sent, 0).pop().unwrap().1, Outcome::Unconfirmed { last: false });
     (sent, cut)
@@ -24,13 +26,13 @@ fn unconfirmed_behind_another(
 
 #[test]
 fn unconfirmed_settles_behind_a_message_with_a_later_deadline() {
-    for deadlines in [(9_000, 200), (100_000, 11_000)] {
+    for deadlines in [(9_000, 400), (100_000, 11_000)] {
         let mut lab = Lab::new(1, |_| {});
         let (sent, cut) = unconfirmed_behind_another(&mut lab, deadlines);
         lab.heal(cut);
         lab.run_for(Span::secs(1));
         let reports = lab.reports(&sent, 0);
-        assert!(matches!(reports[..], [_, (_, Outcome::Refused(_))]), "{reports:?}");
+        assert!(matches!(reports[..], [_, _, (_, Outcome::Delivered(_))]), "{reports:?}");
     }
 }
 
