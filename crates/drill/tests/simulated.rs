@@ -167,13 +167,16 @@ fn gateways_get_their_stops_and_lifts_through_every_single_fault() {
 }
 
 #[test]
-fn a_link_that_is_too_narrow_costs_stops_and_a_radio_delays_only_gateways() {
+fn a_narrow_link_delays_stops_and_a_radio_delays_only_gateways() {
     let run = |from: &str, to: &str| {
         simulated::run(&Scenario::parse("test", &TERMINAL.replace(from, to)).unwrap(), None).unwrap()
     };
-    let (wide, narrow) = ("\"250us\", packets_per_s = 100000 }", "\"250us\", packets_per_s = 200 }");
-    assert_eq!(stops_failed(&run("\"250us\" }", wide)), 0);
-    assert!(stops_failed(&run("\"250us\" }", narrow)) > 100);
+    let median = |packets: u32| {
+        let report = run("\"250us\" }", &format!("\"250us\", packets_per_s = {packets} }}"));
+        report.verdict.traffic["stop"].latency.p50_ms.unwrap_or(f64::INFINITY)
+    };
+    // Each of a stop's three hops takes 1.25 ms more, even with no queue.
+    assert!(median(100_000) < 3.0 && median(800) > 4.5);
 
     let radio = run("planners = 12 }", "planners = 12, gateways = true }\nradio = { delay = \"6ms\" }");
     let stops = &radio.verdict.traffic["stop"];
