@@ -70,6 +70,10 @@ impl Caller {
         }
     }
 
+    pub(crate) fn key_name(&self) -> Option<&str> {
+        if let Self::Client { claim, .. } = self { Some(&claim.name) } else { None }
+    }
+
     pub(crate) fn grant(&self) -> Grant {
         match self {
             Self::Node(_) => Grant::everything(),

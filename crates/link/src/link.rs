@@ -27,6 +27,8 @@ pub struct NewSession {
     pub peer: Peer,
     pub run: u64,
     pub grant: Grant,
+    /// Of a client's key.
+    pub name: Option<String>,
     pub(crate) new_run: bool,
 }
 

@@ -154,6 +154,7 @@ impl Peers {
         let slot = self.slot(id).expect("it was inserted");
         slot.offer = None;
         let (peer, run, grant) = (slot.peer, slot.agreed.run, slot.agreed.peer.grant());
+        let name = slot.agreed.peer.key_name().map(String::from);
         let contact = self.contacts.get_mut(&peer).expect("every slot has a contact");
         let new_run = contact.run.replace(run) != Some(run);
         contact.offers.retain(|&offer| offer != id);
@@ -168,7 +169,7 @@ impl Peers {
             }
             contact.retain(&mut self.slots, |slot| slot.agreed.run == run);
         }
-        NewSession { peer, run, grant, new_run }
+        NewSession { peer, run, grant, name, new_run }
     }
 
     /// Drops stale handshakes and idle clients. Gives the peers that lost their last session.

@@ -251,6 +251,9 @@ impl Engine {
                 early_outputs
                     .retain(|output| !matches!(output, Output::Transmit(made) if !session.allows(made)));
                 node.handle_session(now, session.peer, session.run, session.grant);
+                if let (tidegate_proto::Peer::Client(client), Some(name)) = (session.peer, session.name) {
+                    node.name_client(client, &name);
+                }
             }
             if let Some((from, bytes)) = envelope {
                 node.handle_envelope(now, from, &bytes);

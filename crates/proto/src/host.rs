@@ -59,13 +59,13 @@ impl Host {
         self.permits.get(&client).or_else(|| introduced().map(|(permit, _)| permit))
     }
 
-    pub(crate) fn handle_introduction(&mut self, client: ClientId, grant: Grant) {
+    pub(crate) fn handle_introduction(&mut self, client: ClientId, name: Arc<str>, grant: Grant) {
         let now = self.net.now();
         if let Some((_, at)) = self.introduced.get_mut(&client).filter(|(permit, _)| permit.grant == grant) {
             *at = now;
         } else if !self.permits.contains_key(&client) {
             self.introduced.retain(|_, (_, at)| now - *at < INTRODUCTION_LASTS);
-            self.introduced.insert(client, (Permit::new(grant, &self.net.cluster), now));
+            self.introduced.insert(client, (Permit::new(name, grant, &self.net.cluster), now));
         }
     }
 
@@ -124,6 +124,8 @@ impl Host {
 
 /// A client's [`Grant`], with its names resolved.
 pub(crate) struct Permit {
+    /// Of its key.
+    pub name: Arc<str>,
     pub grant: Grant,
     actors: FxHashSet<ActorId>,
     types: Vec<ActorType>,
@@ -132,7 +134,7 @@ pub(crate) struct Permit {
 }
 
 impl Permit {
-    pub(crate) fn new(grant: Grant, cluster: &Cluster) -> Self {
+    pub(crate) fn new(name: Arc<str>, grant: Grant, cluster: &Cluster) -> Self {
         let names = grant.targets.as_deref().unwrap_or_default();
         let mut actors: FxHashSet<_> =
             names.iter().filter_map(|name| cluster.sets.get(name)).flatten().copied().collect();
@@ -140,10 +142,15 @@ impl Permit {
             let named = (0..).zip(&spec.actors).filter(|(_, actor)| names.contains(&actor.name));
             actors.extend(named.map(|(slot, _)| ActorId { shard, slot }));
         }
-        let types = names.iter().map(|name| ActorType(name_hash(name))).collect();
+        // A type is known here by its hash alone, which an actor's or a set's name could share.
+        let is_set = |name: &String| {
+            cluster.sets.contains_key(name) || cluster.changing_sets.values().any(|spec| spec.name == *name)
+        };
+        let types = names.iter().filter(|name| !name.contains('/') && !is_set(name));
+        let types = types.map(|name| ActorType(name_hash(name))).collect();
         let named = cluster.changing_sets.iter().filter(|(_, spec)| names.contains(&spec.name));
         let changing_sets = named.map(|(&set, _)| set).collect();
-        Self { grant, actors, types, changing_sets }
+        Self { name, grant, actors, types, changing_sets }
     }
 
     pub(crate) fn may_send(

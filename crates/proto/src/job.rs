@@ -20,6 +20,7 @@ use crate::{
     net::frame::Stamp,
     program::Effect,
     rations::Rations,
+    rules::Fields,
     spawning::Nursery,
     state::{Delta, State, Unreadable},
     stream::{Inbound, StreamKey},
@@ -51,6 +52,7 @@ pub(crate) enum Task {
     Turns(Batch),
     Encode(Position, Box<State>),
     Decode(Received),
+    ReadKeys(Term, Arc<dyn Program>, Box<Fields>),
     /// Freeing a long backlog takes longer than a stop can wait.
     Discard(Box<dyn Send>),
 }
@@ -59,6 +61,7 @@ pub(crate) enum Done {
     Turns(Batch),
     Encoded(Snapshot),
     Discarded,
+    Keys(Term, Box<Fields>),
     Decoded(Received, Result<Box<State>, Unreadable>),
 }
 
@@ -211,6 +214,10 @@ impl Job {
             Task::Encode(position, mut state) => {
                 state.undo(position.index);
                 Done::Encoded(Snapshot { position, bytes: state.encode() })
+            }
+            Task::ReadKeys(term, program, mut fields) => {
+                fields.read(&*program);
+                Done::Keys(term, fields)
             }
             Task::Discard(garbage) => {
                 drop(garbage);

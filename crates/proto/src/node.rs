@@ -57,6 +57,12 @@ impl Stage {
 pub enum StartError {
     #[error("the stored data of shard {} cannot be read: {why}", shard.0)]
     Unreadable { shard: ShardId, why: String },
+    #[error(
+        "these rules would open an interlock that an earlier release left closed in shard {}; start once with the \
+         rules that it had, and edit them afterwards; or name that interlock in `forget`",
+        shard.0
+    )]
+    WouldOpen { shard: ShardId },
 }
 
 /// Feed it inputs, call [`advance`](Self::advance), drain [`poll_output`](Self::poll_output), and
@@ -92,6 +98,9 @@ impl Node {
             Shard::new(now, id, spec, &stored).map_err(|why| StartError::Unreadable { shard, why: why.0 })
         };
         let mut shards: Vec<Shard> = own.into_iter().map(open).collect::<Result<_, _>>()?;
+        if let Some(shard) = shards.iter().find(|shard| shard.would_open(&rules)) {
+            return Err(StartError::WouldOpen { shard: shard.id });
+        }
         let mut host = Host {
             id,
             net: Net::new(now, Peer::Node(id), cluster),
@@ -137,10 +146,18 @@ impl Node {
             }
             Peer::Node(_) => {}
             Peer::Client(client) => {
-                _ = self.host.permits.insert(client, Permit::new(grant, &self.host.net.cluster))
+                _ = self.host.permits.insert(
+                    client,
+                    Permit::new(format!("{:x}", client.0).into(), grant, &self.host.net.cluster),
+                )
             }
         }
         self.shards.iter().for_each(|shard| shard.greet(&mut self.host, peer));
+    }
+
+    /// Follows [`handle_session`](Self::handle_session) for a client. To rules, all runs under one name are one sender.
+    pub fn name_client(&mut self, client: crate::ClientId, name: &str) {
+        self.host.permits.entry(client).and_modify(|permit| permit.name = name.into());
     }
 
     /// A session was revoked or has been idle for long.
@@ -362,8 +379,8 @@ impl Node {
             &Frame::Where(shard) => return net.send_route(from, shard),
             Frame::Question(question) => return self.host.observer.take_question(from, (**question).clone()),
             &Frame::Census { known } => return self.host.answer_census(from, known),
-            Frame::Introduce { client, grant } => {
-                return self.host.handle_introduction(*client, (**grant).clone());
+            Frame::Introduce { client, name, grant } => {
+                return self.host.handle_introduction(*client, name.clone(), (**grant).clone());
             }
             &Frame::Saved { bytes } => return net.note_saved(from, bytes),
             Frame::Newcomer(_)

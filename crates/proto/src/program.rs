@@ -33,6 +33,11 @@ pub struct HandlerSpec {
 pub trait Program: Send + Sync {
     fn handler(&self, actor_type: ActorType, kind: Kind) -> Option<HandlerSpec>;
 
+    /// The kind that a payload has, where it can be sent under another. Asked for every message.
+    fn true_kind(&self, kind: Kind, _payload: &[u8]) -> Kind {
+        kind
+    }
+
     /// The canonical text of one field of a message, by which rules match messages.
     fn field(&self, kind: Kind, field: &str, payload: &[u8]) -> Option<String>;
 

@@ -104,8 +104,10 @@ fn read<'a>(source: &Source<'_>, names: &Names<'a>) -> Result<(Vec<Draft<'a>>, V
 }
 
 fn finish(draft: Draft<'_>) -> Rule {
+    let family = family(&draft);
     Rule {
-        id: identity(&draft),
+        id: identity(&draft, family),
+        family,
         waits_for: draft.waits_for(),
         sees_safety: draft.matchers.iter().any(|matcher| matcher.safety),
         keepers: draft.keepers,
@@ -115,9 +117,19 @@ fn finish(draft: Draft<'_>) -> Rule {
     }
 }
 
+/// A keeper cannot tell at which actor a permit was granted, so there any change of actors makes another rule.
+fn identity(draft: &Draft<'_>, family: RuleId) -> RuleId {
+    if !draft.shared || !matches!(draft.form, Form::Requires(_) | Form::Recurring(_)) {
+        return family;
+    }
+    let triggers = draft.matchers.iter().filter(|matcher| matcher.role != Role::Gated);
+    RuleId::of(&(family, triggers.map(|matcher| &matcher.pattern.to).collect::<Vec<_>>()))
+}
+
 /// An edited rule keeps what it remembers if that can only hold messages back. What permits them
 /// is kept only while it means the same, and nothing is kept if its keys move to other shards.
-fn identity(draft: &Draft<'_>) -> RuleId {
+/// Stored cells are found by it, so it must never be computed differently.
+fn family(draft: &Draft<'_>) -> RuleId {
     let (form, permits, paired_by) = match &draft.form {
         Form::Terms(_) => ("terms", false, None),
         Form::Recurring(_) => ("window", true, None),

@@ -40,21 +40,14 @@ impl Across {
 }
 
 impl Leading<'_> {
-    /// Takes over the passes that are out, and drops the cells that this node's rules would let go stale.
+    /// Takes over the passes that are out, and the shard's rules.
     pub(super) fn resume_rules(&mut self) {
-        self.leader.rules = self.host.rules.clone();
         self.leader.across.keeper.resume(&self.state.loans);
-        let digest = self.leader.rules.digest();
-        if self.state.rules.get(&()).copied().unwrap_or(0) == digest {
-            return;
-        }
-        let state = &*self.state;
-        let stale =
-            state.cells.keys().filter(|key| !self.leader.rules.maintains(key, state.actor_type(key.slot)));
-        for key in stale.cloned().collect::<Vec<_>>() {
-            self.record(Op::Cell { key, cell: None });
-        }
-        self.record(Op::Rules { digest });
+        self.take_up_rules();
+    }
+
+    pub(super) fn stir_keeper(&mut self) {
+        self.leader.across.keeper.stir();
     }
 
     /// Until when the message's passes let it run. Otherwise it is woken when it has them.
@@ -125,6 +118,7 @@ impl Leading<'_> {
         let present = Present { ours: self.now, theirs: stamp.timeline(net.drift_ppm()).at(net.now()) };
         let (across, state, mut actions) = (&mut self.leader.across, &*self.state, Vec::new());
         match word {
+            Word::Poll(poll) => return self.handle_poll((shard, leader), poll),
             Word::ToClaimant(word) => across.claims.hear(word, &state.uses, present, &mut actions),
             Word::ToKeeper(word) => {
                 across.keeper.hear(
@@ -182,7 +176,7 @@ impl Leading<'_> {
     }
 
     /// All in one entry. With `to_all`, what waits for a commit goes to every replica of its shard.
-    fn perform(&mut self, actions: impl IntoIterator<Item = Action>, to_all: bool) {
+    pub(super) fn perform(&mut self, actions: impl IntoIterator<Item = Action>, to_all: bool) {
         let (stamp, prompt) =
             (Stamp { at: self.host.net.now(), moment: self.now }, self.host.net.pace.at_once(Lane::Prompt));
         let from = (self.leader.shard, self.leader.leadership);

@@ -281,15 +281,16 @@ impl Leading<'_> {
     /// Whether the message may be delivered at all. Gives it the terms that the rules demand.
     fn vet(&mut self, id: MessageId, message: &mut Message) -> Result<Priority, Reason> {
         self.unwrap_for_member(message)?;
+        message.kind = self.host.program.true_kind(message.kind, &message.payload);
         let is_default_stop = self.unwrap_default_stop(id, message)?;
         if !self.state.actors.contains_key(&message.target) {
             return Err(self.state.absence(message.target));
         }
         let (subject, asked) = (self.subject(id, message), id.stream.track.priority());
         if message.group.is_some() {
-            self.host.rules.bars_from_group(&subject).map_or(Ok(()), Err)?;
+            self.leader.rules.bars_from_group(&subject).map_or(Ok(()), Err)?;
         }
-        let tightened = self.host.rules.tighten(&subject);
+        let tightened = self.leader.rules.tighten(&subject);
         let priority = tightened.priority.map_or(asked, |priority| priority.min(asked));
         if let Party::Client(client) = id.stream.party
             && !is_default_stop
@@ -323,7 +324,7 @@ impl Leading<'_> {
         } else if self.is_fenced(id, message) {
             Err(Reason::Superseded)
         } else {
-            Ok(priority)
+            self.vet_keys(id, message, part).map(|()| priority)
         }
     }
 

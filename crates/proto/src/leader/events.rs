@@ -54,7 +54,7 @@ impl Leading<'_> {
                     self.report(id.stream, id.seq..id.seq + 1, self.outcome_needed(expires));
                 }
                 if !pace.is_lazy(expires - self.now.fast)
-                    || self.host.rules.is_perishable(inbound.message.kind)
+                    || self.leader.rules.is_perishable(inbound.message.kind)
                 {
                     self.press();
                 }
@@ -74,7 +74,7 @@ impl Leading<'_> {
                 // The next stop supersedes a command that is still on its way, however far off its deadline is.
                 let is_command = matches!(id.stream.party.address(message.target), Address::Endpoint(_))
                     && matches!(id.stream.track.priority(), Priority::Control | Priority::Normal);
-                let perishable = is_command || self.host.rules.is_perishable(message.kind);
+                let perishable = is_command || self.leader.rules.is_perishable(message.kind);
                 self.leader.outbound.push(id, message, ticket, &self.host.net.cluster.settings);
                 self.after_commit(AfterCommit::Publish { stream: id.stream, end: id.seq + 1 });
                 if perishable {
@@ -162,6 +162,7 @@ impl Leading<'_> {
             sent: message.sent,
             deadline: message.deadline,
             ties: self.state,
+            fields: self.leader.readings.of(message),
         }
     }
 
@@ -183,7 +184,7 @@ impl Leading<'_> {
         let item = Item::new(slot, part, Work::Message { id, inbound }, cost, expires);
         self.leader.agenda.insert(self.now.fast, arrival, item, true);
         self.leader.agenda.set_expiry(arrival, self.leader.timeline.when_fast(expires));
-        if self.host.rules.is_perishable(kind)
+        if self.leader.rules.is_perishable(kind)
             && let Some(previous) = self.leader.agenda.get(arrival).and_then(|item| item.previous)
         {
             self.expire_promptly(previous);

@@ -60,6 +60,9 @@ impl Leading<'_> {
 
     /// Until when the rules that remember let the message run.
     fn ask_rules(&mut self, number: u64, from: Address, message: &Message) -> Option<Fast> {
+        if !self.has_keys(number, from, message) {
+            return None;
+        }
         let known = self.leader.agenda.get_mut(number)?.footprint.take();
         let (subject, rules) = (self.subject_from(from, message), &self.leader.rules);
         let footprint = known

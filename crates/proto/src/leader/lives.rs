@@ -37,7 +37,7 @@ impl Leading<'_> {
 
     /// A cell of a rule across actors outlives the actor under whose name it is kept.
     pub(super) fn is_orphan(&self, cell: &CellKey) -> bool {
-        self.state.leaving.contains_key(&cell.slot) && !self.host.rules.is_shared(cell.rule)
+        self.state.leaving.contains_key(&cell.slot) && !self.leader.rules.is_shared(cell.rule)
     }
 
     pub(super) fn clear_retired(&mut self) {

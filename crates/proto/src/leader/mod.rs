@@ -20,6 +20,7 @@ mod gates;
 mod gateways;
 mod guards;
 mod headroom;
+mod keys;
 mod lines;
 mod lives;
 mod members;
@@ -29,6 +30,7 @@ mod redo;
 mod remember;
 mod resume;
 mod rivals;
+mod rulebook;
 mod safety;
 mod sending;
 mod sets;
@@ -122,6 +124,8 @@ pub(crate) struct Leader {
     wide_sends: WideSends,
     /// Those in force in this shard.
     rules: Arc<Rules>,
+    edits: rulebook::Edits,
+    readings: keys::Readings,
     across: Across,
     upkeep: Upkeep,
     lives: Lives,
@@ -180,6 +184,8 @@ impl Leader {
             tallies: FxHashMap::default(),
             wide_sends: WideSends::default(),
             rules: Arc::default(),
+            edits: rulebook::Edits::default(),
+            readings: keys::Readings::default(),
             across: Across::new(shard, leadership.term),
             upkeep: Upkeep::default(),
             lives: Lives::default(),
@@ -291,6 +297,7 @@ impl Leading<'_> {
             self.review_tallies();
             self.clear_retired();
             self.tend_sets();
+            self.tend_rules();
             self.upkeep();
         }
         self.mark_arrivals();

@@ -26,7 +26,7 @@ impl Leading<'_> {
     pub(super) fn is_redoable(&self, member: &Item) -> bool {
         let is_small = |actor: &Actor| actor.saved[Part::Body as usize].len() <= STATE_BYTES_MAX;
         group_of_item(member).is_some_and(|(_, membership)| membership.is_wide() && !membership.ordered)
-            && member.message().is_some_and(|(_, inbound)| !self.host.rules.watches(inbound.message.kind))
+            && member.message().is_some_and(|(_, inbound)| !self.leader.rules.watches(inbound.message.kind))
             && member.cost <= Job::BRIEF
             && self.state.actors.get(&member.slot).is_some_and(is_small)
     }

@@ -99,7 +99,7 @@ impl Leading<'_> {
             (range.start, left) = (next.map_or(range.end, |(_, (seq, _))| seq), left - 1);
             unresumed.streams.retain(|(_, range)| !range.is_empty());
             if let Some(Slot::Pending { inbound, arrival, .. }) = inbox.item(id.stream, id.seq) {
-                self.schedule_message(id, inbound.clone(), *arrival);
+                self.schedule_message(id, self.with_present_terms(id, inbound), *arrival);
             }
         }
         if !unresumed.streams.is_empty() {

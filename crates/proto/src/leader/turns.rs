@@ -216,7 +216,7 @@ impl Leading<'_> {
             let gate_holds = match item.work.seen().zip(item.footprint.as_deref()) {
                 Some(((from, message), footprint)) if stopped_at != Instant::NEVER => {
                     let (subject, at) = (self.subject_from(from, message), self.leader.timeline.at(started));
-                    let gate = self.host.rules.gate(&self.state.cells, &subject, footprint, at);
+                    let gate = self.leader.rules.gate(&self.state.cells, &subject, footprint, at);
                     matches!(gate, Gate::Open { until } if until >= self.leader.timeline.at(ended).fast)
                 }
                 _ => true,

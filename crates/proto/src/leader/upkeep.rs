@@ -40,7 +40,7 @@ impl Leading<'_> {
         self.leader.unfinished |= self.leader.upkeep.is_catching_up;
         for key in due {
             let changes = match self.state.cells.get(&key) {
-                Some(cell) if !self.is_orphan(&key) => self.host.rules.due(&key, cell, self.now),
+                Some(cell) if !self.is_orphan(&key) => self.leader.rules.due(&key, cell, self.now),
                 _ => vec![Change::Set(key, None)],
             };
             let ops = self.compile_changes(changes);

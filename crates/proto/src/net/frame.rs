@@ -99,6 +99,7 @@ pub(crate) enum Frame {
     /// A follower is passing on this client's stop, and its leader may have no session with the client.
     Introduce {
         client: ClientId,
+        name: std::sync::Arc<str>,
         grant: Box<Grant>,
     },
     /// Part of a large envelope on a lossy link. It is alone in its own.

@@ -4,13 +4,13 @@
 //! one. A lower limit runs on the slow clock from the end of the earlier turn to the start of the
 //! later one. Where two turns overlap, the reading that permits less is taken.
 
-use std::{hash::BuildHasher, sync::Arc};
+use std::{borrow::Cow, hash::BuildHasher, sync::Arc};
 
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Touch,
+    Cells, Touch, UNREADABLE,
     demand::Demands,
     interlock::{HOLDERS_BYTES_MAX, Holders},
     permits::Permits,
@@ -52,6 +52,19 @@ impl Cell {
     /// When [`Rules::due`](super::Rules::due) wants to see this cell.
     pub fn due(&self) -> Fast {
         self.due
+    }
+
+    /// Whether it is an interlock's, and has a place taken.
+    pub(crate) fn is_closed(&self) -> bool {
+        matches!(&*self.memory, Memory::Holders(holders) if holders.count() > 0)
+    }
+
+    pub(super) fn uncounted(&self) -> Self {
+        let mut cell = self.clone();
+        if let Memory::Holders(holders) = Arc::make_mut(&mut cell.memory) {
+            holders.mark_uncounted();
+        }
+        cell
     }
 
     /// Its main times, with those that tend to move together next to each other.
@@ -109,14 +122,40 @@ pub(super) struct Updated {
 impl Rule {
     /// No less than one turn adds to the log through this rule.
     pub(super) fn bytes_max(&self) -> usize {
-        2 * KEY_BYTES_MAX
+        let cell = 2 * KEY_BYTES_MAX
             + match &self.form {
                 Form::Interlock { paired_by: Key::Constant, .. } => 0,
                 Form::Interlock { .. } => HOLDERS_BYTES_MAX,
                 Form::Demand { otherwise, .. } => LIST_BYTES_MAX + otherwise.bytes(),
                 Form::Requires(_) => LIST_BYTES_MAX,
                 _ => 0,
+            };
+        let is_keyed = self.patterns.iter().any(|(_, pattern)| pattern.key != Key::Constant);
+        if self.sees_safety && is_keyed { 2 * cell } else { cell }
+    }
+
+    /// A cell, without the permits that a full stop, or a revocation with an unreadable key, has put in doubt.
+    pub(super) fn trusted<'a>(&self, cells: &'a Cells, key: &CellKey) -> Option<Cow<'a, Cell>> {
+        let cell = cells.get(key)?;
+        match (&self.form, &*cell.memory) {
+            (Form::Recurring(_), &Memory::Latest { started, .. }) if Some(started) <= cells.stopped_at() => {
+                None
             }
+            (Form::Requires(limits), Memory::Permits(permits)) => {
+                let stopped = cells.stopped_at().filter(|_| limits.within.or(limits.sent_within).is_some());
+                let blanket =
+                    self.sees_safety.then(|| cells.get(&CellKey { key: UNREADABLE.clone(), ..*key }));
+                let revoked = match blanket.flatten().map(|cell| &*cell.memory) {
+                    Some(Memory::Permits(blanket)) => blanket.revoked(),
+                    _ => None,
+                };
+                Some(match stopped.max(revoked).and_then(|time| permits.after(time)) {
+                    Some(rest) => Cow::Owned(Cell { due: cell.due, memory: Arc::new(Memory::Permits(rest)) }),
+                    None => Cow::Borrowed(cell),
+                })
+            }
+            _ => Some(Cow::Borrowed(cell)),
+        }
     }
 
     pub(super) fn verdict(&self, cell: Option<&Cell>, touch: &Touch, now: Moment) -> Verdict {

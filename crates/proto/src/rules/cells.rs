@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
 
-use super::{Cell, CellKey};
+use super::{Cell, CellKey, RuleId};
 use crate::{Fast, group::scatter};
 
 /// The table has a bucket for about this many cells.
@@ -20,6 +20,10 @@ pub struct Cells {
     len: usize,
     /// Where the next look for due cells starts.
     cursor: usize,
+    /// For each interlock, how many of its cells are closed.
+    closed: FxHashMap<RuleId, usize>,
+    /// The time of the last entry before the last full stop. Only a leader keeps it up to date.
+    stopped_at: Option<Fast>,
 }
 
 #[derive(Clone, Debug)]
@@ -55,6 +59,23 @@ impl Cells {
         self.buckets.iter().flat_map(|bucket| bucket.rows.keys())
     }
 
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (&CellKey, &Cell)> {
+        self.buckets.iter().flat_map(|bucket| bucket.rows.iter())
+    }
+
+    /// Whether any key of this interlock has a place taken.
+    pub(crate) fn is_closed(&self, rule: RuleId) -> bool {
+        self.closed.get(&rule).is_some_and(|&cells| cells > 0)
+    }
+
+    pub(crate) fn doubt(&mut self, stopped_at: Option<Fast>) {
+        self.stopped_at = stopped_at;
+    }
+
+    pub(crate) fn stopped_at(&self) -> Option<Fast> {
+        self.stopped_at
+    }
+
     /// Gives back what was there.
     pub fn put(&mut self, key: CellKey, cell: Option<Cell>) -> Option<Cell> {
         if self.len >= LOAD * self.buckets.len() {
@@ -63,8 +84,13 @@ impl Cells {
             let last = self.buckets.pop().expect("there are several");
             self.spread(last);
         }
+        let (rule, closes) = (key.rule, cell.as_ref().is_some_and(Cell::is_closed));
         let (adds, old) = (cell.is_some(), self.place(key, cell));
         self.len = self.len + usize::from(adds) - usize::from(old.is_some());
+        if closes != old.as_ref().is_some_and(Cell::is_closed) {
+            let closed = self.closed.entry(rule).or_default();
+            *closed = if closes { *closed + 1 } else { *closed - 1 };
+        }
         old
     }
 
@@ -137,9 +163,12 @@ impl Serialize for Cells {
 
 impl<'de> Deserialize<'de> for Cells {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (rows, mut cells) = (FxHashMap::deserialize(deserializer)?, Self::default());
+        let (rows, mut cells) = (FxHashMap::<CellKey, Cell>::deserialize(deserializer)?, Self::default());
         cells.buckets.resize_with(rows.len().div_ceil(LOAD), Bucket::default);
         cells.len = rows.len();
+        for (key, _) in rows.iter().filter(|(_, cell)| cell.is_closed()) {
+            *cells.closed.entry(key.rule).or_default() += 1;
+        }
         cells.spread(Bucket { rows: Arc::new(rows), due: Fast::NEVER });
         Ok(cells)
     }
@@ -152,7 +181,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{ShardId, rules::RuleId};
+    use crate::ShardId;
 
     fn key(number: u32) -> CellKey {
         CellKey { shard: ShardId(0), slot: number % 3, rule: RuleId(7), key: number.to_string().into() }

@@ -10,6 +10,9 @@ use crate::{Fast, HORIZON};
 /// About what the holders of one key may take. Beyond it, a new one waits.
 pub(super) const HOLDERS_BYTES_MAX: usize = 24 << 10;
 
+/// Added to the places of a holder that closed the interlock before it counted. That may stand for any number.
+const UNCOUNTED: u64 = 1 << 40;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Holders(BTreeMap<Box<str>, Hold>);
 
@@ -25,6 +28,11 @@ struct Hold {
 impl Holders {
     pub(super) fn count(&self) -> u64 {
         self.0.values().map(|hold| hold.places).sum()
+    }
+
+    /// The interlock begins to count. Each holder keeps it closed until its next `until`, as it would have.
+    pub(super) fn mark_uncounted(&mut self) {
+        self.0.values_mut().filter(|hold| hold.places > 0).for_each(|hold| hold.places = UNCOUNTED);
     }
 
     pub(super) fn has_room_for(&self, holder: &str) -> bool {
@@ -54,7 +62,8 @@ impl Holders {
         };
         let hold = self.0.entry(holder.into()).or_default();
         if counted {
-            hold.places = if closes { hold.places + 1 } else { hold.places.saturating_sub(1) };
+            let freed = if hold.places >= UNCOUNTED { UNCOUNTED } else { 1 };
+            hold.places = if closes { hold.places + 1 } else { hold.places.saturating_sub(freed) };
         } else if !out_of_order {
             hold.places = closes.into();
         } else if closes {

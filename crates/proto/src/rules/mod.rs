@@ -4,18 +4,30 @@
 //! rules' own state is a table of [`Cell`]s in the shard, so it is replicated and undone with the rest.
 
 pub(crate) mod across;
+mod book;
 mod cell;
 mod cells;
 mod demand;
 mod interlock;
+mod keys;
 mod permits;
+mod polls;
 mod questions;
 mod replace;
 mod rule;
 mod scope;
 
+use std::borrow::Cow;
+
+use book::Phase;
+pub(crate) use book::{Book, Page, Pages};
 pub use cell::{Cell, CellKey, Timing};
 pub use cells::Cells;
+pub use keys::Fields;
+pub(crate) use keys::READ_AT_ONCE_MAX;
+use keys::{Keys, UNREADABLE, touches};
+pub(crate) use polls::{Poll, Polls, Question};
+use replace::Edit;
 pub use replace::Incompatible;
 pub use rule::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -54,6 +66,10 @@ pub struct Rules {
     local: Index,
     shared: Index,
     terms: Index,
+    keys: FxHashMap<Kind, Keys>,
+    edit: Edit,
+    /// Of the rules that are coming or going in one shard.
+    phases: FxHashMap<RuleId, Phase>,
     trips: Trips,
 }
 
@@ -70,40 +86,59 @@ struct Match<'a> {
 
 impl From<Vec<Rule>> for Rules {
     fn from(rules: Vec<Rule>) -> Self {
-        let mut new = Self::default();
-        for (at, rule) in rules.iter().enumerate() {
-            new.by_id.insert(rule.id, at);
-            for (place, (role, pattern)) in rule.patterns.iter().enumerate() {
-                if matches!(role, Role::Member(first) if usize::from(*first) != place) {
-                    continue;
-                }
-                let is_short = |limit: Option<Span>| limit.is_some_and(|limit| limit < PERISHABLE_BELOW);
-                if matches!(rule.form, Form::Requires(limits) if is_short(limits.within) || is_short(limits.sent_within))
-                {
-                    new.perishable.push(pattern.kind);
-                }
-                if pattern.to.iter().any(|target| matches!(target, Target::While { .. })) {
-                    new.roaming.insert(pattern.kind);
-                    new.watched.insert(pattern.kind);
-                }
-                let index = if matches!(rule.form, Form::Terms(_)) {
-                    if !new.termed.contains(&pattern.kind) {
-                        new.termed.push(pattern.kind);
-                    }
-                    &mut new.terms
-                } else if rule.is_shared() {
-                    new.watched.insert(pattern.kind);
-                    &mut new.shared
-                } else {
-                    new.watched.insert(pattern.kind);
-                    &mut new.local
-                };
-                for &target in &pattern.to {
-                    index.entry((pattern.kind, target.widest())).or_default().push((at, place, target));
-                }
+        let mut new = Self { digest: digest(&rules), ..Self::default() };
+        rules.into_iter().for_each(|rule| new.add_rule(rule));
+        new
+    }
+}
+
+impl Rules {
+    fn add_rule(&mut self, mut rule: Rule) {
+        let (at, patterns) = (self.rules.len(), std::mem::take(&mut rule.patterns));
+        self.by_id.insert(rule.id, at);
+        self.rules.push(rule);
+        patterns.into_iter().for_each(|pattern| self.add_pattern(at, pattern));
+    }
+
+    fn add_pattern(&mut self, at: usize, new: (Role, Pattern)) {
+        let place = self.rules[at].patterns.len();
+        self.rules[at].patterns.push(new);
+        let rule = &self.rules[at];
+        let (role, pattern) = &rule.patterns[place];
+        let paired_by =
+            if let Form::Interlock { paired_by, .. } = &rule.form { Some(paired_by) } else { None };
+        for key in paired_by.filter(|_| *role != Role::Gated).into_iter().chain([&pattern.key]) {
+            if matches!(key, Key::Field(_) | Key::Sender) {
+                self.keys.entry(pattern.kind).or_default().add(key);
             }
         }
-        Self { digest: if rules.is_empty() { 0 } else { digest(&rules) }, rules, ..new }
+        if matches!(role, Role::Member(first) if usize::from(*first) != place) {
+            return;
+        }
+        let is_short = |limit: Option<Span>| limit.is_some_and(|limit| limit < PERISHABLE_BELOW);
+        if matches!(rule.form, Form::Requires(limits) if is_short(limits.within) || is_short(limits.sent_within))
+        {
+            self.perishable.push(pattern.kind);
+        }
+        if pattern.to.iter().any(|target| matches!(target, Target::While { .. })) {
+            self.roaming.insert(pattern.kind);
+            self.watched.insert(pattern.kind);
+        }
+        let index = if matches!(rule.form, Form::Terms(_)) {
+            if !self.termed.contains(&pattern.kind) {
+                self.termed.push(pattern.kind);
+            }
+            &mut self.terms
+        } else if rule.is_shared() {
+            self.watched.insert(pattern.kind);
+            &mut self.shared
+        } else {
+            self.watched.insert(pattern.kind);
+            &mut self.local
+        };
+        for &target in &pattern.to {
+            index.entry((pattern.kind, target.widest())).or_default().push((at, place, target));
+        }
     }
 }
 
@@ -125,6 +160,8 @@ pub struct Subject<'a> {
     pub deadline: Span,
     /// Of the target's shard.
     pub ties: &'a dyn Ties,
+    /// The payload's keys, if they have been read already.
+    pub fields: Option<&'a Fields>,
 }
 
 /// What the rules make of a message's own terms. Spans run from when it was sent.
@@ -205,7 +242,7 @@ impl Rules {
         &self.trips
     }
 
-    /// Tells one set of rules from another. Zero if there are none.
+    /// Tells one set of rules from another.
     pub(crate) fn digest(&self) -> u64 {
         self.digest
     }
@@ -366,7 +403,15 @@ impl Rules {
         let mut until = Fast::NEVER;
         for touch in touches {
             let Some(rule) = self.rule(touch.cell.rule) else { continue };
-            match rule.verdict(cells.get(&touch.cell), touch, now) {
+            match (self.phases.get(&rule.id), touch.role) {
+                (Some(Phase::Starting), _) | (Some(Phase::Awaited), Role::Gated) => {
+                    let reason = rule.unmet("every shard to take up this new rule".into());
+                    return Gate::Closed { retry: Slow::NEVER, reason };
+                }
+                (Some(Phase::Over), _) => continue,
+                _ => {}
+            }
+            match rule.verdict(rule.trusted(cells, &touch.cell).as_deref(), touch, now) {
                 Ok(limit) => until = until.min(limit),
                 Err(retry) => return Gate::Closed { retry, reason: rule.reason(&touch.cell.key) },
             }
@@ -380,7 +425,12 @@ impl Rules {
             let key = &touches[0].cell;
             let Some(rule) = self.rule(key.rule) else { continue };
             let before = cells.get(key);
-            let mut cell = before.cloned();
+            match self.phases.get(&rule.id) {
+                Some(Phase::Leaving) if before.is_some_and(Cell::is_closed) => {}
+                Some(_) => continue,
+                None => {}
+            }
+            let mut cell = rule.trusted(cells, key).map(Cow::into_owned);
             for touch in touches {
                 let updated = rule.record(cell, touch.role, &touch.holder, timing);
                 cell = updated.cell;
@@ -396,33 +446,6 @@ impl Rules {
     }
 }
 
-/// Sorted. A message that lacks a key touches nothing by that pattern, and must not be delivered.
-fn touches<'a>(
-    matches: impl Iterator<Item = Match<'a>>,
-    program: &dyn Program,
-    subject: &Subject<'_>,
-) -> (Vec<Touch>, Option<Reason>) {
-    let (mut touches, mut keyless) = (Vec::new(), None);
-    for Match { rule, role, pattern, .. } in matches {
-        let holder = match &rule.form {
-            Form::Interlock { paired_by, .. } if role != Role::Gated => paired_by.read(program, subject),
-            _ => Some(Box::default()),
-        };
-        let key = pattern.key.read(program, subject);
-        if key.is_none() || holder.is_none() {
-            let waited_for = format!("a key that can be read, of at most {KEY_BYTES_MAX} bytes").into();
-            keyless = Some(Reason::Constraint { rule: rule.name.as_str().into(), waited_for });
-        }
-        // A safety message is delivered all the same, and must still close its interlock.
-        let (Some(key), holder) = (key, holder.unwrap_or_default()) else { continue };
-        let ActorId { shard, slot } = rule.keeper(&key, subject.to);
-        touches.push(Touch { cell: CellKey { shard, slot, rule: rule.id, key: key.into() }, role, holder });
-    }
-    touches.sort_unstable();
-    touches.dedup();
-    (touches, keyless)
-}
-
 impl Touch {
     /// No less than its encoded size.
     fn bytes(&self) -> usize {
@@ -432,10 +455,14 @@ impl Touch {
 
 impl Rule {
     fn reason(&self, key: &str) -> Reason {
-        let waited_for = match key {
+        self.unmet(match key {
             "" => self.waits_for.clone(),
+            _ if key == &**UNREADABLE => format!("{}, whose key could not be read", self.waits_for),
             _ => format!("{} (key {key:.QUOTED_CHARS_MAX$})", self.waits_for),
-        };
+        })
+    }
+
+    fn unmet(&self, waited_for: String) -> Reason {
         Reason::Constraint { rule: self.name.as_str().into(), waited_for: waited_for.into() }
     }
 

@@ -50,6 +50,17 @@ impl Permits {
         [&mut started.0, &mut ended.0, &mut sent.0].map(Some)
     }
 
+    pub(super) fn revoked(&self) -> Option<Fast> {
+        self.revoked
+    }
+
+    /// `None` if it has no permit from then or before.
+    pub(super) fn after(&self, time: Fast) -> Option<Self> {
+        let live = || self.live.iter().filter(|permit| permit.started > time);
+        (live().count() < self.live.len())
+            .then(|| Self { live: live().copied().collect(), revoked: self.revoked })
+    }
+
     pub(super) fn verdict(&self, limits: &Requires, now: Moment) -> Verdict {
         let fresh = || self.live.iter().filter(|permit| now.fast < permit.expires(limits));
         let ripe = fresh().filter(|permit| permit.ripens(limits) <= now.slow);

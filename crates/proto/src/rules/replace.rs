@@ -3,8 +3,10 @@
 //! Every node first adds the new rules to the old, and only then do nodes drop the old. Nodes serve
 //! together only if they have a file in common, so the old rules hold until the new ones do.
 
-use super::{CellKey, Form, Rule, Rules, Target};
-use crate::{ActorId, ActorType};
+use rustc_hash::FxHashSet;
+
+use super::{Form, Rule, RuleId, Rules, digest};
+use crate::ActorId;
 
 /// Two rules that cannot be in force together, even while one replaces the other.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -14,7 +16,30 @@ pub struct Incompatible {
     pub new: String,
 }
 
+/// What a node's files say of their own replacement.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Edit {
+    /// Those that are only in the next file, and only in the present one.
+    pub incoming: FxHashSet<RuleId>,
+    pub outgoing: FxHashSet<RuleId>,
+    /// The names of interlocks that have left the file, and are to end even where they are closed.
+    pub forgotten: Vec<String>,
+}
+
+impl Edit {
+    pub(super) fn forgets(&self, rule: &Rule) -> bool {
+        self.forgotten.contains(&rule.name)
+    }
+}
+
 impl Rules {
+    #[must_use]
+    pub fn forgetting(mut self, names: Vec<String>) -> Self {
+        self.digest = names.iter().fold(self.digest, |before, name| digest(&(before, name)));
+        self.edit.forgotten = names;
+        self
+    }
+
     /// The rules of both files. One that is in both, perhaps with other limits, is taken from `next`.
     pub fn alongside(&self, next: &Self) -> Result<Self, Incompatible> {
         let leaving = || self.rules.iter().filter(|old| next.rule(old.id).is_none());
@@ -24,26 +49,17 @@ impl Rules {
             }
         }
         let trips = self.trips.iter().chain(next.trips.iter()).cloned().collect();
-        Ok(Self::from(leaving().chain(&next.rules).cloned().collect::<Vec<_>>()).with_trips(trips))
+        let mut both: Self =
+            Self::from(leaving().chain(&next.rules).cloned().collect::<Vec<_>>()).with_trips(trips);
+        both.edit.outgoing = leaving().map(|old| old.id).collect();
+        both.edit.incoming = next.rules.iter().map(|new| new.id).filter(|&id| !self.has(id)).collect();
+        Ok(both.forgetting([&self.edit.forgotten[..], &next.edit.forgotten].concat()))
     }
 
     /// The rules across actors that remember something, and where. With other keepers, one starts empty.
     pub fn keepers(&self) -> impl Iterator<Item = (&str, &[ActorId])> {
         let remembers = |rule: &&Rule| rule.is_shared() && !matches!(rule.form, Form::Atomic { .. });
         self.rules.iter().filter(remembers).map(|rule| (rule.name.as_str(), rule.keepers.as_slice()))
-    }
-
-    /// A new leader drops the cells that it would not keep up to date, or a later one could trust them.
-    pub(crate) fn maintains(&self, cell: &CellKey, actor_type: ActorType) -> bool {
-        let targets = [Target::Type(actor_type), Target::Actor(cell.actor())];
-        let covers = |to: &[Target]| {
-            let (always, roaming) = to.split_at(to.partition_point(|target| target.widest() == *target));
-            targets.iter().any(|target| always.binary_search(target).is_ok())
-                || roaming.binary_search_by_key(&targets[1], |target| target.widest()).is_ok()
-        };
-        self.rule(cell.rule).is_some_and(|rule| {
-            rule.is_shared() || rule.patterns.iter().any(|(_, pattern)| covers(&pattern.to))
-        })
     }
 }
 

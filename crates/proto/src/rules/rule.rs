@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Subject;
-use crate::{ActorId, ActorType, Address, Blob, Kind, Priority, Program, SetId, Span};
+use crate::{ActorId, ActorType, Address, Blob, Kind, Priority, SetId, Span};
 
 /// The longest key. Cells are logged whole, so they must stay small.
 pub const KEY_BYTES_MAX: usize = 256;
@@ -26,9 +25,12 @@ pub(super) fn digest(value: &impl Serialize) -> u64 {
         .fold(0xcbf2_9ce4_8422_2325, |hash, &byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3))
 }
 
+/// Shards log it, so it and all that it holds are part of the disk format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rule {
     pub id: RuleId,
+    /// Chooses each key's keeper. Up to 0.3.0 it was also the id.
+    pub family: RuleId,
     pub name: String,
     /// What a message that it holds is waiting for, in words.
     pub waits_for: String,
@@ -51,7 +53,7 @@ impl Rule {
             return target;
         }
         // The last byte of the input moves only a few bits of a digest.
-        let spread = digest(&(self.id, key)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let spread = digest(&(self.family, key)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
         self.keepers[spread as usize % self.keepers.len()]
     }
 }
@@ -173,25 +175,4 @@ pub enum Key {
     Field(String),
     Sender,
     Target,
-}
-
-impl Key {
-    /// `None` if the payload does not have the field, or it is too long.
-    pub(super) fn read(&self, program: &dyn Program, subject: &Subject<'_>) -> Option<Box<str>> {
-        let text = match self {
-            Self::Constant => String::new(),
-            Self::Field(field) => program.field(subject.kind, field, subject.payload)?,
-            Self::Sender => address_text(subject.from),
-            Self::Target => address_text(Address::Actor(subject.to)),
-        };
-        (text.len() <= KEY_BYTES_MAX).then(|| text.into())
-    }
-}
-
-fn address_text(address: Address) -> String {
-    match address {
-        Address::Actor(actor) => format!("actor {}.{}", actor.shard.0, actor.slot),
-        Address::Endpoint(endpoint) => format!("endpoint {}", endpoint.0),
-        Address::Client { client, sender } => format!("client {:x}.{sender}", client.0),
-    }
 }

@@ -7,7 +7,7 @@
 use std::fmt::Debug;
 
 use super::{Form, Key, Role, Rule};
-use crate::SetId;
+use crate::{ClientId, SetId};
 
 /// What an actor is to a set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,10 +18,15 @@ pub enum Tie {
     Stranger,
 }
 
-/// Where a shard's actors stand.
+/// Where a shard's actors stand, and who its clients are.
 pub trait Ties: Debug {
     /// `None` for an actor that has never joined or left this set.
     fn tie(&self, slot: u32, set: SetId) -> Option<Tie>;
+
+    /// The name of the key that a client connected with.
+    fn key_name(&self, _: ClientId) -> Option<&str> {
+        None
+    }
 }
 
 /// As if every actor were in every set that it may join.

@@ -173,7 +173,12 @@ impl Shard {
                     leading.handle_batch(batch);
                 }
             }
-            Done::Turns(_) | Done::Discarded => {}
+            Done::Keys(term, fields) if term == self.replica.term() => {
+                if let Some(mut leading) = self.leading(host) {
+                    leading.handle_keys(fields);
+                }
+            }
+            Done::Turns(_) | Done::Keys(..) | Done::Discarded => {}
             Done::Encoded(snapshot) => self.snapshots.encoded(snapshot),
             Done::Decoded(received, state) => self.install(host, received, state),
         }
@@ -237,6 +242,11 @@ impl Shard {
         if let Some(leader) = &mut self.leader {
             leader.reroute(host.net.pace, shard);
         }
+    }
+
+    /// Whether these rules would open an interlock that an earlier release left closed.
+    pub(crate) fn would_open(&self, rules: &crate::rules::Rules) -> bool {
+        self.state.with_book(self.id, |book| book.would_open(rules))
     }
 
     pub(crate) fn role(&self) -> Role {

@@ -337,7 +337,7 @@ impl Shard {
                     && let Some(permit) = host.permits.get(&client)
                 {
                     let grant = Box::new(permit.grant.clone());
-                    self.forward(host, lane, Frame::Introduce { client, grant });
+                    self.forward(host, lane, Frame::Introduce { client, name: permit.name.clone(), grant });
                 }
                 self.forward(host, lane, Frame::Submit(Submit { path: Path::Forwarded, ..submit.clone() }))
             })

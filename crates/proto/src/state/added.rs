@@ -45,12 +45,14 @@ macro_rules! added {
 
             /// Gives the bytes after the table.
             fn read<'a>(&mut self, tag: u32, _bytes: &'a [u8]) -> Result<&'a [u8], Unreadable> {
-                $(if tag == $tag {
-                    let rest;
-                    (self.$name, rest) = postcard::take_from_bytes(_bytes)?;
-                    return Ok(rest);
-                })*
-                Err(Unreadable(format!("the snapshot has a table with the unknown tag {tag}")))
+                match tag {
+                    $($tag => {
+                        let rest;
+                        (self.$name, rest) = postcard::take_from_bytes(_bytes)?;
+                        Ok(rest)
+                    })*
+                    _ => Err(Unreadable(format!("the snapshot has a table with the unknown tag {tag}"))),
+                }
             }
         }
     };
@@ -75,6 +77,7 @@ added! {
     62 => heard_epochs: super::Table<StreamKey, Epochs>,
     63 => horizons: super::Table<StreamKey, super::Horizon>,
     50 => adopted: super::Table<(), std::sync::Arc<crate::manifest::Adopted>>,
+    77 => rulebook: super::rulebook::Rulebook,
 }
 
 impl State {

@@ -149,6 +149,10 @@ impl CellTable {
         self.journal.note(index, || (key, old));
     }
 
+    pub(super) fn doubt(&mut self, stopped_at: Option<Fast>) {
+        self.cells.doubt(stopped_at);
+    }
+
     pub(crate) fn take_due(&mut self, now: Fast) -> Vec<CellKey> {
         self.cells.take_due(now)
     }

@@ -16,6 +16,7 @@ mod op;
 mod outages;
 mod outboxes;
 mod packed;
+mod rulebook;
 mod sends;
 mod sets;
 mod streams;
@@ -39,6 +40,7 @@ pub(crate) use self::{
     op::*,
     outages::Outages,
     packed::{PackedCells, pack_cells},
+    rulebook::RulebookChange,
     sends::Unsettled,
     sets::{Enrolment, Place, SetChange, Standing},
     streams::{Horizon, StreamChange},
@@ -319,13 +321,17 @@ impl State {
                     self.apply(index, op, events)?;
                 }
             }
+            Op::Rulebook(ref change) => self.added.rulebook.apply(index, change),
             Op::Rules { digest } => self.rules.set(index, (), Some(digest)),
             Op::Loan { pass, ref loan } => self.loans.set(index, pass, loan.clone()),
             Op::Use { pass, ref timing } => self.uses.set(index, pass, timing.clone()),
             Op::Join { id, ref membership } => self.join(index, id, membership, events),
             Op::Decision { group, ref decision } => self.decisions.set(index, group, decision.clone()),
             Op::Seats(seats) => self.seats.set(index, (), Some((index, seats))),
-            Op::Outages(ref outages) => self.added.outages.set(index, (), Some(**outages)),
+            Op::Outages(ref outages) => {
+                self.added.outages.set(index, (), Some(**outages));
+                self.doubt_cells();
+            }
             Op::Retime { first, ref times } => self.retime(index, first, times),
             Op::Adopt(ref adopted) => self.added.adopted.set(index, (), Some(adopted.clone())),
             Op::Wishes(ref wishes) => self.wishes.set(index, (), Some(wishes.clone())),

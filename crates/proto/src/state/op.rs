@@ -186,6 +186,7 @@ pub(crate) enum Op {
     Stream(super::StreamChange),
     /// From here on, this program runs the turns.
     Adopt(Arc<Adopted>),
+    Rulebook(super::RulebookChange),
 }
 
 impl Record {
@@ -247,6 +248,7 @@ impl Op {
                 Self::Cell { .. }
                 | Self::Decision { .. }
                 | Self::Wishes(_)
+                | Self::Rulebook(_)
                 | Self::Adopt(_)
                 | Self::Alarm(_)
                 | Self::Guard(_)

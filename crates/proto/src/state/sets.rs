@@ -69,6 +69,10 @@ pub(crate) enum SetChange {
 }
 
 impl Ties for State {
+    fn key_name(&self, client: crate::ClientId) -> Option<&str> {
+        self.added.rulebook.names.get(&client).map(|name| &**name)
+    }
+
     fn tie(&self, slot: u32, set: SetId) -> Option<Tie> {
         self.place(slot, set).map(|place| match place.standing {
             Standing::Never => Tie::Stranger,

@@ -85,6 +85,7 @@ pub(crate) fn message<'a>(kind: &str, container: &'a str) -> Subject<'a> {
         sent: at(0),
         deadline: Span::secs(1),
         ties: &Settled,
+        fields: None,
     }
 }
 
@@ -93,6 +94,10 @@ pub(crate) fn message<'a>(kind: &str, container: &'a str) -> Subject<'a> {
 struct Settled;
 
 impl Ties for Settled {
+    fn key_name(&self, client: ClientId) -> Option<&str> {
+        ["none", "first", "second"].get(client.0 as usize).copied()
+    }
+
     fn tie(&self, _: u32, _: SetId) -> Option<Tie> {
         None
     }

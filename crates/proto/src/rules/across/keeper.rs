@@ -44,15 +44,23 @@ fn tell(shard: ShardId, word: ToClaimant) -> Action {
 }
 
 impl Loan {
+    pub(crate) fn cells(&self) -> impl Iterator<Item = &CellKey> {
+        cells_of(&self.touches)
+    }
+
     fn offer(&self, pass: Serial) -> Action {
         let word = ToClaimant::Pass { claim: self.claim, pass, until: self.until };
         Action::Vouch(self.claim.shard, Word::ToClaimant(word))
     }
 
     /// The turn's times on the keeper's timeline. It lay between the loan and now.
-    fn timing(&self, theirs: Timing, Present { ours, theirs: now }: Present) -> Timing {
+    fn timing(&self, theirs: Timing, Present { ours, theirs: now }: Present, cells: &Cells) -> Timing {
         let since_end = now.since(theirs.ended).least.max(Span::ZERO);
-        let started = ours.before(now.since(theirs.started)).fast.max(self.since.fast);
+        // Across a full stop, the two shards' clocks may both have lost the time.
+        let started = match Some(self.since.fast) <= cells.stopped_at() {
+            true => self.since.fast,
+            false => ours.before(now.since(theirs.started)).fast.max(self.since.fast),
+        };
         Timing {
             sent: ours.before(now.since(theirs.sent)),
             started: Moment { fast: started, slow: self.since.slow },
@@ -78,6 +86,11 @@ impl Keeper {
 
     pub(crate) fn resume(&mut self, loans: &Loans) {
         loans.values().for_each(|loan| self.note(loan));
+    }
+
+    /// The rules have changed, so any queue may be able to move.
+    pub(crate) fn stir(&mut self) {
+        self.stirred.extend(self.queues.keys().cloned());
     }
 
     fn note(&mut self, loan: &Loan) {
@@ -124,8 +137,8 @@ impl Keeper {
             ToKeeper::Return { pass, .. } if pass.term > self.serial.term => {}
             ToKeeper::Return { pass, from, used } => {
                 if let Some(loan) = loans.get(&pass) {
-                    let changes =
-                        used.map(|used| rules.record(cells, &loan.touches, &loan.timing(used, present)));
+                    let changes = used
+                        .map(|used| rules.record(cells, &loan.touches, &loan.timing(used, present, cells)));
                     out.push(Action::TakeBack(pass, changes.unwrap_or_default()));
                     self.borrowers.remove(&loan.claim);
                     for cell in cells_of(&loan.touches) {

@@ -18,7 +18,7 @@ pub(crate) use self::{
     claims::{Claims, Standing},
     keeper::Keeper,
 };
-use super::{Change, OVERHEAD, Timing, Touch};
+use super::{Change, OVERHEAD, Poll, Timing, Touch};
 use crate::{ActorId, Fast, Moment, Reason, ShardId, Span, Term};
 
 /// What has had no answer for this long is said again.
@@ -46,6 +46,7 @@ impl Serial {
 pub(crate) enum Word {
     ToKeeper(ToKeeper),
     ToClaimant(ToClaimant),
+    Poll(Poll),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,0 +1,131 @@
+//! Reads from a message the keys under which rules judge and remember it.
+
+use std::sync::{Arc, LazyLock};
+
+use super::{CellKey, Form, KEY_BYTES_MAX, Key, Match, Reach, Role, Rule, Rules, Subject, Touch};
+use crate::{ActorId, Address, Blob, Kind, Program, Reason};
+
+/// The keys of a larger payload are not read on the node's own thread, unless it is a safety message.
+pub(crate) const READ_AT_ONCE_MAX: usize = 4 << 10;
+
+/// A safety message runs even if its key cannot be read. It is then remembered under this one, which every
+/// message that it might have been meant for looks at too.
+pub(super) static UNREADABLE: LazyLock<Arc<str>> = LazyLock::new(|| "\0unreadable".into());
+
+/// What rules read of one kind of message, besides its target.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Keys {
+    pub fields: Vec<String>,
+    pub sender: bool,
+}
+
+impl Keys {
+    pub(super) fn add(&mut self, key: &Key) {
+        match key {
+            Key::Field(name) if !self.fields.contains(name) => self.fields.push(name.clone()),
+            Key::Sender => self.sender = true,
+            _ => {}
+        }
+    }
+}
+
+impl Rules {
+    pub(crate) fn keys_of(&self, kind: Kind) -> Option<&Keys> {
+        self.keys.get(&kind)
+    }
+
+    /// Why the message can never be delivered, if one of its keys cannot be read.
+    pub(crate) fn lacks_key(&self, program: &dyn Program, subject: &Subject<'_>) -> Option<Reason> {
+        let matches = self.matching(&self.local, subject).chain(self.matching(&self.shared, subject));
+        touches(matches.filter(|found| found.reach == Reach::Binds), program, subject).1
+    }
+}
+
+/// Some fields of one payload.
+#[derive(Debug)]
+pub struct Fields {
+    pub(crate) kind: Kind,
+    pub(crate) payload: Blob,
+    values: Vec<(String, Option<String>)>,
+}
+
+impl Fields {
+    pub(crate) fn unread(kind: Kind, payload: Blob, names: &[String]) -> Self {
+        Self { kind, payload, values: names.iter().map(|name| (name.clone(), None)).collect() }
+    }
+
+    pub(crate) fn read(&mut self, program: &dyn Program) {
+        for (name, value) in &mut self.values {
+            *value = program.field(self.kind, name, &self.payload).filter(|text| text.len() <= KEY_BYTES_MAX);
+        }
+    }
+}
+
+impl Key {
+    /// `None` if the message does not have it, or it is too long. The texts are part of the disk format.
+    fn read(&self, program: &dyn Program, subject: &Subject<'_>) -> Option<Box<str>> {
+        let actor = |actor: ActorId| format!("actor {}.{}", actor.shard.0, actor.slot);
+        let text = match (self, subject.from) {
+            (Self::Constant, _) => String::new(),
+            (Self::Field(field), _) => {
+                match subject.fields.and_then(|read| read.values.iter().find(|(name, _)| name == field)) {
+                    Some((_, value)) => value.clone()?,
+                    None => program.field(subject.kind, field, subject.payload)?,
+                }
+            }
+            (Self::Target, _) => actor(subject.to),
+            (Self::Sender, Address::Actor(sender)) => actor(sender),
+            (Self::Sender, Address::Endpoint(endpoint)) => format!("endpoint {}", endpoint.0),
+            (Self::Sender, Address::Client { client, .. }) => {
+                format!("client {}", subject.ties.key_name(client)?)
+            }
+        };
+        (text.len() <= KEY_BYTES_MAX).then(|| text.into())
+    }
+}
+
+/// Sorted. With a reason, the message lacks a key, and must not be delivered unless it is a safety message.
+pub(super) fn touches<'a>(
+    matches: impl Iterator<Item = Match<'a>>,
+    program: &dyn Program,
+    subject: &Subject<'_>,
+) -> (Vec<Touch>, Option<Reason>) {
+    let (mut touches, mut keyless) = (Vec::new(), None);
+    for Match { rule, role, pattern, .. } in matches {
+        let holder = match &rule.form {
+            Form::Interlock { paired_by, .. } if role != Role::Gated => paired_by.read(program, subject),
+            _ => Some(Box::default()),
+        };
+        let key = pattern.key.read(program, subject);
+        if key.is_none() || holder.is_none() {
+            keyless = Some(rule.unmet(format!("a key that can be read, of at most {KEY_BYTES_MAX} bytes")));
+        }
+        let unreadable =
+            rule.sees_safety && pattern.key != Key::Constant && rule.heeds_unreadable(role, key.is_some());
+        let holder = holder.unwrap_or_default();
+        for key in key.map(Arc::from).into_iter().chain(unreadable.then(|| UNREADABLE.clone())) {
+            let ActorId { shard, slot } = rule.keeper(&key, subject.to);
+            touches.push(Touch {
+                cell: CellKey { shard, slot, rule: rule.id, key },
+                role,
+                holder: holder.clone(),
+            });
+        }
+    }
+    touches.sort_unstable();
+    touches.dedup();
+    (touches, keyless)
+}
+
+impl Rule {
+    /// Whether a message in this role touches the cell of [`UNREADABLE`].
+    fn heeds_unreadable(&self, role: Role, has_key: bool) -> bool {
+        match (&self.form, role) {
+            (Form::Interlock { .. } | Form::Demand { .. }, Role::Ends) => true,
+            (Form::Interlock { .. } | Form::Separation { .. }, Role::Gated) => true,
+            // It must not permit anything. What it revokes is left out when a permit is looked up.
+            (Form::Requires(_) | Form::Recurring(_), Role::Starts) => false,
+            _ => !has_key,
+        }
+    }
+}
