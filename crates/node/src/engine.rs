@@ -13,13 +13,14 @@ use tidegate_store::Store;
 
 use crate::{
     Error, Status,
+    casualties::{Casualties, Findings},
     clock::LocalClock,
     errands::{Errand, Errands},
     inbox::{Inbox, Notice},
     logging::log_event,
     overruns::Overruns,
     standby::Standby,
-    sys::{Rank, spawn, warm_heap},
+    sys::{Rank, spawn_for_jobs, warm_heap},
     wire::Wire,
     workers::Workers,
 };
@@ -50,6 +51,7 @@ pub(crate) type Outcome = Arc<OnceLock<Result<(), Error>>>;
 struct Ending {
     result: Result<(), Error>,
     outcome: Outcome,
+    runner: Arc<Runner>,
 }
 
 impl Drop for Ending {
@@ -57,6 +59,7 @@ impl Drop for Ending {
         if let Err(error) = &self.result {
             tracing::error!("{error}");
         }
+        self.runner.casualties.end();
         self.outcome.get_or_init(|| self.result.clone());
     }
 }
@@ -80,6 +83,8 @@ pub(crate) struct Engine {
     /// When a stop was given to the store, if nothing has been synced since.
     stop_written_at: Option<Instant>,
     stop_by: Option<Instant>,
+    /// What a handler did that the node cannot outlive.
+    crash: Option<&'static str>,
     /// Last, so that the ports and the data directory are free before anyone hears of the end.
     ending: Ending,
 }
@@ -89,6 +94,7 @@ struct Runner {
     clock: LocalClock,
     inbox: Inbox,
     overruns: Overruns,
+    casualties: Casualties,
 }
 
 impl Runner {
@@ -96,7 +102,9 @@ impl Runner {
     fn run(&self, job: Job) -> (Lane, Notice) {
         let lane = job.lane();
         let is_background = job.is_background();
-        let run = || catch_unwind(AssertUnwindSafe(|| job.run(&self.clock)));
+        let turns = job.turns();
+        let run = |turn: &_| catch_unwind(AssertUnwindSafe(|| job.run_noting(&self.clock, turn)));
+        let run = || self.casualties.watch(turns, run);
         if is_background { run() } else { self.overruns.watch(run) }
             .map_or((Lane::Prompt, Notice::Stop(Err(Error::Panicked))), |result| (lane, Notice::Job(result)))
     }
@@ -115,10 +123,8 @@ impl Engine {
         store: Store,
         (inbox, notices): (Inbox, mpsc::Receiver<Notice>),
     ) -> Result<Outcome, Error> {
-        let (runner, outcome) = (
-            Arc::new(Runner { clock: wire.clock.clone(), inbox, overruns: Overruns::default() }),
-            Outcome::default(),
-        );
+        let (overruns, casualties, outcome): (_, _, Outcome) = Default::default();
+        let runner = Arc::new(Runner { clock: wire.clock.clone(), inbox, overruns, casualties });
         let standby = Self::standby_for(&wire)?;
         let engine = Box::new(Self {
             id,
@@ -131,13 +137,14 @@ impl Engine {
             standby,
             urgent_workers: runner.workers("tidegate-urgent", Rank::Urgent),
             background_workers: runner.workers("tidegate-work", Rank::Background),
-            runner,
+            runner: runner.clone(),
             jobs: JobCounters::default(),
             stop_written_at: None,
             stop_by: None,
-            ending: Ending { result: Err(Error::Panicked), outcome: outcome.clone() },
+            crash: None,
+            ending: Ending { result: Err(Error::Panicked), outcome: outcome.clone(), runner },
         });
-        spawn("tidegate-io", Rank::Urgent, || {
+        spawn_for_jobs("tidegate-io", Rank::Urgent, || {
             warm_heap(WARM_BYTES);
             engine.drive();
         })?;
@@ -196,6 +203,7 @@ impl Engine {
                 crate::host::tell_boot(&mut self.node, &self.wire.clock);
             }
             let now = self.wire.clock.now();
+            self.fail_casualties(now);
             self.node.advance(now);
             self.carry_out(now)?;
             self.wire.boost.set_yielding(self.stop_written_at.is_some_and(|at| now - at > SYNC_OVERDUE));
@@ -215,10 +223,21 @@ impl Engine {
                 .is_some_and(|limit| now >= limit || self.node.status(now).has_handed_over(self.id))
             {
                 LANES.into_iter().for_each(|lane| self.wire.flush(lane));
-                return ControlFlow::Break(Ok(()));
+                return ControlFlow::Break(self.crash.map(Error::Crashed).map_or(Ok(()), Err));
             }
             let wake = if self.errands.end_cycle() { now } else { self.node.next_wake() };
             self.await_input(wake.min(self.stop_by.unwrap_or(Instant::NEVER)))?;
+        }
+    }
+
+    fn fail_casualties(&mut self, now: Instant) {
+        let Findings { failed, fatal } = self.runner.casualties.inspect();
+        failed.into_iter().for_each(|result| self.node.handle_job(now, result));
+        if fatal.is_some() {
+            // The successor is handed the log with the failure in it.
+            self.crash = self.crash.or(fatal);
+            self.node.resign(now);
+            self.stop_by.get_or_insert(now + HAND_OVER_PATIENCE);
         }
     }
 

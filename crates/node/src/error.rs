@@ -20,6 +20,8 @@ pub enum Error {
     Vanished(PathBuf),
     #[error("cannot {action}: {cause}")]
     System { action: &'static str, cause: Arc<io::Error> },
+    #[error("stopped, since a handler {0}; that turn has failed, and the node can be started again")]
+    Crashed(&'static str),
     #[error("stopped by a panic; its message is on standard error")]
     Panicked,
 }

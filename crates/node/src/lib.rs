@@ -5,6 +5,7 @@
 
 mod alarm;
 mod boost;
+mod casualties;
 mod client;
 mod clock;
 mod device;
@@ -15,6 +16,7 @@ mod faults;
 mod host;
 mod inbox;
 mod logging;
+mod memory;
 mod node;
 mod overruns;
 mod shaper;

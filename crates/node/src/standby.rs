@@ -19,7 +19,7 @@ use crate::{
     Error,
     clock::timespec,
     host_now,
-    sys::{Rank, spawn},
+    sys::{Rank, last_halt, spawn_for_jobs},
 };
 
 /// How often the standby looks, while it is armed.
@@ -60,7 +60,7 @@ impl<S: Send + 'static> Standby<S> {
         let timer = timer.map_err(Error::system("create a timer"))?;
         let shared = Arc::new(Shared { slot: Mutex::new(Slot::Empty), timer });
         let watched = shared.clone();
-        spawn("tidegate-io", Rank::Urgent, move || {
+        spawn_for_jobs("tidegate-io", Rank::Urgent, move || {
             enlist();
             watched.watch(safety_socket).into_iter().for_each(take_over)
         })?;
@@ -100,6 +100,7 @@ impl<S> Shared<S> {
             };
             let taken = host_now() - since;
             taken >= PATIENCE_WITHOUT_STOP
+                || last_halt() >= since
                 || taken >= PATIENCE && safety_socket.upgrade().is_some_and(has_stop)
         };
         loop {

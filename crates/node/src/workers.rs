@@ -7,7 +7,7 @@ use parking_lot::{Condvar, Mutex};
 use crate::{
     Error, host_now,
     overruns::OVERRUN,
-    sys::{Rank, spawn},
+    sys::{Rank, spawn_for_jobs},
 };
 
 /// A thread ends after this long without work, unless it is the last one idle.
@@ -55,7 +55,7 @@ impl<T: Send + 'static, R: 'static> Workers<T, R> {
             self.0.has_work.notify_one();
         } else {
             let pool = self.0.clone();
-            spawn(pool.name, pool.rank, move || pool.work())?;
+            spawn_for_jobs(pool.name, pool.rank, move || pool.work())?;
         }
         Ok(())
     }

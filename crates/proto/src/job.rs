@@ -9,7 +9,7 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
 };
 
@@ -48,6 +48,33 @@ pub struct JobResult {
     pub(crate) done: Done,
 }
 
+/// Names a job that runs handlers.
+#[derive(Clone, Copy, Debug)]
+pub struct Turns {
+    shard: ShardId,
+    pub(crate) term: Term,
+    pub(crate) number: u64,
+}
+
+/// A job whose thread was halted, or is about to take the node down.
+pub(crate) struct Crashed {
+    pub turns: Turns,
+    /// Unless several turns may be to blame.
+    pub item: Option<u64>,
+    pub how: &'static str,
+}
+
+/// What a job notes while no one turn is answerable for it.
+const NO_TURN: u64 = u64::MAX;
+
+impl Turns {
+    /// Stands in for the job's result. `turn` is what [`Job::run_noting`] noted last, and `how` follows "it".
+    pub fn crashed(self, turn: u64, how: &'static str) -> JobResult {
+        let item = (turn != NO_TURN).then_some(turn);
+        JobResult { shard: self.shard, done: Done::Crashed(Crashed { turns: self, item, how }) }
+    }
+}
+
 pub(crate) enum Task {
     Turns(Batch),
     Encode(Position, Box<State>),
@@ -59,6 +86,7 @@ pub(crate) enum Task {
 
 pub(crate) enum Done {
     Turns(Batch),
+    Crashed(Crashed),
     Encoded(Snapshot),
     Discarded,
     Keys(Term, Box<Fields>),
@@ -204,11 +232,22 @@ impl Job {
         self.background
     }
 
+    /// `None` unless it runs handlers.
+    pub fn turns(&self) -> Option<Turns> {
+        let Task::Turns(batch) = &self.task else { return None };
+        Some(Turns { shard: self.shard, term: batch.term, number: batch.number })
+    }
+
     /// Catches handlers' panics, but never returns if one hangs.
     pub fn run(self, clock: &dyn Clock) -> JobResult {
+        self.run_noting(clock, &AtomicU64::default())
+    }
+
+    /// Likewise, and notes for [`Turns::crashed`] which turn it is in.
+    pub fn run_noting(self, clock: &dyn Clock, turn: &AtomicU64) -> JobResult {
         let done = match self.task {
             Task::Turns(mut batch) => {
-                batch.run(clock, self.cost);
+                batch.run(clock, self.cost, |item| turn.store(item, Ordering::Relaxed));
                 Done::Turns(batch)
             }
             Task::Encode(position, mut state) => {
@@ -233,7 +272,7 @@ impl Job {
 }
 
 impl Batch {
-    fn run(&mut self, clock: &dyn Clock, planned: Span) {
+    fn run(&mut self, clock: &dyn Clock, planned: Span, note: impl Fn(u64)) {
         (0..TURNS_AHEAD).for_each(|at| self.prefetch_turn(at));
         let mut now = clock.now();
         // Handlers that take far longer than planned must not keep newer, more urgent turns waiting.
@@ -244,7 +283,10 @@ impl Batch {
                 break;
             }
             self.prefetch_turn(at + TURNS_AHEAD);
+            note(self.turns[at].item);
             self.turns[at].end = self.run_turn(at, clock, &mut now);
+            // Of several turns, each takes a try alone to be blamed for its reports or its state.
+            note(if turns == 1 { self.turns[at].item } else { NO_TURN });
             self.shed_sends(at, clock, &mut now, cut_off);
             if self.part == Part::Body && self.seats[self.turns[at].seat].sends_stop {
                 break;
@@ -259,6 +301,8 @@ impl Batch {
                 several => self.seats[seat].suspects = several.len() as u32,
             }
         }
+        // A member that has voted must not be failed.
+        note(NO_TURN);
         for at in 0..self.redone.len() {
             let (ordinary, again) = self.seats.split_at_mut(seats);
             let (ahead, seat) = (&mut ordinary[self.redone[at]], &mut again[at]);
@@ -365,7 +409,11 @@ impl Seat {
     }
 
     fn save(&mut self, part: Part, bytes: &mut Vec<u8>) -> Result<(), Box<str>> {
-        let Some(live) = self.live.as_ref().filter(|_| self.ran && !self.spoiled) else { return Ok(()) };
+        if self.spoiled {
+            // Dropping it runs the user's code too.
+            _ = catch_unwind(AssertUnwindSafe(|| drop(self.live.take())));
+        }
+        let Some(live) = self.live.as_ref().filter(|_| self.ran) else { return Ok(()) };
         bytes.clear();
         guarded(|| live.save(bytes))?;
         let limit = if part == Part::Latch { LATCH_BYTES_MAX } else { BYTES_MAX };

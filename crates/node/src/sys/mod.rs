@@ -1,12 +1,14 @@
 //! The system calls that no safe library offers in the shape needed. All `unsafe` code is here.
 #![allow(unsafe_code)]
 
+mod crash;
 mod heap;
 mod priority;
 mod socket;
 
+pub(crate) use crash::{Crash, LastWords, Pulse, contain, last_halt};
 pub(crate) use heap::warm_heap;
 #[cfg(test)]
 pub(crate) use priority::real_time_priority;
-pub(crate) use priority::{Rank, RealTime, spawn};
+pub(crate) use priority::{Rank, RealTime, spawn, spawn_for_jobs};
 pub(crate) use socket::{Inbound, Socket};

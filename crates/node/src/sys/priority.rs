@@ -125,11 +125,28 @@ pub(crate) fn spawn(
     rank: Rank,
     body: impl FnOnce() + Send + 'static,
 ) -> Result<thread::JoinHandle<()>, Error> {
+    start(thread::Builder::new().name(name.into()), rank, body)
+}
+
+/// With the stack that handlers need.
+pub(crate) fn spawn_for_jobs(
+    name: &str,
+    rank: Rank,
+    body: impl FnOnce() + Send + 'static,
+) -> Result<thread::JoinHandle<()>, Error> {
+    start(thread::Builder::new().name(name.into()).stack_size(super::crash::stack_bytes()), rank, body)
+}
+
+fn start(
+    builder: thread::Builder,
+    rank: Rank,
+    body: impl FnOnce() + Send + 'static,
+) -> Result<thread::JoinHandle<()>, Error> {
     let ranked = move || {
         rank.apply(rustix::thread::gettid());
         body();
     };
-    thread::Builder::new().name(name.into()).spawn(ranked).map_err(Error::system("start a thread"))
+    builder.spawn(ranked).map_err(Error::system("start a thread"))
 }
 
 #[cfg(test)]

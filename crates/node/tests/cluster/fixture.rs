@@ -17,6 +17,10 @@ pub(crate) const COUNT: Kind = Kind(1);
 pub(crate) const STOP: Kind = Kind(2);
 /// Declares next to no work, and never returns.
 pub(crate) const HANG: Kind = Kind(3);
+/// Its payload names a way to [misbehave](crate::crashes::misbehave).
+pub(crate) const CRASH: Kind = Kind(4);
+/// Sets a timer for a [`CRASH`] with the same payload.
+pub(crate) const CRASH_LATER: Kind = Kind(5);
 
 pub(crate) fn terms(kind: Kind) -> Terms {
     let priority = if kind == STOP { Priority::Safety } else { Priority::Normal };
@@ -72,6 +76,14 @@ impl Live for Counter {
                     std::thread::park();
                 }
             }
+            Input::Message { kind: CRASH, payload, .. } | Input::Timer { kind: CRASH, payload, .. } => {
+                let _ = self.hangs.send(());
+                crate::crashes::misbehave(payload);
+            }
+            Input::Message { kind: CRASH_LATER, payload, .. } => {
+                turn.set_timer(1, Span::millis(20), Span::secs(1), CRASH, payload.into());
+            }
+            Input::Report(report) if report.kind == CRASH => self.count += 100,
             _ => {}
         }
         Ok(())
@@ -175,7 +187,11 @@ pub(crate) struct Caller {
 
 impl Caller {
     pub(crate) fn send(&self, sender: u32, kind: Kind, bytes: usize) -> Ticket {
-        let letter = Letter { to: ACTOR, kind, payload: vec![7; bytes].into() };
+        self.send_payload(sender, kind, &vec![7; bytes])
+    }
+
+    pub(crate) fn send_payload(&self, sender: u32, kind: Kind, payload: &[u8]) -> Ticket {
+        let letter = Letter { to: ACTOR, kind, payload: payload.into() };
         let send = |_: &mut Log, client: &mut Client, now| {
             client.send(now, sender, [letter], Together::Independent, terms(kind))
         };
@@ -183,13 +199,18 @@ impl Caller {
     }
 
     pub(crate) fn assert_delivers(&self, kind: Kind, bytes: usize) {
-        let (ticket, mut outcome) = (self.send(0, kind, bytes), None);
+        let outcome = self.outcome(self.send(0, kind, bytes));
+        assert!(matches!(outcome, Outcome::Delivered(_)), "{outcome:?}");
+    }
+
+    pub(crate) fn outcome(&self, ticket: Ticket) -> Outcome {
+        let mut outcome = None;
         eventually("a final report comes", || {
             let find = |log: &mut Log| log.finals.iter().find(|report| report.ticket == ticket).cloned();
             outcome = self.handle.with(Lane::Lazy, |log, _, _| find(log)).map(|report| report.outcome);
             outcome.is_some()
         });
-        assert!(matches!(outcome, Some(Outcome::Delivered(_))), "{outcome:?}");
+        outcome.unwrap()
     }
 
     /// Counts once, and gives the actor's count.

@@ -1,5 +1,6 @@
 //! Real nodes, sockets, threads and disks. Deadlines are long, since the machine may be slow.
 
+mod crashes;
 mod fixture;
 
 use fixture::*;

@@ -345,7 +345,7 @@ impl Leading<'_> {
                 return None;
             }
         }
-        if behind {
+        if behind || self.is_paused_for_crashes(number) {
             return None;
         }
         let Some(started) = self.state.actors.get(&slot).map(|actor| actor.started) else {

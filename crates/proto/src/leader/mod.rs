@@ -9,6 +9,7 @@ mod admission;
 mod agenda;
 mod commits;
 mod costs;
+mod crashes;
 mod decider;
 mod demand;
 mod dispatch;
@@ -54,6 +55,7 @@ use self::{
     agenda::Agenda,
     commits::AfterCommit,
     costs::Costs,
+    crashes::Crashes,
     decider::Tally,
     entry::OpenEntry,
     findings::Findings,
@@ -95,6 +97,7 @@ pub(crate) struct Leader {
     unresumed: BTreeMap<Party, Unresumed>,
     headroom: Headroom,
     costs: Costs,
+    crashes: Crashes,
     tempo: Tempo,
     actors: FxHashMap<u32, Occupancy>,
     owed: Ledger,
@@ -163,6 +166,7 @@ impl Leader {
             unresumed: BTreeMap::new(),
             headroom: Headroom::default(),
             costs: Costs::default(),
+            crashes: Crashes::default(),
             tempo: Tempo::new(pool),
             actors: FxHashMap::default(),
             owed: Ledger::default(),

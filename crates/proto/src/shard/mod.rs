@@ -178,7 +178,12 @@ impl Shard {
                     leading.handle_keys(fields);
                 }
             }
-            Done::Turns(_) | Done::Keys(..) | Done::Discarded => {}
+            Done::Crashed(crashed) if crashed.turns.term == self.replica.term() => {
+                if let Some(mut leading) = self.leading(host) {
+                    leading.handle_crash(crashed);
+                }
+            }
+            Done::Turns(_) | Done::Crashed(_) | Done::Keys(..) | Done::Discarded => {}
             Done::Encoded(snapshot) => self.snapshots.encoded(snapshot),
             Done::Decoded(received, state) => self.install(host, received, state),
         }

@@ -1,0 +1,334 @@
+//! Halts a thread whose handler would end the process, so that the node can still say which turn it was.
+//!
+//! The thread is never unwound or resumed, so none of its frames is freed behind anyone's back, and a job owns
+//! all that it changes. What it can still harm is a lock that it holds. The C library's allocator has the only
+//! ones that the node needs, so a stack that overflows in that library is lent a reserve until the thread is out
+//! of it. Should the node stand still all the same, the halted thread ends the process.
+//!
+//! Everything that a signal reaches here is safe in a signal handler: atomics and plain system calls.
+
+use std::{
+    cell::Cell,
+    ffi::{c_int, c_void},
+    mem::{self, MaybeUninit},
+    ops::Range,
+    ptr,
+    sync::{
+        OnceLock,
+        atomic::{AtomicI64, AtomicU8, AtomicU64, Ordering::SeqCst},
+    },
+    thread,
+    time::Duration,
+};
+
+use tidegate_proto::Instant;
+
+use crate::host_now;
+
+/// What a handler may use, unless `RUST_MIN_STACK` asks for more.
+const STACK_BYTES: usize = 4 << 20;
+/// Untouched, and so free, unless a stack overflows inside the C library.
+const RESERVE_BYTES: usize = 16 << 20;
+const SIGNAL_STACK_BYTES: usize = 64 << 10;
+const SIGNALS: [c_int; 6] =
+    [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP, libc::SIGABRT];
+/// How much longer, each time, a thread in its reserve runs before it is interrupted again.
+const LOOK_AGAIN_NANOSECONDS: i64 = 1_000;
+const NAP: Duration = Duration::from_millis(500);
+/// For this many naps in a row the node may stand still, or take to stop after a crash that it cannot outlive.
+/// Naps are counted, not timed, so that a pause of the whole process is not held against it.
+const NAPS_MAX: u32 = 6;
+
+/// How a handler would have ended the process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub(crate) enum Crash {
+    Overflow = 1,
+    /// An overflow that could not be led out of the C library.
+    OverflowInLibrary,
+    Abort,
+    /// Memory may be corrupt.
+    Fault,
+    Exit,
+}
+
+impl Crash {
+    const ALL: [Self; 5] = [Self::Overflow, Self::OverflowInLibrary, Self::Abort, Self::Fault, Self::Exit];
+
+    /// Whether the rest of the process is sound.
+    pub(crate) fn is_survivable(self) -> bool {
+        matches!(self, Self::Overflow | Self::Abort)
+    }
+}
+
+/// Rises while a node runs.
+#[derive(Default)]
+pub(crate) struct Pulse(AtomicU64);
+
+impl Pulse {
+    const ENDED: u64 = u64::MAX;
+
+    pub(crate) fn beat(&self) {
+        self.0.fetch_add(1, SeqCst);
+    }
+
+    pub(crate) fn end(&self) {
+        self.0.store(Self::ENDED, SeqCst);
+    }
+}
+
+/// Where a halted thread says what happened to it.
+#[derive(Default)]
+pub(crate) struct LastWords(AtomicU8);
+
+impl LastWords {
+    pub(crate) fn read(&self) -> Option<Crash> {
+        let said = self.0.load(SeqCst);
+        Crash::ALL.into_iter().find(|&crash| crash as u8 == said)
+    }
+}
+
+static LAST_HALT: AtomicI64 = AtomicI64::new(i64::MIN);
+
+/// When a thread of this process was last halted, on the host's clock.
+pub(crate) fn last_halt() -> Instant {
+    Instant(LAST_HALT.load(SeqCst))
+}
+
+/// The size of stack that [`contain`] needs.
+pub(super) fn stack_bytes() -> usize {
+    let asked = std::env::var("RUST_MIN_STACK").ok().and_then(|bytes| bytes.parse().ok());
+    STACK_BYTES.max(asked.unwrap_or(0)).saturating_add(RESERVE_BYTES)
+}
+
+// These have no destructor, so a signal handler may use them.
+thread_local! {
+    static CONTAINED: Cell<Option<(*const LastWords, *const Pulse)>> = const { Cell::new(None) };
+    static RESERVE: Cell<(usize, usize)> = const { Cell::new((0, 0)) };
+    /// While the reserve is open: the timer that interrupts the thread, and how often it has.
+    static LENT: Cell<Option<(c_int, i64)>> = const { Cell::new(None) };
+}
+
+/// Runs `job`, which must not unwind. If it crashes, this fills `words` and never returns.
+pub(crate) fn contain<R>(words: &LastWords, pulse: &Pulse, job: impl FnOnce() -> R) -> R {
+    thread_local!(static STACKS: Stacks = Stacks::prepare());
+    STACKS.with(|_| ());
+    CONTAINED.set(Some((words, pulse)));
+    let result = job();
+    CONTAINED.set(None);
+    if let Some((timer, _)) = LENT.take() {
+        // SAFETY: the timer is this thread's own.
+        unsafe { libc::syscall(libc::SYS_timer_delete, timer) };
+        protect_reserve(libc::PROT_NONE);
+    }
+    result
+}
+
+/// A thread's stack for signals, and the reserve at the end of its own.
+struct Stacks {
+    _for_signals: Box<[MaybeUninit<u8>]>,
+    before: libc::stack_t,
+}
+
+impl Stacks {
+    fn prepare() -> Self {
+        PROCESS.get_or_init(Process::prepare);
+        let mut for_signals = Box::new_uninit_slice(SIGNAL_STACK_BYTES);
+        let ours = libc::stack_t {
+            ss_sp: for_signals.as_mut_ptr().cast(),
+            ss_flags: 0,
+            ss_size: SIGNAL_STACK_BYTES,
+        };
+        // SAFETY: the calls fill plain structs, and the signal stack is taken back before it is freed.
+        unsafe {
+            let (mut before, mut attributes) = (mem::zeroed(), mem::zeroed());
+            libc::sigaltstack(&ours, &mut before);
+            if libc::pthread_getattr_np(libc::pthread_self(), &mut attributes) == 0 {
+                let (mut end, mut size) = (ptr::null_mut(), 0);
+                libc::pthread_attr_getstack(&attributes, &mut end, &mut size);
+                libc::pthread_attr_destroy(&mut attributes);
+                if size >= RESERVE_BYTES + STACK_BYTES / 2 {
+                    RESERVE.set((end.expose_provenance(), RESERVE_BYTES));
+                    protect_reserve(libc::PROT_NONE);
+                }
+            }
+            Self { _for_signals: for_signals, before }
+        }
+    }
+}
+
+impl Drop for Stacks {
+    fn drop(&mut self) {
+        // The C library gives the stack to a later thread.
+        protect_reserve(libc::PROT_READ | libc::PROT_WRITE);
+        // The stack that was there before may have been freed.
+        self.before.ss_flags = libc::SS_DISABLE;
+        // SAFETY: this only switches the signal stack off.
+        unsafe { libc::sigaltstack(&self.before, ptr::null_mut()) };
+    }
+}
+
+fn protect_reserve(access: c_int) -> bool {
+    let (start, bytes) = RESERVE.get();
+    // SAFETY: these are whole pages at the far end of this thread's stack, which no live frame reaches when
+    // they are closed.
+    bytes > 0 && unsafe { libc::mprotect(ptr::with_exposed_provenance_mut(start), bytes, access) } == 0
+}
+
+/// What the signal handler needs to know of the process.
+struct Process {
+    before: [libc::sigaction; SIGNALS.len()],
+    /// Where the allocator's code is, unless it is part of the program.
+    library: Range<usize>,
+    /// The C library points this at its message when it aborts, as it does on finding the heap corrupt.
+    abort_message: usize,
+}
+
+static PROCESS: OnceLock<Process> = OnceLock::new();
+
+impl Process {
+    fn prepare() -> Self {
+        // SAFETY: the handlers have the signatures that the flags announce, and the name ends with a zero.
+        unsafe {
+            let mut action: libc::sigaction = mem::zeroed();
+            action.sa_sigaction = on_signal as *const () as usize;
+            action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESTART;
+            let before = SIGNALS.map(|signal| {
+                let mut before = mem::zeroed();
+                libc::sigaction(signal, &action, &mut before);
+                before
+            });
+            libc::atexit(on_exit);
+            let abort_message = libc::dlsym(libc::RTLD_DEFAULT, c"__abort_msg".as_ptr()).expose_provenance();
+            let allocator = libc::dlsym(libc::RTLD_DEFAULT, c"malloc".as_ptr()).addr();
+            let library = mapping_of(allocator).filter(|code| !code.contains(&action.sa_sigaction));
+            Self { before, library: library.unwrap_or_default(), abort_message }
+        }
+    }
+
+    fn library_aborted(&self) -> bool {
+        let message = ptr::with_exposed_provenance::<*const c_void>(self.abort_message);
+        // SAFETY: it is the address of a pointer in the C library, which is never unloaded.
+        !message.is_null() && !unsafe { message.read_volatile() }.is_null()
+    }
+}
+
+fn mapping_of(address: usize) -> Option<Range<usize>> {
+    let range = |line: &str| {
+        let (start, end) = line.split(' ').next()?.split_once('-')?;
+        Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
+    };
+    std::fs::read_to_string("/proc/self/maps")
+        .ok()?
+        .lines()
+        .filter_map(range)
+        .find(|it| it.contains(&address))
+}
+
+extern "C" fn on_exit() {
+    halt(Crash::Exit);
+}
+
+extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
+    let Some(process) = PROCESS.get() else { return die(signal) };
+    // SAFETY: the kernel passes both, and each field is read only for the codes that have it.
+    let (code, address, is_own, at) = unsafe {
+        let code = (*info).si_code;
+        let is_own = code > 0 || code == libc::SI_TKILL && (*info).si_pid() == libc::getpid();
+        (code, if code > 0 { (*info).si_addr().addr() } else { 0 }, is_own, instruction(context))
+    };
+    let is_reminder = code == libc::SI_TIMER && signal == libc::SIGABRT && RESERVE.get().1 > 0;
+    if CONTAINED.get().is_none() || !is_own && !is_reminder {
+        if !is_reminder {
+            pass_on(process, signal, info, context);
+        }
+        return;
+    }
+    let (end, reserved) = RESERVE.get();
+    // The guard page lies just beyond the reserve.
+    let overflows = signal == libc::SIGSEGV && address.abs_diff(end) < reserved;
+    let crash = if !overflows && !is_reminder {
+        if signal == libc::SIGABRT && !process.library_aborted() { Crash::Abort } else { Crash::Fault }
+    } else if at.is_some_and(|at| !process.library.contains(&at)) {
+        Crash::Overflow
+    } else if (is_reminder || LENT.get().is_none()) && run_a_little_longer().is_some() {
+        return;
+    } else {
+        Crash::OverflowInLibrary
+    };
+    halt(crash);
+    die(libc::SIGABRT);
+}
+
+/// Opens the reserve, and has the thread interrupted again in a moment.
+fn run_a_little_longer() -> Option<()> {
+    // SAFETY: the kernel reads and fills plain structs. The timer is made without the C library, which may allocate.
+    unsafe {
+        let (timer, looks) = LENT.get().or_else(|| {
+            let (mut event, mut timer): (libc::sigevent, c_int) = (mem::zeroed(), 0);
+            (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, libc::SIGABRT);
+            event.sigev_notify_thread_id = libc::gettid();
+            let made =
+                libc::syscall(libc::SYS_timer_create, libc::CLOCK_MONOTONIC, &raw mut event, &raw mut timer);
+            (made == 0 && protect_reserve(libc::PROT_READ | libc::PROT_WRITE)).then_some((timer, 0))
+        })?;
+        LENT.set(Some((timer, looks + 1)));
+        let mut setting: libc::itimerspec = mem::zeroed();
+        setting.it_value.tv_nsec = LOOK_AGAIN_NANOSECONDS * (1 + looks % 50);
+        (libc::syscall(libc::SYS_timer_settime, timer, 0, &raw const setting, 0) == 0).then_some(())
+    }
+}
+
+/// Where the thread was interrupted.
+///
+/// # Safety
+/// `context` is a signal handler's.
+unsafe fn instruction(context: *mut c_void) -> Option<usize> {
+    // SAFETY: as the caller promises.
+    let _registers = unsafe { &(*context.cast::<libc::ucontext_t>()).uc_mcontext };
+    cfg_select! {
+        target_arch = "x86_64" => Some(_registers.gregs[libc::REG_RIP as usize] as usize),
+        target_arch = "aarch64" => Some(_registers.pc as usize),
+        _ => None,
+    }
+}
+
+/// Returns at once outside a job, and otherwise only when the process is to end.
+fn halt(crash: Crash) {
+    let Some((words, pulse)) = CONTAINED.take() else { return };
+    // SAFETY: `contain` borrows both, and its frame is still on this thread's stack.
+    let (words, pulse) = unsafe { (&*words, &*pulse) };
+    words.0.store(crash as u8, SeqCst);
+    LAST_HALT.store(host_now().0, SeqCst);
+    let mut naps = 0;
+    while naps < NAPS_MAX {
+        let before = pulse.0.load(SeqCst);
+        thread::sleep(NAP);
+        let is_well = before == Pulse::ENDED || before != pulse.0.load(SeqCst);
+        naps = if is_well && crash.is_survivable() { 0 } else { naps + 1 };
+    }
+}
+
+/// Leaves a signal that no handler's turn caused to whoever had it before.
+fn pass_on(process: &Process, signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
+    let before = SIGNALS.iter().zip(&process.before).find(|(known, _)| **known == signal);
+    match before.map(|(_, before)| (before.sa_sigaction, before.sa_flags & libc::SA_SIGINFO != 0)) {
+        None | Some((libc::SIG_DFL | libc::SIG_IGN, _)) => die(signal),
+        // SAFETY: the flag says which of the two signatures the function has.
+        Some((handler, true)) => unsafe {
+            mem::transmute::<usize, extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void)>(handler)(
+                signal, info, context,
+            )
+        },
+        Some((handler, false)) => unsafe { mem::transmute::<usize, extern "C" fn(c_int)>(handler)(signal) },
+    }
+}
+
+/// The signal has its default effect once this handler returns, or at once.
+fn die(signal: c_int) {
+    // SAFETY: neither call touches memory.
+    unsafe {
+        libc::signal(signal, libc::SIG_DFL);
+        libc::raise(signal);
+    }
+}

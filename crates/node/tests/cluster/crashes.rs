@@ -1,0 +1,113 @@
+//! Handlers that would end the process. All three nodes share this one, so a death fails the test.
+
+use std::{hint::black_box, process::Command};
+
+use tidegate_node::{Error, NodeHandle};
+use tidegate_proto::{Outcome, Reason};
+
+use crate::fixture::*;
+
+const AS_CHILD: &str = "TIDEGATE_TEST_CRASH";
+const PASSED: &str = "the other nodes serve";
+
+fn recurse(depth: u64, each: fn()) -> u64 {
+    each();
+    if black_box(depth) == u64::MAX { 0 } else { black_box(recurse(depth + 1, each)) + 1 }
+}
+
+pub(crate) fn misbehave(how: &[u8]) {
+    match how {
+        b"overflow" => _ = recurse(0, || ()),
+        // Too large for the allocator's cache, so the stack ends while its lock is held.
+        b"overflow in malloc" => _ = recurse(0, || drop(black_box(Vec::<u8>::with_capacity(4096)))),
+        b"abort" => std::process::abort(),
+        b"allocate" => drop(black_box(Vec::<u8>::with_capacity(1 << 60))),
+        b"exit" => std::process::exit(3),
+        #[allow(unsafe_code)]
+        // SAFETY: none. It is what a faulty C library does.
+        b"fault" => unsafe { std::ptr::without_provenance_mut::<u8>(black_box(16)).write_volatile(1) },
+        _ => panic!("no such way to crash"),
+    }
+}
+
+#[track_caller]
+fn assert_fails(client: &Caller, how: &str, reason: &str) {
+    let outcome = client.outcome(client.send_payload(1, CRASH, how.as_bytes()));
+    let is_named = matches!(&outcome, Outcome::Missed(Reason::HandlerFailed(why)) if why.contains(reason));
+    assert!(is_named, "{how}: {outcome:?}");
+}
+
+fn is_reported(node: &NodeHandle) -> bool {
+    let troubles = node.status().expect("the node runs").observation.troubles;
+    troubles.iter().any(|trouble| trouble.name == "handler_crashed" && trouble.detail.contains("counter"))
+}
+
+#[test]
+fn a_turn_that_overflows_or_aborts_is_failed_and_named_and_no_node_dies() {
+    let site = Site::new();
+    let nodes = site.start_all();
+    let ways = [
+        ("overflow", "overflowed its stack"),
+        ("overflow in malloc", "overflowed its stack"),
+        ("abort", "aborted"),
+        ("allocate", "aborted"),
+    ];
+    for (count, (how, reason)) in (1..).zip(ways) {
+        let client = site.client();
+        assert_fails(&client, how, reason);
+        client.assert_delivers(STOP, 0);
+        assert_eq!(client.count(10_000), count);
+    }
+    assert!(nodes.iter().filter(|node| is_reported(node)).count() >= 1);
+}
+
+#[test]
+fn a_timer_that_crashed_is_reported_to_its_actor_and_no_leader_tries_it_again() {
+    let site = Site::new();
+    let (nodes, client) = (site.start_all(), site.client());
+    client.send_payload(1, CRASH_LATER, b"overflow");
+    eventually("the actor is told", || client.count(0) > 100);
+    assert!(site.hangs.try_iter().count() >= 1);
+    nodes[0].stop().unwrap();
+    client.count(0);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    assert_eq!(site.hangs.try_iter().count(), 0);
+}
+
+#[test]
+fn a_sender_that_keeps_sending_poison_wears_out_no_node_and_holds_up_nobody() {
+    let site = Site::new();
+    let (nodes, poisoner, other) = (site.start_all(), site.client(), site.client());
+    let tickets: Vec<_> = (0..200).map(|_| poisoner.send_payload(1, CRASH, b"overflow")).collect();
+    for ticket in tickets {
+        assert!(matches!(poisoner.outcome(ticket), Outcome::Missed(_) | Outcome::Refused(_)));
+    }
+    assert!(site.hangs.try_iter().count() < 40);
+    assert_eq!(other.count(0), 1);
+    assert!(nodes.iter().all(|node| node.status().is_some()));
+}
+
+/// The halted thread ends the process a few seconds later, so this runs in a child.
+#[test]
+fn after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops() {
+    if let Ok(how) = std::env::var(AS_CHILD) {
+        let site = Site::new();
+        let (nodes, client) = (site.start_all(), site.client());
+        assert_fails(&client, &how, &how);
+        eventually("a node stops", || nodes.iter().any(|node| node.status().is_none()));
+        let stopped: Vec<_> = nodes.iter().filter(|node| node.status().is_none()).collect();
+        assert!(matches!(stopped[..], [node] if matches!(node.wait(), Err(Error::Crashed(_)))));
+        assert_eq!(client.count(0), 1);
+        println!("{PASSED}");
+        loop {
+            std::thread::park();
+        }
+    }
+    for how in ["fault", "exit"] {
+        let name = "crashes::after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops";
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        let output = child.args([name, "--exact", "--nocapture"]).env(AS_CHILD, how).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains(PASSED), "{how}: {output:?}");
+        assert!(!output.status.success());
+    }
+}
