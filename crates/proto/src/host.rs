@@ -1,9 +1,12 @@
 //! What all the shards on one node share.
 
+mod speed;
+
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+pub(crate) use self::speed::HandlerSpeed;
 use crate::{
     ActorId, ActorType, Boot, ClientId, Cluster, Counters, EndpointId, Grant, Instant, Job, Kind, Lane,
     NodeId, Peer, Priority, Program, SetId, ShardId, Span,
@@ -13,7 +16,7 @@ use crate::{
         Net,
         frame::{Frame, Note, Replicate},
     },
-    observe::Observer,
+    observe::{Observer, Trouble},
     operations::{Newcomer, Operation},
     register::Register,
     replication::Message,
@@ -25,6 +28,11 @@ use crate::{
 
 /// Far longer than an arrival waits to be admitted.
 const INTRODUCTION_LASTS: Span = Span::secs(60);
+
+const SLOW_HANDLERS: Trouble = Trouble::condition(
+    "slow_handlers",
+    "check this machine's processor; if all nodes say so, raise the handlers' budgets",
+);
 
 pub(crate) struct Host {
     pub id: NodeId,
@@ -41,6 +49,7 @@ pub(crate) struct Host {
     pub permits: FxHashMap<ClientId, Permit>,
     /// Clients that other nodes have spoken for, and when one last did.
     pub introduced: FxHashMap<ClientId, (Permit, Instant)>,
+    pub handlers: HandlerSpeed,
     pub resigned: bool,
     /// Of the nodes, only to tell clients.
     pub addresses: Vec<SocketAddr>,
@@ -49,7 +58,25 @@ pub(crate) struct Host {
 impl Host {
     /// Whether this node should lead at all.
     pub(crate) fn is_fit_to_lead(&self) -> bool {
-        !self.resigned && self.disk.hung_for().is_none() && !self.net.clock_is_outvoted()
+        self.can_lead() && !self.stands_aside()
+    }
+
+    pub(crate) fn can_lead(&self) -> bool {
+        !self.resigned && self.disk.hung_for().is_none() && !self.net.clock_is_suspect()
+    }
+
+    /// Whether another node would probably lead better. That may be so of every node at once.
+    pub(crate) fn stands_aside(&self) -> bool {
+        self.net.clock_is_outvoted() || self.handlers.is_slow(self.net.now())
+    }
+
+    pub(crate) fn report_slow_handlers(&mut self) {
+        if self.handlers.is_slow(self.net.now()) {
+            self.report_trouble(
+                SLOW_HANDLERS,
+                "most turns took over eight times their budgets, so others lead if they can",
+            );
+        }
     }
 
     /// What a client may send, by its own session or by another node's word.

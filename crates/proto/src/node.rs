@@ -115,6 +115,7 @@ impl Node {
             observer: Observer::new(now),
             permits: FxHashMap::default(),
             introduced: FxHashMap::default(),
+            handlers: Default::default(),
             resigned: false,
             addresses: Vec::new(),
         };

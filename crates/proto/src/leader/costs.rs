@@ -52,12 +52,13 @@ impl Costs {
     }
 
     /// A thread that was preempted looks like a slow handler, so no one turn moves the estimate far.
-    pub(super) fn observe(&mut self, actor_type: ActorType, kind: Kind, took: Span) {
-        if let Some(cost) = self.0.get_mut(&(actor_type, kind)) {
-            let limit = cost.measured.max(cost.budget) * 4 + Span::micros(5);
-            cost.measured += (took.min(limit) - cost.measured) / 8;
-            cost.seen = true;
-        }
+    /// Gives the budget, if one was declared.
+    pub(super) fn observe(&mut self, actor_type: ActorType, kind: Kind, took: Span) -> Option<Span> {
+        let cost = self.0.get_mut(&(actor_type, kind))?;
+        let limit = cost.measured.max(cost.budget) * 4 + Span::micros(5);
+        cost.measured += (took.min(limit) - cost.measured) / 8;
+        cost.seen = true;
+        cost.part.map(|_| cost.budget)
     }
 
     /// An estimate so high that everything is refused would never be measured again.

@@ -181,13 +181,15 @@ impl Leading<'_> {
     /// Learns from how a turn went, and acts on one that failed.
     fn review(&mut self, seat: &Seat, turn: &PlannedTurn) {
         let kind = turn.cause.kind().unwrap_or(Costs::OTHER);
+        if let TurnEnd::Ran { .. } | TurnEnd::Overran { .. } = turn.end
+            && let Some(budget) =
+                self.leader.costs.observe(seat.actor_type, kind, turn.end.took() + turn.shedding)
+        {
+            self.host.handlers.observe(self.host.net.now(), budget, turn.end.took());
+        }
         match &turn.end {
-            TurnEnd::NotRun => {}
-            TurnEnd::Ran { started, ended, .. } => {
-                self.leader.costs.observe(seat.actor_type, kind, *ended - *started + turn.shedding)
-            }
+            TurnEnd::NotRun | TurnEnd::Ran { .. } => {}
             TurnEnd::Overran { took } => {
-                self.leader.costs.observe(seat.actor_type, kind, *took);
                 let is_to_blame = |item: &Item| match item.message() {
                     Some((_, inbound)) => turn.until == inbound.message.expires() && *took > item.cost * 2,
                     // It would be given a fresh deadline at once, and overrun that too.

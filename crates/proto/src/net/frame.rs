@@ -131,6 +131,8 @@ pub(crate) enum Note {
     },
     /// With an acknowledgement: the sender would rather not lead.
     Unwilling,
+    /// Likewise, but it is no worse than a leader that would rather not either.
+    Reluctant,
     /// With a bid: the leader has gone quiet.
     Silence,
     /// With a bid: this safety message has not been dealt with.

@@ -128,6 +128,7 @@ impl Host {
         roles.for_each(|(shard, role)| events.watch_recovery(now, shard, role == Role::Recovering));
         events.watch_clock(now, self.net.contradictions, self.net.clock_is_suspect());
         self.report_clocks();
+        self.report_slow_handlers();
         if let Some((fate, reason)) = self.observer.failures.take_failed_stop() {
             let fate: &str = fate.into();
             self.report_trouble(STOP_FAILED, format_args!("a safety message was {fate} (reason: {reason})"));

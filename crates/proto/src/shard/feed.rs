@@ -36,6 +36,7 @@ struct Follower {
     /// Whether what it lacks there has been sent again.
     resent: bool,
     unwilling: bool,
+    reluctant: bool,
 }
 
 #[derive(Debug, Default)]
@@ -83,6 +84,7 @@ impl Feed {
         if let Some(rank) = rank {
             self.followers[rank].acknowledged_at = now;
             self.followers[rank].unwilling = matches!(note, Note::Unwilling);
+            self.followers[rank].reluctant = matches!(note, Note::Reluctant);
         }
     }
 
@@ -299,10 +301,13 @@ impl Shard {
                 .synced
                 .filter(|_| self.feed.is_listening(now, rank) && !self.feed.followers[rank].unwilling)
         };
-        let best =
-            self.replica.others().filter_map(|node| Some((synced(node)?, node))).max().map(|(_, node)| node);
+        let is_keen = |node| self.replica.rank(node).is_some_and(|rank| !self.feed.followers[rank].reluctant);
+        let ranked = self.replica.others().filter_map(|node| Some((is_keen(node), synced(node)?, node)));
+        let best = ranked.max().filter(|&(keen, ..)| keen || !host.can_lead()).map(|(.., node)| node);
+        // When all would rather not lead, shards go home instead of piling up on the last to say so.
+        let home_will_do = is_keen(home) || !host.is_fit_to_lead() && best.is_none();
         if home != host.id && now - self.feed.checked_at >= CHECK_EVERY {
-            let good = synced(home).is_some_and(|synced| synced >= self.feed.check_index);
+            let good = home_will_do && synced(home).is_some_and(|synced| synced >= self.feed.check_index);
             self.feed.good_checks = if good { self.feed.good_checks + 1 } else { 0 };
             (self.feed.checked_at, self.feed.check_index) = (now, last);
         }

@@ -135,8 +135,9 @@ impl Shard {
         let now = host.net.now();
         (self.following.news, self.following.asked, self.following.acknowledged_at) = (false, false, now);
         if let Some((leader, ack)) = self.replica.ack(gap) {
-            let willing = host.is_fit_to_lead() && self.vigil.is_rested(now) && self.is_fit(host);
-            self.send(host, leader, lane, ack, if willing { Note::None } else { Note::Unwilling });
+            let consent = if host.stands_aside() { Note::Reluctant } else { Note::None };
+            let willing = host.can_lead() && self.vigil.is_rested(now) && self.is_fit(host);
+            self.send(host, leader, lane, ack, if willing { consent } else { Note::Unwilling });
         }
     }
 }

@@ -151,3 +151,43 @@ fn a_timer_fires_although_its_leader_stays_dead_and_nothing_else_is_sent() {
         assert!(matches!(fired[..], [(at, _)] if at < set_at + Span::secs(2)), "{fired:?}");
     });
 }
+
+/// A stop for three actors of one shard, whose handlers take what they declare.
+fn stop_three(lab: &mut Lab) -> Sent {
+    let letters: Vec<_> = (0..3).map(|slot| lab.stop(carrier(0, slot))).collect();
+    letters.iter().for_each(|letter| lab.script(letter, |turn, _| turn.clock().spend(Span::micros(10))));
+    let sent = lab.send_all(letters, Together::Independent, terms(Priority::Safety, 20));
+    lab.run_for(ms(20));
+    sent
+}
+
+#[test]
+fn a_node_whose_handlers_are_far_too_slow_hands_over_and_later_leads_again() {
+    in_lab(|lab| {
+        lab.slow_handlers(NodeId(0), 1000.0);
+        (0..3).for_each(|_| drop(stop_three(lab)));
+        for _ in 0..200 {
+            let stop = stop_three(lab);
+            lab.expect_on_time(&stop);
+        }
+        let troubles = crate::observing::observation(lab, NodeId(0)).troubles;
+        assert!(troubles.iter().any(|trouble| trouble.name == "slow_handlers" && trouble.stands));
+        lab.slow_handlers(NodeId(0), 1.0);
+        lab.await_settled(Span::secs(10));
+    });
+}
+
+#[test]
+fn when_every_node_is_slow_each_leads_its_own_and_can_still_resign() {
+    in_lab(|lab| {
+        (0..3).for_each(|node| lab.slow_handlers(NodeId(node), 400.0));
+        (0..150).for_each(|_| drop(stop_three(lab)));
+        assert!(lab.is_settled());
+        let takeovers = |lab: &Lab| [1, 2].map(|node| lab.status(NodeId(node)).unwrap().counters.takeovers);
+        let before = takeovers(lab);
+        lab.resign(NodeId(0));
+        lab.run_for(ms(300));
+        assert!(lab.status(NodeId(0)).unwrap().has_handed_over(NodeId(0)));
+        assert_eq!(takeovers(lab), before);
+    });
+}
