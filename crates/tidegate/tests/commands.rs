@@ -65,6 +65,7 @@ fn main() -> ExitCode {
         a_node_is_added_while_running_and_shards_move_on_command,
         a_node_is_added_with_no_restart_of_any_node_or_client,
         a_shard_goes_on_without_a_lost_node_only_when_told_what_that_risks,
+        two_empty_directories_wait_for_their_data_or_for_an_operator,
         a_drain_sees_the_shards_that_another_zone_has_moved_to_the_node,
         rules_are_replaced_while_running,
         a_program_is_upgraded_under_load_while_nodes_are_killed,
@@ -374,7 +375,8 @@ fn a_node_is_added_with_no_restart_of_any_node_or_client(site: &Site) {
 
 fn a_shard_goes_on_without_a_lost_node_only_when_told_what_that_risks(site: &Site) {
     site.append_fourth_node();
-    let nodes = site.nodes();
+    let mut nodes = [0, 1, 2, 3].map(|number| site.node(number));
+    nodes.iter_mut().for_each(|node| node.says("is ready"));
     note(&site.client("operator").unwrap(), 1);
     site.fails("go-on-without node-0 --accept-loss", "node-0 is running");
     drop(nodes);
@@ -384,6 +386,21 @@ fn a_shard_goes_on_without_a_lost_node_only_when_told_what_that_risks(site: &Sit
     site.fails("drain node-0 --timeout 1", "has no leader, and waits for node-0");
     assert!(site.run("go-on-without node-0 --accept-loss").unwrap().contains("may be lost"));
     assert_eq!(note(&site.client("operator").unwrap(), 2), [1, 2]);
+}
+
+fn two_empty_directories_wait_for_their_data_or_for_an_operator(site: &Site) {
+    let nodes = site.nodes();
+    note(&site.client("operator").unwrap(), 1);
+    drop(nodes);
+    (0..2).for_each(|number| fs::remove_dir_all(site.path(&format!("data/node-{number}"))).unwrap());
+    let _nodes = [0, 1, 2].map(|number| site.node(number));
+    let status = || String::from_utf8(site.command("status").output().unwrap().stdout).unwrap();
+    eventually(|| status().contains("its data is missing on node-0 and node-1"));
+    site.fails("go-on-without node-2 --accept-loss", "node-2 is running");
+    eventually(|| site.run("go-on-without node-0").unwrap_err().contains("nothing was changed"));
+    assert!(site.run("go-on-without node-0 --accept-loss").unwrap().contains("a stop may be forgotten"));
+    // The third disk may or may not have had the first note.
+    assert!(note(&site.client("operator").unwrap(), 2).ends_with(&[2]));
 }
 
 fn a_drain_sees_the_shards_that_another_zone_has_moved_to_the_node(site: &Site) {

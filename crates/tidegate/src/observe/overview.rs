@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 use tidegate_proto::{
-    Cluster, NodeId, Role, ShardId, ShardSpec, ShardStatus, Span,
+    Cluster, NodeId, Role, ShardId, ShardSpec, ShardStatus, Span, Wait,
     observe::{Happening, NodeEvent},
 };
 
@@ -249,14 +249,23 @@ fn shard_view(
     let best = leader.or_else(|| replicas.iter().max_by_key(|(_, it)| it.committed));
     let members = best.map_or(spec.members, |(_, it)| it.members);
     let of = |member| replicas.iter().find(|(node, _)| *node == member).map(|(_, it)| *it);
-    let silent = node_names(cluster, members.into_iter().filter(|&member| of(member).is_none()));
-    let recovering =
-        members.into_iter().filter(|&member| of(member).is_some_and(|it| it.role == Role::Recovering));
+    let out = best.and_then(|(_, it)| it.out);
+    // A pair serves without the member that is out, and starts without it.
+    let is_missed =
+        |&member: &NodeId| if out == Some(member) { leader.is_some() } else { of(member).is_none() };
+    let silent = node_names(cluster, members.into_iter().filter(is_missed));
+    let recovering = members
+        .into_iter()
+        .filter(|&member| out != Some(member))
+        .filter(|&member| of(member).is_some_and(|it| it.role == Role::Recovering));
     let unheard = |member: &NodeId| replicas.iter().any(|(_, it)| it.waiting_for.contains(member));
     let (recovering, unheard) =
         (node_names(cluster, recovering), node_names(cluster, members.into_iter().filter(unheard)));
 
+    let stuck = replicas.iter().map(|(_, it)| it).filter(|it| leader.is_none() && it.wait != Wait::Replicas);
+    let stuck = stuck.max_by_key(|it| it.wait).filter(|_| silent.is_empty());
     let waiting_for = match (leader, silent.is_empty()) {
+        _ if let Some(stuck) = stuck => node_names(cluster, stuck.waiting_for.iter().copied()),
         (Some(_), _) => [&silent[..], &recovering].concat(),
         (None, false) => silent.clone(),
         (None, true) => unheard,
@@ -267,6 +276,15 @@ fn shard_view(
         _ if members.iter().any(|node| node.0 as usize >= cluster.nodes.len()) => {
             Some("on a node that this cluster file lacks; use the newest file".into())
         }
+        _ if let (Some(stuck), Some(first)) = (stuck, waiting_for.first()) => Some(match stuck.wait {
+            Wait::Data => format!(
+                "stopped: its data is missing on {all}; restart them with their disks, or if those are gone for \
+                 good see `go-on-without {first}`"
+            ),
+            _ => format!(
+                "stopped: waiting for {all} to say that it has not moved; start them, or see `go-on-without {first}`"
+            ),
+        }),
         (Some(_), 0) => None,
         (Some(_), _) if silent.is_empty() => Some(format!("serving, while {all} catches up")),
         (Some(_), _) if !has_spare => Some(format!("serving on two nodes; start {all} before another fails")),
@@ -277,8 +295,12 @@ fn shard_view(
         (None, _) if silent.is_empty() => {
             Some(format!("stopped: waiting to hear from {all}; check the links"))
         }
-        (None, 2) if recovering.is_empty() => Some(format!("stopped: waiting for {any}; start either")),
-        (None, 1) if recovering.is_empty() => Some(format!("choosing a leader without {all}")),
+        (None, 2) if recovering.is_empty() && out.is_none() => {
+            Some(format!("stopped: waiting for {any}; start either"))
+        }
+        (None, 1) if recovering.is_empty() && out.is_none() => {
+            Some(format!("choosing a leader without {all}"))
+        }
         (None, 1) => Some(format!(
             "stopped: waiting for {all}; start it (an empty disk will do), or if it is gone for good see \
              `go-on-without {all}`"

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidegate_node::is_steering;
 pub(super) use tidegate_node::printable;
 use tidegate_proto::{
-    Cluster, NodeId, Role, ShardId, ShardStatus, Span,
+    Cluster, NodeId, Role, ShardId, ShardStatus, Span, Wait,
     observe::{Happening, Observation, TakeoverCause},
 };
 
@@ -93,6 +93,7 @@ fn shard_hindrance(cluster: &Cluster, shard: &ShardStatus, observation: &Observa
     let names = |nodes: &[NodeId]| node_names(cluster, nodes.iter().copied()).join(" and ");
     let silent: Vec<_> = shard.members.into_iter().filter(|node| observation.silent.contains(node)).collect();
     let what = match (shard.role, shard.leader) {
+        _ if shard.wait == Wait::Data => format!("has no data on {}", names(&shard.waiting_for)),
         (Role::Recovering, _) if shard.waiting_for.is_empty() => "is catching up".into(),
         (Role::Recovering, _) => format!("is recovering, and waits for {}", names(&shard.waiting_for)),
         _ if silent.len() == 2 => format!("hears neither of its other replicas, {}", names(&silent)),

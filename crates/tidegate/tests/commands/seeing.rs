@@ -44,17 +44,17 @@ pub(crate) fn status_and_readiness_name_the_replica_that_is_missing(site: &Site)
     drop(second);
     eventually(|| get(site.port, "localhost", "/ready").starts_with("HTTP/1.1 503"));
 
-    // Two replicas that both restarted cannot know what the third has.
+    // Two replicas that both restarted cannot know what the third has, whether or not one of them was out.
     drop(first);
-    let _two = [0, 1].map(|n| site.spawn(&format!("node node-{n} --log error")));
+    let _two = [0, 2].map(|n| site.spawn(&format!("node node-{n} --log error")));
     eventually(|| {
         let status = json_of(site, "status --json");
         let (trouble, states) =
-            (status["shards"][0]["trouble"].as_str(), [0, 1].map(|n| &status["nodes"][n]["state"]));
+            (status["shards"][0]["trouble"].as_str(), [0, 2].map(|n| &status["nodes"][n]["state"]));
         states == ["waiting"; 2]
-            && trouble.is_some_and(|text| text.starts_with("stopped: waiting for node-2;"))
+            && trouble.is_some_and(|text| text.starts_with("stopped: waiting for node-1;"))
     });
-    eventually(|| get(site.port, "localhost", "/ready").contains("waits for node-2\n"));
+    eventually(|| get(site.port, "localhost", "/ready").contains("waits for node-1\n"));
 }
 
 pub(crate) fn explain_names_the_rule_and_keeps_text_as_text(site: &Site) {

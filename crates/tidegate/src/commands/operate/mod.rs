@@ -2,11 +2,11 @@
 
 mod operator;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use clap::{Args, Subcommand};
 use miette::{IntoDiagnostic, bail, ensure};
-use tidegate_proto::{NodeId, Order, Seating, ShardId};
+use tidegate_proto::{NodeId, Order, Seating, ShardId, Wait};
 
 use self::operator::{Operator, OperatorOptions};
 use super::say;
@@ -21,7 +21,7 @@ pub enum Operate {
     Replace(Replace),
     /// Have another node run an actor, with all that share its shard
     Move(Move),
-    /// Restart shards that wait for a node that is gone for good. This can lose data
+    /// Restart shards that wait for a node, or for its data, that is gone for good. This can lose data
     GoOnWithout(GoOnWithout),
 }
 
@@ -101,7 +101,7 @@ impl OneNode {
         for &shard in &shards {
             let held = operator.seating(shard).is_some_and(|seating| seating.members.contains(&node));
             ensure!(
-                !held || operator.spare_for(shard).is_some(),
+                !held || operator.spare_for(shard).is_some_and(|spare| spare != node),
                 help = "add a node to the zone first. A restart needs no drain: SIGTERM hands over",
                 "no running node can take {}'s place in {}",
                 self.node,
@@ -163,54 +163,62 @@ impl Move {
 impl GoOnWithout {
     fn run(self) -> miette::Result<()> {
         let ((mut operator, missing), name) = (self.missing.connect()?, &self.missing.node);
-        ensure!(!operator.client.has_reached(missing), "{name} is running, so no shard has to do without it");
-        let shards = operator.shards_near(missing);
+        let (is_running, shards) = (operator.client.has_reached(missing), operator.shards_near(missing));
         operator.survey(&shards)?;
-        let mut spares = BTreeMap::<ShardId, NodeId>::new();
-        let (mut any_stored, mut any_empty) = (false, false);
+        let (mut spares, mut waits) = (BTreeMap::<ShardId, NodeId>::new(), BTreeSet::new());
         for shard in shards {
-            let seated = operator.seating(shard).is_some_and(|seating| seating.members.contains(&missing));
-            let waiting_for = operator.waiting_for(shard);
-            if seated && waiting_for == [missing] {
-                let Some(spare) = operator.spare_for(shard) else {
-                    bail!(
-                        help = format!("start {name} on another machine, with an empty data directory"),
-                        "no running node can take {name}'s place in {}",
-                        operator.describe(shard)
-                    );
-                };
-                say!("{} waits for its replica on {name}", operator.describe(shard));
-                spares.insert(shard, spare);
-                any_stored = true;
-            } else if !seated && waiting_for.contains(&missing) {
-                say!(
-                    "{} has empty replicas, and waits for {name} to say that it has not moved",
-                    operator.describe(shard)
-                );
-                spares.insert(shard, missing);
-                any_empty = true;
-            }
+            let ((wait, awaited), which) = (operator.waiting_for(shard), operator.describe(shard));
+            let spare = match wait {
+                Wait::Replicas if !is_running && awaited == [missing] => {
+                    let Some(spare) = operator.spare_for(shard) else {
+                        bail!(
+                            help = format!("start {name} on another machine, with an empty data directory"),
+                            "no running node can take {name}'s place in {which}"
+                        );
+                    };
+                    say!("{which} waits for its replica on {name}");
+                    spare
+                }
+                Wait::Zone if !is_running && awaited.contains(&missing) => {
+                    say!("{which} waits for {name} to say that it has not moved");
+                    missing
+                }
+                Wait::Data if awaited.contains(&missing) => {
+                    say!("{which} has lost its data on {name} and on another node");
+                    missing
+                }
+                _ => continue,
+            };
+            spares.insert(shard, spare);
+            waits.insert(wait);
         }
+        ensure!(!spares.is_empty() || !is_running, "{name} is running, and no shard waits for its data");
         ensure!(!spares.is_empty(), "no shard waits for {name} alone");
-        if any_stored {
-            say!(
-                "A shard would go on from the better of its two other disks. If both are intact, nothing is lost.\n\
-                 If one was wiped, damaged or restored from a copy, the latest turns may be lost, although they were\n\
-                 reported as delivered: a stop may be forgotten, and a message may run again. If {name} returns, it\n\
-                 erases its copy."
-            );
-        }
-        if any_empty {
-            say!(
-                "Such a shard would start from what its nodes have, which may be nothing. If it had moved to\n\
-                 nodes that do not answer, its actors would run twice, and one of the two histories would be lost."
-            );
-        }
+        waits.into_iter().for_each(|wait| say!("{}", risk_of_ending(wait, name)));
         ensure!(self.accept_loss, help = "to do it, add --accept-loss", "nothing was changed");
         let orders = |shard| vec![Order::GoOnWithout { missing, new: spares[&shard] }];
-        let done = |_, seating: &Seating| !seating.members.contains(&missing) && seating.in_step.len() == 3;
+        let done = |_, seating: &Seating| seating.in_step.len() + usize::from(seating.out.is_some()) == 3;
         operator.insist(&spares.keys().copied().collect::<Vec<_>>(), orders, done)?;
         say!("{} shards go on without {name}", spares.len());
         Ok(())
+    }
+}
+
+fn risk_of_ending(wait: Wait, name: &str) -> String {
+    match wait {
+        Wait::Replicas => format!(
+            "A shard would go on from the best of its other disks. If they are intact, nothing is lost.\n\
+             If one was wiped, damaged or restored from a copy, the latest turns may be lost, although they were\n\
+             reported as delivered: a stop may be forgotten, and a message may run again. If {name} returns, it\n\
+             erases its copy."
+        ),
+        Wait::Zone => "A shard would start from what its nodes have, which may be nothing. If it had moved to nodes\n\
+                       that do not answer, its actors would run twice, and one of the two histories would be lost."
+            .into(),
+        Wait::Data => "A shard would go on from what is left, which may be nothing. Turns that only the lost disks\n\
+                       had are gone, although they were reported as delivered: a stop may be forgotten, and a\n\
+                       message may run again. If a volume is only unmounted, mount it and restart its node instead.\n\
+                       Never put a lost disk back afterwards."
+            .into(),
     }
 }

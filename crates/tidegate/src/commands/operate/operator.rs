@@ -7,7 +7,7 @@ use std::{
 };
 
 use miette::{bail, ensure};
-use tidegate_proto::{NodeId, Order, Role, Seating, ShardId, ShardSpec};
+use tidegate_proto::{NodeId, Order, Role, Seating, ShardId, ShardSpec, Wait};
 
 use crate::{
     Client, Layout,
@@ -47,7 +47,8 @@ pub(super) struct Operator {
 struct Heard {
     /// The latest answer of a leader, or else of any replica.
     seating: Seating,
-    /// The fewest replicas that a recovering one has been seen to wait for.
+    /// The furthest that a recovering replica has been seen to get, and the fewest nodes that it waited for there.
+    wait: Wait,
     waiting_for: Vec<NodeId>,
 }
 
@@ -60,8 +61,8 @@ impl Operator {
         self.heard.get(&shard).map(|heard| &heard.seating)
     }
 
-    pub(super) fn waiting_for(&self, shard: ShardId) -> &[NodeId] {
-        self.heard.get(&shard).map_or(&[], |heard| &heard.waiting_for)
+    pub(super) fn waiting_for(&self, shard: ShardId) -> (Wait, &[NodeId]) {
+        self.heard.get(&shard).map_or((Wait::Replicas, &[]), |heard| (heard.wait, &heard.waiting_for))
     }
 
     /// The shards that can come to have a replica on this node.
@@ -77,7 +78,7 @@ impl Operator {
         let mut nodes =
             seating.wishes.places.into_iter().chain(self.layout.cluster().zone_of(seating.wishes.places[0]));
         nodes.find(|node| {
-            !seating.members.contains(node)
+            (!seating.members.contains(node) || seating.out == Some(*node))
                 && !seating.wishes.drained.contains(node)
                 && self.client.has_reached(*node)
         })
@@ -166,23 +167,22 @@ impl Operator {
                     "this is not an operator's key"
                 );
             }
-            let fresh = || Heard { seating: seating.clone(), waiting_for: Vec::new() };
+            let fresh = || Heard { seating: seating.clone(), wait: Wait::Replicas, waiting_for: Vec::new() };
             let heard = self.heard.entry(seating.shard).or_insert_with(fresh);
             let waiting_for = &seating.waiting_for;
             if seating.role == Role::Leader || heard.seating.role != Role::Leader {
                 heard.seating = seating.clone();
             }
-            if !waiting_for.is_empty()
-                && (heard.waiting_for.is_empty() || waiting_for.len() < heard.waiting_for.len())
-            {
-                heard.waiting_for.clone_from(waiting_for);
+            let is_further = (seating.wait, heard.waiting_for.len()) > (heard.wait, waiting_for.len());
+            if !waiting_for.is_empty() && (heard.waiting_for.is_empty() || is_further) {
+                (heard.wait, heard.waiting_for) = (seating.wait, waiting_for.clone());
             }
         }
         Ok(answers)
     }
 
     fn obstacle(&self, shard: ShardId) -> String {
-        let Some(Heard { seating, waiting_for }) = self.heard.get(&shard) else {
+        let Some(Heard { seating, waiting_for, .. }) = self.heard.get(&shard) else {
             return "does not answer".into();
         };
         let behind: Vec<_> =
