@@ -24,6 +24,20 @@ pub struct KindInfo {
     pub name: String,
     /// The fields that `Program::field` can read.
     pub fields: Vec<String>,
+    /// Of one of those fields.
+    pub key_type: fn(&str) -> KeyType,
     /// Makes the payload of a message that a rule sends, from the fields that the file gives it.
     pub encode: fn(toml::Table) -> Result<Vec<u8>, String>,
+}
+
+/// The values that a field can have, as far as keys tell them apart. An option or a newtype is like what it holds.
+#[derive(Clone, Debug, PartialEq)]
+pub enum KeyType {
+    Text,
+    /// An enum, which can equal text or another enum.
+    Variants(&'static [&'static str]),
+    /// It holds a collection whose equal values can be written differently.
+    Unordered,
+    /// In words. It can equal only a type with the same words.
+    Other(String),
 }

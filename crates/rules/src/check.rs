@@ -10,6 +10,7 @@ use crate::{Error, forms::Draft, names::Names, pattern::Matcher};
 pub(crate) fn check(rule: &Draft<'_>, names: &Names<'_>) -> Result<(), Error> {
     rule.matchers.iter().try_for_each(|matcher| spares_safety(rule, matcher))?;
     keyed_throughout(rule)?;
+    crate::keys::check(rule)?;
     has_keepers(rule)?;
     if matches!(rule.form, Form::Atomic { .. }) {
         return members_distinct(rule);

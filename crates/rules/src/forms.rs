@@ -207,6 +207,12 @@ impl<'s> Reader<'_, 's> {
                 continue;
             }
             match (0..).zip(&names.cluster.endpoints).find(|(_, endpoint)| endpoint.name == name) {
+                Some(_) if names.select(&[item]).is_ok() => {
+                    let problem = format!("`{name}` names both an endpoint and actors");
+                    return Err(
+                        item.error(problem, "name the actors by a set, or give the endpoint another name")
+                    );
+                }
                 Some((id, endpoint)) => {
                     if let Some(actor) = senders().find(|actor| !endpoint.shards.contains(&actor.shard)) {
                         let problem = format!("`{}` may not send to `{name}`", names.spec(actor).name);

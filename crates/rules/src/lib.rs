@@ -4,6 +4,7 @@ mod catalogue;
 mod check;
 mod conflict;
 mod forms;
+mod keys;
 mod names;
 mod pattern;
 mod source;
@@ -12,7 +13,7 @@ mod words;
 
 use std::collections::BTreeSet;
 
-pub use catalogue::{ActorTypeInfo, Catalogue, KindInfo};
+pub use catalogue::{ActorTypeInfo, Catalogue, KeyType, KindInfo};
 use tidegate_proto::{
     Cluster,
     rules::{Form, Role, Rule, RuleId, Rules},
@@ -21,7 +22,7 @@ use tidegate_proto::{
 use crate::{
     forms::{Draft, FORMS},
     names::Names,
-    source::Source,
+    source::{Source, Value},
 };
 
 /// A file that passed every check.
@@ -60,9 +61,11 @@ impl Error {
 /// Compiles the text of a synchronizer file.
 pub fn compile(text: &str, cluster: &Cluster, catalogue: &Catalogue) -> Result<Compiled, Error> {
     let names = Names::new(cluster, catalogue);
-    let (drafts, trips) = read(&Source::parse(text)?, &names)?;
+    let source = Source::parse(text)?;
+    let (drafts, trips) = read(&source, &names)?;
     drafts.iter().try_for_each(|draft| check::check(draft, &names))?;
     conflict::check(&drafts)?;
+    let forgotten = forgotten(&source, &drafts)?;
     trips.iter().try_for_each(|trip| trip.check(&drafts))?;
     let say = |draft: &Draft<'_>| PlainWords {
         rule: draft.name.clone(),
@@ -72,13 +75,28 @@ pub fn compile(text: &str, cluster: &Cluster, catalogue: &Catalogue) -> Result<C
     let mut plain_words: Vec<_> =
         drafts.iter().map(say).chain(trips.iter().map(|it| it.words.clone())).collect();
     plain_words.sort_by_key(|words| words.line);
-    let rules = Rules::from(drafts.into_iter().map(finish).collect::<Vec<_>>());
+    let rules = Rules::from(drafts.into_iter().map(finish).collect::<Vec<_>>()).forgetting(forgotten);
     Ok(Compiled { rules: rules.with_trips(trips.into_iter().flat_map(|it| it.specs).collect()), plain_words })
+}
+
+/// Such a name cannot be a rule's too, or an old `forget` would take the protection from a later edit.
+fn forgotten(source: &Source<'_>, drafts: &[Draft<'_>]) -> Result<Vec<String>, Error> {
+    let read = |item: Value<'_>| match item.text()? {
+        name if drafts.iter().any(|draft| draft.name == name) => {
+            Err(item.error(format!("{name} is still in this file"), "remove or rename that rule"))
+        }
+        name if !name.contains('/') => Err(item.error(
+            format!("`{name}` is not the name of a rule"),
+            "write it as SYNCHRONIZER/interlock or SYNCHRONIZER/NAME",
+        )),
+        name => Ok(name.into()),
+    };
+    source.root().items("forget")?.into_iter().map(read).collect()
 }
 
 fn read<'a>(source: &Source<'_>, names: &Names<'a>) -> Result<(Vec<Draft<'a>>, Vec<trips::Declared>), Error> {
     let root = source.root();
-    root.allow(&[&["synchronizer"]])?;
+    root.allow(&[&["synchronizer", "forget"]])?;
     let (mut drafts, mut trips) = (Vec::new(), Vec::new());
     for value in root.items("synchronizer")? {
         let table = value.table("a synchronizer")?;

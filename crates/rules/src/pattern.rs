@@ -35,12 +35,9 @@ impl Matcher<'_> {
 
     /// Whether some message matches both.
     pub(crate) fn overlaps(&self, other: &Matcher<'_>) -> bool {
-        let senders_meet = |(a, b): (&Senders, &Senders)| {
-            (a.clients && b.clients) || a.actors.iter().any(|actor| b.actors.binary_search(actor).is_ok())
-        };
         self.pattern.kind == other.pattern.kind
             && !(self.to.actors.is_disjoint(&other.to.actors) && self.to.types.is_disjoint(&other.to.types))
-            && self.pattern.from.as_ref().zip(other.pattern.from.as_ref()).is_none_or(senders_meet)
+            && self.pattern.from.as_ref().zip(other.pattern.from.as_ref()).is_none_or(|(a, b)| a.meet(b))
     }
 
     /// Whether, at some actor, every message that matches `other` matches this too.

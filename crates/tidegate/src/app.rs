@@ -5,13 +5,14 @@ use std::{any::Any, sync::Arc};
 use rustc_hash::FxHashMap;
 use tidegate_proto::{
     ActorId, ActorType, FOR_MEMBER, HandlerSpec, JOINED, Kind, Live, Manifest, Part, Pool, Program, Purpose,
-    name_hash,
+    SAFETY_BYTES_MAX, name_hash,
 };
 
 use crate::{
     Actor, ActorDef, Catalogue, Directory, KindInfo, Layout, Message,
     actor::{AnyDef, UNANSWERED, World},
     directory::{actors_of, type_in, type_of},
+    payload::Format,
 };
 
 /// The runtime's own kinds.
@@ -110,6 +111,11 @@ impl App {
                 handlers.insert((actor_type, Kind(name_hash(&handler.kind))), spec);
             }
         }
+        let mut names = FxHashMap::<_, Vec<_>>::default();
+        self.catalogue
+            .kinds
+            .iter()
+            .for_each(|info| names.entry(info.rust_type).or_default().push(info.kind()));
         Ok(Arc::new(Bound {
             manifest,
             handlers,
@@ -118,6 +124,7 @@ impl App {
                 directory: layout.directory().clone(),
                 resources: self.resources.clone(),
                 defs: self.defs.clone(),
+                names,
             }),
         }))
     }
@@ -199,10 +206,20 @@ impl Program for Bound {
         self.handlers.get(&(actor_type, kind)).copied()
     }
 
+    /// Only JSON can come under one name of a type and mean another. A large one fails its turn instead.
+    fn true_kind(&self, kind: Kind, payload: &[u8]) -> Kind {
+        if Format::of(payload) != Format::Json || payload.len() > SAFETY_BYTES_MAX {
+            return kind;
+        }
+        let info = self.kinds.get(&kind).filter(|info| self.world.names[&info.rust_type].len() > 1);
+        let own = info.and_then(|info| std::panic::catch_unwind(|| (info.own_kind)(payload)).ok()?);
+        own.filter(|own| self.kinds.contains_key(own)).unwrap_or(kind)
+    }
+
     fn field(&self, kind: Kind, field: &str, payload: &[u8]) -> Option<String> {
         // This runs outside any turn, where a user's `Deserialize` must not take the node down.
-        let read = self.kinds.get(&kind)?.field;
-        std::panic::catch_unwind(|| read(payload, field)).ok()?
+        let info = self.kinds.get(&kind)?;
+        std::panic::catch_unwind(|| info.key(payload, field)).ok()?
     }
 
     fn load(

@@ -8,6 +8,8 @@ use tidegate_proto::{Blob, Kind, Pool, name_hash};
 use crate::{
     CodecError, Json, Message,
     actor::Edition,
+    aliases,
+    keys::{self, Positions},
     payload::{self, Format},
     reflect,
     shape::{self, Shape},
@@ -63,7 +65,14 @@ pub struct KindInfo {
     /// Of its whole type. Programs exchange a typed message only if they agree on this.
     pub fingerprint: u32,
     #[serde(skip)]
-    pub(crate) field: fn(&[u8], &str) -> Option<String>,
+    read_key: fn(&[u8], &str, &Positions) -> Option<String>,
+    #[serde(skip)]
+    positions: Positions,
+    #[serde(skip)]
+    pub(crate) key_type: fn(&str) -> tidegate_rules::KeyType,
+    /// What [`Message::kind`] says of a payload.
+    #[serde(skip)]
+    pub(crate) own_kind: fn(&[u8]) -> Option<Kind>,
     #[serde(skip)]
     pub(crate) encode_table: fn(toml::Table) -> Result<Vec<u8>, String>,
     #[serde(skip)]
@@ -79,16 +88,23 @@ impl Catalogue {
 
 impl KindInfo {
     pub(crate) fn of<M: Message>(name: &str) -> Self {
+        aliases::register(name);
         Self {
             name: name.into(),
             fields: reflect::field_names::<M>(),
             rust_type: TypeId::of::<M>(),
             fingerprint: Shape::cached::<M>().fingerprint,
-            // Always through the type, so that a field reads the same however it was sent.
-            field: |payload, field| reflect::field_text(&payload::decode::<M>(payload).ok()?.0, field),
+            read_key: keys::read::<M>,
+            positions: Positions::of::<M>(),
+            key_type: keys::key_type::<M>,
+            own_kind: |payload| Some(payload::decode::<M>(payload).ok()?.0.kind()),
             encode_table: encode_table::<M>,
             convert: |payload, format| payload::encode(&payload::decode::<M>(payload)?.0, format, None),
         }
+    }
+
+    pub(crate) fn key(&self, payload: &[u8], field: &str) -> Option<String> {
+        (self.read_key)(payload, field, &self.positions)
     }
 
     /// The number under which it travels.

@@ -231,6 +231,7 @@ fn for_rules(catalogue: &Catalogue) -> rules::Catalogue {
         name: kind.name.clone(),
         fields: kind.fields.iter().map(|&field| field.into()).collect(),
         encode: kind.encode_table,
+        key_type: kind.key_type,
     });
     rules::Catalogue { actor_types: actor_types.collect(), kinds: kinds.collect() }
 }

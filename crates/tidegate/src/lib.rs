@@ -35,6 +35,7 @@
 
 mod actor;
 mod address;
+mod aliases;
 mod app;
 mod catalogue;
 mod client;
@@ -43,6 +44,7 @@ pub mod commands;
 mod deployment;
 mod directory;
 mod file_error;
+mod keys;
 pub mod layout;
 mod message;
 pub mod observe;

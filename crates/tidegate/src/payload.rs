@@ -123,7 +123,7 @@ pub(crate) fn encode<M: Message>(
     let failed = |why: &dyn std::fmt::Display| CodecError::new(format!("cannot encode {}: {why}", M::NAME));
     if format == Format::Json {
         let text = shape::to_json(message).map_err(|why| failed(&why))?;
-        return encode_json(Json { kind: M::NAME, text: &text }, thread);
+        return encode_json(Json { kind: crate::aliases::name_of(message), text: &text }, thread);
     }
     let shape = Shape::cached::<M>();
     shape.vet(message).map_err(|why| failed(&why))?;

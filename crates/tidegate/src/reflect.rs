@@ -49,37 +49,48 @@ impl<'de> Deserializer<'de> for Probe<'_> {
     }
 }
 
-/// One top-level field: a string as it is, anything else as compact JSON with sorted keys.
-pub(crate) fn field_text(value: &impl Serialize, field: &str) -> Option<String> {
-    match value.serialize(Pick { field, found: None }).ok()? {
-        Value::String(text) => Some(text),
-        other => Some(other.to_string()),
-    }
+pub(crate) enum Picked {
+    Value(Value),
+    /// The message left the field out.
+    Skipped,
+}
+
+/// The top-level field whose name and position are `wanted`. `None` if there is none, or JSON cannot hold it.
+pub(crate) fn pick(value: &impl Serialize, wanted: &dyn Fn(&str, usize) -> bool) -> Option<Picked> {
+    value.serialize(Pick { wanted, at: 0, found: None }).ok()
 }
 
 /// Serializes one field of a struct and skips the others, which may be megabytes.
 struct Pick<'a> {
-    field: &'a str,
-    found: Option<Value>,
+    wanted: &'a dyn Fn(&str, usize) -> bool,
+    at: usize,
+    found: Option<Picked>,
 }
 
-type Picked<T = Value> = serde_json::Result<T>;
-type Never = Impossible<Value, serde_json::Error>;
+impl Pick<'_> {
+    fn is_next(&mut self, name: &str) -> bool {
+        self.at += 1;
+        (self.wanted)(name, self.at - 1)
+    }
+}
 
-fn absent<T>() -> Picked<T> {
+type Outcome<T = Picked> = serde_json::Result<T>;
+type Never = Impossible<Picked, serde_json::Error>;
+
+fn absent<T>() -> Outcome<T> {
     Err(ser::Error::custom("no such field"))
 }
 
 macro_rules! have_no_fields {
     ($($method:ident $(<$generic:ident>)? ($($argument:ty),*) $(-> $compound:ty)?;)*) => {
-        $(fn $method $(<$generic: Serialize + ?Sized>)? (self, $(_: $argument),*) -> Picked<$($compound)?> {
+        $(fn $method $(<$generic: Serialize + ?Sized>)? (self, $(_: $argument),*) -> Outcome<$($compound)?> {
             absent()
         })*
     };
 }
 
 impl Serializer for Pick<'_> {
-    type Ok = Value;
+    type Ok = Picked;
     type Error = serde_json::Error;
     type SerializeStruct = Self;
     type SerializeSeq = Never;
@@ -89,11 +100,11 @@ impl Serializer for Pick<'_> {
     type SerializeMap = Never;
     type SerializeStructVariant = Never;
 
-    fn serialize_struct(self, _: &'static str, _: usize) -> Picked<Self> {
+    fn serialize_struct(self, _: &'static str, _: usize) -> Outcome<Self> {
         Ok(self)
     }
 
-    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: &'static str, inner: &T) -> Picked {
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: &'static str, inner: &T) -> Outcome {
         inner.serialize(self)
     }
 
@@ -114,17 +125,26 @@ impl Serializer for Pick<'_> {
 }
 
 impl ser::SerializeStruct for Pick<'_> {
-    type Ok = Value;
+    type Ok = Picked;
     type Error = serde_json::Error;
 
-    fn serialize_field<T: Serialize + ?Sized>(&mut self, name: &'static str, value: &T) -> Picked<()> {
-        if name == self.field {
-            self.found = Some(serde_json::to_value(value)?);
+    fn serialize_field<T: Serialize + ?Sized>(&mut self, name: &'static str, value: &T) -> Outcome<()> {
+        if self.is_next(name) {
+            // NaN would read as `null`.
+            crate::shape::to_json(&value).map_err(<serde_json::Error as ser::Error>::custom)?;
+            self.found = Some(Picked::Value(serde_json::to_value(value)?));
         }
         Ok(())
     }
 
-    fn end(self) -> Picked {
+    fn skip_field(&mut self, name: &'static str) -> Outcome<()> {
+        if self.is_next(name) {
+            self.found = Some(Picked::Skipped);
+        }
+        Ok(())
+    }
+
+    fn end(self) -> Outcome {
         self.found.map_or_else(absent, Ok)
     }
 }

@@ -159,6 +159,11 @@ pub struct Senders {
 }
 
 impl Senders {
+    pub fn meet(&self, other: &Self) -> bool {
+        self.clients && other.clients
+            || self.actors.iter().any(|actor| other.actors.binary_search(actor).is_ok())
+    }
+
     pub(super) fn include(&self, sender: Address) -> bool {
         match sender {
             Address::Actor(actor) => self.actors.binary_search(&actor).is_ok(),

@@ -7,7 +7,12 @@ const CRANE_KINDS: [&str; 5] = ["Lift", "Locked", "Unlock", "Beat", "Lower"];
 const SAFETY_KINDS: [&str; 2] = ["Stop", "Resume"];
 
 fn kind(name: &str, fields: &[&str], encode: fn(toml::Table) -> Result<Vec<u8>, String>) -> KindInfo {
-    KindInfo { name: name.into(), fields: fields.iter().map(|&field| field.into()).collect(), encode }
+    KindInfo {
+        name: name.into(),
+        fields: fields.iter().map(|&field| field.into()).collect(),
+        key_type: |_| tidegate_rules::KeyType::Text,
+        encode,
+    }
 }
 
 fn with_container(fields: toml::Table) -> Result<Vec<u8>, String> {

@@ -68,6 +68,7 @@ pub(crate) fn catalogue() -> Catalogue {
     let kind = |name: &String| KindInfo {
         name: name.clone(),
         fields: vec!["note".into(), "key".into()],
+        key_type: |_| tidegate_rules::KeyType::Text,
         encode: |fields| {
             Ok(postcard::to_stdvec(&(fields["note"].as_integer().unwrap() as u32, 0_u32)).unwrap())
         },

@@ -122,6 +122,8 @@ pub struct Turn<'a> {
     pub(super) raw: RefCell<&'a mut dyn RawTurn>,
     pub(super) world: &'a World,
     sender: Option<(Address, Format)>,
+    /// The kind under which its message came, which is all that rules and grants know of it.
+    came_as: Option<Kind>,
     thread: Cell<Option<Thread>>,
     failure: Cell<Option<CodecError>>,
 }
@@ -132,13 +134,37 @@ impl<'a> Turn<'a> {
             Input::Message { from, payload, .. } => Some((from, Format::of(payload))),
             _ => None,
         };
-        Self { raw: RefCell::new(raw), world, sender, thread: Cell::new(None), failure: Cell::new(None) }
+        let came_as = if let Input::Message { kind, .. } = *input { Some(kind) } else { None };
+        Self {
+            raw: RefCell::new(raw),
+            world,
+            sender,
+            came_as,
+            thread: Cell::new(None),
+            failure: Cell::new(None),
+        }
     }
 
     pub(super) fn open<M: Message>(&mut self, payload: &[u8]) -> Result<M, CodecError> {
-        let (message, thread) = payload::decode(payload)?;
+        let (message, thread) = payload::decode::<M>(payload)?;
+        let own = message.kind();
+        // A type that is registered only under other names, and does not choose among them, can be any of them.
+        let is_nameless = || own == Kind(name_hash(M::NAME)) && !self.world.kinds_of::<M>().contains(&own);
+        if self.came_as.is_some_and(|kind| kind != own) && !is_nameless() {
+            return Err(CodecError::new(format!(
+                "this {} was sent under another name than its own",
+                M::NAME
+            )));
+        }
         self.thread.set(thread);
         Ok(message)
+    }
+
+    fn cancel_timers<M: Message>(&self, key: u32) {
+        let (own, aliases) = (Kind(name_hash(M::NAME)), self.world.kinds_of::<M>().iter().copied());
+        for kind in aliases.filter(|&kind| kind != own).chain([own]) {
+            self.raw.borrow_mut().cancel_timer(kind, key);
+        }
     }
 
     pub(super) fn failed_send(&mut self) -> Handled {
@@ -243,7 +269,7 @@ impl<'a> Turn<'a> {
 
     /// Cancels the safety timer for `M` with this key, if there is one.
     pub fn cancel_safety_timer<A: HandleSafety<M>, M: Message>(&self, key: u32) {
-        self.raw.borrow_mut().cancel_timer(Kind(name_hash(M::NAME)), key);
+        self.cancel_timers::<M>(key);
     }
 
     fn start_timer<M: Message>(&self, timer: Timer, message: &M) {
@@ -310,9 +336,9 @@ impl<'a, A: Actor> Context<'a, A> {
         self.start_timer(timer, message);
     }
 
-    /// Cancels the timer for `M` with this key, if there is one.
+    /// Cancels the timer for `M` with this key, if there is one, under each of its names.
     pub fn cancel_timer<M: Message>(&mut self, key: u32) {
-        self.raw.borrow_mut().cancel_timer(Kind(name_hash(M::NAME)), key);
+        self.cancel_timers::<M>(key);
     }
 
     /// Sends a question, which the recipient [`answer`](Turn::answer)s. It and its answer each get half

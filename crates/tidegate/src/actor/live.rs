@@ -1,6 +1,9 @@
 //! The two parts of a running actor, as the protocol sees them.
 
-use std::{any::Any, sync::Arc};
+use std::{
+    any::{Any, TypeId},
+    sync::Arc,
+};
 
 use rustc_hash::FxHashMap;
 use tidegate_proto::{self as proto, ActorId, ActorType, Input, JOINED, Kind, Live, SetId};
@@ -17,9 +20,15 @@ pub(crate) struct World {
     pub(crate) directory: Arc<Directory>,
     pub(crate) resources: Vec<Arc<dyn Any + Send + Sync>>,
     pub(crate) defs: FxHashMap<ActorType, Arc<dyn AnyDef>>,
+    /// The kinds under which each type of message is registered.
+    pub(crate) names: FxHashMap<TypeId, Vec<Kind>>,
 }
 
 impl World {
+    pub(super) fn kinds_of<M: 'static>(&self) -> &[Kind] {
+        self.names.get(&TypeId::of::<M>()).map_or(&[], Vec::as_slice)
+    }
+
     pub(super) fn def<A: Actor>(&self) -> Option<&ActorDef<A>> {
         (&**self.defs.get(&type_of::<A>())? as &dyn Any).downcast_ref()
     }

@@ -53,6 +53,10 @@ impl Program for Probe {
         (kind == Inspect.kind()).then_some(inspect).or_else(|| self.program.handler(actor_type, kind))
     }
 
+    fn true_kind(&self, kind: Kind, payload: &[u8]) -> Kind {
+        self.program.true_kind(kind, payload)
+    }
+
     fn field(&self, kind: Kind, field: &str, payload: &[u8]) -> Option<String> {
         self.program.field(kind, field, payload)
     }

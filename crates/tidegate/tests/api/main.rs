@@ -10,6 +10,8 @@ mod order;
 mod placement;
 mod ports;
 mod releases;
+mod rule_edits;
+mod rule_keys;
 mod simulated;
 mod spawning;
 mod stored;

@@ -1,0 +1,292 @@
+//! Editing the rules of a cluster that remembers things.
+
+use serde::{Deserialize, Serialize};
+use tidegate::{
+    Client, ClusterFile, Deployment, Grant, NodeId, NodeKeys, prelude::*, proto::Peer, testing::Simulation,
+};
+
+use crate::cluster_file::nodes;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Truck;
+
+impl Actor for Truck {
+    const NAME: &str = "truck";
+    type Latch = ();
+}
+
+#[derive(Serialize, Deserialize)]
+struct Step {
+    name: String,
+    bay: u32,
+    lane: u32,
+}
+
+impl Message for Step {
+    const NAME: &str = "step";
+
+    fn kind(&self) -> tidegate::Kind {
+        tidegate::Kind(tidegate::proto::name_hash(&self.name))
+    }
+}
+
+impl Handle<Step> for Truck {
+    const BUDGET: Duration = micros(10);
+    fn handle(&mut self, _: Step, _: &mut Context<Self>) -> Handled {
+        Ok(())
+    }
+}
+
+const TRUCKS: &str = "[[actors]]\ntype = 'truck'\ncount = 3\n";
+const BARRIER: &str = "message = 'go', after = 'shut', until = 'open'";
+
+fn step(name: &str) -> Step {
+    Step { name: name.into(), bay: 1, lane: 2 }
+}
+
+fn deployment(nodes: String, rules: &str) -> Deployment {
+    let names = ["go", "tip", "shut", "open"].into_iter();
+    let truck =
+        names.fold(ActorDef::<Truck>::default(), |def, name| def.handles_as::<Step>(name, micros(10)));
+    let layout = ClusterFile::parse("cluster.toml", &(nodes + TRUCKS)).unwrap().layout;
+    Deployment::new(layout, &App::new().actor(truck), rules).unwrap()
+}
+
+fn file(form: &str, fields: &str) -> String {
+    format!("[[synchronizer]]\nname = 'yard'\nscope = 'truck'\n{form} = {{ {fields} }}")
+}
+
+fn interlock(more: &str) -> String {
+    file("interlock", &format!("{BARRIER}{more}"))
+}
+
+/// Each truck is at home on the node of its number.
+struct Yard {
+    sim: Simulation,
+    rules: String,
+}
+
+impl Yard {
+    fn new(rules: &str) -> Self {
+        let mut sim = Simulation::of(&deployment(nodes(0..3, "a"), rules), 0);
+        sim.run_for(secs(1));
+        Self { sim, rules: rules.into() }
+    }
+
+    fn truck(&self, number: u32) -> Addr<Truck> {
+        self.sim.find(&format!("truck/{number}"))
+    }
+
+    fn passes(&mut self, truck: u32, name: &str) -> bool {
+        let report = self.sim.deliver(self.truck(truck), &step(name), Terms::control(millis(300)));
+        assert!(
+            report.is_delivered() || matches!(report.failure(), Some(Reason::Constraint { .. })),
+            "{report:?}"
+        );
+        report.is_delivered()
+    }
+
+    /// Nodes that start from now on have these rules, or with `both` the present ones too.
+    fn give(&mut self, rules: &str, both: bool) {
+        let [old, new] = [&*self.rules, rules].map(|text| deployment(nodes(0..3, "a"), text).rules().clone());
+        self.sim.world().set_rules(if both { old.alongside(&new).unwrap() } else { (*new).clone() });
+        if !both {
+            self.rules = rules.into();
+        }
+    }
+
+    fn restart(&mut self, nodes: &[u32]) {
+        nodes.iter().for_each(|&node| self.sim.world().terminate(NodeId(node)));
+        self.sim.run_for(millis(500));
+        // The last to stop has nobody to hand over to.
+        nodes.iter().for_each(|&node| self.sim.world().kill(Peer::Node(NodeId(node))));
+        nodes.iter().for_each(|&node| self.sim.world().restart(NodeId(node)));
+        self.sim.run_for(secs(4));
+    }
+
+    fn roll(&mut self, rules: &str) {
+        for both in [true, false] {
+            self.give(rules, both);
+            (0..3).for_each(|node| self.restart(&[node]));
+        }
+    }
+
+    fn stop_and_edit(&mut self, rules: &str) {
+        self.give(rules, false);
+        self.restart(&[0, 1, 2]);
+    }
+}
+
+#[test]
+fn no_edit_opens_a_closed_interlock() {
+    for more in ["", ", shared = true"] {
+        let old = interlock(more);
+        let edits = [
+            old.replace("'yard'", "'quay'"),
+            interlock(&format!("{more}, key = 'lane'")),
+            interlock(&format!("{more}, at_most = 2")),
+            interlock(&format!("{more}, paired_by = 'bay'")),
+            interlock(if more.is_empty() { ", shared = true" } else { "" }),
+            old.replace("'go'", "'tip'"),
+            old.replace("'go'", "{ kind = 'go', from = 'truck/2' }"),
+            old.replace("'go'", "{ kind = 'go', to = ['truck/0', 'truck/2'] }")
+                .replace("'truck'", if more.is_empty() { "['truck/0', 'truck/2']" } else { "'truck'" }),
+            file("separation", "message = 'go', after = 'shut', at_least = '1ms'"),
+            String::new(),
+        ];
+        for (new, edit) in
+            edits.iter().flat_map(|new| [Yard::roll, Yard::stop_and_edit].map(|edit| (new, edit)))
+        {
+            let mut yard = Yard::new(&old);
+            assert!(yard.passes(1, "shut"));
+            edit(&mut yard, new);
+            assert!(!yard.passes(1, "go"), "{old}\nwas opened by\n{new}");
+            assert!(yard.passes(1, "open") && yard.passes(1, "go"), "{old}\nnever opens after\n{new}");
+        }
+    }
+}
+
+#[test]
+fn what_left_the_file_ends_once_it_has_opened() {
+    for more in ["", ", shared = true"] {
+        for new in [String::new(), interlock(more).replace("'go'", "'tip'")] {
+            let mut yard = Yard::new(&interlock(more));
+            assert!(yard.passes(1, "shut"));
+            yard.roll(&new);
+            assert!(yard.passes(1, "open"));
+            yard.sim.run_for(secs(1));
+            assert!(yard.passes(1, "shut") && yard.passes(1, "go"), "{more} {new}");
+        }
+    }
+}
+
+#[test]
+fn a_renamed_interlock_counts_those_inside() {
+    let old = file("interlock", "message = 'go', after = 'go', until = 'open', at_most = 2, shared = true");
+    let mut yard = Yard::new(&old);
+    assert!(yard.passes(0, "go"));
+    yard.roll(&old.replace("'yard'", "'quay'"));
+    assert_eq!([yard.passes(1, "go"), yard.passes(2, "go")], [true, false]);
+    assert!(yard.passes(0, "open") && yard.passes(2, "go") && !yard.passes(0, "go"));
+}
+
+#[test]
+fn only_forget_ends_an_interlock_that_is_closed() {
+    for more in ["", ", shared = true"] {
+        let mut yard = Yard::new(&interlock(more));
+        assert!(yard.passes(1, "shut"));
+        yard.roll("forget = 'yard/another'");
+        assert!(!yard.passes(1, "go"));
+        yard.roll("forget = 'yard/interlock'");
+        assert!(yard.passes(1, "go"));
+    }
+}
+
+#[test]
+fn a_new_rule_across_actors_starts_once_every_shard_reports() {
+    let new = file(
+        "requires",
+        "message = 'go', after = 'open', revoked_by = 'shut', shared = true, kept_by = 'truck/0'",
+    );
+    let mut yard = Yard::new("");
+    yard.give(&new, true);
+    yard.restart(&[0]);
+    // The second is not reported, since that truck's leader lacks the rule.
+    assert!(yard.passes(0, "open") && yard.passes(1, "shut"));
+    assert!(!yard.passes(0, "go"));
+    [1, 2].into_iter().for_each(|node| yard.restart(&[node]));
+    assert!(!yard.passes(0, "go"));
+    assert!(yard.passes(2, "open") && yard.passes(0, "go"));
+
+    // A node that has dropped the rule goes on reporting for as long as its keeper trusts it.
+    yard.give("", false);
+    yard.restart(&[1]);
+    assert!(yard.passes(1, "shut") && !yard.passes(0, "go"));
+    [0, 2].into_iter().for_each(|node| yard.restart(&[node]));
+    assert!((0..3).all(|truck| yard.passes(truck, "go")));
+}
+
+#[test]
+fn a_new_interlock_keeps_no_place_for_one_that_left_unseen() {
+    let fields = "message = 'go', after = 'go', until = 'open', at_most = 1, paired_by = '@anyone'";
+    let mut yard = Yard::new("");
+    yard.give(&file("interlock", &format!("{fields}, shared = true, kept_by = 'truck/0'")), true);
+    yard.restart(&[0]);
+    assert!(yard.passes(0, "go") && !yard.passes(0, "go") && yard.passes(1, "open"));
+    [1, 2].into_iter().for_each(|node| yard.restart(&[node]));
+    assert!(yard.passes(1, "go") && !yard.passes(2, "go"));
+}
+
+#[test]
+fn a_permit_goes_with_the_actor_that_may_no_longer_grant_it() {
+    let [old, new] = [1, 2].map(|truck| {
+        file(
+            "requires",
+            &format!("message = 'go', after = {{ kind = 'open', to = 'truck/{truck}' }}, shared = true"),
+        )
+    });
+    let mut yard = Yard::new(&old);
+    assert!(yard.passes(1, "open") && yard.passes(0, "go"));
+    yard.roll(&new);
+    assert!(!yard.passes(0, "go"));
+    assert!(yard.passes(2, "open") && yard.passes(0, "go"));
+}
+
+#[test]
+fn new_terms_bind_a_message_that_was_already_waiting() {
+    for new in [
+        file("deadline", "message = 'go', within = '1s'"),
+        file("window", "message = 'go', not_before = '200s'"),
+    ] {
+        let mut yard = Yard::new("");
+        let sent = yard.sim.send(yard.truck(0), &step("go"), Terms::control(secs(90)).release(secs(60)));
+        yard.sim.run_for(secs(1));
+        yard.roll(&new);
+        let report = yard.sim.outcome(sent);
+        assert!(matches!(report.outcome, Outcome::Missed(_)), "{new}: {report:?}");
+    }
+}
+
+#[test]
+fn a_confirmation_is_stale_after_any_full_stop() {
+    for more in ["", ", shared = true"] {
+        for power_cut in [false, true] {
+            let mut yard = Yard::new(&file(
+                "requires",
+                &format!("message = 'go', after = 'open', within = '300days'{more}"),
+            ));
+            assert!(yard.passes(0, "open"));
+            yard.restart(&[0]);
+            assert!(yard.passes(0, "go"));
+            (0..3).filter(|_| power_cut).for_each(|node| yard.sim.world().cut_power(NodeId(node)));
+            yard.restart(&[0, 1, 2]);
+            yard.restart(&[0]);
+            assert!(!yard.passes(0, "go"), "{more} {power_cut}");
+            assert!(yard.passes(0, "open") && yard.passes(0, "go"));
+        }
+    }
+}
+
+#[test]
+fn a_sender_is_a_key_and_not_one_run() {
+    let ((nodes, _ports), keys) = (crate::client::nodes_on_free_ports(), NodeKeys::generate());
+    let (deployment, data) =
+        (deployment(nodes, &interlock(", paired_by = '@sender'")), tempfile::tempdir().unwrap());
+    let start =
+        |n: u32| deployment.start_node(NodeId(n), keys.clone(), data.path().join(n.to_string())).unwrap();
+    let _nodes = [0, 1, 2].map(start);
+    let run = |key: &str, name: &str, deadline| {
+        let client =
+            Client::blocking_connect(deployment.layout(), keys.issue(key, Grant::everything()).unwrap())
+                .unwrap();
+        let truck = deployment.layout().directory().nth::<Truck>(0).unwrap();
+        client
+            .send(truck, &step(name), Terms::control(secs(deadline)))
+            .unwrap()
+            .blocking_settled()
+            .is_delivered()
+    };
+    assert!(run("button", "shut", 30) && run("stranger", "open", 30));
+    assert!(!run("button", "go", 2));
+    assert!(run("button", "open", 30) && run("stranger", "go", 30));
+}
