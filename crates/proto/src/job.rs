@@ -24,6 +24,7 @@ use crate::{
     spawning::Nursery,
     state::{Delta, State, Unreadable},
     stream::{Inbound, StreamKey},
+    timer_lists::{TIMERS_AT_ONCE, list_timers},
 };
 
 /// A reason quotes no more of a handler's error than this.
@@ -278,13 +279,16 @@ impl Batch {
         // Handlers that take far longer than planned must not keep newer, more urgent turns waiting.
         let cut_off = now + planned * 2 + Span::millis(1);
         let (turns, seats) = (self.turns.len() - self.redone.len(), self.seats.len() - self.redone.len());
+        let mut timers = 0;
         for at in 0..turns {
-            if now > cut_off || self.cancelled.load(Ordering::Relaxed) {
+            if now > cut_off || timers > 2 * TIMERS_AT_ONCE || self.cancelled.load(Ordering::Relaxed) {
                 break;
             }
             self.prefetch_turn(at + TURNS_AHEAD);
             note(self.turns[at].item);
+            let timers_before = self.seats[self.turns[at].seat].timers.len();
             self.turns[at].end = self.run_turn(at, clock, &mut now);
+            timers += self.seats[self.turns[at].seat].timers.len() - timers_before;
             // Of several turns, each takes a try alone to be blamed for its reports or its state.
             note(if turns == 1 { self.turns[at].item } else { NO_TURN });
             self.shed_sends(at, clock, &mut now, cut_off);
@@ -329,7 +333,7 @@ impl Batch {
 
     /// `now` is the latest reading of the clock, and ends as one taken after the handler.
     fn run_turn(&mut self, at: usize, clock: &dyn Clock, now: &mut Instant) -> TurnEnd {
-        let Self { program, timeline, seats, turns, effects, part, nursery, .. } = self;
+        let Self { program, timeline, seats, turns, effects, part, nursery, redone, .. } = self;
         let (planned, first_effect) = (&turns[at], effects.len());
         let seat = &mut seats[planned.seat];
         let input = match &planned.cause {
@@ -376,6 +380,10 @@ impl Batch {
         let result = guarded(|| live.run(input, &mut turn));
         let ended = clock.now();
         *now = ended;
+        // A turn that is run again after others could not wait for their list.
+        if *part == Part::Body && redone.is_empty() {
+            seat.closed |= list_timers(effects, first_effect, &**program, seat.actor_type);
+        }
         let end = match result {
             Err(error) => TurnEnd::Failed(error),
             Ok(()) if timeline.at(ended).fast > planned.until => TurnEnd::Overran { took: ended - started },

@@ -40,6 +40,7 @@ mod state;
 mod status;
 mod stream;
 mod time;
+mod timer_lists;
 mod writes;
 
 pub use blob::Blob;

@@ -122,6 +122,8 @@ pub(crate) enum Effect {
     Group { ticket: Ticket, letters: Vec<Letter>, terms: Terms, ordered: bool },
     SetTimer { key: u64, after: Span, slack: Span, deadline: Option<Span>, kind: Kind, payload: Blob },
     CancelTimer { key: u64 },
+    // Stands for very many that set a timer.
+    TimerList(Blob),
     Spawn { slot: u32, actor_type: ActorType, saved: Blob },
     Retire,
     Broadcast { ticket: Ticket, set: SetId, payload: Blob, terms: Terms },

@@ -352,6 +352,7 @@ impl Leading<'_> {
             self.dismiss(number);
             return None;
         };
+        let sets_timers = self.state.added.timer_lists.contains_key(&slot);
         let is_alarmed = self.leader.owed.holds(slot);
         let actor = self.occupancy(slot);
         let is_taken = actor.job[part as usize].is_some_and(|other| other != job);
@@ -363,7 +364,8 @@ impl Leading<'_> {
                 && !matches!(work, Work::Start);
             waits |= !started && !matches!(work, Work::Start)
                 || actor.job[Part::Latch as usize].is_some()
-                || behind_stop;
+                || behind_stop
+                || sets_timers;
         }
         if waits
             || is_held && !self.may_go_ahead(number)

@@ -384,7 +384,7 @@ impl Leading<'_> {
                     }
                 }
             }
-            Effect::SetTimer { .. } => self.compile_timer(slot, effect, at, ops),
+            Effect::SetTimer { .. } | Effect::TimerList(_) => self.compile_timer(slot, effect, at, ops),
             Effect::CancelTimer { key } => ops.push(Op::Timer { slot, key: *key, timer: None }),
             Effect::Spawn { slot, actor_type, saved } => ops.push(Op::Life {
                 slot: *slot,

@@ -302,6 +302,8 @@ impl State {
                 self.set_timer(index, (slot, key), Some(timer.clone()), events);
                 self.added.timer_terms.set(index, (slot, key), Some(terms));
             }
+            Op::TimerList { slot, ref list } => self.added.timer_lists.set(index, slot, Some(list.clone())),
+            Op::TimerListRead { slot, read } => self.read_timer_list(index, slot, read),
             Op::Alarm(ref change) => self.apply_alarm(index, change, events),
             Op::Guard(ref change) => self.apply_guard(index, change, events),
             Op::Cell { ref key, ref cell } => {

@@ -17,6 +17,7 @@ use crate::{
         across::{Loan, Serial},
     },
     stream::{Inbound, MESSAGE_OVERHEAD, Message, MessageId, Status, StreamKey},
+    timer_lists::TimerList,
 };
 
 /// A list is coded as its length and then its items, so `Ops` may be either.
@@ -187,6 +188,15 @@ pub(crate) enum Op {
     /// From here on, this program runs the turns.
     Adopt(Arc<Adopted>),
     Rulebook(super::RulebookChange),
+    TimerList {
+        slot: u32,
+        list: TimerList,
+    },
+    /// The same entry has set the list's timers up to this byte.
+    TimerListRead {
+        slot: u32,
+        read: usize,
+    },
 }
 
 impl Record {
@@ -234,6 +244,7 @@ impl Op {
                 }
                 Self::Notify { notice, .. } => notice.payload.len() + MESSAGE_OVERHEAD / 2,
                 Self::Timer { timer, .. } => timer.as_ref().map_or(0, |timer| timer.payload.len()),
+                Self::TimerList { list, .. } => list.bytes.len(),
                 Self::TimerWithTerms { timer, .. } => timer.payload.len() + Self::OVERHEAD / 2,
                 Self::Provisional { turn, .. } => {
                     MESSAGE_OVERHEAD + turn.ops.iter().map(Self::bytes).sum::<usize>()

@@ -11,7 +11,7 @@ use super::{
     Event, Events, State, Timer,
     journal::{Journal, Journaled, put},
 };
-use crate::{Span, group::scatter};
+use crate::{Span, group::scatter, timer_lists::TimerList};
 
 /// An actor's slot, and the key that it chose.
 pub(crate) type TimerId = (u32, u64);
@@ -67,6 +67,12 @@ fn home(id: &TimerId) -> usize {
 }
 
 impl State {
+    pub(super) fn read_timer_list(&mut self, index: u64, slot: u32, read: usize) {
+        let left = self.added.timer_lists.get(&slot).filter(|list| read < list.bytes.len());
+        let left = left.map(|list| TimerList { read, ..list.clone() });
+        self.added.timer_lists.set(index, slot, left);
+    }
+
     pub(super) fn set_timer(
         &mut self,
         index: u64,

@@ -39,6 +39,8 @@ pub(crate) enum Step {
     },
     /// Sets a timer for [`Tick`] that sets itself again.
     Every(u64),
+    /// Cancels the one with this key.
+    Cancel(u32),
     StopIn(u64),
     ResumeIn(u64),
     Ask(u32),
@@ -182,6 +184,7 @@ impl Machine {
             Step::Every(period) => cx.set_timer(Timer::after(millis(period)), &Tick { steps: vec![step] }),
             Step::StopIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Shout {}),
             Step::ResumeIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Resume {}),
+            Step::Cancel(key) => cx.cancel_timer::<Chat>(key),
             Step::Ask(whom) => _ = cx.ask(directory.nth::<Self>(whom)?, &Chat::default(), control(100)),
             Step::Join(set) => cx.join(directory.set(&set)?)?,
             Step::Leave(set) => cx.leave(directory.set(&set)?)?,

@@ -183,6 +183,20 @@ fn no_accepted_message_misses_behind_an_avalanche_of_timers() {
 }
 
 #[test]
+fn very_many_timers_of_one_turn_are_set_before_the_next_turn_whenever_the_leader_dies() {
+    for after in (0..60).step_by(3) {
+        let mut site = Site::new("");
+        let many = vec![Step::Many { count: 5000, after: 3000 }, Step::Cancel(7), Step::StopIn(3000)];
+        let turns = [many, vec![Step::Cancel(0), Step::Cancel(4999)]];
+        turns.into_iter().for_each(|steps| _ = site.sim.send(site.at[0], &Park { steps }, control(900)));
+        site.sim.run_for(millis(after));
+        site.sim.world().kill(node(0));
+        site.sim.run_for(secs(5));
+        assert_eq!((site.state(0).chats, site.latch(2).stops), (4997, 1), "killed after {after} ms");
+    }
+}
+
+#[test]
 fn an_avalanche_of_timers_runs_whole_and_holds_up_no_stop() {
     let mut site = Site::new("");
     site.run(0, &[Step::Many { count: 30_000, after: 1000 }]);

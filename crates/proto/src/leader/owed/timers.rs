@@ -10,14 +10,17 @@ use super::{
     Debt,
 };
 use crate::{
-    Fast, HORIZON, Instant, Letter, Moment, Part, Priority, Reason, Slow, Span, Terms, Ticket,
+    Fast, HORIZON, Instant, Lane, Letter, Moment, Part, Priority, Reason, Slow, Span, Terms, Ticket,
     program::Effect,
     state::{Author, Op, Timer, TimerId, TimerTerms},
     stream::Message,
+    timer_lists::{TIMERS_AT_ONCE, TimerList},
 };
 
 /// Timers that one step reads from the state, or puts on the agenda.
-const SLICE: usize = 512;
+const SLICE: usize = TIMERS_AT_ONCE;
+/// Of a list, one step sets no more timers once it has read this much.
+const LISTED_BYTES: usize = 16 << 10;
 /// A timer reaches the agenda this many ticks before it rings at the latest.
 const LEAD_TICKS: i64 = 4;
 /// What a timer is given to get an answer from the keeper of a rule across actors, however little slack it has.
@@ -28,6 +31,9 @@ const ENDLESS: Span = Span(i64::MAX / 2);
 impl Leading<'_> {
     /// The changes that set a timer in a turn that started then.
     pub(in crate::leader) fn compile_timer(&self, slot: u32, effect: &Effect, at: Moment, ops: &mut Vec<Op>) {
+        if let Effect::TimerList(bytes) = effect {
+            return ops.push(Op::TimerList { slot, list: TimerList { at, bytes: bytes.clone(), read: 0 } });
+        }
         let &Effect::SetTimer { key, after, slack, deadline, kind, ref payload } = effect else { return };
         let timer =
             Timer { due: at.slow + after, slack: slack.max(Span::ZERO), kind, payload: payload.clone() };
@@ -58,6 +64,7 @@ impl Leading<'_> {
 
     /// Puts the timers that ring soon on the agenda, and goes on reading those that this leader has not seen.
     pub(in crate::leader) fn tend_timers(&mut self) {
+        self.set_listed_timers();
         let mut left = SLICE;
         while left > 0
             && (self.leader.owed.is_resuming() || self.host.net.pace.on_tick)
@@ -78,6 +85,31 @@ impl Leading<'_> {
                 let Some(id) = self.leader.owed.poll(part, self.now.slow, self.horizon()) else { break };
                 self.schedule_timer(id);
             }
+        }
+    }
+
+    fn set_listed_timers(&mut self) {
+        // The shortest first, since each holds its actor.
+        let next =
+            self.state.added.timer_lists.iter().min_by_key(|(slot, it)| (it.bytes.len() - it.read, **slot));
+        let Some((&slot, list)) = next.filter(|_| self.has_log_share(50)) else { return };
+        let (mut list, mut ops) = (list.clone(), Vec::new());
+        let until = list.read + LISTED_BYTES;
+        if !self.state.actors.contains_key(&slot) {
+            list.read = list.bytes.len();
+        }
+        while ops.len() < SLICE
+            && list.read < until
+            && let Some(timer) = list.next()
+        {
+            self.compile_timer(slot, &timer, list.at, &mut ops);
+        }
+        ops.push(Op::TimerListRead { slot, read: list.read });
+        self.log_together(ops, 0);
+        self.hasten(self.host.net.pace.at_once(Lane::Prompt));
+        self.leader.unfinished = true;
+        if list.read == list.bytes.len() {
+            self.unpark(slot);
         }
     }
 
