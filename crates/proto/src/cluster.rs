@@ -27,6 +27,9 @@ pub struct Cluster {
     pub sets: BTreeMap<String, Vec<ActorId>>,
     pub changing_sets: BTreeMap<SetId, ChangingSet>,
     pub settings: Settings,
+    /// Nodes that are gone for good. They are never asked, heard or seated. Peers need not agree on them.
+    #[serde(skip)]
+    pub retired: BTreeSet<NodeId>,
 }
 
 impl Cluster {
@@ -34,10 +37,11 @@ impl Cluster {
         self.shards.get(id.0 as usize)
     }
 
-    /// The nodes in this node's zone, itself among them.
+    /// The nodes in this node's zone, itself among them, without those that are retired.
     pub fn zone_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         let zone = self.nodes.get(node.0 as usize).map(|spec| &spec.zone);
-        (0..).map(NodeId).zip(&self.nodes).filter(move |(_, spec)| Some(&spec.zone) == zone).map(|(id, _)| id)
+        let nodes = (0..).map(NodeId).zip(&self.nodes).filter(move |(_, spec)| Some(&spec.zone) == zone);
+        nodes.map(|(id, _)| id).filter(|id| !self.retired.contains(id))
     }
 
     /// The nodes that can come to hold a shard: those of its zone, and of any zone that it borrows a node from.

@@ -170,6 +170,9 @@ impl Node {
     }
 
     pub fn handle_envelope(&mut self, now: Instant, from: Peer, bytes: &[u8]) {
+        if matches!(from, Peer::Node(node) if self.host.net.cluster.retired.contains(&node)) {
+            return;
+        }
         self.host.net.set_now(now);
         let mut frames = std::mem::take(&mut self.frames);
         if !screen::allows_size(from, bytes) || self.host.net.receive(from, bytes, &mut frames).is_err() {
@@ -211,7 +214,7 @@ impl Node {
         self.host.writes.observe_sync(took);
     }
 
-    /// Takes a cluster that differs at most by further nodes, and where all are. Clients are told of those
+    /// Takes a cluster that differs at most by further or retired nodes, and where all are. Clients are told of those
     /// that they lack.
     pub fn list_nodes(&mut self, cluster: Arc<Cluster>, addresses: Vec<SocketAddr>) {
         (self.host.net.cluster, self.host.addresses) = (cluster, addresses);
@@ -359,6 +362,8 @@ impl Node {
             Frame::Operation { shard, what } if matches!(**what, Operation::Invite) => {
                 return self.host.answer_invitation(from, *shard);
             }
+            Frame::WhenSent { stream, .. } => stream.from,
+            Frame::SendTimes(answer) => answer.stream.to,
             Frame::Fetch { what: Download::Payload { stream, .. }, .. } => stream.from,
             Frame::Chunk { what: Download::Payload { stream, .. }, .. } => stream.to,
             Frame::Group { to, message: GroupMessage::Vote(vote), .. } => {

@@ -63,6 +63,16 @@ impl World {
         self.setup.rules = rules.into();
     }
 
+    /// Marks a node as retired in every node's cluster file.
+    pub fn retire(&mut self, retired: NodeId) {
+        std::sync::Arc::make_mut(&mut self.setup.cluster).retired.insert(retired);
+        for process in self.machines.iter_mut().filter_map(|machine| machine.process.as_mut()) {
+            if let Core::Node(core) = &mut process.core {
+                core.list_nodes(self.setup.cluster.clone(), Vec::new());
+            }
+        }
+    }
+
     /// Asks the node to hand over every shard that it leads.
     pub fn resign(&mut self, node: NodeId) {
         let now = self.local_now(Peer::Node(node));

@@ -54,9 +54,12 @@ pub enum Error {
     Node(#[from] tidegate_node::Error),
     /// A running node was given a layout that differs by more than appended nodes.
     #[error(
-        "a running node takes only new nodes at the end of its cluster file; anything else needs a restart"
+        "a running node takes only new nodes at the end of its cluster file, and `retired`; anything else needs a restart"
     )]
     NeedsRestart,
+    /// The node is marked as gone for good.
+    #[error("this node is marked `retired` in the cluster file, so no other would hear it")]
+    Retired,
     /// A client reached no node.
     #[error("cannot connect to the cluster: {0}")]
     Unreachable(String),
@@ -171,6 +174,9 @@ impl Deployment {
     }
 
     pub(crate) fn start(&self, setup: NodeSetup) -> Result<NodeHandle, Error> {
+        if setup.cluster.retired.contains(&setup.id) {
+            return Err(Error::Retired);
+        }
         let (directory, cluster, rules) =
             (setup.data_dir.clone(), setup.cluster.clone(), setup.rules.clone());
         let program = setup.program.manifest().digest();
@@ -187,7 +193,7 @@ impl Deployment {
             return Err(Error::NeedsRestart);
         }
         let added = layout.addresses().len() - self.layout.addresses().len();
-        if added > 0 {
+        if added > 0 || layout.cluster().retired != self.layout.cluster().retired {
             record::note_nodes(data_dir, layout.cluster())?;
             node.add_nodes(layout.cluster().clone(), layout.addresses().to_vec());
             self.layout = layout;

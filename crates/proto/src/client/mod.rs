@@ -360,6 +360,9 @@ impl Client {
             Frame::Chunk { what, offset, bytes } => {
                 self.commands.handle_chunk(self.net.now(), what, offset, bytes)
             }
+            Frame::WhenSent { stream, range } => {
+                self.outbound.tell_send_times(&mut self.net, &self.timeline, from, stream, range)
+            }
             Frame::Newcomer(newcomer) => self.handle_newcomer(newcomer.map(|boxed| *boxed)),
             Frame::Roll { set, asked, bits } => self.handle_roll(set, asked, &bits),
             Frame::ToGateway(said) => {

@@ -37,6 +37,7 @@ mod sending;
 mod sets;
 mod staged;
 mod tempo;
+mod timeless;
 mod turns;
 mod upkeep;
 mod waits;
@@ -67,6 +68,7 @@ use self::{
     sets::Sets,
     staged::Staging,
     tempo::Tempo,
+    timeless::Timeless,
     upkeep::Upkeep,
     wide_sends::{Settled, WideSends},
     workers::{Occupancy, Running},
@@ -95,6 +97,7 @@ pub(crate) struct Leader {
     agenda: Agenda,
     /// The parties whose backlog is not on the agenda yet.
     unresumed: BTreeMap<Party, Unresumed>,
+    timeless: Timeless,
     headroom: Headroom,
     costs: Costs,
     crashes: Crashes,
@@ -164,6 +167,7 @@ impl Leader {
             outbound: Outbound::new(Party::Shard(shard), Some(leadership), timeline),
             agenda: Agenda::default(),
             unresumed: BTreeMap::new(),
+            timeless: Timeless::default(),
             headroom: Headroom::default(),
             costs: Costs::default(),
             crashes: Crashes::default(),
@@ -238,7 +242,15 @@ impl Leading<'_> {
     /// Takes a frame that is for this shard's leader.
     pub(crate) fn handle(&mut self, from: Peer, frame: Frame) {
         match frame {
-            Frame::Submit(submit) => self.handle_submit(submit),
+            Frame::Submit(submit) if self.may_pass_timeless(&submit) => self.handle_submit(submit),
+            Frame::WhenSent { stream, range } => self.leader.outbound.tell_send_times(
+                &mut self.host.net,
+                &self.leader.timeline,
+                from,
+                stream,
+                range,
+            ),
+            Frame::SendTimes(answer) => self.handle_send_times(*answer),
             Frame::Receipt(receipt) => {
                 let (mut settled, stream, seen) = (Vec::new(), receipt.stream.at_sender(), receipt.seen.end);
                 self.leader.outbound.handle_receipt(
@@ -297,6 +309,7 @@ impl Leading<'_> {
         self.send_new_votes();
         self.feed_staged();
         if self.host.net.pace.on_tick {
+            self.ask_for_send_times();
             self.chase_verdicts();
             self.review_tallies();
             self.clear_retired();

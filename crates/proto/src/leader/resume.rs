@@ -4,7 +4,7 @@
 //! that. Order only binds messages from one sender, so a stop needs its party's backlog only if its own
 //! sender has a share in it.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use rustc_hash::FxHashSet;
 
@@ -19,10 +19,12 @@ const SLICE: usize = 512;
 /// Passing this many outcomes costs about as much as one.
 const DONE_PER_SLOT: usize = 64;
 
+pub(super) type Backlog = Vec<(StreamKey, Range<u64>)>;
+
 /// What one party has in the inbox and not yet on the agenda.
 #[derive(Debug, Default)]
 pub(super) struct Unresumed {
-    streams: Vec<(StreamKey, Range<u64>)>,
+    streams: Backlog,
     /// Of its ordinary messages, once someone has asked.
     senders: Option<FxHashSet<u32>>,
 }
@@ -44,9 +46,13 @@ impl Unresumed {
 
 impl Leading<'_> {
     pub(super) fn begin_backlog(&mut self) {
+        let mut backlogs = BTreeMap::<Party, Backlog>::new();
         for (&stream, inbox) in self.state.inbox.iter().filter(|(_, inbox)| !inbox.is_empty()) {
-            let unresumed = self.leader.unresumed.entry(stream.party).or_default();
-            unresumed.streams.push((stream, inbox.first()..inbox.end()));
+            backlogs.entry(stream.party).or_default().push((stream, inbox.first()..inbox.end()));
+        }
+        for (party, mut backlog) in backlogs {
+            self.set_timeless_aside(party, &mut backlog);
+            self.take_backlog(party, backlog);
         }
         // Provisional turns hold their actors, so their messages cannot wait.
         for party in self.state.provisionals.keys().map(|id| id.stream.party).collect::<Vec<_>>() {
@@ -57,6 +63,12 @@ impl Leading<'_> {
             senders.into_iter().for_each(|sender| self.resume_sender(party, sender));
             self.resume(party, Track::is_safety, usize::MAX);
         }
+    }
+
+    pub(super) fn take_backlog(&mut self, party: Party, backlog: Backlog) {
+        let unresumed = self.leader.unresumed.entry(party).or_default();
+        unresumed.streams.extend(backlog);
+        unresumed.senders = None;
     }
 
     pub(super) fn resume_backlog(&mut self) {

@@ -85,7 +85,9 @@ impl Leading<'_> {
     }
 
     fn lapse_of(&self, item: &Item) -> Status {
-        if let Some(reason) = &item.held_by {
+        if item.message().is_some_and(|(_, inbound)| self.is_timeless(&inbound.message)) {
+            return Status::missed(Reason::TimeLost);
+        } else if let Some(reason) = &item.held_by {
             return Status::missed((**reason).clone());
         }
         let first = item.queue().and_then(|queue| self.leader.agenda.first_of(queue));

@@ -108,6 +108,12 @@ pub(crate) enum Frame {
     Saved {
         bytes: u32,
     },
+    /// A shard has lost the time, and asks the sender of these waiting messages.
+    WhenSent {
+        stream: StreamId,
+        range: Range<u64>,
+    },
+    SendTimes(Box<SendTimes>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -246,6 +252,19 @@ impl Run {
     }
 }
 
+/// When a stream's messages from `first` on were sent, on the sender's timeline.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SendTimes {
+    pub stream: StreamId,
+    pub first: u64,
+    pub stamp: Stamp,
+    pub times: Vec<Option<Moment>>,
+}
+
+impl SendTimes {
+    pub(crate) const COUNT_MAX: u64 = 512;
+}
+
 /// Something too large for one envelope.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Download {
@@ -286,6 +305,7 @@ impl Frame {
             Self::Submit(Submit { stamp, .. })
             | Self::Receipt(Receipt { stamp, .. })
             | Self::SnapshotReady { stamp, .. } => Some(stamp),
+            Self::SendTimes(answer) => Some(&mut answer.stamp),
             Self::Group { message, .. } => message.stamp_mut(),
             Self::ToGateway(said) => Some(&mut said.stamp),
             Self::FromGateway(said) => Some(&mut said.stamp),

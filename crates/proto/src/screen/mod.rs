@@ -25,6 +25,7 @@ pub(crate) fn allows(from: Peer, frame: &Frame, cluster: &Cluster) -> bool {
     match frame {
         Frame::Submit(submit) => sends(&submit.stream) && is_sound(submit, cluster),
         Frame::Chunk { what: Download::Payload { stream, .. }, .. } => sends(stream),
+        Frame::SendTimes(answer) => sends(&answer.stream),
         Frame::Receipt(receipt) => receives(&receipt.stream) && receipt.runs.iter().all(is_hand_over),
         Frame::Fetch { what: Download::Payload { stream, .. }, .. } => receives(stream),
         Frame::FromGateway(said) => {

@@ -13,6 +13,7 @@ mod outflow;
 mod post;
 mod receipts;
 mod room;
+mod send_times;
 mod sieve;
 mod throttle;
 

@@ -19,6 +19,7 @@ mod overload;
 mod puppet;
 mod recovery;
 mod reports;
+mod restarts;
 mod restore;
 mod safety;
 mod seats;

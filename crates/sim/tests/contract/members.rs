@@ -240,3 +240,36 @@ fn a_pause_is_not_taken_for_a_hung_disk() {
         assert_eq!(lab.observation(NodeId(0)).unwrap().troubles, []);
     });
 }
+
+#[test]
+fn retired_nodes_are_not_waited_for() {
+    let mut lab = Lab::new(1, |setup| {
+        let cluster = std::sync::Arc::make_mut(&mut setup.cluster);
+        cluster.nodes.extend(vec![cluster.nodes[0].clone(); 2]);
+    });
+    lab.keep_stopping(0, ms(100));
+    lab.nodes().for_each(|node| lab.cut_power(node));
+    (0..NODES).for_each(|node| lab.restart(NodeId(node)));
+    lab.run_for(Span::secs(1));
+    lab.expect_halted();
+    lab.retire(NodeId(NODES));
+    lab.run_for(Span::secs(1));
+    lab.keep_stopping(0, ms(100));
+}
+
+#[test]
+fn a_replica_that_has_lost_records_counts_as_blank() {
+    in_lab(|lab| {
+        lab.keep_stopping(0, ms(100));
+        let disks = lab.wipe(0..2);
+        let mut damaged = disks.clone();
+        for shard in damaged.iter_mut().flat_map(|(_, disk)| disk.shards.values_mut()) {
+            shard.meta = replication::mark_damaged(&shard.meta);
+        }
+        lab.restore(damaged);
+        lab.run_for(CHANGES);
+        lab.expect_halted();
+        lab.restore(disks.into_iter().take(1));
+        lab.run_for(CHANGES);
+    });
+}

@@ -157,7 +157,7 @@ struct Builder {
 
 impl Builder {
     fn add_node(&mut self, node: &Node) -> Checked {
-        let Node { name, address, zone, domain } = node.clone();
+        let Node { name, address, zone, domain, retired } = node.clone();
         check_plain_name("name", &name)?;
         check_name("zone", &zone)?;
         domain.iter().try_for_each(|domain| check_name("domain", domain))?;
@@ -185,6 +185,7 @@ impl Builder {
         }
         self.zones.entry(zone.clone()).or_default().push(id);
         self.addresses.push(address);
+        self.cluster.retired.extend(retired.then_some(id));
         self.cluster.nodes.push(NodeSpec { name, zone, domain });
         Ok(())
     }

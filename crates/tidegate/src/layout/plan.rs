@@ -98,6 +98,8 @@ pub struct Node {
     #[serde(default = "default_zone")]
     pub(super) zone: String,
     pub(super) domain: Option<String>,
+    #[serde(default)]
+    pub(super) retired: bool,
 }
 
 fn default_zone() -> String {
@@ -107,7 +109,7 @@ fn default_zone() -> String {
 impl Node {
     /// A node in zone `main`, which listens on this UDP port and the two after it.
     pub fn new(name: impl Into<String>, address: SocketAddr) -> Self {
-        Self { name: name.into(), address, zone: default_zone(), domain: None }
+        Self { name: name.into(), address, zone: default_zone(), domain: None, retired: false }
     }
 
     /// Actors keep their replicas in their own zone, so a zone that is cut off keeps working.
@@ -118,6 +120,11 @@ impl Node {
     /// Names the nodes that may fail together with this one, such as its rack.
     pub fn domain(self, domain: impl Into<String>) -> Self {
         Self { domain: Some(domain.into()), ..self }
+    }
+
+    /// It is gone for good, so no shard waits for its word. Drain it first.
+    pub fn retired(self) -> Self {
+        Self { retired: true, ..self }
     }
 }
 

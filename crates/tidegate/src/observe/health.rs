@@ -26,7 +26,8 @@ pub struct TroubleView {
 pub(super) fn troubles(cluster: &Cluster, readings: &[Option<&Reading>]) -> Vec<TroubleView> {
     let answers = |node: &NodeId| readings.get(node.0 as usize).is_some_and(Option::is_some);
     let mut troubles = Vec::new();
-    for (node, reading) in (0..).map(NodeId).zip(readings) {
+    for (node, reading) in (0..).map(NodeId).zip(readings).filter(|(node, _)| !cluster.retired.contains(node))
+    {
         let mut add = |name: &str, detail: &str, advice: &str| {
             let (node, detail) = (node_name(cluster, node), printable(detail));
             troubles.push(TroubleView { node, name: name.into(), detail, advice: advice.into() });

@@ -140,8 +140,8 @@ impl Overview {
         let shards = (0..).map(ShardId).zip(&cluster.shards).zip(&replicas);
         let shards: Vec<_> =
             shards.map(|((id, spec), replicas)| shard_view(cluster, id, spec, replicas)).collect();
-        let nodes: Vec<_> =
-            (0..).zip(readings).map(|(id, reading)| node_view(cluster, id, *reading)).collect();
+        let in_service = (0..).zip(readings).filter(|&(id, _)| !cluster.retired.contains(&NodeId(id as u32)));
+        let nodes: Vec<_> = in_service.map(|(id, reading)| node_view(cluster, id, *reading)).collect();
 
         let totals: Vec<_> =
             readings.iter().map(|reading| reading.map(Totals::of).unwrap_or_default()).collect();

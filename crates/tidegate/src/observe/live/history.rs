@@ -74,7 +74,7 @@ impl History {
         }
         for (node, latest) in (0..).map(NodeId).zip(&self.latest) {
             let heard = latest.as_ref().map(|(at, _)| *at).or(self.periods.front().map(|(began, _)| *began));
-            if heard.is_some_and(|at| now - at >= SILENT_AFTER) {
+            if heard.is_some_and(|at| now - at >= SILENT_AFTER) && !cluster.retired.contains(&node) {
                 self.gaps[zone_of(node)] = Some(now);
             }
         }

@@ -1,0 +1,159 @@
+//! Messages that were waiting when the shard lost the time, until their senders have said how old they are.
+//!
+//! Such a message looks expired. Its sender may have run on, so it is kept off the agenda and the sender is asked.
+//! An answer is logged as a new time of sending. A message that gets none is missed, with the time lost.
+//!
+//! # Why it is safe
+//!
+//! The new time comes from the sender's timeline, exactly as the first did. Send order holds because the party's
+//! further messages are not taken meanwhile, except for its safety messages, and those first end the waiting
+//! messages that they could overtake.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use super::{Leading, resume::Backlog};
+use crate::{
+    HORIZON, Instant, Lane, Moment, Reason, Slow, Span,
+    net::frame::{Frame, SendTimes, Stamp, StreamId, Submit},
+    state::{Op, State},
+    stream::{Message, MessageId, Party, Slot, Status, StreamKey},
+};
+
+const ASK_EVERY: Span = Span::millis(40);
+
+#[derive(Debug, Default)]
+pub(super) struct Timeless(BTreeMap<Party, Inquiry>);
+
+#[derive(Debug)]
+struct Inquiry {
+    backlog: Backlog,
+    /// What is still to be asked. It goes from the back, so a next leader can tell by the front whether it ended.
+    unasked: Backlog,
+    ask_at: Instant,
+    /// By then all have expired, however short the blackout was.
+    until: Slow,
+}
+
+fn waiting<'a>(
+    state: &'a State,
+    (stream, range): &(StreamKey, Range<u64>),
+) -> impl Iterator<Item = (MessageId, &'a Message)> + use<'a> {
+    let (stream, range) = (*stream, range.clone());
+    let slots = state.inbox.get(&stream).into_iter().flat_map(move |inbox| inbox.range(range.clone()));
+    slots.filter_map(move |(seq, slot)| match slot {
+        Slot::Pending { inbound, .. } => Some((MessageId { stream, seq }, &inbound.message)),
+        _ => None,
+    })
+}
+
+impl Leading<'_> {
+    /// Whether it may only seem to have expired.
+    pub(super) fn is_timeless(&self, message: &Message) -> bool {
+        self.state.outages().lost_time_since(message.sent.fast) && self.now.slow < message.expired()
+    }
+
+    /// Takes a party's ordinary streams out of a new leader's backlog, if its sender should be asked first.
+    pub(super) fn set_timeless_aside(&mut self, party: Party, backlog: &mut Backlog) {
+        let (state, outages) = (&*self.state, self.state.outages());
+        let begins_timeless = |part: &(StreamKey, Range<u64>)| {
+            let first = waiting(state, part).next().filter(|_| !part.0.track.is_safety());
+            first.is_some_and(|(_, message)| outages.lost_time_since(message.sent.fast))
+        };
+        if outages.time_lost.is_none_or(|last| self.now.slow - last.slow > HORIZON)
+            || party == Party::Shard(self.leader.shard)
+            || !backlog.iter().any(begins_timeless)
+            // Provisional turns hold their actors, so their messages cannot wait.
+            || state.provisionals.keys().any(|id| id.stream.party == party)
+        {
+            return;
+        }
+        let backlog: Backlog = backlog.extract_if(.., |(stream, _)| !stream.track.is_safety()).collect();
+        let (mut until, mut unasked) = (Slow::LONG_AGO, Backlog::new());
+        let all = backlog.iter().flat_map(|part| waiting(state, part));
+        for (MessageId { stream, seq }, message) in all.filter(|(_, message)| self.is_timeless(message)) {
+            until = until.max(message.expired());
+            match unasked.last_mut() {
+                Some((same, range)) if *same == stream && seq - range.start < SendTimes::COUNT_MAX => {
+                    range.end = seq + 1
+                }
+                _ => unasked.push((stream, seq..seq + 1)),
+            }
+        }
+        self.leader.timeless.0.insert(party, Inquiry { backlog, unasked, ask_at: Instant::LONG_AGO, until });
+    }
+
+    /// False if the frame must be dropped, so that its sender repeats it after the answer.
+    pub(super) fn may_pass_timeless(&mut self, submit: &Submit) -> bool {
+        let party = submit.stream.from;
+        let Some(inquiry) = self.leader.timeless.0.get(&party) else { return true };
+        if !submit.stream.track.is_safety() {
+            return false;
+        }
+        let is_overtaken = |earlier: &Message| {
+            let mut later = submit.items.iter().map(|item| &item.message);
+            later.any(|later| (later.sender, later.target) == (earlier.sender, earlier.target))
+        };
+        let all = inquiry.backlog.iter().flat_map(|part| waiting(self.state, part));
+        let overtaken: Vec<_> = all.filter(|(_, message)| is_overtaken(message)).map(|(id, _)| id).collect();
+        for first in overtaken {
+            self.record(Op::Decide { first, count: 1, status: Status::missed(Reason::TimeLost) });
+            self.report(first.stream, first.seq..first.seq + 1, self.now.fast);
+        }
+        true
+    }
+
+    pub(super) fn ask_for_send_times(&mut self) {
+        if self.leader.timeless.0.is_empty() {
+            return;
+        }
+        let (now, slow, me) = (self.host.net.now(), self.now.slow, Party::Shard(self.leader.shard));
+        let is_over = |_: &Party, inquiry: &mut Inquiry| inquiry.unasked.is_empty() || inquiry.until <= slow;
+        for (party, inquiry) in self.leader.timeless.0.extract_if(.., is_over).collect::<Vec<_>>() {
+            self.take_backlog(party, inquiry.backlog);
+        }
+        for (&party, inquiry) in self.leader.timeless.0.iter_mut().filter(|(_, it)| it.ask_at <= now) {
+            let (Some((stream, range)), net) = (inquiry.unasked.last().cloned(), &mut self.host.net) else {
+                continue;
+            };
+            inquiry.ask_at = now + ASK_EVERY + net.round_trip(party);
+            let (stream, haste) =
+                (StreamId { from: party, to: me, track: stream.track }, net.pace.at_once(Lane::Prompt));
+            let question = Frame::WhenSent { stream, range };
+            match party {
+                Party::Shard(shard) => {
+                    net.send_to_replicas(shard, haste, &question);
+                    net.doubt_replicas(shard);
+                }
+                Party::Client(_) => net.send_to(party, haste, question),
+            }
+        }
+    }
+
+    pub(super) fn handle_send_times(&mut self, SendTimes { stream, first, stamp, times }: SendTimes) {
+        let Some(inquiry) = self.leader.timeless.0.get_mut(&stream.from) else { return };
+        let asked = (stream.at_receiver(), first..first.saturating_add(times.len() as u64));
+        if inquiry.unasked.last() != Some(&asked) {
+            return;
+        }
+        inquiry.ask_at = Instant::LONG_AGO;
+        inquiry.unasked.pop();
+        let mut ours = vec![None; times.len()];
+        for (id, message) in waiting(self.state, &asked).filter(|(_, message)| self.is_timeless(message)) {
+            let at = (id.seq - first) as usize;
+            ours[at] = times[at].and_then(|sent| self.convert_send_time(message, sent, stamp));
+        }
+        if ours.iter().any(Option::is_some) {
+            self.record(Op::Retime { first: MessageId { stream: asked.0, seq: first }, times: ours });
+        }
+        self.ask_for_send_times();
+    }
+
+    /// `None` if the sender has lost the time too, or says less than this shard knows to have passed.
+    fn convert_send_time(&self, message: &Message, sent: Moment, stamp: Stamp) -> Option<Moment> {
+        let net = &self.host.net;
+        let age = stamp.timeline(net.drift_ppm()).at(net.now()).since(sent);
+        let Moment { fast, slow } = self.now.before(age);
+        let is_sound = age.width() < HORIZON && age.most >= self.now.since(message.sent).least;
+        is_sound.then_some(Moment { fast, slow: slow.min(message.sent.slow) })
+    }
+}

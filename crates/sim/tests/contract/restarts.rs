@@ -1,0 +1,166 @@
+//! Accepted work survives restarts whenever someone can still bound the time.
+
+use tidegate_proto::*;
+
+use crate::lab::*;
+
+const OUTAGE: Span = Span::millis(700);
+
+/// A message that an actor of node 0 sends to a neighbour, so that no sender outlives the shard.
+fn hold_within_shard(lab: &mut Lab, terms: Terms) -> (Span, Letter) {
+    let (first, held) = (lab.note(planner(0, 0)), lab.note(planner(0, 1)));
+    lab.relay(&first, &held, terms);
+    let sent = lab.send(&first, control(100));
+    lab.expect_delivered(&sent);
+    lab.run_for(ms(100));
+    (lab.turn_of(&first).unwrap().started, held)
+}
+
+/// Nodes 0 to 2 go down in these ways, and return.
+fn take_down(lab: &mut Lab, ways: [Way; 3]) {
+    (0..).map(NodeId).zip(ways).for_each(|(node, way)| way(lab, node));
+    lab.run_for(OUTAGE);
+    (0..3).for_each(|node| {
+        lab.kill_if_resigned(NodeId(node));
+        lab.restart(NodeId(node));
+    });
+}
+
+type Way = fn(&mut Lab, NodeId);
+const RUNS_ON: Way = |_, _| {};
+const KILLED: Way = |lab, node| lab.kill(Peer::Node(node));
+const STOPPED: Way = |lab, node| lab.terminate(node);
+const REBOOTED: Way = |lab, node| lab.cut_power(node);
+
+impl Lab {
+    /// A node that finds nobody to hand over to gives up waiting.
+    fn kill_if_resigned(&mut self, node: NodeId) {
+        if self.observation(node).is_some_and(|it| it.resigned) {
+            self.kill(Peer::Node(node));
+        }
+    }
+}
+
+#[test]
+fn held_work_runs_in_its_window_if_one_replica_or_one_host_has_kept_the_time() {
+    let mut cases = vec![[STOPPED; 3], [KILLED; 3]];
+    for keeper in 0..3 {
+        cases.extend(
+            [RUNS_ON, KILLED].map(|way| [0, 1, 2].map(|at| if at == keeper { way } else { REBOOTED })),
+        );
+    }
+    for ways in cases {
+        in_lab(|lab| {
+            let (sent, held) = hold_within_shard(lab, window(3_000, 3_100));
+            take_down(lab, ways);
+            lab.run_for(Span::secs(3));
+            let turn = lab.turn_of(&held).expect("it has run");
+            assert!(sent + ms(3_000) <= turn.started && turn.ended <= sent + ms(3_100), "{turn:?}");
+        });
+    }
+}
+
+#[test]
+fn a_long_quiet_before_the_message_adds_no_doubt() {
+    Lab::new(1, |_| {}).run(|lab| {
+        lab.run_for(Span::secs(300));
+        let (_, held) = hold_within_shard(lab, window(3_000, 3_100));
+        take_down(lab, [REBOOTED, REBOOTED, KILLED]);
+        lab.run_for(Span::secs(3));
+        assert!(lab.turn_of(&held).is_some());
+    });
+}
+
+#[test]
+fn a_replica_whose_log_is_behind_bounds_the_time_since_what_it_holds() {
+    in_lab(|lab| {
+        let cut = lab.partition([node(2)]);
+        lab.kill(node(0));
+        lab.heal(cut);
+        lab.restart(NodeId(0));
+        lab.run_for(Span::secs(2));
+        let cut = lab.partition([node(2)]);
+        lab.run_for(ms(300));
+        let (sent, held) = hold_within_shard(lab, window(3_000, 3_100));
+        (0..2).for_each(|node| lab.cut_power(NodeId(node)));
+        lab.heal(cut);
+        take_down(lab, [RUNS_ON; 3]);
+        lab.run_for(Span::secs(3));
+        let turn = lab.turn_of(&held).expect("it has run");
+        assert!(sent + ms(3_000) <= turn.started && turn.ended <= sent + ms(3_100), "{turn:?}");
+    });
+}
+
+#[test]
+fn what_expired_during_a_planned_stop_does_not_run() {
+    in_lab(|lab| {
+        let sent = lab.send_note(planner(0, 0), window(300, 500));
+        lab.await_acceptance(&sent);
+        take_down(lab, [KILLED; 3]);
+        lab.run_for(Span::secs(2));
+        assert_eq!(lab.reports(&sent, 0).pop().unwrap().1, Outcome::Missed(Reason::Expired));
+    });
+}
+
+#[test]
+fn after_a_blackout_a_client_that_ran_on_gives_its_messages_their_time_back() {
+    in_lab(|lab| {
+        let held: Vec<_> =
+            (0..1500).map(|n| lab.send_note(planner(0, n % 4), window(3_000, 3_500))).collect();
+        lab.run_for(ms(200));
+        take_down(lab, [REBOOTED; 3]);
+        // Neither these nor the stops may pass a held message, or cost one its turn.
+        let later = lab.send_note(planner(0, 0), terms(Priority::Normal, 5_000));
+        lab.run_for(Span::secs(1));
+        lab.keep_stopping(0, Span::secs(2));
+        held.iter().chain([&later]).for_each(|sent| lab.expect_delivered(sent));
+    });
+}
+
+#[test]
+fn a_stop_ends_its_senders_earlier_message_that_waits_for_its_time() {
+    in_lab(|lab| {
+        let [lift, other] = [0, 1].map(|slot| lab.send_note(carrier(0, slot), window(3_000, 3_500)));
+        lab.run_for(ms(200));
+        (0..3).for_each(|node| lab.cut_power(NodeId(node)));
+        let stop = lab.stop(carrier(0, 0));
+        let stop = lab.send(&stop, terms(Priority::Safety, 2_000));
+        take_down(lab, [RUNS_ON; 3]);
+        lab.expect_delivered(&stop);
+        lab.expect_delivered(&other);
+        assert!(matches!(lab.failure(&lift), Reason::TimeLost | Reason::Superseded));
+    });
+}
+
+#[test]
+fn an_actor_of_another_zone_does_so_too_however_late_it_is_heard() {
+    in_lab(|lab| {
+        let (first, held) = (lab.note(planner(3, 0)), lab.note(planner(0, 0)));
+        lab.relay(&first, &held, window(4_000, 6_000));
+        lab.send(&first, control(100));
+        lab.run_for(ms(200));
+        let cut = lab.partition((0..3).map(node));
+        take_down(lab, [REBOOTED; 3]);
+        lab.run_for(Span::secs(1));
+        lab.kill(node(0));
+        lab.run_for(Span::secs(1));
+        lab.heal(cut);
+        lab.run_for(Span::secs(3));
+        assert!(lab.turn_of(&held).is_some());
+    });
+}
+
+#[test]
+fn where_nobody_can_bound_the_time_the_miss_says_so() {
+    for sender in [planner(0, 0), planner(1, 0)] {
+        in_lab(|lab| {
+            let (first, held) = (lab.note(sender), lab.note(planner(0, 1)));
+            lab.relay(&first, &held, window(30_000, 60_000));
+            lab.send(&first, control(100));
+            lab.run_for(ms(200));
+            take_down(lab, [REBOOTED; 3]);
+            lab.run_for(Span::secs(3));
+            assert_eq!(lab.reports_to(sender).pop().unwrap().2, Outcome::Missed(Reason::TimeLost));
+        });
+    }
+}
