@@ -52,6 +52,29 @@ Choices that the format left open:
 - **A resume does not excuse a lift**, though it supersedes one just as a stop does. Only stops do.
 - **Gateways share a process by home node.** Then `kill-gateway` kills just those that it names.
 
+## What the first runs with trips found
+
+All simulated, on the 6-node scenario above or in the swarm.
+
+- **Three lifts in four never reached their crane.** A command with 100 ms to spare waited for ticks: 25 ms at the
+  median from its turn to the gateway, and up to 40. That had been harmless, until any stop in that time superseded it.
+  Of 271 lifts with a fresh confirmation, 162 were superseded and 27 more failed, since their stop was due too late to
+  excuse them. Commands now commit and leave promptly: 14 are superseded, and 1 fails. Capping their slack at a tick
+  would be cheaper, but still leaves two or three ticks on the way, and was not tried.
+- **A first "go safe" could name a command that was still to come.** When a welcome was repeated, it named the latest
+  command even if that had been issued to the new gateway, which was then handed earlier ones after it. Four of the
+  first 100 seeds with gateways showed it.
+- **A wrong guess:** a calm that lost all its lifts looked like a gateway that was tripped for good. It was waiting out
+  the second between default stops, so such seeds rest that much longer.
+
+## Stops that equipment raises
+
+Carriers and cranes send their stops from a safety timer, so that no group holds them. The timer's message carries the
+schedule, which keeps the latch as small as it was. An actor then has two senders, and due time no longer gives their
+order. The checker holds each to its own order, and checks that what an earlier ordinary turn sent never runs after
+the stop. The reverse is not checked: a turn that recorded a later time may still have begun before the stop's turn
+ended. Stops from planners and plain safety messages still come from the body, and are checked both ways.
+
 ## Radios and narrow links
 
 A node cannot tell a gateway's datagrams from a client's. With a radio, every client therefore spoils both directions

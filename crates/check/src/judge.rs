@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use tidegate_scenario::Kind;
 
 use crate::{
-    Nanos, Operation, Plan, Record, Run, Violation,
+    Nanos, Operation, Part, Plan, Record, Run, Violation,
     admission::{Misses, Upsets},
     chains::{Dossier, Evidence},
     equipment::{Equipment, LiftFate},
@@ -25,14 +25,21 @@ pub(crate) struct Judge<'a> {
     pub(crate) upsets: &'a Upsets,
 }
 
-/// The place of the last turn, by target and the run of the sender.
-type LastTurns = FxHashMap<(u32, usize), (u32, u32)>;
+/// The place of the last turn, by target, and by the run and part of the sender.
+type LastTurns = FxHashMap<(u32, usize, Part), (u32, u32)>;
 
 impl Judge<'_> {
     pub(crate) fn sender(&self, sender: u32, dossier: Dossier, tally: &mut Tally) {
         let ledger = Ledger::new(self.plan, sender, dossier, &mut tally.findings);
         let excuse = self.excuses.of(self.plan, sender);
         let (mut last_turns, mut misses) = (LastTurns::default(), Misses::default());
+        for (operation, target) in ledger.behind_stops(self.plan) {
+            if self.evidence.answered_at(target).and(self.evidence.answered_at(sender)).is_some() {
+                let example =
+                    || format!("{}: it ran after a later stop", self.plan.describe(operation, target));
+                tally.findings.add(Violation::Reordered, example);
+            }
+        }
         for entry in &ledger.entries {
             let (operation, messages) = (entry.operation, &ledger.messages[entry.messages.clone()]);
             if let Some(miss) = misses.find(self.plan, self.run, operation, messages) {
@@ -130,7 +137,8 @@ impl Case<'_> {
                 format_args!("it was delivered, but the turn that sent it is not in the sender's state");
             self.find(Violation::LostState, message, what);
         }
-        let channel = (message.target, self.excuse.life(self.sent.unwrap_or(self.due)));
+        let part = self.judge.plan.sending_part(self.operation.id.traffic());
+        let channel = (message.target, self.excuse.life(self.sent.unwrap_or(self.due)), part);
         if last_turns.insert(channel, turn.place).is_some_and(|last| last > turn.place) {
             self.find(Violation::Reordered, message, format_args!("it ran before one that was sent earlier"));
         }

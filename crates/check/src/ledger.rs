@@ -55,13 +55,15 @@ pub(crate) struct Entry {
 
 #[derive(Default)]
 pub(crate) struct Ledger {
-    /// In send order.
+    /// In order of due time, which is the send order of each part.
     pub(crate) entries: Vec<Entry>,
     pub(crate) messages: Vec<Message>,
     /// When each lift's commands were handed over, and their stamps.
     pub(crate) hand_overs: FxHashMap<MessageId, Vec<(Nanos, u32)>>,
     /// Into `entries`, by stream and number.
     index: FxHashMap<u32, Vec<u32>>,
+    /// Into `entries`, by the part that sends and the position in its schedule.
+    positions: [Vec<u32>; 2],
     /// When a group may have held the sender. Sorted by their start.
     holds: Vec<Range<Nanos>>,
 }
@@ -122,9 +124,38 @@ impl Ledger {
             let numbers = numbers.or_default();
             numbers.resize(numbers.len().max(number + 1), u32::MAX);
             numbers[number] = ledger.entries.len() as u32;
+            ledger.positions[plan.sending_part(operation.id.traffic()) as usize]
+                .push(ledger.entries.len() as u32);
             ledger.entries.push(Entry { operation, sent: None, messages: first..ledger.messages.len() });
         }
         ledger
+    }
+
+    /// Each message that ran after a stop to its target, though the turn that sent it began before the
+    /// turn that sent that stop.
+    pub(crate) fn behind_stops(&self, plan: &Plan) -> Vec<(Operation, u32)> {
+        if self.positions[Part::Latch as usize].is_empty() {
+            return Vec::new();
+        }
+        let mut sent: Vec<_> = self.entries.iter().filter_map(|entry| Some((entry.sent?, entry))).collect();
+        let part = |entry: &Entry| plan.sending_part(entry.operation.id.traffic());
+        sent.sort_by_key(|&(at, entry)| (std::cmp::Reverse(at), part(entry)));
+        let (mut next_stops, mut behind) = (FxHashMap::default(), Vec::new());
+        for (_, entry) in sent {
+            for (target, turn) in
+                self.messages[entry.messages.clone()].iter().filter_map(|it| Some((it.target, it.turn?)))
+            {
+                if part(entry) == Part::Latch {
+                    next_stops
+                        .entry(target)
+                        .and_modify(|place| *place = turn.place.min(*place))
+                        .or_insert(turn.place);
+                } else if next_stops.get(&target).is_some_and(|&stop| stop < turn.place) {
+                    behind.push((entry.operation, target));
+                }
+            }
+        }
+        behind
     }
 
     fn messages_of(&mut self, id: MessageId) -> Option<&mut [Message]> {
@@ -148,9 +179,10 @@ impl Ledger {
     fn enter(&mut self, plan: &Plan, record: &Record) -> Option<()> {
         let at = record.at;
         match (record.event, record.author) {
-            (Event::Sent { first, count, .. }, _) => {
-                let entries = self.entries.get_mut(first as usize..)?.get_mut(..count as usize)?;
-                entries.iter_mut().for_each(|entry| entry.sent = Some(at));
+            (Event::Sent { first, count, .. }, author) => {
+                let part = if let Author::Actor(_, part) = author { part } else { Part::Body };
+                let entries = self.positions[part as usize].get(first as usize..)?.get(..count as usize)?;
+                entries.iter().for_each(|&entry| self.entries[entry as usize].sent = Some(at));
             }
             (Event::Delivery { message, stamp, took, latch_turns }, Author::Actor(actor, part)) => {
                 let number = record.after.length + 1;

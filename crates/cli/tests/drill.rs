@@ -46,6 +46,14 @@ impl Yard {
         Self(dir)
     }
 
+    /// With a gateway on each machine, reached by radio.
+    fn equipped(faults: &str) -> Self {
+        let (yard, radio) = (Self::new(""), r#"radio = { delay = "2ms", loss = 0.01, fade = "2ms" }"#);
+        let terminal = TERMINAL.replace("planners = 3", "planners = 3, gateways = true");
+        fs::write(yard.0.path().join("tiny.toml"), format!("{terminal}{radio}\nfault = [{faults}]")).unwrap();
+        yard
+    }
+
     fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidegate"));
         command.args(arguments.split_whitespace()).current_dir(&self.0).stdin(Stdio::null());
@@ -64,6 +72,19 @@ impl Yard {
             fs::read_to_string(process.join("stat")).ok()?.rsplit_once(") ")?.1.chars().next()
         };
         fs::read_dir("/proc").unwrap().filter_map(|entry| state(&entry.ok()?.path())).collect()
+    }
+
+    /// Gives what starts each of three hosts of one drill.
+    fn hosts(&self) -> impl Fn(u32) -> Running + Copy {
+        assert!(self.command("init").output().unwrap().status.success());
+        let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
+        let (subnet, port) = (fastrand::u8(1..255), fastrand::u16(10_000..16_000));
+        move |index: u32| {
+            self.start(&format!(
+            "drill-host tiny.toml --hosts 127.{subnet}.0.{{1..3}} --port {port} --index {index} --start {start} \
+             --keys keys/cluster.key --data data --result {index}.result"
+        ))
+        }
     }
 
     fn assert_clean(&self) {
@@ -108,6 +129,37 @@ fn a_drill_with_faults_keeps_its_promises_and_leaves_nothing_behind() {
     yard.assert_clean();
 }
 
+const GATEWAY_FAULTS: &str = r#"{ at = "1s", do = "kill-gateway", nodes = [0], lasts = "300ms" },
+    { at = "3s", do = "pause-gateway", nodes = [1], lasts = "1500ms" }"#;
+
+fn assert_gateways_were_struck_and_braked(report: &Value) {
+    let stops = &report["traffic"]["stop"];
+    for count in
+        [&stops["braked"], &stops["gateways_left_out"], &stops["default_stops"], &report["gateways"]["cores"]]
+    {
+        assert!(count.as_f64() > Some(0.0), "{stops}");
+    }
+    assert!(stops["brake_p50_ms"].as_f64().is_none_or(|ms| ms > 1.0), "the radio takes 2 ms");
+}
+
+#[test]
+fn gateways_that_are_killed_or_paused_lose_no_brake() {
+    let yard = Yard::equipped(GATEWAY_FAULTS);
+    assert_gateways_were_struck_and_braked(&yard.report_of("drill tiny.toml --data data"));
+    yard.assert_clean();
+}
+
+#[test]
+fn gateways_on_other_hosts_than_their_actors_lose_no_brake() {
+    let yard = Yard::equipped(GATEWAY_FAULTS);
+    let host = yard.hosts();
+    for mut host in [0, 1, 2].map(host) {
+        assert!(host.0.wait().unwrap().success());
+    }
+    assert_gateways_were_struck_and_braked(&yard.report_of("drill-merge 0.result 1.result 2.result"));
+    yard.assert_clean();
+}
+
 #[test]
 fn a_killed_drill_takes_even_a_paused_node_with_it() {
     let yard = Yard::new(r#"{ at = "0s", do = "pause", nodes = [1] }"#);
@@ -147,15 +199,7 @@ fn bad_input_is_refused_before_anything_starts() {
 #[test]
 fn hosts_share_a_drill_and_one_rejoins_after_a_crash() {
     let yard = Yard::new(r#"{ at = "1s", do = "pause", nodes = [2], lasts = "1s" }"#);
-    assert!(yard.command("init").output().unwrap().status.success());
-    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
-    let (subnet, port) = (fastrand::u8(1..255), fastrand::u16(10_000..16_000));
-    let host = |index| {
-        yard.start(&format!(
-            "drill-host tiny.toml --hosts 127.{subnet}.0.{{1..3}} --port {port} --index {index} --start {start} \
-             --keys keys/cluster.key --data data --result {index}.result"
-        ))
-    };
+    let host = yard.hosts();
     let [first, second, third] = [0, 1, 2].map(host);
     wait_until("a node was paused", || yard.processes().contains(&'T'));
     drop(second);

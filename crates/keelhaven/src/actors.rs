@@ -1,5 +1,5 @@
-//! Carriers, cranes and planners. Each sends its share of the traffic from one timer, and records every
-//! turn in a chain in its state.
+//! Carriers, cranes and planners. Each sends its share of the traffic from a timer, equipment its stops
+//! from a safety timer, and records every turn in a chain in its state.
 
 use std::{sync::Arc, time::Duration};
 
@@ -15,7 +15,7 @@ use tidegate_scenario::{Arrival, Kind, Priority, Sender, Target, Traffic};
 
 use crate::{
     filler::Filler,
-    messages::{Order, Present, Relayed, RollCall, Step, Wake},
+    messages::{Order, Present, Raise, Relayed, RollCall, Step, Wake},
     sending::{Alarm, Dispatch, OPERATIONS_AT_ONCE, duration, terms},
     site::{Site, micros, recorded},
 };
@@ -46,7 +46,10 @@ fn define<const ROLE: usize>(site: &Arc<Site>) -> ActorDef<Worker<ROLE>> {
     let shared = site.clone();
     let mut def = ActorDef::new(move |birth| Worker::new(&shared, shared.number(birth.id)))
         .handles::<RollCall>()
-        .handles_as::<Wake>(Wake::NAME, wake_budget(site, sender));
+        .handles_as::<Wake>(Wake::NAME, wake_budget(site, sender, Part::Body));
+    if target != Target::Planner {
+        def = def.handles_safety_as::<Raise>(Raise::NAME, wake_budget(site, sender, Part::Latch));
+    }
     let takes = |to| to == target || to == Target::Equipment && target != Target::Planner;
     for (index, traffic) in site.plan.scenario.traffic.iter().enumerate().filter(|(_, it)| takes(it.to)) {
         // Such a turn writes its command as JSON too.
@@ -70,10 +73,13 @@ fn message_cost(traffic: &Traffic) -> Duration {
 }
 
 /// One operation of the costliest traffic, on top of what falls due while an operation is held.
-fn wake_budget(site: &Site, sender: Sender) -> Duration {
+fn wake_budget(site: &Site, sender: Sender, part: Part) -> Duration {
     let scenario = &site.plan.scenario;
     let (mut costliest, mut meanwhile) = (MESSAGE_COST, Duration::ZERO);
-    for (traffic, pace) in scenario.traffic.iter().zip(&site.paces).filter(|(it, _)| it.from == sender) {
+    let sends = |&(index, (traffic, _)): &(usize, (&Traffic, _))| {
+        traffic.from == sender && site.plan.sending_part(index) == part
+    };
+    for (_, (traffic, pace)) in scenario.traffic.iter().zip(&site.paces).enumerate().filter(sends) {
         let messages = match traffic.kind {
             Kind::Message { .. } | Kind::Lift { .. } => 1,
             Kind::Stop { zones, .. } => zones,
@@ -121,7 +127,7 @@ fn site<'a>(turn: &Turn<'a>) -> Result<&'a Site, Failure> {
 
 impl<const ROLE: usize> Worker<ROLE> {
     fn new(site: &Site, me: u32) -> Self {
-        let cursor = Schedule::new(&site.plan, me).start();
+        let cursor = Schedule::new(&site.plan, me).of_part(Part::Body).start();
         let bytes = match ROLES[ROLE].2 {
             Target::Planner => site.plan.scenario.terminal.planner_state_bytes as usize,
             _ => EQUIPMENT_STATE_BYTES,
@@ -133,15 +139,62 @@ impl<const ROLE: usize> Worker<ROLE> {
     fn record(&mut self, site: &Site, me: u32, at: Nanos, event: Event) {
         self.trail.record(site, Author::Actor(me, Part::Body), at, event);
     }
+}
 
-    /// `turn_began` is no later than the start of this turn, counted from the start of the warm-up.
-    fn set_alarm(&self, cx: &mut Context<'_, Self>, site: &Site, schedule: Schedule<'_>, turn_began: Nanos) {
-        if let Some(Alarm { earliest, latest }) = Alarm::of(site, schedule, &self.cursor) {
-            // A timer is late by a share of its wait, so a long one is set short, and then again.
-            let wait = earliest - turn_began;
-            let timer = Timer::after(duration(if wait > PRECISE_WAIT_MAX { wait - wait / 16 } else { wait }));
-            cx.set_timer(timer.slack(duration(latest - earliest.max(turn_began))), &Wake);
+/// One part of an actor, as a sender.
+struct Outbox<'a> {
+    site: &'a Site,
+    me: u32,
+    part: Part,
+    /// The true time at which the warm-up began.
+    epoch: Nanos,
+    dispatch: Dispatch,
+}
+
+impl<'a> Outbox<'a> {
+    fn new(turn: &Turn<'a>, part: Part, epoch: Nanos) -> Result<Self, Failure> {
+        let site = site(turn)?;
+        Ok(Self { site, me: site.number(turn.id()), part, epoch, dispatch: dispatch(site, turn) })
+    }
+
+    fn schedule(&self) -> Schedule<'a> {
+        Schedule::new(&self.site.plan, self.me).of_part(self.part)
+    }
+
+    fn send_due(&self, turn: &mut Turn<'_>, cursor: &mut Cursor, trail: &mut Trail) -> Handled {
+        let Self { site, me, part, epoch, dispatch } = *self;
+        let (schedule, now) = (self.schedule(), dispatch.at - epoch);
+        let mut record = |event| trail.record(site, Author::Actor(me, part), dispatch.at, event);
+        let stalled = Alarm::of(site, schedule, cursor).filter(|alarm| now - alarm.latest > STALL);
+        let (first, mut count) = (cursor.position(), 0);
+        while count < OPERATIONS_AT_ONCE
+            && let Some(operation) = schedule.pop(cursor, now)
+        {
+            let message = operation.id;
+            dispatch.send(site, turn, (message, epoch + operation.due), |ticket, _| {
+                if site.plan.hears_of_success(message) {
+                    record(Event::Ticket { ticket: ticket.0, message });
+                }
+                site.naming(message, site.address(me), ticket).into_iter().for_each(&mut record);
+            })?;
+            count += 1;
         }
+        record(Event::Sent {
+            first,
+            count,
+            stalled_us: stalled.map_or(0, |alarm| micros(now - alarm.earliest)),
+        });
+        Ok(())
+    }
+
+    /// For when more is due. `None` when nothing is left to send.
+    fn timer(&self, cursor: &Cursor) -> Option<Timer> {
+        let Alarm { earliest, latest } = Alarm::of(self.site, self.schedule(), cursor)?;
+        let turn_began = self.dispatch.at - self.dispatch.doubt - self.epoch;
+        // A timer is late by a share of its wait, so a long one is set short, and then again.
+        let wait = earliest - turn_began;
+        let timer = Timer::after(duration(if wait > PRECISE_WAIT_MAX { wait - wait / 16 } else { wait }));
+        Some(timer.slack(duration(latest - earliest.max(turn_began))))
     }
 }
 
@@ -226,29 +279,24 @@ impl<const ROLE: usize> Handle<Wake> for Worker<ROLE> {
     const BUDGET: Duration = MESSAGE_COST;
 
     fn handle(&mut self, _: Wake, cx: &mut Context<'_, Self>) -> Handled {
-        let site = site(cx)?;
         let epoch = self.epoch.ok_or_else(|| Failure::new("woken before the drill began"))?;
-        let (me, dispatch) = (site.number(cx.id()), dispatch(site, cx));
-        let (schedule, now) = (Schedule::new(&site.plan, me), dispatch.at - epoch);
-        let stalled = Alarm::of(site, schedule, &self.cursor).filter(|alarm| now - alarm.latest > STALL);
-        let (first, mut count) = (self.cursor.position(), 0);
-        while count < OPERATIONS_AT_ONCE
-            && let Some(operation) = schedule.pop(&mut self.cursor, now)
-        {
-            let message = operation.id;
-            dispatch.send(site, &mut **cx, (message, epoch + operation.due), |ticket, _| {
-                if site.plan.hears_of_success(message) {
-                    self.record(site, me, dispatch.at, Event::Ticket { ticket: ticket.0, message });
-                }
-                if let Some(event) = site.naming(message, site.address(me), ticket) {
-                    self.record(site, me, dispatch.at, event);
-                }
-            })?;
-            count += 1;
-        }
-        let stalled_us = stalled.map_or(0, |alarm| micros(now - alarm.earliest));
-        self.record(site, me, dispatch.at, Event::Sent { first, count, stalled_us });
-        self.set_alarm(cx, site, schedule, now - dispatch.doubt);
+        let outbox = Outbox::new(cx, Part::Body, epoch)?;
+        outbox.send_due(cx, &mut self.cursor, &mut self.trail)?;
+        outbox.timer(&self.cursor).into_iter().for_each(|timer| cx.set_timer(timer, &Wake));
+        Ok(())
+    }
+}
+
+impl<const ROLE: usize> HandleSafety<Raise> for Worker<ROLE> {
+    const BUDGET: Duration = MESSAGE_COST;
+
+    fn handle(latch: &mut Trail, mut raise: Raise, cx: &mut SafetyContext<'_>) -> Handled {
+        let outbox = Outbox::new(cx, Part::Latch, raise.epoch)?;
+        outbox.send_due(cx, &mut raise.cursor, latch)?;
+        outbox
+            .timer(&raise.cursor)
+            .into_iter()
+            .for_each(|timer| cx.set_safety_timer::<Self, _>(timer, &raise));
         Ok(())
     }
 }
@@ -257,11 +305,19 @@ impl<const ROLE: usize> Handle<RollCall> for Worker<ROLE> {
     const BUDGET: Duration = Duration::from_micros(3);
 
     fn handle(&mut self, call: RollCall, cx: &mut Context<'_, Self>) -> Handled {
-        let site = site(cx)?;
-        let Dispatch { at, doubt } = dispatch(site, cx);
+        let at = site(cx)?.now();
         if let (RollCall::Begin(epoch), None) = (call, self.epoch) {
             self.epoch = Some(epoch);
-            self.set_alarm(cx, site, Schedule::new(&site.plan, site.number(cx.id())), at - doubt - epoch);
+            Outbox::new(cx, Part::Body, epoch)?
+                .timer(&self.cursor)
+                .into_iter()
+                .for_each(|timer| cx.set_timer(timer, &Wake));
+            let stops = Outbox::new(cx, Part::Latch, epoch)?;
+            let raise = Raise { epoch, cursor: stops.schedule().start() };
+            stops
+                .timer(&raise.cursor)
+                .into_iter()
+                .for_each(|timer| cx.set_safety_timer::<Self, _>(timer, &raise));
         }
 
         let (latch, intact) = (cx.latch()?, self.memory.intact);

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use tidegate::{Kind, Message, proto::name_hash};
-use tidegate_check::{Chain, MessageId, Nanos, Passed};
+use tidegate_check::{Chain, Cursor, MessageId, Nanos, Passed};
 use tidegate_scenario::{self as scenario, Traffic};
 
 use crate::filler::Filler;
@@ -93,6 +93,18 @@ pub(crate) struct Wake;
 
 impl Message for Wake {
     const NAME: &str = "wake";
+}
+
+/// An actor's safety timer: some of its stops are due. A latch is small, so this keeps their schedule.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Raise {
+    /// The true time at which the warm-up began.
+    pub(crate) epoch: Nanos,
+    pub(crate) cursor: Cursor,
+}
+
+impl Message for Raise {
+    const NAME: &str = "raise";
 }
 
 /// From a carrier or crane to its machine.

@@ -182,7 +182,8 @@ fn a_runtime_that_hides_reports_is_caught() {
 
 #[test]
 fn a_runtime_that_does_not_save_state_is_caught() {
-    assert_eq!(broken(&drill(Flaw::ForgetsStops)), [Violation::LostState]);
+    // Cranes raise stops from their latches, so they are also told of sends that they have forgotten.
+    assert_eq!(broken(&drill(Flaw::ForgetsStops)), [Violation::FalseOutcome, Violation::LostState]);
 }
 
 #[test]

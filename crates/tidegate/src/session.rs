@@ -174,12 +174,6 @@ impl<'a> Session<'a> {
         self.addresses_with_commands().into_iter().find_map(|to| Some((to, self.take_signal(to)?)))
     }
 
-    /// The next command for any endpoint or sender. It passes over trips and calls to go safe.
-    pub fn next_command(&mut self) -> Option<Command> {
-        std::iter::from_fn(|| self.next_signal())
-            .find_map(|(_, it)| if let Signal::Command(it) = it { Some(it) } else { None })
-    }
-
     /// The next unexpired message for this sender.
     pub fn take_reply(&mut self) -> Option<Command> {
         match self.take_signal(self.address())? {

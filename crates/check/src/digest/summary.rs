@@ -201,6 +201,11 @@ impl Reader<'_> {
         // A report's ticket may be on another host, so a record that fits nothing proves nothing.
         let ledger = Ledger::new(self.plan, sender, dossier, &mut Findings::default());
         let (mut last_turns, mut misses) = (FxHashMap::default(), Misses::default());
+        for (operation, _) in ledger.behind_stops(self.plan) {
+            summary
+                .findings
+                .add(Violation::Reordered, || describe(self.plan, operation.id, "it ran after a later stop"));
+        }
         for entry in &ledger.entries {
             let (id, messages) = (entry.operation.id, &ledger.messages[entry.messages.clone()]);
             let hand_overs = ledger.hand_overs.get(&id).map_or(0, Vec::len);
@@ -219,8 +224,8 @@ impl Reader<'_> {
                     find(Violation::Duplicate, "two of its turns count");
                 }
                 let life = self.excuses.of(self.plan, sender).life(self.run.epoch + entry.operation.due);
-                if last_turns.insert((message.target, life), turn.place).is_some_and(|last| last > turn.place)
-                {
+                let channel = (message.target, life, self.plan.sending_part(id.traffic()));
+                if last_turns.insert(channel, turn.place).is_some_and(|last| last > turn.place) {
                     find(Violation::Reordered, "it ran before one that was sent earlier");
                 }
             }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use targets::{Targets, Weights};
 use tidegate_scenario::{Kind, Priority, Scenario, Sender, Target, Traffic};
 
-use crate::{MILLISECOND, Nanos, nanos};
+use crate::{MILLISECOND, Nanos, Part, nanos};
 
 /// A lift this close to either limit may go either way.
 const LIFT_MARGIN: Nanos = 20 * MILLISECOND;
@@ -340,6 +340,19 @@ impl Plan {
         traffic.from == Sender::Client
             || !matches!(traffic.kind, Kind::Message { .. })
             || id.number().wrapping_add(id.origin()).is_multiple_of(SUCCESS_SAMPLE)
+    }
+
+    /// Which part of an actor sends this traffic. Equipment raises stops from its latch, which no group holds.
+    pub fn sending_part(&self, traffic: usize) -> Part {
+        match self.scenario.traffic[traffic] {
+            Traffic {
+                from: Sender::Carrier | Sender::Crane,
+                kind: Kind::Stop { .. },
+                priority: Priority::Safety,
+                ..
+            } => Part::Latch,
+            _ => Part::Body,
+        }
     }
 
     /// Whether some actor sends safety messages. Send order then spans a target's latch and body, and

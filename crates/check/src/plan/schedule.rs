@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidegate_scenario::{Arrival, Kind, Sender};
 
 use super::{Chance, MessageId, Plan};
-use crate::{Nanos, nanos};
+use crate::{Nanos, Part, nanos};
 
 const NEVER: Nanos = Nanos::MAX;
 
@@ -46,13 +46,25 @@ pub struct Schedule<'a> {
     plan: &'a Plan,
     sender: u32,
     confirmations: &'a [Operation],
+    /// `None` for both.
+    part: Option<Part>,
 }
 
 impl<'a> Schedule<'a> {
     pub fn new(plan: &'a Plan, sender: u32) -> Self {
         let of_carrier = plan.confirmations.get(sender as usize);
         let confirmations = of_carrier.map(|list| list.get_or_init(|| plan.confirmations_by(sender)));
-        Self { plan, sender, confirmations: confirmations.map_or(&[], |list| list) }
+        Self { plan, sender, confirmations: confirmations.map_or(&[], |list| list), part: None }
+    }
+
+    /// Only what this part of an actor sends. Positions then count within that.
+    #[must_use]
+    pub fn of_part(self, part: Part) -> Self {
+        Self {
+            part: Some(part),
+            confirmations: if part == Part::Body { self.confirmations } else { &[] },
+            ..self
+        }
     }
 
     pub fn start(self) -> Cursor {
@@ -67,7 +79,11 @@ impl<'a> Schedule<'a> {
                     let actors = plan.flows[traffic].actors.as_ref().expect("actors send it");
                     plan.first(traffic, self.sender - actors.start)
                 };
-                plan.sent_by_role[plan.roster.role(self.sender) as usize].iter().map(first).collect()
+                let traffics = plan.sent_by_role[plan.roster.role(self.sender) as usize].iter();
+                traffics
+                    .filter(|&&it| self.part.is_none_or(|part| part == plan.sending_part(it)))
+                    .map(first)
+                    .collect()
             }
         };
         let resumes: Vec<_> = next.iter().filter_map(|&stop| plan.resume_of(stop)).collect();

@@ -31,7 +31,12 @@ pub(crate) fn drafts(plan: &Plan) -> Vec<Draft> {
     let of_sender = |sender| {
         let mut ideal =
             Sender { plan, sender, confirmations: &confirmations, busy: HashMap::new(), out: Vec::new() };
-        Schedule::new(plan, sender).all().zip(0..).for_each(|(operation, at)| ideal.operation(operation, at));
+        let mut positions = [0, 0];
+        for operation in Schedule::new(plan, sender).all() {
+            let position = &mut positions[plan.sending_part(operation.id.traffic()) as usize];
+            ideal.operation(operation, *position);
+            *position += 1;
+        }
         ideal.out
     };
     plan.senders().into_par_iter().flat_map_iter(of_sender).collect()
@@ -57,7 +62,12 @@ impl Sender<'_> {
             Some(_) => Author::ClientSender(self.sender),
             None => Author::Actor(self.sender, Part::Body),
         };
-        self.push(me, due, Event::Sent { first, count: 1, stalled_us: 0 });
+        let part = if let Author::Actor(actor, _) = me {
+            Author::Actor(actor, plan.sending_part(message.traffic()))
+        } else {
+            me
+        };
+        self.push(part, due, Event::Sent { first, count: 1, stalled_us: 0 });
         let mut targets = Vec::new();
         plan.targets(message, &mut targets);
         let free = targets.iter().filter_map(|target| self.busy.get(target)).max().copied().unwrap_or(0);

@@ -103,6 +103,29 @@ fn send_order_spans_latch_and_body() {
 }
 
 #[test]
+fn what_an_earlier_turn_sent_may_not_run_after_a_stop_from_the_latch() {
+    let mut drill = Drill::of(
+        r#"
+name = "raised"
+duration = "1s"
+cluster = { nodes = 3 }
+terminal = { zones = 1, carriers = 1, cranes = 1 }
+traffic = [
+  { name = "go", kind = "message", from = "carrier", to = "crane", rate = 1, arrival = "periodic", priority = "control", deadline = "100ms" },
+  { name = "halt", kind = "stop", from = "carrier", rate = 1, arrival = "periodic", priority = "safety", deadline = "20ms", start = "10ms" },
+]"#,
+    );
+    drill.finds(&[]);
+    let (go, due) = drill.last("go");
+    let turn = drill.find(is_turn(go));
+    let Event::Delivery { latch_turns, .. } = &mut turn.event else { unreachable!() };
+    (*latch_turns, turn.at) = (1, due + 20 * MS);
+    drill.remove(is_report(go));
+    drill.report(go, Outcome::Delivered { ago_us: 0 }, due + 21 * MS);
+    drill.finds(&[(Reordered, 1)]);
+}
+
+#[test]
 fn a_message_that_vanishes_or_is_undone_without_a_report_is_a_silent_loss() {
     let mut drill = Drill::new();
     let (id, due) = quiet_position(&drill);
