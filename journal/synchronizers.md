@@ -138,6 +138,8 @@ disagree, and an edited file would be silently ignored after a restart. A shared
 every shard has it, which one log cannot give. So the files stay the only truth: nodes pass through old, both and new,
 and refuse a peer with which they have no file in common. The price is two rolling restarts.
 
+That was half right. Files alone lost closed interlocks, so shards now log the rules as well ([rule-edits.md](rule-edits.md)).
+
 ## A held lift holds up the next
 
 A valid lift waits behind its sender's unconfirmed one until that expires, and expiries rang at ticks. In a simulated run the

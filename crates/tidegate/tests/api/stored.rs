@@ -139,11 +139,15 @@ struct Cluster {
     _ports: File,
 }
 
+fn app(role: Role) -> App {
+    let ledger = ActorDef::<Ledger>::default().handles::<Line>().handles::<Permit>().handles::<Spend>();
+    let ledger = ledger.handles::<Resume>().handles::<Drive>().handles::<Postpone>().handles::<Ring>();
+    App::new().actor(ledger.handles::<Read>().handles_safety::<Halt>()).provide(role)
+}
+
 impl Cluster {
     fn start(data: &Path, role: Role) -> Self {
-        let ledger = ActorDef::<Ledger>::default().handles::<Line>().handles::<Permit>().handles::<Spend>();
-        let ledger = ledger.handles::<Resume>().handles::<Drive>().handles::<Postpone>().handles::<Ring>();
-        let app = App::new().actor(ledger.handles::<Read>().handles_safety::<Halt>()).provide(role);
+        let app = app(role);
         let ((text, _ports), keys) = (crate::client::nodes_on_free_ports(), NodeKeys::generate());
         let layout = ClusterFile::parse("cluster.toml", &(text + ENTRIES)).unwrap().layout;
         let deployment = Deployment::new(layout.clone(), &app, RULES).unwrap();
@@ -268,4 +272,26 @@ fn the_directories_of_every_release_open_whole() {
     let archives: Vec<_> = fs::read_dir(archives()).unwrap().map(|file| file.unwrap().path()).collect();
     assert!(!archives.is_empty());
     std::thread::scope(|scope| archives.iter().for_each(|archive| _ = scope.spawn(|| expect_whole(archive))));
+}
+
+#[test]
+fn an_upgrade_is_refused_if_its_rules_would_open_a_stored_interlock() {
+    let data = tempfile::tempdir().unwrap();
+    let archive = File::open(archives().join("0.3.0.tar.gz")).unwrap();
+    tar::Archive::new(GzDecoder::new(archive)).unpack(data.path()).unwrap();
+    let (text, _ports) = crate::client::nodes_on_free_ports();
+    let layout = ClusterFile::parse("cluster.toml", &(text + ENTRIES)).unwrap().layout;
+    let start = |node: u32, rules: &str| {
+        let deployment = Deployment::new(layout.clone(), &app(Role("reader")), rules).unwrap();
+        deployment
+            .start_node(NodeId(node), NodeKeys::generate(), data.path().join(format!("n{node}")))
+            .map(drop)
+    };
+    let renamed = RULES.replace("stored", "renamed");
+    for node in 0..2 {
+        let refusal = format!("{:?}", start(node, &renamed).unwrap_err());
+        assert!(refusal.contains("WouldOpen"), "{refusal}");
+    }
+    start(0, RULES).unwrap();
+    start(1, &format!("forget = 'stored/interlock'{renamed}")).unwrap();
 }
