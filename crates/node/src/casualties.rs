@@ -55,6 +55,8 @@ struct Scale {
 struct Watch {
     jobs: Vec<Watched>,
     halted: u32,
+    /// What the halted threads' turns are known to have taken.
+    leaked_bytes: u64,
     weighed_at: Instant,
 }
 
@@ -90,14 +92,17 @@ impl Casualties {
     /// For the I/O thread to call in each cycle.
     pub(crate) fn inspect(&self) -> Findings {
         self.pulse.beat();
-        let (Watch { jobs, halted, weighed_at }, mut findings) =
+        let (Watch { jobs, halted, leaked_bytes, weighed_at }, mut findings) =
             (&mut *self.watch.lock(), Findings::default());
         jobs.retain(|job| {
             let Some(crash) = job.post.words.read() else { return true };
             *halted += if crash == Crash::Overflow { OVERFLOW_WEIGHT } else { 1 };
             findings.failed.push(job.turns.crashed(job.post.turn.load(Relaxed), describe(crash)));
-            let is_spent = *halted >= HALTED_MAX;
-            let fatal = is_spent.then_some("crashed, as too many had before it");
+            let weight = job.scale.as_ref().and_then(|scale| scale.read(memory::available_bytes));
+            *leaked_bytes += weight.map_or(0, |(taken, _)| taken);
+            let is_spent = *halted >= HALTED_MAX || weight.is_some_and(|(_, left)| *leaked_bytes > left);
+            let fatal =
+                is_spent.then_some("crashed, and such crashes now hold too many threads or too much memory");
             findings.fatal = findings.fatal.or((!crash.is_survivable()).then(|| describe(crash))).or(fatal);
             false
         });

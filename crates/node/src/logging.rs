@@ -90,7 +90,7 @@ pub(crate) fn log_event(what: Happening) {
             info!(event = "recovered", shard = shard.0, took_ms = took.0 / 1_000_000, "recovered a shard");
         }
         Happening::ClockContradicted { times } => {
-            warn!(event = "clock_contradicted", times, "this clock or a peer's broke its drift bound");
+            warn!(event = "clock_contradicted", times, "this clock and a peer's disagree");
         }
         Happening::ClockSuspect => {
             warn!(event = "clock_suspect", "two peers contradict this clock, so the node gives up its leads");

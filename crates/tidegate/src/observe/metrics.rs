@@ -122,7 +122,7 @@ impl Scrape {
         out.one(Counter, "hand_overs", "Shards handed to another node.", counters.hand_overs as f64)?;
         let help = "The widest doubt about a message's age on a link to a fellow replica.";
         out.one(Gauge, "clock_bound_seconds", help, seconds(status.clock_width))?;
-        let help = "Packets that showed a clock outside its drift bound.";
+        let help = "Packets that showed two clocks to be over 200 ppm apart.";
         out.one(Counter, "clock_contradictions", help, counters.clock_contradictions as f64)?;
         out.one(
             Gauge,

@@ -67,9 +67,7 @@ pub(super) fn happening(what: &Happening) -> (bool, String, Option<ShardId>) {
         Happening::LeftLead { shard, willingly: false } => (true, "lost the lead of {}", Some(shard)),
         Happening::Recovering { shard } => (false, "began recovering {}", Some(shard)),
         Happening::Recovered { shard, .. } => (false, "recovered {}", Some(shard)),
-        Happening::ClockContradicted { .. } => {
-            (true, "saw its clock or a peer's break the drift bound", None)
-        }
+        Happening::ClockContradicted { .. } => (true, "saw its clock and a peer's disagree", None),
         Happening::ClockSuspect => (true, "distrusts its clock, and gives up its leads", None),
         Happening::ClockTrusted => (false, "trusts its clock again", None),
         Happening::Troubled { ref name, ref detail } => {
