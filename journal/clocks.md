@@ -49,3 +49,37 @@ Answers are now prompt, and nothing is answered unasked. The question wakes a no
 Nothing keeps the link between two zones' nodes fresh. After two silent minutes an actor's stop seemed expired on
 arrival, and the simulator hid that by ending idle sessions, which a real link does only for clients. Such a stop now
 waits for one sample, or 6 ms, on each link separately, so that a dead replica holds back no other.
+
+## A budget for drift, and rates only to warn
+
+With a budget of 100 ppm, an oscillator 400 ppm off gave false outcomes and early turns on *other* nodes, and no alarm.
+A bound is only contradicted once the error has passed a whole round trip, and then it started afresh.
+
+Measuring each rate and relying on it was ruled out: a rate can jump, and virtual machines that share an oscillator
+outvote a good one. So the budget is 1,000 ppm. That alone is dear, because the width of a link's bound was also our round
+trip, from which takeovers are timed. An earlier trial on 0.3.0 gave, in the simulator on an idle cluster:
+
+| | 100 ppm | 1,000 ppm alone | with samples every 500 ms, and a second pair of bounds |
+|---|---|---|---|
+| brake p99 with the leader dead, ms | 7.7 | 14.1 | 7.8 |
+| narrowest reliable window, ms | 2 | 12 | 3 |
+| the same after a minute, ms | 15 | | 134 |
+
+The second pair assumes 100 ppm. It gives the round trip, and crosses when two clocks are over 200 ppm apart. Simulated
+`two-zones` went from 1.08 to 1.09 datagrams a message, and its stops' p99 from 3.3 to 3.4 ms.
+
+What the trial had missed:
+
+- The second-order term. "One more ppm" covered a slow oscillator at 100 ppm, falls just short at 1,000, and by 100 ppm at 10,000.
+- A slight excess takes minutes to show again, so a memory of 10 s would move the lead back and forth. It now lasts three times as long as the excess took to show.
+- Within the budget, every node of a shard can be outvoted at once. None would then have taken a seat, or the lead from one that resigns. Being outvoted now only makes a node reluctant.
+- A link with only lazy traffic counted as fresh, though such an envelope lies unread for up to a tick.
+
+The drill's own long timers came late by the allowance, and their messages were refused. It now sets them short and then again,
+which took rare 50 ms messages from 83.6% on time to 100%.
+
+## Delay estimates fade
+
+The estimate of queueing fell only with each safety envelope, so two seconds of congestion delayed the repeat of a stop
+ten minutes later. It now also fades with time, by a factor of e in 10 s. At 5 s it no longer held its level on a network
+that delays one burst in ten.

@@ -59,3 +59,41 @@ Holding a datagram at its sender costs a timer wake-up each. Stamping it with a 
 
 - The first form restored the thread's old attributes, which clears the reset-on-fork flag. Only `CAP_SYS_NICE` may do that, while `RLIMIT_RTPRIO` is enough to be raised. Such a process would have stayed real-time for good, a spinning handler included. Lowering now keeps the flag.
 - A stop raised the I/O thread even while that spun in a handler, and so above the standby that should replace it. The standby is now raised one step higher, and a takeover lowers the old thread at once. Keeping the standby real-time always would save four system calls a stop, but it must come down as it takes over, and the spinner would then pass it again.
+
+## Real-time priority and disks that need threads
+
+On machines whose data was on a loop device, with four nodes on four cores, 34% to 53% of stops were on time. With no
+thread raised it was 90% to 99%. On tmpfs or a plain disk it was 99% with raising.
+
+We first suspected the log's thread, which stays raised. To find out, four nodes ran on three cores with their data on a loop
+device, and a scheduler trace charged each moment that a kernel thread waited to whoever held its core. Two runs of 3 s each,
+on a machine that was also building:
+
+| raised | kernel threads' wait, p99 | behind the I/O threads | behind the logs' threads | stops on time, of 636 |
+|---|---|---|---|---|
+| all | 1.28, 1.29 ms | 338, 582 ms | 57, 104 ms | 628, 626 |
+| all but the log's | 0.84, 0.53 ms | 250, 203 ms | 17, 16 ms | 628, 636 |
+| all but the I/O thread | 0.19, 0.13 ms | 26, 20 ms | 40, 41 ms | 623, 610 |
+| none | 0.22, 0.08 ms | 41, 8 ms | 22, 16 ms | 633, 636 |
+
+It is the I/O thread. It does all its ordinary work while raised, and a stop that waits for its sync keeps it so.
+The collapse itself did not reproduce here, since the loop's worker could flee to 29 other cores. On two full cores
+raising even won, in one pair: 616 stops against 453.
+
+| option | why not |
+|---|---|
+| Raise only for the stop's own work | A cycle mixes both, and each change is a system call. |
+| Let each node try both, and keep the faster | The harm falls on its neighbours, so each would keep raising. |
+| Never raise | It is what keeps stops on time on a full machine with a plain disk. |
+| **Raise nothing where syncs pass through threads** | Chosen. It is read from sysfs at the start, and matches every measurement on separate machines. |
+
+Its price is that a full machine with such a disk has no protection. It also takes every mapped device for threaded, though a linear one is not.
+
+The watcher used to raise for any datagram on the safety port. It has no keys, so it now peeks at the session's number.
+
+## A node that is slow, not dead
+
+With handlers 100 times slower, a node's heartbeats stayed on time, and every stop failed while it led. Followers cannot
+see that, so the node stands aside by itself: 1 of 252 stops then failed in the simulator, and 3 on real processes.
+It counts slow turns against others, since preemption makes single ones slow. A program whose budgets are simply wrong
+makes every node slow, and all shards would pile up on the last one to notice. So followers say when they are reluctant, and then shards go home.

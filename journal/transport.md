@@ -42,3 +42,23 @@ The other duty, that an envelope reaches only the run that it was made for, cann
 
 - The back-off between Hellos grew to 200 ms during an outage and then also delayed the handshake that the restarted peer provoked. That answer now ends the back-off.
 - "No such session" was first accepted at any length. Flipping each bit of each datagram showed that one flip turned sealed traffic into that prompt.
+
+## Paths that drop large packets
+
+A tunnel that dropped packets over 1,400 bytes failed most stops under load. The stops were small, but their log entries came
+after large ones that never arrived.
+
+| option | why not |
+|---|---|
+| Only diagnose | Stops fail until someone acts. |
+| 1,280 bytes for everything | 18% more datagrams for large envelopes on every sound network, and no diagnosis. |
+| Start small, and probe upwards | A route that changes later still loses stops until the next probe. |
+| Have the receiver report gaps | Reordering looks the same, and waiting that out takes a stop's whole time. |
+| **Urgent lanes at 1,280, and probes for the lazy one** | Chosen. A lost entry is resent on an urgent lane, so a stop needs no detection at all. |
+
+Behind that tunnel, 262 of 262 stops were then on time, and the path was named.
+
+## Marking
+
+On 50 Mbit/s links that bulk had filled, about 50 of 200 stops were on time. With DSCP 46 and socket priority 6 on the safety
+socket, all 200 were. The prompt lane is not marked, since it can carry enough to fill the class.

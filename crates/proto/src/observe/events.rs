@@ -37,7 +37,7 @@ pub enum Happening {
         shard: ShardId,
         took: Span,
     },
-    /// This many more packets showed that this clock or a peer's broke its drift bound.
+    /// This many more packets showed that this clock and a peer's are over 200 ppm apart.
     ClockContradicted {
         times: u64,
     },
