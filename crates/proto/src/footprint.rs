@@ -10,8 +10,8 @@ use crate::{
 /// An idle stream between shards keeps fewer outcomes than this, since they are not worth a frame.
 const OUTCOMES_AT_REST: usize = 80;
 /// Tables that programs and operators fill, or that have a row for each actor or pair of shards.
-const LASTING: [&str; 8] =
-    ["actors", "seats", "wishes", "outages", "epoch", "sent_epochs", "heard_epochs", "stopped"];
+const LASTING: [&str; 9] =
+    ["actors", "seats", "wishes", "outages", "epoch", "sent_epochs", "heard_epochs", "stopped", "gateways"];
 
 /// Counts, by name. A table's is of the numbers and strings in it.
 #[derive(Clone, Debug, Default)]
@@ -25,6 +25,12 @@ impl Footprint {
             .iter()
             .map(|(&name, count)| (name, count.saturating_sub(*earlier.0.get(name).unwrap_or(&0))));
         risen.filter(|(_, by)| *by > 0).collect()
+    }
+
+    /// As it should be once every client has gone and been forgotten.
+    pub fn without_clients(mut self) -> Self {
+        self.0.retain(|name, _| !["inbox", "outbox", "horizons", "client streams", "permits"].contains(name));
+        self
     }
 
     pub(crate) fn add(&mut self, name: &'static str, count: usize) {
@@ -43,6 +49,7 @@ impl Footprint {
                 "inbox" => state.inbox.iter().map(|it| weigh(it, OUTCOMES_AT_REST)).sum(),
                 "outbox" => state.outbox.iter().map(|it| weigh(it, 0)).sum(),
                 "notices" => state.notices.values().map(Window::len).sum(),
+                "commands" => state.added.commands.values().map(|line| line.len().saturating_sub(1)).sum(),
                 "aside" => 0,
                 _ => digest.values as usize,
             };

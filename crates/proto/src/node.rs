@@ -320,7 +320,7 @@ impl Node {
     #[doc(hidden)]
     pub fn add_footprint(&self, to: &mut crate::Footprint) {
         self.shards.iter().filter(|shard| shard.is_seated()).for_each(|shard| shard.add_footprint(to));
-        to.add("permits", self.host.permits.len() + self.host.introduced.len());
+        to.add("permits", self.host.permits.len());
     }
 
     /// The next event to log. Only the latest few are kept.

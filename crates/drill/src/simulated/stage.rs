@@ -324,6 +324,18 @@ impl Stage {
         }
     }
 
+    /// A client that is no part of the scenario, beside the first zone's.
+    pub(super) fn add_visitor(&mut self) -> ClientId {
+        let client = self.world.add_client(Grant::everything());
+        self.weather.borrow_mut().clients.insert(client, (Party::Client(0), None));
+        client
+    }
+
+    pub(super) fn kill_clients(&mut self) {
+        let clients: Vec<_> = self.weather.borrow().clients.keys().copied().collect();
+        clients.into_iter().for_each(|client| self.world.kill(Peer::Client(client)));
+    }
+
     fn start_client(&mut self, zone: u32) {
         let load = Rc::new(RefCell::new(self.terminal.client(zone)));
         if let Some(epoch) = self.epoch {

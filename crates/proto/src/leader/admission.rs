@@ -189,12 +189,13 @@ impl Leading<'_> {
                 Arrival::Expired(count) => {
                     let count =
                         u64::from(count).min(end - seq).min((SLICE * EXPIRED_PER_ARRIVAL) as u64) as u32;
+                    self.extend_horizon(stream, Span::ZERO);
                     self.reject(id, count, None, Reason::Expired, self.now.fast);
                     seq += u64::from(count);
                     *budget = budget.saturating_sub(count as usize / EXPIRED_PER_ARRIVAL);
                 }
                 Arrival::Outrun(message) => {
-                    self.extend_horizon(stream, &message);
+                    self.extend_horizon(stream, message.deadline);
                     let retry_after = self.host.net.cluster.settings.retry_after();
                     self.refuse(id, &message, Reason::Overloaded { retry_after });
                     seq += 1;
@@ -203,7 +204,7 @@ impl Leading<'_> {
                     if heard.replace(epoch) != Some(epoch) {
                         self.hear_epoch(id, epoch);
                     }
-                    self.extend_horizon(stream, &message);
+                    self.extend_horizon(stream, message.deadline);
                     unanswered += message.window_bytes();
                     if !self.admit(id, message, &overtaken) {
                         break;

@@ -10,7 +10,7 @@ use super::{Leader, Leading};
 use crate::{
     Footprint, HORIZON, Span,
     state::{Horizon, Op, StreamChange},
-    stream::{Message, Party, SHORT_DEADLINE_MAX, Sieve, StreamKey},
+    stream::{Party, SHORT_DEADLINE_MAX, Sieve, StreamKey},
 };
 
 /// A client that runs and can be heard is never silent for this long.
@@ -52,14 +52,14 @@ impl Leading<'_> {
         }
     }
 
-    /// Call it before a message that may have a far deadline is logged or turned away.
-    pub(super) fn extend_horizon(&mut self, stream: StreamKey, message: &Message) {
+    /// Call it before a message with this deadline is logged or turned away.
+    pub(super) fn extend_horizon(&mut self, stream: StreamKey, deadline: Span) {
         if !stream.track.is_long() || !matches!(stream.party, Party::Client(_)) {
             return;
         }
         let known = self.state.added.horizons.get(&stream).filter(|known| known.end == u64::MAX);
         let unknown = known.is_none() && self.state.inbox.get(&stream).is_some_and(|inbox| !inbox.is_empty());
-        let wait = with_drift(if unknown { HORIZON } else { message.deadline.min(HORIZON) });
+        let wait = with_drift(if unknown { HORIZON } else { deadline.min(HORIZON) });
         if known.is_none_or(|known| known.until < self.now.slow + wait) {
             // Further than needed, so that the next messages need no change of their own.
             let horizon = Horizon { end: u64::MAX, until: self.now.slow + with_drift(wait) };

@@ -107,7 +107,14 @@ fn clients_that_have_gone_are_forgotten_however_often_the_leader_changes() {
         }));
         if deadline_ms < HOUR_MS { lab.kill(Peer::Client(client)) } else { lab.end_client(client) }
     }
-    lab.run_for(ms(200));
+    // This one's message has expired before the shard hears of it.
+    let (client, letter) = (connect(&mut lab), lab.note(planner(0, 0)));
+    let cut = lab.partition([Peer::Client(client)]);
+    World::send(&mut lab, client, [letter], Together::Independent, terms(Priority::Bulk, 11_000));
+    lab.run_for(Span::secs(12));
+    lab.heal(cut);
+    assert!(lab.run_until(Span::secs(1), |world| world.journal(client).reports.len() == 2));
+    lab.kill(Peer::Client(client));
     for _ in 0..10 {
         lab.kill(node(0));
         lab.run_for(Span::secs(1));

@@ -5,6 +5,7 @@
 
 mod draw;
 mod storm;
+mod wide;
 
 use std::{
     fmt,
@@ -21,7 +22,11 @@ use tidegate_proto::Span;
 use tidegate_scenario::Scenario;
 use tidegate_sim::Rng;
 
-use self::storm::{Blow, Storm};
+pub use self::wide::WIDE_FROM;
+use self::{
+    storm::{Blow, Storm},
+    wide::Wide,
+};
 use super::stage::Stage;
 use crate::report::Report;
 
@@ -79,10 +84,15 @@ pub fn trial(seed: u64) -> Trial {
     } else {
         REST_AFTER_HEAL
     };
-    let (scenario, mut faults) = (draw::scenario(seed, &mut rng, rest, restarts, equipment), Vec::new());
-    let outcome = catch_unwind(AssertUnwindSafe(|| weather(&scenario, rng, &blows, &mut faults)));
+    let mut wide = Wide::draw(seed);
+    let rest = rest + wide.as_ref().map_or(Duration::ZERO, |wide| wide.quiet);
+    let scenario = draw::scenario(seed, &mut rng, rest, restarts, equipment)
+        + &wide.as_mut().map(Wide::traffic).unwrap_or_default();
+    wide.iter_mut().for_each(|wide| wide.fit(&scenario));
+    let mut faults = Vec::from_iter(wide.as_ref().map(|wide| format!("{:?}", wide.settings)));
+    let outcome = catch_unwind(AssertUnwindSafe(|| weather(&scenario, rng, &blows, wide, &mut faults)));
     let (problems, report, records) = match outcome {
-        Ok(Ok((report, records))) => (problems(&report), Some(report), records),
+        Ok(Ok((problems, report, records))) => (problems, Some(report), records),
         Ok(Err(error)) => (vec![format!("could not run: {error:#}")], None, Vec::new()),
         Err(panic) => {
             let text =
@@ -108,21 +118,28 @@ fn weather(
     scenario: &str,
     mut rng: Rng,
     blows: &[Blow],
+    mut wide: Option<Wide>,
     log: &mut Vec<String>,
-) -> Result<(Report, Vec<Packed>)> {
+) -> Result<(Vec<String>, Report, Vec<Packed>)> {
     let mut stage = Stage::new(&Scenario::parse("swarm", scenario)?, |setup| {
         setup.hardware.sync_latency = Span::micros(rng.i64(20..=500));
         if blows.contains(&Blow::Absence) {
             Arc::make_mut(&mut setup.cluster).settings.replace_after = REPLACE_AFTER;
         }
+        wide.iter().for_each(|wide| wide.adjust(&mut Arc::make_mut(&mut setup.cluster).settings));
     })?;
+    let before = stage.world.footprint().without_clients();
     let start = stage.measured().start;
     stage.world.run_to(start);
+    wide.iter_mut().for_each(|wide| wide.invite(&mut stage));
     Storm::new(&mut stage, rng, blows, start + draw::STORM.into(), log).rage();
-    Ok(stage.finish())
+    let (report, records) = stage.finish();
+    let mut problems = problems(&report, wide.as_ref().is_none_or(Wide::keeps_pace));
+    problems.extend(wide.and_then(|wide| wide.leak(&mut stage, &before)));
+    Ok((problems, report, records))
 }
 
-fn problems(report: &Report) -> Vec<String> {
+fn problems(report: &Report, is_calm_judged: bool) -> Vec<String> {
     let verdict = &report.verdict;
     let mut problems = Vec::new();
     for (violation, &count) in verdict.violations.iter().filter(|(_, count)| **count > 0) {
@@ -132,7 +149,9 @@ fn problems(report: &Report) -> Vec<String> {
     if verdict.unanswered_actors > 0 {
         problems.push(format!("no recovery: {} actors never answered", verdict.unanswered_actors));
     }
-    for (name, traffic) in verdict.traffic.iter().filter(|(name, _)| name.starts_with(draw::CALM)) {
+    for (name, traffic) in
+        verdict.traffic.iter().filter(|(name, _)| is_calm_judged && name.starts_with(draw::CALM))
+    {
         if let Some(late) = traffic.brakes.as_ref().and_then(|brakes| brakes.late_brakes.first()) {
             problems.push(format!("no recovery: not braked: {late}"));
         }
