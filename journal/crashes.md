@@ -29,7 +29,8 @@ A turn costs two relaxed stores. The I/O thread finds the halted job in its next
 hold its arena's lock. The I/O thread would stop at its next `free` there, before it had logged anything. Probing
 the lock afterwards only tells that it is too late. So each job thread has 16 MiB of closed stack in reserve. An
 overflow in the C library opens it, and a timer interrupts the thread every few microseconds until it is found
-outside. As a last resort the halted thread watches the node's cycles, and ends a process that stands still.
+outside. As a last resort the halted thread watches the node's cycles, and ends a process that stands still. With the reserve
+taken out, the test that overflows in `malloc` does end that way.
 
 **Memory.** We first counted only threads. Then a recursion with a 3 KB string in each frame kept about 200 MB each
 time, so the bytes are counted too. A sender that retries would still wear out one node after another, which is why

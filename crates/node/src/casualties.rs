@@ -16,7 +16,7 @@ use tidegate_proto::{Instant, JobResult, Span, Turns};
 use crate::{
     host_now,
     memory::{self, Usage},
-    sys::{Crash, LastWords, Pulse, contain},
+    sys::{Crash, LastWords, Pulse, contain, stray_halt},
 };
 
 /// Each halted thread keeps its stack and what its job had allocated. With this many, the node starts afresh.
@@ -25,6 +25,8 @@ const HALTED_MAX: u32 = 512;
 const OVERFLOW_WEIGHT: u32 = 8;
 /// A job's memory is watched once it has run this long, and then this often.
 const WEIGHED_EVERY: Span = Span::millis(5);
+/// A job that is still running this long after some other thread crashed is taken to be waiting for it.
+const STRAY_PATIENCE: Span = Span::millis(20);
 /// Less than this is never held against a turn.
 const GROWTH_MIN_BYTES: u64 = 8 << 20;
 
@@ -111,6 +113,13 @@ impl Casualties {
             && now - *weighed_at >= WEIGHED_EVERY
         {
             *weighed_at = now;
+            for job in
+                jobs.extract_if(.., |job| job.began <= stray_halt() && now - stray_halt() > STRAY_PATIENCE)
+            {
+                const STRAY: &str = "was running when another thread crashed";
+                findings.failed.push(job.turns.crashed(job.post.turn.load(Relaxed), STRAY));
+                findings.fatal = Some(STRAY);
+            }
             for job in jobs.iter_mut().filter(|job| now - job.began >= WEIGHED_EVERY) {
                 job.weigh(&mut findings);
             }

@@ -30,6 +30,7 @@ const STACK_BYTES: usize = 4 << 20;
 /// Untouched, and so free, unless a stack overflows inside the C library.
 const RESERVE_BYTES: usize = 16 << 20;
 const SIGNAL_STACK_BYTES: usize = 64 << 10;
+const PAGE_BYTES_MAX: usize = 64 << 10;
 const SIGNALS: [c_int; 6] =
     [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP, libc::SIGABRT];
 /// How much longer, each time, a thread in its reserve runs before it is interrupted again.
@@ -95,6 +96,16 @@ pub(crate) fn last_halt() -> Instant {
     Instant(LAST_HALT.load(SeqCst))
 }
 
+static STRAY_HALT: AtomicI64 = AtomicI64::new(i64::MAX);
+/// The jobs that are running.
+static JOBS: AtomicU64 = AtomicU64::new(0);
+
+/// When a thread that runs no jobs crashed beside one. It may have been working for a handler. It ends the
+/// process a few seconds later.
+pub(crate) fn stray_halt() -> Instant {
+    Instant(STRAY_HALT.load(SeqCst))
+}
+
 /// The size of stack that [`contain`] needs.
 pub(super) fn stack_bytes() -> usize {
     let asked = std::env::var("RUST_MIN_STACK").ok().and_then(|bytes| bytes.parse().ok());
@@ -104,6 +115,7 @@ pub(super) fn stack_bytes() -> usize {
 // These have no destructor, so a signal handler may use them.
 thread_local! {
     static CONTAINED: Cell<Option<(*const LastWords, *const Pulse)>> = const { Cell::new(None) };
+    static HAS_STRAYED: Cell<bool> = const { Cell::new(false) };
     static RESERVE: Cell<(usize, usize)> = const { Cell::new((0, 0)) };
     /// While the reserve is open: the timer that interrupts the thread, and how often it has.
     static LENT: Cell<Option<(c_int, i64)>> = const { Cell::new(None) };
@@ -114,7 +126,9 @@ pub(crate) fn contain<R>(words: &LastWords, pulse: &Pulse, job: impl FnOnce() ->
     thread_local!(static STACKS: Stacks = Stacks::prepare());
     STACKS.with(|_| ());
     CONTAINED.set(Some((words, pulse)));
+    JOBS.fetch_add(1, SeqCst);
     let result = job();
+    JOBS.fetch_sub(1, SeqCst);
     CONTAINED.set(None);
     if let Some((timer, _)) = LENT.take() {
         // SAFETY: the timer is this thread's own.
@@ -232,24 +246,33 @@ extern "C" fn on_exit() {
 extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
     let Some(process) = PROCESS.get() else { return die(signal) };
     // SAFETY: the kernel passes both, and each field is read only for the codes that have it.
-    let (code, address, is_own, at) = unsafe {
+    let (code, address, is_own, place) = unsafe {
         let code = (*info).si_code;
         let is_own = code > 0 || code == libc::SI_TKILL && (*info).si_pid() == libc::getpid();
-        (code, if code > 0 { (*info).si_addr().addr() } else { 0 }, is_own, instruction(context))
+        (code, if code > 0 { (*info).si_addr().addr() } else { 0 }, is_own, place(context))
     };
     let is_reminder = code == libc::SI_TIMER && signal == libc::SIGABRT && RESERVE.get().1 > 0;
+    let (end, reserved) = RESERVE.get();
+    // The guard page lies just beyond the reserve.
+    let is_at_stack = place.is_some_and(|(_, stack)| address.abs_diff(stack) <= PAGE_BYTES_MAX);
+    let overflows = signal == libc::SIGSEGV && code > 0 && (address.abs_diff(end) < reserved || is_at_stack);
+    // A virtual machine in the program may have a use for faults.
+    if code > 0 && !overflows && is_handled_elsewhere(process, signal, info, context) {
+        return;
+    }
     if CONTAINED.get().is_none() || !is_own && !is_reminder {
-        if !is_reminder {
-            pass_on(process, signal, info, context);
+        if is_own && reserved == 0 && JOBS.load(SeqCst) > 0 && !HAS_STRAYED.replace(true) {
+            STRAY_HALT.fetch_min(host_now().0, SeqCst);
+            thread::sleep(NAP * NAPS_MAX);
+        }
+        if !is_reminder && (code > 0 && !overflows || !is_handled_elsewhere(process, signal, info, context)) {
+            die(signal);
         }
         return;
     }
-    let (end, reserved) = RESERVE.get();
-    // The guard page lies just beyond the reserve.
-    let overflows = signal == libc::SIGSEGV && address.abs_diff(end) < reserved;
     let crash = if !overflows && !is_reminder {
         if signal == libc::SIGABRT && !process.library_aborted() { Crash::Abort } else { Crash::Fault }
-    } else if at.is_some_and(|at| !process.library.contains(&at)) {
+    } else if place.is_some_and(|(at, _)| !process.library.contains(&at)) {
         Crash::Overflow
     } else if (is_reminder || LENT.get().is_none()) && run_a_little_longer().is_some() {
         return;
@@ -279,16 +302,16 @@ fn run_a_little_longer() -> Option<()> {
     }
 }
 
-/// Where the thread was interrupted.
+/// Where the thread was interrupted: its instruction and its stack pointer.
 ///
 /// # Safety
 /// `context` is a signal handler's.
-unsafe fn instruction(context: *mut c_void) -> Option<usize> {
+unsafe fn place(context: *mut c_void) -> Option<(usize, usize)> {
     // SAFETY: as the caller promises.
     let _registers = unsafe { &(*context.cast::<libc::ucontext_t>()).uc_mcontext };
     cfg_select! {
-        target_arch = "x86_64" => Some(_registers.gregs[libc::REG_RIP as usize] as usize),
-        target_arch = "aarch64" => Some(_registers.pc as usize),
+        target_arch = "x86_64" => Some([libc::REG_RIP, libc::REG_RSP].map(|at| _registers.gregs[at as usize] as usize).into()),
+        target_arch = "aarch64" => Some((_registers.pc as usize, _registers.sp as usize)),
         _ => None,
     }
 }
@@ -299,6 +322,7 @@ fn halt(crash: Crash) {
     // SAFETY: `contain` borrows both, and its frame is still on this thread's stack.
     let (words, pulse) = unsafe { (&*words, &*pulse) };
     words.0.store(crash as u8, SeqCst);
+    JOBS.fetch_sub(1, SeqCst);
     LAST_HALT.store(host_now().0, SeqCst);
     let mut naps = 0;
     while naps < NAPS_MAX {
@@ -309,18 +333,29 @@ fn halt(crash: Crash) {
     }
 }
 
-/// Leaves a signal that no handler's turn caused to whoever had it before.
-fn pass_on(process: &Process, signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
-    let before = SIGNALS.iter().zip(&process.before).find(|(known, _)| **known == signal);
-    match before.map(|(_, before)| (before.sa_sigaction, before.sa_flags & libc::SA_SIGINFO != 0)) {
-        None | Some((libc::SIG_DFL | libc::SIG_IGN, _)) => die(signal),
-        // SAFETY: the flag says which of the two signatures the function has.
-        Some((handler, true)) => unsafe {
-            mem::transmute::<usize, extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void)>(handler)(
-                signal, info, context,
-            )
-        },
-        Some((handler, false)) => unsafe { mem::transmute::<usize, extern "C" fn(c_int)>(handler)(signal) },
+/// Offers a signal to whoever had it before. Rust's own handler declines one by restoring its default.
+fn is_handled_elsewhere(
+    process: &Process,
+    signal: c_int,
+    info: *mut libc::siginfo_t,
+    context: *mut c_void,
+) -> bool {
+    type WithInfo = extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
+    let before = SIGNALS.iter().zip(&process.before).find(|(known, _)| **known == signal).map(|(_, it)| it);
+    let Some(before) = before.filter(|it| ![libc::SIG_DFL, libc::SIG_IGN].contains(&it.sa_sigaction)) else {
+        return false;
+    };
+    // SAFETY: the flag says which of the two signatures the function has, and the actions are plain structs.
+    unsafe {
+        let (mut ours, mut after): (libc::sigaction, libc::sigaction) = mem::zeroed();
+        libc::sigaction(signal, ptr::null(), &mut ours);
+        if before.sa_flags & libc::SA_SIGINFO != 0 {
+            mem::transmute::<usize, WithInfo>(before.sa_sigaction)(signal, info, context);
+        } else {
+            mem::transmute::<usize, extern "C" fn(c_int)>(before.sa_sigaction)(signal);
+        }
+        libc::sigaction(signal, &ours, &mut after);
+        after.sa_sigaction != libc::SIG_DFL
     }
 }
 

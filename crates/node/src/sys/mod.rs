@@ -6,7 +6,7 @@ mod heap;
 mod priority;
 mod socket;
 
-pub(crate) use crash::{Crash, LastWords, Pulse, contain, last_halt};
+pub(crate) use crash::{Crash, LastWords, Pulse, contain, last_halt, stray_halt};
 pub(crate) use heap::warm_heap;
 #[cfg(test)]
 pub(crate) use priority::real_time_priority;

@@ -22,6 +22,7 @@ pub(crate) fn misbehave(how: &[u8]) {
         b"overflow in malloc" => _ = recurse(0, || drop(black_box(Vec::<u8>::with_capacity(4096)))),
         b"abort" => std::process::abort(),
         b"allocate" => drop(black_box(Vec::<u8>::with_capacity(1 << 60))),
+        b"another thread" => _ = std::thread::spawn(|| recurse(0, || ())).join(),
         b"exit" => std::process::exit(3),
         #[allow(unsafe_code)]
         // SAFETY: none. It is what a faulty C library does.
@@ -103,7 +104,7 @@ fn after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops() {
             std::thread::park();
         }
     }
-    for how in ["fault", "exit"] {
+    for how in ["fault", "exit", "another thread"] {
         let name = "crashes::after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops";
         let mut child = Command::new(std::env::current_exe().unwrap());
         let output = child.args([name, "--exact", "--nocapture"]).env(AS_CHILD, how).output().unwrap();
