@@ -114,6 +114,8 @@ pub(crate) struct Process {
     pub(crate) held_jobs: Vec<Job>,
     /// Wakes in a row after which it wanted to wake at once.
     pub(crate) spins: u32,
+    /// How many messages it had dealt with at the last look, during those wakes.
+    dealt_with: u64,
     pub(crate) swept_at: Span,
     pub(crate) datagrams: u64,
 }
@@ -128,8 +130,26 @@ impl Process {
             paused: false,
             held_jobs: Vec::new(),
             spins: 0,
+            dealt_with: 0,
             swept_at: Span::ZERO,
             datagrams: 0,
+        }
+    }
+
+    /// A node that works off a flood never sleeps either, but deals with many messages in each wake.
+    pub(crate) fn excuse_busy_spins(&mut self, now: Instant) {
+        const LOOK_EVERY: u32 = 50;
+        const MESSAGES_PER_BUSY_WAKE: u64 = 10;
+        let Core::Node(node) = &self.core else { return };
+        if self.spins > 0 && self.spins.is_multiple_of(LOOK_EVERY) {
+            let counters = node.status(now).counters;
+            let dealt_with = [counters.refused, counters.delivered, counters.missed].iter().flatten().sum();
+            let before = std::mem::replace(&mut self.dealt_with, dealt_with);
+            if self.spins > LOOK_EVERY
+                && dealt_with >= before + u64::from(LOOK_EVERY) * MESSAGES_PER_BUSY_WAKE
+            {
+                self.spins = 0;
+            }
         }
     }
 }

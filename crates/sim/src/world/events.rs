@@ -154,6 +154,7 @@ impl World {
         let process = self.process(index);
         let next = process.core.next_wake().min(driver_wake);
         process.spins = if next <= now { process.spins + 1 } else { 0 };
+        process.excuse_busy_spins(now);
         let (spins, machine) = (process.spins, &self.machines[index]);
         assert!(
             spins < SPINS_MAX,

@@ -3,7 +3,7 @@
 use std::{cell::Cell, rc::Rc, sync::Arc};
 
 use tidegate_proto::{rules::Rules, *};
-use tidegate_sim::World;
+use tidegate_sim::{Conditions, Ends, World};
 
 use crate::{lab::*, puppet::*};
 
@@ -236,6 +236,29 @@ fn a_gateway_that_attaches_after_a_stop_is_told_of_it() {
         quay.gateway = quay.lab.attach_gateway();
         assert_eq!(quay.went_safe_for(), [Some(command)]);
     });
+}
+
+#[test]
+fn a_welcome_that_is_sent_again_names_no_command_that_is_still_to_come() {
+    // One of these moments falls between the attachment's entry and its welcome.
+    for deaf_after in (0..24).map(|step| Span::micros(500 * step)) {
+        at_quay(1, false, |quay| {
+            let old = quay.gateway_peer();
+            quay.lab.kill(old);
+            quay.gateway = quay.lab.add_client(Grant::everything());
+            quay.lab.with_client(quay.gateway, |client, now| client.attach(now, GATEWAY));
+            quay.lab.run_for(deaf_after);
+            let gateway = Ends::only([quay.gateway_peer()]);
+            let deaf = quay.lab.impair(Ends::all(), gateway, true, Conditions::CUT);
+            quay.lab.run_for(ms(10));
+            let (_, command) = quay.press(STOP);
+            quay.lab.run_for(ms(5));
+            quay.lab.heal(deaf);
+            quay.lab.run_for(Span::secs(1));
+            let told = quay.went_safe_for().into_iter().flatten().chain(quay.handed());
+            assert_eq!(told.filter(|&note| note == command).count(), 1, "deaf after {deaf_after:?}");
+        });
+    }
 }
 
 #[test]
