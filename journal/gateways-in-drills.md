@@ -67,6 +67,23 @@ All simulated, on the 6-node scenario above or in the swarm.
 - **A wrong guess:** a calm that lost all its lifts looked like a gateway that was tripped for good. It was waiting out
   the second between default stops, so such seeds rest that much longer.
 
+With those fixed, `two-zones-equipment.toml` gave this in the simulator, one run each, and no violation:
+
+| | braked and confirmed | button to brake, median and p99.9 | valid lifts handed over | lifts that stops superseded |
+|---|---|---|---|---|
+| as written | all 6,084 | 0.9 and 1.0 ms | 99.84% | 98 |
+| `resume_after = "30ms"` | all | 0.9 and 1.0 ms | 99.76% | 101 |
+| `trips = false` | all | 2.6 and 7.3 ms | 99.85% | 4 |
+
+Trips cost lifts: a trip overtakes a lift's command, which the stop's own command would mostly have followed.
+
+## A flood looked like a spin
+
+The simulator panics when a process wants to wake at once 200 times in a row. A node that refuses a long backlog in
+bounded steps does just that. A limit on `rate` was not the cure, since 10 million messages a second to one node still
+did it. Forgiving wakes that had input cured a steady flood but not a burst. The simulator now forgives a node that
+deals with ten messages a wake.
+
 ## Stops that equipment raises
 
 Carriers and cranes send their stops from a safety timer, so that no group holds them. The timer's message carries the
