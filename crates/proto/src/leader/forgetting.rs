@@ -10,7 +10,7 @@ use super::{Leader, Leading};
 use crate::{
     Footprint, HORIZON, Span,
     state::{Horizon, Op, StreamChange},
-    stream::{Party, SHORT_DEADLINE_MAX, Sieve, StreamKey},
+    stream::{OUTCOMES_LEFT_MAX, Party, SHORT_DEADLINE_MAX, Sieve, Slot, StreamKey},
 };
 
 /// A client that runs and can be heard is never silent for this long.
@@ -64,6 +64,25 @@ impl Leading<'_> {
             // Further than needed, so that the next messages need no change of their own.
             let horizon = Horizon { end: u64::MAX, until: self.now.slow + with_drift(wait) };
             self.record(Op::Stream(StreamChange::Horizon { stream, horizon }));
+        }
+    }
+
+    /// A shard tells its floor once when a stream falls idle. If that was lost, this asks again.
+    pub(super) fn ask_for_floors(&mut self) {
+        let net = &mut self.host.net;
+        for (&stream, inbox) in
+            self.state.inbox.iter().filter(|(_, it)| it.items.len() as u64 >= OUTCOMES_LEFT_MAX)
+        {
+            let is_idle =
+                self.leader.intake.flow(stream).is_none_or(|flow| net.now() - flow.heard > SILENT_FOR);
+            if is_idle && !is_a_client_s(&stream) && inbox.items.front().is_some_and(Slot::is_done) {
+                self.leader.intake.ask_for(
+                    net,
+                    stream,
+                    inbox.end()..inbox.end(),
+                    net.pace.within(Span::ZERO),
+                );
+            }
         }
     }
 

@@ -253,6 +253,9 @@ impl Leading<'_> {
             Frame::SendTimes(answer) => self.handle_send_times(*answer),
             Frame::Receipt(receipt) => {
                 let (mut settled, stream, seen) = (Vec::new(), receipt.stream.at_sender(), receipt.seen.end);
+                if receipt.wanted.is_some() {
+                    self.reopen(stream);
+                }
                 self.leader.outbound.handle_receipt(
                     &mut self.host.net,
                     from,

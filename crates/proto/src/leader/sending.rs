@@ -69,6 +69,14 @@ impl Leading<'_> {
         }
     }
 
+    /// A shard asks about a stream that may have been idle since an earlier term. It is then told the floor.
+    pub(super) fn reopen(&mut self, stream: StreamKey) {
+        let floor = self.state.outbox.end(stream);
+        if matches!(stream.party, Party::Shard(_)) && self.leader.outbound.open(stream, floor) {
+            self.after_commit(AfterCommit::Floor { stream, floor });
+        }
+    }
+
     /// A receiver has had a stream up to `seen`. After a restore that can lie ahead, and new messages go on there.
     pub(super) fn skip_to(&mut self, stream: StreamKey, seen: u64) {
         let end = self.state.outbox.end(stream);

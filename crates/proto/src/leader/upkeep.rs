@@ -58,6 +58,7 @@ impl Leading<'_> {
         let next = *self.leader.upkeep.sweep_at.get_or_insert(now + SWEEP_SOON);
         if next <= now {
             let is_done = self.forget_clients();
+            self.ask_for_floors();
             self.sweep();
             let is_pressed = self.excess_outcomes() > 0;
             let wait = match (is_done, is_pressed) {

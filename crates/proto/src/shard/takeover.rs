@@ -22,6 +22,8 @@ use crate::{
 const WATCHES_MAX: usize = 256;
 const EXPIRED_AHEAD_MAX: u64 = 16_384;
 const COOLING: Span = Span::millis(200);
+/// A longer `takeover_delay` is patience with a leader, and must not keep a shard that has none from voting.
+const VOTE_TAKES: Span = Span::millis(4);
 const PROBE_EVERY: Span = Span::millis(40);
 /// A leader that is heard but commits nothing for this long cannot hear its followers.
 const STALLED_AFTER: Span = Span::millis(250);
@@ -275,7 +277,14 @@ impl Shard {
         }
         match cause {
             // A node that wakes from a pause finds hundreds of bids in its socket. One vote answers them all.
-            _ if self.has_unused_vote(host, candidate, host.net.cluster.settings.takeover_delay / 4) => false,
+            _ if self.has_unused_vote(
+                host,
+                candidate,
+                host.net.cluster.settings.takeover_delay.min(VOTE_TAKES) / 4,
+            ) =>
+            {
+                false
+            }
             _ if self.is_about_to_win(host) && last <= self.replica.log().last() => false,
             Note::Waiting { stream, seq } => match self.headway(stream, seq..seq.saturating_add(1)) {
                 Headway::Unseen => true,
@@ -298,8 +307,8 @@ impl Shard {
 
     /// When two bids cross, the rival's vote is already on its way, and voting back would only start again.
     fn is_about_to_win(&self, host: &Host) -> bool {
-        self.place_in_line(host) == 0
-            && host.net.now() - self.vigil.bidding_since < self.takeover_delay(host) * 3 / 2
+        let vote_takes = self.takeover_delay(host).min(VOTE_TAKES.max(self.round_trip(host) * 3 / 2));
+        self.place_in_line(host) == 0 && host.net.now() - self.vigil.bidding_since < vote_takes * 3 / 2
     }
 
     /// Whether this term is the candidate's, has had no leader, and is younger than `age`.

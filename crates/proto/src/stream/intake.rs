@@ -8,7 +8,7 @@ use super::{Epoch, Message, MessageId, Party, REJECTED_MAX, Seen, Sieve, StreamK
 use crate::{
     BYTES_MAX, Blob, Instant, Lane, Moment, Span, Timeline,
     net::{
-        Net,
+        Haste, Net,
         download::{Downloader, ROUND_BYTES, widened},
         frame::{Download, Frame, Item, Leadership, Receipt, Stamp, StreamId, Submit},
     },
@@ -299,18 +299,12 @@ impl Intake {
                 Some((was, range, ask_at)) if (*was, range.start) == (track, wanted.start) => {
                     if *ask_at <= net.now() {
                         *ask_at = net.now() + net.pace.tick + net.round_trip(stream.from);
-                        let (stream, stamp) =
-                            (StreamId { track, ..stream }, Stamp::of(&self.timeline, net.now()));
-                        let receipt = Receipt {
-                            stream,
-                            leader: self.leader,
-                            stamp,
-                            vouched: None,
-                            runs: Vec::new(),
-                            seen: Seen::default(),
-                            wanted: Some(wanted),
-                        };
-                        net.send_to(stream.from, net.pace.at_once(Lane::Prompt), Frame::Receipt(receipt));
+                        self.ask_for(
+                            net,
+                            StreamKey { track, ..id.stream },
+                            wanted,
+                            net.pace.at_once(Lane::Prompt),
+                        );
                     }
                 }
                 other => *other = Some((track, wanted, net.now() + net.pace.tick / 4)),
@@ -328,6 +322,20 @@ impl Intake {
         }
         let (message, overtaken) = batch.pop(net.now(), now)?;
         Some(Arrival::Message { message, overtaken, epoch: batch.epoch })
+    }
+
+    /// Asks a sender for messages that seem to have been lost. With none, it still answers with its floor.
+    pub(crate) fn ask_for(&self, net: &mut Net, stream: StreamKey, wanted: Range<u64>, haste: Haste) {
+        let receipt = Receipt {
+            stream: StreamId { from: stream.party, to: self.me, track: stream.track },
+            leader: self.leader,
+            stamp: Stamp::of(&self.timeline, net.now()),
+            vouched: None,
+            runs: Vec::new(),
+            seen: Seen::default(),
+            wanted: Some(wanted),
+        };
+        net.send_to(stream.party, haste, Frame::Receipt(receipt));
     }
 
     /// The same, once it is the turn of a message whose payload must be fetched.

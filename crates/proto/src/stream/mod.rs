@@ -25,7 +25,7 @@ pub(crate) use self::{
     epochs::{Epoch, Epochs, Seen},
     intake::{Arrival, Intake},
     outbound::Outbound,
-    outflow::Flight,
+    outflow::{Flight, OUTCOMES_LEFT_MAX},
     post::{Poster, Posting, check_terms},
     receipts::{Inbound, Slot, forgotten, runs},
     room::{Room, Share},

@@ -28,7 +28,7 @@ const ASIDE_AFTER: Span = Span::secs(1);
 const ASIDE_FREES_MIN: usize = 16 << 10;
 const ASIDE_SLICE: u64 = 4096;
 /// Fewer outcomes than this are not worth a frame to have their receiver forget them.
-const OUTCOMES_LEFT_MAX: u64 = 64;
+pub(crate) const OUTCOMES_LEFT_MAX: u64 = 64;
 
 #[derive(Debug)]
 pub(crate) struct Flight {

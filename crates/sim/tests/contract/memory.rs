@@ -178,3 +178,28 @@ fn a_dead_zone_or_an_actor_that_takes_nothing_leaves_room_for_the_rest() {
         }
     }
 }
+
+#[test]
+fn the_outcomes_of_a_shard_s_last_burst_are_forgotten_though_its_word_was_lost() {
+    for changes_leader in [false, true] {
+        let mut lab = Lab::new(1, |_| {});
+        let (before, trigger) = (lab.footprint(), lab.note(planner(0, 0)));
+        let letters: Vec<_> = (0..500).map(|_| lab.letter(Address::Actor(planner(3, 0)), QUIET, 4)).collect();
+        lab.script(&trigger, move |turn, _| {
+            _ = turn.send(letters.clone(), Together::Independent, window(300, 900))
+        });
+        lab.send(&trigger, control(100));
+        lab.run_for(ms(250));
+        let [from, to] = [0..3, 3..6].map(|zone| tidegate_sim::Ends::only(zone.map(node)));
+        let cut = lab.impair(from, to, true, tidegate_sim::Conditions::CUT);
+        lab.run_for(Span::secs(1));
+        if changes_leader {
+            lab.kill(node(0));
+            lab.run_for(Span::secs(1));
+        }
+        lab.heal(cut);
+        assert!(lab.footprint().growth_since(&before)["inbox"] > 1_000);
+        lab.run_for(Span::secs(15));
+        assert!(lab.footprint().growth_since(&before).get("inbox").is_none_or(|&left| left < 10));
+    }
+}

@@ -85,7 +85,7 @@ pub fn trial(seed: u64) -> Trial {
         REST_AFTER_HEAL
     };
     let mut wide = Wide::draw(seed);
-    let rest = rest + wide.as_ref().map_or(Duration::ZERO, |wide| wide.quiet);
+    let rest = rest + wide.as_ref().map_or(Duration::ZERO, |wide| wide.quiet(equipment.is_some()));
     let scenario = draw::scenario(seed, &mut rng, rest, restarts, equipment)
         + &wide.as_mut().map(Wide::traffic).unwrap_or_default();
     wide.iter_mut().for_each(|wide| wide.fit(&scenario));

@@ -18,6 +18,7 @@ pub const WIDE_FROM: u64 = 1_000_000_000;
 const VISIT_DEADLINE_MAX: Span = Span::secs(30);
 /// For sessions to end, and for sweeps to find what nobody will ask about.
 const FORGOTTEN_AFTER: Span = Span::secs(130);
+const COMMAND_LIFE: Duration = Duration::from_secs(10);
 /// No handler has it, so its messages leave nothing but their outcomes.
 const UNHANDLED: Kind = Kind(1);
 
@@ -25,8 +26,9 @@ const UNHANDLED: Kind = Kind(1);
 pub(super) struct Wide {
     pub settings: Settings,
     /// Between the storm and the calm.
-    pub quiet: Duration,
+    quiet: Duration,
     visitors: u32,
+    has_far: bool,
     rng: Rng,
 }
 
@@ -65,6 +67,7 @@ impl Wide {
             settings,
             quiet: Duration::from_millis(quiet as u64),
             visitors,
+            has_far: rng.bool(),
             rng,
         })
     }
@@ -76,16 +79,20 @@ impl Wide {
         }
     }
 
+    /// A new gateway waits until its predecessor's commands have expired, and those of far stops live for long.
+    pub(super) fn quiet(&self, has_gateways: bool) -> Duration {
+        self.quiet.max(if has_gateways && self.has_far { COMMAND_LIFE } else { Duration::ZERO })
+    }
+
     pub(super) fn adjust(&self, settings: &mut Settings) {
         let Settings { planning_workers, replace_after, .. } = *settings;
         *settings = Settings { planning_workers, replace_after, ..self.settings };
     }
 
-    /// Longer ticks, delays and doubts cost time, so the calm's deadlines may be too short for them.
+    /// Longer ticks and doubts cost time, so the calm's deadlines may be too short for them.
     pub(super) fn keeps_pace(&self) -> bool {
-        let (usual, Settings { tick, takeover_delay, drift_ppm, .. }) =
-            (Settings::default(), self.settings.clone());
-        tick <= usual.tick && takeover_delay <= usual.tick && drift_ppm <= usual.drift_ppm
+        let usual = Settings::default();
+        self.settings.tick <= usual.tick && self.settings.drift_ppm <= usual.drift_ppm
     }
 
     /// Further tables for the scenario. Cranes send nothing else, so nothing in the calm waits behind what they hold.
@@ -106,7 +113,7 @@ impl Wide {
             ("far-stop", 30, "client", "equipment", "safety", "kind = \"stop\""),
             ("far-alarm", 30, "carrier", "carrier", "safety", "kind = \"message\"\nzipf = 1.0"),
         ];
-        let has_far = rng.bool();
+        let has_far = self.has_far;
         for (name, rate, from, to, priority, rest) in tables.into_iter().filter(|_| has_far) {
             if rng.u32(..3) > 0 {
                 let _ = write!(

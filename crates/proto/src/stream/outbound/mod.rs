@@ -208,6 +208,13 @@ impl Outbound {
         }
     }
 
+    /// True if it did not have this stream.
+    pub(crate) fn open(&mut self, stream: StreamKey, end: u64) -> bool {
+        let is_new = !self.flows.contains_key(&stream);
+        self.flows.entry(stream).or_insert_with(|| Outflow::starting_at(end));
+        is_new
+    }
+
     /// Moves a stream on to `base`, which may lie past its end. All below have arrived or expired.
     pub(crate) fn pass(&mut self, stream: StreamKey, base: u64) {
         if let Some(flow) = self.flows.get_mut(&stream) {
