@@ -188,6 +188,11 @@ impl Stage {
             ..Span(self.run.epoch + self.terminal.plan().measured().end)
     }
 
+    /// A zone's client, which has an operator's key.
+    pub(super) fn operator(&self) -> ClientId {
+        self.clients[&0].0
+    }
+
     pub(super) fn busiest(&self) -> u32 {
         self.meters.busiest()
     }

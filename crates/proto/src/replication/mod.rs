@@ -38,6 +38,7 @@ use self::{
     meta::{Meta, Since4},
     recovery::{FullBid, Health, Impasse, Standing},
     roll::Roll,
+    seats::Newcomer,
 };
 use crate::{Blob, Entry, NodeId, Position, Role, Snapshot, StoredShard, Term, Write};
 
@@ -189,6 +190,7 @@ pub struct Replica {
     synced_version: u32,
     /// Whose welcome a newcomer still needs, by rank.
     unwelcomed: [bool; 3],
+    newcomer: Option<Newcomer>,
     kept: Since4,
     roll: Roll,
     impasse: Impasse,
@@ -226,6 +228,7 @@ impl Replica {
             coming_seats: None,
             synced_version: seats.version(),
             unwelcomed: Self::welcomers(me, seats),
+            newcomer: None,
             kept: since_4,
             roll: Roll::default(),
             impasse: Impasse::default(),

@@ -60,6 +60,7 @@ impl Replica {
     /// A new run of another replica has begun. It remembers nothing that the old one said.
     pub fn handle_restart(&mut self, node: NodeId) {
         self.roll.handle_restart(node);
+        self.newcomer.take_if(|newcomer| newcomer.node == node && newcomer.is_welcomed);
         if let Some(rank) = self.rank(node) {
             self.forget_rank(rank);
         }
@@ -180,9 +181,11 @@ impl Replica {
             return Some(());
         }
         let &(best, _, Standing { last, .. }) =
-            all.iter().max_by_key(|&&(_, rank, it)| (it.last, Reverse(rank)))?;
+            all.iter().max_by_key(|&&(_, rank, it)| (it.last, !it.blank, Reverse(rank)))?;
         let founds = last.index == 0 && self.seats.version() == 0;
-        let blanks: Vec<_> = all.iter().filter(|(.., it)| it.blank).map(|&(node, ..)| node).collect();
+        let is_new = |node| self.newcomer.is_some_and(|newcomer| newcomer.node == node);
+        let blanks: Vec<_> =
+            all.iter().filter(|it| it.2.blank && !is_new(it.0)).map(|&(node, ..)| node).collect();
         if blanks.len() >= 2 && (!founds || self.roll.has_run()) && !self.impasse.waives_data {
             self.impasse.blanks = blanks;
         }

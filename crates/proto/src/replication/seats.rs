@@ -33,6 +33,14 @@ pub struct Seats {
     out: Option<NodeId>,
 }
 
+/// A newcomer that this replica has watched since the change, and of which it has welcomed one run at most. No
+/// other run can have served. So if this one is blank, it has yet to catch up, and has lost nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Newcomer {
+    pub node: NodeId,
+    pub is_welcomed: bool,
+}
+
 /// The form that state version 2 gave them. A member that is out has [`Self::OUT`] set.
 #[derive(Serialize, Deserialize)]
 struct CodedSeats([u32; 3], [u32; 3]);
@@ -172,6 +180,9 @@ impl Replica {
             }
         }
         (self.full_bid, self.unwelcomed) = (None, [false; 3]);
+        let newcomer = seats.seated().find(|&node| seats.is_newcomer(node));
+        let has_watched = stays && self.health == Health::Healthy;
+        self.newcomer = newcomer.filter(|_| has_watched).map(|node| Newcomer { node, is_welcomed: false });
         if !stays {
             self.step_down();
             self.office = Office::Follower { leader: None, matched: self.committed };
@@ -226,6 +237,7 @@ impl Replica {
 
     pub(super) fn on_knock(&mut self, from: NodeId) {
         if self.synced_version == self.seats.version() {
+            self.newcomer.iter_mut().for_each(|newcomer| newcomer.is_welcomed = true);
             self.send(from, Message::Welcome);
         }
     }

@@ -6,6 +6,7 @@ mod follow;
 mod gateways;
 mod marks;
 mod orders;
+mod parting;
 mod programs;
 mod replay;
 mod reseating;
@@ -16,8 +17,8 @@ mod takeover;
 
 pub(crate) use self::succession::Build;
 use self::{
-    feed::Feed, follow::Following, marks::Marks, programs::Programs, replay::Replay, snapshots::Snapshots,
-    steward::Steward, takeover::Vigil,
+    feed::Feed, follow::Following, marks::Marks, parting::Parting, programs::Programs, replay::Replay,
+    snapshots::Snapshots, steward::Steward, takeover::Vigil,
 };
 use crate::{
     Instant, Lane, NodeId, Output, Peer, Pool, Position, Priority, Role, ShardId, ShardSpec, ShardStatus,
@@ -48,6 +49,7 @@ pub(crate) struct Shard {
     /// The shard's time, if this replica has heard it since the last entry in its log was made.
     timeline: Option<Timeline>,
     marks: Marks,
+    parting: Parting,
     leader: Option<Box<Leader>>,
     feed: Feed,
     following: Following,
@@ -88,6 +90,7 @@ impl Shard {
             replay: Replay::default(),
             timeline: None,
             marks: Marks::default(),
+            parting: Parting::default(),
             leader: None,
             feed: Feed::default(),
             following: Following::default(),
@@ -138,6 +141,7 @@ impl Shard {
                 {
                     self.reassure(host, node, submit.stream.track.is_safety());
                 }
+                self.parting.note(&frame, self.leader.as_ref().is_some_and(|leader| leader.draining));
                 if let Some(mut leading) = self.leading(host) {
                     leading.handle(from, frame);
                 }
@@ -429,6 +433,7 @@ impl Shard {
         self.state.undo(leader.sealed_until);
         host.note(Happening::LeftLead { shard: self.id, willingly: leader.draining });
         self.vigil.left_office(host.net.now(), leader.draining);
+        self.pass_to_successor(host);
         if leader.backlog() > 1000 {
             self.start_in_background(host, Task::Discard(leader));
         }
@@ -464,9 +469,11 @@ impl Shard {
         Some(Leadership { term: self.replica.term(), node })
     }
 
+    /// To the leader, or to the candidate that this replica has voted for.
     fn forward(&self, host: &mut Host, lane: Lane, frame: Frame) {
-        if let Some(leader) = self.leadership() {
-            host.net.send(Peer::Node(leader.node), host.net.pace.at_once(lane), frame);
+        let node = self.replica.term_owner();
+        if node != host.id && (self.replica.leader().is_some() || self.replica.role() == Role::Follower) {
+            host.net.send(Peer::Node(node), host.net.pace.at_once(lane), frame);
         }
     }
 

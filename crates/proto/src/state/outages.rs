@@ -19,13 +19,7 @@ pub(crate) struct Outages {
     pub time_lost: Option<Moment>,
 }
 
-#[allow(dead_code)]
 impl Outages {
-    /// Whether the shard may have missed news since then, however little time has passed.
-    pub(crate) fn stopped_since(&self, time: Fast) -> bool {
-        self.full_stop.is_some_and(|last| time <= last.fast)
-    }
-
     /// Whether the time since then has no upper bound.
     pub(crate) fn lost_time_since(&self, time: Fast) -> bool {
         self.time_lost.is_some_and(|last| time <= last.fast)
@@ -33,7 +27,6 @@ impl Outages {
 }
 
 impl State {
-    #[allow(dead_code)]
     pub(crate) fn outages(&self) -> Outages {
         self.added.outages.get(&()).copied().unwrap_or_default()
     }

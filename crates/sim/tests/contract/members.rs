@@ -273,3 +273,37 @@ fn a_replica_that_has_lost_records_counts_as_blank() {
         lab.run_for(CHANGES);
     });
 }
+
+#[test]
+fn a_disk_that_is_lost_while_a_newcomer_is_still_blank_needs_no_operator() {
+    in_one_zone(|lab| {
+        lab.keep_stopping(0, ms(100));
+        lab.order_as(lab.client, SHARD, Order::Replace { old: NodeId(2), new: NodeId(5) });
+        let has_moved = |it: NodeStatus| it.shards.iter().any(|shard| shard.members.contains(&NodeId(5)));
+        assert!(lab.run_until(CHANGES * 2, |world| world.status(NodeId(0)).is_some_and(has_moved)));
+        lab.wipe([1]);
+        lab.restart(NodeId(1));
+        lab.run_for(CHANGES);
+        lab.expect_members([0, 1, 5]);
+    });
+}
+
+#[test]
+fn a_planned_hand_over_costs_no_message_that_was_on_its_way() {
+    for phase in 0..20 {
+        Lab::new(phase, |_| {}).run(|lab| {
+            let mut sends = Vec::new();
+            for step in 0..60 {
+                if step == 20 + phase {
+                    lab.resign(NodeId(0));
+                }
+                let (first, onward) = (lab.note(planner(3, 0)), lab.note(planner(0, 0)));
+                lab.relay(&first, &onward, control(45));
+                sends.push((lab.send(&first, control(45)), onward));
+                lab.run_for(ms(2));
+            }
+            lab.run_for(ms(200));
+            sends.iter().for_each(|(_, onward)| assert!(lab.turn_of(onward).is_some(), "phase {phase}"));
+        });
+    }
+}

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use tidegate_proto::{NodeId, Peer, Role, Span};
+use tidegate_proto::{NodeId, Order, Peer, Role, ShardId, Span, Wait};
 use tidegate_scenario::Effect;
 use tidegate_sim::{Conditions, DiskImage, Ends, Impairment, Rng, Sign, up_to};
 
@@ -14,6 +14,8 @@ use crate::simulated::stage::Stage;
 
 /// How long an aim waits for its moment.
 const PATIENCE: Span = Span::millis(150);
+/// Long enough for an election of all members.
+const EXILE: Span = Span::millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
 pub(super) enum Blow {
@@ -31,6 +33,10 @@ pub(super) enum Blow {
     Terminate,
     /// Of a zone, or of all nodes.
     Blackout,
+    /// Likewise, but the hosts keep their boots.
+    PlannedStop,
+    /// Two nodes are drained. Then they and a third are given old or empty disks, and cut off.
+    Exodus,
     Pause,
     /// Between a clock read and a handler, or in the middle of one.
     PauseInJob,
@@ -67,6 +73,8 @@ impl Blow {
                 | Absence
                 | Terminate
                 | Blackout
+                | PlannedStop
+                | Exodus
         )
     }
 }
@@ -130,6 +138,9 @@ impl<'a> Storm<'a> {
     /// Returns at the storm's end, with every fault undone.
     pub(super) fn rage(&mut self) {
         let usual_gap = Span::millis([30, 150, 600][self.rng.usize(..3)]);
+        if self.blows.contains(&Blow::Exodus) && self.rng.bool() {
+            self.exodus();
+        }
         loop {
             // A blow that follows another closely lands in the takeover that the first one caused.
             let most = if self.rng.u32(..3) == 0 { Span::millis(10) } else { usual_gap * 2 };
@@ -142,6 +153,7 @@ impl<'a> Storm<'a> {
             if self.now() >= self.ends_at {
                 // An aim that hits at the very last instant returns before the strikes have ended.
                 self.wait(Span::ZERO, |_| None);
+                self.call_operator();
                 return self
                     .traps
                     .keys()
@@ -151,6 +163,66 @@ impl<'a> Storm<'a> {
             let node = victim.unwrap_or_else(|| self.any_node());
             self.strike(blow, node, victim.map_or(Aim::Anywhere, |_| aim));
         }
+    }
+
+    /// One bad disk can leave two members blank, if the other is new to the shard. Going on then loses nothing,
+    /// which the checker sees to, but takes an operator's word. It is given in the rest after the storm.
+    fn call_operator(&mut self) {
+        let operator = self.stage.operator();
+        for look in 2..12 {
+            self.stage.world.at(self.ends_at + Span::millis(130) * look, move |world| {
+                let shards =
+                    world.nodes().filter_map(|node| world.status(node)).flat_map(|status| status.shards);
+                for shard in shards.filter(|shard| shard.wait == Wait::Data).collect::<Vec<_>>() {
+                    let order =
+                        Order::GoOnWithout { missing: shard.waiting_for[0], new: shard.waiting_for[0] };
+                    world.with_client(operator, |client, now| client.order(now, shard.shard, order));
+                }
+            });
+        }
+    }
+
+    /// A shard's former members come back from before it moved, where they cannot hear its present ones.
+    fn exodus(&mut self) {
+        let anchor = self.any_node();
+        let zone = self.zone_around(anchor);
+        let shards = self.stage.world.cluster().shards.iter().map(|shard| shard.members.map(|node| node.0));
+        let near: Vec<_> = (0..).zip(shards).filter(|(_, members)| zone.contains(&members[0])).collect();
+        let Some((shard, mut first)) = self.rng.choice(near).filter(|_| zone.len() >= 5) else { return };
+        self.rng.shuffle(&mut first);
+        let copies = first.map(|node| self.stage.world.copy_disk(NodeId(node)));
+        let lasts = self.ends_at - self.now();
+        self.log_strike(Blow::Exodus, &first[..2], lasts, Aim::Anywhere, ": Drain");
+        self.begin(Effect::Drain, first[..2].to_vec(), lasts);
+        let has_left = |stage: &Stage| {
+            let holds_nothing =
+                |&node: &u32| stage.world.status(NodeId(node)).is_some_and(|it| it.shards.is_empty());
+            first[..2].iter().all(holds_nothing)
+                && zone.clone().all(|node| has_recovered(stage, NodeId(node)))
+        };
+        while !has_left(self.stage) {
+            self.wait(Span::millis(10), |_| None);
+            if self.ends_at - self.now() < EXILE {
+                return;
+            }
+        }
+        self.bad_disks.insert(first[2]);
+        self.log_strike(Blow::Exodus, &first, EXILE, Aim::Anywhere, ": old or empty disks, cut off");
+        self.begin(Effect::Partition { one_way: false }, first.to_vec(), EXILE);
+        for (node, copy) in first.into_iter().zip(copies) {
+            let disk = if self.rng.u32(..4) == 0 { DiskImage::default() } else { copy };
+            self.stage.older_disks.insert((self.struck + 1, node), disk);
+            self.begin(Effect::StaleDisk { age: Duration::ZERO }, vec![node], Span::millis(1));
+        }
+        self.wait(EXILE - Span::millis(1), |_| None);
+        let leaders = self.stage.world.leaders(ShardId(shard));
+        assert!(!leaders.iter().any(|node| first.contains(&node.0)), "shard {shard} has a second copy");
+    }
+
+    fn begin(&mut self, effect: Effect, nodes: Vec<u32>, lasts: Span) {
+        self.struck += 1;
+        self.standing.insert((self.now() + lasts, self.struck), None);
+        self.stage.begin(self.struck, effect, nodes);
     }
 
     fn now(&self) -> Span {
@@ -287,6 +359,11 @@ impl<'a> Storm<'a> {
                 nodes = if self.rng.bool() { everyone } else { self.zone_around(node) }.collect();
                 Effect::PowerLoss
             }
+            Blow::PlannedStop => {
+                nodes = if self.rng.bool() { everyone } else { self.zone_around(node) }.collect();
+                Effect::Terminate
+            }
+            Blow::Exodus => return,
             Blow::Pause => Effect::Pause,
             Blow::PauseInJob => {
                 // It ends before the storm's rest does, even if it is sprung at the last moment.
