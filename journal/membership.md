@@ -20,7 +20,7 @@ The preferred leader is kept apart from rank, so `move` to a present follower ch
 ## What went wrong
 
 - **Three wiped former members started the shard again.** A node that has left keeps the new seats on disk, which seemed enough. But draining three machines and reinstalling them is ordinary work, and a scripted test then showed two live copies of one shard. Now a shard starts from three empty disks only once all but one of the zone's other nodes have said where they last knew it to be. The first fix gave up asking after 3 s, which a partition would have defeated.
-- **That fix had two holes**, and a scripted test showed two live copies through each. One former member with its old log and two wiped ones elected that log, so the zone is now asked whenever two of the three are empty. And a shard of a zone with under three nodes can move among the nodes that it borrows, so their zones are asked too; for the same reason `drain` overlooked such a shard. One case is left: former members that are *restored* from old copies, and cut off from the shard, look like a blackout.
+- **That fix had two holes**, and a scripted test showed two live copies through each. One former member with its old log and two wiped ones elected that log, so the zone is now asked whenever two of the three are empty. And a shard of a zone with under three nodes can move among the nodes that it borrows, so their zones are asked too; for the same reason `drain` overlooked such a shard. Former members that are *restored* from old copies still looked like a blackout, until the roll call in [restarts.md](restarts.md).
 - **A stand-in that lost its disk stayed out for seconds.** It does not know whom to call, and its leader kept using the dead session. The leader now reconnects to a silent stand-in.
 
 ## Checks
