@@ -26,7 +26,12 @@ struct Port {
 
 impl Port {
     fn new(seed: u64) -> Self {
-        let layout = ClusterFile::parse("c.toml", &(nodes(0..3, "quay") + ENTRIES)).unwrap().layout;
+        Self::with_spares(seed, 0)
+    }
+
+    fn with_spares(seed: u64, spares: u16) -> Self {
+        let file = nodes(0..3, "quay") + ENTRIES + &nodes(3..3 + spares, "quay");
+        let layout = ClusterFile::parse("c.toml", &file).unwrap().layout;
         let sim = Simulation::of(&Deployment::new(layout, &release("first").unwrap(), "").unwrap(), seed);
         let cranes = (0..4).map(|n| sim.directory().actor(&format!("crane/{n}")).unwrap()).collect();
         let rng = fastrand::Rng::with_seed(seed);
@@ -171,6 +176,24 @@ fn a_lone_new_program_writes_nothing_and_can_be_taken_back() {
     port.restart_as(0, "first");
     assert_eq!(port.standings(0), [ProgramStanding::Adopted].into());
     port.judge(1);
+}
+
+#[test]
+fn a_dead_nodes_seats_go_to_the_spare_that_can_run_them() {
+    let mut port = Port::with_spares(6, 2);
+    [0, 1, 4].into_iter().for_each(|node| port.restart_as(node, "second"));
+    port.work(secs(2));
+    port.sim.world().resign(NodeId(2));
+    port.work(secs(1));
+    port.sim.world().kill(Peer::Node(NodeId(1)));
+    let replace_after = port.sim.world().cluster().settings.replace_after;
+    port.sim.run_for(replace_after.to_duration() + secs(10));
+    for shard in port.sim.world().status(NodeId(0)).unwrap().shards {
+        assert!(shard.members.contains(&NodeId(4)), "{shard:?}");
+    }
+    port.sim.world().kill(Peer::Node(NodeId(0)));
+    port.work(secs(1));
+    port.judge(2);
 }
 
 /// A node with an empty disk has nothing to be refused by.
