@@ -30,6 +30,15 @@ Things about serde that the tests now pin down:
 
 **Every saved state is read back.** A check of the type alone finds `tag` and `flatten`, but not a `try_from` that rejects the present value, or a field that is written and not read. Refusing such types at start would also stop programs that never store such a value.
 
+It has a price. Release builds without LTO on a shared 32-core machine, the best of 15 rounds, in two runs each:
+
+| | 0.3.0 | now |
+|---|---|---|
+| Saving a state of three small fields | 21 to 26 ns | 119 to 130 ns |
+| With 250 numbers more | 0.7 µs | 1.4 to 1.5 µs |
+| With 50,000 numbers more | 0.26 to 0.30 ms | 0.43 to 0.44 ms |
+| Encoding a small message into a group | 87 to 102 ns | 132 to 134 ns |
+
 ## Who may run turns
 
 | Option | Why not |
@@ -49,6 +58,8 @@ What the data may hold is recorded in the shard's log, not in `shapes.txt`. A fi
 ## What the seeded runs found
 
 `upgrades::seeded_upgrades_under_faults_fail_no_stop_and_misread_nothing` upgrades three nodes in a drawn order, with one drawn fault after each step, under stops with 20 ms deadlines. In its first 1,400 seeds, 2 of about 1.7 million stops failed, against none in 900 seeds with one program. Both times the leader failed just after it had logged the stop, and the fit follower waited its turn behind the one that was never going to bid. It no longer waits. A scripted test of that moment passed without the cure too, so it was dropped.
+
+After that, 1,500 seeds with 1,827,767 stops had no failure. Takeovers had changed in other ways by then too, so that does not measure the cure alone. With the rule of the pair taken out, 17 of the first 24 seeds fail.
 
 ## What is left
 
