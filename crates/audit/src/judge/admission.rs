@@ -1,9 +1,9 @@
 //! What may become of a message once it is accepted.
 
-use super::history::{History, Message, Origin};
+use super::history::{Delivery, History, Message, Origin};
 use super::{Check, Verdict};
 use crate::clock::{MS, Stamp};
-use crate::order::Party;
+use crate::order::{Party, Verb};
 use crate::record::{Event, Word};
 use std::collections::HashMap;
 
@@ -44,7 +44,8 @@ fn no_accepted_message_misses(history: &History, processes: &[Vec<Event>], verdi
     }
 }
 
-/// Only its own sender's later safety message to the same party may displace a message.
+/// Only its own sender's later safety message to the same party may displace a message, or an unlock the
+/// command of a lift that came before it.
 fn supersession(history: &History, verdict: &mut Verdict) {
     let sender = |message: &Message| match message.origin {
         Origin::Actor { actor, .. } => Origin::Actor { actor, safety: false },
@@ -53,6 +54,12 @@ fn supersession(history: &History, verdict: &mut Verdict) {
     let mut stops: HashMap<(Origin, Party), Vec<(Stamp, Stamp)>> = HashMap::new();
     for stop in history.messages.iter().filter(|message| message.order.verb.is_safety()) {
         stops.entry((sender(stop), stop.to)).or_default().push(stop.sent);
+    }
+    let mut unlocks: HashMap<_, Vec<&Delivery>> = HashMap::new();
+    for turn in history.messages.iter().flat_map(|message| &message.deliveries) {
+        if turn.order.verb == Verb::Unlock {
+            unlocks.entry((turn.to, turn.order.key)).or_default().push(turn);
+        }
     }
     let superseded = Word::Missed("Superseded".into());
     for send in history.messages.chunk_by(|a, b| a.order.id == b.order.id) {
@@ -67,7 +74,15 @@ fn supersession(history: &History, verdict: &mut Verdict) {
             let displaced = members.any(|member| {
                 stops.get(&(sender(member), member.to)).is_some_and(|stops| stops.iter().any(is_later))
             });
-            verdict.check(Check::FalseSupersession, displaced, || format!("{message:?}"));
+            let revoked = message.cause.iter().filter(|lift| lift.order.verb == Verb::Lift).any(|lift| {
+                let is_between = |unlock: &&Delivery| {
+                    !history.clocks.before(unlock.start, lift.end)
+                        && !history.clocks.before(told.at, unlock.start)
+                };
+                matches!(message.to, Party::Hoist(_))
+                    && unlocks.get(&(lift.to, lift.order.key)).is_some_and(|all| all.iter().any(is_between))
+            });
+            verdict.check(Check::FalseSupersession, displaced || revoked, || format!("{message:?}"));
         }
     }
 }

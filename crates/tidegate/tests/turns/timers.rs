@@ -66,10 +66,12 @@ fn rules_remember_a_timer() {
         let mut site = Site::new(&rule);
         site.run(0, &[later("permit", 10, 10, &[])]);
         site.sim.run_for(millis(100));
+        assert!(site.passes(0, &Drive::default()), "the timer has granted a permit");
+        assert!(site.passes(0, &Permit::default()));
         site.run(0, &[later("drive", 10, 10, &[])]);
         site.sim.run_for(millis(100));
         assert!(!site.passes(0, &Drive::default()), "the timer has spent the permit");
-        assert_eq!(site.state(0).count("drive"), 1);
+        assert_eq!(site.state(0).count("drive"), 2);
     }
 }
 
