@@ -18,6 +18,7 @@ use crate::{
     Error, Faults, IoCounters,
     alarm::Alarm,
     clock::LocalClock,
+    light::LightThread,
     sys::{Rank, spawn},
     wire::Wire,
 };
@@ -71,7 +72,9 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
     let link = Link::client(network, key).map_err(Error::setup)?;
     let Peer::Client(id) = link.id() else { unreachable!("a client's link has a client's id") };
     let address = SocketAddr::new(local_ip(&link.network().nodes), 0);
-    let wire = Wire::bind(link, |_| address, &cluster, faults)?;
+    let mut wire = Wire::bind(link, |_| address, &cluster, faults)?;
+    let is_only_gateway = grant.targets.as_ref().is_some_and(Vec::is_empty);
+    let light = is_only_gateway.then(|| wire.boost.switch_off()).map(|()| LightThread::default());
     let (clock, alarm) = (wire.clock.clone(), wire.alarm.clone());
     let client = Client::new(clock.now(), id, cluster, &grant);
     let state = State {
@@ -86,7 +89,7 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
     let shared = state.clone();
     let thread = spawn("tidegate-client", Rank::Urgent, move || {
         let clock = wire.clock.clone();
-        let driven = panic::catch_unwind(AssertUnwindSafe(|| drive(wire, &shared)));
+        let driven = panic::catch_unwind(AssertUnwindSafe(|| drive(wire, light, &shared)));
         let State { task, client, .. } = &mut *shared.lock();
         task.end(client, clock.now());
         driven.unwrap_or_else(|why| panic::resume_unwind(why));
@@ -104,7 +107,7 @@ fn local_ip(nodes: &[SocketAddr]) -> IpAddr {
     }
 }
 
-fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
+fn drive<T: ClientTask>(mut wire: Wire, mut light: Option<LightThread>, state: &Mutex<State<T>>) {
     wire.boost.follow_this_thread();
     let (clock, mut transmits) = (wire.clock.clone(), Vec::<Transmit>::new());
     loop {
@@ -121,6 +124,7 @@ fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
         transmits.extend(std::iter::from_fn(|| locked.client.poll_transmit()));
         (locked.io, locked.refusal) = (wire.counters(), wire.link.refusal());
         let is_stopping = locked.is_stopping;
+        wire.is_resting = locked.client.is_resting();
         drop(locked);
 
         let now = clock.now();
@@ -138,6 +142,11 @@ fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
             return;
         }
         wire.wait(wake);
+        if let Some(light) = &mut light
+            && let Some((slept, during)) = wire.take_rest()
+        {
+            light.observe_rest(slept, during);
+        }
         wire.read(|_, Received { session, envelope }| {
             let client = &mut state.lock().client;
             // Read under the lock, since another thread may just have given the client a later time.

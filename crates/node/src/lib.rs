@@ -15,6 +15,7 @@ mod error;
 mod faults;
 mod host;
 mod inbox;
+mod light;
 mod logging;
 mod memory;
 mod node;

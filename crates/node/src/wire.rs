@@ -68,6 +68,8 @@ pub(crate) struct Wire {
     pub(crate) clock: LocalClock,
     pub(crate) alarm: Arc<Alarm>,
     pub(crate) boost: Boost,
+    /// No tick will read the lazy lane, however soon the thread wakes.
+    pub(crate) is_resting: bool,
     watchdog: Watchdog,
     ports: [Port; 3],
     safety_socket: Arc<OwnedFd>,
@@ -116,6 +118,7 @@ impl Wire {
             clock: LocalClock(faults),
             alarm: Arc::new(Alarm::new()?),
             boost: Boost::start(safety_socket.clone(), watchdog.timer())?,
+            is_resting: false,
             watchdog,
             safety_socket,
             ports,
@@ -260,8 +263,9 @@ impl Wire {
         LANES.into_iter().for_each(|lane| self.flush(lane));
         let (began, now) = self.clock.host_and_now();
         let mut timeout = wake - now;
-        let wake_for_lazy =
-            timeout > self.tick * TICKS_ASLEEP_MAX || self.lazy_bytes_read > self.lazy_bytes_max;
+        let wake_for_lazy = self.is_resting
+            || timeout > self.tick * TICKS_ASLEEP_MAX
+            || self.lazy_bytes_read > self.lazy_bytes_max;
         if let Some(shaper) = &self.shaper {
             for lane in LANES {
                 timeout = timeout.min(shaper.next_due(Direction::Outgoing, lane) - began);

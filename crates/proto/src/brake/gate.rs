@@ -308,6 +308,13 @@ impl Gate {
         }
     }
 
+    /// A default stop is known to have failed.
+    pub(crate) fn ask_again_by(&mut self, time: Slow) {
+        for (_, again_at) in self.debts.values_mut().filter_map(|debt| debt.last.as_mut()) {
+            *again_at = time.min(*again_at);
+        }
+    }
+
     /// Queues a "go safe" that stands for this command.
     pub(crate) fn go_safe(&mut self, from: ActorId, kind: Kind, payload: Blob) {
         let (expires, closed, number, stop, is_late) = (Fast::LONG_AGO, None, 0, None, true);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Addressed, ToGateway, TripWord, gate::TRIP_AGE_MAX, repeat_after};
+use super::{Addressed, REPEAT_SOON, ToGateway, TripWord, gate::TRIP_AGE_MAX, repeat_after};
 use crate::{
     Address, ClientId, EndpointId, Instant, Lane, Moment, Peer, ShardId, Span, Ticket, Timeline,
     net::{
@@ -92,6 +92,7 @@ impl Relay {
     pub(crate) fn handle_stop(
         &mut self,
         now: Instant,
+        can_wait: bool,
         trip: TripWord,
         endpoints: impl Iterator<Item = (EndpointId, Option<ClientId>)>,
     ) {
@@ -100,6 +101,8 @@ impl Relay {
             self.seen[0].clear();
             self.turned_at = now;
         }
+        // A leader has the turn to run, and its command follows. With both followers there, its trip is a repeat.
+        let due = if can_wait { now + REPEAT_SOON } else { now };
         let awaited = self.seen[0].entry(trip.id).or_default();
         for (endpoint, attached) in endpoints {
             *awaited += 1;
@@ -111,13 +114,13 @@ impl Relay {
                 continue;
             }
             let pending =
-                self.pending.entry(endpoint).or_insert(Pending { trips: Vec::new(), due: now, tries: 0 });
+                self.pending.entry(endpoint).or_insert(Pending { trips: Vec::new(), due, tries: 0 });
             pending.trips.retain(|other| other.id != trip.id);
             if pending.trips.len() == PENDING_MAX {
                 pending.trips.remove(0);
             }
             pending.trips.push(trip);
-            (pending.due, pending.tries, self.wake) = (now, 0, now);
+            (pending.due, pending.tries, self.wake) = (pending.due.min(due), 0, self.wake.min(due));
         }
     }
 

@@ -137,10 +137,22 @@ impl<Word> Addressed<Word> {
     }
 }
 
+/// The safety lane raises the thread that reads it, so only what a stop needs goes there.
+fn lane(is_urgent: bool) -> Lane {
+    if is_urgent { Lane::Safety } else { Lane::Prompt }
+}
+
+impl FromGateway {
+    pub(crate) fn lane(&self) -> Lane {
+        lane(matches!(self, Self::Tripped { .. } | Self::Received { .. }))
+    }
+}
+
 impl Addressed<ToGateway> {
     /// Sends it over this node's own link.
     pub(crate) fn send(self, net: &mut Net) {
-        let (to, haste) = (crate::Peer::Client(self.client), net.pace.at_once(Lane::Safety));
+        let is_urgent = matches!(self.word, ToGateway::Trips(_) | ToGateway::Commands(_));
+        let (to, haste) = (crate::Peer::Client(self.client), net.pace.at_once(lane(is_urgent)));
         net.send(to, haste, Frame::ToGateway(Box::new(self)));
     }
 

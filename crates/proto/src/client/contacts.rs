@@ -11,10 +11,9 @@ use crate::{ActorType, Cluster, Grant, Instant, Lane, NodeId, Peer, ShardId, Spa
 const WARMED_PER_TICK: usize = 32;
 /// Shards move, so the nodes are listed anew this often.
 const LIST_EVERY: Span = Span::millis(500);
-/// A firewall forgets each lane by itself, and a node learns each lane's address from what arrives on it. So every
-/// lane of every link carries something in turn: a gateway's within about two seconds, and any other client's in 15.
+/// A firewall forgets each lane by itself, and a node learns each lane's address from what arrives on it. Clock
+/// samples keep the prompt lane open, and the other two carry something in turn, a few links at a time.
 const LANES_OPENED_TOGETHER: usize = 4;
-const OPEN_LANES_EVERY: Span = Span::millis(700);
 const OPEN_ALL_WITHIN: Span = Span::millis(7_500);
 
 pub(super) struct Contacts {
@@ -46,7 +45,7 @@ impl Contacts {
             list_at: now,
             next_warmed: 0,
             next_opened: 0,
-            open_at: now + OPEN_LANES_EVERY,
+            open_at: now + LIST_EVERY,
         }
     }
 
@@ -96,11 +95,8 @@ impl Contacts {
         }
         if self.open_at <= now && !self.nodes.is_empty() {
             let rounds = self.nodes.len().div_ceil(LANES_OPENED_TOGETHER);
-            let every = OPEN_ALL_WITHIN / rounds as i64;
-            self.open_at = now + if self.is_gateway { every.min(OPEN_LANES_EVERY) } else { every };
-            // Clock samples keep the prompt lane open, but a gateway's come on the safety lane.
-            let lanes = if self.is_gateway { 3 } else { 2 };
-            let lane = [Lane::Lazy, Lane::Safety, Lane::Prompt][self.next_opened / rounds % lanes];
+            self.open_at = now + OPEN_ALL_WITHIN / rounds as i64;
+            let lane = [Lane::Safety, Lane::Lazy][self.next_opened / rounds % 2];
             let nodes = self.nodes.chunks(LANES_OPENED_TOGETHER).nth(self.next_opened % rounds);
             nodes
                 .into_iter()

@@ -18,8 +18,9 @@ use crate::{
     stream::MessageId,
 };
 
-/// Keeps firewalls open and clock bounds narrow, and finds a node that has restarted.
-const HERE_EVERY: Span = Span::millis(500);
+/// Keeps firewalls open and clock bounds narrow, and finds a node that has restarted. Every other round is only an
+/// empty envelope on the safety lane, which needs no answer.
+const ROUND_EVERY: Span = Span::millis(500);
 const ASK_AGAIN_AFTER: Span = Span::millis(100);
 /// A gateway that leaves says so this many times, unless it is answered.
 const LEAVES_MAX: u32 = 10;
@@ -43,6 +44,8 @@ struct Bond {
     /// The replicas that have not answered since they were last all spoken to.
     silent: SmallVec<[NodeId; 3]>,
     round_at: Instant,
+    /// The next round is such an empty envelope.
+    is_between: bool,
     again_at: Instant,
 }
 
@@ -203,10 +206,16 @@ impl Endpoints {
                         .received_at
                         .is_some_and(|at| shift.theirs.since(it.ended).most < shift.ours.since(at).least)
                 };
-                if (commands.first..=before).zip(&commands.commands).any(|(_, command)| is_newer(command)) {
+                // One replica's voucher proves nothing: a deposed leader's numbers are used again too.
+                let mut known = (commands.first..=before).zip(&commands.commands);
+                if commands.vouched.is_none() && known.any(|(_, command)| is_newer(command)) {
                     self.detach(now, endpoint);
                     return Some(ClientEvent::Detached(endpoint));
                 }
+                // The sender may be a leader that is about to repeat these stops as trips.
+                let stops = commands.commands.iter().filter_map(|command| command.stop?.id);
+                attachment.unanswered.extend(stops.map(|id| (shard, node, id)));
+                attachment.unanswered.drain(..attachment.unanswered.len().saturating_sub(OUTCOMES_SENT_MAX));
                 receipt.ask(node, commands.floor, now + TAKEN_WITHIN);
                 attachment.change(now, |gate, it| gate.handle_commands((shard, node), commands, shift, it));
                 if attachment.gate.received(from) > before {
@@ -259,11 +268,15 @@ impl Endpoints {
     pub(super) fn ask_default_stops(
         &mut self,
         now: Instant,
+        has_failed: bool,
         mut ask: impl FnMut(EndpointId, ActorId, Kind) -> Option<MessageId>,
     ) {
         let moment = self.timeline.at(now);
         for (&endpoint, attachment) in self.attachments.iter_mut().filter(|(_, it)| it.gate.is_busy()) {
             attachment.change(now, |gate, outcomes| gate.advance(moment, outcomes));
+            if has_failed {
+                attachment.gate.ask_again_by(moment.slow + ASK_AGAIN_AFTER);
+            }
             attachment.gate.ask_default_stops(moment, |actor, kind| ask(endpoint, actor, kind));
             self.wake = now;
         }
@@ -275,9 +288,10 @@ impl Endpoints {
             return;
         }
         let (client, mut wake) = (self.me, Instant::NEVER);
-        let say = |net: &mut Net, node, (endpoint, shard), moment, word| {
+        let say = |net: &mut Net, node, (endpoint, shard), moment, word: FromGateway| {
+            let haste = net.pace.at_once(word.lane());
             let said = Addressed { shard, client, endpoint, stamp: Stamp { at: now, moment }, word };
-            net.send(Peer::Node(node), net.pace.at_once(Lane::Safety), Frame::FromGateway(Box::new(said)));
+            net.send(Peer::Node(node), haste, Frame::FromGateway(Box::new(said)));
         };
         for (&endpoint, Attachment { gate, receipts, unanswered, .. }) in &mut self.attachments {
             let mut answers = BTreeMap::<_, Vec<_>>::new();
@@ -358,7 +372,7 @@ impl Receipt {
 
 impl Bond {
     fn new(stage: Stage, now: Instant) -> Self {
-        Self { stage, silent: SmallVec::new(), round_at: now, again_at: Instant::NEVER }
+        Self { stage, silent: SmallVec::new(), round_at: now, is_between: false, again_at: Instant::NEVER }
     }
 
     fn next_wake(&self) -> Instant {
@@ -385,7 +399,15 @@ impl Bond {
             net.doubt_replicas(shard);
         }
         if self.round_at <= now || !matches!(self.stage, Stage::Attached(_)) {
-            (self.silent, self.round_at) = (members, now + HERE_EVERY);
+            let is_between = self.is_between && matches!(self.stage, Stage::Attached(_));
+            (self.is_between, self.round_at) = (!is_between, now + ROUND_EVERY);
+            if is_between {
+                members
+                    .iter()
+                    .for_each(|&node| net.hurry_to(Peer::Node(node), net.pace.at_once(Lane::Safety)));
+            } else {
+                self.silent = members;
+            }
         }
         self.again_at = now + ASK_AGAIN_AFTER;
         self.silent.clone()

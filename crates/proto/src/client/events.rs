@@ -26,6 +26,7 @@ pub enum ClientEvent {
 pub(super) struct Events {
     pub queue: VecDeque<ClientEvent>,
     pub failed_stops: FailedStops,
+    pub default_stop_failed: bool,
     /// One refusal refuses a whole group, so no member is called accepted until all are.
     partly_accepted: FxHashMap<Ticket, Vec<Report>>,
 }
@@ -35,6 +36,7 @@ impl Events {
         move |id, flight @ Flight { message, ticket, .. }, status| {
             // The gateway asks again until it sees the turn's command, whatever the report says.
             if message.kind == DEFAULT_STOP {
+                self.default_stop_failed |= matches!(status, Status::Refused(_) | Status::Missed(_));
                 return;
             }
             let report = flight.report(id.stream, status, now);

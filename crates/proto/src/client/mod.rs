@@ -36,8 +36,6 @@ use crate::{
 const DEFAULT_STOP_SENDER: u32 = u32::MAX >> 1;
 /// Word of trips that the program has not taken is dropped beyond this.
 const BRAKED_MAX: usize = 1 << 16;
-/// Lazy traffic wakes only a thread that means to sleep for longer than two ticks.
-const REST_TICKS_MIN: i64 = 3;
 
 /// Driven like a [`Node`](crate::Node).
 pub struct Client {
@@ -135,6 +133,7 @@ impl Client {
     /// message, with the time from which that is true. Until its deadline, one may still run.
     pub fn close(&mut self) -> Vec<(Instant, Report)> {
         self.is_closed = true;
+        self.endpoints.detach_all(self.net.now());
         let last_word = |(stream, flight): (StreamKey, &Flight)| {
             let report = flight.report(stream, &Status::Unconfirmed { last: true }, Moment::default());
             (self.timeline.when_slow(flight.message.expired()), report)
@@ -283,11 +282,15 @@ impl Client {
         self.rests_until().unwrap_or_else(|| ticking().min(self.endpoints.next_wake())).max(self.net.now())
     }
 
+    /// While this holds it does not tick, so lazy traffic must wake it.
+    pub fn is_resting(&self) -> bool {
+        self.is_resting
+    }
+
     /// Gateways are many and mostly idle, so one with nothing under way does not tick.
     fn rests_until(&self) -> Option<Instant> {
-        let until = self.endpoints.next_wake().min(self.contacts.next_wake());
+        let until = self.endpoints.next_wake().min(self.contacts.next_wake().max(self.net.next_wake()));
         let rests = !self.contacts.needs_ticks()
-            && until - self.net.now() > self.net.pace.tick * REST_TICKS_MIN
             && !self.endpoints.needs_ticks()
             && self.commands.is_idle()
             && self.net.is_idle()
@@ -300,16 +303,21 @@ impl Client {
         let (id, now) = (self.id, self.net.now());
         let (from, at) = (Address::Client { client: id, sender: DEFAULT_STOP_SENDER }, self.timeline.at(now));
         let (net, outbound) = (&self.net, &mut self.outbound);
-        self.endpoints.ask_default_stops(now, |endpoint, actor, kind| {
-            let payload = crate::codec::exactly(&(endpoint, kind));
-            let letter = Letter { to: Address::Actor(actor), kind: DEFAULT_STOP, payload };
-            let (priority, deadline, none) = (Priority::Safety, DEFAULT_STOP_DEADLINE, Span::ZERO);
-            let terms = Terms { priority, deadline, release: none, backdate: none, report_success: false };
-            let mut poster = Poster { from, at, cluster: &net.cluster, outbound, attached: &|_| None };
-            let posting = poster.letter(&letter, &terms).ok()?;
-            let sent = post(net, outbound, Ticket(0), posting);
-            Some(MessageId { stream: StreamKey { party: Party::Client(id), ..sent.stream }, ..sent })
-        });
+        self.endpoints.ask_default_stops(
+            now,
+            std::mem::take(&mut self.events.default_stop_failed),
+            |endpoint, actor, kind| {
+                let payload = crate::codec::exactly(&(endpoint, kind));
+                let letter = Letter { to: Address::Actor(actor), kind: DEFAULT_STOP, payload };
+                let (priority, deadline, none) = (Priority::Safety, DEFAULT_STOP_DEADLINE, Span::ZERO);
+                let terms =
+                    Terms { priority, deadline, release: none, backdate: none, report_success: false };
+                let mut poster = Poster { from, at, cluster: &net.cluster, outbound, attached: &|_| None };
+                let posting = poster.letter(&letter, &terms).ok()?;
+                let sent = post(net, outbound, Ticket(0), posting);
+                Some(MessageId { stream: StreamKey { party: Party::Client(id), ..sent.stream }, ..sent })
+            },
+        );
     }
 
     fn poster(&mut self, sender: u32) -> Poster<'_> {

@@ -11,6 +11,7 @@ use crate::{
         Welcome,
     },
     net::frame::{Run, Stamp},
+    observe::Trouble,
     sets::sent_before,
     state::{Author, Gateway, LineChange, Op, Outgoing, Reports, SafetyCommand, Told},
     stream::{Message, MessageId, Party, Status, local_part},
@@ -20,6 +21,11 @@ use crate::{
 const ATTACH_AGE_MAX: Span = Span::secs(1);
 /// For this long a "go safe" is repeated as quickly as a command that can still be on time.
 const GO_SAFE_PRESSES_FOR: Span = Span::millis(50);
+
+const LATE_AT_GATEWAY: Trouble = Trouble::event(
+    "stop_late_at_gateway",
+    "a gateway was not handed a safety command in time, or did not say so; check it and its link",
+);
 
 /// When each line next has a report due.
 pub(super) type Reviews = BTreeMap<Line, Slow>;
@@ -251,7 +257,13 @@ impl Leading<'_> {
 
     fn record_report(&mut self, line: Line, numbers: std::ops::Range<u64>, status: Status) {
         if !matches!(status, Status::Delivered { .. }) {
-            self.host.counters.late_brakes += u64::from(status != Status::Unconfirmed { last: true });
+            if status != (Status::Unconfirmed { last: true }) && status != Status::missed(Reason::Superseded)
+            {
+                self.host.counters.late_brakes += 1;
+                let cluster = self.host.net.cluster.clone();
+                let name = cluster.endpoints.get(line.endpoint.0 as usize).map_or("", |spec| &spec.name);
+                self.host.report_trouble(LATE_AT_GATEWAY, format_args!("{name}"));
+            }
             (self.leader.eager, self.leader.unfinished) = (true, true);
             self.hasten(self.host.net.pace.haste(Priority::Control, Span::ZERO));
         }

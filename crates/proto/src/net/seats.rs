@@ -4,7 +4,10 @@ use super::{
     Net, WARM_FOR,
     frame::{Frame, Leadership},
 };
-use crate::{Instant, Lane, NodeId, Peer, ShardId, replication::Seats, stream::Party};
+use crate::{Instant, Lane, NodeId, Peer, ShardId, Span, replication::Seats, stream::Party};
+
+/// A shard that cannot be found is asked for at each node of its zone in turn.
+const ASK_EACH_FOR: Span = Span::millis(250);
 
 impl Net {
     pub(crate) fn learn_route(&mut self, shard: ShardId, leader: Leadership, seats: Seats) {
@@ -44,12 +47,17 @@ impl Net {
         let Some(route) = self.route(shard) else { return };
         let (members, now) = (route.seats.members, self.now());
         members.into_iter().for_each(|node| self.doubt(node));
-        // A client has a session with every node, and is told without asking.
-        if matches!(self.me, Peer::Node(_)) && members.iter().all(|&node| now - self.heard(node) > WARM_FOR) {
+        if members.iter().all(|&node| now - self.heard(node) > WARM_FOR) {
             let zone: Vec<_> =
                 self.cluster.zone_of(members[0]).filter(|node| !members.contains(node)).collect();
-            if let Some(&neighbour) = zone.get(self.retransmissions as usize % zone.len().max(1)) {
-                self.send_route(Peer::Node(neighbour), shard);
+            let turn = (now.0 / ASK_EACH_FOR.0).unsigned_abs() as usize;
+            match (zone.get(turn % zone.len().max(1)), self.me) {
+                (Some(&neighbour), Peer::Node(_)) => self.send_route(Peer::Node(neighbour), shard),
+                // A node would learn from a route, which a client is not trusted with.
+                (Some(&neighbour), _) => {
+                    self.send(Peer::Node(neighbour), self.pace.at_once(Lane::Prompt), Frame::Where(shard))
+                }
+                (None, _) => {}
             }
         }
     }

@@ -20,6 +20,9 @@ impl Shard {
         let (now, stream) = (host.net.now(), submit.stream.at_receiver());
         let theirs = submit.stamp.timeline(host.net.drift_ppm()).at(now);
         let shift = Shift { theirs, ours: Relay::moment(&host.net) };
+        let listens = |node| self.replica.rank(node).is_some_and(|rank| self.feed.is_listening(now, rank));
+        let can_wait =
+            self.leader.is_some() && self.replica.others().filter(|&node| listens(node)).count() == 2;
         for ((seq, item), &ticket) in submit.range().zip(&submit.items).zip(&submit.tickets) {
             let (id, message) = (MessageId { stream, seq }, &item.message);
             let unwrapped = sets::unwrap(message.kind, &message.payload);
@@ -47,7 +50,12 @@ impl Shard {
                 let expires = shift.fast(message.expires());
                 let trip = TripWord { id, slot: to.slot, kind, from, ticket, sent, expires };
                 let gateway = |endpoint| self.state.attached(endpoint).map(|(client, _)| client);
-                self.relay.handle_stop(now, trip, specs.map(|spec| (spec.endpoint, gateway(spec.endpoint))));
+                self.relay.handle_stop(
+                    now,
+                    can_wait,
+                    trip,
+                    specs.map(|spec| (spec.endpoint, gateway(spec.endpoint))),
+                );
             }
         }
     }
@@ -98,7 +106,7 @@ impl Shard {
         } else if let Some(mut leading) = self.leading(host) {
             leading.handle_gateway(said);
         } else if is_direct {
-            self.forward(host, Lane::Safety, Frame::FromGateway(Box::new(said)));
+            self.forward(host, said.word.lane(), Frame::FromGateway(Box::new(said)));
         }
     }
 

@@ -67,7 +67,13 @@ impl Shard {
     }
 
     /// This node has no seat any more, and a sender has not heard.
-    pub(super) fn turn_away(&self, host: &mut Host, from: Peer, frame: Frame) {
+    pub(super) fn turn_away(&mut self, host: &mut Host, from: Peer, frame: Frame) {
+        // One that is only out still passes trips.
+        if let Frame::FromGateway(said) = &frame
+            && self.replica.members().contains(&host.id)
+        {
+            return self.handle_gateway(host, from, (**said).clone());
+        }
         let Frame::Submit(submit) = frame else { return host.net.send_route(from, self.id) };
         if let Some(sender) = host.net.peer_of(submit.stream.from) {
             host.net.send_route(sender, self.id);

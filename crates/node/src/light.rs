@@ -1,0 +1,47 @@
+//! A gateway's thread goes ahead of all others for as long as it is nearly always asleep.
+//!
+//! [Raising it for each stop](crate::boost) takes a second thread and four system calls, which is more than the stop
+//! itself costs there. A flood, of junk or of commands, makes it an ordinary thread until that is over.
+
+use rustix::thread::gettid;
+use tidegate_proto::Span;
+
+use crate::sys::RealTime;
+
+/// That of a node's I/O thread while a stop passes through.
+const PRIORITY: u32 = 1;
+/// The share of its time that it may be awake, as a divisor.
+const AWAKE_DIVISOR: i64 = 4;
+
+#[derive(Default)]
+pub(crate) struct LightThread {
+    raised: Option<RealTime>,
+    is_forbidden: bool,
+}
+
+impl LightThread {
+    /// The calling thread has slept this long in that time.
+    pub(crate) fn observe_rest(&mut self, slept: Span, during: Span) {
+        if during - slept > during / AWAKE_DIVISOR {
+            self.raised = None;
+        } else if self.raised.is_none() && !self.is_forbidden {
+            self.raised = RealTime::raise(gettid(), PRIORITY).ok();
+            self.is_forbidden = self.raised.is_none();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sys::real_time_priority;
+
+    #[test]
+    fn it_is_raised_only_while_it_mostly_sleeps() {
+        let mut thread = LightThread::default();
+        thread.observe_rest(Span::millis(19), Span::millis(20));
+        assert_eq!(real_time_priority(gettid()), if thread.is_forbidden { 0 } else { PRIORITY });
+        thread.observe_rest(Span::millis(10), Span::millis(20));
+        assert_eq!(real_time_priority(gettid()), 0);
+    }
+}
