@@ -75,6 +75,11 @@ impl Leading<'_> {
         }
         let sent = self.now.before(vote.stamp.timeline(net.drift_ppm()).at(net.now()).since(vote.sent));
         let (closes, keep) = (sent.fast + vote.deadline + VOTE_GRACE, sent.slow + vote.deadline + VOTE_GRACE);
+        // It has crossed a link that was long quiet, and may only seem late. Its repeat will follow a sample.
+        let age = self.now.since(sent);
+        if !is_no && (age.least..=age.most).contains(&vote.deadline) && age.width() > vote.deadline / 2 {
+            return;
+        }
         let tally = self.leader.tallies.entry(group).or_insert_with(|| Tally::new(net.now(), closes, keep));
         let review_at = net.now()
             + VOTING_TIME

@@ -89,6 +89,8 @@ impl Leading<'_> {
             gave_way_at: Instant::LONG_AGO,
         });
         members.items.push(number);
+        // Over a link that has long been quiet, its vote would seem older than the group's deadline.
+        self.host.net.needs_sample(Party::Shard(membership.decider), message.expires() - self.now.fast);
         self.leader.agenda.index_promises();
         self.occupancy(message.target).members.push(number);
     }

@@ -248,7 +248,7 @@ impl SerializeMap for Rows<'_> {
 
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> fmt::Result {
         let (key, value) = (self.key, of(value));
-        // An undo can leave an empty window that starts at zero, which is the same as none.
+        // An empty window that starts at zero is the same as none, and an undo drops it.
         if value != of(&Window::<()>::default()) {
             let row = of(&(key.hash, value.hash)).hash;
             // Squared, or two rows could swap their values unseen.

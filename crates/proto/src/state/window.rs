@@ -182,6 +182,9 @@ impl<K: Hash + Eq + Copy, T: Clone + Prefetch> Journaled for Windows<K, T> {
                 Change::SetAside(seq) => drop(window.aside.remove(&seq)),
                 Change::DroppedAside(seq) => drop(window.aside.insert(seq, old())),
             }
+            if window.end() == 0 {
+                self.windows.remove(&key);
+            }
         }
     }
 

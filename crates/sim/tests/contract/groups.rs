@@ -10,6 +10,24 @@ fn members(lab: &mut Lab, homes: &[u32]) -> Vec<Letter> {
 }
 
 #[test]
+fn the_first_group_after_a_long_quiet_is_delivered() {
+    in_lab(|lab| {
+        for (together, terms) in [Together::Atomic, Together::Ordered]
+            .into_iter()
+            .flat_map(|it| [(it, window(40, 150)), (it, control(100))])
+        {
+            // Then the zones' nodes have sessions, whose clock bounds widen.
+            for quiet in [Span::ZERO, Span::secs(100)] {
+                lab.run_for(quiet);
+                let letters = members(lab, &[0, 3, 4]);
+                let sent = lab.send_all(letters, together, terms);
+                lab.expect_delivered(&sent);
+            }
+        }
+    });
+}
+
+#[test]
 fn a_group_is_delivered_inside_its_window() {
     in_lab(|lab| {
         for together in [Together::Atomic, Together::Ordered] {
