@@ -55,4 +55,14 @@ Seeds 1880 and 910001188 of 0.3.0 each refused one 50 ms message in the calm. We
 
 ## Checks
 
-Walks that take one step at a time seldom move a shard twice. With `--spells` they also take long steps: a calm spell among some nodes, or a restore of several disks from one version of the seats. `crates/model/mutants.toml` plants the removal of each rule. The second answer of the roll call and the bit for shards that have run are not among them.
+Walks that take one step at a time seldom move a shard twice. With `--spells` they also take long steps: a calm spell among some nodes, or a restore of several disks from one version of the seats. The walks found each of these planted bugs:
+
+| Planted | Walks allowed | Violation |
+|---|---|---|
+| No roll call unless two logs are empty, as in 0.3.0 | the quick suite | a leader lacks a committed entry |
+| Two nodes may stay silent | 15,000 | a term has two leaders |
+| Two blank members do not wait | 4,000 | a leader lacks a committed entry |
+| A member that was out returns healthy | 4,000 | the same |
+| A newcomer that restarted still counts as new | 4,000 | the same |
+
+They did not find that any survivor skips the roll call, in 23,000 walks, so a scripted test has that story. The second answer of the roll call was not planted.

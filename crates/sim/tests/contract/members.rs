@@ -307,3 +307,22 @@ fn a_planned_hand_over_costs_no_message_that_was_on_its_way() {
         });
     }
 }
+
+#[test]
+fn a_former_member_that_ran_on_starts_no_second_copy_with_two_that_are_restored() {
+    in_one_zone(|lab| {
+        lab.keep_stopping(0, ms(100));
+        let copies = [1, 2].map(NodeId).map(|node| (node, lab.copy_disk(node)));
+        let away = lab.partition([node(0)]);
+        lab.keep_stopping(0, REPLACE_AFTER + CHANGES);
+        (1..3).for_each(|dead| lab.replace_dead(dead));
+        let rest = (3..6).map(node).chain([Peer::Client(lab.client)]);
+        let cut = lab.impair(Ends::only((0..3).map(node)), Ends::only(rest), false, Conditions::CUT);
+        lab.restore(copies);
+        lab.heal(away);
+        lab.run_for(CHANGES);
+        assert_eq!(lab.views(SHARD)[1..], [[3, 4, 5]; 3]);
+        lab.heal(cut);
+        lab.keep_stopping(0, ms(500));
+    });
+}

@@ -81,6 +81,7 @@ pub(super) fn happening(what: &Happening) -> (bool, String, Option<ShardId>) {
 pub(crate) fn hindrances(cluster: &Cluster, (status, observation): &Reading) -> Vec<String> {
     let own = [
         (observation.resigned, "it is shutting down"),
+        (observation.troubles.iter().any(|it| it.stands && it.name == "disk_hung"), "its disk hangs"),
         (observation.clock_is_suspect, "two peers contradict its clock"),
     ];
     let own = own.into_iter().filter(|(holds, _)| *holds).map(|(_, text)| text.into());
