@@ -52,3 +52,15 @@ Giving up waited for a tick, so a tick of 50 ms broke the 50 ms bound, and the d
 After a blackout that lost the time, a sender cannot know that a deadline has passed, and `Unconfirmed` says that the message can no longer start. Reporting on time would risk a false report, so that one is late by the outage, and the contract says so.
 
 A burst that a rule held was called `expired`, since only a message's direct predecessor was asked for the reason. It is now the first of its queue, which hands the reason on when it expires.
+
+## What the wide seeds found
+
+The first 1,500 or so found these, which no scripted test had:
+
+- A client whose first far message had expired on the way had no horizon, and was kept for a day. A horizon whose message was never logged was kept for good.
+- The one frame that tells an idle stream's floor could be lost. The receiver now asks.
+- An undo left an empty window on a follower, which no leader would forget.
+- With `takeover_delay` of 5 s, crossed bids left a shard without a leader for 8 s.
+- After a minute or more of quiet between two nodes, the first group across them was aborted: the link's clock bound had widened past its deadline. Taking a sample when a member arrives cured only groups with a release, since the others vote at once. So the decider also ignores a vote that is late only by that doubt.
+
+We first blamed the runtime for lifts that a new gateway held back in the calm. It was waiting, as it should, for a far stop's command to its predecessor to expire.

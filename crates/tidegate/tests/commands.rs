@@ -60,6 +60,7 @@ fn main() -> ExitCode {
         check_refuses_addresses_on_which_no_node_can_listen,
         status_and_readiness_name_the_replica_that_is_missing,
         explain_names_the_rule_and_keeps_text_as_text,
+        send_tells_an_actor_that_it_has_taken_the_answer,
         the_first_failed_stop_shows_in_status_and_metrics,
         metrics_and_the_live_page_count_what_was_sent,
         a_node_is_added_while_running_and_shards_move_on_command,

@@ -117,6 +117,14 @@ impl Leading<'_> {
                 Some(_) => {}
             }
         }
+        // A leader may have ended between a horizon and the message that it was for.
+        let unused = self
+            .state
+            .added
+            .horizons
+            .keys()
+            .filter(|it| !self.state.inbox.contains_key(it) && is_silent(**it));
+        ops.extend(unused.take(CHANGES_SLICE).map(|&stream| Op::Forget { stream }));
         let mut excess = self.excess_outcomes();
         if excess > 0 {
             gone.sort_unstable();

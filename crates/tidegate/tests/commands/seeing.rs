@@ -81,6 +81,17 @@ pub(crate) fn explain_names_the_rule_and_keeps_text_as_text(site: &Site) {
     site.fails("explain --reason slow", "deadline_too_short");
 }
 
+pub(crate) fn send_tells_an_actor_that_it_has_taken_the_answer(site: &Site) {
+    let _nodes = site.nodes();
+    for _ in 0..3 {
+        site.run("send crane/0 query --ask --within 6s").unwrap();
+    }
+    // The answer has half of that.
+    std::thread::sleep(millis(3_500));
+    let found = site.run("explain").unwrap();
+    assert!(!found.contains("unconfirmed"), "{found}");
+}
+
 pub(crate) fn the_first_failed_stop_shows_in_status_and_metrics(site: &Site) {
     let _nodes = site.nodes();
     site.run("key issue tool --target crane").unwrap();
