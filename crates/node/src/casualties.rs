@@ -59,6 +59,7 @@ struct Watch {
     halted: u32,
     /// What the halted threads' turns are known to have taken.
     leaked_bytes: u64,
+    is_worn: bool,
     weighed_at: Instant,
 }
 
@@ -67,6 +68,8 @@ pub(crate) struct Findings {
     pub(crate) failed: Vec<JobResult>,
     /// Why the node must hand over and stop.
     pub(crate) fatal: Option<&'static str>,
+    /// Halted threads hold so much that it should, once its shards can spare it.
+    pub(crate) is_worn: bool,
 }
 
 #[derive(Default)]
@@ -94,7 +97,7 @@ impl Casualties {
     /// For the I/O thread to call in each cycle.
     pub(crate) fn inspect(&self) -> Findings {
         self.pulse.beat();
-        let (Watch { jobs, halted, leaked_bytes, weighed_at }, mut findings) =
+        let (Watch { jobs, halted, leaked_bytes, is_worn, weighed_at }, mut findings) =
             (&mut *self.watch.lock(), Findings::default());
         jobs.retain(|job| {
             let Some(crash) = job.post.words.read() else { return true };
@@ -102,12 +105,11 @@ impl Casualties {
             findings.failed.push(job.turns.crashed(job.post.turn.load(Relaxed), describe(crash)));
             let weight = job.scale.as_ref().and_then(|scale| scale.read(memory::available_bytes));
             *leaked_bytes += weight.map_or(0, |(taken, _)| taken);
-            let is_spent = *halted >= HALTED_MAX || weight.is_some_and(|(_, left)| *leaked_bytes > left);
-            let fatal =
-                is_spent.then_some("crashed, and such crashes now hold too many threads or too much memory");
-            findings.fatal = findings.fatal.or((!crash.is_survivable()).then(|| describe(crash))).or(fatal);
+            *is_worn |= *halted >= HALTED_MAX || weight.is_some_and(|(_, left)| *leaked_bytes > left);
+            findings.fatal = findings.fatal.or((!crash.is_survivable()).then(|| describe(crash)));
             false
         });
+        findings.is_worn = *is_worn;
         if !jobs.is_empty()
             && let now = host_now()
             && now - *weighed_at >= WEIGHED_EVERY

@@ -88,6 +88,23 @@ fn a_sender_that_keeps_sending_poison_wears_out_no_node_and_holds_up_nobody() {
     assert!(nodes.iter().all(|node| node.status().is_some()));
 }
 
+#[test]
+fn a_node_that_crashes_have_worn_out_stops_only_once_its_shard_can_spare_it() {
+    let site = Site::new();
+    let nodes = site.start_all();
+    // Each is new to the node, so none is paused.
+    let clients: Vec<_> = (0..66).map(|_| site.client()).collect();
+    nodes[2].stop().unwrap();
+    let is_out = |node: &NodeHandle| node.status().expect("the node runs").node.shards[0].out.is_some();
+    eventually("the third node is out", || nodes[..2].iter().all(is_out));
+    for client in clients.iter().flat_map(|client| [client; 2]) {
+        assert_fails(client, "overflow", "overflowed its stack");
+    }
+    clients[0].assert_delivers(STOP, 0);
+    let _back = site.start(2).unwrap();
+    eventually("a worn node stops", || nodes[..2].iter().any(|node| node.status().is_none()));
+}
+
 /// The halted thread ends the process a few seconds later, so this runs in a child.
 #[test]
 fn after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops() {
