@@ -51,7 +51,7 @@ So a mark is written with an entry, in the same sync, when the last marked one i
 
 ## Two swarm seeds
 
-Seeds 1880 and 910001188 of 0.3.0 each refused one 50 ms message in the calm. We expected slow recovery. Both were planned hand-overs back to a shard's home. In one, a message reached the leader while it took no new work, and its repeat came at 52 ms. In the other, a group's vote reached the old leader as it left and was repeated 18 ms later, while a message waited behind the group. A leader now passes such frames to its successor, and a follower forwards to the candidate that it voted for. Passing on messages alone cured only the second seed; with votes, both pass on 0.3.0's code.
+Seeds 1880 and 910001188 of 0.3.0 each refused one 50 ms message in the calm. We expected slow recovery. Both were planned hand-overs back to a shard's home. In one, a message reached the leader while it took no new work, and its repeat came at 52 ms. In the other, a group's vote reached the old leader as it left and was repeated 18 ms later, while a message waited behind the group. A leader now passes such frames to its successor, and a follower forwards to the candidate that it voted for. Passing on messages alone cured only the second seed; with votes, both pass on 0.3.0's code. In a scripted sweep of hand-overs, the slowest 50 ms message fell from 26 ms to 18. A first test, with steady traffic from the same sender, passed without the cure too.
 
 ## Checks
 

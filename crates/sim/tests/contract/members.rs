@@ -289,23 +289,28 @@ fn a_disk_that_is_lost_while_a_newcomer_is_still_blank_needs_no_operator() {
 }
 
 #[test]
-fn a_planned_hand_over_costs_no_message_that_was_on_its_way() {
-    for phase in 0..20 {
-        Lab::new(phase, |_| {}).run(|lab| {
-            let mut sends = Vec::new();
-            for step in 0..60 {
-                if step == 20 + phase {
-                    lab.resign(NodeId(0));
-                }
-                let (first, onward) = (lab.note(planner(3, 0)), lab.note(planner(0, 0)));
-                lab.relay(&first, &onward, control(45));
-                sends.push((lab.send(&first, control(45)), onward));
-                lab.run_for(ms(2));
+fn a_planned_hand_over_delays_no_message_that_was_on_its_way() {
+    // How long a message between two zones takes, if its target's leader may resign this long after its cause.
+    let took = |lead: i64, resigns: bool| {
+        let mut lab = Lab::new(lead as u64, |_| {});
+        let (first, onward) = (lab.note(planner(3, 0)), lab.note(planner(0, 0)));
+        lab.relay(&first, &onward, control(50));
+        for step in -100..lead {
+            if step == 0 {
+                lab.send(&first, control(100));
             }
-            lab.run_for(ms(200));
-            sends.iter().for_each(|(_, onward)| assert!(lab.turn_of(onward).is_some(), "phase {phase}"));
-        });
-    }
+            lab.send_note(planner(0, 1), control(100));
+            lab.run_for(ms(1));
+        }
+        if resigns {
+            lab.resign(NodeId(0));
+        }
+        lab.run_for(ms(200));
+        lab.turn_of(&onward).unwrap().started - lab.turn_of(&first).unwrap().started
+    };
+    let [usual, longest] =
+        [false, true].map(|resigns| (1..40).map(|lead| took(lead, resigns)).max().unwrap());
+    assert!(longest <= usual + ms(3), "{longest:?} against {usual:?}");
 }
 
 #[test]
