@@ -191,6 +191,8 @@ impl<'a> Storm<'a> {
         let Some((shard, mut first)) = self.rng.choice(near).filter(|_| zone.len() >= 5) else { return };
         self.rng.shuffle(&mut first);
         let copies = first.map(|node| self.stage.world.copy_disk(NodeId(node)));
+        // Two moves take about as long as a storm, so this one eats into the rest.
+        self.ends_at += Span::millis(700);
         let lasts = self.ends_at - self.now();
         self.log_strike(Blow::Exodus, &first[..2], lasts, Aim::Anywhere, ": Drain");
         self.begin(Effect::Drain, first[..2].to_vec(), lasts);
