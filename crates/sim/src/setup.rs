@@ -14,6 +14,8 @@ pub struct Setup {
     /// Of every link, each way.
     pub network: Conditions,
     pub hardware: Hardware,
+    /// Whether the world checks that replicas agree, which takes time.
+    pub compares_replicas: bool,
     /// The world sets it. Give a clone to whatever needs true time, such as handlers that keep a record.
     pub true_clock: TrueClock,
 }
@@ -32,6 +34,7 @@ impl Setup {
                 ..Conditions::PERFECT
             },
             hardware: Hardware::default(),
+            compares_replicas: true,
             true_clock: TrueClock::default(),
         }
     }

@@ -133,6 +133,7 @@ impl Stage {
             program: deployment.program().clone(),
             network: Conditions::PERFECT,
             hardware: Hardware { clock_offset: scenario.clocks.offset.into(), ..Hardware::default() },
+            compares_replicas: true,
             true_clock: true_clock.clone(),
         };
         adjust(&mut setup);

@@ -170,6 +170,7 @@ impl World {
         let machine = &mut self.machines[index];
         if let (Peer::Node(id), Some(Process { core: Core::Node(node), .. })) =
             (machine.peer, &mut machine.process)
+            && self.setup.compares_replicas
         {
             node.take_samples().for_each(|(shard, sample)| self.agreement.check(id, shard, sample));
         }

@@ -2,7 +2,13 @@
 
 use tidegate_proto::*;
 
-use crate::{Trial, stage::*};
+use crate::{
+    books::Books,
+    cast::terms,
+    record::{Origin, Run, Way},
+    stage::*,
+    trial::Trial,
+};
 
 const YARD: u32 = 1;
 /// It starts in the quay, with its leader on node 1.
@@ -19,22 +25,41 @@ fn under(seed: u64, scope: &str, rules: impl IntoIterator<Item = impl AsRef<str>
 
 impl Trial {
     /// Each from a sender of its own. Returns the note of the first.
-    fn post(&mut self, actors: &[u32], kind: &str, key: u32, (release, deadline): (i64, i64)) -> usize {
-        let (note, client) = (self.sent.len(), self.clients[0]);
-        let priority = if SAFETY.contains(&kind) { Priority::Safety } else { Priority::Control };
-        let (release, deadline) = (Span::millis(release), Span::millis(deadline));
-        let terms = Terms { priority, deadline, release, backdate: Span::ZERO, report_success: false };
-        let letters = (note as u32..).zip(actors).map(|(note, &actor)| letter(actor, kind, note, key));
-        let together = if actors.len() > 1 { Together::Atomic } else { Together::Independent };
-        let ticket =
-            self.world.with_client(client, |it, now| it.send(now, note as u32, letters, together, terms));
-        self.sent.extend(actors.iter().map(|_| self.world.now()));
-        self.tickets.extend(actors.iter().map(|_| (client, ticket)));
+    fn post(&mut self, actors: &[u32], kind: &'static str, key: u32, window: (i64, i64)) -> usize {
+        let note = self.cast.backstage().next_note();
+        let notes = note..note + actors.len() as u32;
+        let way = if actors.len() > 1 { Way::Group { notes, ordered: false } } else { Way::Single };
+        self.post_as(note, way, actors.iter().map(|&actor| (actor, kind, key)).collect(), window)
+    }
+
+    fn post_as(
+        &mut self,
+        sender: u32,
+        way: Way,
+        messages: Vec<(u32, &'static str, u32)>,
+        (release, deadline): (i64, i64),
+    ) -> usize {
+        let terms = terms(messages[0].1, Span::millis(release), Span::millis(deadline));
+        let (from, note) = ((Origin::Client { client: 0, sender }, self.world.now()), self.notes());
+        let draft = self.cast.backstage().draft(from, way, &messages, terms);
+        self.dispatch(0, sender, draft);
         note
     }
 
+    fn notes(&self) -> usize {
+        self.cast.backstage().record.posts.len()
+    }
+
+    /// The turns of messages and alarms, which must agree with the reports.
+    fn messages_run(&mut self) -> Vec<Run> {
+        let record = self.finish();
+        let turns = record.turns();
+        Books::new(&record, &turns).check(&mut Default::default());
+        turns.into_iter().filter(|run| run.kind != START.0).collect()
+    }
+
     /// The rule that held it, if it was not delivered.
-    fn attempt(&mut self, actor: u32, kind: &str, key: u32) -> Option<String> {
+    fn attempt(&mut self, actor: u32, kind: &'static str, key: u32) -> Option<String> {
         let note = self.post(&[actor], kind, key, (0, 400));
         self.world.run_for(Span::millis(500));
         self.holder(note)
@@ -53,7 +78,7 @@ impl Trial {
         Some(rule.into())
     }
 
-    fn go(&mut self, kind: &str) {
+    fn go(&mut self, kind: &'static str) {
         assert_eq!(self.attempt(ROVER, kind, YARD), None);
         self.world.run_for(Span::secs(2));
     }
@@ -146,14 +171,14 @@ fn only_members_take_places_and_one_that_has_left_can_free_its_own() {
 #[test]
 fn a_watchdog_watches_members_and_its_alarm_goes_to_the_members_of_the_moment() {
     let rule = "demand = { after = 'A', expect = 'A', within = '100ms', otherwise = \
-                { send = 'Alarm', with = { note = 0 }, to = 'yard', deadline = '1s' } }";
+                { send = 'Alarm', with = { note = 1_000_000 }, to = 'yard', deadline = '1s' } }";
     let mut trial = under(0, "'yard'", [rule]);
     for step in [JOIN, LEAVE] {
         trial.attempt(ROVER, "A", 0);
         trial.go(step);
     }
     trial.attempt(ROVER, "A", 0);
-    let alarms = trial.finish().into_iter().filter(|run| run.kind.0 == name_hash(ALARM));
+    let alarms = trial.messages_run().into_iter().filter(|run| run.is(ALARM));
     let mut told: Vec<_> = alarms.map(|run| run.actor).collect();
     told.sort_unstable();
     assert_eq!(told, [ROVER, 3, 4, 5]);
@@ -162,24 +187,10 @@ fn a_watchdog_watches_members_and_its_alarm_goes_to_the_members_of_the_moment() 
 #[test]
 fn a_message_that_missed_behind_a_held_one_names_the_rule() {
     let mut trial = under(0, "'a0'", ["requires = { message = 'A', after = 'B' }"]);
-    let (client, deadline) = (trial.clients[0], Span::millis(100));
-    let terms = Terms {
-        priority: Priority::Control,
-        deadline,
-        release: Span::ZERO,
-        backdate: Span::ZERO,
-        report_success: false,
-    };
-    trial.world.send(
-        client,
-        [letter(0, "A", 0, 0)],
-        Together::Independent,
-        Terms { deadline: deadline * 2, ..terms },
-    );
-    let behind = trial.world.send(client, [letter(0, "C", 1, 0)], Together::Independent, terms);
-    trial.tickets.push((client, behind));
-    trial.world.run_for(deadline * 3);
-    assert_eq!(trial.holder(0).as_deref(), Some("r0/requires"));
+    trial.post_as(0, Way::Single, vec![(0, "A", 0)], (0, 200));
+    let behind = trial.post_as(0, Way::Single, vec![(0, "C", 0)], (0, 100));
+    trial.world.run_for(Span::millis(300));
+    assert_eq!(trial.holder(behind).as_deref(), Some("r0/requires"));
 }
 
 fn interlocks(count: usize, after: &str, until: &str, shared: bool) -> Vec<String> {
@@ -196,7 +207,7 @@ fn a_burst_of_stops_at_one_actor_with_full_interlocks_is_delivered() {
         trial.send(0, "S", u32::MAX - key, Span::secs(5));
     }
     trial.world.run_for(Span::secs(4));
-    assert_eq!(trial.finish().len(), 800);
+    assert_eq!(trial.messages_run().len(), 800);
 }
 
 /// Two hundred interlocks with this many holders take more than an envelope.
@@ -219,7 +230,7 @@ fn what_rules_remember_of_one_turn_counts_with_it_however_large_it_is() {
             }
         }
         trial.world.run_for(Span::secs(2));
-        (0..trial.sent.len()).for_each(|note| assert_eq!(trial.holder(note), None));
+        (0..trial.notes()).for_each(|note| assert_eq!(trial.holder(note), None));
         for key in 0..HOLDERS {
             if key == HOLDERS - 1 {
                 assert!(trial.attempt(0, "A", 0).is_some(), "a holder was forgotten");

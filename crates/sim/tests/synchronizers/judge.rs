@@ -3,21 +3,20 @@
 
 use std::collections::BTreeMap;
 
-use tidegate_proto::{JOINED, Span, name_hash};
+use tidegate_proto::{JOINED, Span};
 
 use crate::{
+    record::{ALARM_NOTES, Run},
     spec::{Shape, Spec},
-    stage::{ALARM, JOIN, LEAVE, Run, founds},
+    stage::{JOIN, LEAVE, founds},
 };
 
 /// How far the runtime's view of a turn on another node may be from the truth, when all is well.
-const DOUBT: Span = Span::millis(10);
+pub(crate) const DOUBT: Span = Span::millis(10);
 
 pub(crate) struct History<'a> {
     /// By their start.
     pub(crate) runs: &'a [Run],
-    /// When each message was sent, by its note.
-    pub(crate) sent: &'a [Span],
 }
 
 /// Whether the run's actor was in each zone: surely from its `joined` turn until it asked to leave, and
@@ -28,10 +27,10 @@ pub(crate) fn whereabouts(runs: &[Run], run: &Run, calm: Span) -> [Option<bool>;
     let (mut sure, mut joining, mut waits_to_leave) = ([true; 2], [false; 2], [false; 2]);
     for step in runs.iter().filter(|step| step.actor == run.actor && step.started < run.started) {
         let (zone, other) = (step.key as usize % 2, 1 - step.key as usize % 2);
-        if step.kind == JOINED {
+        if step.kind == JOINED.0 {
             (sure[zone], joining[zone], waits_to_leave[other]) = (wanted[zone] == Some(true), false, false);
-        } else if [JOIN, LEAVE].map(name_hash).contains(&step.kind.0) {
-            let joins = step.kind.0 == name_hash(JOIN);
+        } else if step.is(JOIN) || step.is(LEAVE) {
+            let joins = step.is(JOIN);
             if !joins && joining[zone] && wanted[other] == Some(false) && !sure[other] {
                 // A leave that was asked before the join may have been carried out by then.
                 sure[other] = std::mem::take(&mut waits_to_leave[other]);
@@ -50,7 +49,6 @@ pub(crate) fn whereabouts(runs: &[Run], run: &Run, calm: Span) -> [Option<bool>;
 #[derive(Clone, Copy)]
 struct Reading<'a> {
     runs: &'a [Run],
-    sent: &'a [Span],
     /// Whether such a turn counts if it permits and not if it forbids, or the reverse.
     lenient: bool,
 }
@@ -62,18 +60,31 @@ enum Bearing {
     Forbids,
 }
 
-fn precedes(first: &Run, second: &Run) -> bool {
-    first.ended <= second.started
-}
-
 impl Spec {
     pub(crate) fn matches(&self, kind: &str, run: &Run) -> bool {
-        run.kind.0 == name_hash(kind) && self.scope.contains(&run.actor)
+        run.is(kind) && self.scope.contains(&run.actor)
     }
 
     /// Whether the run's actor was in scope, if that is sure.
     pub(crate) fn binds(&self, run: &Run) -> Option<bool> {
         self.zone.map_or(Some(true), |zone| run.inside[zone as usize])
+    }
+
+    /// Whether the rule surely has a say in this turn, or for a demand, in what follows it.
+    pub(crate) fn constrains(&self, run: &Run) -> bool {
+        let (kind, until) = match self.shape {
+            Shape::Demand { within, .. } => (self.a, self.era.end - within - Span::secs(30)),
+            // It lasts while it is closed.
+            Shape::Interlock { at_most: None, .. } => (self.b, run.ended),
+            _ => (self.b, self.era.end),
+        };
+        let is_in_force = self.era.start <= run.started && run.ended <= until;
+        is_in_force && self.matches(kind, run) && self.binds(run) == Some(true)
+    }
+
+    /// Whether the turn is for an alarm of this rule.
+    pub(crate) fn raised(&self, run: &Run) -> bool {
+        run.note == ALARM_NOTES + self.number
     }
 
     pub(crate) fn relates(&self, a: &Run, b: &Run) -> bool {
@@ -82,20 +93,42 @@ impl Spec {
 }
 
 impl History<'_> {
-    /// The first turn since then that breaks the rule.
-    pub(crate) fn violation(&self, spec: &Spec, since: Span) -> Option<Run> {
-        let kind = if matches!(spec.shape, Shape::Demand(_)) { spec.a } else { spec.b };
-        let (reading, mut spent) =
-            (Reading { runs: self.runs, sent: self.sent, lenient: true }, BTreeMap::new());
-        let is_bound =
-            |run: &&Run| run.started >= since && spec.matches(kind, run) && spec.binds(run) == Some(true);
-        self.runs.iter().filter(is_bound).find(|b| !reading.keeps(spec, b, &mut spent)).copied()
+    /// The turns that a rule has any name for.
+    pub(crate) fn seen_by(&self, spec: &Spec) -> Vec<Run> {
+        let is_named = |run: &&Run| [spec.a, spec.b, spec.c].iter().any(|kind| spec.matches(kind, run));
+        self.runs.iter().filter(|run| is_named(run) || spec.raised(run)).copied().collect()
+    }
+
+    /// The first turn that breaks the rule.
+    pub(crate) fn violation(&self, spec: &Spec) -> Option<Run> {
+        let (runs, mut spent) = (&self.seen_by(spec), BTreeMap::new());
+        let reading = Reading { runs, lenient: true };
+        runs.iter().filter(|b| spec.constrains(b)).find(|b| !reading.keeps(spec, b, &mut spent)).copied()
+    }
+
+    /// Whether the rule's limit on this turn lies no earlier than `time`.
+    pub(crate) fn lasts(&self, spec: &Spec, b: &Run, time: Span) -> bool {
+        let (reading, longer) = (Reading { runs: self.runs, lenient: true }, &Run { ended: time, ..*b });
+        match spec.shape {
+            Shape::Requires { .. } => reading.permits(spec, longer).next().is_some(),
+            Shape::Deadline(_) | Shape::Window { .. } => reading.keeps(spec, longer, &mut BTreeMap::new()),
+            Shape::Gathered { within, .. } => {
+                reading.related(spec, spec.b, b).chain([b]).all(|other| time - other.started <= within)
+            }
+            _ => true,
+        }
+    }
+
+    /// The triggers of a demand that nothing answered in time.
+    pub(crate) fn unmet<'s>(&'s self, spec: &'s Spec) -> impl Iterator<Item = &'s Run> {
+        let reading = Reading { runs: self.runs, lenient: true };
+        self.runs.iter().filter(move |a| spec.constrains(a) && !reading.is_met(spec, a))
     }
 
     /// Whether the rule has no ground to hold `b` at any moment of that imagined turn. Only turns
     /// since `calm` count in its favour, as faults may have made earlier ones look older.
     pub(crate) fn clearly_allows(&self, spec: &Spec, b: &Run, calm: Span) -> bool {
-        let reading = Reading { runs: self.runs, sent: self.sent, lenient: false };
+        let reading = Reading { runs: self.runs, lenient: false };
         !spec.matches(spec.b, b) || spec.binds(b) == Some(false) || reading.clearly_allows(spec, b, calm)
     }
 }
@@ -110,12 +143,14 @@ impl Reading<'_> {
     ) -> impl Iterator<Item = &'s Run> + Clone {
         self.runs
             .iter()
-            .filter(move |other| *other != run && spec.matches(kind, other) && spec.relates(other, run))
+            .filter(move |other| other.id != run.id && spec.relates(other, run) && spec.matches(kind, other))
     }
 
     /// A rule on one actor has all of its history. One across actors has only the turns of members.
     fn counts(&self, spec: &Spec, run: &Run, bearing: Bearing) -> bool {
-        !spec.shared || spec.binds(run).unwrap_or(self.lenient == (bearing == Bearing::Permits))
+        let in_doubt = self.lenient == (bearing == Bearing::Permits);
+        let is_in_era = spec.era.start <= run.started && run.ended <= spec.era.end;
+        (is_in_era || in_doubt) && (!spec.shared || spec.binds(run).unwrap_or(in_doubt))
     }
 
     fn bearing<'s>(
@@ -130,19 +165,19 @@ impl Reading<'_> {
 
     /// The turns that may be the latest anchor of a window, the latest first.
     fn anchors<'s>(&'s self, spec: &'s Spec, b: &'s Run) -> Vec<&'s Run> {
-        let possible = |a: &&Run| precedes(a, b) && (!spec.shared || spec.binds(a) != Some(false));
+        let possible = |a: &&Run| a.precedes(b) && (!spec.shared || spec.binds(a) != Some(false));
         let mut anchors: Vec<_> = self.related(spec, spec.a, b).filter(possible).collect();
         anchors.reverse();
-        let sure = anchors.iter().position(|a| !spec.shared || spec.binds(a).is_some());
+        let sure = anchors.iter().position(|a| self.counts(spec, a, Bearing::Forbids));
         anchors.truncate(sure.map_or(usize::MAX, |at| at + 1));
         anchors
     }
 
-    fn keeps(&self, spec: &Spec, b: &Run, spent: &mut BTreeMap<u32, Run>) -> bool {
-        let mut earlier = self.bearing(spec, spec.a, b, Bearing::Forbids).filter(|a| precedes(a, b));
+    fn keeps(&self, spec: &Spec, b: &Run, spent: &mut BTreeMap<usize, Run>) -> bool {
+        let mut earlier = self.bearing(spec, spec.a, b, Bearing::Forbids).filter(|a| a.precedes(b));
         match spec.shape {
-            Shape::Deadline(most) => b.ended - self.sent[b.note as usize] <= most,
-            Shape::NotBefore(least) => b.started - self.sent[b.note as usize] >= least,
+            Shape::Deadline(most) => b.ended - b.sent[1] <= most,
+            Shape::NotBefore(least) => b.started - b.sent[0] >= least,
             Shape::Window { every, open_for } => self.anchors(spec, b).iter().any(|a| {
                 let opened = a.ended + every * ((b.started - a.ended).0 / every.0);
                 b.ended - opened + (a.ended - a.started) <= open_for
@@ -150,16 +185,15 @@ impl Reading<'_> {
             Shape::Requires { once: true, .. } => self.find_unspent(spec, b, spent, &mut Vec::new()),
             Shape::Requires { .. } => self.permits(spec, b).next().is_some(),
             Shape::Separation(least) => earlier.all(|a| b.started - a.ended >= least),
-            Shape::Demand(most) => {
-                let met = self
-                    .bearing(spec, spec.c, b, Bearing::Permits)
-                    .any(|c| precedes(b, c) && c.ended - b.started <= most);
-                let alarm = |run: &Run| run.kind.0 == name_hash(ALARM) && run.note == spec.number;
-                met || self.runs.iter().any(|run| alarm(run) && precedes(b, run))
+            Shape::Demand { .. } => {
+                let follows = |run: &Run| spec.shared || run.from == Some(b.actor);
+                self.is_met(spec, b)
+                    || self.runs.iter().any(|run| spec.raised(run) && b.precedes(run) && follows(run))
             }
+            Shape::Trip => earlier.all(|stop| stop.ended <= b.sent[1]),
             Shape::Interlock { at_most: Some(places), .. } => self.places_taken(spec, b) < places,
             Shape::Interlock { at_most: None, .. } => {
-                earlier.all(|a| self.openers(spec, a).any(|c| precedes(a, c) && precedes(c, b)))
+                earlier.all(|a| self.openers(spec, a).any(|c| a.precedes(c) && c.precedes(b)))
             }
             Shape::Gathered { within, ordered } => {
                 let group: Vec<&Run> = self.bearing(spec, spec.b, b, Bearing::Permits).chain([b]).collect();
@@ -168,19 +202,24 @@ impl Reading<'_> {
                     return false;
                 };
                 members.iter().all(|other| b.ended - other.started <= within)
-                    && (!ordered || members.is_sorted_by(|first, second| precedes(first, second)))
+                    && (!ordered || members.is_sorted_by(|first, second| first.precedes(second)))
             }
         }
+    }
+
+    fn is_met(&self, spec: &Spec, a: &Run) -> bool {
+        let Shape::Demand { within, .. } = spec.shape else { unreachable!() };
+        self.bearing(spec, spec.c, a, Bearing::Permits).any(|c| a.precedes(c) && c.ended - a.started <= within)
     }
 
     fn permits<'s>(&'s self, spec: &'s Spec, b: &'s Run) -> impl Iterator<Item = &'s Run> {
         let Shape::Requires { least, most, sent, revocable, .. } = spec.shape else { unreachable!() };
         self.bearing(spec, spec.a, b, Bearing::Permits).filter(move |a| {
             let revoked =
-                || self.bearing(spec, spec.c, b, Bearing::Forbids).any(|c| precedes(a, c) && precedes(c, b));
+                || self.bearing(spec, spec.c, b, Bearing::Forbids).any(|c| a.precedes(c) && c.precedes(b));
             b.started - a.ended >= least
                 && most.is_none_or(|most| b.ended - a.started <= most)
-                && sent.is_none_or(|most| b.ended - self.sent[a.note as usize] <= most)
+                && sent.is_none_or(|most| b.ended - a.sent[1] <= most)
                 && !(revocable && revoked())
         })
     }
@@ -190,16 +229,16 @@ impl Reading<'_> {
         &self,
         spec: &Spec,
         b: &Run,
-        spent: &mut BTreeMap<u32, Run>,
-        tried: &mut Vec<u32>,
+        spent: &mut BTreeMap<usize, Run>,
+        tried: &mut Vec<usize>,
     ) -> bool {
         for a in self.permits(spec, b) {
-            if tried.contains(&a.note) {
+            if tried.contains(&a.id) {
                 continue;
             }
-            tried.push(a.note);
-            if spent.get(&a.note).copied().is_none_or(|user| self.find_unspent(spec, &user, spent, tried)) {
-                spent.insert(a.note, *b);
+            tried.push(a.id);
+            if spent.get(&a.id).copied().is_none_or(|user| self.find_unspent(spec, &user, spent, tried)) {
+                spent.insert(a.id, *b);
                 return true;
             }
         }
@@ -235,8 +274,8 @@ impl Reading<'_> {
             .bearing(spec, spec.a, b, Bearing::Forbids)
             .filter(|a| a.started < b.ended && a.note != b.note);
         match spec.shape {
-            Shape::Deadline(_) | Shape::Demand(_) => true,
-            Shape::NotBefore(_) | Shape::Gathered { .. } => false,
+            Shape::Deadline(_) | Shape::Demand { .. } => true,
+            Shape::NotBefore(_) | Shape::Gathered { .. } | Shape::Trip => false,
             Shape::Window { .. } => {
                 earlier.last().is_some_and(|a| a.started > calm) && self.keeps(spec, b, &mut BTreeMap::new())
             }
@@ -245,7 +284,7 @@ impl Reading<'_> {
                     && !(once
                         && self
                             .bearing(spec, spec.b, b, Bearing::Forbids)
-                            .any(|used| precedes(a, used) && precedes(used, b)))
+                            .any(|used| a.precedes(used) && used.precedes(b)))
             }),
             Shape::Separation(least) => earlier.all(|a| b.started - a.ended >= least),
             Shape::Interlock { .. } => self.keeps(spec, b, &mut BTreeMap::new()),

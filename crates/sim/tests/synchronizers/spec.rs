@@ -1,15 +1,21 @@
 //! Random rules, in this test's own terms, and their text.
 
-use std::fmt::Write;
+use std::{fmt::Write, ops::Range};
 
 use tidegate_proto::{Span, rules::Rules};
 use tidegate_sim::Rng;
 
-use crate::stage::*;
+use crate::{
+    record::{ALARM_NOTES, DEFAULT_STOP_NOTE, NEVER},
+    stage::*,
+};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Spec {
     pub(crate) number: u32,
+    pub(crate) is_renamed: bool,
+    /// When it is surely in force.
+    pub(crate) era: Range<Span>,
     pub(crate) scope: Vec<u32>,
     /// The actors in `scope` are meant only while they are in this changing set.
     pub(crate) zone: Option<u32>,
@@ -40,7 +46,12 @@ pub(crate) enum Shape {
         revocable: bool,
     },
     Separation(Span),
-    Demand(Span),
+    /// With no `to`, the alarm is for the actor whose demand it was.
+    Demand {
+        within: Span,
+        send: &'static str,
+        to: Option<u32>,
+    },
     Interlock {
         at_most: Option<usize>,
         anyone: bool,
@@ -50,6 +61,8 @@ pub(crate) enum Shape {
         within: Span,
         ordered: bool,
     },
+    /// Of [`STOP`], with [`RESUME`] as the constrained kind.
+    Trip,
 }
 
 impl Spec {
@@ -74,11 +87,12 @@ impl Spec {
                 revocable: rng.bool(),
             },
             6 | 7 => Shape::Separation(short),
-            8 => Shape::Demand(long),
+            8 => Shape::Demand { within: long, send: ALARM, to: Some(0) },
             9..=11 => Shape::Interlock { at_most: rng.bool().then(|| rng.usize(1..=3)), anyone: rng.bool() },
             _ => Shape::Gathered { within: short + Span::millis(20), ordered: rng.bool() },
         };
-        let spec = Self { number, scope, zone: None, shared: rng.bool(), keyed: rng.bool(), b, a, c, shape };
+        let (shared, keyed, era) = (rng.bool(), rng.bool(), Span::ZERO..NEVER);
+        let spec = Self { number, is_renamed: false, era, scope, zone: None, shared, keyed, b, a, c, shape };
         match shape {
             Shape::Deadline(_) | Shape::NotBefore(_) => Self { shared: false, keyed: false, ..spec },
             Shape::Gathered { .. } => Self { shared: true, keyed: true, b: MEMBER, ..spec },
@@ -97,6 +111,40 @@ impl Spec {
         }
     }
 
+    /// A demand with any kind of alarm, for any recipient.
+    fn alarming(self, rng: &mut Rng) -> Self {
+        let within = Span::millis(rng.i64(30..400));
+        let send = rng.choice([STOP, STOP, ALARM, ORDINARY[0]]).unwrap();
+        let (shared, c) = (rng.u8(..4) == 0, if rng.bool() { self.a } else { self.c });
+        let to = (shared || rng.bool()).then(|| rng.u32(..ACTORS));
+        Self { shape: Shape::Demand { within, send, to }, shared, c, ..self }
+    }
+
+    /// The kind that it sends, if it is a demand.
+    pub(crate) fn alarm(&self) -> Option<&'static str> {
+        if let Shape::Demand { send, .. } = self.shape { Some(send) } else { None }
+    }
+
+    fn tripping(self) -> Self {
+        Self { shape: Shape::Trip, zone: None, shared: false, keyed: false, a: STOP, b: RESUME, ..self }
+    }
+
+    /// The same rule with other limits, if it has any.
+    pub(crate) fn retimed(&self, rng: &mut Rng) -> Option<Self> {
+        let mut other = |span: Span| span * rng.i64(5..20) / 10;
+        let shape = match self.shape {
+            Shape::Deadline(most) => Shape::Deadline(other(most)),
+            Shape::NotBefore(least) => Shape::NotBefore(other(least)),
+            Shape::Separation(least) => Shape::Separation(other(least)),
+            Shape::Demand { within, send, to } => Shape::Demand { within: other(within), send, to },
+            Shape::Requires { least, most, sent, once, revocable } => {
+                Shape::Requires { least, most: most.map(&mut other), sent: sent.map(other), once, revocable }
+            }
+            _ => return None,
+        };
+        Some(Self { shape, ..self.clone() })
+    }
+
     fn text(&self) -> String {
         let Self { number, b, a, c, .. } = self;
         let time = |key: &str, span: Option<Span>| {
@@ -104,7 +152,13 @@ impl Spec {
         };
         let pair = format!("message = '{b}'\nafter = '{a}'\nshared = {}\n", self.shared);
         let (form, mut body) = match self.shape {
-            Shape::Deadline(most) => ("deadline", format!("message = '{b}'\nwithin = '{most:?}'\n")),
+            Shape::Deadline(most) => {
+                ("deadline", format!("message = '{b}'\nwithin = '{most:?}'\npriority = 'control'\n"))
+            }
+            Shape::Trip => {
+                let default = format!("default = {{ note = {DEFAULT_STOP_NOTE} }}");
+                ("trips", format!("message = '{a}'\nresume = '{b}'\n{default}\n"))
+            }
             Shape::NotBefore(least) => ("window", format!("message = '{b}'\nnot_before = '{least:?}'\n")),
             Shape::Window { every, open_for } => {
                 ("window", format!("{pair}every = '{every:?}'\nopen_for = '{open_for:?}'\n"))
@@ -116,14 +170,12 @@ impl Spec {
                 ("requires", format!("{pair}{times}{revoked}once = {once}\n"))
             }
             Shape::Separation(least) => ("separation", format!("{pair}at_least = '{least:?}'\n")),
-            Shape::Demand(most) => (
-                "demand",
-                format!(
-                    "after = '{a}'\nexpect = '{c}'\nshared = {}\nwithin = '{most:?}'\notherwise = {{ send = \
-                     '{ALARM}', with = {{ note = {number} }}, to = 'a0', deadline = '60s' }}\n",
-                    self.shared
-                ),
-            ),
+            Shape::Demand { within, send, to } => {
+                let (to, note) = (to.map_or(String::new(), |to| format!("to = 'a{to}', ")), ALARM_NOTES + number);
+                let alarm = format!("send = '{send}', with = {{ note = {note} }}, {to}deadline = '20ms'");
+                let pair = format!("after = '{a}'\nexpect = '{c}'\nshared = {}\n", self.shared);
+                ("demand", format!("{pair}within = '{within:?}'\notherwise = {{ {alarm} }}\n"))
+            }
             Shape::Interlock { at_most, anyone } => {
                 let count = at_most.map_or(String::new(), |places| format!("at_most = {places}\n"));
                 let paired = if anyone { "paired_by = '@anyone'\n" } else { "" };
@@ -145,7 +197,8 @@ impl Spec {
             Some(zone) => vec![ZONES[zone as usize].into()],
             None => self.scope.iter().map(|n| format!("a{n}")).collect(),
         };
-        format!("[[synchronizer]]\nname = 'r{number}'\nscope = {scope:?}\n[[synchronizer.{form}]]\n{body}\n")
+        let name = format!("r{number}{}", if self.is_renamed { "-renamed" } else { "" });
+        format!("[[synchronizer]]\nname = '{name}'\nscope = {scope:?}\n[[synchronizer.{form}]]\n{body}\n")
     }
 }
 
@@ -153,16 +206,63 @@ pub(crate) fn text(specs: &[Spec]) -> String {
     specs.iter().map(Spec::text).collect()
 }
 
-/// Draws rules until the checks have accepted a few together.
-pub(crate) fn draw(rng: &mut Rng, first_number: u32, roaming: bool) -> (Vec<Spec>, Rules) {
-    let (mut specs, wanted) = (Vec::new(), rng.usize(1..=6));
-    loop {
-        let spec = Spec::draw(rng, first_number + specs.len() as u32);
-        specs.push(if roaming && rng.u8(..4) > 0 { spec.roaming(rng) } else { spec });
-        match tidegate_rules::compile(&text(&specs), &cluster(), &catalogue()) {
-            Ok(compiled) if specs.len() == wanted => return (specs, compiled.rules),
-            Ok(_) => {}
-            Err(_) => drop(specs.pop()),
-        }
+/// `None` if the checks reject them, or if alarms could raise each other without end.
+pub(crate) fn compile(specs: &[Spec]) -> Option<Rules> {
+    let demands = || specs.iter().filter_map(|spec| Some((spec.a, spec.alarm()?)));
+    if demands().any(|(trigger, _)| demands().any(|(_, alarm)| alarm == trigger)) {
+        return None;
     }
+    Some(tidegate_rules::compile(&text(specs), &cluster(), &catalogue()).ok()?.rules)
+}
+
+/// Draws rules until the checks have accepted a few together.
+pub(crate) fn draw(rng: &mut Rng, roaming: bool) -> Vec<Spec> {
+    let mut specs = Vec::new();
+    (0..rng.u32(1..=6)).for_each(|number| add(&mut specs, || draw_one(rng, number, roaming)));
+    specs
+}
+
+/// Likewise, and often with a watchdog, a latched stop or trips.
+pub(crate) fn draw_with_brakes(rng: &mut Rng, roaming: bool) -> Vec<Spec> {
+    let mut specs = draw(rng, roaming);
+    if rng.bool() {
+        add(&mut specs, || draw_one(rng, 6, roaming).alarming(rng));
+    }
+    if rng.bool() {
+        let shape = Shape::Interlock { at_most: None, anyone: false };
+        add(&mut specs, || Spec { shape, a: STOP, c: RESUME, shared: false, ..draw_one(rng, 7, roaming) });
+    }
+    if rng.bool() {
+        add(&mut specs, || draw_one(rng, 8, roaming).tripping());
+    }
+    specs
+}
+
+pub(crate) fn draw_one(rng: &mut Rng, number: u32, roaming: bool) -> Spec {
+    let spec = Spec::draw(rng, number);
+    if roaming && rng.u8(..4) > 0 { spec.roaming(rng) } else { spec }
+}
+
+fn add(specs: &mut Vec<Spec>, mut draw: impl FnMut() -> Spec) {
+    for _ in 0..100 {
+        specs.push(draw());
+        if compile(specs).is_some() {
+            return;
+        }
+        specs.pop();
+    }
+}
+
+/// Mostly a message that one of the rules cares about, or the members of a gathered group with this `fresh` key.
+pub(crate) fn draw_messages(rng: &mut Rng, specs: &[Spec], fresh: u32) -> Vec<(u32, &'static str, u32)> {
+    let spec = rng.choice(specs).unwrap();
+    let stray = rng.choice(ORDINARY).unwrap();
+    let kind = rng.choice([spec.a, spec.b, spec.b, spec.a, spec.c, stray]).unwrap();
+    let gathering = specs.iter().filter(|spec| matches!(spec.shape, Shape::Gathered { .. }));
+    if let Some(spec) = rng.choice(Vec::from_iter(gathering)).filter(|_| kind == MEMBER) {
+        let absent = rng.u32(..4 * ACTORS);
+        let present = spec.scope.iter().filter(|&&actor| actor != absent);
+        return present.map(|&actor| (actor, MEMBER, 100 + fresh)).collect();
+    }
+    vec![(*rng.choice(&spec.scope).unwrap(), kind, rng.u32(..3))]
 }

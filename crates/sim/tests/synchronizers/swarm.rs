@@ -1,0 +1,153 @@
+//! Rules of every form, with every source of turns, under faults and edits.
+
+use tidegate_proto::{Span, rules::Rules};
+use tidegate_sim::{Rng, up_to};
+
+use crate::{
+    Context,
+    books::Books,
+    cast::Mix,
+    judge::{DOUBT, History},
+    located, machines,
+    record::{NEVER, Run, Tally, check},
+    spec::{self, Shape, Spec},
+    stage::STOP,
+    trial::Trial,
+    trials,
+};
+
+const STORM: Span = Span::millis(600);
+
+/// What becomes of one rule in the next file.
+#[derive(Clone, Debug)]
+enum Edit {
+    Kept(Spec),
+    Renamed(Spec),
+    Retimed(Spec, Spec),
+    Removed(Spec),
+    Added(Spec),
+}
+
+impl Edit {
+    fn draw(rng: &mut Rng, spec: &Spec) -> Self {
+        match (rng.u8(..6), spec.retimed(rng)) {
+            _ if matches!(spec.shape, Shape::Gathered { .. } | Shape::Trip) => Self::Kept(spec.clone()),
+            (0 | 1, _) => Self::Renamed(Spec { is_renamed: true, ..spec.clone() }),
+            (2, Some(new)) => Self::Retimed(spec.clone(), new),
+            (3, _) => Self::Removed(spec.clone()),
+            _ => Self::Kept(spec.clone()),
+        }
+    }
+
+    fn next(&self) -> Option<Spec> {
+        match self {
+            Self::Kept(it) | Self::Renamed(it) | Self::Retimed(_, it) | Self::Added(it) => Some(it.clone()),
+            Self::Removed(_) => None,
+        }
+    }
+
+    /// What must hold when, given when the edit began, when every node had the next file, and when it ended.
+    fn eras(self, [began, between, ended]: [Span; 3]) -> Vec<Spec> {
+        match self {
+            Self::Kept(it) | Self::Renamed(it) => vec![it],
+            Self::Retimed(old, new) => {
+                vec![Spec { era: Span::ZERO..began, ..old }, Spec { era: ended..NEVER, ..new }]
+            }
+            Self::Removed(it) => vec![Spec { era: Span::ZERO..between, ..it }],
+            Self::Added(it) => vec![Spec { era: between..NEVER, ..it }],
+        }
+    }
+}
+
+fn draw_edits(rng: &mut Rng, specs: &[Spec], roaming: bool) -> (Vec<Edit>, Rules) {
+    loop {
+        let mut edits: Vec<_> = specs.iter().map(|spec| Edit::draw(rng, spec)).collect();
+        let added = (10..rng.u32(10..13)).map(|number| spec::draw_one(rng, number, roaming));
+        // The judge takes all members with one key for one group.
+        edits.extend(added.filter(|spec| !matches!(spec.shape, Shape::Gathered { .. })).map(Edit::Added));
+        let next: Vec<_> = edits.iter().filter_map(Edit::next).collect();
+        let alarms: Vec<_> = specs.iter().chain(&next).filter_map(Spec::alarm).collect();
+        let loops = specs.iter().chain(&next).any(|spec| spec.alarm().is_some() && alarms.contains(&spec.a));
+        if let Some(rules) = spec::compile(&next).filter(|_| !loops) {
+            return (edits, rules);
+        }
+    }
+}
+
+/// Replaces the rules, by two rounds of restarts or by a full stop. Gives the times that [`Edit::eras`] takes.
+fn replace(trial: &mut Trial, old: &Rules, new: Rules, specs: &[Spec]) -> [Span; 3] {
+    trial.recover();
+    let began = trial.world.now();
+    let Some(both) = old.alongside(&new).ok().filter(|_| trial.rng.bool()) else {
+        trial.traffic(specs, STORM / 5, false);
+        trial.restart_all(new);
+        return [trial.world.now(); 3];
+    };
+    trial.roll(both, specs, STORM / 8);
+    let between = trial.world.now();
+    trial.roll(new, specs, STORM / 8);
+    [began, between, trial.world.now()]
+}
+
+/// From when a safety alarm for the actor's own demand is due, its ordinary turns wait for that alarm.
+fn check_watchdog(spec: &Spec, turns: &[Run], tally: &mut Tally) {
+    let Shape::Demand { within, send: STOP, to: None } = spec.shape else { return };
+    let history = History { runs: &History { runs: turns }.seen_by(spec) };
+    for trigger in history.unmet(spec) {
+        let own = || turns.iter().filter(|run| run.actor == trigger.actor && trigger.precedes(run));
+        let next = own().find(|run| !run.is_safety && run.started > trigger.started + within + DOUBT * 2);
+        let is_stopped = next.is_none_or(|next| own().any(|run| spec.raised(run) && run.precedes(next)));
+        check!(tally, "a watchdog's stop comes first", is_stopped, "r{}: {trigger:?}, {next:?}", spec.number);
+    }
+}
+
+fn trial(seed: u64, tally: &mut Tally) {
+    let rng = &mut Rng::with_seed(seed);
+    let (roaming, is_edited, has_outage) = (rng.u8(..3) == 0, rng.u8(..4) == 0, rng.u8(..8) == 0);
+    let mix = Mix { lively: true, failing: rng.bool(), far_deadlines: rng.u8(..6) == 0 };
+    let mut specs = spec::draw_with_brakes(rng, roaming);
+    let edits = is_edited.then(|| draw_edits(rng, &specs, roaming));
+    let next: Vec<_> = edits.iter().flat_map(|(edits, _)| edits).filter_map(Edit::next).collect();
+    let _context = Context(format!("{mix:?}\n{}# The next file:\n{}", spec::text(&specs), spec::text(&next)));
+    let (rules, all) = (spec::compile(&specs).unwrap(), [specs.clone(), next].concat());
+    let mut trial = Trial::with(seed, rules.clone(), &all, mix);
+    trial.traffic(&all, STORM, true);
+    if has_outage {
+        let lasts = Span::secs(2) + up_to(rng, Span::secs(13));
+        (0..rng.u8(1..4)).for_each(|_| trial.strike_nodes(lasts));
+        trial.traffic(&all, STORM / 5, false);
+        trial.world.run_for(lasts - STORM / 3);
+    }
+    if let Some((edits, new)) = edits {
+        let times = replace(&mut trial, &rules, new, &all);
+        specs = edits.into_iter().flat_map(|edit| edit.eras(times)).collect();
+        *tally.entry("edits").or_default() += 1;
+    }
+    trial.traffic(&all, if roaming { STORM * 2 } else { STORM / 6 }, true);
+
+    let record = trial.finish();
+    let turns = record.turns();
+    let turns = located(&turns, &turns, NEVER);
+    let books = Books::new(&record, &turns);
+    for spec in &specs {
+        // Another rule may hold an ordinary alarm for good.
+        if spec.alarm().is_none_or(|alarm| alarm == STOP || all.iter().all(|other| other.b != alarm)) {
+            let broken = History { runs: &turns }.violation(spec);
+            let post = broken.map(|run| record.post(run.note));
+            check!(tally, "a rule holds", broken.is_none(), "r{} in {:?}: {broken:?} for {post:?}", spec.number, spec.era);
+        }
+        check_watchdog(spec, &turns, tally);
+    }
+    books.check(tally);
+    machines::check(&books, &specs, tally);
+}
+
+#[test]
+fn every_rule_holds_for_every_source_of_turns() {
+    let tally = trials(trial);
+    // Fewer seeds, chosen to look into a failure, need not reach every check.
+    if crate::seeds().count() >= 40 {
+        assert!(tally.values().all(|&count| count > 0));
+        assert_eq!(tally.len(), 22, "some check was never made");
+    }
+}
