@@ -66,7 +66,6 @@ pub fn compile(text: &str, cluster: &Cluster, catalogue: &Catalogue) -> Result<C
     drafts.iter().try_for_each(|draft| check::check(draft, &names))?;
     conflict::check(&drafts)?;
     let forgotten = forgotten(&source, &drafts)?;
-    trips.iter().try_for_each(|trip| trip.check(&drafts))?;
     let say = |draft: &Draft<'_>| PlainWords {
         rule: draft.name.clone(),
         line: draft.line,

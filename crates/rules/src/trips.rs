@@ -4,12 +4,10 @@ use std::collections::BTreeSet;
 
 use tidegate_proto::{
     EndpointId, Kind, Part, SAFETY_BYTES_MAX, TripSpec, name_hash,
-    rules::{Form, Key, Role},
 };
 
 use crate::{
     Error, KindInfo, PlainWords,
-    forms::Draft,
     names::{Names, Selection},
     source::Table,
 };
@@ -17,31 +15,6 @@ use crate::{
 pub(crate) struct Declared {
     pub specs: Vec<TripSpec>,
     pub words: PlainWords,
-}
-
-impl Declared {
-    /// A default stop is sent in the gateway's name, so no button could open an interlock that it had closed.
-    pub(crate) fn check(&self, drafts: &[Draft<'_>]) -> Result<(), Error> {
-        let closes = |draft: &&Draft<'_>| {
-            let mut closers = draft.matchers.iter().filter(|matcher| matcher.role == Role::Starts);
-            matches!(draft.form, Form::Interlock { paired_by: Key::Sender, .. })
-                && closers.any(|it| {
-                    self.specs
-                        .iter()
-                        .any(|spec| spec.stop == it.pattern.kind && it.to.actors.contains(&spec.actor))
-                })
-        };
-        let Some(draft) = drafts.iter().find(closes) else { return Ok(()) };
-        let problem = format!(
-            "a gateway's default stop would close `{}`, and only that gateway could open it",
-            draft.name
-        );
-        Err(Error::new(
-            self.words.line,
-            problem,
-            "pair the interlock by a field of the stop, and give it in `default`",
-        ))
-    }
 }
 
 pub(crate) fn read(

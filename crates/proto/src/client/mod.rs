@@ -21,7 +21,7 @@ use crate::{
     ActorId, Address, ClientId, Cluster, EndpointId, Grant, Instant, Lane, Letter, Moment, NodeId, Order,
     Outcome, Peer, Priority, Reason, Report, Seating, SetId, ShardId, Signal, Span, Terms, Ticket, Timeline,
     Together, Transmit,
-    brake::{DEFAULT_STOP, gate::DEFAULT_STOP_DEADLINE},
+    brake::{DEFAULT_STOP, DEFAULT_STOP_SENDER, gate::DEFAULT_STOP_DEADLINE},
     net::{
         Net, Pace, download,
         frame::{Download, Frame},
@@ -32,8 +32,6 @@ use crate::{
     stream::{Flight, MessageId, Outbound, Party, Poster, Posting, Status, StreamKey},
 };
 
-/// Default stops have a sender of their own, so that they wait behind nothing.
-const DEFAULT_STOP_SENDER: u32 = u32::MAX >> 1;
 /// Word of trips that the program has not taken is dropped beyond this.
 const BRAKED_MAX: usize = 1 << 16;
 

@@ -38,16 +38,19 @@ impl Leading<'_> {
     pub(super) fn take_up_rules(&mut self) {
         let (shard, file) = (self.leader.shard, self.host.rules.clone());
         let is_opened = self.state.added.rulebook.is_opened();
-        if !is_opened || self.state.rules.get(&()) != Some(&file.digest()) {
-            // If this leader falls halfway, the next must revise too, whichever file it has.
-            self.record(Op::Rules { digest: !file.digest() });
+        self.state.doubt_cells();
+        let seal = self.state.with_book(shard, |book| book.seal(&file));
+        if !is_opened || self.state.rules.get(&()) != Some(&seal) {
             let revision = self.state.with_book(shard, |book| book.revise(&file));
+            // If this leader falls halfway, the next must revise too, whichever file it has.
+            if is_opened {
+                self.record(Op::Rules { digest: !seal });
+            }
             revision.cells.into_iter().for_each(|(key, cell)| self.record(Op::Cell { key, cell }));
             revision.pages.into_iter().for_each(|(id, page)| self.log_page(id, page));
             self.log_rulebook(RulebookChange::Opened);
-            self.record(Op::Rules { digest: file.digest() });
+            self.record(Op::Rules { digest: seal });
         }
-        self.state.doubt_cells();
         self.leader.edits.unsettled = self.state.added.rulebook.pages().keys().copied().collect();
         self.compose_rules();
     }
@@ -133,7 +136,7 @@ impl Leading<'_> {
             Question::IsOver(id) => {
                 pages.get(&id).is_none_or(|page| !page.live && !page.is_starting(self.leader.shard, file))
             }
-            Question::IsOpen(id) => !self.state.cells.is_closed(id),
+            Question::IsOpen(id) => !self.state.cells.binds(id),
         }
     }
 
@@ -146,7 +149,9 @@ impl Leading<'_> {
             if !self.poll(Question::WillReport(id), &page) || is_lent {
                 return false;
             }
-            self.drop_closed_cells(id);
+            if page.rule.is_interlock() {
+                self.drop_closed_cells(id);
+            }
             Some(Page { live: true, ..Page::clone(&page) })
         } else if file.has(id) {
             if page.lingering.is_empty() || !self.poll(Question::IsOpen(id), &page) {
@@ -154,8 +159,10 @@ impl Leading<'_> {
             }
             Some(Page { lingering: Vec::new(), ..Page::clone(&page) })
         } else if page.live {
-            if self.state.cells.is_closed(id) {
-                self.host.report_trouble(INTERLOCK_OUTLIVES_FILE, format_args!("{}", page.rule.name));
+            if self.state.cells.binds(id) {
+                if page.rule.is_interlock() {
+                    self.host.report_trouble(INTERLOCK_OUTLIVES_FILE, format_args!("{}", page.rule.name));
+                }
                 return false;
             }
             page.rule.is_shared().then(|| Page { live: false, ..Page::clone(&page) })
@@ -185,9 +192,9 @@ impl Leading<'_> {
         pending.is_empty()
     }
 
-    /// A shared interlock has no other cells, and no other form has any before it starts.
+    /// A shared interlock has no other cells.
     fn drop_closed_cells(&mut self, id: RuleId) {
-        if self.state.cells.is_closed(id) {
+        if self.state.cells.binds(id) {
             let keys = self.state.cells.keys().filter(|key| key.rule == id).cloned().collect::<Vec<_>>();
             keys.into_iter().for_each(|key| self.record(Op::Cell { key, cell: None }));
         }

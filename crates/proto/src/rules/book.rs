@@ -6,6 +6,8 @@
 //!
 //! - An interlock that has left the file goes on for each key that it has closed, until that opens. So do
 //!   the messages that an interlock no longer names. No edit but `forget` opens anything.
+//! - A separation or a demand that another of its kind replaces goes on with what it had begun, since the new one
+//!   starts empty.
 //! - A permit is dropped as soon as a leader might miss what revokes it.
 //! - A keeper trusts a rule's cells only while its page is `live`. It becomes so, empty, once every shard has
 //!   promised to report to it, and a shard keeps its page until no keeper's is live ([`Polls`](super::Polls)).
@@ -15,8 +17,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Cell, CellKey, Cells, Form, Pattern, Role, Rule, RuleId, Rules, Target};
-use crate::{ActorId, ActorType, Cluster, ShardId};
+use super::{Cell, CellKey, Cells, Form, Pattern, Role, Rule, RuleId, Rules, Target, digest};
+use crate::{ActorId, ActorType, Cluster, HORIZON, ShardId};
 
 pub(crate) type Pages = FxHashMap<RuleId, Arc<Page>>;
 
@@ -34,13 +36,25 @@ pub(crate) struct Page {
 /// How a rule judges and remembers while it comes or goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Phase {
-    /// Some shards may not report yet. It holds what it constrains, and remembers nothing.
+    /// Some shards may not report yet. It holds what it constrains.
     Awaited,
     /// It is about to start, and holds every message that it matches.
     Starting,
-    /// It has left the file, and holds and remembers only for keys that are closed.
+    /// It has left the file, and goes on only for keys whose cells [bind](Cell::binds).
     Leaving,
     Over,
+}
+
+impl Phase {
+    /// Whether a turn in this role changes that cell.
+    pub(super) fn remembers(self, rule: &Rule, role: Role, cell: Option<&Cell>) -> bool {
+        match self {
+            Self::Leaving => cell.is_some_and(Cell::binds) && (rule.is_interlock() || role != Role::Starts),
+            // What it hears can only hold more back.
+            Self::Awaited => matches!(rule.form, Form::Separation { .. }),
+            Self::Starting | Self::Over => false,
+        }
+    }
 }
 
 /// What a new leader must log before it runs a turn, in this order.
@@ -55,6 +69,8 @@ pub(crate) struct Book<'a> {
     pub shard: ShardId,
     /// `None` if it has had no leader that logs them: it is new, or was stopped for the upgrade from 0.3.0.
     pub pages: Option<&'a Pages>,
+    /// What its last leader logged for its rules.
+    pub digest: Option<u64>,
     pub cells: &'a Cells,
     pub actor_type: &'a dyn Fn(u32) -> ActorType,
     /// Whether a pass is out for the cell.
@@ -69,26 +85,45 @@ impl Book<'_> {
         }
         let before = || self.pages.into_iter().flatten();
         for (&id, page) in before().filter(|&(&id, _)| file.rule(id).is_none()) {
-            let holds = page.live && self.cells.is_closed(id) && !file.edit.forgets(&page.rule);
+            let lasts = page.rule.is_interlock() || file.rules.iter().any(|new| new.replaces(&page.rule));
+            let holds = page.live && lasts && self.cells.binds(id) && !file.edit.forgets(&page.rule);
             if holds || page.rule.is_shared() {
                 pages.insert(id, Page { live: holds, ..Page::clone(page) });
             }
         }
         let mut revision = Revision::default();
-        self.cells.iter().for_each(|(key, cell)| self.revise_cell(key, cell, file, &pages, &mut revision));
+        let is_unknown = self.is_edited_in_upgrade(file);
+        for (key, cell) in self.cells.iter() {
+            self.revise_cell((key, cell), file, &pages, is_unknown, &mut revision);
+        }
         revision.pages.extend(before().filter(|(id, _)| !pages.contains_key(id)).map(|(&id, _)| (id, None)));
         pages.retain(|&id, page| self.page(id) != Some(page));
         revision.pages.extend(pages.into_iter().map(|(id, page)| (id, Some(page))));
         revision
     }
 
-    /// Whether the file would open an interlock that was closed before there were pages to carry it on.
+    /// What a leader logs once it has revised the book for this file.
+    pub(crate) fn seal(&self, file: &Rules) -> u64 {
+        // A blackout puts the clock forward by enough for any other demand.
+        let is_long = |rule: &Rule| matches!(rule.form, Form::Demand { within, .. } if within > HORIZON);
+        let pages = self.pages.into_iter().flatten().map(|(_, page)| &page.rule);
+        let lost_at = self.cells.time_lost_at().filter(|_| file.rules.iter().chain(pages).any(is_long));
+        lost_at.map_or(file.digest(), |time| digest(&(file.digest(), time)))
+    }
+
+    /// Whether the file may undo what was begun before there were pages to carry it on. Of the rules of that
+    /// time only a digest is left, so any edit may have narrowed an interlock.
     pub(crate) fn would_open(&self, file: &Rules) -> bool {
-        let is_dropped =
-            |key: &CellKey| !file.rule(key.rule).is_some_and(|rule| self.maintains(rule, &[], key));
-        self.pages.is_none()
-            && file.edit.forgotten.is_empty()
-            && self.cells.iter().any(|(key, cell)| cell.is_closed() && is_dropped(key))
+        let is_kept = |key: &CellKey| {
+            file.rules.iter().any(|rule| rule.family == key.rule && self.maintains(rule, &[], key))
+        };
+        let is_edited = self.is_edited_in_upgrade(file);
+        let is_undone = |(key, cell): (_, &Cell)| is_edited && cell.is_closed() || cell.binds() && !is_kept(key);
+        self.pages.is_none() && file.edit.forgotten.is_empty() && self.cells.iter().any(is_undone)
+    }
+
+    fn is_edited_in_upgrade(&self, file: &Rules) -> bool {
+        self.pages.is_none() && self.digest != Some(file.former_digest())
     }
 
     fn page(&self, id: RuleId) -> Option<&Page> {
@@ -141,12 +176,13 @@ impl Book<'_> {
         left
     }
 
+    /// With `is_unknown`, the rules that made the cell may have been any.
     fn revise_cell(
         &self,
-        key: &CellKey,
-        cell: &Cell,
+        (key, cell): (&CellKey, &Cell),
         file: &Rules,
         pages: &FxHashMap<RuleId, Page>,
+        is_unknown: bool,
         revision: &mut Revision,
     ) {
         let Some(page) = pages.get(&key.rule) else {
@@ -169,8 +205,10 @@ impl Book<'_> {
         let counts = |rule: &Rule| matches!(rule.form, Form::Interlock { at_most: Some(_), .. });
         if is_gone || is_redefined || !self.maintains(rule, &page.lingering, key) {
             revision.cells.push((key.clone(), None));
-        } else if cell.is_closed() && counts(rule) && old.is_some_and(|old| !counts(old)) {
+        } else if cell.is_closed() && counts(rule) && old.map_or(is_unknown, |old| !counts(old)) {
             revision.cells.push((key.clone(), Some(cell.uncounted())));
+        } else if let Some(overdue) = rule.overdue(cell, self.cells) {
+            revision.cells.push((key.clone(), Some(overdue)));
         }
     }
 
@@ -262,7 +300,15 @@ impl Rule {
         matches!(self.form, Form::Requires(_) | Form::Recurring(_))
     }
 
-    fn is_interlock(&self) -> bool {
+    /// Whether both are separations or both demands, and one kind of message starts them.
+    fn replaces(&self, old: &Self) -> bool {
+        let starts = |rule: &Self, kind| rule.patterns.iter().any(|(role, it)| *role == Role::Starts && it.kind == kind);
+        matches!(self.form, Form::Separation { .. } | Form::Demand { .. })
+            && std::mem::discriminant(&self.form) == std::mem::discriminant(&old.form)
+            && self.patterns.iter().any(|(_, it)| starts(self, it.kind) && starts(old, it.kind))
+    }
+
+    pub(crate) fn is_interlock(&self) -> bool {
         matches!(self.form, Form::Interlock { .. })
     }
 

@@ -13,6 +13,7 @@ use super::{
     Cells, Touch, UNREADABLE,
     demand::Demands,
     interlock::{HOLDERS_BYTES_MAX, Holders},
+    keys::NOBODY,
     permits::Permits,
     rule::{Form, KEY_BYTES_MAX, Key, Recurring, Role, Rule, RuleId},
 };
@@ -57,6 +58,24 @@ impl Cell {
     /// Whether it is an interlock's, and has a place taken.
     pub(crate) fn is_closed(&self) -> bool {
         matches!(&*self.memory, Memory::Holders(holders) if holders.count() > 0)
+    }
+
+    /// Whether dropping it could let a message through, or lose an alarm.
+    pub(crate) fn binds(&self) -> bool {
+        match &*self.memory {
+            Memory::Demands(demands) => demands.is_open(),
+            Memory::Latest { .. } => true,
+            Memory::Holders(_) | Memory::Permits(_) => self.is_closed(),
+        }
+    }
+
+    fn holders(&self) -> Option<&Holders> {
+        if let Memory::Holders(holders) = &*self.memory { Some(holders) } else { None }
+    }
+
+    /// Of an interlock's stops whose keys could not be read: whether all have been undone for the `other` key.
+    pub(super) fn is_lifted_for(&self, other: Option<&Self>) -> bool {
+        self.holders().is_some_and(|holders| holders.have_opened(other.and_then(Self::holders)))
     }
 
     pub(super) fn uncounted(&self) -> Self {
@@ -158,6 +177,15 @@ impl Rule {
         }
     }
 
+    /// The cell with its demands due, if some are from before a blackout of unknown length.
+    pub(super) fn overdue(&self, cell: &Cell, cells: &Cells) -> Option<Cell> {
+        let (Form::Demand { within, .. }, Memory::Demands(demands)) = (&self.form, &*cell.memory) else {
+            return None;
+        };
+        let lost_at = cells.time_lost_at()?;
+        Some(Cell { due: lost_at, memory: Arc::new(Memory::Demands(demands.due_by(*within, lost_at)?)) })
+    }
+
     pub(super) fn verdict(&self, cell: Option<&Cell>, touch: &Touch, now: Moment) -> Verdict {
         match (&self.form, cell.map(|cell| &*cell.memory)) {
             (_, Some(Memory::Holders(holders)))
@@ -199,8 +227,11 @@ impl Rule {
             (Form::Demand { within, .. }, Memory::Demands(demands), _) => {
                 alarm = demands.record(*within, role, turn, self.sees_safety);
             }
-            (Form::Interlock { at_most, .. }, Memory::Holders(holders), _) => {
+            (Form::Interlock { at_most, paired_by }, Memory::Holders(holders), _) => {
                 holders.record(at_most.is_some(), role, holder, turn, self.sees_safety);
+                if role == Role::Ends && *paired_by == Key::Sender && self.sees_safety {
+                    holders.record(false, role, NOBODY, turn, true);
+                }
             }
             (_, Memory::Latest { started, ended }, Role::Starts) if turn.ended.slow >= *ended => {
                 (*started, *ended) = (turn.started.fast, turn.ended.slow);

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
 
 use super::{Cell, CellKey, RuleId};
-use crate::{Fast, group::scatter};
+use crate::{Fast, group::scatter, state::Outages};
 
 /// The table has a bucket for about this many cells.
 const LOAD: usize = 64;
@@ -20,10 +20,10 @@ pub struct Cells {
     len: usize,
     /// Where the next look for due cells starts.
     cursor: usize,
-    /// For each interlock, how many of its cells are closed.
-    closed: FxHashMap<RuleId, usize>,
-    /// The time of the last entry before the last full stop. Only a leader keeps it up to date.
-    stopped_at: Option<Fast>,
+    /// For each rule, how many of its cells [bind](Cell::binds).
+    binding: FxHashMap<RuleId, usize>,
+    /// Only a leader keeps it up to date.
+    outages: Outages,
 }
 
 #[derive(Clone, Debug)]
@@ -63,17 +63,23 @@ impl Cells {
         self.buckets.iter().flat_map(|bucket| bucket.rows.iter())
     }
 
-    /// Whether any key of this interlock has a place taken.
-    pub(crate) fn is_closed(&self, rule: RuleId) -> bool {
-        self.closed.get(&rule).is_some_and(|&cells| cells > 0)
+    /// Whether any key of this rule has a place taken, a wait running or a demand open.
+    pub(crate) fn binds(&self, rule: RuleId) -> bool {
+        self.binding.get(&rule).is_some_and(|&cells| cells > 0)
     }
 
-    pub(crate) fn doubt(&mut self, stopped_at: Option<Fast>) {
-        self.stopped_at = stopped_at;
+    pub(crate) fn doubt(&mut self, outages: Outages) {
+        self.outages = outages;
     }
 
+    /// The time of the last entry before the last full stop.
     pub(crate) fn stopped_at(&self) -> Option<Fast> {
-        self.stopped_at
+        self.outages.full_stop.map(|last| last.fast)
+    }
+
+    /// Likewise for the last one whose length nobody knew.
+    pub(crate) fn time_lost_at(&self) -> Option<Fast> {
+        self.outages.time_lost.map(|last| last.fast)
     }
 
     /// Gives back what was there.
@@ -84,12 +90,12 @@ impl Cells {
             let last = self.buckets.pop().expect("there are several");
             self.spread(last);
         }
-        let (rule, closes) = (key.rule, cell.as_ref().is_some_and(Cell::is_closed));
+        let (rule, binds) = (key.rule, cell.as_ref().is_some_and(Cell::binds));
         let (adds, old) = (cell.is_some(), self.place(key, cell));
         self.len = self.len + usize::from(adds) - usize::from(old.is_some());
-        if closes != old.as_ref().is_some_and(Cell::is_closed) {
-            let closed = self.closed.entry(rule).or_default();
-            *closed = if closes { *closed + 1 } else { *closed - 1 };
+        if binds != old.as_ref().is_some_and(Cell::binds) {
+            let count = self.binding.entry(rule).or_default();
+            *count = if binds { *count + 1 } else { *count - 1 };
         }
         old
     }
@@ -166,8 +172,8 @@ impl<'de> Deserialize<'de> for Cells {
         let (rows, mut cells) = (FxHashMap::<CellKey, Cell>::deserialize(deserializer)?, Self::default());
         cells.buckets.resize_with(rows.len().div_ceil(LOAD), Bucket::default);
         cells.len = rows.len();
-        for (key, _) in rows.iter().filter(|(_, cell)| cell.is_closed()) {
-            *cells.closed.entry(key.rule).or_default() += 1;
+        for (key, _) in rows.iter().filter(|(_, cell)| cell.binds()) {
+            *cells.binding.entry(key.rule).or_default() += 1;
         }
         cells.spread(Bucket { rows: Arc::new(rows), due: Fast::NEVER });
         Ok(cells)

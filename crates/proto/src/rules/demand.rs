@@ -59,6 +59,18 @@ impl Demands {
         }
     }
 
+    pub(super) fn is_open(&self) -> bool {
+        !self.unanswered.is_empty()
+    }
+
+    /// These, with every demand that was open then due by then. `None` if that changes nothing.
+    pub(super) fn due_by(&self, within: Span, time: Fast) -> Option<Self> {
+        let was_open = |trigger: &Interval| trigger.started <= time && time < trigger.started + within;
+        let mut aged = self.unanswered.iter().any(was_open).then(|| self.clone())?;
+        aged.unanswered.iter_mut().filter(|it| was_open(it)).for_each(|it| it.started = time - within);
+        Some(aged)
+    }
+
     /// Returns whether a demand's time is up.
     pub(super) fn lapse(&mut self, within: Span, now: Fast) -> bool {
         let before = self.unanswered.len();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{cell::Timing, rule::Role};
+use super::{cell::Timing, keys::NOBODY, rule::Role};
 use crate::{Fast, HORIZON};
 
 /// About what the holders of one key may take. Beyond it, a new one waits.
@@ -30,14 +30,23 @@ impl Holders {
         self.0.values().map(|hold| hold.places).sum()
     }
 
-    /// The interlock begins to count. Each holder keeps it closed until its next `until`, as it would have.
+    /// The interlock may have begun to count. Each holder keeps it closed until its next `until`, as it would have.
     pub(super) fn mark_uncounted(&mut self) {
-        self.0.values_mut().filter(|hold| hold.places > 0).for_each(|hold| hold.places = UNCOUNTED);
+        let held = self.0.values_mut().filter(|hold| (1..UNCOUNTED).contains(&hold.places));
+        held.for_each(|hold| hold.places += UNCOUNTED - 1);
+    }
+
+    /// Whether each of these holders has since opened that other key.
+    pub(super) fn have_opened(&self, other: Option<&Self>) -> bool {
+        self.0.iter().filter(|(_, hold)| hold.places > 0).all(|(holder, hold)| {
+            other.and_then(|other| other.0.get(holder)).is_some_and(|other| other.opened > hold.closed)
+        })
     }
 
     pub(super) fn has_room_for(&self, holder: &str) -> bool {
         let size = |holder: &str| holder.len() + 24;
         self.0.contains_key(holder)
+            || holder == NOBODY
             || self.0.keys().map(|holder| size(holder)).sum::<usize>() < HOLDERS_BYTES_MAX
     }
 

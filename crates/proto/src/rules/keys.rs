@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use super::{CellKey, Form, KEY_BYTES_MAX, Key, Match, Reach, Role, Rule, Rules, Subject, Touch};
-use crate::{ActorId, Address, Blob, Kind, Program, Reason};
+use crate::{ActorId, Address, Blob, Kind, Program, Reason, brake::DEFAULT_STOP_SENDER};
 
 /// The keys of a larger payload are not read on the node's own thread, unless it is a safety message.
 pub(crate) const READ_AT_ONCE_MAX: usize = 4 << 10;
@@ -11,6 +11,9 @@ pub(crate) const READ_AT_ONCE_MAX: usize = 4 << 10;
 /// A safety message runs even if its key cannot be read. It is then remembered under this one, which every
 /// message that it might have been meant for looks at too.
 pub(super) static UNREADABLE: LazyLock<Arc<str>> = LazyLock::new(|| "\0unreadable".into());
+
+/// The sender of a default stop. That stands for a stop whose sender is unknown, so anyone's `until` undoes it.
+pub(super) const NOBODY: &str = "nobody";
 
 /// What rules read of one kind of message, besides its target.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -76,6 +79,7 @@ impl Key {
             (Self::Target, _) => actor(subject.to),
             (Self::Sender, Address::Actor(sender)) => actor(sender),
             (Self::Sender, Address::Endpoint(endpoint)) => format!("endpoint {}", endpoint.0),
+            (Self::Sender, Address::Client { sender: DEFAULT_STOP_SENDER, .. }) => NOBODY.into(),
             (Self::Sender, Address::Client { client, .. }) => {
                 format!("client {}", subject.ties.key_name(client)?)
             }
@@ -121,7 +125,6 @@ impl Rule {
     /// Whether a message in this role touches the cell of [`UNREADABLE`].
     fn heeds_unreadable(&self, role: Role, has_key: bool) -> bool {
         match (&self.form, role) {
-            (Form::Interlock { .. } | Form::Demand { .. }, Role::Ends) => true,
             (Form::Interlock { .. } | Form::Separation { .. }, Role::Gated) => true,
             // It must not permit anything. What it revokes is left out when a permit is looked up.
             (Form::Requires(_) | Form::Recurring(_), Role::Starts) => false,

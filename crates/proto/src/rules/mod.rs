@@ -247,6 +247,15 @@ impl Rules {
         self.digest
     }
 
+    /// What releases up to 0.3.0 logged for these rules.
+    fn former_digest(&self) -> u64 {
+        let former = |it: &'_ Rule| {
+            let Rule { family, name, waits_for, form, patterns, sees_safety, keepers, .. } = it.clone();
+            (family, name, waits_for, form, patterns, sees_safety, keepers)
+        };
+        digest(&self.rules.iter().map(former).collect::<Vec<_>>())
+    }
+
     /// Whether `gate` or `delivered` can matter for this kind. Asked for every message.
     pub fn watches(&self, kind: Kind) -> bool {
         self.watched.contains(&kind)
@@ -412,6 +421,7 @@ impl Rules {
                 _ => {}
             }
             match rule.verdict(rule.trusted(cells, &touch.cell).as_deref(), touch, now) {
+                Err(_) if is_lifted(cells, touch, touches) => {}
                 Ok(limit) => until = until.min(limit),
                 Err(retry) => return Gate::Closed { retry, reason: rule.reason(&touch.cell.key) },
             }
@@ -425,15 +435,12 @@ impl Rules {
             let key = &touches[0].cell;
             let Some(rule) = self.rule(key.rule) else { continue };
             let before = cells.get(key);
-            match self.phases.get(&rule.id) {
-                Some(Phase::Leaving) if before.is_some_and(Cell::is_closed) => {}
-                Some(_) => continue,
-                None => {}
-            }
+            let phase = self.phases.get(&rule.id).copied();
             let mut cell = rule.trusted(cells, key).map(Cow::into_owned);
-            for touch in touches {
+            for touch in touches.iter().filter(|it| phase.is_none_or(|now| now.remembers(rule, it.role, before))) {
                 let updated = rule.record(cell, touch.role, &touch.holder, timing);
-                cell = updated.cell;
+                // A pass can come back after a blackout, with a turn from before it.
+                cell = updated.cell.map(|cell| rule.overdue(&cell, cells).unwrap_or(cell));
                 if updated.alarm {
                     changes.extend(rule.alarms(key.actor()));
                 }
@@ -444,6 +451,13 @@ impl Rules {
         }
         changes
     }
+}
+
+/// Whether this is the hold of stops whose keys could not be read, and each of the message's keys has been opened since.
+fn is_lifted(cells: &Cells, touch: &Touch, all: &[Touch]) -> bool {
+    let is_own = |it: &&Touch| it.cell.rule == touch.cell.rule && it.role == Role::Gated && it.cell != touch.cell;
+    let blanket = cells.get(&touch.cell).filter(|_| touch.cell.key == *UNREADABLE && touch.role == Role::Gated);
+    blanket.is_some_and(|blanket| all.iter().filter(is_own).all(|own| blanket.is_lifted_for(cells.get(&own.cell))))
 }
 
 impl Touch {
@@ -458,7 +472,7 @@ impl Rule {
         self.unmet(match key {
             "" => self.waits_for.clone(),
             _ if key == &**UNREADABLE => format!("{}, whose key could not be read", self.waits_for),
-            _ => format!("{} (key {key:.QUOTED_CHARS_MAX$})", self.waits_for),
+            _ => format!("{} (key {:.QUOTED_CHARS_MAX$})", self.waits_for, key.trim_start_matches('\0')),
         })
     }
 

@@ -149,8 +149,8 @@ impl CellTable {
         self.journal.note(index, || (key, old));
     }
 
-    pub(super) fn doubt(&mut self, stopped_at: Option<Fast>) {
-        self.cells.doubt(stopped_at);
+    pub(super) fn doubt(&mut self, outages: super::Outages) {
+        self.cells.doubt(outages);
     }
 
     pub(crate) fn take_due(&mut self, now: Fast) -> Vec<CellKey> {

@@ -65,7 +65,7 @@ impl Journaled for Rulebook {
 impl State {
     /// Tells the cells of the last full stop.
     pub(crate) fn doubt_cells(&mut self) {
-        self.cells.doubt(self.outages().full_stop.map(|last| last.fast));
+        self.cells.doubt(self.outages());
     }
 
     pub(crate) fn with_book<T>(&self, shard: ShardId, read: impl FnOnce(Book<'_>) -> T) -> T {
@@ -73,6 +73,7 @@ impl State {
         read(Book {
             shard,
             pages: rulebook.is_opened().then(|| rulebook.pages()),
+            digest: self.rules.get(&()).copied(),
             cells: &self.cells,
             actor_type: &|slot| self.actor_type(slot),
             is_lent: &|cell: &CellKey| self.loans.values().any(|loan| loan.cells().any(|lent| lent == cell)),

@@ -13,15 +13,12 @@ fn a_trip_goes_to_each_actors_own_endpoint() {
 
 #[test]
 fn a_trip_that_cannot_work_is_refused() {
-    let interlock =
-        "interlock = { message = 'Lift', after = 'Stop', until = 'Resume', paired_by = '@sender' }";
     for (text, words) in [
         (file(&TRIP.replace("'Stop'", "'Lift'")), "as a safety message"),
         (file(&TRIP.replace("'Resume'", "'Stop'")), "its own resume"),
         (file(&TRIP.replace(", resume = 'Resume'", "")), "lacks `resume`"),
         (file(&TRIP.replace(" }", ", endpoint = 'siren' }")), "`crane-0` has no such endpoint"),
         (file(TRIP).replace("'Crane'", "'Carrier'"), "`carrier-0` has no such endpoint"),
-        (file(&format!("{TRIP}\n{interlock}")), "only that gateway could open it"),
     ] {
         let error = compile(&text).expect_err(&text).to_string();
         assert!(error.contains(words), "{error}");

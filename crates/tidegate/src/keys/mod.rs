@@ -58,7 +58,12 @@ pub(crate) fn read<M: Message>(payload: &[u8], field: &str, positions: &Position
         Picked::Skipped => trace::<M>(field).optional.then_some(Value::Null)?,
     };
     normalize(&mut value);
-    Some(if let Value::String(text) = value { text } else { value.to_string() })
+    Some(match value {
+        // It must differ from `None`, and from the runtime's own keys, which start with a NUL.
+        Value::String(text) if text == "null" || text.starts_with('\0') => format!("\0{text}"),
+        Value::String(text) => text,
+        other => other.to_string(),
+    })
 }
 
 fn normalize(value: &mut Value) {

@@ -171,6 +171,61 @@ fn a_renamed_interlock_counts_those_inside() {
 }
 
 #[test]
+fn a_renamed_separation_keeps_its_wait_and_a_removed_one_ends() {
+    for more in ["", ", shared = true"] {
+        for edit in [Yard::roll, Yard::stop_and_edit] {
+            let old = file("separation", &format!("message = 'go', after = 'shut', at_least = '60s'{more}"));
+            let mut yard = Yard::new(&old);
+            assert!(yard.passes(1, "shut"));
+            edit(&mut yard, &old.replace("'yard'", "'quay'"));
+            assert!(!yard.passes(1, "go"), "{more}");
+            yard.sim.run_for(secs(61));
+            assert!(yard.passes(1, "go") && yard.passes(1, "shut"));
+            edit(&mut yard, "");
+            assert!(yard.passes(1, "go"), "{more}");
+        }
+    }
+}
+
+/// Its alarm closes the barrier of the first truck.
+fn watchdog(name: &str, within: &str, more: &str) -> String {
+    let alarm = "{ send = 'shut', to = 'truck/0', with = { name = 'shut', bay = 1, lane = 2 }, deadline = '1s' }";
+    let demand = format!("after = 'tip', expect = 'open', within = '{within}', otherwise = {alarm}{more}");
+    format!("{}\n{}", file("demand", &demand).replace("'yard'", name), interlock(""))
+}
+
+#[test]
+fn a_renamed_watchdog_is_still_owed_its_answer() {
+    for (more, is_answered) in [("", false), ("", true), (", shared = true", false), (", shared = true", true)] {
+        for edit in [Yard::roll, Yard::stop_and_edit] {
+            let mut yard = Yard::new(&watchdog("'dog'", "60s", more));
+            assert!(yard.passes(1, "tip"));
+            edit(&mut yard, &watchdog("'hound'", "60s", more));
+            assert!(yard.passes(0, "go") && (!is_answered || yard.passes(1, "open")));
+            yard.sim.run_for(secs(61));
+            assert_eq!(yard.passes(0, "go"), is_answered, "{more}");
+        }
+    }
+}
+
+#[test]
+fn a_demand_of_any_length_is_unmet_once_the_time_is_lost() {
+    for more in ["", ", shared = true"] {
+        let mut yard = Yard::new(&watchdog("'dog'", "30days", more));
+        assert!(yard.passes(1, "tip"));
+        yard.restart(&[0, 1, 2]);
+        assert!(yard.passes(0, "go"));
+        (0..3).for_each(|node| yard.sim.world().cut_power(NodeId(node)));
+        yard.restart(&[0, 1, 2]);
+        assert!(!yard.passes(0, "go"), "{more}");
+
+        assert!(yard.passes(0, "open") && yard.passes(1, "tip"));
+        yard.restart(&[0, 1, 2]);
+        assert!(yard.passes(0, "go"), "{more}");
+    }
+}
+
+#[test]
 fn only_forget_ends_an_interlock_that_is_closed() {
     for more in ["", ", shared = true"] {
         let mut yard = Yard::new(&interlock(more));

@@ -210,6 +210,33 @@ fn a_stop_whose_key_cannot_be_read_stands_for_every_key() {
 }
 
 #[test]
+fn a_stop_for_every_key_is_lifted_for_one_key_at_a_time() {
+    let (mut sim, gate) = keyed::<String, String>(KEYED).unwrap();
+    let opens = |sim: &mut Simulation, key: &str| {
+        assert!(sim.deliver(gate, &Open { key: String::from(key) }, soon()).is_delivered());
+        ["a", "b"].map(|key| matches!(pass(sim, gate, String::from(key)), Outcome::Delivered(_)))
+    };
+    for _ in 0..2 {
+        shut(&mut sim, gate, "k".repeat(257));
+        assert_eq!(opens(&mut sim, "a"), [true, false]);
+        assert_eq!(opens(&mut sim, "b"), [true, true]);
+    }
+}
+
+#[test]
+fn no_text_is_taken_for_another_key() {
+    let keys = [None, Some("null"), Some("\0null"), Some("\0unreadable")].map(|it| it.map(String::from));
+    for closed in &keys {
+        let (mut sim, gate) = keyed::<Option<String>, Option<String>>(KEYED).unwrap();
+        shut(&mut sim, gate, closed.clone());
+        for key in &keys {
+            let passes = matches!(pass(&mut sim, gate, key.clone()), Outcome::Delivered(_));
+            assert_eq!(passes, key != closed, "{closed:?} and {key:?}");
+        }
+    }
+}
+
+#[test]
 fn a_large_message_is_decoded_once_for_its_keys() {
     static DECODED: AtomicU32 = AtomicU32::new(0);
     #[derive(Serialize, Deserialize)]
