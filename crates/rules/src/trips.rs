@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidegate_proto::{
-    EndpointId, Kind, Part, SAFETY_BYTES_MAX, TripSpec, name_hash,
-};
+use tidegate_proto::{EndpointId, Kind, Part, SAFETY_BYTES_MAX, TripSpec, name_hash};
 
 use crate::{
     Error, KindInfo, PlainWords,

@@ -118,7 +118,8 @@ impl Book<'_> {
             file.rules.iter().any(|rule| rule.family == key.rule && self.maintains(rule, &[], key))
         };
         let is_edited = self.is_edited_in_upgrade(file);
-        let is_undone = |(key, cell): (_, &Cell)| is_edited && cell.is_closed() || cell.binds() && !is_kept(key);
+        let is_undone =
+            |(key, cell): (_, &Cell)| is_edited && cell.is_closed() || cell.binds() && !is_kept(key);
         self.pages.is_none() && file.edit.forgotten.is_empty() && self.cells.iter().any(is_undone)
     }
 
@@ -302,7 +303,9 @@ impl Rule {
 
     /// Whether both are separations or both demands, and one kind of message starts them.
     fn replaces(&self, old: &Self) -> bool {
-        let starts = |rule: &Self, kind| rule.patterns.iter().any(|(role, it)| *role == Role::Starts && it.kind == kind);
+        let starts = |rule: &Self, kind| {
+            rule.patterns.iter().any(|(role, it)| *role == Role::Starts && it.kind == kind)
+        };
         matches!(self.form, Form::Separation { .. } | Form::Demand { .. })
             && std::mem::discriminant(&self.form) == std::mem::discriminant(&old.form)
             && self.patterns.iter().any(|(_, it)| starts(self, it.kind) && starts(old, it.kind))

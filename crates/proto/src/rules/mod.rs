@@ -437,7 +437,9 @@ impl Rules {
             let before = cells.get(key);
             let phase = self.phases.get(&rule.id).copied();
             let mut cell = rule.trusted(cells, key).map(Cow::into_owned);
-            for touch in touches.iter().filter(|it| phase.is_none_or(|now| now.remembers(rule, it.role, before))) {
+            for touch in
+                touches.iter().filter(|it| phase.is_none_or(|now| now.remembers(rule, it.role, before)))
+            {
                 let updated = rule.record(cell, touch.role, &touch.holder, timing);
                 // A pass can come back after a blackout, with a turn from before it.
                 cell = updated.cell.map(|cell| rule.overdue(&cell, cells).unwrap_or(cell));
@@ -455,9 +457,13 @@ impl Rules {
 
 /// Whether this is the hold of stops whose keys could not be read, and each of the message's keys has been opened since.
 fn is_lifted(cells: &Cells, touch: &Touch, all: &[Touch]) -> bool {
-    let is_own = |it: &&Touch| it.cell.rule == touch.cell.rule && it.role == Role::Gated && it.cell != touch.cell;
-    let blanket = cells.get(&touch.cell).filter(|_| touch.cell.key == *UNREADABLE && touch.role == Role::Gated);
-    blanket.is_some_and(|blanket| all.iter().filter(is_own).all(|own| blanket.is_lifted_for(cells.get(&own.cell))))
+    let is_own =
+        |it: &&Touch| it.cell.rule == touch.cell.rule && it.role == Role::Gated && it.cell != touch.cell;
+    let blanket =
+        cells.get(&touch.cell).filter(|_| touch.cell.key == *UNREADABLE && touch.role == Role::Gated);
+    blanket.is_some_and(|blanket| {
+        all.iter().filter(is_own).all(|own| blanket.is_lifted_for(cells.get(&own.cell)))
+    })
 }
 
 impl Touch {

@@ -29,7 +29,10 @@ impl<'a> Books<'a> {
         let mut books = Self { record, turns, by_id, by_note: BTreeMap::new(), told: BTreeMap::new() };
         turns.iter().for_each(|run| books.by_note.entry(run.note).or_default().push(run));
         for (origin, at, report) in record.heard.iter().filter(|it| it.2.outcome != Outcome::Accepted) {
-            let payload = report.payload.as_deref().filter(|_| report.ticket == Ticket::RUNTIME && report.kind != JOINED);
+            let payload = report
+                .payload
+                .as_deref()
+                .filter(|_| report.ticket == Ticket::RUNTIME && report.kind != JOINED);
             let note = payload.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or(NO_NOTE);
             if let Some(teller) = books.teller(*origin) {
                 books.told.entry((teller, report.ticket.0, note)).or_default().push((*at, report));
@@ -131,7 +134,12 @@ impl<'a> Books<'a> {
                 [Outcome::Missed(_) | Outcome::Refused(_)] => ran == 0,
                 _ => false,
             };
-            check!(tally, "a sender is told the truth once", agrees, "{note}: {post:?} had {turns:?} and {reports:?}");
+            check!(
+                tally,
+                "a sender is told the truth once",
+                agrees,
+                "{note}: {post:?} had {turns:?} and {reports:?}"
+            );
         }
         if let Way::Group { notes, ordered } = &post.way {
             let members: Vec<&Run> = notes.clone().flat_map(|note| self.turns_of(note)).copied().collect();
@@ -154,7 +162,9 @@ impl<'a> Books<'a> {
     fn check_order(&self, tally: &mut Tally) {
         let mut pairs = BTreeMap::<_, Vec<&Run>>::new();
         for run in self.turns {
-            let Some(post) = self.record.post(run.note).filter(|post| post.way != Way::Timer) else { continue };
+            let Some(post) = self.record.post(run.note).filter(|post| post.way != Way::Timer) else {
+                continue;
+            };
             let sender = self.author(post).map(|author| author.actor).ok_or(post.origin);
             let earlier = pairs.entry((sender, run.actor)).or_default();
             let ahead = earlier.iter().find(|it| it.precedes(run) && self.was_sent_before(run.note, it.note));

@@ -136,7 +136,8 @@ impl Backstage {
     fn set_timer(&mut self, run: &Run, message: (u32, &'static str, u32), turn: &mut Turn<'_>) {
         let [after, slack, within] = [200, 100, 100].map(|most| up_to(&mut self.rng, Span::millis(most)));
         let within = (self.rng.u8(..5) == 0).then_some(within);
-        let (note, terms) = (self.next_note(), terms(message.1, after, within.map_or(NEVER, |it| after + it)));
+        let (note, terms) =
+            (self.next_note(), terms(message.1, after, within.map_or(NEVER, |it| after + it)));
         let draft = self.draft((Origin::Turn(run.id), run.started), Way::Timer, &[message], terms);
         turn.set_timer(note.into(), after, slack, draft.letters[0].kind, draft.letters[0].payload.clone());
         within.into_iter().for_each(|within| turn.set_timer_deadline(within));
@@ -226,7 +227,8 @@ impl Live for Player {
     fn run(&mut self, input: Input<'_>, turn: &mut Turn<'_>) -> Result<(), String> {
         let (stage, started) = (&mut *self.cast.backstage(), self.cast.true_clock.now());
         let head_start = turn.elapsed() * 101 / 100;
-        let (id, actor, is_safety) = (stage.record.runs.len(), number_of(turn.actor()), self.part == Part::Latch);
+        let (id, actor, is_safety) =
+            (stage.record.runs.len(), number_of(turn.actor()), self.part == Part::Latch);
         let (previous, node) = (self.last, self.cast.node);
         let mut run = Run { id, previous, node, actor, is_safety, note: NO_NOTE, ..Run::default() };
         (run.head_start, run.started) = (head_start, started);

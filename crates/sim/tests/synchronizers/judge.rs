@@ -209,7 +209,8 @@ impl Reading<'_> {
 
     fn is_met(&self, spec: &Spec, a: &Run) -> bool {
         let Shape::Demand { within, .. } = spec.shape else { unreachable!() };
-        self.bearing(spec, spec.c, a, Bearing::Permits).any(|c| a.precedes(c) && c.ended - a.started <= within)
+        self.bearing(spec, spec.c, a, Bearing::Permits)
+            .any(|c| a.precedes(c) && c.ended - a.started <= within)
     }
 
     fn permits<'s>(&'s self, spec: &'s Spec, b: &'s Run) -> impl Iterator<Item = &'s Run> {

@@ -28,15 +28,26 @@ pub(crate) fn check(books: &Books<'_>, specs: &[Spec], tally: &mut Tally) {
     for (place, handed) in books.record.handed.iter().enumerate() {
         let Signal::Command { note, expires } = handed.signal else { continue };
         let post = &books.record.posts[note as usize];
-        let turn = books.author(post).filter(|turn| turn.actor == handed.actor && !orders.contains_key(&note));
-        check!(tally, "a command comes once, from a turn that counts", turn.is_some(), "{handed:?}: {post:?}");
+        let turn =
+            books.author(post).filter(|turn| turn.actor == handed.actor && !orders.contains_key(&note));
+        check!(
+            tally,
+            "a command comes once, from a turn that counts",
+            turn.is_some(),
+            "{handed:?}: {post:?}"
+        );
         let mut limit = post.sent + post.deadline;
         let turn = turn.unwrap();
         if let Some(cause @ Post { way: Way::Group { .. }, .. }) = books.record.post(turn.note) {
             limit = limit.min(cause.sent + cause.deadline);
         }
         let is_fresh = handed.at <= expires && expires <= limit;
-        check!(tally, "a command expires with its deadline and its group", is_fresh, "{handed:?}: {post:?} by {turn:?}");
+        check!(
+            tally,
+            "a command expires with its deadline and its group",
+            is_fresh,
+            "{handed:?}: {post:?} by {turn:?}"
+        );
         orders.insert(note, Order { note, post, turn, place, expires });
     }
     check_reports(books, &orders, tally);
@@ -66,9 +77,15 @@ fn check_reports(books: &Books<'_>, orders: &BTreeMap<u32, Order<'_>>, tally: &m
             _ => true,
         };
         let is_told = !reports.is_empty() && reports.iter().all(is_true);
-        check!(tally, "an actor hears of its command", is_told, "{note}: {post:?} had {order:?} and {reports:?}");
+        check!(
+            tally,
+            "an actor hears of its command",
+            is_told,
+            "{note}: {post:?} had {order:?} and {reports:?}"
+        );
         if post.is_safety && order.is_none() {
-            let stands_in = |it: &Handed| it.actor == post.to && it.at > post.sent && it.signal == Signal::GoSafe;
+            let stands_in =
+                |it: &Handed| it.actor == post.to && it.at > post.sent && it.signal == Signal::GoSafe;
             let went_safe = books.record.handed.iter().any(stands_in);
             check!(tally, "a safety command never vanishes", went_safe, "{note}: {post:?} had {reports:?}");
         }
@@ -93,11 +110,17 @@ fn check_trips(books: &Books<'_>, actor: u32, own: &[Order<'_>], tally: &mut Tal
         };
         // The two clients count their tickets alike.
         let sent = books.posts().filter(is_it).map(|(_, post)| post.sent).min();
-        let is_stop = |run: &&Run| run.actor == actor && run.is(STOP) && sent.is_some_and(|at| at <= run.started);
+        let is_stop =
+            |run: &&Run| run.actor == actor && run.is(STOP) && sent.is_some_and(|at| at <= run.started);
         let stop = books.turns.iter().find(is_stop);
         let next = own.iter().find(|order| order.place > place && !order.post.is_safety);
         let is_latched = stop.is_some_and(|stop| next.is_none_or(|next| stop.precedes(next.turn)));
-        check!(tally, "a trip is latched before anything moves", is_latched, "{handed:?}, {stop:?}, {next:?}");
+        check!(
+            tally,
+            "a trip is latched before anything moves",
+            is_latched,
+            "{handed:?}, {stop:?}, {next:?}"
+        );
     }
 }
 
@@ -109,7 +132,8 @@ fn check_closing(books: &Books<'_>, spec: &Spec, runs: &[Run], order: &Order<'_>
         _ => return,
     };
     let (left, node) = books.record.left[&order.note];
-    let closes = |run: &&Run| spec.matches(closer, run) && spec.relates(run, order.turn) && run.node == node.0;
+    let closes =
+        |run: &&Run| spec.matches(closer, run) && spec.relates(run, order.turn) && run.node == node.0;
     for run in runs.iter().filter(closes).filter(|run| order.turn.precedes(run) && run.ended < spec.era.end) {
         let is_delivered = |(_, report): &&(_, &tidegate_proto::Report)| {
             report.to == tidegate_proto::Address::Actor(actor(run.actor))
@@ -118,7 +142,13 @@ fn check_closing(books: &Books<'_>, spec: &Spec, runs: &[Run], order: &Order<'_>
         let is_own = !spec.shared && spec.binds(run) == Some(true);
         if let Some((known, _)) = books.reports(run.note).iter().find(is_delivered).filter(|_| is_own) {
             let had_left = left <= *known + DOUBT / 10;
-            check!(tally, "a closing withdraws commands", had_left, "r{}: {order:?} left at {left:?}, after {run:?}", spec.number);
+            check!(
+                tally,
+                "a closing withdraws commands",
+                had_left,
+                "r{}: {order:?} left at {left:?}, after {run:?}",
+                spec.number
+            );
         }
     }
 }

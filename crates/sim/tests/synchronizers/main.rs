@@ -60,7 +60,9 @@ fn probed(seed: u64, roaming: bool, tally: &mut Tally) {
         assert_eq!(History { runs: &runs }.violation(spec), None, "r{} was broken", spec.number);
         for run in runs.iter().filter(|run| spec.constrains(run)) {
             let is_newcomer = spec.zone.is_some_and(|zone| !founds(zone, run.actor));
-            *tally.entry(if is_newcomer { "turns of newcomers" } else { "constrained turns" }).or_default() += 1;
+            *tally
+                .entry(if is_newcomer { "turns of newcomers" } else { "constrained turns" })
+                .or_default() += 1;
         }
     }
     for probe in probes.iter().map(|probe| located(probe, &runs, calm)) {
@@ -108,7 +110,9 @@ fn trials(trial: impl Fn(u64, &mut Tally) + Sync) -> Tally {
                 eprintln!("That was SEEDS={seed}..{}", seed + 1);
                 failed.lock().unwrap().push(seed);
             }
-            tally.into_iter().for_each(|(name, count)| *sum.lock().unwrap().entry(name).or_default() += count);
+            tally
+                .into_iter()
+                .for_each(|(name, count)| *sum.lock().unwrap().entry(name).or_default() += count);
         }
     };
     let threads = std::env::var("THREADS").map_or(1, |it| it.parse().expect("THREADS is a number"));

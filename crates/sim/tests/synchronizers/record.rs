@@ -24,7 +24,10 @@ pub(crate) enum Origin {
 pub(crate) enum Way {
     Single,
     /// With the notes of all the members.
-    Group { notes: Range<u32>, ordered: bool },
+    Group {
+        notes: Range<u32>,
+        ordered: bool,
+    },
     /// To this zone.
     Broadcast(u32),
     Timer,
@@ -93,7 +96,10 @@ pub(crate) struct Handed {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Signal {
-    Command { note: u32, expires: Span },
+    Command {
+        note: u32,
+        expires: Span,
+    },
     /// With its ticket, and the actor that sent it if one did.
     Trip(Ticket, Option<u32>),
     GoSafe,

@@ -114,9 +114,9 @@ impl Spec {
     /// A demand with any kind of alarm, for any recipient.
     fn alarming(self, rng: &mut Rng) -> Self {
         let within = Span::millis(rng.i64(30..400));
-        let send = rng.choice([STOP, STOP, ALARM, ORDINARY[0]]).unwrap();
+        let send = rng.choice([STOP, STOP, STOP, ALARM, ORDINARY[0]]).unwrap();
         let (shared, c) = (rng.u8(..4) == 0, if rng.bool() { self.a } else { self.c });
-        let to = (shared || rng.bool()).then(|| rng.u32(..ACTORS));
+        let to = (shared || rng.u8(..3) == 0).then(|| rng.u32(..ACTORS));
         Self { shape: Shape::Demand { within, send, to }, shared, c, ..self }
     }
 
@@ -171,7 +171,8 @@ impl Spec {
             }
             Shape::Separation(least) => ("separation", format!("{pair}at_least = '{least:?}'\n")),
             Shape::Demand { within, send, to } => {
-                let (to, note) = (to.map_or(String::new(), |to| format!("to = 'a{to}', ")), ALARM_NOTES + number);
+                let (to, note) =
+                    (to.map_or(String::new(), |to| format!("to = 'a{to}', ")), ALARM_NOTES + number);
                 let alarm = format!("send = '{send}', with = {{ note = {note} }}, {to}deadline = '20ms'");
                 let pair = format!("after = '{a}'\nexpect = '{c}'\nshared = {}\n", self.shared);
                 ("demand", format!("{pair}within = '{within:?}'\notherwise = {{ {alarm} }}\n"))
@@ -225,7 +226,7 @@ pub(crate) fn draw(rng: &mut Rng, roaming: bool) -> Vec<Spec> {
 /// Likewise, and often with a watchdog, a latched stop or trips.
 pub(crate) fn draw_with_brakes(rng: &mut Rng, roaming: bool) -> Vec<Spec> {
     let mut specs = draw(rng, roaming);
-    if rng.bool() {
+    if rng.u8(..4) > 0 {
         add(&mut specs, || draw_one(rng, 6, roaming).alarming(rng));
     }
     if rng.bool() {

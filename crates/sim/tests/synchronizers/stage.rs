@@ -89,4 +89,3 @@ pub(crate) fn catalogue() -> Catalogue {
         kinds,
     }
 }
-

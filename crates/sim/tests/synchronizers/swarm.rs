@@ -134,7 +134,14 @@ fn trial(seed: u64, tally: &mut Tally) {
         if spec.alarm().is_none_or(|alarm| alarm == STOP || all.iter().all(|other| other.b != alarm)) {
             let broken = History { runs: &turns }.violation(spec);
             let post = broken.map(|run| record.post(run.note));
-            check!(tally, "a rule holds", broken.is_none(), "r{} in {:?}: {broken:?} for {post:?}", spec.number, spec.era);
+            check!(
+                tally,
+                "a rule holds",
+                broken.is_none(),
+                "r{} in {:?}: {broken:?} for {post:?}",
+                spec.number,
+                spec.era
+            );
         }
         check_watchdog(spec, &turns, tally);
     }

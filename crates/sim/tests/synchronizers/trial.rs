@@ -62,7 +62,9 @@ impl Trial {
             unattached.take().into_iter().flatten().for_each(|endpoint| client.attach(now, endpoint));
             while client.poll_event().is_some() {}
             for to in client.addresses_with_commands().collect::<Vec<_>>() {
-                let (Address::Endpoint(EndpointId(actor)), at) = (to, cast.true_clock.now()) else { continue };
+                let (Address::Endpoint(EndpointId(actor)), at) = (to, cast.true_clock.now()) else {
+                    continue;
+                };
                 while let Some(signal) = client.take_signal(now, to) {
                     let signal = match signal {
                         tidegate_proto::Signal::Command(command) => {
@@ -256,7 +258,8 @@ impl Trial {
     }
 
     pub(crate) fn outcome(&self, note: usize) -> Outcome {
-        let Post { origin: Origin::Client { client, .. }, ticket, .. } = self.cast.backstage().record.posts[note]
+        let Post { origin: Origin::Client { client, .. }, ticket, .. } =
+            self.cast.backstage().record.posts[note]
         else {
             panic!("no client sent {note}");
         };
@@ -275,7 +278,8 @@ impl Trial {
             let far = record.posts.iter().filter(|it| it.way != Way::Timer && it.deadline > Span::secs(10));
             far.map(|post| post.sent + post.deadline).max()
         };
-        self.world.run_to(waiting.unwrap_or_default().max(self.world.now() + Span::secs(1)) + Span::millis(700));
+        self.world
+            .run_to(waiting.unwrap_or_default().max(self.world.now() + Span::secs(1)) + Span::millis(700));
         let (notes, handed) = {
             let record = &self.cast.backstage().record;
             (record.posts.len(), record.handed.len())
@@ -293,7 +297,9 @@ impl Trial {
         record.handed.truncate(handed);
         for (client, &id) in self.clients.iter().enumerate() {
             let origin = Origin::Client { client, sender: 0 };
-            record.heard.extend(self.world.journal(id).reports.iter().map(|(at, it)| (origin, *at, it.clone())));
+            record
+                .heard
+                .extend(self.world.journal(id).reports.iter().map(|(at, it)| (origin, *at, it.clone())));
         }
         record
     }

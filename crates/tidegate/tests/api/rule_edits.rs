@@ -189,14 +189,17 @@ fn a_renamed_separation_keeps_its_wait_and_a_removed_one_ends() {
 
 /// Its alarm closes the barrier of the first truck.
 fn watchdog(name: &str, within: &str, more: &str) -> String {
-    let alarm = "{ send = 'shut', to = 'truck/0', with = { name = 'shut', bay = 1, lane = 2 }, deadline = '1s' }";
+    let alarm =
+        "{ send = 'shut', to = 'truck/0', with = { name = 'shut', bay = 1, lane = 2 }, deadline = '1s' }";
     let demand = format!("after = 'tip', expect = 'open', within = '{within}', otherwise = {alarm}{more}");
     format!("{}\n{}", file("demand", &demand).replace("'yard'", name), interlock(""))
 }
 
 #[test]
 fn a_renamed_watchdog_is_still_owed_its_answer() {
-    for (more, is_answered) in [("", false), ("", true), (", shared = true", false), (", shared = true", true)] {
+    for (more, is_answered) in
+        [("", false), ("", true), (", shared = true", false), (", shared = true", true)]
+    {
         for edit in [Yard::roll, Yard::stop_and_edit] {
             let mut yard = Yard::new(&watchdog("'dog'", "60s", more));
             assert!(yard.passes(1, "tip"));
