@@ -13,8 +13,11 @@ pub(crate) struct Books<'a> {
     by_id: BTreeMap<usize, &'a Run>,
     by_note: BTreeMap<u32, Vec<&'a Run>>,
     /// What clients and turns that count were told, in order. The runtime's own ticket is told apart by the note.
-    told: BTreeMap<(Teller, u64, u32), Vec<(Span, &'a Report)>>,
+    told: BTreeMap<(Teller, u64, u32), Vec<Told<'a>>>,
 }
+
+/// A report, and when it came if that was to a client.
+type Told<'a> = (Span, &'a Report);
 
 /// Whose tickets they are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,7 +66,7 @@ impl<'a> Books<'a> {
         self.by_note.get(&note).map_or(&[], |runs| runs)
     }
 
-    pub(crate) fn reports(&self, note: u32) -> &[(Span, &'a Report)] {
+    pub(crate) fn reports(&self, note: u32) -> &[Told<'a>] {
         let Some(post) = self.record.post(note) else { return &[] };
         let note = if post.way == Way::Timer { note } else { NO_NOTE };
         let told = self.teller(post.origin).and_then(|teller| self.told.get(&(teller, post.ticket.0, note)));
