@@ -19,6 +19,7 @@ use crate::{
     inbox::{Inbox, Notice},
     logging::log_event,
     overruns::Overruns,
+    restoring::Read,
     standby::Standby,
     sys::{Rank, spawn_for_jobs, warm_heap},
     wire::Wire,
@@ -307,6 +308,14 @@ impl Engine {
                 self.stop_written_at = None;
                 took.into_iter().for_each(|took| self.node.handle_sync_time(took));
                 writes.into_iter().for_each(|(shard, number)| self.node.handle_synced(now, shard, number));
+            }
+            Notice::Compacted { shard, index, had_room } => {
+                self.node.handle_compacted(shard, index, had_room)
+            }
+            Notice::Room(room) => self.node.handle_room(room),
+            Notice::Read(Read { restored, damaged }) => {
+                damaged.into_iter().for_each(|shard| self.store.forget(shard));
+                self.node.handle_restored(now, restored);
             }
             Notice::Job(result) => self.node.handle_job(now, result),
             Notice::Status(asker) => {

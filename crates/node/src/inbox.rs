@@ -6,15 +6,22 @@ use std::{
 };
 
 use tidegate_link::NodeKeys;
-use tidegate_proto::{Cluster, JobResult, Lane, ShardId, Span, observe::Trouble};
+use tidegate_proto::{Cluster, DiskRoom, JobResult, Lane, ShardId, Span, observe::Trouble};
 use tidegate_store::Event;
 
-use crate::{Error, Status, alarm::Alarm};
+use crate::{Error, Status, alarm::Alarm, restoring::Read};
 
 /// What other threads tell the I/O thread.
 pub(crate) enum Notice {
     /// With how long the disk took, if that says something about it.
     Synced(Vec<(ShardId, u64)>, Option<Span>),
+    Compacted {
+        shard: ShardId,
+        index: u64,
+        had_room: bool,
+    },
+    Room(DiskRoom),
+    Read(Read),
     Job(JobResult),
     Status(mpsc::Sender<Status>),
     Keys(NodeKeys),
@@ -44,6 +51,10 @@ impl Notice {
     pub(crate) fn of_disk(event: Event) -> (Lane, Self) {
         match event {
             Event::Synced { lane, writes, took } => (lane, Self::Synced(writes, took.map(Span::from))),
+            Event::Compacted { shard, index, had_room } => {
+                (Lane::Lazy, Self::Compacted { shard, index, had_room })
+            }
+            Event::Room(room) => (Lane::Lazy, Self::Room(room)),
             Event::Failed(error) => (Lane::Prompt, Self::Stop(Err(Error::Disk(error.into())))),
         }
     }

@@ -20,6 +20,7 @@ mod logging;
 mod memory;
 mod node;
 mod overruns;
+mod restoring;
 mod shaper;
 mod standby;
 mod sys;

@@ -9,17 +9,18 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidegate_link::{Link, Network, NodeKeys, lane_address};
 use tidegate_proto::{
-    Clock, Cluster, Lane, Node, NodeId, NodeStatus, Program,
+    Clock, Cluster, Lane, Node, NodeId, NodeStatus, Program, ShardId,
     observe::{Observation, Trouble},
     rules::Rules,
 };
-use tidegate_store::{Identity, Opening, Record};
+use tidegate_store::{Identity, Opening, Record, Unread};
 
 use crate::{
     Error, Faults, IoCounters, JobCounters,
     engine::{Engine, Outcome},
     host,
     inbox::{Inbox, Notice},
+    restoring::{Read, Reading},
     wire::Wire,
 };
 
@@ -67,6 +68,8 @@ pub struct Starting {
     node: Node,
     wire: Wire,
     opening: Opening,
+    readings: Vec<Reading>,
+    damaged: Vec<ShardId>,
     data_dir: PathBuf,
 }
 
@@ -90,14 +93,29 @@ impl Starting {
         }
 
         let identity = Identity { cluster: cluster_name, node: cluster.nodes[id.0 as usize].name.clone() };
-        let opening =
+        let mut opening =
             Opening::read(&data_dir, &identity, disk_faults).map_err(|error| Error::Open(error.into()))?;
         let checked = check(&opening)?;
-        let node = Node::new(wire.clock.now(), id, cluster.clone(), rules, program, opening.stored());
+        let (mut stored, unread) = (opening.take_stored(), opening.take_unread());
+        stored.extend(unread.iter().map(Unread::outline));
+        let node = Node::new(wire.clock.now(), id, cluster.clone(), rules, program, stored);
         let mut node = node.map_err(|error| Error::Start(error.into()))?;
+        let set_aside =
+            |unread: Unread| Some(Reading { restorer: node.set_aside(unread.outline().shard)?, unread });
+        let readings = unread.into_iter().filter_map(set_aside).collect();
         node.list_nodes(cluster, wire.link.network().nodes.clone());
         host::tell_boot(&mut node, &wire.clock);
-        Ok((Self { id, node, wire, opening, data_dir }, checked))
+        Ok((Self { id, node, wire, opening, readings, damaged: Vec::new(), data_dir }, checked))
+    }
+
+    /// Also reads the large planning shards, which are otherwise left until the node runs.
+    pub fn read_all(&mut self) -> Result<(), Error> {
+        for reading in self.readings.drain(..) {
+            let Read { restored, damaged } = reading.run()?;
+            self.damaged.extend(damaged);
+            self.node.handle_restored(self.wire.clock.now(), restored);
+        }
+        Ok(())
     }
 
     /// The protocol's state, as the disk gave it.
@@ -107,16 +125,20 @@ impl Starting {
 
     /// Writes these records, and runs the node on threads of its own.
     pub fn run(self, records: &[Record]) -> Result<NodeHandle, Error> {
-        let Self { id, node, wire, opening, data_dir } = self;
+        let Self { id, node, wire, opening, readings, damaged, data_dir } = self;
         let (sender, notices) = mpsc::channel();
         let inbox = Inbox { notices: sender, alarm: wire.alarm.clone() };
         let (disk_inbox, may_raise) = (inbox.clone(), wire.boost.is_on());
         let report = move |event| {
             let (lane, notice) = Notice::of_disk(event);
-            crate::boost::rank_log_thread(lane, may_raise);
+            if matches!(notice, Notice::Synced(..)) {
+                crate::boost::rank_log_thread(lane, may_raise);
+            }
             disk_inbox.post(lane, notice);
         };
-        let store = opening.open(records, report).map_err(|error| Error::Open(error.into()))?;
+        let mut store = opening.open(records, report).map_err(|error| Error::Open(error.into()))?;
+        damaged.into_iter().for_each(|shard| store.forget(shard));
+        readings.into_iter().try_for_each(|reading| reading.start(inbox.clone()))?;
         let stopper = inbox.clone();
         let watch = host::watch_directory(&data_dir, move |error| {
             stopper.post(Lane::Prompt, Notice::Stop(Err(error)))

@@ -6,8 +6,6 @@ pub(crate) const DISK_HUNG: Trouble =
     Trouble::condition("disk_hung", "check its device. The node's shards go on without it, and replace it");
 
 const HUNG_AFTER: Span = Span::secs(1);
-/// A whole snapshot is given this long for each byte: 10 MB a second.
-const BYTE_TIME: Span = Span(100);
 /// A disk that has had nothing to do for this long is tried.
 const IDLE_MAX: Span = Span::secs(1);
 /// A longer gap between ticks means that the process was paused, and its disk's threads with it.
@@ -17,7 +15,9 @@ const PAUSE: Span = Span::millis(300);
 pub(crate) struct DiskWatch {
     /// Each shard's last unsynced write, and since when it has waited for any to be synced.
     waiting: Vec<(ShardId, u64, Instant)>,
-    /// Until then the disk may be busy with snapshots.
+    /// Shards that are writing a whole snapshot, with that write. The others' writes and the probe go on beside it.
+    installing: Vec<(ShardId, u64)>,
+    /// When the process last came out of a pause.
     excused_until: Instant,
     written_at: Instant,
     ticked_at: Instant,
@@ -26,15 +26,26 @@ pub(crate) struct DiskWatch {
 
 impl DiskWatch {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { waiting: Vec::new(), excused_until: now, written_at: now, ticked_at: now, hung_for: None }
+        Self {
+            waiting: Vec::new(),
+            installing: Vec::new(),
+            excused_until: now,
+            written_at: now,
+            ticked_at: now,
+            hung_for: None,
+        }
     }
 
     pub(crate) fn handle_output(&mut self, now: Instant, output: &Output) {
         let &Output::Write { shard, number, ref write, .. } = output else { return };
-        self.written_at = now;
-        if let Write::Install(snapshot) = write {
-            self.excused_until = self.excused_until.max(now) + BYTE_TIME * snapshot.bytes.len() as i64;
+        if matches!(write, Write::Install(_)) {
+            self.waiting.retain(|(other, ..)| *other != shard);
+            self.installing.push((shard, number));
         }
+        if self.installing.iter().any(|(other, _)| *other == shard) {
+            return;
+        }
+        self.written_at = now;
         match self.waiting.iter_mut().find(|(other, ..)| *other == shard) {
             Some((_, last, _)) => *last = number,
             None => self.waiting.push((shard, number, now)),
@@ -42,6 +53,7 @@ impl DiskWatch {
     }
 
     pub(crate) fn handle_synced(&mut self, now: Instant, shard: ShardId, number: u64) {
+        self.installing.retain(|&(other, install)| other != shard || install > number);
         self.waiting.retain(|&(other, last, _)| other != shard || last > number);
         self.waiting.iter_mut().filter(|(other, ..)| *other == shard).for_each(|(.., since)| *since = now);
         if self.waiting.is_empty() {

@@ -14,12 +14,14 @@ use crate::{
     name_hash,
     net::{
         Net,
+        download::Pacer,
         frame::{Frame, Note, Replicate},
     },
     observe::{Observer, Trouble},
     operations::{Newcomer, Operation},
     register::Register,
     replication::Message,
+    room::{DISK_SHORT, Room},
     rules::Rules,
     shard::Build,
     stream::{Party, StreamKey},
@@ -42,6 +44,8 @@ pub(crate) struct Host {
     pub jobs: VecDeque<Job>,
     pub writes: Writes,
     pub disk: DiskWatch,
+    pub room: Room,
+    pub pacer: Pacer,
     pub register: Register,
     pub boot: Option<Boot>,
     pub counters: Counters,
@@ -67,7 +71,9 @@ impl Host {
 
     /// Whether another node would probably lead better. That may be so of every node at once.
     pub(crate) fn stands_aside(&self) -> bool {
-        self.net.clock_is_outvoted() || self.handlers.is_slow(self.net.now())
+        self.room.shortfall().is_some()
+            || self.net.clock_is_outvoted()
+            || self.handlers.is_slow(self.net.now())
     }
 
     pub(crate) fn report_slow_handlers(&mut self) {
@@ -129,6 +135,12 @@ impl Host {
     pub(crate) fn tend_disk(&mut self) {
         let now = self.net.now();
         self.disk.handle_tick(now, self.net.pace.tick);
+        if let Some(bytes) = self.room.shortfall() {
+            self.report_trouble(
+                DISK_SHORT,
+                format_args!("its disk lacks {} MB for its next snapshots", bytes.div_ceil(1_000_000)),
+            );
+        }
         if let Some(waited) = self.disk.hung_for() {
             let seconds = waited.to_duration().as_secs();
             self.report_trouble(DISK_HUNG, format_args!("its disk has finished no sync for {seconds} s"));

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Job, NodeId, Peer, Pool, ShardId};
+use crate::{Blob, Job, NodeId, Peer, Pool, Rope, ShardId};
 
 /// Version of the envelopes. Peers that differ must not open a session.
 pub const WIRE_VERSION: u16 = 4;
@@ -52,7 +52,8 @@ pub enum Output {
         write: Write,
     },
     /// Off the urgent path, store this snapshot; then the shard's entries up to it may be dropped.
-    /// It covers only committed entries, and needs no answer.
+    /// It covers only committed entries. Answer with [`Node::handle_compacted`](crate::Node::handle_compacted),
+    /// as also for a [`Write::Install`].
     Compact {
         shard: ShardId,
         snapshot: Snapshot,
@@ -80,10 +81,19 @@ pub struct Entry {
 }
 
 /// A shard's whole state after the entry at `position`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Snapshot {
     pub position: Position,
-    pub bytes: Blob,
+    pub bytes: Rope,
+}
+
+/// How full a node's disk is, in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskRoom {
+    /// Beyond the snapshots that are being written.
+    pub free: u64,
+    /// Of the log that the store still has in memory.
+    pub unsaved: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

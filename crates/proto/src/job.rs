@@ -95,6 +95,7 @@ pub(crate) enum Done {
 }
 
 /// A snapshot from a leader.
+#[derive(Debug)]
 pub(crate) struct Received {
     pub term: Term,
     pub stamp: Stamp,

@@ -31,6 +31,8 @@ mod rations;
 mod register;
 #[doc(hidden)]
 pub mod replication;
+mod room;
+mod rope;
 pub mod rules;
 mod screen;
 mod sets;
@@ -60,7 +62,9 @@ pub use node::{Node, StartError};
 pub use operations::{Order, Seating, Wishes};
 pub use outcome::*;
 pub use program::*;
+pub use rope::Rope;
 pub use sets::{CANDIDATES_MAX, ChangingSet, FOR_MEMBER, JOINED};
+pub use shard::{Restored, Restorer};
 pub use spawning::{FIRST_SPAWNED_SLOT, SHARD_ACTORS_MAX, SpawnError};
 #[doc(hidden)]
 pub use state::{Digest as TableDigest, Sample};

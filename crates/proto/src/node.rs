@@ -5,19 +5,21 @@ use std::{collections::VecDeque, net::SocketAddr, ops::Range, sync::Arc};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Boot, Cluster, Counters, Grant, Instant, JobResult, Misfit, NodeId, NodeStatus, Output, Peer, Pool,
-    Program, ShardId, Span, StoredShard, Term,
+    Boot, Cluster, Counters, DiskRoom, Grant, Instant, JobResult, Misfit, NodeId, NodeStatus, Output, Peer,
+    Pool, Program, Restored, Restorer, ShardId, ShardStatus, Span, StoredShard, Term,
     disk_watch::DiskWatch,
     group::GroupMessage,
     host::{Host, Permit},
     net::{
         Net,
+        download::Pacer,
         frame::{Download, Frame, Replicate},
     },
     observe::{NodeEvent, Observation, Observer, Trouble},
     operations::Operation,
     register::Register,
     replication::Message,
+    room::Room,
     rules::Rules,
     screen,
     shard::Shard,
@@ -72,6 +74,8 @@ pub struct Node {
     host: Host,
     /// Equipment comes first.
     shards: Vec<Shard>,
+    /// Stand-ins for those that are still being read. They take no part in anything.
+    unread: Vec<Shard>,
     frames: Vec<Frame>,
     stage: Stage,
     /// The nodes that it has yet to tell of its restart. Until told, they would speak into a dead session.
@@ -109,6 +113,8 @@ impl Node {
             jobs: VecDeque::new(),
             writes: Writes::default(),
             disk: DiskWatch::new(now),
+            room: Room::default(),
+            pacer: Pacer::default(),
             register,
             boot: None,
             counters: Counters::default(),
@@ -120,7 +126,26 @@ impl Node {
             addresses: Vec::new(),
         };
         shards.iter_mut().for_each(|shard| shard.join(&mut host));
-        Ok(Self { host, shards, frames: Vec::new(), stage: Stage::Over, untold })
+        Ok(Self { host, shards, unread: Vec::new(), frames: Vec::new(), stage: Stage::Over, untold })
+    }
+
+    /// Goes on without a shard of which [`new`](Self::new) was given only the meta, until it has been read. Call it
+    /// before any input. `None` if the cluster has no such shard.
+    pub fn set_aside(&mut self, shard: ShardId) -> Option<Restorer> {
+        self.unread.push(self.shards.remove(self.shards.iter().position(|own| own.id == shard)?));
+        Some(Restorer {
+            opened: self.host.net.now(),
+            node: self.host.id,
+            cluster: self.host.net.cluster.clone(),
+        })
+    }
+
+    pub fn handle_restored(&mut self, now: Instant, Restored(mut shard): Restored) {
+        self.host.net.set_now(now);
+        self.unread.retain(|own| own.id != shard.id);
+        shard.join(&mut self.host);
+        self.host.boot.into_iter().for_each(|boot| shard.recall_marks(now, boot));
+        self.shards.push(*shard);
     }
 
     /// Says which boot of its host this is, before any other input and again whenever `ahead` changes. The node
@@ -191,6 +216,18 @@ impl Node {
         }
     }
 
+    /// The disk has the shard's snapshot at `index` in place of the entries before it, or had no room for it.
+    pub fn handle_compacted(&mut self, shard: ShardId, index: u64, had_room: bool) {
+        if let Some(shard) = self.shards.iter_mut().find(|own| own.id == shard) {
+            shard.handle_compacted(&mut self.host, index, had_room);
+        }
+    }
+
+    /// A node that is short of room refuses low priorities. Until it is told, it takes its disk to be endless.
+    pub fn handle_room(&mut self, room: DiskRoom) {
+        self.host.room.measured(room);
+    }
+
     pub fn handle_job(&mut self, now: Instant, result: JobResult) {
         self.host.net.set_now(now);
         if let Some(shard) = self.shards.iter_mut().find(|own| own.id == result.shard) {
@@ -255,7 +292,7 @@ impl Node {
             self.stage = Stage::Writes { until: now + STAGE_PATIENCE };
             let roles =
                 self.shards.iter().filter(|shard| shard.is_seated()).map(|shard| (shard.id, shard.role()));
-            self.host.tend_observers(roles, |host| status(host, &self.shards));
+            self.host.tend_observers(roles, |host| status(host, &self.shards, &self.unread));
         }
 
         let synced = self.host.writes.are_synced();
@@ -299,7 +336,7 @@ impl Node {
     }
 
     pub fn status(&self, _now: Instant) -> NodeStatus {
-        status(&self.host, &self.shards)
+        status(&self.host, &self.shards, &self.unread)
     }
 
     pub fn observation(&self, status: &NodeStatus) -> Observation {
@@ -343,6 +380,7 @@ impl Node {
             return;
         }
         let net = &mut self.host.net;
+        let is_unread = |party| self.unread.iter().any(|shard| Party::Shard(shard.id) == party);
         let to = match &frame {
             Frame::Submit(submit) => {
                 net.learn_leader(submit.stream.from, submit.leader);
@@ -359,7 +397,9 @@ impl Node {
                 }
                 Party::Shard(shard)
             }
-            Frame::Operation { shard, what } if matches!(**what, Operation::Invite) => {
+            Frame::Operation { shard, what }
+                if matches!(**what, Operation::Invite) && !is_unread(Party::Shard(*shard)) =>
+            {
                 return self.host.answer_invitation(from, *shard);
             }
             Frame::WhenSent { stream, .. } => stream.from,
@@ -374,9 +414,7 @@ impl Node {
                 return self.host.answer_roll(from, shard, version, round);
             }
             Frame::Replicate(replicate) => Party::Shard(replicate.shard),
-            Frame::Fetch { what: Download::Snapshot { shard, .. }, .. }
-            | Frame::Chunk { what: Download::Snapshot { shard, .. }, .. }
-            | Frame::SnapshotReady { shard, .. }
+            Frame::Transfer { shard, .. }
             | Frame::Group { to: shard, .. }
             | Frame::Operation { shard, .. }
             | Frame::RollCall { shard, .. } => Party::Shard(*shard),
@@ -398,6 +436,7 @@ impl Node {
         if let Some(shard) = self.shards.iter_mut().find(|shard| Party::Shard(shard.id) == to) {
             shard.handle_frame(&mut self.host, from, frame);
         } else if let Frame::Replicate(Replicate { shard, .. }) = frame
+            && !is_unread(to)
             && let Some(spec) = self.host.net.cluster.shard(shard)
         {
             // Its members take this node for one of them. An empty replica finds out whether it is.
@@ -415,9 +454,11 @@ impl Node {
     }
 }
 
-fn status(host: &Host, shards: &[Shard]) -> NodeStatus {
+fn status(host: &Host, shards: &[Shard], unread: &[Shard]) -> NodeStatus {
     let held = shards.iter().filter(|shard| shard.is_member(host));
-    let (net, shards) = (&host.net, held.map(|shard| shard.status(host)).collect::<Vec<_>>());
+    let unread = unread.iter().filter(|shard| shard.is_member(host));
+    let unread = unread.map(|shard| ShardStatus { waiting_for: vec![host.id], ..shard.status(host) });
+    let (net, shards) = (&host.net, held.map(|shard| shard.status(host)).chain(unread).collect::<Vec<_>>());
     let widths =
         shards.iter().flat_map(|shard| shard.members).filter_map(|node| net.clock_doubt(Peer::Node(node)));
     let counters = Counters {

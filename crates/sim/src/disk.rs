@@ -93,6 +93,10 @@ impl Disk {
         Some(log.changes.iter().map(Change::bytes).sum())
     }
 
+    pub(crate) fn snapshot_index(&self, shard: ShardId) -> Option<u64> {
+        Some(self.synced.shards.get(&shard)?.snapshot.as_ref()?.position.index)
+    }
+
     /// Gives the last write that the sync covered, and the most urgent lane among those it covered.
     pub(crate) fn finish_sync(&mut self, shard: ShardId) -> Option<(u64, Lane)> {
         let log = self.unsynced.get_mut(&shard)?;

@@ -75,6 +75,7 @@ pub(crate) enum Input {
     Packet(Packet),
     /// With how long the sync took.
     Synced(ShardId, u64, Span),
+    Compacted(ShardId, u64),
     JobDone(Box<JobResult>),
 }
 

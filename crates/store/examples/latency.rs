@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidegate_proto::{Blob, Entry, Lane, Pool, Position, ShardId, Snapshot, Term, Write};
+use tidegate_proto::{Blob, Entry, Lane, Pool, Position, Rope, ShardId, Snapshot, Term, Write};
 use tidegate_store::{Event, Identity, Store};
 
 const EQUIPMENT: ShardId = ShardId(0);
@@ -23,7 +23,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Err("usage: latency DIRECTORY PLANNING_MB_S SNAPSHOT_MB".into());
     };
     let entries_a_second = rate.parse::<f64>()? * 1e6 / PLANNING_ENTRY_BYTES as f64;
-    let snapshot = Blob::from(vec![1; snapshot_mb.parse::<usize>()? * 1_000_000]);
+    let snapshot = Rope::from(vec![1; snapshot_mb.parse::<usize>()? * 1_000_000]);
     let (small, large) = (Blob::from(vec![2; 300]), Blob::from(vec![3; PLANNING_ENTRY_BYTES]));
     let position = |index| Position { term: Term(1), index };
     let append =
@@ -35,7 +35,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let opening = Instant::now();
     let (mut store, _) = Store::open(directory.path(), &identity, None, move |event| match event {
         Event::Synced { lane: Lane::Safety, .. } => drop(synced.send(Ok(Instant::now()))),
-        Event::Synced { .. } => {}
+        Event::Synced { .. } | Event::Compacted { .. } | Event::Room(_) => {}
         Event::Failed(error) => drop(synced.send(Err(error))),
     })?;
     let opened = opening.elapsed();

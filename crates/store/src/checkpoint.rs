@@ -1,13 +1,17 @@
-//! A shard's state after some write, in memory and as files.
+//! A shard's state after some write: its meta, its latest entries, and the names of the files with the rest.
 
 use serde::{Deserialize, Serialize};
-use tidegate_proto::{Blob, Entry, Position, ShardId, Snapshot, StoredShard};
+use tidegate_proto::{Blob, Entry, Position, ShardId};
 
 use crate::{
     DiskError,
-    disk::Directory,
     frame::{Change, Record},
 };
+
+/// More entries than this leave the checkpoint, and the memory, for a stretch. Short tests get there too.
+const OWN_BYTES_MAX: usize = if cfg!(test) { 16 << 10 } else { 1 << 20 };
+/// A stretch is read and written whole.
+const STRETCH_BYTES_MAX: usize = 16 * OWN_BYTES_MAX;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
@@ -18,19 +22,70 @@ pub(crate) struct Checkpoint {
     /// Counts the shard's writes.
     pub(crate) serial: u64,
     pub(crate) meta: Blob,
-    snapshot: Option<SnapshotFile>,
-    entries: Vec<Entry>,
+    pub(crate) snapshot: Option<SnapshotFile>,
+    /// After the stretches.
+    pub(crate) entries: Vec<Entry>,
+    /// Each has entries after the snapshot. From format 3 on, they follow the rest.
+    #[serde(skip)]
+    pub(crate) stretches: Vec<Stretch>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct SnapshotFile {
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SnapshotFile {
     tag: u64,
-    position: Position,
+    pub(crate) position: Position,
+}
+
+/// A file of entries, which is written once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Stretch {
+    tag: u64,
+    /// The first entry of each term.
+    terms: Vec<Position>,
+    /// Any later entries in the file have been overruled.
+    pub(crate) last: u64,
+}
+
+impl SnapshotFile {
+    pub(crate) fn new(position: Position) -> Self {
+        Self { tag: random(), position }
+    }
+
+    pub(crate) fn name(self, shard: ShardId) -> String {
+        format!("shard-{}.{:016x}.snapshot", shard.0, self.tag)
+    }
+}
+
+impl Stretch {
+    pub(crate) fn name(&self, shard: ShardId) -> String {
+        format!("shard-{}.{:016x}.entries", shard.0, self.tag)
+    }
+
+    fn holds(&self, position: Position) -> bool {
+        let first = self.terms.iter().rfind(|first| first.index <= position.index);
+        position.index <= self.last && first.is_some_and(|first| first.term == position.term)
+    }
+}
+
+fn size_of_entry(entry: &Entry) -> usize {
+    entry.bytes.len() + size_of::<Position>()
 }
 
 impl Checkpoint {
     pub(crate) fn empty(shard: ShardId) -> Self {
-        Self { shard, lineage: random(), serial: 0, meta: Blob::default(), snapshot: None, entries: vec![] }
+        let (meta, snapshot, entries, stretches) = Default::default();
+        Self { shard, lineage: random(), serial: 0, meta, snapshot, entries, stretches }
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(&(self, &self.stretches), Vec::with_capacity(self.size() + 4096))
+            .expect("plain data")
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        let (checkpoint, rest) = postcard::take_from_bytes(bytes).ok()?;
+        let stretches = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? };
+        Some(Self { stretches, ..checkpoint })
     }
 
     /// Disowns every record written so far.
@@ -42,9 +97,19 @@ impl Checkpoint {
         self.snapshot.map_or(0, |snapshot| snapshot.position.index)
     }
 
-    /// About what it costs to write this checkpoint again.
-    pub(crate) fn size(&self) -> usize {
-        self.entries.iter().map(|entry| entry.bytes.len() + size_of::<Position>()).sum()
+    /// The index after which its own entries begin.
+    fn filed_index(&self) -> u64 {
+        self.stretches.last().map_or(self.snapshot_index(), |stretch| stretch.last)
+    }
+
+    fn size(&self) -> usize {
+        self.entries.iter().map(size_of_entry).sum()
+    }
+
+    /// The other files that it needs.
+    pub(crate) fn files(&self) -> Vec<String> {
+        let stretches = self.stretches.iter().map(|stretch| stretch.name(self.shard));
+        self.snapshot.map(|file| file.name(self.shard)).into_iter().chain(stretches).collect()
     }
 
     /// Applies the change, and gives the record that repeats it.
@@ -52,12 +117,20 @@ impl Checkpoint {
         match &change {
             Change::Meta(meta) => self.meta = meta.clone(),
             Change::Entry(entry) => {
-                let (index, covered) = (entry.position.index, self.snapshot_index());
-                let last = covered.saturating_add(self.entries.len() as u64);
+                let (index, covered, filed) =
+                    (entry.position.index, self.snapshot_index(), self.filed_index());
+                let last = filed.saturating_add(self.entries.len() as u64);
                 if index <= covered || index - 1 > last {
                     return Err(DiskError::Misplaced { shard: self.shard, index, covered, last });
                 }
-                self.entries.truncate((index - 1 - covered) as usize);
+                if index <= filed {
+                    self.stretches.retain_mut(|stretch| {
+                        stretch.last = stretch.last.min(index - 1);
+                        stretch.last > covered
+                            && stretch.terms.first().is_some_and(|first| first.index < index)
+                    });
+                }
+                self.entries.truncate((index - 1).saturating_sub(filed) as usize);
                 self.entries.push(entry.clone());
             }
         }
@@ -65,105 +138,53 @@ impl Checkpoint {
         Ok(Record { lineage: self.lineage, serial: self.serial, change })
     }
 
-    /// Starts from a new snapshot, keeping the entries after it. False, with nothing changed, if the
-    /// log has no entry at that position.
-    pub(crate) fn compact(&mut self, position: Position) -> bool {
-        let Some(at) = self.entries.iter().position(|entry| entry.position == position) else { return false };
-        self.entries.drain(..=at);
-        self.snapshot = Some(SnapshotFile { tag: random(), position });
-        true
+    /// Whether it has an entry there, after its snapshot.
+    pub(crate) fn holds(&self, position: Position) -> bool {
+        match position.index.checked_sub(self.filed_index() + 1) {
+            Some(at) => self.entries.get(at as usize).is_some_and(|entry| entry.position == position),
+            None => {
+                position.index > self.snapshot_index() && self.stretches.iter().any(|it| it.holds(position))
+            }
+        }
+    }
+
+    /// Starts from a snapshot at an entry that it holds, and keeps the later ones.
+    pub(crate) fn compact(&mut self, file: SnapshotFile) {
+        self.entries.drain(..file.position.index.saturating_sub(self.filed_index()) as usize);
+        self.stretches.retain(|stretch| stretch.last > file.position.index);
+        self.snapshot = Some(file);
     }
 
     /// Starts from a new snapshot, with no entries.
     pub(crate) fn install(&mut self, position: Position) {
         // A serial with no record keeps later records from being replayed on an earlier checkpoint.
         self.serial += 1;
-        self.entries.clear();
-        self.snapshot = Some(SnapshotFile { tag: random(), position });
+        (self.snapshot, self.entries, self.stretches) = (Some(SnapshotFile::new(position)), vec![], vec![]);
     }
 
-    pub(crate) fn stored(&self, snapshot: Option<Blob>) -> StoredShard {
-        let snapshot =
-            self.snapshot.zip(snapshot).map(|(file, bytes)| Snapshot { position: file.position, bytes });
-        StoredShard { shard: self.shard, meta: self.meta.clone(), snapshot, entries: self.entries.clone() }
-    }
-
-    /// Durably replaces the shard's files. `snapshot` is needed unless it is in the directory already.
-    pub(crate) fn save(&self, directory: &Directory, snapshot: Option<&Blob>) -> Result<(), DiskError> {
-        let name = checkpoint_name(self.shard);
-        let snapshot_name = self.snapshot_name();
-        if let Some((name, bytes)) = snapshot_name.as_ref().zip(snapshot) {
-            write_sealed(directory, name, bytes)?;
+    /// If it has many entries of its own, moves them to stretches. Gives those, which must be on disk before it is.
+    pub(crate) fn file_entries(&mut self) -> Vec<(String, Vec<Entry>)> {
+        if self.size() <= OWN_BYTES_MAX {
+            return Vec::new();
         }
-        let bytes = postcard::to_extend(self, Vec::with_capacity(self.size() + 4096)).expect("plain data");
-        write_sealed(directory, &name, &bytes)?;
-        remove_files(directory, self.shard, |file| file != name && Some(file) != snapshot_name.as_deref())
+        let (mut files, mut bytes) = (Vec::new(), STRETCH_BYTES_MAX);
+        for entry in std::mem::take(&mut self.entries) {
+            if bytes >= STRETCH_BYTES_MAX {
+                let stretch = Stretch { tag: random(), terms: Vec::new(), last: 0 };
+                files.push((stretch.name(self.shard), Vec::new()));
+                self.stretches.push(stretch);
+                bytes = 0;
+            }
+            let (stretch, (_, entries)) =
+                self.stretches.last_mut().zip(files.last_mut()).expect("just added");
+            if stretch.terms.last().is_none_or(|first| first.term != entry.position.term) {
+                stretch.terms.push(entry.position);
+            }
+            (stretch.last, bytes) = (entry.position.index, bytes + size_of_entry(&entry));
+            entries.push(entry);
+        }
+        files
     }
-
-    /// The checkpoint and its snapshot, or `None` if either is damaged or missing.
-    pub(crate) fn load(
-        directory: &Directory,
-        shard: ShardId,
-    ) -> Result<Option<(Self, Option<Blob>)>, DiskError> {
-        let bytes = read_sealed(directory, &checkpoint_name(shard))?;
-        let Some(checkpoint) = bytes.and_then(|bytes| postcard::from_bytes::<Self>(&bytes).ok()) else {
-            return Ok(None);
-        };
-        Ok(match checkpoint.snapshot_name() {
-            None => Some((checkpoint, None)),
-            Some(name) => read_sealed(directory, &name)?.map(|bytes| (checkpoint, Some(bytes.into()))),
-        })
-    }
-
-    fn snapshot_name(&self) -> Option<String> {
-        self.snapshot.map(|file| format!("shard-{}.{:016x}.snapshot", self.shard.0, file.tag))
-    }
-}
-
-pub(crate) fn checkpoint_name(shard: ShardId) -> String {
-    format!("shard-{}.checkpoint", shard.0)
-}
-
-/// The shard that a file belongs to.
-pub(crate) fn owner(name: &str) -> Option<ShardId> {
-    name.strip_prefix("shard-")?.split_once('.')?.0.parse().ok().map(ShardId)
-}
-
-/// Durably removes a shard. The checkpoint goes first, so that it never lacks its snapshot.
-pub(crate) fn erase(directory: &Directory, shard: ShardId) -> Result<(), DiskError> {
-    let name = checkpoint_name(shard);
-    remove_files(directory, shard, |file| file == name)?;
-    directory.sync()?;
-    remove_files(directory, shard, |_| true)
-}
-
-fn remove_files(
-    directory: &Directory,
-    shard: ShardId,
-    chosen: impl Fn(&str) -> bool,
-) -> Result<(), DiskError> {
-    let files = directory.list()?;
-    let mut doomed = files.iter().filter(|file| owner(file) == Some(shard) && chosen(file));
-    doomed.try_for_each(|file| directory.remove(file))
-}
-
-fn write_sealed(directory: &Directory, name: &str, body: &[u8]) -> Result<(), DiskError> {
-    directory.replace(name, body, &seal(name, body))
-}
-
-fn read_sealed(directory: &Directory, name: &str) -> Result<Option<Vec<u8>>, DiskError> {
-    Ok(directory.read(name)?.and_then(|mut body| {
-        let trailer = body.split_off(body.len().checked_sub(4)?);
-        (trailer == seal(name, &body)).then_some(body)
-    }))
-}
-
-/// Covers the name too, so that a file cannot stand in for another.
-fn seal(name: &str, body: &[u8]) -> [u8; 4] {
-    let mut hasher = crc32fast::Hasher::new();
-    hasher.update(name.as_bytes());
-    hasher.update(body);
-    hasher.finalize().to_le_bytes()
 }
 
 fn random() -> u64 {

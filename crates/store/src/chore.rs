@@ -1,18 +1,38 @@
 //! Slow file work, which a log hands to other threads.
 
-use tidegate_proto::{Blob, ShardId};
+use tidegate_proto::{Rope, ShardId};
 
 use crate::{
     DiskError,
-    checkpoint::{self, Checkpoint},
+    checkpoint::SnapshotFile,
     disk::Directory,
+    files::{self, Save},
     segments::{self, SegmentId},
 };
 
+/// A snapshot that only shortens the log is not worth the last of the log's space.
+const KEPT_FREE_BYTES: u64 = 16 << 20;
+
 pub(crate) enum Chore {
-    Save { checkpoint: Checkpoint, snapshot: Option<Blob> },
-    Erase(ShardId),
-    PrepareSegment { id: SegmentId, bytes: usize },
+    /// Then removes the files that the checkpoint no longer names.
+    Save {
+        save: Box<Save>,
+        obsolete: Vec<String>,
+    },
+    Erase {
+        shard: ShardId,
+        obsolete: Vec<String>,
+    },
+    /// One that no checkpoint names yet, so the shard's other chores go on beside it.
+    WriteSnapshot {
+        shard: ShardId,
+        file: SnapshotFile,
+        bytes: Rope,
+    },
+    PrepareSegment {
+        id: SegmentId,
+        bytes: usize,
+    },
     RemoveSegment(SegmentId),
 }
 
@@ -21,21 +41,45 @@ pub(crate) enum Done {
     Covered {
         shard: ShardId,
         serial: u64,
+        snapshot: Option<SnapshotFile>,
+    },
+    SnapshotWritten {
+        shard: ShardId,
+        file: SnapshotFile,
+        had_room: bool,
     },
     SegmentPrepared(SegmentId),
     SegmentRemoved,
 }
 
 impl Chore {
+    /// Whether other chores should not wait for it.
+    pub(crate) fn is_long(&self) -> bool {
+        match self {
+            Chore::Save { save, .. } => !save.is_small(),
+            Chore::WriteSnapshot { bytes, .. } => bytes.len() > 1 << 20,
+            _ => false,
+        }
+    }
+
     pub(crate) fn run(self, directory: &Directory) -> Result<Done, DiskError> {
+        let remove = |names: Vec<String>| names.iter().try_for_each(|name| directory.remove(name));
         Ok(match self {
-            Chore::Save { checkpoint, snapshot } => {
-                checkpoint.save(directory, snapshot.as_ref())?;
-                Done::Covered { shard: checkpoint.shard, serial: checkpoint.serial }
+            Chore::Save { save, obsolete } => {
+                let of = &save.checkpoint;
+                let done = Done::Covered { shard: of.shard, serial: of.serial, snapshot: of.snapshot };
+                save.run(directory)?;
+                remove(obsolete)?;
+                done
             }
-            Chore::Erase(shard) => {
-                checkpoint::erase(directory, shard)?;
-                Done::Covered { shard, serial: u64::MAX }
+            Chore::Erase { shard, obsolete } => {
+                files::erase(directory, shard)?;
+                remove(obsolete)?;
+                Done::Covered { shard, serial: u64::MAX, snapshot: None }
+            }
+            Chore::WriteSnapshot { shard, file, bytes } => {
+                let had_room = files::write_snapshot(directory, &file.name(shard), &bytes, KEPT_FREE_BYTES)?;
+                Done::SnapshotWritten { shard, file, had_room }
             }
             Chore::PrepareSegment { id, bytes } => {
                 segments::prepare(directory, id, bytes)?;

@@ -4,7 +4,10 @@ use std::{
     fs, io,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use tidegate_proto::Pool;
@@ -12,13 +15,14 @@ use tidegate_proto::Pool;
 use crate::{
     DiskError,
     error::Context,
+    pace::Pace,
     store::{POOLS, name_of},
 };
 
 /// The unit and alignment of direct writes.
 pub(crate) const BLOCK: usize = 4096;
-/// Large files are synced this often, so that no log sync finds much in the device's way.
-const PACE_BYTES: usize = 1 << 20;
+/// Smaller writes to a draft are gathered.
+const GATHERED_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Mode {
@@ -35,6 +39,16 @@ pub(crate) trait Disk: Send + Sync {
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn remove(&self, path: &Path) -> io::Result<()>;
     fn sync_directory(&self, directory: &Path) -> io::Result<()>;
+
+    fn size(&self, path: &Path) -> io::Result<u64> {
+        Ok(fs::metadata(path)?.len())
+    }
+
+    fn free_bytes(&self, directory: &Path) -> io::Result<u64> {
+        let found = rustix::fs::statvfs(directory)?;
+        // Some file systems have no size.
+        Ok(if found.f_blocks == 0 { u64::MAX } else { found.f_bavail.saturating_mul(found.f_frsize) })
+    }
 }
 
 pub(crate) trait DiskFile: Send {
@@ -91,16 +105,68 @@ impl DiskFile for fs::File {
 pub(crate) struct Directory {
     disk: Arc<dyn Disk>,
     path: PathBuf,
+    /// For chores.
+    pace: Option<Arc<Pace>>,
+    /// What is still to come of the snapshots that are being written to this disk.
+    promised: Arc<AtomicU64>,
+}
+
+/// Space that others must count as taken.
+pub(crate) struct Promise<'a> {
+    all: &'a AtomicU64,
+    left: u64,
+}
+
+impl Promise<'_> {
+    pub(crate) fn keep(&mut self, bytes: usize) {
+        self.left -= bytes as u64;
+        self.all.fetch_sub(bytes as u64, Relaxed);
+    }
+}
+
+impl Drop for Promise<'_> {
+    fn drop(&mut self) {
+        self.all.fetch_sub(self.left, Relaxed);
+    }
 }
 
 impl Directory {
     pub(crate) fn new(disk: Arc<dyn Disk>, path: PathBuf) -> Self {
-        Self { disk, path }
+        Self { disk, path, pace: None, promised: Arc::default() }
+    }
+
+    pub(crate) fn paced(&self, pace: &Arc<Pace>) -> Self {
+        Self { pace: Some(pace.clone()), ..self.clone() }
     }
 
     pub(crate) fn open(&self, name: &str, mode: Mode) -> Result<File, DiskError> {
         let path = self.path.join(name);
-        Ok(File { file: self.disk.open(&path, mode).cannot("open", &path)?, path })
+        Ok(File {
+            file: self.disk.open(&path, mode).cannot("open", &path)?,
+            path,
+            pace: self.pace.clone(),
+            unsynced: 0,
+        })
+    }
+
+    pub(crate) fn promise(&self, bytes: usize) -> Promise<'_> {
+        self.promised.fetch_add(bytes as u64, Relaxed);
+        Promise { all: &self.promised, left: bytes as u64 }
+    }
+
+    /// Beyond what is promised.
+    pub(crate) fn free_bytes(&self) -> Result<u64, DiskError> {
+        let free = self.disk.free_bytes(&self.path).cannot("measure", &self.path)?;
+        Ok(free.saturating_sub(self.promised.load(Relaxed)))
+    }
+
+    /// Zero if it cannot be told.
+    pub(crate) fn size(&self, name: &str) -> u64 {
+        self.disk.size(&self.path.join(name)).unwrap_or(0)
+    }
+
+    pub(crate) fn damaged(&self, name: &str) -> DiskError {
+        DiskError::Damaged(self.path.join(name))
     }
 
     /// `None` if there is no such file.
@@ -124,30 +190,72 @@ impl Directory {
         }
     }
 
+    /// If it is there.
     pub(crate) fn remove(&self, name: &str) -> Result<(), DiskError> {
         let path = self.path.join(name);
-        self.disk.remove(&path).cannot("remove", &path)
+        match self.disk.remove(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed.cannot("remove", &path),
+        }
     }
 
     pub(crate) fn sync(&self) -> Result<(), DiskError> {
-        self.disk.sync_directory(&self.path).cannot("sync", &self.path)
+        in_turn(&self.pace, 0, || self.disk.sync_directory(&self.path)).cannot("sync", &self.path)
     }
 
-    /// Durably gives `name` these contents. A crash leaves the old file or the new one.
     pub(crate) fn replace(&self, name: &str, body: &[u8], trailer: &[u8]) -> Result<(), DiskError> {
-        let draft = format!("{name}{DRAFT_SUFFIX}");
-        let mut file = self.open(&draft, Mode::Fresh)?;
-        file.write(trailer, body.len())?;
-        for (at, piece) in body.chunks(PACE_BYTES).enumerate() {
-            if at > 0 {
-                file.sync()?;
-            }
-            file.write(piece, at * PACE_BYTES)?;
+        let mut draft = self.draft(name)?;
+        draft.append(body)?;
+        draft.append(trailer)?;
+        draft.publish()
+    }
+
+    pub(crate) fn draft(&self, name: &str) -> Result<Draft<'_>, DiskError> {
+        let file = self.open(&format!("{name}{DRAFT_SUFFIX}"), Mode::Fresh)?;
+        Ok(Draft { directory: self, path: self.path.join(name), file, written: 0, gathered: Vec::new() })
+    }
+}
+
+fn in_turn<T>(pace: &Option<Arc<Pace>>, bytes: usize, sync: impl FnOnce() -> T) -> T {
+    match pace {
+        Some(pace) => pace.piece(bytes, sync),
+        None => sync(),
+    }
+}
+
+/// New contents for a name. A crash leaves the old file or the new one.
+pub(crate) struct Draft<'a> {
+    directory: &'a Directory,
+    path: PathBuf,
+    file: File,
+    written: usize,
+    gathered: Vec<u8>,
+}
+
+impl Draft<'_> {
+    pub(crate) fn append(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
+        if self.gathered.len() + bytes.len() <= GATHERED_BYTES {
+            self.gathered.extend_from_slice(bytes);
+            return Ok(());
         }
-        file.sync()?;
-        let path = self.path.join(name);
-        self.disk.rename(&self.path.join(draft), &path).cannot("replace", &path)?;
-        self.sync()
+        self.write(bytes)
+    }
+
+    fn write(&mut self, more: &[u8]) -> Result<(), DiskError> {
+        for bytes in [&self.gathered, more] {
+            self.file.write(bytes, self.written)?;
+            self.written += bytes.len();
+        }
+        self.gathered.clear();
+        Ok(())
+    }
+
+    /// Durably gives it the name.
+    pub(crate) fn publish(mut self) -> Result<(), DiskError> {
+        self.write(&[])?;
+        self.file.sync()?;
+        self.directory.disk.rename(&self.file.path, &self.path).cannot("replace", &self.path)?;
+        self.directory.sync()
     }
 }
 
@@ -156,7 +264,8 @@ pub(crate) struct Directories([Directory; 2]);
 
 impl Directories {
     pub(crate) fn inside(disk: Arc<dyn Disk>, path: &Path) -> Self {
-        Self(POOLS.map(|pool| Directory::new(disk.clone(), path.join(name_of(pool)))))
+        let root = Directory::new(disk, path.into());
+        Self(POOLS.map(|pool| Directory { path: path.join(name_of(pool)), ..root.clone() }))
     }
 
     pub(crate) fn of(&self, pool: Pool) -> &Directory {
@@ -170,15 +279,28 @@ pub(crate) const DRAFT_SUFFIX: &str = ".draft";
 pub(crate) struct File {
     file: Box<dyn DiskFile>,
     path: PathBuf,
+    pace: Option<Arc<Pace>>,
+    unsynced: usize,
 }
 
 impl File {
-    pub(crate) fn write(&mut self, bytes: &[u8], offset: usize) -> Result<(), DiskError> {
-        self.file.write_at(bytes, offset as u64).cannot("write", &self.path)
+    /// A chore's file is also synced after each piece.
+    pub(crate) fn write(&mut self, mut bytes: &[u8], mut offset: usize) -> Result<(), DiskError> {
+        while !bytes.is_empty() {
+            let piece_bytes = self.pace.as_ref().map_or(usize::MAX, |pace| pace.piece_bytes());
+            if self.unsynced >= piece_bytes {
+                self.sync()?;
+            }
+            let (piece, rest) = bytes.split_at(bytes.len().min(piece_bytes - self.unsynced));
+            self.file.write_at(piece, offset as u64).cannot("write", &self.path)?;
+            (bytes, offset, self.unsynced) = (rest, offset + piece.len(), self.unsynced + piece.len());
+        }
+        Ok(())
     }
 
     pub(crate) fn sync(&mut self) -> Result<(), DiskError> {
-        self.file.sync().cannot("sync", &self.path)
+        in_turn(&self.pace, std::mem::take(&mut self.unsynced), || self.file.sync())
+            .cannot("sync", &self.path)
     }
 }
 

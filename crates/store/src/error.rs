@@ -17,6 +17,8 @@ use crate::{
 pub enum DiskError {
     #[error("cannot {action} {}: {cause}", path.display())]
     Io { action: &'static str, path: PathBuf, cause: io::Error },
+    #[error("{} is damaged or missing", .0.display())]
+    Damaged(PathBuf),
     #[error("the disk is more than {} MiB behind the node's writes", BACKLOG_BYTES_MAX >> 20)]
     Backlog,
     #[error("entry {index} of shard {} does not fit a log with a snapshot at {covered} and its end at {last}", shard.0)]

@@ -1,12 +1,13 @@
 //! A node's disk.
 //!
-//! Each shard has a *checkpoint*: a file with its meta, its entries and the name of its snapshot, as
+//! Each shard has a *checkpoint*: a file with its meta, its latest entries, and the names of its snapshot and
+//! of *stretches* of older entries, as
 //! they were after some write. Later writes are *records* in *segments*, which all shards share,
 //! so that one sync covers a whole batch.
 //!
 //! # Why recovery gives only states that the shard really had
 //!
-//! - A checkpoint is whole or absent: it is synced, and its snapshot too, before it gets its name.
+//! - A checkpoint is whole or absent: it is synced, and the files that it names too, before it gets its name.
 //! - A checkpoint holds a random *lineage* and the *serial* of its last write. A record is replayed
 //!   only if it has that lineage and the very next serial. So a lost record ends the replay, and
 //!   nothing that a recycled segment held before can pass for new, whatever its bytes.
@@ -23,13 +24,16 @@ mod chore;
 mod disk;
 mod error;
 mod faults;
+mod files;
 mod frame;
 mod identity;
 mod log;
 mod opening;
+mod pace;
 mod queue;
 mod records;
 mod recovery;
+mod room;
 mod segments;
 mod store;
 mod tampering;
@@ -39,6 +43,7 @@ mod writer;
 
 pub use error::{DiskError, OpenError};
 pub use faults::Faults;
+pub use files::Unread;
 pub use identity::{FORMAT_VERSION, Identity};
 pub use opening::Opening;
 pub use records::Record;

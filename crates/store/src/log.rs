@@ -23,10 +23,9 @@ use crate::{
 
 /// Equipment never shares a frame with more than this.
 pub(crate) const SHARED_BYTES_MAX: usize = 256 << 10;
-/// By pool. A shard's records are carried forward into a checkpoint once they are this many segments old...
+/// By pool. A shard's records are carried forward into a checkpoint once they are this many segments old. That
+/// bounds the segments, the entries in memory, and what a start has to write.
 const CARRY_AGE: [u64; 2] = [6, 12];
-/// ...and keep this many times their size from reuse. That bounds both the waste and the rewriting.
-const CARRY_GAIN: usize = 4;
 
 /// A frame that is being written. Its pool's segments take no other until [`Log::finish`].
 pub(crate) struct Frame {
@@ -87,9 +86,12 @@ impl Log {
         match done {
             Done::SegmentPrepared(id) => self.segments[pool as usize].handle_prepared(id),
             Done::SegmentRemoved => {}
-            Done::Covered { shard, serial } => {
+            Done::SnapshotWritten { shard, file, had_room } => {
+                return self.queue(shard).handle_snapshot(file, had_room);
+            }
+            Done::Covered { shard, serial, snapshot } => {
                 self.segments.iter_mut().for_each(|segments| segments.release(shard, serial));
-                return self.queue(shard).handle_saved();
+                return self.queue(shard).handle_saved(snapshot);
             }
         }
         Synced::default()
@@ -104,6 +106,11 @@ impl Log {
     /// Whether every request so far is on disk.
     pub(crate) fn is_settled(&self) -> bool {
         self.shards.values().all(Queue::is_settled)
+    }
+
+    /// Of the segments that no checkpoint has freed yet. Their entries are in memory too.
+    pub(crate) fn unsaved_bytes(&self) -> usize {
+        self.segments.iter().map(Segments::needed_bytes).sum()
     }
 
     /// Which shards this pool's next frame would take from.
@@ -144,10 +151,8 @@ impl Log {
         let pen = segments.lend_pen(frame::room_for(&batch.records), &batch.serials);
         if pen.starts_segment() {
             for (&id, queue) in &mut self.shards {
-                if let Some((pinned, age)) = segments.pinned_by(id)
-                    && age >= CARRY_AGE[pool as usize]
-                {
-                    queue.carry_forward(pinned / CARRY_GAIN);
+                if segments.age_of(id) >= CARRY_AGE[pool as usize] {
+                    queue.carry_forward();
                 }
             }
         }

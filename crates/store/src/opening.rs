@@ -7,10 +7,10 @@ use std::{
     sync::Arc,
 };
 
-use tidegate_proto::StoredShard;
+use tidegate_proto::{Pool, StoredShard};
 
 use crate::{
-    Event, Faults, Identity, OpenError, Record, Store,
+    Event, Faults, Identity, OpenError, Record, Store, Unread,
     disk::{Directories, Directory, Disk, RealDisk},
     error::Context,
     faults::FaultyDisk,
@@ -21,6 +21,9 @@ use crate::{
     store::{POOLS, create_directory, name_of},
     writer::Writer,
 };
+
+/// Reading a larger planning shard would keep equipment waiting.
+const READ_AT_ONCE_BYTES_MAX: u64 = 4 << 20;
 
 /// A directory that is locked and has been read. Dropping this leaves it as it was.
 pub struct Opening {
@@ -42,13 +45,24 @@ impl Opening {
         create_directory(path)?;
         let lock = lock(path)?;
         let vintage = identity::check(&Directory::new(disk.clone(), path.into()), path, identity)?;
-        let found = recovery::read(&Directories::inside(disk.clone(), path))?;
+        let mut found = recovery::read_checkpoints(&Directories::inside(disk.clone(), path))?;
+        found
+            .read_shards(|pool, unread| pool == Pool::Planning && unread.bytes() > READ_AT_ONCE_BYTES_MAX)?;
         Ok(Self { path: path.into(), disk, lock, identity: identity.clone(), vintage, found })
     }
 
     /// Nothing may be said on the strength of these until the store is open, which makes them durable.
-    pub fn stored(&self) -> Vec<StoredShard> {
-        self.found.stored()
+    pub fn take_stored(&mut self) -> Vec<StoredShard> {
+        std::mem::take(&mut self.found.stored)
+    }
+
+    /// The large planning shards, which are not among those. If one proves damaged, have the store forget it.
+    pub fn take_unread(&mut self) -> Vec<Unread> {
+        std::mem::take(&mut self.found.unread)
+    }
+
+    pub(crate) fn read_all(&mut self) -> Result<(), OpenError> {
+        Ok(self.found.read_shards(|_, _| false)?)
     }
 
     pub fn record(&self, name: &'static str) -> Result<Record, OpenError> {

@@ -1,13 +1,14 @@
 //! One shard's requests, on their way from its queue into records and checkpoints.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 
-use tidegate_proto::{Blob, Lane, Pool, ShardId, Snapshot, Write};
+use tidegate_proto::{Lane, Pool, Rope, ShardId, Snapshot, Write};
 
 use crate::{
     DiskError,
-    checkpoint::Checkpoint,
+    checkpoint::{Checkpoint, SnapshotFile},
     chore::Chore,
+    files::Save,
     frame::{self, Change, Record},
     segments::Serials,
 };
@@ -41,6 +42,8 @@ pub(crate) struct Synced {
     pub(crate) numbers: Vec<(ShardId, u64)>,
     /// The sum of their [`Request::size`].
     pub(crate) bytes: usize,
+    /// A snapshot at this index is now the shard's own, or had no room.
+    pub(crate) compacted: Option<(ShardId, u64, bool)>,
 }
 
 impl Synced {
@@ -71,7 +74,14 @@ pub(crate) struct Queue {
     unsynced: Vec<Record>,
     frames: usize,
     /// The bytes of the snapshot that `state` names, until a chore takes them.
-    unsaved_snapshot: Option<Blob>,
+    unsaved_snapshot: Option<Rope>,
+    /// One that shortens the log, until a chore takes it, and whether a chore has an earlier one.
+    compaction: Option<Snapshot>,
+    compacting: bool,
+    /// The one that the checkpoint on disk names.
+    saved_snapshot: Option<SnapshotFile>,
+    /// Beside the checkpoint, all that chores have written or are saving, and none has been told to remove.
+    files: Vec<String>,
     save_wanted: bool,
     saving: bool,
     /// Records could not be replayed on the checkpoint that is on disk, so the queue waits for the next.
@@ -87,7 +97,11 @@ impl Queue {
             pool,
             requests: VecDeque::new(),
             stops: 0,
+            saved_snapshot: state.as_ref().and_then(|state| state.snapshot),
+            files: state.iter().flat_map(Checkpoint::files).collect(),
             state,
+            compaction: None,
+            compacting: false,
             unsynced: Vec::new(),
             frames: 0,
             unsaved_snapshot: None,
@@ -114,7 +128,8 @@ impl Queue {
     }
 
     pub(crate) fn is_settled(&self) -> bool {
-        self.requests.is_empty() && self.frames == 0 && !self.save_wanted && !self.saving
+        let has_chore = self.save_wanted || self.saving || self.compacting || self.compaction.is_some();
+        self.requests.is_empty() && self.frames == 0 && !has_chore
     }
 
     /// Takes requests while the batch stays within `limit` bytes. The first record always fits.
@@ -152,20 +167,46 @@ impl Queue {
         durable > 0
     }
 
-    /// A shard has one chore at a time. One that it is held for waits for its frames, to be acknowledged after them.
+    /// A shard saves one checkpoint at a time. One that it is held for waits for its frames, to be acknowledged after them.
     pub(crate) fn poll_chore(&mut self) -> Option<Chore> {
+        if let Some(Snapshot { position, bytes }) = self.compaction.take_if(|_| !self.compacting) {
+            self.compacting = true;
+            return Some(Chore::WriteSnapshot { shard: self.id, file: SnapshotFile::new(position), bytes });
+        }
         if !self.save_wanted || self.saving || self.held && self.frames > 0 {
             return None;
         }
         (self.save_wanted, self.saving) = (false, true);
-        Some(match self.state.clone() {
-            Some(checkpoint) => Chore::Save { checkpoint, snapshot: self.unsaved_snapshot.take() },
-            None => Chore::Erase(self.id),
+        let save = self.state.as_mut().map(|state| Box::new(Save::of(state, self.unsaved_snapshot.take())));
+        let named = self.state.iter().flat_map(Checkpoint::files).collect();
+        let mut obsolete = std::mem::replace(&mut self.files, named);
+        let named: HashSet<_> = self.files.iter().collect();
+        obsolete.retain(|name| !named.contains(name));
+        Some(match save {
+            Some(save) => Chore::Save { save, obsolete },
+            None => Chore::Erase { shard: self.id, obsolete },
         })
     }
 
-    pub(crate) fn handle_saved(&mut self) -> Synced {
+    pub(crate) fn handle_snapshot(&mut self, file: SnapshotFile, had_room: bool) -> Synced {
+        self.compacting = false;
+        if !had_room {
+            return Synced { compacted: Some((self.id, file.position.index, false)), ..Synced::default() };
+        }
+        // If the log has been replaced meanwhile, the save only removes it.
+        if let Some(state) = self.state.as_mut().filter(|state| state.holds(file.position)) {
+            state.compact(file);
+        }
+        self.files.push(file.name(self.id));
+        self.save_wanted = true;
+        Synced::default()
+    }
+
+    pub(crate) fn handle_saved(&mut self, snapshot: Option<SnapshotFile>) -> Synced {
         let mut synced = Synced::default();
+        if std::mem::replace(&mut self.saved_snapshot, snapshot) != snapshot {
+            synced.compacted = snapshot.map(|file| (self.id, file.position.index, true));
+        }
         self.saving = false;
         if !self.save_wanted {
             self.held = false;
@@ -176,10 +217,9 @@ impl Queue {
         synced
     }
 
-    /// Asks for a fresh checkpoint, if that is no larger than this.
-    pub(crate) fn carry_forward(&mut self, bytes_max: usize) {
-        self.save_wanted |=
-            !self.saving && self.state.as_ref().is_some_and(|state| state.size() <= bytes_max);
+    /// Asks for a fresh checkpoint, so that the segments with its records can be reused.
+    pub(crate) fn carry_forward(&mut self) {
+        self.save_wanted |= !self.saving && self.state.is_some();
     }
 
     fn take(&mut self, request: Request, synced: &mut Synced) -> Result<(), DiskError> {
@@ -198,7 +238,7 @@ impl Queue {
                 return Ok(());
             }
             Request::Forget => {
-                (self.state, self.unsaved_snapshot) = (None, None);
+                (self.state, self.unsaved_snapshot, self.compaction) = (None, None, None);
                 self.hold_until_saved();
                 return Ok(());
             }
@@ -213,9 +253,8 @@ impl Queue {
         if self.state.as_ref().is_none_or(|state| snapshot.position.index <= state.snapshot_index()) {
             return;
         }
-        if self.state().compact(snapshot.position) {
-            self.unsaved_snapshot = Some(snapshot.bytes);
-            self.save_wanted = true;
+        if self.state().holds(snapshot.position) {
+            self.compaction = Some(snapshot);
         } else {
             self.install(snapshot);
         }
@@ -223,7 +262,7 @@ impl Queue {
 
     fn install(&mut self, snapshot: Snapshot) {
         self.state().install(snapshot.position);
-        self.unsaved_snapshot = Some(snapshot.bytes);
+        (self.unsaved_snapshot, self.compaction) = (Some(snapshot.bytes), None);
         self.hold_until_saved();
     }
 

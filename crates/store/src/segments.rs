@@ -15,9 +15,11 @@ pub(crate) const SEGMENT_BYTES: usize = 2 << 20;
 /// Free segments kept ready.
 const SPARES: usize = 1;
 /// By pool. Enough for a busy node between two snapshots, so that few are prepared under load.
-const FIRST_SEGMENTS: [u32; 2] = [3, 12];
+pub(crate) const FIRST_SEGMENTS: [u32; 2] = [3, 12];
 /// Any further free segment is removed once this many others have been started without it.
 const SURPLUS_AGE: u64 = 512;
+/// Or at once, if more than this many are free.
+const FREE_MAX: usize = 16;
 const ZEROING_BYTES: usize = 256 << 10;
 
 /// Names a file. The order of records comes from their serials, not from this.
@@ -183,12 +185,14 @@ impl Segments {
         self.free.extend(unneeded.map(|used| (used.id, self.started)));
     }
 
-    /// The bytes of the full segments that a shard keeps from reuse, and how many segments have been
-    /// started since the oldest of them.
-    pub(crate) fn pinned_by(&self, shard: ShardId) -> Option<(usize, u64)> {
-        let mut pinned = self.full.iter().filter(|used| used.needed.contains_key(&shard));
-        let age = self.started - pinned.next()?.start;
-        Some(((1 + pinned.count()) * self.segment_bytes, age))
+    /// How many segments have been started since the oldest that a shard keeps from reuse.
+    pub(crate) fn age_of(&self, shard: ShardId) -> u64 {
+        let oldest = self.full.iter().find(|used| used.needed.contains_key(&shard));
+        oldest.map_or(0, |used| self.started - used.start)
+    }
+
+    pub(crate) fn needed_bytes(&self) -> usize {
+        self.full.len() * self.segment_bytes
     }
 
     pub(crate) fn handle_prepared(&mut self, id: SegmentId) {
@@ -201,8 +205,9 @@ impl Segments {
             self.preparing += 1;
             return Some(Chore::PrepareSegment { id: self.new_id(), bytes: self.segment_bytes });
         }
-        let surplus = self.free.len() > SPARES;
-        let stale = self.free.pop_front_if(|(_, freed)| surplus && self.started - *freed >= SURPLUS_AGE);
+        let (surplus, age) =
+            (self.free.len() > SPARES, if self.free.len() > FREE_MAX { 0 } else { SURPLUS_AGE });
+        let stale = self.free.pop_front_if(|(_, freed)| surplus && self.started - *freed >= age);
         stale.map(|(id, _)| Chore::RemoveSegment(id))
     }
 

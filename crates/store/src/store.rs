@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs, path::Path, sync::Arc, time::Duration};
 
-use tidegate_proto::{Lane, Pool, ShardId, Snapshot, StoredShard, Write};
+use tidegate_proto::{DiskRoom, Lane, Pool, ShardId, Snapshot, StoredShard, Write};
 
 use crate::{
     DiskError, Faults, Identity, OpenError, Opening,
@@ -31,6 +31,11 @@ pub enum Event {
     /// Each of these shards' writes up to this number is durable. `lane` is the most urgent of them.
     /// `took` is the disk's time for them, if they were few. Two threads' events may cross.
     Synced { lane: Lane, writes: Vec<(ShardId, u64)>, took: Option<Duration> },
+    /// The shard's snapshot at this index has replaced the last one and the entries before it. Or the disk had no
+    /// room for it, and nothing has changed.
+    Compacted { shard: ShardId, index: u64, had_room: bool },
+    /// Reported when it has changed, within a tenth of a second.
+    Room(DiskRoom),
     /// Reported once. The store takes no more writes.
     Failed(DiskError),
 }
@@ -53,8 +58,9 @@ impl Store {
         faults: Option<Arc<Faults>>,
         report: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<(Self, Vec<StoredShard>), OpenError> {
-        let opening = Opening::read(path, identity, faults)?;
-        let stored = opening.stored();
+        let mut opening = Opening::read(path, identity, faults)?;
+        opening.read_all()?;
+        let stored = opening.take_stored();
         Ok((opening.open(&[], report)?, stored))
     }
 

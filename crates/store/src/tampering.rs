@@ -6,7 +6,9 @@ use crate::{
     DiskError,
     disk::{Directories, Directory, RealDisk},
     error::Context,
-    identity, recovery,
+    files::Save,
+    identity,
+    recovery::{self, FoundShard},
     store::{POOLS, create_directory, name_of},
 };
 
@@ -35,8 +37,12 @@ fn copy_pools(from: &Path, to: &Path) -> Result<(), DiskError> {
     let unsteady = io::Error::other("it is damaged, or changes faster than it can be read");
     let found = clean.ok_or(unsteady).cannot("copy", from)??;
     POOLS.into_iter().try_for_each(|pool| create_directory(&to.join(name_of(pool))))?;
-    for shard in found.shards {
-        shard.checkpoint.save(directories(to).of(shard.pool), shard.snapshot.as_ref())?;
+    for FoundShard { pool, mut checkpoint, .. } in found.shards {
+        let stored =
+            found.stored.iter().find(|stored| stored.shard == checkpoint.shard).expect("all were read");
+        (checkpoint.entries, checkpoint.stretches) = (stored.entries.clone(), Vec::new());
+        let snapshot = stored.snapshot.as_ref().map(|snapshot| snapshot.bytes.clone());
+        Save::of(&mut checkpoint, snapshot).run(directories(to).of(pool))?;
     }
     Ok(())
 }

@@ -1,4 +1,5 @@
-//! The store's threads. Each pool has one for its segments' frames, one for checkpoints and one for segment files.
+//! The store's threads. Each pool has one for its segments' frames, one for checkpoints and one for segment files. A
+//! long chore gets one of its own, and one more watches the room on the disk.
 //!
 //! Waking a thread costs more than a sync on a fast disk. So while syncs are brief, the next frame is offered to
 //! the caller instead.
@@ -11,7 +12,7 @@ use std::{
         mpsc::{self, Receiver, Sender},
     },
     thread::{self, JoinHandle},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use parking_lot::{Mutex, MutexGuard};
@@ -22,7 +23,9 @@ use crate::{
     chore::{Chore, Done},
     disk::Directories,
     log::{Log, SHARED_BYTES_MAX},
+    pace::Pace,
     queue::{Request, Synced},
+    room::{self, Gauge},
     store::{POOLS, name_of},
 };
 
@@ -47,6 +50,8 @@ enum Input {
 pub(crate) struct Writer {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
+    /// Ends the watch on the room when it is dropped.
+    watch: Option<Sender<()>>,
 }
 
 struct Shared {
@@ -56,6 +61,8 @@ struct Shared {
     requests: Mutex<Requests>,
     backlog_bytes: AtomicUsize,
     slowness: AtomicU32,
+    pace: Arc<Pace>,
+    gauge: Gauge,
     /// By pool.
     inputs: [Sender<Input>; 2],
     report: Box<dyn Fn(Event) + Send + Sync>,
@@ -106,14 +113,24 @@ impl Writer {
     ) -> Self {
         let [(equipment, for_equipment), (planning, for_planning)] = POOLS.map(|_| mpsc::channel());
         let (inputs, mut threads) = ([equipment, planning], Vec::new());
+        let pace = Arc::<Pace>::default();
         let mut start_chores = |job: &str, pool: Pool| {
             let (chores, queue) = mpsc::channel::<Chore>();
-            let (directory, inputs) = (directories.of(pool).clone(), inputs[pool as usize].clone());
+            let (directory, inputs) = (directories.of(pool).paced(&pace), inputs[pool as usize].clone());
             threads.push(spawn(job, pool, move || {
                 // Any thread may lower its own priority.
                 let _ = rustix::process::nice(CHORE_NICENESS);
                 // Once the log has ended, nobody needs the remaining chores.
-                let _ = queue.iter().try_for_each(|chore| inputs.send(Input::Done(chore.run(&directory))));
+                let run = |chore: Chore| inputs.send(Input::Done(chore.run(&directory))).is_ok();
+                thread::scope(|scope| {
+                    for chore in queue {
+                        if chore.is_long() {
+                            scope.spawn(move || run(chore));
+                        } else if !run(chore) {
+                            return;
+                        }
+                    }
+                });
             }));
             chores
         };
@@ -123,17 +140,25 @@ impl Writer {
             requests: Mutex::default(),
             backlog_bytes: AtomicUsize::new(0),
             slowness: SLOWNESS_MAX.into(),
+            pace,
+            gauge: Gauge::new(directories.of(Pool::Planning).clone()),
             inputs,
             report,
             failed: AtomicBool::new(false),
             stopping: AtomicBool::new(false),
             _lock: lock,
         });
+        let ((watch, watched), own) = (mpsc::channel(), shared.clone());
+        threads.push(spawn("room", Pool::Planning, move || {
+            while watched.recv_timeout(room::MEASURE_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+                own.report_room();
+            }
+        }));
         for (pool, inputs) in POOLS.into_iter().zip([for_equipment, for_planning]) {
             let own = shared.clone();
             threads.push(spawn("log", pool, move || own.run(pool, &inputs)));
         }
-        Self { shared, threads }
+        Self { shared, threads, watch: Some(watch) }
     }
 
     /// Takes the requests. It only guesses whose frame they will go into; a thread passes on what is not its own.
@@ -176,7 +201,7 @@ impl Drop for Writer {
         let logs = self.threads.split_off(self.threads.len() - POOLS.len());
         // A panic has been printed by its own thread.
         logs.into_iter().for_each(|thread| _ = thread.join());
-        *self.shared.desk.lock() = None;
+        (*self.shared.desk.lock(), self.watch) = (None, None);
         self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }
@@ -199,6 +224,11 @@ impl Shared {
         if let Input::Done(done) = input {
             let done = done?;
             let synced = self.desk.lock().as_mut().map(|desk| desk.log.handle_done(pool, done));
+            if let Some((shard, index, had_room)) = synced.as_ref().and_then(|synced| synced.compacted) {
+                // The node must not reckon with its next snapshot before it hears of the space that this one freed.
+                self.report_room();
+                (self.report)(Event::Compacted { shard, index, had_room });
+            }
             synced.and_then(|synced| self.event(synced, None)).into_iter().for_each(&self.report);
         }
         self.write_frame(self.desk.lock(), pool)?.into_iter().for_each(&self.report);
@@ -216,8 +246,7 @@ impl Shared {
         let frame = desk.log.begin(pool)?;
         self.pass_on(desk);
         let Some(frame) = frame else { return Ok(None) };
-        let began = Instant::now();
-        let (written, took) = MutexGuard::unlocked(&mut locked, || (frame.write(), began.elapsed()));
+        let (written, took) = MutexGuard::unlocked(&mut locked, || self.pace.frame(|| frame.write()));
         let Some(desk) = locked.as_mut() else { return Ok(None) };
         let synced = desk.log.finish(written?);
         self.take_requests(desk);
@@ -242,14 +271,22 @@ impl Shared {
     fn pass_on(&self, desk: &mut Desk) {
         while let Some((pool, chore)) = desk.log.poll_chore() {
             let threads = match chore {
-                Chore::Save { .. } | Chore::Erase(_) => &desk.checkpoints,
+                Chore::Save { .. } | Chore::Erase { .. } | Chore::WriteSnapshot { .. } => &desk.checkpoints,
                 Chore::PrepareSegment { .. } | Chore::RemoveSegment(_) => &desk.segments,
             };
             // It has ended only if the store is ending too.
             let _ = threads[pool as usize].send(chore);
         }
+        self.gauge.set_unsaved(desk.log.unsaved_bytes());
         let ends = self.stopping.load(Ordering::SeqCst) && desk.log.is_settled();
         POOLS.into_iter().filter(|&pool| ends || desk.log.is_ready(pool)).for_each(|pool| self.wake(pool));
+    }
+
+    fn report_room(&self) {
+        if !self.has_failed() {
+            self.gauge
+                .measure(self.backlog_bytes.load(Ordering::Relaxed), |room| (self.report)(Event::Room(room)));
+        }
     }
 
     fn is_settled(&self) -> bool {

@@ -40,7 +40,11 @@ fn snapshot(index: u64) -> Snapshot {
 impl Node {
     fn open(path: &Path, faults: Option<&Arc<Faults>>) -> Self {
         let (sender, events) = mpsc::channel();
-        let report = move |event| drop(sender.send(event));
+        let report = move |event| {
+            if matches!(event, Event::Synced { .. } | Event::Failed(_)) {
+                drop(sender.send(event));
+            }
+        };
         let (store, found) = Store::open(path, &identity("port", "a"), faults.cloned(), report).unwrap();
         Self { store, found, events }
     }

@@ -182,6 +182,9 @@ impl Deployment {
         let program = setup.program.manifest().digest();
         let (mut starting, records) =
             Starting::new(setup, |disk| Records::check(disk, &directory, &cluster, &self.catalogue, &rules))?;
+        if !records.know(program) {
+            starting.read_all()?;
+        }
         let misfit = starting.node().examine();
         Ok(starting.run(&records.for_program(&directory, program, misfit)?)?)
     }

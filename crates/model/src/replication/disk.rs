@@ -32,7 +32,7 @@ impl Contents {
 }
 
 pub(super) fn snapshot(position: Position) -> Snapshot {
-    Snapshot { position, bytes: Blob::default() }
+    Snapshot { position, ..Snapshot::default() }
 }
 
 #[derive(Clone, Default, Hash)]

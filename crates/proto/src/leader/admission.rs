@@ -368,6 +368,7 @@ impl Leading<'_> {
         let few = (self.leader.agenda.messages as usize / 8).min(MODEST_MESSAGES_MAX);
         let share = SHARE[priority as usize];
         let fits = priority <= self.host.net.strain.affordable()
+            && self.host.room.admits(self.leader.shard, priority)
             && self.has_memory_for(id.stream.party, message, priority)
             && (self.fits(&claim, share)
                 || self.leader.agenda.length(queue) <= few && self.fits(&claim, share + MODEST_SHARE));
@@ -405,7 +406,9 @@ impl Leading<'_> {
 
     /// The budget for which a message was refused as overloaded.
     pub(super) fn spent_share(&self, from: Party, message: &Message, priority: Priority) -> Hold {
-        if self.has_memory_for(from, message, priority) {
+        if !self.host.room.admits(self.leader.shard, priority) {
+            Hold::Log
+        } else if self.has_memory_for(from, message, priority) {
             Hold::WorkerShare(SHARE[priority as usize])
         } else {
             Hold::MemoryShare(

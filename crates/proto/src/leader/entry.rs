@@ -185,7 +185,7 @@ impl Leading<'_> {
 
     /// Whether anything but safety work may add to the log.
     pub(super) fn has_log_room(&self) -> bool {
-        self.has_log_share(100)
+        self.has_log_share(100) && !self.host.room.is_exhausted()
     }
 
     pub(super) fn has_log_share(&self, percent: usize) -> bool {

@@ -1,12 +1,20 @@
 //! Fetches something large in chunks. The receiver asks for each, so it sets the pace.
+//!
+//! A message's payload has a deadline, and is fetched a fixed amount at a time. What a replica fetches to catch up
+//! has none, so one [`Pacer`] for the whole node keeps it from queueing ahead of anything else.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use super::{
     Net,
     frame::{Download, Frame},
 };
-use crate::{Blob, Instant, Lane, Peer, Span};
+use crate::{Blob, Instant, Lane, NodeId, Peer, Pool, ShardId, Span};
 
-const CHUNK_BYTES: usize = 24 << 10;
+pub(crate) const CHUNK_BYTES: usize = 24 << 10;
 const CHUNKS_IN_FLIGHT: usize = 8;
 /// What one round trip brings.
 pub(crate) const ROUND_BYTES: usize = CHUNKS_IN_FLIGHT * CHUNK_BYTES;
@@ -71,5 +79,227 @@ pub(crate) fn serve(net: &mut Net, to: Peer, what: Download, offset: u64, whole:
     if let Some(rest) = whole.get(offset as usize..) {
         let bytes = rest[..rest.len().min(CHUNK_BYTES)].into();
         net.send(to, net.pace.at_once(Lane::Prompt), Frame::Chunk { what, offset, bytes });
+    }
+}
+
+/// Fits one datagram.
+const CHUNK_BYTES_MIN: usize = 1 << 10;
+const CHUNKS_PER_WINDOW: usize = 4;
+const WINDOW_MIN: usize = CHUNKS_PER_WINDOW * CHUNK_BYTES_MIN;
+/// The window shrinks when chunks queue for longer than this, and grows below half of it.
+const QUEUEING_MAX: Span = Span::millis(2);
+/// Queueing that outlasts the smallest window for this long is not the download's own.
+const FOREIGN_AFTER: Span = Span::secs(1);
+const PATIENCE_MIN: Span = Span::millis(25);
+const PATIENCE_MAX: Span = Span::secs(1);
+/// Each byte takes this long to earn (100 MB a second), so that a fast link leaves both nodes time for their work.
+const BYTE_TIME: Span = Span(10);
+/// How far a download runs ahead of a chunk that is missing.
+const AHEAD_BYTES_MAX: usize = 2 << 20;
+
+#[derive(Debug)]
+struct Request {
+    ticket: u64,
+    shard: ShardId,
+    pool: Pool,
+    from: NodeId,
+    bytes: usize,
+    at: Instant,
+    /// A later one has been answered, so it is in no queue any more.
+    is_overtaken: bool,
+}
+
+/// Limits the bytes that are asked for and have not come, by how much longer they take than on an empty path.
+#[derive(Debug)]
+pub(crate) struct Pacer {
+    window: usize,
+    requests: VecDeque<Request>,
+    tickets: u64,
+    /// Each source's round trip with no queue.
+    quickest: Vec<(NodeId, Span)>,
+    usual: Span,
+    /// How often in a row requests have gone unanswered.
+    silences: u32,
+    /// The window is judged once this ticket is answered, by the least queueing since it was last judged.
+    round: (u64, Span),
+    calm_at: Instant,
+    cut_at: Instant,
+    paid_at: Instant,
+}
+
+impl Default for Pacer {
+    fn default() -> Self {
+        Self {
+            window: WINDOW_MIN,
+            requests: VecDeque::new(),
+            tickets: 0,
+            quickest: Vec::new(),
+            usual: Span::ZERO,
+            silences: 0,
+            round: (0, PATIENCE_MAX),
+            calm_at: Instant::LONG_AGO,
+            cut_at: Instant::LONG_AGO,
+            paid_at: Instant::LONG_AGO,
+        }
+    }
+}
+
+impl Pacer {
+    /// A ticket, and the bytes to ask for with it. The answer is expected to have `least` in any case.
+    ///
+    /// Each shard may always have one request out. The rest of the window is equipment's first.
+    pub(crate) fn ask(
+        &mut self,
+        net: &Net,
+        (shard, pool): (ShardId, Pool),
+        from: NodeId,
+        least: usize,
+    ) -> Option<(u64, usize)> {
+        let now = net.now();
+        if now - self.paid_at > FOREIGN_AFTER * 2 {
+            // What was learned of the last transfer's path may be out of date.
+            *self = Self { tickets: self.tickets, calm_at: now, ..Self::default() };
+        }
+        let bytes = (self.window / CHUNKS_PER_WINDOW).min(CHUNK_BYTES).max(least);
+        let out = || self.requests.iter().filter(|request| !request.is_overtaken);
+        let yields = pool == Pool::Planning && out().any(|request| request.pool == Pool::Equipment);
+        let fits = !yields && out().map(|request| request.bytes).sum::<usize>() + bytes <= self.window;
+        if self.paid_at > now || !fits && out().any(|request| request.shard == shard) {
+            return None;
+        }
+        self.paid_at = self.paid_at.max(now - net.pace.tick) + BYTE_TIME * bytes as i64;
+        self.tickets += 1;
+        self.requests.push_back(Request {
+            ticket: self.tickets,
+            shard,
+            pool,
+            from,
+            bytes,
+            at: now,
+            is_overtaken: false,
+        });
+        Some((self.tickets, bytes))
+    }
+
+    /// False once it has been answered or given up.
+    pub(crate) fn awaits(&self, ticket: u64) -> bool {
+        self.requests.binary_search_by_key(&ticket, |request| request.ticket).is_ok()
+    }
+
+    pub(crate) fn handle_answer(&mut self, now: Instant, ticket: u64) {
+        let found = self.requests.binary_search_by_key(&ticket, |request| request.ticket).ok();
+        let Some((place, Request { from, at, .. })) =
+            found.and_then(|at| Some((at, self.requests.remove(at)?)))
+        else {
+            return;
+        };
+        self.requests.range_mut(..place).for_each(|earlier| earlier.is_overtaken |= earlier.from == from);
+        let took = now - at;
+        (self.usual, self.silences) = (self.usual + (took - self.usual) / 8, 0);
+        let known = self.quickest.iter().find(|(node, _)| *node == from);
+        let quickest = known.map_or(took, |&(_, quickest)| quickest.min(took));
+        self.quickest.retain(|(node, _)| *node != from);
+        self.quickest.push((from, quickest));
+        self.round.1 = self.round.1.min(took - quickest);
+        if ticket >= self.round.0 {
+            let next = (self.tickets + 1).max(ticket + CHUNKS_PER_WINDOW as u64);
+            let (_, queueing) = std::mem::replace(&mut self.round, (next, PATIENCE_MAX));
+            self.resize(now, queueing, quickest);
+        }
+    }
+
+    fn resize(&mut self, now: Instant, queueing: Span, round_trip: Span) {
+        if queueing > QUEUEING_MAX {
+            self.window = (self.window * 3 / 4).max(WINDOW_MIN);
+        } else if queueing < QUEUEING_MAX / 2 {
+            self.window = (self.window * 5 / 4).min(widened(ROUND_BYTES, Some(round_trip)));
+        }
+        if queueing <= QUEUEING_MAX || self.window > WINDOW_MIN {
+            self.calm_at = now;
+        } else if now - self.calm_at > FOREIGN_AFTER {
+            self.quickest.clear();
+        }
+    }
+
+    /// Takes the requests that are overdue to be lost.
+    pub(crate) fn give_up(&mut self, net: &Net) {
+        let Some(oldest) = self.requests.front() else { return };
+        let (now, round_trip) = (net.now(), net.width(Peer::Node(oldest.from)).unwrap_or_default());
+        let patience =
+            ((PATIENCE_MIN + self.usual.max(round_trip) * 2) * (1 << self.silences)).min(PATIENCE_MAX);
+        while let Some(lost) = self.requests.pop_front_if(|request| now - request.at > patience) {
+            // Requests that were out together tell of one event.
+            if lost.at > self.cut_at {
+                (self.window, self.cut_at) = ((self.window / 2).max(WINDOW_MIN), now);
+                self.silences = (self.silences + u32::from(!lost.is_overtaken)).min(5);
+            }
+        }
+    }
+}
+
+/// A snapshot's bytes as they come. It can rest for any time, and go on where it was.
+#[derive(Debug)]
+pub(crate) struct Assembly {
+    total: usize,
+    bytes: Vec<u8>,
+    /// Chunks that overtook an earlier one, by offset.
+    early: BTreeMap<usize, Blob>,
+    /// What has been asked for and has not come, with its ticket.
+    asked: VecDeque<(u64, Range<usize>)>,
+    unasked: usize,
+}
+
+impl Assembly {
+    /// `None` if there is no memory for it.
+    pub(crate) fn new(total: usize) -> Option<Self> {
+        let mut bytes = Vec::new();
+        bytes.try_reserve_exact(total).ok()?;
+        Some(Self { total, bytes, early: BTreeMap::new(), asked: VecDeque::new(), unasked: 0 })
+    }
+
+    /// The next request, if `ask` allows one: its ticket and its bytes.
+    pub(crate) fn next(
+        &mut self,
+        pacer: &mut Pacer,
+        ask: impl FnOnce(&mut Pacer) -> Option<(u64, usize)>,
+    ) -> Option<(u64, Range<usize>)> {
+        let lost = self.asked.iter().position(|(ticket, _)| !pacer.awaits(*ticket));
+        if lost.is_none() && self.unasked >= self.total.min(self.bytes.len() + AHEAD_BYTES_MAX) {
+            return None;
+        }
+        let (ticket, bytes) = ask(pacer)?;
+        let wanted = lost.map_or(self.unasked..self.total, |at| self.asked[at].1.clone());
+        let range = wanted.start..wanted.end.min(wanted.start + bytes);
+        match lost {
+            Some(at) if range == wanted => drop(self.asked.remove(at)),
+            Some(at) => self.asked[at].1.start = range.end,
+            None => self.unasked = range.end,
+        }
+        self.asked.push_back((ticket, range.clone()));
+        Some((ticket, range))
+    }
+
+    /// Also takes one that had been given up.
+    pub(crate) fn handle_chunk(&mut self, offset: usize, chunk: Blob) {
+        let (before, end) = (self.asked.len(), offset.saturating_add(chunk.len()));
+        self.asked.retain(|(_, range)| range.start < offset || range.end > end);
+        if self.asked.len() == before || end > self.unasked {
+            return;
+        }
+        if self.early.get(&offset).is_none_or(|other| other.len() < chunk.len()) {
+            self.early.insert(offset, chunk);
+        }
+        while let Some(first) = self.early.first_entry().filter(|first| *first.key() <= self.bytes.len()) {
+            let (offset, chunk) = first.remove_entry();
+            self.bytes.extend_from_slice(chunk.get(self.bytes.len() - offset..).unwrap_or_default());
+        }
+    }
+
+    pub(crate) fn is_whole(&self) -> bool {
+        self.bytes.len() == self.total
+    }
+
+    pub(crate) fn into_bytes(self) -> Vec<u8> {
+        self.bytes
     }
 }

@@ -6,13 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{clock_bound::true_span, slices::Slice};
 use crate::{
-    Age, Blob, ClientId, Grant, Instant, Lane, Moment, NodeId, Position, SetId, ShardId, Term, Ticket,
-    Timeline,
+    Age, Blob, ClientId, Grant, Instant, Lane, Moment, NodeId, SetId, ShardId, Term, Ticket, Timeline,
     brake::{Addressed, FromGateway, ToGateway},
     group::GroupMessage,
     observe::{Answer, Question},
     operations::{Newcomer, Operation},
     replication::{self, Seats},
+    shard::Transfer,
     stream::{Epoch, Message, Party, Seen, Sieve, Status, StreamKey, Track},
 };
 
@@ -46,13 +46,9 @@ pub(crate) enum Frame {
         leader: Leadership,
         seats: Seats,
     },
-    /// A follower is too far behind for entries, and should fetch this.
-    SnapshotReady {
+    Transfer {
         shard: ShardId,
-        term: Term,
-        position: Position,
-        bytes: u64,
-        stamp: Stamp,
+        what: Box<Transfer>,
     },
     Fetch {
         what: Download,
@@ -269,7 +265,6 @@ impl SendTimes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Download {
     Payload { stream: StreamId, seq: u64 },
-    Snapshot { shard: ShardId, term: Term, position: Position },
 }
 
 /// A reading of some timeline, and when it was taken on the clock of whoever holds the stamp.
@@ -302,9 +297,8 @@ impl Frame {
     pub(crate) fn stamp_mut(&mut self) -> Option<&mut Stamp> {
         match self {
             Self::Replicate(Replicate { note: Note::Log { stamp, .. }, .. }) => stamp.as_mut(),
-            Self::Submit(Submit { stamp, .. })
-            | Self::Receipt(Receipt { stamp, .. })
-            | Self::SnapshotReady { stamp, .. } => Some(stamp),
+            Self::Submit(Submit { stamp, .. }) | Self::Receipt(Receipt { stamp, .. }) => Some(stamp),
+            Self::Transfer { what, .. } => what.stamp_mut(),
             Self::SendTimes(answer) => Some(&mut answer.stamp),
             Self::Group { message, .. } => message.stamp_mut(),
             Self::ToGateway(said) => Some(&mut said.stamp),

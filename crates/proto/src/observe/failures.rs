@@ -91,6 +91,8 @@ pub enum Hold {
     Actor,
     Handler,
     Group,
+    /// A replica's disk was short of room or behind, or a replica had to catch up.
+    Log,
 }
 
 /// Which failures to give. `None` allows all.

@@ -58,15 +58,20 @@ impl Log {
             + self.entries.partition_point(|(_, before)| self.total_bytes - before > bytes as u64) as u64
     }
 
-    /// As many of the entries after `index` as fit one message.
-    pub(super) fn batch_after(&self, index: u64) -> Vec<Entry> {
+    /// As many of the entries after `index` as fit `bytes_max`, and at least one.
+    pub(super) fn entries_after(&self, index: u64, bytes_max: usize) -> Vec<Entry> {
         let mut bytes = 0;
         let fits = |(count, entry): &(usize, &Entry)| {
             bytes += entry.bytes.len() + ENTRY_OVERHEAD as usize;
-            *count == 0 || bytes <= BATCH_BYTES_MAX
+            *count == 0 || bytes <= bytes_max
         };
         let after = (index + 1..).map_while(|index| self.entry(index));
         after.enumerate().take_while(fits).map(|(_, entry)| entry.clone()).collect()
+    }
+
+    /// As many as fit one message.
+    pub(super) fn batch_after(&self, index: u64) -> Vec<Entry> {
+        self.entries_after(index, BATCH_BYTES_MAX)
     }
 
     pub(super) fn push(&mut self, entry: Entry) {

@@ -18,6 +18,8 @@ pub(super) struct Since4 {
     pub blank: bool,
     /// The shard's own bytes.
     pub note: Blob,
+    /// The log was committed up to here, and those entries were written before this.
+    pub committed: u64,
 }
 
 impl Meta {
@@ -45,6 +47,11 @@ impl Meta {
     pub(super) fn write(&self) -> Write {
         Write::Meta(self.encode())
     }
+}
+
+/// How far a shard with this [`StoredShard::meta`] knows its log to be committed.
+pub fn noted_commit(meta: &Blob) -> u64 {
+    Meta::decode(meta, Since4::default()).map_or(0, |meta| meta.since_4.committed)
 }
 
 /// What a store makes of a shard's [`StoredShard::meta`] when it finds that writes after it were lost.

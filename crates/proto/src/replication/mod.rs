@@ -33,7 +33,11 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{log::Log, meta::mark_damaged, seats::Seats};
+pub use self::{
+    log::Log,
+    meta::{mark_damaged, noted_commit},
+    seats::Seats,
+};
 use self::{
     meta::{Meta, Since4},
     recovery::{FullBid, Health, Impasse, Standing},
@@ -42,8 +46,6 @@ use self::{
 };
 use crate::{Blob, Entry, NodeId, Position, Role, Snapshot, StoredShard, Term, Write};
 
-/// How much of the log stays in memory for a member that is out, so that it can return without a snapshot.
-const KEPT_FOR_RETURN: usize = 2 << 20;
 /// The most entry bytes in one message, unless a single entry is larger.
 pub const BATCH_BYTES_MAX: usize = 48 << 10;
 
@@ -217,11 +219,13 @@ impl Replica {
         Self::with(me, Meta::read(stored, members), stored)
     }
 
-    fn with(me: NodeId, Meta { epoch, seats, since_4 }: Meta, stored: &StoredShard) -> Self {
+    fn with(me: NodeId, Meta { epoch, seats, mut since_4 }: Meta, stored: &StoredShard) -> Self {
         let base = stored.snapshot.as_ref().map_or_else(Position::default, |snapshot| snapshot.position);
         let mut log = Log::starting_after(base);
         stored.entries.iter().cloned().for_each(|entry| log.push(entry));
         let term = Term::of_epoch(epoch).max(log.last().term);
+        since_4.committed = since_4.committed.min(log.last().index);
+        let committed = since_4.committed.max(base.index);
         Self {
             me,
             seats,
@@ -233,12 +237,12 @@ impl Replica {
             roll: Roll::default(),
             impasse: Impasse::default(),
             term,
-            office: Office::Follower { leader: None, matched: base.index },
+            office: Office::Follower { leader: None, matched: committed },
             health: Health::Lost { voted: None },
             heard: [None; 3],
             full_bid: None,
             outbid: term,
-            committed: base.index,
+            committed,
             synced: log.last().index,
             log,
             synced_epoch: term.epoch(),
@@ -363,13 +367,18 @@ impl Replica {
 
     /// The leader's next message for a follower: a heartbeat, with one batch of entries if asked.
     pub fn append_for(&mut self, follower: NodeId, with_entries: bool) -> Option<Message> {
+        self.append_up_to(follower, with_entries.then_some(BATCH_BYTES_MAX))
+    }
+
+    /// Likewise, with about this many bytes of entries.
+    pub fn append_up_to(&mut self, follower: NodeId, bytes: Option<usize>) -> Option<Message> {
         let rank = self.rank(follower)?;
         let Office::Leader(progress) = &mut self.office else { return None };
         let from = progress[rank].sent.max(self.log.base().index);
         let previous = self.log.position(from)?;
         let mut entries = Vec::new();
-        if with_entries && from == progress[rank].sent {
-            entries = self.log.batch_after(from);
+        if let Some(bytes) = bytes.filter(|_| from == progress[rank].sent) {
+            entries = self.log.entries_after(from, bytes);
             progress[rank].sent += entries.len() as u64;
         }
         let (term, committed, tip) = (self.term, self.committed, self.log.last().index);
@@ -411,8 +420,7 @@ impl Replica {
 
     /// Drops committed entries from memory, up to `index`.
     pub fn trim(&mut self, index: u64) {
-        let kept = self.seats.out().map_or(index, |_| self.log.index_keeping(KEPT_FOR_RETURN));
-        self.log.trim(index.min(kept).min(self.committed));
+        self.log.trim(index.min(self.committed));
     }
 
     /// The shard's own bytes beside the log. They go when the log does.
@@ -422,6 +430,12 @@ impl Replica {
 
     pub fn keep_note(&mut self, note: Blob) {
         self.kept.note = note;
+        self.write_meta(Unsynced::Index(0), self.term.epoch());
+    }
+
+    /// Writes down how far the log is committed, so that the next start need not be able to undo those entries.
+    pub fn note_commit(&mut self) {
+        self.kept.committed = self.committed;
         self.write_meta(Unsynced::Index(0), self.term.epoch());
     }
 

@@ -17,7 +17,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Action, Health, Message, Meta, Office, Replica, Unsynced};
-use crate::{Blob, NodeId, Position, Snapshot, StoredShard, Write};
+use crate::{NodeId, Snapshot, StoredShard, Write};
 
 /// A member goes out and returns in this many versions. One that has missed more may have missed a loss.
 const OUT_AND_IN: u32 = 2;
@@ -195,7 +195,7 @@ impl Replica {
         }
         self.write_meta(Unsynced::Seats(seats.version()), self.term.epoch());
         if !keeps_log && holds_data {
-            let nothing = Snapshot { position: Position::default(), bytes: Blob::default() };
+            let nothing = Snapshot::default();
             self.write(Unsynced::Index(0), Write::Install(nothing));
         }
         self.actions.push_back(Action::Reseat { emptied: !keeps_log });

@@ -219,7 +219,12 @@ impl Shard {
             pieces.map_or(4 << 20, |bytes| bytes * 3 / 2)
         };
         let (Some(rank), mut any) = (self.replica.rank(node), false) else { return false };
-        // A follower that is far behind gets its entries a few batches at a time.
+        let is_resend =
+            self.replica.progress(node).is_some_and(|it| it.sent < self.feed.followers[rank].sent_until);
+        if self.holds_back(host.net.now(), node, is_resend, self.feed.safety_index.is_some()) {
+            return false;
+        }
+        // One that the commit needs gets its entries a few batches at a time.
         for _ in 0..8 {
             let (log, Some(progress)) = (self.replica.log(), self.replica.progress(node)) else { break };
             let unsent = log.bytes_after(progress.sent);

@@ -10,16 +10,19 @@ mod parting;
 mod programs;
 mod replay;
 mod reseating;
+mod restoring;
 mod snapshots;
 mod steward;
 mod succession;
 mod takeover;
+mod transfer;
 
-pub(crate) use self::succession::Build;
+pub use self::restoring::{Restored, Restorer};
 use self::{
     feed::Feed, follow::Following, marks::Marks, parting::Parting, programs::Programs, replay::Replay,
-    snapshots::Snapshots, steward::Steward, takeover::Vigil,
+    restoring::Restoring, snapshots::Snapshots, steward::Steward, takeover::Vigil,
 };
+pub(crate) use self::{succession::Build, transfer::Transfer};
 use crate::{
     Instant, Lane, NodeId, Output, Peer, Pool, Position, Priority, Role, ShardId, ShardSpec, ShardStatus,
     Span, StoredShard, Timeline,
@@ -29,7 +32,7 @@ use crate::{
     leader::{Leader, Leading},
     net::{
         Haste,
-        frame::{Download, Frame, Leadership, Note, Path, Replicate, Stamp},
+        frame::{Frame, Leadership, Note, Path, Replicate, Stamp},
     },
     observe::{Happening, TakeoverCause},
     replication::{Action, Effect, Message, Replica},
@@ -71,15 +74,12 @@ impl Shard {
         spec: &ShardSpec,
         stored: &StoredShard,
     ) -> Result<Self, Unreadable> {
-        let snapshot =
-            stored.snapshot.as_ref().map(|snapshot| &snapshot.bytes[..]).filter(|bytes| !bytes.is_empty());
-        let mut state = snapshot.map_or_else(|| Ok(State::default()), State::decode)?;
-        state.declare(spec);
-        stored
-            .entries
-            .iter()
-            .try_for_each(|entry| state.apply_entry(entry.position.index, &entry.bytes).map(drop))?;
-        let replica = Replica::new(me, spec.members, stored);
+        Ok(Self::restored(now, me, spec, Restoring::new(spec, stored)?))
+    }
+
+    fn restored(now: Instant, me: NodeId, spec: &ShardSpec, restoring: Restoring) -> Self {
+        let (state, sizes, stored) = restoring.finish();
+        let replica = Replica::new(me, spec.members, &stored);
         let mut shard = Self {
             opened: (now, replica.log().last()),
             id: stored.shard,
@@ -95,14 +95,14 @@ impl Shard {
             feed: Feed::default(),
             following: Following::default(),
             vigil: Vigil::new(now),
-            snapshots: Snapshots::new(stored),
+            snapshots: Snapshots::new(sizes),
             relay: Relay::new(stored.shard, now),
             courier: Courier::default(),
             programs: Programs::default(),
             chores_at: now,
         };
         shard.note_logged_seats();
-        Ok(shard)
+        shard
     }
 
     pub(crate) fn handle_restart(&mut self, host: &Host, node: NodeId) {
@@ -129,12 +129,7 @@ impl Shard {
                 self.catch_up();
                 self.handle_operation(host, from, *what);
             }
-            (
-                Peer::Node(node),
-                frame @ (Frame::SnapshotReady { .. }
-                | Frame::Fetch { what: Download::Snapshot { .. }, .. }
-                | Frame::Chunk { what: Download::Snapshot { .. }, .. }),
-            ) => self.handle_snapshot_frame(host, node, frame),
+            (Peer::Node(node), Frame::Transfer { what, .. }) => self.handle_transfer(host, node, *what),
             (_, frame) if self.leader.is_some() => {
                 if let (Peer::Node(node), Frame::Submit(submit)) = (from, &frame)
                     && submit.path == Path::Forwarded
@@ -189,7 +184,7 @@ impl Shard {
             }
             Done::Turns(_) | Done::Crashed(_) | Done::Keys(..) | Done::Discarded => {}
             Done::Encoded(snapshot) => self.snapshots.encoded(snapshot),
-            Done::Decoded(received, state) => self.install(host, received, state),
+            Done::Decoded(received, state) => self.handle_decoded(host, received, state),
         }
         self.settle(host, Lane::Prompt);
     }

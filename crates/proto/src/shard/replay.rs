@@ -25,6 +25,8 @@ pub(super) struct Replay {
     committed: u64,
     /// The bytes that were last applied together, and the messages that they touched.
     last_batch: (usize, usize),
+    /// It has large actors. A few bytes of log can copy a whole one, which is no cheaper in a batch.
+    is_heavy: bool,
 }
 
 impl Replay {
@@ -46,7 +48,7 @@ impl Shard {
         if replay.exceeds(1) {
             self.apply_until(self.replica.committed());
         }
-        if pressing || self.replay.exceeds(UNCOMMITTED_FACTOR) {
+        if pressing || self.replay.is_heavy || self.replay.exceeds(UNCOMMITTED_FACTOR) {
             self.catch_up();
         }
     }
@@ -71,6 +73,7 @@ impl Shard {
                 });
         }
         (self.replay.bytes, self.replay.last_batch) = (self.replay.bytes - bytes, (bytes, messages));
+        self.replay.is_heavy = self.state.actors.has_large();
         self.note_logged_seats();
     }
 

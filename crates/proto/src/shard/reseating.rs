@@ -1,12 +1,11 @@
 //! What a shard does when its seats change, and how senders come to know.
 
-use super::{Feed, Following, Marks, Shard, Snapshots, Vigil};
+use super::{Feed, Following, Marks, Shard, Snapshots, Vigil, snapshots::Sizes};
 use crate::{
-    Lane, Peer, StoredShard,
+    Lane, Peer,
     host::Host,
     net::frame::{Frame, Leadership, Path, Submit},
     operations::Operation,
-    state::State,
 };
 
 impl Shard {
@@ -46,9 +45,14 @@ impl Shard {
         let has_moved = self.steward.reseat(now, self.replica.members());
         if emptied {
             self.discard_after(0);
-            self.state = State::default();
+            let old = (
+                std::mem::take(&mut self.state),
+                std::mem::replace(&mut self.snapshots, Snapshots::new(Sizes::default())),
+            );
             self.state.declare(spec);
-            (self.timeline, self.snapshots) = (None, Snapshots::new(&StoredShard::default()));
+            self.discard(host, old);
+            self.reserve_room(host);
+            self.timeline = None;
             self.marks = Marks::default();
         }
         if emptied || !self.replica.is_seated() {

@@ -1,85 +1,114 @@
-//! Snapshots keep the log short, and bring back a follower that is too far behind for it.
+//! Snapshots keep the log short, on disk and in memory.
 //!
 //! The state is copied, which costs little since its bytes and long queues are shared. Another thread steps the copy back to
-//! the last committed entry and encodes it. A later entry would not do: the follower that needs the
+//! the last committed entry and encodes it. A later entry would not do: a follower that needs the
 //! snapshot may be the only one left to commit it.
+//!
+//! A disk holds a snapshot, the log since, and at times the next snapshot. So it stays within three times the state
+//! if the log stays within one. A snapshot is begun well before that, and work is refused if it is not done in time.
 
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 
-use super::Shard;
+use super::{Shard, transfer::Transfers};
 use crate::{
-    Instant, Job, Lane, NodeId, Output, Peer, Snapshot, Span, StoredShard, Write,
+    Instant, Job, Lane, Output, Priority, Snapshot, Span, Write,
     host::Host,
-    job::{Received, Task},
-    net::{
-        download::{self, Downloader},
-        frame::{Download, Frame, Stamp},
-    },
-    state::{State, Unreadable},
+    job::Task,
+    room::{MIB, lowest_within},
 };
 
-/// The log is compacted after about this many bytes, or twice the last snapshot if that is more.
+/// A small state is compacted after about this many bytes, or twice its size if that is more...
 const COMPACT_BYTES: usize = 1 << 20;
+/// ...and a large one after this many and between half and three quarters of its size.
+const COMPACT_SLACK: usize = 8 << 20;
 /// A busy shard would otherwise spend more on its snapshots than on its log.
 const COMPACT_EVERY_MIN: Span = Span::secs(1);
+/// By how much the log may pass the state before bulk, normal work and control are refused.
+const LOG_SLACK: [u64; 3] = [32 * MIB, 48 * MIB, 64 * MIB];
+/// Replaying changes that copy this much, and eight times the state, takes a start too long.
+const COPIED_BYTES_MAX: u64 = 2 << 30;
+/// A larger state has one snapshot at a time. Each keeps the old bytes of the actors that change meanwhile.
+const LARGE_BYTES: usize = 16 << 20;
+/// The commit is noted on disk after this much log. A start keeps a way back only from later entries.
+const NOTE_COMMIT_BYTES: usize = 256 << 10;
 /// Entries stay in memory for at least this long, so that the next leader can feed the other follower.
 const KEPT_FOR: Span = Span::millis(150);
-/// More are kept for a follower that is away, and more again for one that is catching up.
-const KEPT_BYTES: usize = 2 << 20;
-const PINNED_BYTES_MAX: usize = 128 << 20;
-const OFFER_EVERY: Span = Span::millis(50);
-const OFFER_LASTS: Span = Span::millis(500);
+/// Beyond what has been logged meanwhile, no more than this is freed at once.
+const FREED_BYTES: usize = 4 << 20;
 /// Keeps the coding off the node's own thread.
 const CODING_COST: Span = Span::millis(10);
 
+/// How much of the log stays in memory for a follower that is away.
+pub(super) fn kept_bytes(state_bytes: usize) -> usize {
+    (state_bytes / 8).max(2 << 20)
+}
+
+/// What is on disk, or on its way there.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Sizes {
+    /// Of the latest snapshot.
+    pub state_bytes: usize,
+    /// Of the snapshot that the log on disk follows.
+    pub index: u64,
+    pub log_bytes: usize,
+}
+
+impl Sizes {
+    pub(super) fn add_entry(&mut self, bytes: usize) {
+        self.log_bytes += bytes + 64;
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Snapshots {
-    logged_bytes: usize,
-    last_bytes: usize,
-    last_index: u64,
-    compact_from: Instant,
-    /// Where the snapshot that is being made was taken.
-    making: Option<u64>,
+    sizes: Sizes,
+    /// Where the snapshot that is being made was taken, and the log's bytes then if it is for the disk.
+    making: Option<(u64, Option<usize>)>,
     made: Option<Snapshot>,
-    /// What followers may fetch, and when one last needed it.
-    offer: Option<(Snapshot, Instant)>,
-    offered_at: Instant,
-    /// When a follower was last seen to need one.
-    wanted_at: Instant,
-    fetching: Option<(NodeId, Stamp, Downloader)>,
-    decoding: bool,
+    /// Likewise for the one that the disk is writing.
+    saving: Option<(u64, usize)>,
+    compact_from: Instant,
+    had_room: bool,
+    copied_then: u64,
+    /// The bytes logged since the commit was noted, and since the log was trimmed.
+    unnoted: usize,
+    untrimmed: usize,
     /// When `committed_then` last moved on, and the commit as it was then and the time before.
     marked_at: Instant,
     committed_then: [u64; 2],
+    pub transfers: Transfers,
 }
 
 impl Snapshots {
-    pub(super) fn new(stored: &StoredShard) -> Self {
+    pub(super) fn new(sizes: Sizes) -> Self {
         Self {
-            logged_bytes: stored.entries.iter().map(|entry| entry.bytes.len()).sum(),
-            last_bytes: stored.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes.len()),
-            last_index: stored.snapshot.as_ref().map_or(0, |snapshot| snapshot.position.index),
-            compact_from: Instant::LONG_AGO,
+            sizes,
             making: None,
             made: None,
-            offer: None,
-            offered_at: Instant::LONG_AGO,
-            wanted_at: Instant::LONG_AGO,
-            fetching: None,
-            decoding: false,
+            saving: None,
+            compact_from: Instant::LONG_AGO,
+            had_room: true,
+            copied_then: 0,
+            unnoted: 0,
+            untrimmed: 0,
             marked_at: Instant::LONG_AGO,
             committed_then: [0; 2],
+            transfers: Transfers::default(),
         }
     }
 
     pub(super) fn wrote(&mut self, write: &Write) {
         match write {
-            Write::Entry(entry) => self.logged_bytes += entry.bytes.len() + 64,
-            Write::Install(snapshot) => {
-                (self.logged_bytes, self.last_bytes, self.last_index) =
-                    (0, snapshot.bytes.len(), snapshot.position.index)
+            Write::Entry(entry) => {
+                self.sizes.add_entry(entry.bytes.len());
+                self.unnoted += entry.bytes.len();
+                self.untrimmed += entry.bytes.len();
+            }
+            Write::Install(Snapshot { position, bytes }) => {
+                self.sizes = Sizes { state_bytes: bytes.len(), index: position.index, log_bytes: 0 };
+                (self.saving, self.copied_then) = ((position.index > 0).then_some((position.index, 0)), 0);
             }
             Write::Meta(_) => {}
         }
@@ -87,170 +116,142 @@ impl Snapshots {
 
     /// Whether one is on its way to or from this replica.
     pub(super) fn is_busy(&self) -> bool {
-        self.fetching.is_some() || self.offer.is_some()
+        self.made.is_some() || self.transfers.is_busy()
     }
 
     pub(super) fn encoded(&mut self, snapshot: Snapshot) {
         self.made = Some(snapshot);
+    }
+
+    /// How much of the log stays in memory for a follower that is catching up.
+    pub(super) fn pinned_bytes(&self) -> usize {
+        (128 << 20) + self.sizes.state_bytes / 4
+    }
+
+    /// The lowest priority that the log has room for.
+    fn affords(&self) -> Priority {
+        let excess = self.sizes.log_bytes.saturating_sub(self.sizes.state_bytes) as u64;
+        lowest_within(LOG_SLACK, |slack| excess <= slack)
+    }
+
+    /// `seed` keeps replicas that started together from all being busy with a snapshot at once.
+    fn is_due(&self, now: Instant, seed: usize, copied: u64, is_short: bool) -> bool {
+        let (Sizes { state_bytes, log_bytes, .. }, sixteenths) = (self.sizes, seed % 17);
+        let small = COMPACT_BYTES.max(2 * state_bytes) / 8 * (2 + sixteenths);
+        let large = COMPACT_SLACK + state_bytes / 64 * (32 + sixteenths);
+        let is_worthwhile = log_bytes > small.min(large)
+            || is_short && log_bytes > COMPACT_BYTES.max(state_bytes / 8)
+            || copied.saturating_sub(self.copied_then) > COPIED_BYTES_MAX + 8 * state_bytes as u64;
+        is_worthwhile && self.compact_from <= now || self.had_room && log_bytes > large + COMPACT_SLACK
     }
 }
 
 impl Shard {
     pub(super) fn tend_snapshots(&mut self, host: &mut Host) {
         let now = host.net.now();
-        self.offer_snapshot(host);
-        let (snapshots, committed) = (&mut self.snapshots, self.replica.committed());
-        let wanted = now - snapshots.wanted_at < OFFER_LASTS;
-        if let Some(snapshot) = snapshots.made.take() {
-            snapshots.making = None;
-            if self.replica.log().holds(snapshot.position) {
-                snapshots.offer = wanted.then(|| (snapshot.clone(), now));
-                if snapshot.position.index > snapshots.last_index {
-                    (snapshots.last_bytes, snapshots.last_index) =
-                        (snapshot.bytes.len(), snapshot.position.index);
-                    host.writes.hold(now, Output::Compact { shard: self.id, snapshot });
-                }
-            }
+        self.take_snapshot(host);
+        let affords = self.snapshots.affords().min(host.room.affords(self.pool));
+        self.tend_transfers(host, affords);
+        host.room.limit(self.id, affords.min(self.followers_afford(now)));
+        self.make_snapshot(host);
+        self.reserve_room(host);
+        if self.snapshots.unnoted > NOTE_COMMIT_BYTES {
+            self.snapshots.unnoted = 0;
+            self.replica.note_commit();
         }
-        let base = self.replica.log().base().index;
-        snapshots
-            .offer
-            .take_if(|(snapshot, used)| now - *used > OFFER_LASTS || snapshot.position.index < base);
-        // Replicas that started together must not all be busy with a snapshot at once.
-        let eighths = 2 + FxBuildHasher.hash_one((self.id, host.id, snapshots.last_index)) as usize % 17;
-        let due = snapshots.logged_bytes > COMPACT_BYTES.max(2 * snapshots.last_bytes) / 8 * eighths
-            && snapshots.compact_from <= now
-            || wanted && snapshots.offer.is_none();
-        if due
+        if now - self.snapshots.marked_at >= KEPT_FOR {
+            self.trim_log(host);
+        }
+    }
+
+    pub(crate) fn handle_compacted(&mut self, host: &mut Host, index: u64, had_room: bool) {
+        let snapshots = &mut self.snapshots;
+        let Some((_, covered)) = snapshots.saving.take_if(|(saving, _)| *saving == index) else { return };
+        snapshots.had_room = had_room;
+        if had_room {
+            (snapshots.sizes.index, snapshots.sizes.log_bytes) = (index, snapshots.sizes.log_bytes - covered);
+        }
+        self.reserve_room(host);
+    }
+
+    /// The disk itself counts a snapshot that it is writing.
+    pub(super) fn reserve_room(&self, host: &mut Host) {
+        let Snapshots { sizes, saving, .. } = self.snapshots;
+        host.room.reserve(self.id, self.pool, if saving.is_some() { 0 } else { sizes.state_bytes });
+    }
+
+    fn make_snapshot(&mut self, host: &mut Host) {
+        let (now, snapshots, committed) = (host.net.now(), &self.snapshots, self.replica.committed());
+        let is_large = snapshots.sizes.state_bytes > LARGE_BYTES;
+        let seed = FxBuildHasher.hash_one((self.id, host.id, snapshots.sizes.index)) as usize;
+        let (copied, is_short) = (self.state.actors.copied(), host.room.shortfall().is_some());
+        let can_wait =
+            is_large && snapshots.transfers.offered().is_some() && snapshots.affords() == Priority::Bulk;
+        let for_disk = snapshots.saving.is_none()
+            && committed > snapshots.sizes.index
+            && snapshots.is_due(now, seed, copied, is_short)
+            && (is_short || !can_wait);
+        let for_follower =
+            snapshots.transfers.lacks_snapshot(now) && !(is_large && snapshots.saving.is_some());
+        if (for_disk || for_follower)
             && snapshots.making.is_none()
             && let Some(position) = self.replica.log().position(committed)
         {
             self.catch_up();
-            self.snapshots.compact_from = now + COMPACT_EVERY_MIN;
-            (self.snapshots.making, self.snapshots.logged_bytes) = (Some(position.index), 0);
+            let snapshots = &mut self.snapshots;
+            snapshots.making = Some((position.index, for_disk.then_some(snapshots.sizes.log_bytes)));
+            if for_disk {
+                (snapshots.compact_from, snapshots.copied_then) = (now + COMPACT_EVERY_MIN, copied);
+            }
             self.start_in_background(host, Task::Encode(position, Box::new(self.state.clone())));
         }
-        if now - self.snapshots.marked_at >= KEPT_FOR {
-            self.trim_log(now);
-        }
-        self.fetch_snapshot(host);
     }
 
-    fn trim_log(&mut self, now: Instant) {
-        let (snapshots, log) = (&mut self.snapshots, self.replica.log());
+    fn take_snapshot(&mut self, host: &mut Host) {
+        let (now, snapshots) = (host.net.now(), &mut self.snapshots);
+        let Some(snapshot) = snapshots.made.take() else { return };
+        let index = snapshot.position.index;
+        if let Some((_, covered)) = snapshots.making.take_if(|(making, _)| *making == index)
+            && self.replica.log().holds(snapshot.position)
+        {
+            snapshots.sizes.state_bytes = snapshot.bytes.len();
+            snapshots.transfers.offer(now, &snapshot);
+            if let Some(covered) = covered.filter(|_| index > snapshots.sizes.index) {
+                snapshots.saving = Some((index, covered));
+                return host.writes.hold(now, Output::Compact { shard: self.id, snapshot });
+            }
+        }
+        self.discard(host, snapshot);
+    }
+
+    fn trim_log(&mut self, host: &Host) {
+        let (now, snapshots, log) = (host.net.now(), &mut self.snapshots, self.replica.log());
         snapshots.marked_at = now;
         snapshots.committed_then = [self.replica.committed(), snapshots.committed_then[0]];
-        let offering = snapshots.offer.as_ref().map(|(snapshot, _)| snapshot.position.index);
-        let pinned = snapshots.making.into_iter().chain(offering).map(|index| (index, PINNED_BYTES_MAX));
+        let (kept_bytes, pinned_bytes) = (kept_bytes(snapshots.sizes.state_bytes), snapshots.pinned_bytes());
+        let pins = snapshots.making.iter().map(|(index, _)| *index).chain(snapshots.transfers.pins());
+        let pinned = pins.filter(|&index| index >= log.base().index).map(|index| (index, pinned_bytes));
         let lagging = self.replica.others().filter_map(|node| {
-            let matched = self.replica.progress(node)?.matched;
+            // What a follower has not synced, it lacks after a restart.
+            let matched = self.replica.progress(node).map(|it| it.synced.unwrap_or(it.matched))?;
             let listening =
                 self.feed.is_listening(now, self.replica.rank(node)?) && matched >= log.base().index;
-            Some((matched, if listening { PINNED_BYTES_MAX } else { KEPT_BYTES }))
+            Some((matched, if listening { pinned_bytes } else { kept_bytes }))
         });
+        let away = self.replica.seats().out().map(|_| (0, kept_bytes));
+        let freed = FREED_BYTES + 2 * std::mem::take(&mut snapshots.untrimmed);
+        let gradual = (0, log.bytes_after(0).saturating_sub(freed));
         let keep = |(index, bytes): (u64, usize)| {
             if log.bytes_after(index) > bytes { log.index_keeping(bytes) } else { index }
         };
-        let index = pinned.chain(lagging).map(keep).fold(snapshots.committed_then[1], u64::min);
+        let limits = pinned.chain(lagging).chain(away).chain([gradual]);
+        let index = limits.map(keep).fold(snapshots.committed_then[1], u64::min);
         self.replica.trim(index);
     }
 
-    pub(super) fn handle_snapshot_frame(&mut self, host: &mut Host, from: NodeId, frame: Frame) {
-        let (now, snapshots) = (host.net.now(), &mut self.snapshots);
-        match frame {
-            Frame::SnapshotReady { shard, term, position, bytes, stamp } => {
-                let what = Download::Snapshot { shard, term, position };
-                let current = self.replica.term() == term && self.replica.leader() == Some(from);
-                match &mut snapshots.fetching {
-                    Some((_, latest, download)) if download.what == what => *latest = stamp,
-                    _ if current && position.index > self.replica.committed() && !snapshots.decoding => {
-                        snapshots.fetching = Some((from, stamp, Downloader::new(what, bytes as usize, now)));
-                    }
-                    _ => {}
-                }
-            }
-            Frame::Fetch { what: what @ Download::Snapshot { position, .. }, offset } => {
-                if let Some((snapshot, used)) =
-                    snapshots.offer.as_mut().filter(|(snapshot, _)| snapshot.position == position)
-                {
-                    *used = now;
-                    download::serve(&mut host.net, Peer::Node(from), what, offset, &snapshot.bytes);
-                }
-            }
-            Frame::Chunk { what, offset, bytes } => {
-                if let Some((.., download)) =
-                    snapshots.fetching.as_mut().filter(|(.., download)| download.what == what)
-                {
-                    download.handle_chunk(now, offset, bytes);
-                }
-            }
-            _ => {}
-        }
-        self.fetch_snapshot(host);
-    }
-
-    pub(super) fn install(
-        &mut self,
-        host: &mut Host,
-        received: Received,
-        state: Result<Box<State>, Unreadable>,
-    ) {
-        self.snapshots.decoding = false;
-        let mut state = state
-            .unwrap_or_else(|error| panic!("shard {} cannot read its leader's snapshot: {error}", self.id.0));
-        if self
-            .replica
-            .install(received.term, Snapshot { position: received.position, bytes: received.bytes.into() })
-        {
-            if let Some(spec) = host.net.cluster.shard(self.id) {
-                state.declare(spec);
-            }
-            self.discard_after(0);
-            std::mem::swap(&mut self.state, &mut state);
-            self.start_in_background(host, Task::Discard(state));
-            self.note_logged_seats();
-            self.timeline = Some(received.stamp.timeline(host.net.drift_ppm()));
-        }
-        self.following.synced();
-    }
-
-    fn offer_snapshot(&mut self, host: &mut Host) {
-        let (now, base) = (host.net.now(), self.replica.log().base().index);
-        let Some(timeline) = self.timeline.filter(|_| now - self.snapshots.offered_at >= OFFER_EVERY) else {
-            return;
-        };
-        for node in self.replica.others() {
-            let listening = self.replica.rank(node).is_some_and(|rank| self.feed.is_listening(now, rank));
-            if !listening || self.replica.progress(node).is_none_or(|progress| progress.sent >= base) {
-                continue;
-            }
-            self.snapshots.wanted_at = now;
-            if let Some((snapshot, used)) = &mut self.snapshots.offer {
-                (*used, self.snapshots.offered_at) = (now, now);
-                let (position, bytes, stamp) =
-                    (snapshot.position, snapshot.bytes.len() as u64, Stamp::of(&timeline, now));
-                let ready = Frame::SnapshotReady {
-                    shard: self.id,
-                    term: self.replica.term(),
-                    position,
-                    bytes,
-                    stamp,
-                };
-                host.net.send(Peer::Node(node), host.net.pace.at_once(Lane::Prompt), ready);
-            }
-        }
-    }
-
-    fn fetch_snapshot(&mut self, host: &mut Host) {
-        let Some((from, stamp, download)) = &mut self.snapshots.fetching else { return };
-        let Download::Snapshot { term, position, .. } = download.what else { return };
-        if term != self.replica.term() || position.index <= self.replica.committed() {
-            self.snapshots.fetching = None;
-        } else if let Some(bytes) = download.advance(&mut host.net, Peer::Node(*from)) {
-            let received = Received { term, stamp: *stamp, position, bytes };
-            (self.snapshots.fetching, self.snapshots.decoding) = (None, true);
-            self.start_in_background(host, Task::Decode(received));
-        }
+    /// Freeing something large takes longer than a stop can wait.
+    pub(super) fn discard(&self, host: &mut Host, garbage: impl Send + 'static) {
+        self.start_in_background(host, Task::Discard(Box::new(garbage)));
     }
 
     pub(super) fn start_in_background(&self, host: &mut Host, task: Task) {

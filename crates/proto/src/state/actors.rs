@@ -43,6 +43,9 @@ impl Actor {
     }
 }
 
+/// Copying a larger state takes long enough to count.
+const LARGE_BYTES: usize = 32 << 10;
+
 #[derive(Clone, Debug)]
 enum Undo {
     Row(Option<Actor>),
@@ -54,6 +57,10 @@ pub(crate) struct Actors {
     rows: FxHashMap<u32, Actor>,
     #[serde(skip)]
     journal: Journal<(u32, Undo)>,
+    #[serde(skip)]
+    copied: u64,
+    #[serde(skip)]
+    has_large: bool,
 }
 
 impl std::ops::Deref for Actors {
@@ -64,6 +71,17 @@ impl std::ops::Deref for Actors {
 }
 
 impl Actors {
+    /// The bytes of large states that changes have had to copy, since this replica read the state. A few bytes of
+    /// log can stand for much of that.
+    pub(crate) fn copied(&self) -> u64 {
+        self.copied
+    }
+
+    /// Whether a large state has been changed since then.
+    pub(crate) fn has_large(&self) -> bool {
+        self.has_large
+    }
+
     pub(super) fn set(&mut self, index: u64, slot: u32, actor: Option<Actor>) {
         let old = put(&mut self.rows, slot, actor);
         self.journal.note(index, || (slot, Undo::Row(old)));
@@ -86,19 +104,22 @@ impl Actors {
     ) -> Option<()> {
         let (actor, side) = (self.rows.get_mut(&slot)?, part as usize);
         if self.journal.needs(index) {
-            let undo = match whole {
-                None if delta.is_patch() => Undo::Patch {
-                    part,
-                    tickets: actor.tickets[side],
-                    back: delta.reverse(&actor.saved[side])?,
-                },
-                _ => Undo::Row(Some(actor.clone())),
+            // The journal must stay in proportion to the log, so an old state is kept only if much of it goes.
+            let dropped = delta.dropped()?;
+            let undo = if whole.is_none() && delta.is_patch() || dropped < actor.saved[side].len() / 4 {
+                Undo::Patch { part, tickets: actor.tickets[side], back: delta.reverse(&actor.saved[side])? }
+            } else {
+                Undo::Row(Some(actor.clone()))
             };
             self.journal.note(index, || (slot, undo));
         }
         match whole {
             Some(whole) => actor.saved[side] = whole.clone(),
             None => delta.apply(&mut actor.saved[side])?,
+        }
+        if actor.saved[side].len() > LARGE_BYTES {
+            self.has_large = true;
+            self.copied += if delta.keeps_length() { 0 } else { actor.saved[side].len() as u64 };
         }
         actor.tickets[side] = tickets;
         *actor.version_mut(part) += 1;
@@ -132,6 +153,21 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn the_way_back_from_small_changes_to_a_large_state_is_small() {
+        let (mut actors, mut bytes) = (Actors::default(), vec![7; 1 << 20]);
+        actors.set(0, 7, Some(Actor { saved: [bytes.clone().into(), Blob::default()], ..Actor::default() }));
+        for index in 1..=20 {
+            bytes.push(index as u8);
+            let delta = Delta::between(&actors[&7].saved[0], &bytes);
+            let whole = (index % 2 == 0).then(|| Blob::from(&bytes[..]));
+            actors.save(index, (7, Part::Body), &delta, whole.as_ref(), index).unwrap();
+        }
+        let undos = Vec::from_iter(std::iter::from_fn(|| actors.journal.pop_after(0)));
+        assert_eq!(undos.len(), 20);
+        assert!(undos.iter().all(|(_, undo)| matches!(undo, Undo::Patch { back, .. } if back.bytes() < 32)));
+    }
 
     proptest! {
         #[test]

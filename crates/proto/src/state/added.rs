@@ -9,7 +9,7 @@ use super::{
     journal::Journaled,
 };
 use crate::{
-    Blob, Fast, codec,
+    Fast, Rope,
     stream::{Epoch, Epochs, StreamKey},
 };
 
@@ -82,8 +82,9 @@ added! {
 }
 
 impl State {
-    pub(crate) fn encode(&self) -> Blob {
-        codec::exactly(&(self, self.added.tagged(), REST, self.all_aside(), self.notice_times()))
+    pub(crate) fn encode(&self) -> Rope {
+        let states = self.actors.values().flat_map(|actor| &actor.saved);
+        Rope::encoding(&(self, self.added.tagged(), REST, self.all_aside(), self.notice_times()), states)
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use super::realign;
 use crate::{
     Blob,
     cache::{Prefetch, fetch},
@@ -15,6 +16,8 @@ const BLOCK: usize = 8;
 const STRIDE: usize = 8;
 /// A larger change is not worth making in place, where it must be copied to be undone.
 const PATCH_BYTES_MAX: usize = 2 << 10;
+/// A larger change may be a small one that has moved what follows it.
+const ALIGNED_BYTES_MAX: usize = 256;
 
 /// The usual one needs no allocation.
 #[derive(Clone, Debug, Default)]
@@ -46,6 +49,18 @@ fn as_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Err
 
 impl Delta {
     pub(crate) fn between(old: &[u8], new: &[u8]) -> Self {
+        if let Some(delta) = Self::aligned(old, new, ALIGNED_BYTES_MAX) {
+            return delta;
+        }
+        let mut moved = Self::default();
+        realign::compare(old, new, |keep, drop, insert| moved.push(&Edit { keep, drop, insert }));
+        // One that keeps the length is applied in place, which is worth some bytes.
+        let allowance = if old.len() == new.len() { moved.bytes() / 2 } else { 0 };
+        Self::aligned(old, new, moved.bytes() + allowance).unwrap_or(moved)
+    }
+
+    /// Compares only bytes that are equally far from the start. `None` if that takes more than `bytes_max`.
+    fn aligned(old: &[u8], new: &[u8], bytes_max: usize) -> Option<Self> {
         // Where the length changed, what follows the change lines up from the end.
         let suffix = if old.len() == new.len() {
             0
@@ -58,7 +73,9 @@ impl Delta {
         let (old_blocks, new_blocks) = (old.as_chunks::<BLOCK>().0, new.as_chunks::<BLOCK>().0);
         let blocks = old_blocks.len().min(new_blocks.len());
         let run = |from: usize, equal: bool| {
-            (from..blocks).find(|&at| (old_blocks[at] == new_blocks[at]) != equal).unwrap_or(blocks)
+            // A difference this long is too much already.
+            let until = if equal { blocks } else { blocks.min(from + bytes_max / BLOCK + 1) };
+            (from..until).find(|&at| (old_blocks[at] == new_blocks[at]) != equal).unwrap_or(blocks)
         };
         let strides = |from: usize| {
             let [old, new] = [old_blocks, new_blocks].map(|blocks| blocks[from..].as_chunks::<STRIDE>().0);
@@ -71,12 +88,18 @@ impl Delta {
             let keep = (start - at) * BLOCK;
             if end == blocks {
                 let (old, new) = (&old[start * BLOCK..], &new[start * BLOCK..]);
+                if delta.bytes() + new.len() > bytes_max {
+                    return None;
+                }
                 if old != new {
                     delta.push(&Edit { keep, drop: old.len(), insert: new });
                 }
-                return delta;
+                return Some(delta);
             }
             delta.push(&Edit { keep, drop: (end - start) * BLOCK, insert: &new[start * BLOCK..end * BLOCK] });
+            if delta.bytes() > bytes_max {
+                return None;
+            }
             at = end;
         }
     }
@@ -100,7 +123,12 @@ impl Delta {
         self.bytes() <= PATCH_BYTES_MAX && self.keeps_length()
     }
 
-    fn keeps_length(&self) -> bool {
+    /// The bytes of the old state that go.
+    pub(super) fn dropped(&self) -> Option<usize> {
+        self.edits().try_fold(0usize, |sum, edit| sum.checked_add(edit?.drop))
+    }
+
+    pub(super) fn keeps_length(&self) -> bool {
         self.edits().all(|edit| edit.is_some_and(|edit| edit.drop == edit.insert.len()))
     }
 
@@ -114,13 +142,13 @@ impl Delta {
             .for_each(fetch);
     }
 
-    /// The change that leads back to `old`. Only for one that keeps the length.
+    /// The change that leads back to `old`.
     pub(crate) fn reverse(&self, mut old: &[u8]) -> Option<Self> {
         let mut back = Self::default();
         for edit in self.edits() {
             let edit = edit?;
             let (insert, rest) = old.get(edit.keep..)?.split_at_checked(edit.drop)?;
-            back.push(&Edit { insert, ..edit });
+            back.push(&Edit { keep: edit.keep, drop: edit.insert.len(), insert });
             old = rest;
         }
         Some(back)
@@ -142,15 +170,17 @@ impl Delta {
     }
 
     fn spliced(&self, mut old: &[u8]) -> Option<Blob> {
-        let mut new = Vec::with_capacity(old.len() + self.bytes());
-        for edit in self.edits() {
-            let Edit { keep, drop, insert } = edit?;
-            new.extend_from_slice(old.get(..keep)?);
-            new.extend_from_slice(insert);
+        let inserted: usize = self.edits().flatten().map(|edit| edit.insert.len()).sum();
+        let mut new = Blob::zeroed(old.len().checked_sub(self.dropped()?)? + inserted);
+        let mut rest = new.make_mut();
+        for Edit { keep, drop, insert } in self.edits().flatten() {
+            for bytes in [old.get(..keep)?, insert] {
+                rest.split_off_mut(..bytes.len())?.copy_from_slice(bytes);
+            }
             old = old.get(keep.checked_add(drop)?..)?;
         }
-        new.extend_from_slice(old);
-        Some(new.into())
+        rest.copy_from_slice(old);
+        Some(new)
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -167,8 +197,8 @@ mod tests {
     proptest! {
         #[test]
         fn applying_it_gives_the_new_state(
-            old in prop::collection::vec(0u8..2, 0..200),
-            splices in prop::collection::vec((0usize..200, 0usize..20, prop::collection::vec(0u8..2, 0..20)), 0..4),
+            old in prop_oneof![prop::collection::vec(0u8..2, 0..200), prop::collection::vec(0u8..3, 0..3000)],
+            splices in prop::collection::vec((prop_oneof![0usize..200, 0usize..3000], 0usize..20, prop::collection::vec(0u8..2, 0..20)), 0..4),
         ) {
             let mut new = old.clone();
             for (at, dropped, inserted) in splices {
@@ -180,8 +210,58 @@ mod tests {
             for mut state in [shared.clone(), Blob::from(&old[..])] {
                 delta.apply(&mut state).unwrap();
                 prop_assert_eq!(&state[..], &new[..]);
+                delta.reverse(&old).unwrap().apply(&mut state).unwrap();
+                prop_assert_eq!(&state[..], &old[..]);
             }
             prop_assert_eq!(&shared[..], &old[..]);
+        }
+    }
+
+    /// Tables of 50,000 slots: varied, nearly empty, repetitive, and text.
+    fn tables() -> [Vec<Vec<u8>>; 4] {
+        let noise =
+            |slot: u64| slot.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(23).wrapping_mul(slot | 1);
+        let slots: [&dyn Fn(u64) -> Vec<u8>; 4] = [
+            &|slot| postcard::to_stdvec(&(noise(slot) % 40_000)).unwrap(),
+            &|slot| if noise(slot) % 101 == 0 { vec![1, slot as u8] } else { vec![0] },
+            &|slot| vec![1, 2, (slot % 7) as u8],
+            &|slot| format!("container {:07} at rest;", noise(slot) % 1_000_000).into_bytes(),
+        ];
+        slots.map(|slot| (0..50_000).map(slot).collect())
+    }
+
+    #[test]
+    fn changes_that_move_the_rest_cost_about_their_own_size() {
+        for (kind, table) in tables().into_iter().enumerate() {
+            let check = |what: &str, bytes_max: usize, change: &dyn Fn(&mut Vec<Vec<u8>>)| {
+                let mut changed = table.clone();
+                change(&mut changed);
+                let (old, new) = (table.concat(), changed.concat());
+                let (delta, mut state) = (Delta::between(&old, &new), Blob::from(old));
+                delta.apply(&mut state).unwrap();
+                assert!(state[..] == new[..]);
+                assert!(delta.bytes() <= bytes_max, "{what} in table {kind}: {} bytes", delta.bytes());
+            };
+            for updates in [2, 3, 10, 100] {
+                for start in [0, 77, 301] {
+                    check("updates", 256.max(updates * 48), &|table| {
+                        for at in 0..updates {
+                            table[start + at * (49_000 / updates)] =
+                                vec![200 + at as u8 % 50; 1 + at * 2 % 5];
+                        }
+                    });
+                }
+            }
+            check("a queue that keeps its length", 300, &|table| table.rotate_left(1));
+            check("a slot that moves", 300, &|table| table[100..40_000].rotate_right(1));
+            check("a long cut", 300, &|table| {
+                table.drain(1000..9000);
+                table[30_000].push(9);
+            });
+            check("a long insertion", 5400, &|table| {
+                table.insert(1000, (0..5000u32).map(|n| (n * n / 7) as u8).collect());
+                table[30_000].push(9);
+            });
         }
     }
 

@@ -16,6 +16,7 @@ mod op;
 mod outages;
 mod outboxes;
 mod packed;
+mod realign;
 mod rulebook;
 mod sends;
 mod sets;

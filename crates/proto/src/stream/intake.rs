@@ -204,7 +204,7 @@ impl Intake {
     }
 
     pub(crate) fn handle_chunk(&mut self, now: Instant, what: Download, offset: u64, bytes: Blob) {
-        let Download::Payload { stream, .. } = what else { return };
+        let Download::Payload { stream, .. } = what;
         let Some(flow) = self.flows.get_mut(&stream.at_receiver()) else { return };
         if let Some(download) = flow.download.as_mut().filter(|download| download.what == what) {
             download.handle_chunk(now, offset, bytes);

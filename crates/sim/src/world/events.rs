@@ -134,6 +134,9 @@ impl World {
                     node.handle_sync_time(took);
                     node.handle_synced(now, shard, number);
                 }
+                (Input::Compacted(shard, index), Core::Node(node)) => {
+                    node.handle_compacted(shard, index, true)
+                }
                 (Input::JobDone(result), Core::Node(node)) => node.handle_job(now, *result),
                 (_, Core::Client(..)) => unreachable!("a client has no disk and no jobs"),
             }
@@ -282,7 +285,11 @@ impl World {
         if disk.failing {
             return self.kill(peer);
         }
-        if let Some((number, lane)) = disk.finish_sync(shard) {
+        let (before, synced) = (disk.snapshot_index(shard), disk.finish_sync(shard));
+        if let Some(covered) = disk.snapshot_index(shard).filter(|&covered| Some(covered) != before) {
+            self.deliver(index, Lane::Lazy, Input::Compacted(shard, covered));
+        }
+        if let Some((number, lane)) = synced {
             self.sign(index, Sign::Synced);
             self.deliver(index, lane, Input::Synced(shard, number, self.now - began));
         }

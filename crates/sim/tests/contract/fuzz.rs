@@ -166,14 +166,16 @@ fn a_node_reads_or_refuses_any_entry_and_snapshot() {
         open(stored.clone()).unwrap();
         for _ in 0..5_000 {
             let (mut damaged, entries) = (stored.clone(), stored.entries.len());
+            let mut snapshot = stored.snapshot.as_ref().unwrap().bytes.whole().into_owned().into();
             let blob = match rng.u32(..10) {
                 0 => &mut damaged.meta,
-                1..4 => &mut damaged.snapshot.as_mut().unwrap().bytes,
+                1..4 => &mut snapshot,
                 _ => &mut damaged.entries[rng.usize(..entries)].bytes,
             };
             let (mut bytes, donor) = (blob.to_vec(), &stored.entries[rng.usize(..entries)].bytes);
             mutate(&mut rng, &mut bytes, donor);
             *blob = bytes.into();
+            damaged.snapshot.as_mut().unwrap().bytes = snapshot.to_vec().into();
             REFUSED.fetch_add(open(damaged).is_err().into(), Relaxed);
         }
     });

@@ -176,9 +176,15 @@ impl World {
                     .iter_mut()
                     .for_each(|state| state.stored.meta = mark_damaged(&state.stored.meta));
             }
-            let (older, current) = history.states.split_at(history.acknowledged);
+            let current = &history.states[history.acknowledged..];
             if !current.iter().any(|state| state.explains(&found)) {
-                let honest = found == empty(shard) || older.iter().any(|state| state.explains(&found));
+                // Some random bytes pass for a replica's meta, and are marked.
+                let had = |state: &State| {
+                    let is_marked = found.meta == mark_damaged(&state.stored.meta);
+                    let meta = if is_marked { &state.stored.meta } else { &found.meta };
+                    state.explains(&StoredShard { meta: meta.clone(), ..found.clone() })
+                };
+                let honest = found == empty(shard) || history.states.iter().any(had);
                 assert!(honest, "seed {seed}: the shard never was {found:?}");
                 assert!(self.corrupted, "seed {seed}: an acknowledged write is missing from {found:?}");
                 self.totals.rolled_back += 1;

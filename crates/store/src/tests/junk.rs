@@ -1,12 +1,13 @@
 //! The parsers, on bytes that the store did not write.
 
 use proptest::{collection::vec, prelude::*};
-use tidegate_proto::{Pool, ShardId};
+use tidegate_proto::{Pool, ShardId, StoredShard};
 
 use super::{SEGMENT_BYTES, SimulatedDisk, directory, entry, open};
 use crate::{
     checkpoint::Checkpoint,
     disk::{AlignedBuffer, BLOCK},
+    files::Save,
     frame::{self, Change, Record},
     recovery::Damage,
 };
@@ -43,11 +44,10 @@ proptest! {
     #[test]
     fn junk_under_a_right_checksum_adds_nothing_to_a_shard(junk in vec(prop_oneof![0..3u8, any::<u8>()], 0..300)) {
         let disk = SimulatedDisk::default();
-        let checkpoint = Checkpoint::empty(ShardId(0));
-        checkpoint.save(&directory(&disk, Pool::Planning), None).unwrap();
+        Save::of(&mut Checkpoint::empty(ShardId(0)), None).run(&directory(&disk, Pool::Planning)).unwrap();
         let header = [*b"TGLF", (junk.len() as u32).to_le_bytes(), crc32fast::hash(&junk).to_le_bytes()];
         directory(&disk, Pool::Planning).replace("segment-0.log", header.as_flattened(), &junk).unwrap();
-        prop_assert_eq!(open(&disk, SEGMENT_BYTES).unwrap().1, [checkpoint.stored(None)]);
+        prop_assert_eq!(open(&disk, SEGMENT_BYTES).unwrap().1, [StoredShard::default()]);
     }
 
     #[test]
@@ -63,7 +63,7 @@ proptest! {
 fn a_damaged_frame_in_the_middle_ends_the_log_there_and_is_reported() {
     let disk = SimulatedDisk::default();
     let mut state = Checkpoint::empty(ShardId(0));
-    state.save(&directory(&disk, Pool::Planning), None).unwrap();
+    Save::of(&mut state, None).run(&directory(&disk, Pool::Planning)).unwrap();
     let records = (1..=4).map(|index| state.apply(Change::Entry(entry(1, index, vec![7; 10]))).unwrap());
     let mut segment: Vec<u8> = records.flat_map(|record| framed(&[record])).collect();
     segment[BLOCK + 20] ^= 1;

@@ -43,7 +43,7 @@ fn open(
     recovery::make_durable(&directories(disk), &mut found)?;
     let (log, damage) =
         (Log::open(&directories(disk), segment_bytes, &found)?, std::mem::take(&mut found.damage));
-    Ok((log, found.stored(), damage))
+    Ok((log, found.stored, damage))
 }
 
 fn entry(term: u64, index: u64, bytes: Vec<u8>) -> Entry {

@@ -147,15 +147,16 @@ fn segments_beside_an_idle_shard(busy: ShardId, idle: ShardId, lane: Lane) -> [u
 }
 
 #[test]
-fn a_long_live_log_is_not_rewritten_and_its_space_is_given_back() {
+fn a_long_live_log_is_filed_once_and_its_space_is_given_back() {
     let (mut log, disk) = two_shards(SEGMENT_BYTES);
     for index in 2..=1000 {
         request(&mut log, A, append(index, 4000, Lane::Lazy));
         settle(&mut log, &disk);
     }
-    // Once to prepare each segment, and once to fill it.
+    // Once in a segment, and once in a stretch.
     assert!(disk.bytes_written() < 2 * 1100 * 4096);
-    assert!(segments(&disk, Pool::Planning) >= 125);
+    assert!(stored_bytes(&disk) < 1000 * 4000 + 20 * SEGMENT_BYTES);
+    assert!(log.unsaved_bytes() <= 12 * SEGMENT_BYTES);
     for index in 1001..1600 {
         request(&mut log, A, Request::Compact(snapshot(index - 1)));
         request(&mut log, A, append(index, SEGMENT_BYTES - 100, Lane::Lazy));
@@ -163,6 +164,44 @@ fn a_long_live_log_is_not_rewritten_and_its_space_is_given_back() {
     }
     let counts = POOLS.map(|pool| segments(&disk, pool));
     assert!(counts.iter().all(|&count| count <= 4), "{counts:?} segments");
+    assert!(stored_bytes(&disk) < 10 * SEGMENT_BYTES);
+}
+
+fn stored_bytes(disk: &SimulatedDisk) -> usize {
+    disk.files().iter().map(|(_, length)| length).sum()
+}
+
+#[test]
+fn a_log_of_small_entries_takes_their_bytes_and_a_start_does_not_write_it_again() {
+    let (mut log, disk) = two_shards(SEGMENT_BYTES);
+    for index in 2..=3000 {
+        request(&mut log, A, append(index, 1000, Lane::Lazy));
+        settle(&mut log, &disk);
+    }
+    assert!(stored_bytes(&disk) < 3000 * 1010 + 20 * SEGMENT_BYTES, "{}", stored_bytes(&disk));
+    let before = disk.bytes_written();
+    assert_eq!(open(&disk, SEGMENT_BYTES).unwrap().1[0].entries.len(), 3000);
+    assert!(disk.bytes_written() - before < 4 * SEGMENT_BYTES);
+}
+
+#[test]
+fn segments_are_freed_while_a_snapshot_is_being_written() {
+    let (mut log, disk) = two_shards(SEGMENT_BYTES);
+    request(&mut log, A, Request::Compact(snapshot(1)));
+    commit(&mut log, Pool::Planning).unwrap();
+    let (pool, slow) = log.poll_chore().unwrap();
+    for index in 2..=1000 {
+        request(&mut log, A, append(index, 4000, Lane::Lazy));
+        commit(&mut log, Pool::Planning).unwrap();
+        while let Some((pool, chore)) = log.poll_chore() {
+            log.handle_done(pool, chore.run(&directory(&disk, pool)).unwrap());
+        }
+    }
+    assert!(segments(&disk, Pool::Planning) <= 16);
+    log.handle_done(pool, slow.run(&directory(&disk, pool)).unwrap());
+    settle(&mut log, &disk);
+    let shard = open(&disk, SEGMENT_BYTES).unwrap().1.remove(0);
+    assert_eq!((shard.snapshot, shard.entries.len()), (Some(snapshot(1)), 999));
 }
 
 #[test]

@@ -159,6 +159,10 @@ impl Disk for SimulatedDisk {
         Ok(())
     }
 
+    fn free_bytes(&self, _: &Path) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
+
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
         let state = &mut *self.call()?;
         let is_inside = |(gone, new): &mut NameChange| {

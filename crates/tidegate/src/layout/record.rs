@@ -109,6 +109,11 @@ impl Records {
         })
     }
 
+    /// Whether this is the program that last ran here.
+    pub(crate) fn know(&self, digest: u64) -> bool {
+        self.shapes.text.lines().any(|stored| stored == format!("{PROGRAM}{digest:016x}"))
+    }
+
     /// Refuses a program that does not fit the data, unless it is the one that last ran here. That one could
     /// follow then and still can, and a node that could run must be able to start again.
     pub(crate) fn for_program(
@@ -117,10 +122,10 @@ impl Records {
         digest: u64,
         misfit: Option<Misfit>,
     ) -> Result<[Record; 3], RecordError> {
-        let (line, text) = (format!("{PROGRAM}{digest:016x}"), &mut self.shapes.text);
-        if let Some(misfit) = misfit.filter(|_| text.lines().all(|stored| stored != line)) {
+        if let Some(misfit) = misfit.filter(|_| !self.know(digest)) {
             return Err(RecordError::Misfit { directory: directory.into(), misfit });
         }
+        let (line, text) = (format!("{PROGRAM}{digest:016x}"), &mut self.shapes.text);
         *text = old_shapes(text).chain([&line[..]]).flat_map(|line| [line, "\n"]).collect();
         Ok([self.keepers, self.layout, self.shapes])
     }

@@ -176,6 +176,9 @@ fn why(layout: &Layout, failure: &Failure) -> String {
             span(left),
             span(*shortest)
         ),
+        (Reason::Overloaded { .. }, Some(Hold::Log)) => {
+            format!("{reason}; a replica's disk was short of room or behind, or a replica was catching up")
+        }
         (Reason::Expired, _) => format!("{reason}; its handler's budget is {cost}, and {load}"),
         (Reason::HandlerFailed(_), _) => format!("{reason} (its budget is {cost})"),
         (Reason::GroupAborted { member: Some(member), why }, _) => {

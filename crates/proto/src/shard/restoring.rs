@@ -1,0 +1,103 @@
+//! Rebuilds a replica from its disk, in little more memory than its snapshot and its state take.
+//!
+//! Entries that the disk knows to be committed are applied with no way back, and only the last of them are kept.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use super::{
+    Shard,
+    snapshots::{Sizes, kept_bytes},
+};
+use crate::{
+    Blob, Cluster, Entry, Instant, NodeId, Position, Rope, ShardId, ShardSpec, Snapshot, StartError,
+    StoredShard,
+    replication::noted_commit,
+    state::{State, Unreadable},
+};
+
+pub(super) struct Restoring {
+    shard: ShardId,
+    meta: Blob,
+    committed: u64,
+    state: State,
+    sizes: Sizes,
+    base: Position,
+    entries: VecDeque<Entry>,
+    entry_bytes: usize,
+}
+
+impl Restoring {
+    pub(super) fn new(spec: &ShardSpec, stored: &StoredShard) -> Result<Self, Unreadable> {
+        let Snapshot { position: base, bytes } = stored.snapshot.clone().unwrap_or_default();
+        let mut state = if bytes.is_empty() { State::default() } else { State::decode(&bytes.whole())? };
+        state.declare(spec);
+        let committed = noted_commit(&stored.meta);
+        state.commit(committed);
+        let mut restoring = Self {
+            shard: stored.shard,
+            meta: stored.meta.clone(),
+            committed,
+            state,
+            sizes: Sizes { state_bytes: bytes.len(), index: base.index, log_bytes: 0 },
+            base,
+            entries: VecDeque::new(),
+            entry_bytes: 0,
+        };
+        stored.entries.iter().try_for_each(|entry| restoring.apply(entry.clone()))?;
+        Ok(restoring)
+    }
+
+    fn apply(&mut self, entry: Entry) -> Result<(), Unreadable> {
+        self.state.apply_entry(entry.position.index, &entry.bytes)?;
+        self.sizes.add_entry(entry.bytes.len());
+        self.entry_bytes += entry.bytes.len();
+        self.entries.push_back(entry);
+        while self.entry_bytes > kept_bytes(self.sizes.state_bytes)
+            && let Some(old) = self.entries.pop_front_if(|old| old.position.index < self.committed)
+        {
+            (self.base, self.entry_bytes) = (old.position, self.entry_bytes - old.bytes.len());
+        }
+        Ok(())
+    }
+
+    /// With what the replica needs to know of the disk.
+    pub(super) fn finish(mut self) -> (State, Sizes, StoredShard) {
+        let last = self.entries.back().map_or(self.base, |entry| entry.position);
+        self.state.commit(self.committed.min(last.index));
+        let snapshot = Some(Snapshot { position: self.base, bytes: Rope::default() });
+        (
+            self.state,
+            self.sizes,
+            StoredShard { shard: self.shard, meta: self.meta, snapshot, entries: self.entries.into() },
+        )
+    }
+}
+
+/// Reads one shard on another thread, while its node runs without it.
+pub struct Restorer {
+    pub(crate) opened: Instant,
+    pub(crate) node: NodeId,
+    pub(crate) cluster: Arc<Cluster>,
+}
+
+/// For [`Node::handle_restored`](crate::Node::handle_restored).
+pub struct Restored(pub(crate) Box<Shard>);
+
+impl Restorer {
+    /// `more` has the entries after those of `start`.
+    pub fn restore<E: From<StartError>>(
+        &self,
+        start: StoredShard,
+        more: impl IntoIterator<Item = Result<Vec<Entry>, E>>,
+    ) -> Result<Restored, E> {
+        let shard = start.shard;
+        let unreadable = |why: Unreadable| StartError::Unreadable { shard, why: why.0 };
+        let spec = self.cluster.shard(shard).expect("its node held it");
+        let mut restoring = Restoring::new(spec, &start).map_err(unreadable)?;
+        drop(start);
+        for entries in more {
+            entries?.into_iter().try_for_each(|entry| restoring.apply(entry)).map_err(unreadable)?;
+        }
+        Ok(Restored(Box::new(Shard::restored(self.opened, self.node, spec, restoring))))
+    }
+}
