@@ -1,7 +1,15 @@
 //! Writes down when the machine kept a node from its processor or its disk. It asks the kernel and
 //! times the calls itself, so nothing that the runtime believes can excuse the runtime.
 
-use std::{collections::BTreeMap, ffi::OsString, fs, io, sync::Arc, thread};
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::PathBuf,
+    sync::Arc,
+    thread,
+};
 
 use keelhaven::TrueClock;
 use tidegate_check::{Author, Chain, Event, MILLISECOND, Nanos, STALL, Sink};
@@ -11,6 +19,7 @@ use tidegate_proto::Span;
 const PERIOD: Nanos = 20 * MILLISECOND;
 /// Reading every thread's statistics is dearer than waking.
 const PERIODS_PER_CENSUS: u32 = 5;
+const THREADS: &str = "/proc/self/task";
 
 pub(super) fn watch(node: u32, clock: TrueClock, sink: Arc<dyn Sink>, faults: Faults) -> io::Result<()> {
     let watch = move || {
@@ -34,19 +43,68 @@ pub(super) fn watch(node: u32, clock: TrueClock, sink: Arc<dyn Sink>, faults: Fa
     thread::Builder::new().name("drill-stalls".into()).spawn(watch).map(drop)
 }
 
-/// How long each thread had waited for a processor in all, when it was last asked.
+/// Each thread's statistics, and how long it had waited for a processor in all when they were last read. They stay
+/// open, since finding and opening them costs several times as much as reading.
 #[derive(Default)]
-struct Queueing(BTreeMap<OsString, Nanos>);
+struct Queueing(BTreeMap<PathBuf, (File, Nanos)>);
 
 impl Queueing {
     /// The most that any one thread has waited since the last call.
     fn longest(&mut self) -> Nanos {
-        let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-        let waits = threads.filter_map(|thread| {
-            let statistics = fs::read_to_string(thread.path().join("schedstat")).ok()?;
-            Some((thread.file_name(), statistics.split(' ').nth(1)?.parse().ok()?))
+        let known = self.read();
+        // A directory has two links, and one more for each directory in it.
+        if fs::metadata(THREADS).is_ok_and(|threads| threads.nlink() == self.0.len() as u64 + 2) {
+            return known;
+        }
+        for thread in fs::read_dir(THREADS).into_iter().flatten().flatten() {
+            if let Ok(statistics) = File::open(thread.path().join("schedstat")) {
+                self.0.entry(thread.path()).or_insert((statistics, 0));
+            }
+        }
+        known.max(self.read())
+    }
+
+    /// Forgets the threads that have ended.
+    fn read(&mut self) -> Nanos {
+        let mut longest = 0;
+        self.0.retain(|_, (statistics, before)| {
+            let Some(waited) = waited(statistics) else { return false };
+            longest = longest.max(waited - std::mem::replace(before, waited));
+            true
         });
-        let before = std::mem::replace(&mut self.0, waits.collect());
-        self.0.iter().map(|(thread, waited)| waited - before.get(thread).unwrap_or(&0)).max().unwrap_or(0)
+        longest
+    }
+}
+
+fn waited(statistics: &File) -> Option<Nanos> {
+    let mut text = [0; 64];
+    let length = statistics.read_at(&mut text, 0).ok()?;
+    str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_is_watched_from_its_start_to_its_end() {
+        let mut queueing = Queueing::default();
+        // Other tests' threads come and go meanwhile, so one census may not be enough here.
+        let becomes = |queueing: &mut Queueing, path: &PathBuf, is_watched| {
+            (0..10_000).any(|_| {
+                queueing.longest();
+                thread::sleep(Span::millis(1).to_duration());
+                queueing.0.contains_key(path) == is_watched
+            })
+        };
+        for _ in 0..3 {
+            let watch_self = || {
+                let path = PathBuf::from(THREADS).join(fs::read_link("/proc/thread-self").unwrap().file_name().unwrap());
+                assert!(becomes(&mut queueing, &path, true));
+                path
+            };
+            let path = thread::scope(|scope| scope.spawn(watch_self).join().unwrap());
+            assert!(becomes(&mut queueing, &path, false));
+        }
     }
 }
