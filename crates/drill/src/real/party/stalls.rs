@@ -99,7 +99,8 @@ mod tests {
         };
         for _ in 0..3 {
             let watch_self = || {
-                let path = PathBuf::from(THREADS).join(fs::read_link("/proc/thread-self").unwrap().file_name().unwrap());
+                let path = PathBuf::from(THREADS)
+                    .join(fs::read_link("/proc/thread-self").unwrap().file_name().unwrap());
                 assert!(becomes(&mut queueing, &path, true));
                 path
             };
