@@ -73,8 +73,7 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
     let Peer::Client(id) = link.id() else { unreachable!("a client's link has a client's id") };
     let address = SocketAddr::new(local_ip(&link.network().nodes), 0);
     let mut wire = Wire::bind(link, |_| address, &cluster, faults)?;
-    let is_only_gateway = grant.targets.as_ref().is_some_and(Vec::is_empty);
-    let light = is_only_gateway.then(|| wire.boost.switch_off()).map(|()| LightThread::default());
+    wire.boost.switch_off();
     let (clock, alarm) = (wire.clock.clone(), wire.alarm.clone());
     let client = Client::new(clock.now(), id, cluster, &grant);
     let state = State {
@@ -89,7 +88,7 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
     let shared = state.clone();
     let thread = spawn("tidegate-client", Rank::Urgent, move || {
         let clock = wire.clock.clone();
-        let driven = panic::catch_unwind(AssertUnwindSafe(|| drive(wire, light, &shared)));
+        let driven = panic::catch_unwind(AssertUnwindSafe(|| drive(wire, &shared)));
         let State { task, client, .. } = &mut *shared.lock();
         task.end(client, clock.now());
         driven.unwrap_or_else(|why| panic::resume_unwind(why));
@@ -107,8 +106,8 @@ fn local_ip(nodes: &[SocketAddr]) -> IpAddr {
     }
 }
 
-fn drive<T: ClientTask>(mut wire: Wire, mut light: Option<LightThread>, state: &Mutex<State<T>>) {
-    wire.boost.follow_this_thread();
+fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
+    let mut light = LightThread::default();
     let (clock, mut transmits) = (wire.clock.clone(), Vec::<Transmit>::new());
     loop {
         let mut locked = state.lock();
@@ -142,9 +141,7 @@ fn drive<T: ClientTask>(mut wire: Wire, mut light: Option<LightThread>, state: &
             return;
         }
         wire.wait(wake);
-        if let Some(light) = &mut light
-            && let Some((slept, during)) = wire.take_rest()
-        {
+        if let Some((slept, during)) = wire.take_rest() {
             light.observe_rest(slept, during);
         }
         wire.read(|_, Received { session, envelope }| {

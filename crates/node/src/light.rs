@@ -1,7 +1,7 @@
-//! A gateway's thread goes ahead of all others for as long as it is nearly always asleep.
+//! A client's thread goes ahead of all others for as long as it is mostly asleep.
 //!
-//! [Raising it for each stop](crate::boost) takes a second thread and four system calls, which is more than the stop
-//! itself costs there. A flood, of junk or of commands, makes it an ordinary thread until that is over.
+//! No packet announces a stop that begins there. And at a gateway, [raising it for each stop](crate::boost) would
+//! cost more than the stop itself. A flood, of junk or of its own messages, makes it an ordinary thread until that is over.
 
 use rustix::thread::gettid;
 use tidegate_proto::Span;
@@ -11,7 +11,7 @@ use crate::sys::RealTime;
 /// That of a node's I/O thread while a stop passes through.
 const PRIORITY: u32 = 1;
 /// The share of its time that it may be awake, as a divisor.
-const AWAKE_DIVISOR: i64 = 4;
+const AWAKE_DIVISOR: i64 = 2;
 
 #[derive(Default)]
 pub(crate) struct LightThread {
@@ -41,7 +41,7 @@ mod tests {
         let mut thread = LightThread::default();
         thread.observe_rest(Span::millis(19), Span::millis(20));
         assert_eq!(real_time_priority(gettid()), if thread.is_forbidden { 0 } else { PRIORITY });
-        thread.observe_rest(Span::millis(10), Span::millis(20));
+        thread.observe_rest(Span::millis(5), Span::millis(20));
         assert_eq!(real_time_priority(gettid()), 0);
     }
 }
