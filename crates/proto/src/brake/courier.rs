@@ -6,7 +6,10 @@
 
 use rustc_hash::FxHashMap;
 
-use super::{Addressed, CommandWord, Commands, Line, REPEAT_SLOWLY, ToGateway, repeat_after};
+use super::{
+    Addressed, CommandWord, Commands, Line, ToGateway,
+    answers::{Answers, SLOWLY},
+};
 use crate::{
     Fast, Instant, Lane, ShardId, Span, Term, Timeline,
     net::{Net, frame::Stamp},
@@ -41,6 +44,7 @@ pub(crate) struct View<'a> {
     /// To the nearer of the other replicas.
     pub round_trip: Span,
     pub leader_heard: Instant,
+    pub answers: &'a Answers,
 }
 
 #[derive(Debug)]
@@ -52,6 +56,8 @@ struct Delivery {
     synced: u64,
     due: Instant,
     tries: u32,
+    /// When the last command first left as committed.
+    sent_at: Option<Instant>,
 }
 
 #[derive(Debug, Default)]
@@ -67,11 +73,12 @@ impl Courier {
     }
 
     /// Only for the attached gateway's own word.
-    pub(crate) fn handle_received(&mut self, now: Instant, line: Line, number: u64) {
+    pub(crate) fn handle_received(&mut self, now: Instant, answers: &mut Answers, line: Line, number: u64) {
         if let Some(delivery) = self.deliveries.get_mut(&line).filter(|it| it.received < number) {
             (delivery.received, delivery.tries) = (number, 0);
             if number + 1 == delivery.sent {
                 delivery.due = now + ASK_EVERY;
+                delivery.sent_at.take().into_iter().for_each(|sent_at| answers.observe(now - sent_at));
             }
             self.seen = Standing::default();
         }
@@ -91,7 +98,8 @@ impl Courier {
         self.deliveries.retain(|line, _| open.contains_key(line));
         (self.seen, self.wake) = (view.standing, None);
         for (&line, &logged) in open.iter() {
-            let fresh = Delivery { received: 0, sent: 0, synced: 0, due: Instant::NEVER, tries: 0 };
+            let fresh =
+                Delivery { received: 0, sent: 0, synced: 0, due: Instant::NEVER, tries: 0, sent_at: None };
             let delivery = self.deliveries.entry(line).or_insert(fresh);
             delivery.received = delivery.received.max(logged);
             delivery.advance(net, view, line);
@@ -113,13 +121,20 @@ impl Delivery {
         // An overruled entry takes its numbers with it.
         (self.sent, self.synced) = (self.sent.min(committed), self.synced.min(synced));
         if self.sent < committed {
-            (self.sent, self.tries) = (committed, 0);
-            self.due = if standing.leads { now } else { now + REPEAT_SLOWLY };
+            (self.sent, self.tries, self.sent_at) = (committed, 0, standing.leads.then_some(now));
+            self.due = if standing.leads { now } else { now + SLOWLY };
             self.synced = committed;
         }
         if self.synced < synced {
             self.synced = synced;
-            self.due = self.due.min(now + COMMIT_PATIENCE + view.round_trip);
+            // A trip has braked the machine already, so its command can wait for a takeover.
+            let is_tripped = |issued: &Issued| {
+                issued.command.stop.is_some_and(|stop| stop.id.is_some_and(|id| id.stream.track.is_safety()))
+            };
+            if !window.range(committed..synced).all(|(_, issued)| is_tripped(issued)) {
+                let patience = (COMMIT_PATIENCE + view.round_trip).max(view.answers.patience(line.endpoint));
+                self.due = self.due.min(now + patience);
+            }
         }
         if now < self.due {
             return;
@@ -132,7 +147,9 @@ impl Delivery {
             let commands = word(window, line, epoch, first.min(end)..end, moment.fast, vouched);
             let stamp = Stamp { at: now, moment };
             let word = ToGateway::Commands(commands);
-            let word = Addressed { shard: view.shard, client, endpoint: line.endpoint, stamp, word };
+            let is_repeat = standing.leads && self.tries > 0;
+            let word =
+                Addressed { shard: view.shard, client, endpoint: line.endpoint, stamp, is_repeat, word };
             if vouched.is_none() && (by_all || !net.has_heard(Party::Client(client), HEARD_WITHIN)) {
                 word.send_by_all(net, if can_be_on_time { Lane::Safety } else { Lane::Lazy });
             } else {
@@ -140,7 +157,7 @@ impl Delivery {
             }
         };
         let lacks = |end: u64| self.received + 1 < end;
-        let stands_in = now - view.leader_heard > REPEAT_SLOWLY * 2 && lacks(committed);
+        let stands_in = now - view.leader_heard > SLOWLY * 2 && lacks(committed);
         let awaits_outcome = || window.range(0..committed).any(|(_, issued)| issued.told != Told::Final);
         if standing.leads && (lacks(committed) || awaits_outcome()) || stands_in {
             send(committed, None, standing.leads && self.tries > 0);
@@ -149,9 +166,9 @@ impl Delivery {
             send(synced, standing.vouched.map(|(term, _)| term), false);
         }
         let is_awaited = standing.leads || synced > committed;
-        let wait = repeat_after(self.tries, can_be_on_time && is_awaited);
-        let least = if lacks(synced) { net.round_trip(Party::Client(client)) } else { ASK_EVERY };
-        (self.due, self.tries) = (now + wait.max(least.min(REPEAT_SLOWLY)), self.tries + 1);
+        let wait = view.answers.repeat_after(line.endpoint, self.tries, can_be_on_time && is_awaited);
+        (self.due, self.tries) =
+            (now + if lacks(synced) { wait } else { wait.max(ASK_EVERY) }, self.tries + 1);
     }
 }
 

@@ -10,6 +10,7 @@
 //! its turn began, and passes only while that is the last one handed over and no trip is open. So the machine never
 //! moves on a command whose turn had not seen every stop that the gateway has.
 
+pub(crate) mod answers;
 pub(crate) mod courier;
 mod declared;
 pub(crate) mod gate;
@@ -35,12 +36,6 @@ pub(crate) const DEFAULT_STOP_SENDER: u32 = u32::MAX >> 1;
 const MARKED: Kind = Kind(name_hash("tidegate/command"));
 /// What a mark adds to a payload, at most.
 pub(crate) const MARK_BYTES_MAX: usize = 32;
-
-/// Copies that leave together share a radio's fade, so they are repeated soon.
-const REPEAT_SOON: Span = Span::millis(3);
-const REPEAT_SLOWLY: Span = Span::millis(100);
-/// A gateway that has ignored this many copies is probably gone.
-const QUICK_REPEATS_MAX: u32 = 16;
 
 /// One actor of a shard and one endpoint. Its safety commands are numbered from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,9 +75,4 @@ impl Mark {
         let ((mark, kind), rest) = postcard::take_from_bytes((kind == MARKED).then_some(payload)?).ok()?;
         Some((mark, kind, rest))
     }
-}
-
-/// How long to wait for a gateway's answer to something that has been sent this many times.
-fn repeat_after(tries: u32, can_be_on_time: bool) -> Span {
-    if can_be_on_time && tries < QUICK_REPEATS_MAX { REPEAT_SOON } else { REPEAT_SLOWLY }
 }

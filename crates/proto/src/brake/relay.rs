@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Addressed, REPEAT_SOON, ToGateway, TripWord, gate::TRIP_AGE_MAX, repeat_after};
+use super::{Addressed, ToGateway, TripWord, answers::Answers, gate::TRIP_AGE_MAX};
 use crate::{
-    Address, ClientId, EndpointId, Instant, Lane, Moment, Peer, ShardId, Span, Ticket, Timeline,
+    Address, ClientId, EndpointId, Instant, Lane, Moment, Peer, ShardId, Span, Timeline,
     net::{
-        Net,
+        Haste, Net,
         frame::{Frame, Stamp},
     },
     stream::MessageId,
@@ -24,14 +24,16 @@ const LISTENERS_MAX: usize = 3;
 const PENDING_MAX: usize = 16;
 /// A stop's frames repeat their predecessors. A copy that comes later costs only a packet.
 const SEEN_FOR: Span = Span::millis(500);
-/// How long a receipt waits for those of the same stop.
-const GATHER_FOR: Span = Span::millis(2);
+/// How long a receipt waits for those of the same stop, or for a voucher to share a packet with.
+const GATHER_FOR: Span = Span::millis(3);
 
 #[derive(Debug)]
 struct Pending {
     trips: Vec<TripWord>,
     due: Instant,
     tries: u32,
+    /// When its newest trip first left.
+    sent_at: Instant,
 }
 
 #[derive(Debug)]
@@ -43,8 +45,6 @@ pub(crate) struct Relay {
     /// Each stop, and how many of its endpoints have not been handed it. The older half is dropped in turn.
     seen: [FxHashMap<MessageId, usize>; 2],
     turned_at: Instant,
-    /// The actors whose gateways have a client's stop, and when to say so at the latest.
-    receipts: BTreeMap<(ClientId, Ticket), (Vec<u32>, Instant)>,
     wake: Instant,
 }
 
@@ -56,7 +56,6 @@ impl Relay {
             pending: BTreeMap::new(),
             seen: Default::default(),
             turned_at: now,
-            receipts: BTreeMap::new(),
             wake: Instant::NEVER,
         }
     }
@@ -89,10 +88,11 @@ impl Relay {
     }
 
     /// A stop has come from a sender with the right. Each endpoint is given with its gateway in this replica's log.
+    /// With `answers`, its trip leaves only as a repeat would.
     pub(crate) fn handle_stop(
         &mut self,
         now: Instant,
-        can_wait: bool,
+        answers: Option<&Answers>,
         trip: TripWord,
         endpoints: impl Iterator<Item = (EndpointId, Option<ClientId>)>,
     ) {
@@ -101,11 +101,10 @@ impl Relay {
             self.seen[0].clear();
             self.turned_at = now;
         }
-        // A leader has the turn to run, and its command follows. With both followers there, its trip is a repeat.
-        let due = if can_wait { now + REPEAT_SOON } else { now };
         let awaited = self.seen[0].entry(trip.id).or_default();
         for (endpoint, attached) in endpoints {
             *awaited += 1;
+            let due = answers.map_or(now, |answers| now + answers.patience(endpoint));
             let listeners = self.listeners.entry(endpoint).or_default();
             if let Some(client) = attached.filter(|client| !listeners.contains(client)) {
                 listeners.insert(0, client);
@@ -113,8 +112,12 @@ impl Relay {
             if listeners.is_empty() {
                 continue;
             }
-            let pending =
-                self.pending.entry(endpoint).or_insert(Pending { trips: Vec::new(), due, tries: 0 });
+            let pending = self.pending.entry(endpoint).or_insert(Pending {
+                trips: Vec::new(),
+                due,
+                tries: 0,
+                sent_at: now,
+            });
             pending.trips.retain(|other| other.id != trip.id);
             if pending.trips.len() == PENDING_MAX {
                 pending.trips.remove(0);
@@ -125,7 +128,13 @@ impl Relay {
     }
 
     /// The attached gateway has been handed these trips.
-    pub(crate) fn handle_tripped(&mut self, now: Instant, endpoint: EndpointId, ids: &[MessageId]) {
+    pub(crate) fn handle_tripped(
+        &mut self,
+        net: &mut Net,
+        answers: &mut Answers,
+        endpoint: EndpointId,
+        ids: &[MessageId],
+    ) {
         let Some(pending) = self.pending.get_mut(&endpoint) else { return };
         for trip in pending.trips.extract_if(.., |trip| ids.contains(&trip.id)) {
             let awaited = self.seen.iter_mut().find_map(|seen| seen.get_mut(&trip.id));
@@ -134,18 +143,24 @@ impl Relay {
                 *awaited == 0
             });
             if let (true, Address::Client { client, .. }) = (is_last, trip.from) {
-                let (slots, _) =
-                    self.receipts.entry((client, trip.ticket)).or_insert((Vec::new(), now + GATHER_FOR));
-                slots.push(trip.slot);
+                let braked = Frame::Braked { shard: self.shard, ticket: trip.ticket, slot: trip.slot };
+                net.send(
+                    Peer::Client(client),
+                    Haste { lane: Lane::Prompt, by: net.now() + GATHER_FOR },
+                    braked,
+                );
             }
         }
         if pending.trips.is_empty() {
+            if pending.tries > 0 {
+                answers.observe(net.now() - pending.sent_at);
+            }
             self.pending.remove(&endpoint);
         }
-        self.wake = now;
+        self.wake = net.now();
     }
 
-    pub(crate) fn advance(&mut self, net: &mut Net) {
+    pub(crate) fn advance(&mut self, net: &mut Net, answers: &Answers) {
         let (now, shard) = (net.now(), self.shard);
         if now < self.wake {
             return;
@@ -156,27 +171,18 @@ impl Relay {
                 pending.trips.retain(|trip| moment.since(trip.sent).least <= TRIP_AGE_MAX);
                 for &client in self.listeners.get(&endpoint).into_iter().flatten() {
                     let (stamp, word) = (Stamp { at: now, moment }, ToGateway::Trips(pending.trips.clone()));
-                    Addressed { shard, client, endpoint, stamp, word }.send(net);
+                    Addressed { shard, client, endpoint, stamp, is_repeat: pending.tries > 0, word }
+                        .send(net);
                 }
                 let can_be_on_time = pending.trips.iter().any(|trip| trip.expires > moment.fast);
-                pending.due = now + repeat_after(pending.tries, can_be_on_time);
+                pending.due = now + answers.repeat_after(endpoint, pending.tries, can_be_on_time);
+                if pending.tries == 0 {
+                    pending.sent_at = now;
+                }
                 pending.tries += 1;
             }
             wake = wake.min(pending.due);
             !pending.trips.is_empty()
-        });
-        self.receipts.retain(|&(client, ticket), (slots, due)| {
-            let is_same = |trip: &TripWord| {
-                trip.ticket == ticket
-                    && matches!(trip.from, Address::Client { client: from, .. } if from == client)
-            };
-            if now < *due && self.pending.values().any(|pending| pending.trips.iter().any(is_same)) {
-                wake = wake.min(*due);
-                return true;
-            }
-            let braked = Frame::Braked { shard, ticket, slots: std::mem::take(slots) };
-            net.send(Peer::Client(client), net.pace.at_once(Lane::Safety), braked);
-            false
         });
         self.wake = wake;
     }

@@ -19,6 +19,8 @@ pub(crate) struct Addressed<Word> {
     pub client: ClientId,
     pub endpoint: EndpointId,
     pub stamp: Stamp,
+    /// To a gateway: this has been sent before. From one: it has lately needed such a repeat.
+    pub is_repeat: bool,
     pub word: Word,
 }
 
@@ -133,7 +135,14 @@ impl<Word> Addressed<Word> {
     /// A word for the other direction. It holds no times.
     pub(crate) fn answer<Other>(&self, net: &Net, word: Other) -> Addressed<Other> {
         let stamp = Stamp { at: net.now(), moment: Moment::default() };
-        Addressed { shard: self.shard, client: self.client, endpoint: self.endpoint, stamp, word }
+        Addressed {
+            shard: self.shard,
+            client: self.client,
+            endpoint: self.endpoint,
+            stamp,
+            is_repeat: false,
+            word,
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! A client as a gateway: it attaches, keeps its paths open, and feeds each endpoint's [`Gate`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use smallvec::SmallVec;
 
@@ -28,6 +28,10 @@ const LEAVES_MAX: u32 = 10;
 const TAKEN_WITHIN: Span = Span::millis(1);
 /// Outcomes are kept past a replica's floor, since that may rest on an entry that is then overruled.
 const OUTCOMES_KEPT_MIN: usize = 16;
+/// A link that has lost a packet is called lossy for this long.
+const LOSSY_FOR: Span = Span::secs(60);
+/// A repeat that comes sooner after its answer has probably crossed that.
+const CROSSES_WITHIN: Span = Span::millis(10);
 const OUTCOMES_SENT_MAX: usize = 128;
 
 /// One shard's view of one attachment, as far as the gateway knows it.
@@ -69,6 +73,8 @@ struct Attachment {
     receipts: BTreeMap<ActorId, Receipt>,
     /// Trips whose replicas wait to hear that they were handed over.
     unanswered: Vec<(ShardId, NodeId, MessageId)>,
+    /// The latest that were answered, and when.
+    answered: VecDeque<((ShardId, NodeId, MessageId), Instant)>,
 }
 
 pub(super) struct Endpoints {
@@ -77,6 +83,7 @@ pub(super) struct Endpoints {
     attachments: BTreeMap<EndpointId, Attachment>,
     bonds: BTreeMap<(EndpointId, ShardId), Bond>,
     attempts: u32,
+    lossy_until: Instant,
     wake: Instant,
 }
 
@@ -88,6 +95,7 @@ impl Endpoints {
             attachments: BTreeMap::new(),
             bonds: BTreeMap::new(),
             attempts: 0,
+            lossy_until: Instant::LONG_AGO,
             wake: Instant::NEVER,
         }
     }
@@ -161,6 +169,7 @@ impl Endpoints {
     ) -> Option<ClientEvent> {
         let (now, Addressed { shard, endpoint, .. }) = (net.now(), &said);
         let (shard, endpoint, shift) = (*shard, *endpoint, said.shift(net, self.timeline.at(now)));
+        let is_repeat = said.is_repeat;
         let bond = self.bonds.get_mut(&(endpoint, shard))?;
         bond.silent.retain(|other| *other != node);
         self.wake = now;
@@ -189,10 +198,11 @@ impl Endpoints {
             }
             (ToGateway::Trips(trips), _) => {
                 let attachment = self.attachments.get_mut(&endpoint)?;
-                attachment.unanswered.retain(|&(of, from, _)| (of, from) != (shard, node));
                 for trip in trips {
                     attachment.gate.handle_trip(shard, trip, shift);
-                    attachment.unanswered.push((shard, node, trip.id));
+                    if attachment.ask(now, (shard, node, trip.id)) && is_repeat {
+                        self.lossy_until = now + LOSSY_FOR;
+                    }
                 }
             }
             (ToGateway::Commands(commands), Stage::Attached(epoch)) if commands.epoch == epoch => {
@@ -212,14 +222,17 @@ impl Endpoints {
                     self.detach(now, endpoint);
                     return Some(ClientEvent::Detached(endpoint));
                 }
-                // The sender may be a leader that is about to repeat these stops as trips.
-                let stops = commands.commands.iter().filter_map(|command| command.stop?.id);
-                attachment.unanswered.extend(stops.map(|id| (shard, node, id)));
-                attachment.unanswered.drain(..attachment.unanswered.len().saturating_sub(OUTCOMES_SENT_MAX));
                 receipt.ask(node, commands.floor, now + TAKEN_WITHIN);
+                // The sender may be a leader that is about to repeat these stops as trips.
+                for id in commands.commands.iter().filter_map(|command| command.stop?.id) {
+                    attachment.ask(now, (shard, node, id));
+                }
                 attachment.change(now, |gate, it| gate.handle_commands((shard, node), commands, shift, it));
                 if attachment.gate.received(from) > before {
                     attachment.receipts.entry(from).or_default().received_at = Some(shift.ours);
+                    if is_repeat {
+                        self.lossy_until = now + LOSSY_FOR;
+                    }
                 }
             }
             _ => {}
@@ -287,18 +300,21 @@ impl Endpoints {
         if now < self.wake {
             return;
         }
-        let (client, mut wake) = (self.me, Instant::NEVER);
+        let (client, is_repeat, mut wake) = (self.me, now < self.lossy_until, Instant::NEVER);
         let say = |net: &mut Net, node, (endpoint, shard), moment, word: FromGateway| {
             let haste = net.pace.at_once(word.lane());
-            let said = Addressed { shard, client, endpoint, stamp: Stamp { at: now, moment }, word };
+            let said =
+                Addressed { shard, client, endpoint, stamp: Stamp { at: now, moment }, is_repeat, word };
             net.send(Peer::Node(node), haste, Frame::FromGateway(Box::new(said)));
         };
-        for (&endpoint, Attachment { gate, receipts, unanswered, .. }) in &mut self.attachments {
+        for (&endpoint, Attachment { gate, receipts, unanswered, answered, .. }) in &mut self.attachments {
             let mut answers = BTreeMap::<_, Vec<_>>::new();
             for (shard, node, id) in unanswered.extract_if(.., |(shard, _, id)| gate.has_handed(*shard, *id))
             {
                 answers.entry((shard, node)).or_default().push(id);
+                answered.push_back(((shard, node, id), now));
             }
+            answered.drain(..answered.len().saturating_sub(OUTCOMES_SENT_MAX));
             for ((shard, node), ids) in answers {
                 let word = FromGateway::Tripped { ids, epoch: gate.epoch(shard) };
                 say(net, node, (endpoint, shard), Moment::default(), word);
@@ -336,6 +352,17 @@ impl Endpoints {
 }
 
 impl Attachment {
+    /// A replica wants to hear of a trip. True if this is the first that has come from it.
+    fn ask(&mut self, now: Instant, asked: (ShardId, NodeId, MessageId)) -> bool {
+        let answered = self.answered.iter().rfind(|(it, _)| *it == asked).map(|(_, at)| *at);
+        if self.unanswered.contains(&asked) || answered.is_some_and(|at| now - at < CROSSES_WITHIN) {
+            return false;
+        }
+        self.unanswered.drain(..self.unanswered.len().saturating_sub(OUTCOMES_SENT_MAX));
+        self.unanswered.push(asked);
+        answered.is_none()
+    }
+
     /// Changes the gate, and has the outcomes that this gives reported at once.
     fn change<R>(&mut self, now: Instant, change: impl FnOnce(&mut Gate, &mut Outcomes) -> R) -> R {
         let mut outcomes = Outcomes::new();

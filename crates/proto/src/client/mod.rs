@@ -376,8 +376,8 @@ impl Client {
                     self.events.queue.extend(self.endpoints.handle(&self.net, node, *said));
                 }
             }
-            Frame::Braked { shard, ticket, slots } => {
-                self.braked.extend(slots.into_iter().map(|slot| (ticket, ActorId { shard, slot })));
+            Frame::Braked { shard, ticket, slot } => {
+                self.braked.push_back((ticket, ActorId { shard, slot }));
                 self.braked.drain(..self.braked.len().saturating_sub(BRAKED_MAX));
             }
             _ => {}

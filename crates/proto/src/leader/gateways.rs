@@ -241,7 +241,7 @@ impl Leading<'_> {
     fn tell_gateway(&mut self, client: ClientId, endpoint: EndpointId, word: ToGateway) {
         let stamp = Stamp { at: self.host.net.now(), moment: self.now };
         self.hasten(self.host.net.pace.at_once(Lane::Prompt));
-        let word = Addressed { shard: self.leader.shard, client, endpoint, stamp, word };
+        let word = Addressed { shard: self.leader.shard, client, endpoint, stamp, is_repeat: false, word };
         self.after_commit(AfterCommit::Gateway(Box::new(word)));
     }
 

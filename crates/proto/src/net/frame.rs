@@ -61,11 +61,11 @@ pub(crate) enum Frame {
     },
     ToGateway(Box<Addressed<ToGateway>>),
     FromGateway(Box<Addressed<FromGateway>>),
-    /// The gateways of these actors have been handed the trip that a client sent.
+    /// The gateways of this actor have been handed the trip that a client sent.
     Braked {
         shard: ShardId,
         ticket: Ticket,
-        slots: Vec<u32>,
+        slot: u32,
     },
     /// A client asks for a route.
     Where(ShardId),

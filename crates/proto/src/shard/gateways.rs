@@ -21,6 +21,7 @@ impl Shard {
         let theirs = submit.stamp.timeline(host.net.drift_ppm()).at(now);
         let shift = Shift { theirs, ours: Relay::moment(&host.net) };
         let listens = |node| self.replica.rank(node).is_some_and(|rank| self.feed.is_listening(now, rank));
+        // A leader has the turn to run, and its command follows. With both followers there, its trip is a repeat.
         let can_wait =
             self.leader.is_some() && self.replica.others().filter(|&node| listens(node)).count() == 2;
         for ((seq, item), &ticket) in submit.range().zip(&submit.items).zip(&submit.tickets) {
@@ -52,7 +53,7 @@ impl Shard {
                 let gateway = |endpoint| self.state.attached(endpoint).map(|(client, _)| client);
                 self.relay.handle_stop(
                     now,
-                    can_wait,
+                    can_wait.then_some(&self.answers),
                     trip,
                     specs.map(|spec| (spec.endpoint, gateway(spec.endpoint))),
                 );
@@ -67,6 +68,7 @@ impl Shard {
         if is_direct && !host.permits.get(&client).is_some_and(|permit| permit.may_attach(endpoint)) {
             return said.answer(&host.net, ToGateway::Detached { epoch: None }).send(&mut host.net);
         }
+        self.answers.note_link(endpoint, said.is_repeat);
         let (now, known) = (host.net.now(), self.state.gateway(endpoint));
         let is_over = |epoch| {
             known.is_some_and(|(index, gateway)| index <= self.replica.committed() && gateway.epoch > epoch)
@@ -86,13 +88,13 @@ impl Shard {
             }
             FromGateway::Tripped { ref ids, epoch } => {
                 if epoch.is_some_and(|epoch| known.is_none_or(|(_, gateway)| gateway.epoch <= epoch)) {
-                    self.relay.handle_tripped(now, endpoint, ids);
+                    self.relay.handle_tripped(&mut host.net, &mut self.answers, endpoint, ids);
                 }
                 false
             }
             FromGateway::Received { slot, epoch, number, .. } => {
                 if is_attached(epoch) {
-                    self.courier.handle_received(now, Line { endpoint, slot }, number);
+                    self.courier.handle_received(now, &mut self.answers, Line { endpoint, slot }, number);
                 }
                 true
             }
@@ -130,7 +132,8 @@ impl Shard {
             None => crate::Instant::LONG_AGO,
         };
         let (shard, state, round_trip) = (self.id, &self.state, self.round_trip(host));
-        let view = View { shard, state, timeline, standing, round_trip, leader_heard };
+        let view =
+            View { shard, state, timeline, standing, round_trip, leader_heard, answers: &self.answers };
         self.courier.advance(&mut host.net, &view);
     }
 }

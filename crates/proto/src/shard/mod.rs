@@ -26,7 +26,7 @@ pub(crate) use self::{succession::Build, transfer::Transfer};
 use crate::{
     Instant, Lane, NodeId, Output, Peer, Pool, Position, Priority, Role, ShardId, ShardSpec, ShardStatus,
     Span, StoredShard, Timeline,
-    brake::{courier::Courier, relay::Relay},
+    brake::{answers::Answers, courier::Courier, relay::Relay},
     host::Host,
     job::{Done, Task},
     leader::{Leader, Leading},
@@ -61,6 +61,7 @@ pub(crate) struct Shard {
     steward: Steward,
     relay: Relay,
     courier: Courier,
+    answers: Answers,
     programs: Programs,
     chores_at: Instant,
     /// When it was read from the disk, and where its log ended then.
@@ -98,6 +99,7 @@ impl Shard {
             snapshots: Snapshots::new(sizes),
             relay: Relay::new(stored.shard, now),
             courier: Courier::default(),
+            answers: Answers::default(),
             programs: Programs::default(),
             chores_at: now,
         };
@@ -191,7 +193,7 @@ impl Shard {
 
     /// The first half of a step: acts on what has arrived or come due.
     pub(crate) fn work(&mut self, host: &mut Host) {
-        self.relay.advance(&mut host.net);
+        self.relay.advance(&mut host.net, &self.answers);
         self.tend_state(host.net.now());
         self.replica.adopt_committed_seats();
         self.settle(host, Lane::Prompt);

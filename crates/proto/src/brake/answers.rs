@@ -1,0 +1,60 @@
+//! When a replica repeats what a gateway has not answered.
+//!
+//! Copies that leave together share a radio's fade, so there a repeat must follow soon. On a wire a packet is almost
+//! never lost, only queued, and a needless repeat queues ahead of the stop's own receipts. Only the gateway can tell the
+//! two apart: it says when a repeat was the first copy that it got.
+
+use rustc_hash::FxHashSet;
+
+use crate::{EndpointId, Span};
+
+const SOON: Span = Span::millis(3);
+/// Leaves a stop of 20 ms room for a repeat.
+const WAIT_MAX: Span = Span::millis(9);
+pub(super) const SLOWLY: Span = Span::millis(100);
+/// A gateway that has ignored this many copies is probably gone.
+const QUICK_REPEATS_MAX: u32 = 16;
+
+#[derive(Debug, Default)]
+pub(crate) struct Answers {
+    /// How long answers have lately taken.
+    smoothed: Span,
+    lossy: FxHashSet<EndpointId>,
+}
+
+impl Answers {
+    pub(super) fn observe(&mut self, took: Span) {
+        self.smoothed += (took.min(WAIT_MAX) - self.smoothed) / 8;
+    }
+
+    pub(crate) fn note_link(&mut self, endpoint: EndpointId, is_lossy: bool) {
+        if is_lossy {
+            self.lossy.insert(endpoint)
+        } else {
+            self.lossy.remove(&endpoint)
+        };
+    }
+
+    /// How long to wait for the answer to something that can still be on time.
+    pub(super) fn patience(&self, endpoint: EndpointId) -> Span {
+        if self.lossy.contains(&endpoint) { SOON } else { (self.smoothed * 5 / 2).clamp(SOON, WAIT_MAX) }
+    }
+
+    /// The same for anything, once it has been sent this many times.
+    pub(super) fn repeat_after(&self, endpoint: EndpointId, tries: u32, can_be_on_time: bool) -> Span {
+        if can_be_on_time && tries < QUICK_REPEATS_MAX { self.patience(endpoint) } else { SLOWLY }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_answers_delay_a_repeat_except_on_a_link_that_loses() {
+        let (mut answers, [wire, radio]) = (Answers::default(), [0, 1].map(EndpointId));
+        answers.note_link(radio, true);
+        (0..50).for_each(|_| answers.observe(Span::millis(5)));
+        assert_eq!([wire, radio].map(|endpoint| answers.patience(endpoint)), [WAIT_MAX, SOON]);
+    }
+}
