@@ -10,8 +10,18 @@ use crate::{
 /// An idle stream between shards keeps fewer outcomes than this, since they are not worth a frame.
 const OUTCOMES_AT_REST: usize = 80;
 /// Tables that programs and operators fill, or that have a row for each actor or pair of shards.
-const LASTING: [&str; 9] =
-    ["actors", "seats", "wishes", "outages", "epoch", "sent_epochs", "heard_epochs", "stopped", "gateways"];
+const LASTING: [&str; 10] = [
+    "actors",
+    "seats",
+    "wishes",
+    "outages",
+    "epoch",
+    "sent_epochs",
+    "heard_epochs",
+    "stopped",
+    "gateways",
+    "set_facts",
+];
 
 /// Counts, by name. A table's is of the numbers and strings in it.
 #[derive(Clone, Debug, Default)]

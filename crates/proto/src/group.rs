@@ -21,7 +21,7 @@ use crate::{
     ActorId, Address, Lane, Moment, Reason, ShardId, Span, Term, Ticket,
     net::frame::{Leadership, Stamp},
     rules::across::{Seat, Word},
-    sets::SetWord,
+    sets::{SetWord, StopWord},
     stream::Status,
 };
 
@@ -108,6 +108,7 @@ pub(crate) fn scatter(seed: impl Hash, bound: u64) -> u64 {
 pub(crate) enum GroupMessage {
     Vote(Vote),
     Set(SetWord),
+    SetStop(StopWord),
     /// Between the keeper of a rule across actors and a shard that it concerns.
     Rule {
         from: (ShardId, Leadership),
@@ -193,6 +194,11 @@ impl GroupMessage {
     }
 
     pub(crate) fn stamp_mut(&mut self) -> Option<&mut Stamp> {
-        if let Self::Vote(Vote { stamp, .. }) | Self::Rule { stamp, .. } = self { Some(stamp) } else { None }
+        match self {
+            Self::Vote(Vote { stamp, .. })
+            | Self::Rule { stamp, .. }
+            | Self::SetStop(StopWord::News { stamp, .. }) => Some(stamp),
+            _ => None,
+        }
     }
 }

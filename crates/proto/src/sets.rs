@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ActorId, Address, Blob, Kind, Letter, Moment, SetId, ShardId, Span, Terms, Ticket, Turn, brake::Mark,
-    name_hash, program::Effect,
+    name_hash, net::frame::Stamp, program::Effect, state::Chore,
 };
 
 /// The most actors that may join one set. A roll has a bit for each, and must fit a frame.
@@ -35,6 +35,11 @@ pub struct ChangingSet {
 }
 
 impl ChangingSet {
+    /// The keeper that knows whether it is stopped.
+    pub(crate) fn warden(&self) -> ShardId {
+        self.keepers[0]
+    }
+
     pub(crate) fn is_founder(&self, actor: ActorId) -> bool {
         self.founders.binary_search(&actor).is_ok()
     }
@@ -45,6 +50,41 @@ impl ChangingSet {
 pub(crate) enum SetWord {
     Enrol { set: SetId, actor: ActorId, version: u64, member: bool },
     Enrolled { set: SetId, slot: u32, version: u64, keeper: ShardId },
+}
+
+/// To and from a set's warden, about its declared stops. Each is said only of what is committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum StopWord {
+    News {
+        set: SetId,
+        kind: Kind,
+        is_stop: bool,
+        at: Moment,
+        from: ShardId,
+        stamp: Stamp,
+    },
+    Ask {
+        set: SetId,
+        actor: ActorId,
+        version: u64,
+    },
+    Answer {
+        set: SetId,
+        slot: u32,
+        version: u64,
+        stops: Vec<Kind>,
+    },
+    Recall {
+        set: SetId,
+        actor: ActorId,
+        stops: Vec<Kind>,
+        at: Moment,
+    },
+    /// Answers news or a recall, with the time that came with it.
+    Done {
+        chore: Chore,
+        at: Moment,
+    },
 }
 
 impl Turn<'_> {

@@ -1,5 +1,7 @@
 //! The trips that a rules file declares.
 
+use std::collections::BTreeSet;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +21,8 @@ pub struct TripSpec {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Trips {
     by_actor: FxHashMap<ActorId, Vec<TripSpec>>,
+    /// Each stop and its resume, whatever the actor.
+    pairs: BTreeSet<(Kind, Kind)>,
 }
 
 impl FromIterator<TripSpec> for Trips {
@@ -30,13 +34,25 @@ impl FromIterator<TripSpec> for Trips {
             own.retain(|other| (other.endpoint, other.stop) != (spec.endpoint, spec.stop));
             own.push(spec);
         }
-        Self { by_actor }
+        Self { pairs: by_actor.values().flatten().map(|spec| (spec.stop, spec.resume)).collect(), by_actor }
     }
 }
 
 impl Trips {
     pub fn iter(&self) -> impl Iterator<Item = &TripSpec> {
         self.by_actor.values().flatten()
+    }
+
+    pub(crate) fn pairs(&self) -> impl Iterator<Item = (Kind, Kind)> {
+        self.pairs.iter().copied()
+    }
+
+    /// Whether it is some actor's stop, or else a resume. `None` if it is neither.
+    pub(crate) fn is_stop(&self, kind: Kind) -> Option<bool> {
+        self.pairs()
+            .filter(|&(stop, resume)| kind == stop || kind == resume)
+            .map(|(stop, _)| kind == stop)
+            .max()
     }
 
     pub(crate) fn of(&self, actor: ActorId) -> impl Iterator<Item = &TripSpec> {

@@ -281,6 +281,9 @@ impl Leading<'_> {
 
     /// Whether the message may be delivered at all. Gives it the terms that the rules demand.
     fn vet(&mut self, id: MessageId, message: &mut Message) -> Result<Priority, Reason> {
+        if id.stream.track.is_safety() {
+            self.overhear(id, message);
+        }
         self.unwrap_for_member(message)?;
         message.kind = self.host.program.true_kind(message.kind, &message.payload);
         let is_default_stop = self.unwrap_default_stop(id, message)?;

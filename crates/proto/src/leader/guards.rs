@@ -1,10 +1,12 @@
 //! A leader's part in [guards](crate::state::Guard): it notes which rules permitted each command, and withdraws
 //! the command when one of them closes.
 
-use super::Leading;
+use std::collections::BTreeSet;
+
+use super::{Leading, agenda::Item};
 use crate::{
     Priority,
-    rules::Footprint,
+    rules::{Footprint, Touch},
     state::{GuardChange, Op},
     stream::Party,
 };
@@ -16,15 +18,15 @@ impl Leading<'_> {
     /// Guards the commands and replies among `ops`, which this item's turn sent. That is logged at once, since the
     /// turn may count much later.
     pub(super) fn guard_commands(&mut self, number: u64, ops: &[Op]) {
-        let Some(footprint) = self.leader.agenda.get(number).and_then(|item| item.footprint.as_ref()) else {
-            return;
-        };
+        let Some(item) = self.leader.agenda.get(number) else { return };
+        let Some(footprint) = &item.footprint else { return };
         let posts = ops.iter().flat_map(|op| if let Op::Send { posts, .. } = op { &posts[..] } else { &[] });
         let mut commands = posts
             .filter(|(stream, _)| matches!(stream.party, Party::Client(_)))
             .filter(|(stream, _)| stream.track.priority() != Priority::Safety)
             .peekable();
-        let cells = commands.peek().map_or_else(Vec::new, |_| self.leader.rules.permitting(footprint));
+        let permitting = |_| self.leader.rules.permitting(footprint, &self.touches_across(item));
+        let cells = commands.peek().map_or_else(Vec::new, permitting);
         for (_, outgoing) in commands.filter(|_| !cells.is_empty()) {
             let (command, expires) = (outgoing.guarded(), outgoing.message.expires());
             self.record(Op::Guard(GuardChange::Set { command, cells: cells.clone(), expires }));
@@ -32,13 +34,21 @@ impl Leading<'_> {
     }
 
     /// A turn with this footprint has just been remembered, in the open entry.
-    pub(super) fn withdraw_commands(&mut self, slot: u32, footprint: &Footprint) {
-        for cell in self.leader.rules.closed_by(&self.state.cells, footprint, self.now) {
-            let guards = &self.state.added.guards;
-            if guards.iter().any(|(command, guard)| command.0 == slot && guard.rests_on(cell)) {
+    pub(super) fn withdraw_commands(&mut self, item: &Item, footprint: &Footprint) {
+        let mut closed = self.leader.rules.closed_by(&self.state.cells, footprint, self.now);
+        closed.extend(self.leader.rules.closed_across(&self.touches_across(item)));
+        for cell in closed {
+            let resting = self.state.added.guards.iter().filter(|(_, guard)| guard.rests_on(cell));
+            for slot in resting.map(|(command, _)| command.0).collect::<BTreeSet<_>>() {
                 self.log(Op::Guard(GuardChange::Withdraw { slot, cell }));
             }
         }
+    }
+
+    fn touches_across(&self, item: &Item) -> Vec<Touch> {
+        let Some((from, message)) = item.work.seen() else { return Vec::new() };
+        let subject = self.subject_from(from, message);
+        self.leader.rules.shared_touches(&*self.host.program, &subject).unwrap_or_default()
     }
 
     pub(super) fn resume_guards(&mut self) {

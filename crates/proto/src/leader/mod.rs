@@ -34,6 +34,7 @@ mod rivals;
 mod rulebook;
 mod safety;
 mod sending;
+mod set_stops;
 mod sets;
 mod staged;
 mod tempo;
@@ -268,6 +269,7 @@ impl Leading<'_> {
             Frame::Group { message, .. } => match message {
                 GroupMessage::Rule { from, stamp, word } => self.handle_word(from, stamp, word),
                 GroupMessage::Set(word) => self.handle_set_word(word),
+                GroupMessage::SetStop(word) => self.handle_stop_word(word),
                 GroupMessage::Vote(vote) => self.handle_vote(vote),
                 GroupMessage::Applied { group, shard } => self.handle_applied(group, shard),
                 GroupMessage::Go { group, round, index } => self.handle_go(group, round, index),
@@ -317,6 +319,7 @@ impl Leading<'_> {
             self.review_tallies();
             self.clear_retired();
             self.tend_sets();
+            self.tend_set_stops();
             self.tend_rules();
             self.upkeep();
         }

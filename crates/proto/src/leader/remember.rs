@@ -50,7 +50,7 @@ impl Leading<'_> {
         let changes = self.memory_of(item, footprint);
         self.compile_changes(changes).into_iter().for_each(|op| self.log(op));
         if !self.state.added.guards.is_empty() {
-            self.withdraw_commands(item.slot, footprint);
+            self.withdraw_commands(item, footprint);
         }
     }
 

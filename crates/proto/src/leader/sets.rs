@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Leading, commits::AfterCommit};
 use crate::{
-    ActorId, Blob, ChangingSet, HORIZON, Instant, JOINED, Moment, Peer, Reason, SetId, ShardId, Slow, Span,
+    ActorId, Blob, ChangingSet, HORIZON, Instant, JOINED, Kind, Moment, Peer, Reason, SetId, ShardId, Slow,
+    Span,
     group::GroupMessage,
     net::frame::Frame,
     program::Effect,
@@ -14,12 +15,17 @@ use crate::{
 };
 
 const REPEAT: Span = Span::millis(100);
+/// What news of a stop is given to reach the warden, with room for a takeover and two repeats.
+const NEWS_WITHIN: Span = Span::millis(150);
 
 #[derive(Debug, Default)]
 pub(super) struct Sets {
     /// Actors whose places are not yet as they want them.
     pub restless: BTreeSet<u32>,
     errands: BTreeMap<(u32, SetId), Errand>,
+    pub repeat_chores_at: Instant,
+    /// The time of each actor's last recall, by which its copies are known.
+    pub recalled: BTreeMap<(u32, SetId), Moment>,
 }
 
 /// Tells the keepers of one version of a place. A new leader starts it afresh.
@@ -30,6 +36,10 @@ struct Errand {
     repeat_at: Instant,
     /// By then every roll that is older than the last keeper's answer has run out.
     leases_end: Slow,
+    /// How often the warden has been asked which stops the set is under, and its answer.
+    asked: u32,
+    stops: Option<Vec<Kind>>,
+    has_waited_again: bool,
 }
 
 impl Leading<'_> {
@@ -170,7 +180,9 @@ impl Leading<'_> {
         Some(match (place.wanted, place.standing) {
             (true, Standing::Never | Standing::Left { .. }) => announced(Standing::Entering),
             (true, Standing::Entering) => match self.run_errand(slot, place) {
-                Some(leases_end) if leases_end <= self.now.slow => Place { standing: Standing::In, ..place },
+                Some(leases_end) if leases_end <= self.now.slow && self.catch_up_on_stops(slot, place) => {
+                    Place { standing: Standing::In, ..place }
+                }
                 _ => place,
             },
             (true, Standing::In) if place.owed_word => {
@@ -193,6 +205,33 @@ impl Leading<'_> {
         })
     }
 
+    /// Whether a joiner whom every roll lists is owed each stop that it has missed. Otherwise the warden is asked.
+    fn catch_up_on_stops(&mut self, slot: u32, Place { set, version, .. }: Place) -> bool {
+        let (now, actor) = (self.host.net.now(), self.own(slot));
+        let Some(errand) = self.leader.sets.errands.get_mut(&(slot, set)) else { return false };
+        if self.host.rules.trips().of(actor).next().is_none() || !self.state.actors.contains_key(&slot) {
+            return true;
+        } else if let Some(stops) = errand.stops.take() {
+            self.stop_joiner(actor, &stops);
+            return true;
+        } else if errand.repeat_at <= now && errand.leases_end + NEWS_WITHIN <= self.now.slow {
+            (errand.repeat_at, errand.asked) = (now + REPEAT, errand.asked + 1);
+            self.ask_warden(set, actor, version);
+        }
+        false
+    }
+
+    pub(super) fn hear_warden(&mut self, joiner: (u32, SetId), version: u64, stops: Vec<Kind>) {
+        let is_awaited = |errand: &&mut Errand| errand.version == version && errand.asked > 0;
+        let Some(errand) = self.leader.sets.errands.get_mut(&joiner).filter(is_awaited) else { return };
+        if errand.asked > 1 && !std::mem::replace(&mut errand.has_waited_again, true) {
+            // What held up the answer may have held up news too.
+            (errand.asked, errand.leases_end) = (0, self.now.slow);
+        } else {
+            errand.stops = Some(stops);
+        }
+    }
+
     /// Once every keeper has committed this version: when the rolls that lack it will have run out.
     fn run_errand(&mut self, slot: u32, Place { set, version, standing, .. }: Place) -> Option<Slow> {
         let (now, actor) = (self.host.net.now(), self.own(slot));
@@ -202,6 +241,9 @@ impl Leading<'_> {
             unaware: keepers.clone(),
             repeat_at: now,
             leases_end: Slow::NEVER,
+            asked: 0,
+            stops: None,
+            has_waited_again: false,
         });
         if errand.unaware.is_empty() {
             return Some(errand.leases_end);

@@ -391,6 +391,7 @@ impl Leading<'_> {
                 life: Life::Spawn { actor_type: *actor_type, saved: saved.clone() },
             }),
             Effect::Broadcast { ticket, set, payload, terms } => {
+                ops.extend(self.broadcast_news(payload, terms, at));
                 for to in self.recipients(*set, at) {
                     let send =
                         Effect::Send { ticket: *ticket, letter: sets::letter(to, payload), terms: *terms };

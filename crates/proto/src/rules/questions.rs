@@ -43,15 +43,15 @@ impl Rules {
     }
 
     /// The cells that permitted a turn, and that a later one can close. A place that it took itself stays its own.
-    pub(crate) fn permitting(&self, footprint: &Footprint) -> Vec<u64> {
-        let touches = &footprint.binding;
+    pub(crate) fn permitting(&self, footprint: &Footprint, shared: &[Touch]) -> Vec<u64> {
+        let touches = || footprint.binding.iter().chain(shared);
         let is_closable = |touch: &&Touch| {
             let Some((rule, closer)) = self.closer(touch) else { return false };
             touch.role == Role::Gated
                 && rule.patterns.iter().any(|(role, _)| *role == closer)
-                && !touches.iter().any(|own| own.cell == touch.cell && own.role == closer)
+                && !touches().any(|own| own.cell == touch.cell && own.role == closer)
         };
-        touches.iter().filter(is_closable).map(|touch| touch.cell.fingerprint()).collect()
+        touches().filter(is_closable).map(|touch| touch.cell.fingerprint()).collect()
     }
 
     /// The cells that a turn, which they now remember, has closed.
@@ -63,6 +63,18 @@ impl Rules {
             })
         };
         footprint.binding.iter().filter(closes).map(|touch| touch.cell.fingerprint()).collect()
+    }
+
+    /// The cells of rules across actors that a turn closes, whatever their keepers have in them.
+    pub(crate) fn closed_across(&self, shared: &[Touch]) -> Vec<u64> {
+        let closes = |touch: &&Touch| match self.closer(touch).filter(|(_, closer)| touch.role == *closer) {
+            Some((Rule { form: Form::Interlock { at_most, .. }, .. }, _)) => {
+                at_most.is_none_or(|most| most == 1)
+            }
+            Some(_) => !shared.iter().any(|own| own.cell == touch.cell && own.role == Role::Starts),
+            None => false,
+        };
+        shared.iter().filter(closes).map(|touch| touch.cell.fingerprint()).collect()
     }
 
     /// The rule of a cell, and the role that closes it.

@@ -36,7 +36,10 @@ macro_rules! added {
 
         impl Added {
             fn tagged(&self) -> impl Serialize {
-                ((), $(($tag as u32, &self.$name),)*)
+                // Nested, since serde's tuples end at sixteen.
+                let all = ();
+                $(let all = (all, $tag as u32, &self.$name);)*
+                all
             }
 
             pub(super) fn digests(&self) -> Vec<(&'static str, Digest)> {
@@ -78,6 +81,8 @@ added! {
     62 => heard_epochs: super::Table<StreamKey, Epochs>,
     63 => horizons: super::Table<StreamKey, super::Horizon>,
     50 => adopted: super::Table<(), std::sync::Arc<crate::manifest::Adopted>>,
+    90 => set_chores: super::Table<super::Chore, crate::Moment>,
+    91 => set_facts: super::Table<super::Fact, crate::Moment>,
     77 => rulebook: super::rulebook::Rulebook,
 }
 

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, Events, Notice, State};
 use crate::{
-    ActorId, Address, Blob, Kind, Priority, Reason, SetId, Span, Ticket, rules::RuleId, stream::Status,
+    ActorId, Address, Blob, ClientId, Kind, Priority, Reason, SetId, Span, Ticket,
+    brake::DEFAULT_STOP_SENDER, rules::RuleId, stream::Status,
 };
 
 /// Tickets from here on name an alarm. No actor's own sends get this far.
@@ -26,6 +27,8 @@ pub(crate) struct Alarm {
     pub priority: Priority,
     /// Of each try.
     pub deadline: Span,
+    /// It stands for a stop that its recipient has missed, and is from nobody.
+    pub is_default_stop: bool,
 }
 
 /// Alarms that are alike share a row, so a recipient that is away for long costs no more memory.
@@ -47,6 +50,14 @@ pub(crate) enum AlarmChange {
 }
 
 impl Alarm {
+    /// As its handler and the rules see it.
+    pub(crate) fn sender(&self) -> Address {
+        match self.is_default_stop {
+            true => Address::Client { client: ClientId(0), sender: DEFAULT_STOP_SENDER },
+            false => Address::Actor(self.from),
+        }
+    }
+
     fn key(&self) -> u64 {
         RuleId::of(self).0 % KEYS
     }

@@ -43,7 +43,7 @@ pub(crate) use self::{
     packed::{PackedCells, pack_cells},
     rulebook::RulebookChange,
     sends::Unsettled,
-    sets::{Enrolment, Place, SetChange, Standing},
+    sets::{Chore, Enrolment, Fact, Place, SetChange, Standing},
     streams::{Horizon, StreamChange},
     timers::{TimerId, TimerTerms, Timers},
     window::Window,

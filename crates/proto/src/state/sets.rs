@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, Events, State};
 use crate::{
-    ActorId, ChangingSet, Moment, SetId,
+    ActorId, ChangingSet, Kind, Moment, SetId,
     rules::{Tie, Ties},
     sets::joined_key,
     sets::sent_before,
@@ -43,6 +43,24 @@ pub(crate) struct Enrolment {
     pub left: Option<Moment>,
 }
 
+/// What a shard must tell another about a set's declared stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Chore {
+    /// The warden, of the latest such broadcast.
+    Tell { set: SetId, kind: Kind, is_stop: bool },
+    /// An actor, that the warden's answer was wrong.
+    Recall { set: SetId, actor: ActorId },
+}
+
+/// What a set's warden knows the latest time of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Fact {
+    /// Only while it has had no resume.
+    Stopped(SetId, Kind),
+    Resumed(SetId, Kind),
+    Asked(SetId, ActorId),
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum SetChange {
     /// A turn's wish. It is no whole [`Place`], which can change while that turn is provisional.
@@ -65,6 +83,16 @@ pub(crate) enum SetChange {
     CallOff {
         slot: u32,
         sets: Vec<SetId>,
+    },
+    /// It is merged with what is owed already.
+    Owe {
+        chore: Chore,
+        at: Moment,
+    },
+    Done(Chore),
+    Fact {
+        fact: Fact,
+        at: Option<Moment>,
     },
 }
 
@@ -116,8 +144,19 @@ impl State {
             SetChange::CallOff { slot, ref sets } => self.call_off(index, slot, sets),
             SetChange::Place { slot, place } => self.set_place(index, slot, place),
             SetChange::Enrol { set, actor, enrolment } => {
-                self.rolls.set(index, (set, actor), Some(enrolment))
+                self.rolls.set(index, (set, actor), Some(enrolment));
+                // It asks again if it joins again.
+                self.added.set_facts.set(index, Fact::Asked(set, actor), None);
             }
+            SetChange::Owe { chore, at } => {
+                let old = self.added.set_chores.get(&chore).copied().unwrap_or(at);
+                // Several stops count as one that lasted from the first to the last.
+                let is_stop = matches!(chore, Chore::Tell { is_stop: true, .. });
+                let fast = if is_stop { old.fast.min(at.fast) } else { old.fast.max(at.fast) };
+                self.added.set_chores.set(index, chore, Some(Moment { fast, slow: old.slow.max(at.slow) }));
+            }
+            SetChange::Done(chore) => self.added.set_chores.set(index, chore, None),
+            SetChange::Fact { fact, at } => self.added.set_facts.set(index, fact, at),
         }
     }
 

@@ -16,7 +16,7 @@ const ROVER: u32 = 1;
 /// They start in the yard.
 const LOCALS: [u32; 2] = [3, 4];
 
-fn under(seed: u64, scope: &str, rules: impl IntoIterator<Item = impl AsRef<str>>) -> Trial {
+pub(crate) fn under(seed: u64, scope: &str, rules: impl IntoIterator<Item = impl AsRef<str>>) -> Trial {
     let text =
         |(n, rule): (usize, &str)| format!("[[synchronizer]]\nname = 'r{n}'\nscope = {scope}\n{rule}\n");
     let file: String = rules.into_iter().enumerate().map(|(n, rule)| text((n, rule.as_ref()))).collect();
@@ -32,7 +32,7 @@ impl Trial {
         self.post_as(note, way, actors.iter().map(|&actor| (actor, kind, key)).collect(), window)
     }
 
-    fn post_as(
+    pub(crate) fn post_as(
         &mut self,
         sender: u32,
         way: Way,
@@ -59,7 +59,7 @@ impl Trial {
     }
 
     /// The rule that held it, if it was not delivered.
-    fn attempt(&mut self, actor: u32, kind: &'static str, key: u32) -> Option<String> {
+    pub(crate) fn attempt(&mut self, actor: u32, kind: &'static str, key: u32) -> Option<String> {
         let note = self.post(&[actor], kind, key, (0, 400));
         self.world.run_for(Span::millis(500));
         self.holder(note)
@@ -78,13 +78,13 @@ impl Trial {
         Some(rule.into())
     }
 
-    fn go(&mut self, kind: &'static str) {
+    pub(crate) fn go(&mut self, kind: &'static str) {
         assert_eq!(self.attempt(ROVER, kind, YARD), None);
         self.world.run_for(Span::secs(2));
     }
 
     /// The leaders of the rover and of the yard's first shard lose power, or every node does.
-    fn fail(&mut self, seed: u64) {
+    pub(crate) fn fail(&mut self, seed: u64) {
         let nodes: Vec<_> = match seed % 3 {
             0 => return,
             1 => vec![NodeId(1), NodeId(3)],

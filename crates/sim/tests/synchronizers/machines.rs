@@ -124,7 +124,7 @@ fn check_trips(books: &Books<'_>, actor: u32, own: &[Order<'_>], tally: &mut Tal
     }
 }
 
-/// A node does not send a command for the first time once it has itself closed the rule that permitted it.
+/// A shard's leader does not send a command for the first time once it has itself closed the rule that permitted it.
 fn check_closing(books: &Books<'_>, spec: &Spec, runs: &[Run], order: &Order<'_>, tally: &mut Tally) {
     let closer = match spec.shape {
         Shape::Interlock { at_most: None, .. } if spec.a != spec.b => spec.a,
@@ -139,7 +139,7 @@ fn check_closing(books: &Books<'_>, spec: &Spec, runs: &[Run], order: &Order<'_>
             report.to == tidegate_proto::Address::Actor(actor(run.actor))
                 && matches!(report.outcome, Outcome::Delivered(_))
         };
-        let is_own = !spec.shared && spec.binds(run) == Some(true);
+        let is_own = actor(run.actor).shard == actor(order.turn.actor).shard && spec.binds(run) == Some(true);
         if let Some((known, _)) = books.reports(run.note).iter().find(is_delivered).filter(|_| is_own) {
             let had_left = left <= *known + DOUBT / 10;
             check!(

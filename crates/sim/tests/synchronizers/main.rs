@@ -12,6 +12,7 @@ mod spec;
 mod stage;
 mod swarm;
 mod trial;
+mod zones;
 
 use std::{
     ops::Range,

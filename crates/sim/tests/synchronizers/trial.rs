@@ -48,12 +48,18 @@ impl Trial {
         let clients = [(); 2].map(|()| world.add_client(Grant::everything()));
         let mut trial = Self { world, rng, cast, clients, gateways: Vec::new() };
         if mix.lively {
-            trial.gateways = (0..2).map(|half| trial.start_gateway(half)).collect();
+            trial.start_gateways();
             trial.watch_commands_leave();
         }
         assert!(trial.world.settle(Span::secs(5)), "the cluster did not start");
         trial.cast.backstage().record.upsets.push(Span::ZERO..trial.world.now());
         trial
+    }
+
+    /// Any earlier ones crash.
+    pub(crate) fn start_gateways(&mut self) {
+        self.gateways.iter().for_each(|&gateway| self.world.kill(Peer::Client(gateway)));
+        self.gateways = (0..2).map(|half| self.start_gateway(half)).collect();
     }
 
     fn start_gateway(&mut self, half: u32) -> ClientId {

@@ -35,8 +35,16 @@ impl Leading<'_> {
     pub(in crate::leader) fn compile_alarm(&self, change: Change, ops: &mut Vec<Op>) {
         let Change::Send { slot, to, kind, payload, priority, deadline } = change else { return };
         let from = ActorId { shard: self.leader.shard, slot };
-        let alarm =
-            |to, member_of| Alarm { from, to, member_of, kind, payload: payload.clone(), priority, deadline };
+        let alarm = |to, member_of| Alarm {
+            from,
+            to,
+            member_of,
+            kind,
+            payload: payload.clone(),
+            priority,
+            deadline,
+            is_default_stop: false,
+        };
         let alarms = match to {
             Recipient::One(to) => vec![alarm(to, None)],
             Recipient::Members(set) => {
@@ -45,6 +53,9 @@ impl Leading<'_> {
             }
         };
         let wanted = alarms.into_iter().filter(|alarm| !self.is_void(alarm));
+        if let (Recipient::Members(set), Priority::Safety) = (to, priority) {
+            ops.extend(self.set_news(set, kind, self.now));
+        }
         ops.extend(wanted.map(|alarm| Op::Alarm(AlarmChange::Raise(Box::new(alarm)))));
     }
 
@@ -81,7 +92,7 @@ impl Leading<'_> {
     }
 
     fn item_of(&mut self, key: u64, alarm: &Alarm) -> Item {
-        let (own, from) = (self.own_recipient(alarm), Address::Actor(alarm.from));
+        let (own, from) = (self.own_recipient(alarm), alarm.sender());
         let slot = own.unwrap_or(alarm.from.slot);
         let part = if alarm.priority == Priority::Safety { Part::Latch } else { Part::Body };
         let mut message = self.message_of(alarm, slot);

@@ -1,0 +1,124 @@
+//! Default stops: for an actor that joins a stopped zone, and under an interlock that is paired by sender.
+
+use tidegate_proto::*;
+
+use crate::{
+    cases::under,
+    record::{DEFAULT_STOP_NOTE, Way},
+    stage::*,
+    trial::Trial,
+};
+
+const YARD: u32 = 1;
+/// It starts in the quay, with its leader on node 1.
+const ROVER: u32 = 1;
+/// The yard's warden is the shard of the first, on node 3.
+const LOCALS: [u32; 3] = [3, 4, 5];
+const LATCH: &str = "interlock = { message = 'A', after = 'S', until = 'T', paired_by = '@sender' }";
+
+fn with_trips(seed: u64, more: &[&str]) -> Trial {
+    let trips =
+        format!("trips = {{ message = 'S', resume = 'T', default = {{ note = {DEFAULT_STOP_NOTE} }} }}");
+    under(seed, "'Actor'", [LATCH, &trips].iter().chain(more))
+}
+
+impl Trial {
+    fn tell_yard(&mut self, kind: &'static str) {
+        self.post_as(0, Way::Broadcast(YARD), vec![(0, kind, 0)], (0, 100));
+        self.world.run_for(Span::millis(100));
+    }
+
+    fn keep_only(&mut self, members: &[u32]) {
+        for &local in LOCALS.iter().filter(|local| !members.contains(local)) {
+            assert_eq!(self.attempt(local, LEAVE, YARD), None);
+        }
+        self.world.run_for(Span::secs(1));
+    }
+
+    /// The rover's default stops, its other stops and its `joined` hooks, in order.
+    fn rovers_day(&mut self) -> Vec<&'static str> {
+        let turns = self.finish().turns().into_iter().filter(|run| run.actor == ROVER);
+        let name = |run: crate::record::Run| match run.note {
+            DEFAULT_STOP_NOTE => Some("default stop"),
+            _ => run.is(STOP).then_some("stop").or((run.kind == JOINED.0).then_some("joined")),
+        };
+        turns.filter_map(name).collect()
+    }
+}
+
+#[test]
+fn one_that_joins_a_stopped_zone_is_stopped_first() {
+    for (seed, members) in (0..9).zip([&LOCALS[..], &[5], &[]].map(|it| [it; 3]).concat()) {
+        let mut trial = with_trips(seed, &[]);
+        trial.keep_only(members);
+        trial.tell_yard(STOP);
+        trial.world.kill(Peer::Client(trial.clients[0]));
+        trial.clients[0] = trial.world.add_client(Grant::everything());
+        trial.fail(seed);
+        trial.go(JOIN);
+        assert_eq!(trial.attempt(ROVER, "A", 0).as_deref(), Some("r0/interlock"), "{seed}");
+        trial.tell_yard(RESUME);
+        assert_eq!(trial.attempt(ROVER, "A", 0), None, "{seed}");
+
+        trial.fail(seed);
+        [LEAVE, JOIN].into_iter().for_each(|step| trial.go(step));
+        assert_eq!(trial.rovers_day(), ["default stop", "joined", "joined"], "{seed}");
+    }
+}
+
+#[test]
+fn a_stop_at_any_moment_of_a_join_reaches_the_joiner() {
+    for (members, moment) in (0..1400).step_by(35).flat_map(|at| [(&[5][..], at), (&[], at)]) {
+        let mut trial = with_trips(moment as u64, &[]);
+        trial.keep_only(members);
+        trial.post_as(1, Way::Single, vec![(ROVER, JOIN, YARD)], (0, 50));
+        trial.world.run_for(Span::millis(moment));
+        if moment % 2 == 1 {
+            trial.world.kill(Peer::Node(NodeId(3)));
+        }
+        trial.tell_yard(STOP);
+        trial.world.restart(NodeId(3));
+        let day = trial.rovers_day();
+        assert!(day[0] != "joined" || day[1..] == ["stop"] && moment > 1000, "{day:?} at {moment} ms");
+    }
+}
+
+#[test]
+fn a_watchdogs_stop_for_an_empty_zone_waits_for_a_joiner() {
+    let watchdog = "demand = { after = 'B', expect = 'C', within = '100ms', otherwise = \
+                    { send = 'S', with = { note = 1_000_000 }, to = 'yard', deadline = '20ms' } }";
+    let mut trial = with_trips(0, &[watchdog]);
+    trial.keep_only(&[]);
+    assert_eq!(trial.attempt(3, "B", 0), None);
+    trial.go(JOIN);
+    assert_eq!(trial.rovers_day(), ["default stop", "joined"]);
+}
+
+#[test]
+fn news_of_a_stop_that_was_held_up_still_stops_the_joiner() {
+    let mut trial = with_trips(0, &[]);
+    // The only member is led from a node that cannot reach the warden.
+    assert_eq!(trial.attempt(2, JOIN, YARD), None);
+    trial.keep_only(&[]);
+    let cut = trial.world.impair_each(|from, to| match (from, to) {
+        (Peer::Node(NodeId(2)), Peer::Node(NodeId(3..))) => tidegate_sim::Conditions::CUT,
+        _ => tidegate_sim::Conditions::PERFECT,
+    });
+    trial.tell_yard(STOP);
+    trial.go(JOIN);
+    trial.world.heal(cut);
+    assert_eq!(trial.rovers_day(), ["joined", "default stop"]);
+}
+
+#[test]
+fn any_resume_ends_a_gateways_default_stop() {
+    let mut trial = with_trips(0, &[]);
+    for _ in 0..2 {
+        trial.start_gateways();
+        trial.world.run_for(Span::secs(1));
+    }
+    assert_eq!(trial.attempt(ROVER, "A", 0).as_deref(), Some("r0/interlock"));
+    assert_eq!(trial.attempt(ROVER, RESUME, 0), None);
+    assert_eq!(trial.attempt(ROVER, "A", 0), None);
+    assert_eq!(trial.rovers_day(), ["default stop"]);
+}
