@@ -6,6 +6,7 @@ Works on a copy under target/. It takes too long for .ci/run.
 
 import argparse
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -55,12 +56,15 @@ def failed_test(tests: str) -> str | None:
     if build.returncode != 0:
         sys.exit(build.stderr)
     run = cargo("test", tests)
-    return None if run.returncode == 0 else run.stdout.split("failures:")[-1].split()[0]
+    if run.returncode == 0:
+        return None
+    said = re.findall(r"broken: [^:]*|SEEDS=\d+", run.stdout)[:2]
+    return ", ".join([run.stdout.split("failures:")[-1].split()[0], *said])
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("file", type=Path, help="crates/model/mutants.toml or crates/sim/mutants.toml")
+    parser.add_argument("file", type=Path, help="a mutants.toml under crates/model or crates/sim")
     parser.add_argument("words", nargs="*", default=[""], help="only the rules that contain one of these")
     arguments = parser.parse_args()
     plan = tomllib.loads(arguments.file.read_text())
@@ -68,18 +72,23 @@ def main() -> None:
     if not mutants:
         sys.exit("no rule contains any of these words")
     copy_sources()
-    for mutant in mutants:
-        if (COPY / "crates" / mutant["file"]).read_text().count(mutant["old"]) != 1:
-            sys.exit(f"{mutant['file']} must contain exactly once: {mutant['old']!r}")
+    for edit in (edit for mutant in mutants for edit in [mutant, *mutant.get("also", [])]):
+        if (COPY / "crates" / edit["file"]).read_text().count(edit["old"]) != 1:
+            sys.exit(f"{edit['file']} must contain exactly once: {edit['old']!r}")
+    for name, value in plan.get("environment", {}).items():
+        os.environ.setdefault(name, value)
 
     survivors = 0
     for mutant in mutants:
-        path = COPY / "crates" / mutant["file"]
-        source = path.read_text()
-        path.write_text(source.replace(mutant["old"], mutant["new"]))
-        tests = mutant.get("tests")
+        sources: dict[Path, str] = {}
+        for edit in [mutant, *mutant.get("also", [])]:
+            path = COPY / "crates" / edit["file"]
+            sources.setdefault(path, path.read_text())
+            path.write_text(path.read_text().replace(edit["old"], edit["new"]))
+        tests = mutant.get("tests", plan.get("tests"))
         found = failed_test(tests) if tests else first_failure(plan["program"], plan["checks"])
-        path.write_text(source)
+        for path, source in sources.items():
+            path.write_text(source)
         survivors += found is None
         print(f"{mutant['rule']}\n    {found or 'NOT FOUND'}", flush=True)
     sys.exit(1 if survivors else 0)

@@ -8,7 +8,7 @@ use tidegate_sim::{Rng, TrueClock, up_to};
 use crate::{
     judge::DOUBT,
     record::*,
-    spec::{Spec, draw_messages},
+    spec::{Shape, Spec, draw_messages},
     stage::*,
 };
 
@@ -106,6 +106,9 @@ impl Backstage {
             terms.priority = rng.choice(Priority::ALL).unwrap().max(Priority::Control);
             terms.release = if rng.u8(..10) == 0 { up_to(rng, Span::millis(100)) } else { Span::ZERO };
             terms.deadline += terms.release;
+        } else if kind == RESUME && self.specs.iter().any(|it| matches!(it.shape, Shape::Raise)) && rng.bool()
+        {
+            terms.priority = Priority::Control;
         }
         match rng.u8(..16) {
             // The judge takes all members with one key for one group.

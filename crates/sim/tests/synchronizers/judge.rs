@@ -190,6 +190,7 @@ impl Reading<'_> {
                 self.is_met(spec, b)
                     || self.runs.iter().any(|run| spec.raised(run) && b.precedes(run) && follows(run))
             }
+            Shape::Raise => true,
             Shape::Trip => earlier.all(|stop| stop.ended <= b.sent[1]),
             Shape::Interlock { at_most: Some(places), .. } => self.places_taken(spec, b) < places,
             Shape::Interlock { at_most: None, .. } => {
@@ -275,7 +276,7 @@ impl Reading<'_> {
             .bearing(spec, spec.a, b, Bearing::Forbids)
             .filter(|a| a.started < b.ended && a.note != b.note);
         match spec.shape {
-            Shape::Deadline(_) | Shape::Demand { .. } => true,
+            Shape::Deadline(_) | Shape::Demand { .. } | Shape::Raise => true,
             Shape::NotBefore(_) | Shape::Gathered { .. } | Shape::Trip => false,
             Shape::Window { .. } => {
                 earlier.last().is_some_and(|a| a.started > calm) && self.keeps(spec, b, &mut BTreeMap::new())

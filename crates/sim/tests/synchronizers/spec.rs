@@ -63,6 +63,8 @@ pub(crate) enum Shape {
     },
     /// Of [`STOP`], with [`RESUME`] as the constrained kind.
     Trip,
+    /// Makes a safety message of a [`RESUME`] that was sent at a lower priority.
+    Raise,
 }
 
 impl Spec {
@@ -155,6 +157,7 @@ impl Spec {
             Shape::Deadline(most) => {
                 ("deadline", format!("message = '{b}'\nwithin = '{most:?}'\npriority = 'control'\n"))
             }
+            Shape::Raise => ("deadline", format!("message = '{b}'\npriority = 'safety'\n")),
             Shape::Trip => {
                 let default = format!("default = {{ note = {DEFAULT_STOP_NOTE} }}");
                 ("trips", format!("message = '{a}'\nresume = '{b}'\n{default}\n"))
@@ -223,7 +226,7 @@ pub(crate) fn draw(rng: &mut Rng, roaming: bool) -> Vec<Spec> {
     specs
 }
 
-/// Likewise, and often with a watchdog, a latched stop or trips.
+/// Likewise, and often with a watchdog, a latched stop, trips or raised resumes.
 pub(crate) fn draw_with_brakes(rng: &mut Rng, roaming: bool) -> Vec<Spec> {
     let mut specs = draw(rng, roaming);
     if rng.u8(..4) > 0 {
@@ -235,6 +238,9 @@ pub(crate) fn draw_with_brakes(rng: &mut Rng, roaming: bool) -> Vec<Spec> {
     }
     if rng.bool() {
         add(&mut specs, || draw_one(rng, 8, roaming).tripping());
+    }
+    if rng.bool() {
+        add(&mut specs, || Spec { shape: Shape::Raise, ..draw_one(rng, 9, roaming).tripping() });
     }
     specs
 }

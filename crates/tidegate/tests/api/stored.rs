@@ -292,6 +292,8 @@ fn an_upgrade_is_refused_if_its_rules_would_open_a_stored_interlock() {
         let refusal = format!("{:?}", start(node, &renamed).unwrap_err());
         assert!(refusal.contains("WouldOpen"), "{refusal}");
     }
+    let refusal = format!("{:?}", start(0, &RULES.replace("\"drive\"", "\"spend\"")).unwrap_err());
+    assert!(refusal.contains("WouldOpen"), "{refusal}");
     start(0, RULES).unwrap();
     start(1, &format!("forget = 'stored/interlock'{renamed}")).unwrap();
 }
