@@ -49,8 +49,25 @@ It has to be the line's number as of the turn's start. Stamping it when the lead
 
 The first design named only the epoch to replace. A delayed copy of the first question then drew the answer "occupied, by epoch n + 1", which was the asker itself, and it attached again. To the shard that looks like a crashed predecessor, which costs a resume. Each attachment now has its own number.
 
+## Joining a stopped set
+
+A stop reaches the members of the moment, so a carrier that crossed into a stopped zone drove on. Something must remember the stop even if the set is empty, and the stop must not wait for it. These are arguments; only the last was built.
+
+| Option | Why not |
+|---|---|
+| The joiner asks the members | An empty set has none, and one dead carrier's shard would block every join. |
+| The sender also writes to the keepers | `send` ends as soon as the members have answered, and its copy to a keeper in a takeover is lost with it. The copy would need an outcome of its own. |
+| Each member's shard tells every keeper | Up to 200 times 200 messages for one stop. |
+| **Each shard that the stop reaches tells the first keeper** | Chosen. A join needs every keeper already, so one is enough. An empty set's stop goes to one candidate, and the ordinary outcome covers it. |
+
+The joiner asks after the rolls' leases have run out, not when it enrols: a client with an older roll can send a stop in that second. News that is cut off for the whole join cannot come first without making joins wait for every member's shard. The keeper then recalls the joiner.
+
+A resume is compared with the stop when it arrives, and the result is logged. Comparing the two stored times at each join would find every zone stopped after a blackout, which widens old times by two days.
+
+A recall first stopped its actor three times. A word goes to all three replicas, and each passed it to the leader.
+
 ## Wrong guesses
 
 - Keeping all three ports of every client open every two seconds broke the bound on an idle client's packets. Only gateways need that pace, since only they are called first.
 - We meant to keep `Session::next_command` and have it pass over trips. A replica would then be told that a trip was handed over when no program had seen it. It is gone, so that such a gateway fails to compile.
-- A default stop is sent in the gateway's name. Under an interlock that is paired by sender, no button could ever have opened what it closed. Such a rules file is refused.
+- A default stop is sent in the gateway's name. Under an interlock that is paired by sender, no button could ever have opened what it closed. We refused such a file, and that rejected the starter quay with one more interlock. A default stop now closes it in nobody's name, which any `until` undoes. It stands for a stop whose sender was never logged, so no better name is known. Holds in other names stay.

@@ -43,6 +43,23 @@ A new shared interlock is not held during step 1, unlike other forms. Its `messa
 the old file is still in force then. It goes by what it hears, and is emptied at its start. Rules on one actor need no
 common moment, since only one log knows of them.
 
+## Separations and demands
+
+These started empty after a rename, so a watchdog forgot the heartbeat that it was owed. The swarm of rules found that in 10
+of its first 800 seeds. Moving their cells to the new rule fails for shared ones, whose keepers follow the name. So they last
+as interlocks do, but begin nothing new. They last only beside a rule of the same form and `after`: a demand that was removed
+on purpose should not raise an alarm a day later.
+
+A blackout of unknown length counts as two days, which a longer demand survived. A larger jump would overflow after a few
+hundred blackouts, and each demand's cell sleeps until its own time. So the digest that a leader logs for its rules includes
+the time of the blackout, if a demand is that long. The first leader after it then goes through the cells, as after an edit.
+
+## The upgrade
+
+0.3.0 logged no rules, so an edit in the same stop could narrow a closed interlock unseen. It did log their digest, and that
+can be computed from today's rules; it matches for the stored data of all three releases. The digest cannot tell a harmless edit from
+another, so any edit is refused while an interlock is closed.
+
 ## What went wrong
 
 - The mark "this shard has pages" was a table from nothing to nothing. Its rows take no bytes, so a damaged length made the

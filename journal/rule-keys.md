@@ -19,7 +19,12 @@ enum, so comparing discriminants gives each name's position.
 
 ## A key that cannot be read
 
-An ordinary message is refused. A stop cannot be, so it is remembered under one reserved key that all others consult.
+An ordinary message is refused. A stop cannot be, so it is remembered under one reserved key that all others consult. At first any
+`until` opened that key, so a resume for one lane lifted a stop that may have been for another. Now a key passes only if its
+own cell has a later opening. Listing the opened keys in the reserved cell would have had no bound.
+
+`None` and the text `null` had one spelling, and a text could spell the reserved key. Stored cells are far likelier to be
+under `None`, so it is the texts that got a prefix.
 
 Decoding 4 MB of JSON for one key stalled the node's own thread long enough to cause takeovers. Skipping to the field would
 still be linear, and postcard cannot skip. So above 4 KiB a worker reads all keys once. Smaller messages are decoded at
