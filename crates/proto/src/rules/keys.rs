@@ -34,7 +34,7 @@ impl Keys {
 
 impl Rules {
     pub(crate) fn keys_of(&self, kind: Kind) -> Option<&Keys> {
-        self.keys.get(&kind)
+        self.may_name(kind).then(|| self.keys.get(&kind))?
     }
 
     /// Why the message can never be delivered, if one of its keys cannot be read.

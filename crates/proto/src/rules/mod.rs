@@ -55,6 +55,8 @@ pub struct Rules {
     rules: Vec<Rule>,
     digest: u64,
     by_id: FxHashMap<RuleId, usize>,
+    /// A bit for each kind that a rule names. It spares the other kinds the tables, and their cache misses.
+    named: [u64; 4],
     watched: FxHashSet<Kind>,
     /// Those that some rule takes only while their target is in a changing set.
     roaming: FxHashSet<Kind>,
@@ -105,6 +107,8 @@ impl Rules {
         self.rules[at].patterns.push(new);
         let rule = &self.rules[at];
         let (role, pattern) = &rule.patterns[place];
+        let (word, bit) = place_of(pattern.kind);
+        self.named[word] |= bit;
         let paired_by =
             if let Form::Interlock { paired_by, .. } = &rule.form { Some(paired_by) } else { None };
         for key in paired_by.filter(|_| *role != Role::Gated).into_iter().chain([&pattern.key]) {
@@ -140,6 +144,10 @@ impl Rules {
             index.entry((pattern.kind, target.widest())).or_default().push((at, place, target));
         }
     }
+}
+
+fn place_of(kind: Kind) -> (usize, u64) {
+    (kind.0 as usize / 64 % 4, 1 << (kind.0 % 64))
 }
 
 impl From<Rules> for Vec<Rule> {
@@ -256,9 +264,14 @@ impl Rules {
         digest(&self.rules.iter().map(former).collect::<Vec<_>>())
     }
 
+    fn may_name(&self, kind: Kind) -> bool {
+        let (word, bit) = place_of(kind);
+        self.named[word] & bit != 0
+    }
+
     /// Whether `gate` or `delivered` can matter for this kind. Asked for every message.
     pub fn watches(&self, kind: Kind) -> bool {
-        self.watched.contains(&kind)
+        self.may_name(kind) && self.watched.contains(&kind)
     }
 
     /// Whether the rules for a message of this kind can change while it waits.
@@ -268,12 +281,15 @@ impl Rules {
 
     /// Whether this kind may have far less time than its deadline says, since a rule needs it fresh.
     pub(crate) fn is_perishable(&self, kind: Kind) -> bool {
-        self.perishable.contains(&kind)
+        self.may_name(kind) && self.perishable.contains(&kind)
     }
 
     /// Asked once, at admission, for every message.
     pub fn tighten(&self, subject: &Subject<'_>) -> Tightened {
         let mut all = Tightened::default();
+        if !self.has_terms(subject.kind) {
+            return all;
+        }
         for Match { rule, .. } in self.matching(&self.terms, subject) {
             if let Form::Terms(terms) = rule.form {
                 all.deadline = all.deadline.into_iter().chain(terms.deadline).min();

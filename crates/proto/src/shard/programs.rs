@@ -69,7 +69,7 @@ impl Shard {
     }
 
     fn adopted(&self) -> Option<&Adopted> {
-        self.state.added.adopted.get(&()).map(|adopted| &**adopted)
+        self.state.added.adopted.get()
     }
 
     /// Whether the log has adopted this node's program. One with no manifest needs no adoption.

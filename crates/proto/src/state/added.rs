@@ -80,7 +80,7 @@ added! {
     61 => sent_epochs: super::Table<StreamKey, Epochs>,
     62 => heard_epochs: super::Table<StreamKey, Epochs>,
     63 => horizons: super::Table<StreamKey, super::Horizon>,
-    50 => adopted: super::Table<(), std::sync::Arc<crate::manifest::Adopted>>,
+    50 => adopted: super::Single<crate::manifest::Adopted>,
     90 => set_chores: super::Table<super::Chore, crate::Moment>,
     91 => set_facts: super::Table<super::Fact, crate::Moment>,
     77 => rulebook: super::rulebook::Rulebook,

@@ -5,6 +5,7 @@ mod added;
 mod ahead;
 mod alarms;
 mod chunks;
+mod commits;
 mod delta;
 mod digest;
 mod event;
@@ -20,6 +21,7 @@ mod realign;
 mod rulebook;
 mod sends;
 mod sets;
+mod single;
 mod streams;
 mod timers;
 mod window;
@@ -51,7 +53,9 @@ pub(crate) use self::{
 use self::{
     actors::Actors,
     added::Added,
+    commits::Commits,
     journal::{CellTable, Journaled, Table, counted},
+    single::Single,
     window::Windows,
     witness::Witness,
 };
@@ -89,7 +93,7 @@ impl From<postcard::Error> for Unreadable {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct State {
     /// The time of the last entry.
-    time: Table<(), Moment>,
+    time: Single<Moment>,
     pub actors: Actors,
     pub inbox: Windows<StreamKey, Slot>,
     pub outbox: Windows<StreamKey, Option<Unsettled>>,
@@ -124,6 +128,8 @@ pub(crate) struct State {
     pub added: Added,
     #[serde(skip)]
     witness: Witness,
+    #[serde(skip)]
+    commits: Commits,
     /// When the change that is being applied was made. Replicas differ in it, so nothing replicated may rest on it.
     #[serde(skip)]
     pub changed_at: crate::Fast,
@@ -137,7 +143,7 @@ impl State {
                 self.actors.set(0, slot, Some(Actor::new(actor.actor_type)));
             }
         }
-        self.commit(0);
+        self.commit_all(0);
     }
 
     /// No message that has been accepted has this arrival number or a higher one.
@@ -146,18 +152,30 @@ impl State {
     }
 
     pub(crate) fn time(&self) -> Moment {
-        self.time.get(&()).copied().unwrap_or_default()
+        self.time.get().copied().unwrap_or_default()
     }
 
     pub(crate) fn set_time(&mut self, index: u64, now: Moment) {
-        self.time.set(index, (), Some(now));
+        self.time.set(index, now);
     }
 
     pub(crate) fn undo(&mut self, index: u64) {
+        self.commits.undo(index);
         self.containers().into_iter().for_each(|container| container.undo(index));
     }
 
     pub(crate) fn commit(&mut self, index: u64) {
+        if self.commits.advance(index) {
+            return self.commit_all(index);
+        }
+        self.time.commit(index);
+        self.actors.commit(index);
+        self.inbox.commit(index);
+        self.outbox.commit(index);
+        self.timers.commit(index);
+    }
+
+    fn commit_all(&mut self, index: u64) {
         self.containers().into_iter().for_each(|container| container.commit(index));
     }
 
@@ -187,6 +205,7 @@ impl State {
             rolls,
             counter: _,
             witness: _,
+            commits: _,
             changed_at: _,
             added,
         } = self;
@@ -239,6 +258,9 @@ impl State {
     }
 
     pub(crate) fn apply(&mut self, index: u64, op: &Op, events: &mut Events<'_>) -> Result<(), Unreadable> {
+        if let Some(committed) = self.commits.prepare(index, op) {
+            self.commit_all(committed);
+        }
         match *op {
             Op::Begin => [Pile::Turns, Pile::AtOnce, Pile::Arrival]
                 .into_iter()
@@ -336,7 +358,7 @@ impl State {
                 self.doubt_cells();
             }
             Op::Retime { first, ref times } => self.retime(index, first, times),
-            Op::Adopt(ref adopted) => self.added.adopted.set(index, (), Some(adopted.clone())),
+            Op::Adopt(ref adopted) => self.added.adopted.set(index, (**adopted).clone()),
             Op::Wishes(ref wishes) => self.wishes.set(index, (), Some(wishes.clone())),
             Op::Set(ref change) => self.apply_set_change(index, change, events),
             Op::Line(ref change) => self.apply_line_change(index, change, events)?,

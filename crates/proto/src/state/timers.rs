@@ -1,6 +1,8 @@
 //! A shard's timers, of which there can be too many for a table to copy, grow or list in one step.
 //!
-//! They lie in a fixed number of buckets, which a copy for a snapshot shares, and a new leader reads one by one.
+//! The first few lie in one small table, since most shards have no more and each further step through memory is a
+//! cache miss. The others lie in a fixed number of buckets, which a copy for a snapshot shares. A new leader reads
+//! them all one by one, and a timer stays where it is until it goes.
 
 use std::sync::Arc;
 
@@ -16,6 +18,9 @@ use crate::{Span, group::scatter, timer_lists::TimerList};
 /// An actor's slot, and the key that it chose.
 pub(crate) type TimerId = (u32, u64);
 
+const FEW_MAX: usize = 512;
+const SPILL_BUCKETS: usize = 512;
+
 /// What few timers have. It goes when its timer does.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TimerTerms {
@@ -25,30 +30,40 @@ pub(crate) struct TimerTerms {
     pub waited: Span,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Timers {
+    few: FxHashMap<TimerId, Timer>,
+    /// Empty until there have been more than a few.
     buckets: Vec<Option<Arc<FxHashMap<TimerId, Timer>>>>,
     journal: Journal<(TimerId, Option<Timer>)>,
 }
 
-impl Default for Timers {
-    fn default() -> Self {
-        Self { buckets: vec![None; Self::BUCKETS], journal: Journal::default() }
-    }
-}
-
 impl Timers {
-    pub(crate) const BUCKETS: usize = 512;
+    /// The few count as the last one.
+    pub(crate) const BUCKETS: usize = SPILL_BUCKETS + 1;
 
     pub(crate) fn get(&self, id: &TimerId) -> Option<&Timer> {
-        self.buckets[home(id)].as_ref()?.get(id)
+        self.few.get(id).or_else(|| self.spilled(id))
+    }
+
+    fn spilled(&self, id: &TimerId) -> Option<&Timer> {
+        self.buckets.get(home(id))?.as_ref()?.get(id)
     }
 
     pub(crate) fn bucket(&self, at: usize) -> impl Iterator<Item = (&TimerId, &Timer)> {
-        self.buckets[at].iter().flat_map(|rows| rows.iter())
+        let rows = if at == SPILL_BUCKETS {
+            Some(&self.few)
+        } else {
+            self.buckets.get(at).and_then(Option::as_deref)
+        };
+        rows.into_iter().flatten()
     }
 
     fn put(&mut self, id: TimerId, timer: Option<Timer>) -> Option<Timer> {
+        if self.few.len() < FEW_MAX && self.spilled(&id).is_none() || self.few.contains_key(&id) {
+            return put(&mut self.few, id, timer);
+        }
+        self.buckets.resize(SPILL_BUCKETS, None);
         let bucket = &mut self.buckets[home(&id)];
         if timer.is_none() && bucket.is_none() {
             return None;
@@ -63,7 +78,7 @@ impl Timers {
 }
 
 fn home(id: &TimerId) -> usize {
-    scatter(id, Timers::BUCKETS as u64) as usize
+    scatter(id, SPILL_BUCKETS as u64) as usize
 }
 
 impl State {
@@ -104,8 +119,8 @@ impl Journaled for Timers {
 /// As one map.
 impl Serialize for Timers {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut map =
-            serializer.serialize_map(Some(self.buckets.iter().flatten().map(|it| it.len()).sum()))?;
+        let spilled: usize = self.buckets.iter().flatten().map(|it| it.len()).sum();
+        let mut map = serializer.serialize_map(Some(self.few.len() + spilled))?;
         (0..Self::BUCKETS)
             .flat_map(|at| self.bucket(at))
             .try_for_each(|(id, timer)| map.serialize_entry(id, timer))?;
@@ -120,5 +135,34 @@ impl<'de> Deserialize<'de> for Timers {
             timers.put(id, Some(timer));
         }
         Ok(timers)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::{Blob, Kind, Slow};
+
+    #[test]
+    fn each_timer_is_in_one_place_while_their_number_passes_the_few_and_falls_back() {
+        let (mut timers, mut expected) = (Timers::default(), BTreeMap::new());
+        for step in 0..40_000_u64 {
+            let id = (0, scatter(step, 2 * FEW_MAX as u64));
+            let timer =
+                Timer { due: Slow(step as i64), slack: Span::ZERO, kind: Kind(0), payload: Blob::default() };
+            let sets = scatter((step, 1), 10) < if step / 4_000 % 2 == 0 { 9 } else { 2 };
+            let old = if sets { expected.insert(id, timer.due) } else { expected.remove(&id) };
+            assert_eq!(timers.put(id, sets.then_some(timer)).map(|timer| timer.due), old);
+            assert_eq!(timers.get(&id).map(|timer| &timer.due), expected.get(&id));
+            if step % 1_000 == 0 {
+                let all = (0..Timers::BUCKETS).flat_map(|at| timers.bucket(at));
+                let mut all: Vec<_> = all.map(|(id, timer)| (id, &timer.due)).collect();
+                all.sort();
+                assert!(all.into_iter().eq(&expected));
+            }
+        }
+        assert!(!timers.buckets.is_empty());
     }
 }

@@ -54,6 +54,8 @@ pub(in crate::leader) struct Ledger {
     entries: FxHashMap<Debt, Entry>,
     /// By [`Part`], the timers that are not on the agenda, by when they ring.
     calendar: [BTreeSet<(Slow, TimerId)>; 2],
+    /// By [`Part`], when the first of those rings. Every step asks.
+    first: [Option<Slow>; 2],
     /// By [`Part`], the number and cost of the fresh ones.
     fresh: [(usize, Span); 2],
     /// How many safety alarms each actor is owed.
@@ -84,7 +86,12 @@ impl Ledger {
 
     /// Dispatch has looked at it. Whatever it waits for now must not keep other timers off the agenda.
     pub(super) fn seen(&mut self, debt: Debt) {
-        if let Some((part, cost)) = self.entries.get_mut(&debt).and_then(|entry| entry.fresh.take()) {
+        let fresh = self.entries.get_mut(&debt).and_then(|entry| entry.fresh.take());
+        self.uncount(fresh);
+    }
+
+    fn uncount(&mut self, fresh: Option<(Part, Span)>) {
+        if let Some((part, cost)) = fresh {
             let (count, sum) = &mut self.fresh[part as usize];
             (*count, *sum) = (*count - 1, *sum - cost);
         }
@@ -92,8 +99,8 @@ impl Ledger {
 
     /// The log no longer has it. Gives its item.
     pub(super) fn settle(&mut self, debt: Debt) -> Option<u64> {
-        self.seen(debt);
         let entry = self.entries.remove(&debt)?;
+        self.uncount(entry.fresh);
         if let Some(slot) = entry.holds
             && let Some(count) = self.holds.remove(&slot).filter(|&count| count > 1)
         {
@@ -126,10 +133,16 @@ impl Ledger {
 
     pub(super) fn enter(&mut self, part: Part, rings: Slow, id: TimerId) {
         self.calendar[part as usize].insert((rings, id));
+        self.first[part as usize] = Some(self.first(part).map_or(rings, |first| first.min(rings)));
     }
 
     pub(super) fn strike(&mut self, part: Part, rings: Slow, id: TimerId) {
         self.calendar[part as usize].remove(&(rings, id));
+        self.note_first(part);
+    }
+
+    fn note_first(&mut self, part: Part) {
+        self.first[part as usize] = self.calendar[part as usize].first().map(|&(rings, _)| rings);
     }
 
     /// Whether the agenda has room for a timer that rings then. Half of the room is kept for those that are due.
@@ -144,7 +157,7 @@ impl Ledger {
 
     /// When the first timer that is not on the agenda rings.
     pub(super) fn first(&self, part: Part) -> Option<Slow> {
-        self.calendar[part as usize].first().map(|&(rings, _)| rings)
+        self.first[part as usize]
     }
 
     /// Timers usually reach the agenda at a tick, well before this.
@@ -156,7 +169,9 @@ impl Ledger {
     /// The next timer for the agenda, if one rings by `horizon` and there is room.
     pub(super) fn poll(&mut self, part: Part, now: Slow, horizon: Slow) -> Option<TimerId> {
         self.first(part).filter(|&rings| rings <= horizon && self.has_room(part, rings, now))?;
-        self.calendar[part as usize].pop_first().map(|(_, id)| id)
+        let (_, id) = self.calendar[part as usize].pop_first()?;
+        self.note_first(part);
+        Some(id)
     }
 
     pub(in crate::leader) fn reread(&mut self) {
