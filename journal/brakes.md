@@ -66,8 +66,35 @@ A resume is compared with the stop when it arrives, and the result is logged. Co
 
 A recall first stopped its actor three times. A word goes to all three replicas, and each passed it to the leader.
 
+## Packets for each brake
+
+The first build that worked cost far more than the probe. Each of these came from counting frames in a tenth of `peak-equipment`.
+
+| What we saw | Change |
+|---|---|
+| Keep-alives on the safety lane raised a node's threads twice a second for each gateway. | They leave from the safety port, which is what a firewall needs, and arrive on the prompt lane. |
+| The leader's trip and its command left within half a millisecond of each other. | The leader's trip is only a repeat. The followers' two go first. With one follower down the other is enough, and with both down the leader's repeat comes 3 to 9 ms later. |
+| Raising a gateway's thread for each stop, as a node does, cost more than the stop. | A client's thread stays raised for as long as it mostly sleeps. |
+| On 20 machines with a round trip of 2 to 6 ms, gateways sent 15 datagrams a brake: a repeat every 3 ms nearly always crossed its answer, and each drew another. 90.5% of stops were confirmed in time, though all were braked. | A repeat waits two and a half times what answers have lately taken, from 3 to 9 ms. A gateway that needed a repeat says so, and is then repeated to every 3 ms. It answers a trip once. |
+
+With the last change, the gateways on those machines sent 4,337 datagrams a second in place of 10,700, and 96.0% of 326 stops were confirmed. But 96.6% were braked in that run, where the probe beside it had 94.5% of 55. One run of each cannot part the change from the machines' own spells.
+
+## The model check
+
+`brake/stories.rs` drives the real gate. The shard is restated as its committed line, and any word that was ever sent may arrive at any time. In every state it also ends the faults, and checks that a last stop has braked and that a resume frees the machine.
+
+| stops | resumes | waits past every deadline | takeovers | states |
+|---|---|---|---|---|
+| 2 | 1 | 1 | 0 | 91,460 |
+| 1 | 2 | 2 | 0 | 105,486 |
+| 1 | 1 | 1 | 1 | 29,403 |
+| 2 | 1 | 2 | 0 | 4,486,510 |
+
+It found no fault. Of eleven of the gate's rules that we disabled, it first missed one, since it did not ask that a drive wait for the safety commands before it. Another needs the longest story: two trips traded for default stops one after the other, and only the first of those commits. It leaves out a second gateway and a second actor, which the simulator's tests have.
+
 ## Wrong guesses
 
 - Keeping all three ports of every client open every two seconds broke the bound on an idle client's packets. Only gateways need that pace, since only they are called first.
 - We meant to keep `Session::next_command` and have it pass over trips. A replica would then be told that a trip was handed over when no program had seen it. It is gone, so that such a gateway fails to compile.
 - A default stop is sent in the gateway's name. Under an interlock that is paired by sender, no button could ever have opened what it closed. We refused such a file, and that rejected the starter quay with one more interlock. A default stop now closes it in nobody's name, which any `until` undoes. It stands for a stop whose sender was never logged, so no better name is known. Holds in other names stay.
+- A gateway took any command of a newer epoch as proof that it had been replaced. A vouched command is not committed, so in seed 1263 of the swarm a split detached four gateways that had no rival.

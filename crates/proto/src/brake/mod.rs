@@ -15,6 +15,8 @@ pub(crate) mod courier;
 mod declared;
 pub(crate) mod gate;
 pub(crate) mod relay;
+#[cfg(test)]
+mod stories;
 mod words;
 
 pub use declared::{TripSpec, Trips};
