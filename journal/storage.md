@@ -60,3 +60,5 @@ Thirteen safeguards were removed one at a time, and the default seeds run:
 ## Two writers, one failure
 
 Once the I/O thread could sync too, the log's thread still reported a failed write only after it had unlocked the log. A later write could be synced in between, and an acknowledgement stands for all earlier writes. It was found by reading, and never seen in a run. Now a shard whose frame has failed gets no further one, unless that repeats the lost records. [slow-disks.md](slow-disks.md) says why the pools came to share frames.
+
+[bounds.md](bounds.md) says why old entries came to have files of their own, and why a snapshot's pieces now follow the disk's speed.

@@ -90,7 +90,7 @@ pub struct Snapshot {
 /// How full a node's disk is, in bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskRoom {
-    /// Beyond the snapshots that are being written.
+    /// Beyond what the store has been given and has yet to write.
     pub free: u64,
     /// Of the log that the store still has in memory.
     pub unsaved: u64,

@@ -1,6 +1,6 @@
 //! What a script can do to a world. Nothing is undone unless the script undoes it.
 
-use tidegate_proto::{Boot, Instant, Node, NodeId, Peer, Span, observe::Observation};
+use tidegate_proto::{Boot, DiskRoom, Instant, Node, NodeId, Peer, Span, observe::Observation};
 
 use crate::{
     Conditions, DiskImage, Ends, Impairment, World,
@@ -70,6 +70,13 @@ impl World {
             if let Core::Node(core) = &mut process.core {
                 core.list_nodes(self.setup.cluster.clone(), Vec::new());
             }
+        }
+    }
+
+    /// What the node's store says of its disk, until the node restarts. Writes go on succeeding.
+    pub fn report_room(&mut self, node: NodeId, room: DiskRoom) {
+        if let Some(Core::Node(core)) = self.machine(node).process.as_mut().map(|process| &mut process.core) {
+            core.handle_room(room);
         }
     }
 

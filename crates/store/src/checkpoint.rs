@@ -102,7 +102,8 @@ impl Checkpoint {
         self.stretches.last().map_or(self.snapshot_index(), |stretch| stretch.last)
     }
 
-    fn size(&self) -> usize {
+    /// Of its own entries.
+    pub(crate) fn size(&self) -> usize {
         self.entries.iter().map(size_of_entry).sum()
     }
 

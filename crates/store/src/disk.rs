@@ -109,6 +109,8 @@ pub(crate) struct Directory {
     pace: Option<Arc<Pace>>,
     /// What is still to come of the snapshots that are being written to this disk.
     promised: Arc<AtomicU64>,
+    /// What the log has yet to write to it.
+    owed: Arc<AtomicU64>,
 }
 
 /// Space that others must count as taken.
@@ -132,7 +134,7 @@ impl Drop for Promise<'_> {
 
 impl Directory {
     pub(crate) fn new(disk: Arc<dyn Disk>, path: PathBuf) -> Self {
-        Self { disk, path, pace: None, promised: Arc::default() }
+        Self { disk, path, pace: None, promised: Arc::default(), owed: Arc::default() }
     }
 
     pub(crate) fn paced(&self, pace: &Arc<Pace>) -> Self {
@@ -154,10 +156,14 @@ impl Directory {
         Promise { all: &self.promised, left: bytes as u64 }
     }
 
-    /// Beyond what is promised.
+    pub(crate) fn set_owed(&self, bytes: usize) {
+        self.owed.store(bytes as u64, Relaxed);
+    }
+
+    /// Beyond what is promised or owed.
     pub(crate) fn free_bytes(&self) -> Result<u64, DiskError> {
         let free = self.disk.free_bytes(&self.path).cannot("measure", &self.path)?;
-        Ok(free.saturating_sub(self.promised.load(Relaxed)))
+        Ok(free.saturating_sub(self.promised.load(Relaxed) + self.owed.load(Relaxed)))
     }
 
     /// Zero if it cannot be told.

@@ -113,6 +113,12 @@ impl Log {
         self.segments.iter().map(Segments::needed_bytes).sum()
     }
 
+    /// The space that it needs for what it has taken: once in a segment, and once in a checkpoint or stretch. A start
+    /// needs no more.
+    pub(crate) fn owed_bytes(&self) -> usize {
+        2 * self.waiting_bytes + self.shards.values().map(Queue::unfiled_bytes).sum::<usize>()
+    }
+
     /// Which shards this pool's next frame would take from.
     fn rule_for(&self, pool: Pool) -> impl Fn(&Queue) -> bool + use<> {
         let is_shared = self.waiting_bytes <= SHARED_BYTES_MAX;

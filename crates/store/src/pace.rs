@@ -4,7 +4,7 @@
 //! device's speed, a stop finds at most one piece ahead of it.
 
 use std::{
-    sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     thread,
     time::{Duration, Instant},
 };
@@ -22,11 +22,14 @@ const SAMPLES: u32 = 4;
 /// many times as long as the last one took.
 const PATIENCE: u32 = 2;
 const PATIENCE_MAX: Duration = Duration::from_millis(20);
+/// A stop cannot afford to wait for two slower syncs than this.
+const SLOW: Duration = Duration::from_micros(1500);
 const LOOK_EVERY: Duration = Duration::from_micros(200);
 
 pub(crate) struct Pace {
-    /// That are being written. The log's threads only count, so they never wait for a chore.
+    /// That are being written. The log's threads only count, so they never wait for a chore's lock.
     frames: AtomicUsize,
+    is_syncing_piece: AtomicBool,
     quickest_sync_ns: AtomicU64,
     piece_bytes: AtomicUsize,
     turn: Mutex<Pieces>,
@@ -43,6 +46,7 @@ impl Default for Pace {
     fn default() -> Self {
         Self {
             frames: 0.into(),
+            is_syncing_piece: false.into(),
             quickest_sync_ns: u64::MAX.into(),
             piece_bytes: PIECE_BYTES_MIN.into(),
             turn: Mutex::default(),
@@ -71,13 +75,26 @@ impl Pace {
             thread::sleep(LOOK_EVERY);
         }
         let result;
+        self.is_syncing_piece.store(true, Relaxed);
         (result, pieces.last) = self.timed(sync);
+        self.is_syncing_piece.store(false, Relaxed);
         if bytes >= self.piece_bytes() {
             self.resize(&mut pieces);
         }
         // A small chore must not wait for the whole of a large one.
         MutexGuard::unlock_fair(pieces);
         result
+    }
+
+    /// On a slow disk, an ordinary frame that queued behind a piece would be a second sync ahead of a stop.
+    pub(crate) fn let_piece_end(&self) {
+        let quickest = Duration::from_nanos(self.quickest_sync_ns.load(Relaxed));
+        if quickest > SLOW {
+            let until = Instant::now() + (quickest + PIECE_TIME * 2).min(PATIENCE_MAX);
+            while self.is_syncing_piece.load(Relaxed) && Instant::now() < until {
+                thread::sleep(LOOK_EVERY);
+            }
+        }
     }
 
     fn timed<T>(&self, sync: impl FnOnce() -> T) -> (T, Duration) {

@@ -82,6 +82,8 @@ pub(crate) struct Queue {
     saved_snapshot: Option<SnapshotFile>,
     /// Beside the checkpoint, all that chores have written or are saving, and none has been told to remove.
     files: Vec<String>,
+    /// No less than the bytes of entries that the next save will write, and that the running one does.
+    unfiled: [usize; 2],
     save_wanted: bool,
     saving: bool,
     /// Records could not be replayed on the checkpoint that is on disk, so the queue waits for the next.
@@ -97,6 +99,7 @@ impl Queue {
             pool,
             requests: VecDeque::new(),
             stops: 0,
+            unfiled: [state.as_ref().map_or(0, Checkpoint::size), 0],
             saved_snapshot: state.as_ref().and_then(|state| state.snapshot),
             files: state.iter().flat_map(Checkpoint::files).collect(),
             state,
@@ -115,6 +118,10 @@ impl Queue {
     pub(crate) fn push(&mut self, arrival: u64, request: Request) {
         self.stops += usize::from(request.is_stop(self.pool));
         self.requests.push_back((arrival, request));
+    }
+
+    pub(crate) fn unfiled_bytes(&self) -> usize {
+        self.unfiled.iter().sum()
     }
 
     pub(crate) fn has_stop(&self) -> bool {
@@ -148,6 +155,7 @@ impl Queue {
             let (_, request) = self.requests.pop_front().expect("just seen");
             self.stops -= usize::from(request.is_stop(self.pool));
             batch.synced.bytes += size;
+            self.unfiled[0] += size;
             self.take(request, &mut batch.synced)?;
         }
         if let Some(last) = self.unsynced[earlier..].last() {
@@ -178,6 +186,7 @@ impl Queue {
         }
         (self.save_wanted, self.saving) = (false, true);
         let save = self.state.as_mut().map(|state| Box::new(Save::of(state, self.unsaved_snapshot.take())));
+        self.unfiled = [self.state.as_ref().map_or(0, Checkpoint::size), self.unfiled[0]];
         let named = self.state.iter().flat_map(Checkpoint::files).collect();
         let mut obsolete = std::mem::replace(&mut self.files, named);
         let named: HashSet<_> = self.files.iter().collect();
@@ -207,7 +216,7 @@ impl Queue {
         if std::mem::replace(&mut self.saved_snapshot, snapshot) != snapshot {
             synced.compacted = snapshot.map(|file| (self.id, file.position.index, true));
         }
-        self.saving = false;
+        (self.saving, self.unfiled[1]) = (false, 0);
         if !self.save_wanted {
             self.held = false;
             if let Some((number, lane)) = self.installing.take() {

@@ -8,7 +8,7 @@ use std::{
 use parking_lot::Mutex;
 use tidegate_proto::DiskRoom;
 
-use crate::disk::Directory;
+use crate::{disk::Directory, log::Log};
 
 pub(crate) const MEASURE_EVERY: Duration = Duration::from_millis(100);
 const STEP: u64 = 1 << 20;
@@ -25,8 +25,9 @@ impl Gauge {
         Self { directory, unsaved: 0.into(), reported: Mutex::default() }
     }
 
-    pub(crate) fn set_unsaved(&self, bytes: usize) {
-        self.unsaved.store(bytes, Relaxed);
+    pub(crate) fn follow(&self, log: &Log) {
+        self.unsaved.store(log.unsaved_bytes(), Relaxed);
+        self.directory.set_owed(log.owed_bytes());
     }
 
     /// Reports it if it has changed.

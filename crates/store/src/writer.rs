@@ -231,6 +231,9 @@ impl Shared {
             }
             synced.and_then(|synced| self.event(synced, None)).into_iter().for_each(&self.report);
         }
+        if pool == Pool::Planning {
+            self.pace.let_piece_end();
+        }
         self.write_frame(self.desk.lock(), pool)?.into_iter().for_each(&self.report);
         Ok(())
     }
@@ -277,7 +280,7 @@ impl Shared {
             // It has ended only if the store is ending too.
             let _ = threads[pool as usize].send(chore);
         }
-        self.gauge.set_unsaved(desk.log.unsaved_bytes());
+        self.gauge.follow(&desk.log);
         let ends = self.stopping.load(Ordering::SeqCst) && desk.log.is_settled();
         POOLS.into_iter().filter(|&pool| ends || desk.log.is_ready(pool)).for_each(|pool| self.wake(pool));
     }

@@ -11,7 +11,7 @@ use tidegate_node::{link::*, *};
 use tidegate_proto::*;
 
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
-pub(crate) const ACTOR: Address = Address::Actor(ActorId { shard: ShardId(0), slot: 0 });
+pub(crate) const COUNTER: ActorId = ActorId { shard: ShardId(0), slot: 0 };
 /// Counts, and tells the sender the new count.
 pub(crate) const COUNT: Kind = Kind(1);
 pub(crate) const STOP: Kind = Kind(2);
@@ -21,6 +21,10 @@ pub(crate) const HANG: Kind = Kind(3);
 pub(crate) const CRASH: Kind = Kind(4);
 /// Sets a timer for a [`CRASH`] with the same payload.
 pub(crate) const CRASH_LATER: Kind = Kind(5);
+/// Counts, and fills the state with 3 MiB of the count.
+pub(crate) const GROW: Kind = Kind(6);
+pub(crate) const PLANNERS: [ActorId; 2] =
+    [ActorId { shard: ShardId(1), slot: 0 }, ActorId { shard: ShardId(1), slot: 1 }];
 
 pub(crate) fn terms(kind: Kind) -> Terms {
     let priority = if kind == STOP { Priority::Safety } else { Priority::Normal };
@@ -39,6 +43,7 @@ struct Counting {
 
 struct Counter {
     count: u64,
+    copies: usize,
     hangs: mpsc::Sender<()>,
 }
 
@@ -56,7 +61,8 @@ impl Program for Counting {
 
     fn load(&self, _: ActorId, _: ActorType, _: Part, saved: &[u8]) -> Result<Box<dyn Live>, String> {
         Ok(Box::new(Counter {
-            count: saved.try_into().map_or(0, u64::from_le_bytes),
+            count: saved.first_chunk().copied().map_or(0, u64::from_le_bytes),
+            copies: (saved.len() / 8).max(1),
             hangs: self.hangs.clone(),
         }))
     }
@@ -70,6 +76,7 @@ impl Live for Counter {
                 let letter = Letter { to: from, kind: COUNT, payload: self.count.to_le_bytes()[..].into() };
                 turn.send([letter], Together::Independent, terms(COUNT));
             }
+            Input::Message { kind: GROW, .. } => (self.count, self.copies) = (self.count + 1, 3 << 17),
             Input::Message { kind: HANG, .. } => {
                 let _ = self.hangs.send(());
                 loop {
@@ -90,7 +97,7 @@ impl Live for Counter {
     }
 
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
-        out.extend(self.count.to_le_bytes());
+        out.extend(self.count.to_le_bytes().repeat(self.copies));
         Ok(())
     }
 }
@@ -107,9 +114,23 @@ pub(crate) struct Site {
 
 impl Site {
     pub(crate) fn new() -> Self {
+        Self::with(&[(Pool::Equipment, 1)])
+    }
+
+    pub(crate) fn with_planners() -> Self {
+        Self::with(&[(Pool::Equipment, 1), (Pool::Planning, PLANNERS.len())])
+    }
+
+    /// With how many actors each shard has.
+    fn with(shards: &[(Pool, usize)]) -> Self {
         let node = |at| NodeSpec { name: format!("node{at}"), zone: "quay".into(), domain: None };
-        let actors = vec![ActorSpec { name: "counter".into(), actor_type: ActorType(1) }];
-        let shards = vec![ShardSpec { pool: Pool::Equipment, members: [0, 1, 2].map(NodeId), actors }];
+        let actor = ActorSpec { name: "counter".into(), actor_type: ActorType(1) };
+        let shard = |&(pool, count)| ShardSpec {
+            pool,
+            members: [0, 1, 2].map(NodeId),
+            actors: vec![actor.clone(); count],
+        };
+        let shards = shards.iter().map(shard).collect();
         let cluster = Arc::new(Cluster { nodes: (0..3).map(node).collect(), shards, ..Cluster::default() });
         // An address of their own keeps these ports from any other program's.
         let ip = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
@@ -123,7 +144,11 @@ impl Site {
     }
 
     pub(crate) fn start(&self, at: usize) -> Result<NodeHandle, Error> {
-        run_node(NodeSetup {
+        run_node(self.setup(at))
+    }
+
+    pub(crate) fn setup(&self, at: usize) -> NodeSetup {
+        NodeSetup {
             id: NodeId(at as u32),
             cluster_name: "test".into(),
             cluster: self.cluster.clone(),
@@ -134,7 +159,7 @@ impl Site {
             program: self.program.clone(),
             data_dir: self.dir.path().join(at.to_string()),
             faults: Some(self.faults[at].clone()),
-        })
+        }
     }
 
     pub(crate) fn start_all(&self) -> [NodeHandle; 3] {
@@ -191,7 +216,11 @@ impl Caller {
     }
 
     pub(crate) fn send_payload(&self, sender: u32, kind: Kind, payload: &[u8]) -> Ticket {
-        let letter = Letter { to: ACTOR, kind, payload: payload.into() };
+        self.send_to(COUNTER, sender, kind, payload)
+    }
+
+    pub(crate) fn send_to(&self, to: ActorId, sender: u32, kind: Kind, payload: &[u8]) -> Ticket {
+        let letter = Letter { to: Address::Actor(to), kind, payload: payload.into() };
         let send = |_: &mut Log, client: &mut Client, now| {
             client.send(now, sender, [letter], Together::Independent, terms(kind))
         };
@@ -215,7 +244,12 @@ impl Caller {
 
     /// Counts once, and gives the actor's count.
     pub(crate) fn count(&self, bytes: usize) -> u64 {
-        self.assert_delivers(COUNT, bytes);
+        self.count_of(COUNTER, bytes)
+    }
+
+    pub(crate) fn count_of(&self, actor: ActorId, bytes: usize) -> u64 {
+        let outcome = self.outcome(self.send_to(actor, 0, COUNT, &vec![7; bytes]));
+        assert!(matches!(outcome, Outcome::Delivered(_)), "{outcome:?}");
         let mut count = None;
         eventually("the answer comes", || {
             count = self.handle.with(Lane::Lazy, |log, _, _| log.counts.pop());

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod fixture;
+mod restoring;
 
 use fixture::*;
 use tidegate_node::{link::Refusal, *};

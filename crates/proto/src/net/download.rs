@@ -82,8 +82,8 @@ pub(crate) fn serve(net: &mut Net, to: Peer, what: Download, offset: u64, whole:
     }
 }
 
-/// Fits one datagram.
-const CHUNK_BYTES_MIN: usize = 1 << 10;
+/// Nearly fills one datagram. A paced chunk is a whole number of these.
+const CHUNK_BYTES_MIN: usize = 1120;
 const CHUNKS_PER_WINDOW: usize = 4;
 const WINDOW_MIN: usize = CHUNKS_PER_WINDOW * CHUNK_BYTES_MIN;
 /// The window shrinks when chunks queue for longer than this, and grows below half of it.
@@ -160,7 +160,8 @@ impl Pacer {
             // What was learned of the last transfer's path may be out of date.
             *self = Self { tickets: self.tickets, calm_at: now, ..Self::default() };
         }
-        let bytes = (self.window / CHUNKS_PER_WINDOW).min(CHUNK_BYTES).max(least);
+        let chunk = (self.window / CHUNKS_PER_WINDOW).min(CHUNK_BYTES);
+        let bytes = (chunk - chunk % CHUNK_BYTES_MIN).max(least);
         let out = || self.requests.iter().filter(|request| !request.is_overtaken);
         let yields = pool == Pool::Planning && out().any(|request| request.pool == Pool::Equipment);
         let fits = !yields && out().map(|request| request.bytes).sum::<usize>() + bytes <= self.window;

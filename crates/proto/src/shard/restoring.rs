@@ -52,7 +52,7 @@ impl Restoring {
         self.sizes.add_entry(entry.bytes.len());
         self.entry_bytes += entry.bytes.len();
         self.entries.push_back(entry);
-        while self.entry_bytes > kept_bytes(self.sizes.state_bytes)
+        while self.entry_bytes > kept_bytes(self.sizes.state_bytes / 4)
             && let Some(old) = self.entries.pop_front_if(|old| old.position.index < self.committed)
         {
             (self.base, self.entry_bytes) = (old.position, self.entry_bytes - old.bytes.len());

@@ -257,7 +257,9 @@ impl Shard {
         let (now, base) = (host.net.now(), self.replica.log().base().index);
         for node in self.replica.others() {
             let Some((progress, timeline)) = self.replica.progress(node).zip(self.timeline) else { continue };
-            if !self.is_listening(now, node) || self.is_short(now, node) {
+            let is_spared = self.is_short(now, node)
+                && self.replica.others().any(|other| self.can_commit_with(now, other));
+            if !self.is_listening(now, node) || is_spared {
                 continue;
             }
             let transfers = &mut self.snapshots.transfers;

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
     Delta,
-    journal::{Journal, Journaled, counted, put, shrink},
+    journal::{Journal, Journaled, counted},
+    rows::Rows,
     sends::LatchSends,
 };
 use crate::{ActorType, Blob, Part};
@@ -54,7 +54,7 @@ enum Undo {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Actors {
-    rows: FxHashMap<u32, Actor>,
+    rows: Rows,
     #[serde(skip)]
     journal: Journal<(u32, Undo)>,
     #[serde(skip)]
@@ -64,7 +64,7 @@ pub(crate) struct Actors {
 }
 
 impl std::ops::Deref for Actors {
-    type Target = FxHashMap<u32, Actor>;
+    type Target = Rows;
     fn deref(&self) -> &Self::Target {
         &self.rows
     }
@@ -83,7 +83,7 @@ impl Actors {
     }
 
     pub(super) fn set(&mut self, index: u64, slot: u32, actor: Option<Actor>) {
-        let old = put(&mut self.rows, slot, actor);
+        let old = self.rows.put(slot, actor);
         self.journal.note(index, || (slot, Undo::Row(old)));
     }
 
@@ -131,7 +131,7 @@ impl Journaled for Actors {
     fn undo(&mut self, index: u64) {
         while let Some((slot, undo)) = self.journal.pop_after(index) {
             match undo {
-                Undo::Row(old) => drop(put(&mut self.rows, slot, old)),
+                Undo::Row(old) => drop(self.rows.put(slot, old)),
                 Undo::Patch { part, tickets, back } => {
                     let actor = self.rows.get_mut(&slot).expect("it was patched");
                     back.apply(&mut actor.saved[part as usize]).expect("it was made for these bytes");
@@ -144,7 +144,6 @@ impl Journaled for Actors {
 
     fn commit(&mut self, index: u64) {
         self.journal.commit(index, drop);
-        shrink(&mut self.rows);
     }
 }
 

@@ -18,6 +18,7 @@ mod outages;
 mod outboxes;
 mod packed;
 mod realign;
+mod rows;
 mod rulebook;
 mod sends;
 mod sets;

@@ -125,6 +125,10 @@ impl Lab {
         Self { world, client, puppets, notes: 0, sent: Vec::new(), reports: BTreeMap::new() }
     }
 
+    pub(crate) fn true_clock(&self) -> tidegate_sim::TrueClock {
+        self.puppets.true_clock.clone()
+    }
+
     pub(crate) fn run(mut self, test: impl FnOnce(&mut Lab)) {
         test(&mut self);
         self.audit();

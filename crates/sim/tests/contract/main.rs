@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod brakes;
+mod catch_up;
 mod delivery;
 mod disks;
 mod endpoints;

@@ -185,6 +185,20 @@ fn a_log_of_small_entries_takes_their_bytes_and_a_start_does_not_write_it_again(
 }
 
 #[test]
+fn a_start_writes_no_more_than_the_log_said_it_owed() {
+    let (mut log, disk) = two_shards(SEGMENT_BYTES);
+    for index in 2..=500 {
+        request(&mut log, A, append(index, 4000, Lane::Lazy));
+        commit(&mut log, Pool::Planning).unwrap();
+        // No chore finishes.
+        while log.poll_chore().is_some() {}
+    }
+    let before = disk.bytes_written();
+    open(&disk, SEGMENT_BYTES).unwrap();
+    assert!((499 * 4000..=log.owed_bytes()).contains(&(disk.bytes_written() - before)));
+}
+
+#[test]
 fn segments_are_freed_while_a_snapshot_is_being_written() {
     let (mut log, disk) = two_shards(SEGMENT_BYTES);
     request(&mut log, A, Request::Compact(snapshot(1)));
