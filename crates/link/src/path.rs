@@ -16,6 +16,10 @@ const LADDER: [usize; 8] = [9000, 1500, 1450, 1400, 1350, SAFE_MTU, 1024, *MTU_R
 const PROBE_EVERY: Span = Span::millis(500);
 /// While the largest ones are smaller, or the path is known to be narrow.
 const PROBE_SELDOM: Span = Span::secs(2);
+/// Most pairs of a large cluster exchange a lazy packet now and then, and a probe for each would double them. What is
+/// lost is soon repeated at less than this gap, so only such a run of packets is probed for as often as above.
+const REPEATED_WITHIN: Span = Span::millis(50);
+const PROBE_SPARSE: Span = Span::secs(30);
 /// For an answer, besides twice what the last took. Both ends may leave it unread for a tick.
 const PATIENCE: Span = Span::millis(30);
 /// After this many rounds in which only smaller probes were answered, it is not mere loss.
@@ -26,6 +30,8 @@ pub(crate) struct Path {
     /// Of the packets to send, if it is less than the configured size.
     narrowed: Option<usize>,
     probed_at: Instant,
+    /// When a packet was last sent that some paths would drop.
+    risked_at: Instant,
     round_trip: Span,
     /// While the configured size has not been answered in this round: the largest that has, or zero.
     awaited: Option<usize>,
@@ -39,6 +45,7 @@ impl Default for Path {
         Self {
             narrowed: None,
             probed_at: Instant::LONG_AGO,
+            risked_at: Instant::LONG_AGO,
             round_trip: Span::ZERO,
             awaited: None,
             narrow_rounds: 0,
@@ -79,8 +86,12 @@ impl Path {
             }
             _ if bytes.min(configured) <= *MTU_RANGE.start() => return Vec::new(),
             _ if bytes.min(self.mtu(configured, lane)) > SAFE_MTU && self.narrowed.is_none() => PROBE_EVERY,
+            _ if lane == Lane::Lazy && self.narrowed.is_none() && now - self.risked_at > REPEATED_WITHIN => {
+                PROBE_SPARSE
+            }
             _ => PROBE_SELDOM,
         };
+        self.risked_at = now;
         if self.awaited.is_some() || waited < gap {
             return Vec::new();
         }

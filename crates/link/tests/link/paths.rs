@@ -67,3 +67,23 @@ fn loss_and_outages_are_not_taken_for_a_narrow_path() {
     assert!(net.history.len() - before < 3000 * 3 + 200, "probes do not back off");
     assert_eq!(net.links[A].poll_narrow_path(), None);
 }
+
+#[test]
+fn a_sparse_link_is_seldom_probed_until_its_packets_are_repeated() {
+    let mut net = Net::joined(A, B);
+    let mut send = |after, limit| {
+        net.pass(after);
+        net.send(A, B, Lane::Lazy, &[7; 1100]);
+        let mut datagrams = 0;
+        while let Some(datagram) = net.in_flight.pop_front() {
+            datagrams += 1;
+            if datagram.bytes.len() + 28 <= limit {
+                net.deliver(datagram);
+            }
+        }
+        (datagrams, net.seen[B].pop().is_some())
+    };
+    assert!((0..50).map(|_| send(Span::secs(1), MTU_DEFAULT).0).sum::<usize>() <= 54);
+    assert!(!send(Span::secs(1), 1000).1);
+    assert!((0..10).any(|_| send(Span::millis(11), 1000).1));
+}
