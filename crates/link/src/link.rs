@@ -13,7 +13,7 @@ use crate::{
     lane_address,
     peers::{Offer, Peers},
     reassembly::Reassembly,
-    session::{Content, SEAL_BYTES, could_be_sealed},
+    session::{Content, SEAL_BYTES, Salt, could_be_sealed, draw_salt},
 };
 
 /// Strangers are answered at most this often each, and never with more bytes than they sent.
@@ -189,6 +189,18 @@ impl Link {
 
     /// An envelope is sealed at once or dropped. It is never kept for a later session.
     pub fn transmit(&mut self, now: Instant, transmit: Transmit) {
+        self.transmit_all(now, &mut vec![transmit]);
+    }
+
+    /// Likewise for several, which share one system call for their salt. Leaves the list empty.
+    pub fn transmit_all(&mut self, now: Instant, transmits: &mut Vec<Transmit>) {
+        if !transmits.is_empty() {
+            let salt = draw_salt();
+            transmits.drain(..).for_each(|transmit| self.seal(now, transmit, salt));
+        }
+    }
+
+    fn seal(&mut self, now: Instant, transmit: Transmit, salt: Salt) {
         let (to, lane, bytes) = match transmit {
             Transmit::Connect(node) => return self.connect(now, Peer::Node(node)),
             Transmit::Envelope { to, lane, bytes } => (to, lane, bytes),
@@ -228,6 +240,7 @@ impl Link {
             lane,
             &bytes,
             stride,
+            salt,
             &mut self.outboxes[lane as usize],
         ) {
             self.counters.sent_envelopes += 1;

@@ -5,8 +5,8 @@
 //! its own key, and the nonce is the lane, the counter and the salt.
 //!
 //! The counter alone would repeat if the process were restored from a snapshot of its memory. The salt is
-//! drawn from the kernel once the envelope is fixed, so two copies of a process share one only to seal the
-//! same bytes.
+//! drawn from the kernel once a batch of envelopes is fixed, so two copies of a process share one only to seal
+//! the same bytes.
 
 use std::{net::SocketAddr, time::UNIX_EPOCH};
 
@@ -32,7 +32,7 @@ const WORN_AT: u32 = 1 << 24;
 /// Nothing more is sealed, so that no nonce repeats. It leaves room for one envelope's pieces.
 const SPENT_AT: u32 = u32::MAX - (1 << 16);
 
-type Salt = [u8; 7];
+pub(crate) type Salt = [u8; 7];
 
 pub(crate) enum Content<'a> {
     Confirm,
@@ -83,12 +83,12 @@ impl Session {
         lane: Lane,
         envelope: &[u8],
         stride: usize,
+        salt: Salt,
         outbox: &mut Outbox,
     ) -> bool {
         if self.sent[lane as usize] >= SPENT_AT {
             return false;
         }
-        let salt = draw_salt();
         outbox.push_burst(to, stride, |out| {
             if WHOLE_HEADER_BYTES + envelope.len() + TAG_BYTES <= stride {
                 return self.seal(Type::Whole, lane, salt, &[], envelope, out);
@@ -153,7 +153,7 @@ pub(crate) fn could_be_sealed(datagram: &[u8]) -> bool {
 }
 
 /// The time is mixed in for a virtual machine whose kernel is not told that it was restored.
-fn draw_salt() -> Salt {
+pub(crate) fn draw_salt() -> Salt {
     let (drawn, time): (Salt, _) =
         (random(), UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos().to_le_bytes());
     std::array::from_fn(|at| drawn[at] ^ time[at])
@@ -184,6 +184,7 @@ mod tests {
                 Lane::Lazy,
                 &[0; 32],
                 528,
+                draw_salt(),
                 &mut outbox,
             );
             outbox.bursts().next().unwrap().datagrams().next().unwrap()[WHOLE_HEADER_BYTES..][..32].to_vec()
@@ -196,7 +197,14 @@ mod tests {
         let (mut session, mut outbox) =
             (Session::new(1, &Key::generate(), &Key::generate()), Outbox::default());
         let mut send = |session: &mut Session| {
-            session.send(([127, 0, 0, 1], 1).into(), Lane::Lazy, &[0; 128 << 10], 528, &mut outbox)
+            session.send(
+                ([127, 0, 0, 1], 1).into(),
+                Lane::Lazy,
+                &[0; 128 << 10],
+                528,
+                draw_salt(),
+                &mut outbox,
+            )
         };
         session.sent[Lane::Lazy as usize] = WORN_AT - 1;
         assert!(!session.is_worn(Lane::Lazy));

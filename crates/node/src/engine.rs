@@ -8,7 +8,9 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidegate_link::{LANES, NarrowPath, Received};
-use tidegate_proto::{Clock, Instant, Job, Lane, Node, NodeId, Output, Pool, Span, observe::Trouble};
+use tidegate_proto::{
+    Clock, Instant, Job, Lane, Node, NodeId, Output, Pool, Span, Transmit, observe::Trouble,
+};
 use tidegate_store::Store;
 
 use crate::{
@@ -75,6 +77,8 @@ pub(crate) struct Engine {
     notices: mpsc::Receiver<Notice>,
     /// Taken from the node ahead of their turn, when a session began.
     early_outputs: Vec<Output>,
+    /// Empty between cycles.
+    transmits: Vec<Transmit>,
     errands: Errands,
     runner: Arc<Runner>,
     standby: Standby<Box<Engine>>,
@@ -134,6 +138,7 @@ impl Engine {
             store,
             notices,
             early_outputs: Vec::new(),
+            transmits: Vec::new(),
             errands: Errands::default(),
             standby,
             urgent_workers: runner.workers("tidegate-urgent", Rank::Urgent),
@@ -360,7 +365,7 @@ impl Engine {
         let mut early = std::mem::take(&mut self.early_outputs).into_iter();
         while let Some(output) = early.next().or_else(|| self.node.poll_output()) {
             match output {
-                Output::Transmit(transmit) => self.wire.link.transmit(now, transmit),
+                Output::Transmit(transmit) => self.transmits.push(transmit),
                 Output::Write { shard, pool, number, lane, write } => {
                     // No stop waits for planning, so its thread is not to be raised.
                     let lane = if pool == Pool::Planning { lane.max(Lane::Prompt) } else { lane };
@@ -378,6 +383,7 @@ impl Engine {
                 }
             }
         }
+        self.wire.link.transmit_all(now, &mut self.transmits);
         ControlFlow::Continue(())
     }
 
