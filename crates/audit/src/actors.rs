@@ -3,7 +3,7 @@
 
 use crate::ballast::Ballast;
 use crate::clock::{MS, duration, now};
-use crate::mix::Mix;
+use crate::mix::{Mix, SLACK};
 use crate::order::{
     Actuate, Alarm, Depart, Dispatch, Droplet, Echoed, Inspect, Letter, Party, Post, Shape, Verb, given_back,
     yard,
@@ -51,7 +51,7 @@ impl Handle<Depart> for Guest {
 }
 
 /// A number for an opaque name, the same in every process.
-fn number(name: impl std::fmt::Debug) -> u64 {
+pub(crate) fn number(name: impl std::fmt::Debug) -> u64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(format!("{name:?}"))
 }
 
@@ -76,6 +76,20 @@ pub(crate) fn app() -> App {
         .command::<Actuate>()
         .command::<Echoed>()
         .command::<Statement>()
+}
+
+/// Records a timer that the caller is to set. A deadline counts from the turn, as a message's does.
+fn timer(run: &mut Run, verb: Verb, within: Option<i64>) -> (Timer, Letter) {
+    let mut dispatch = Dispatch::new(Shape::Timer, &[run.actor], verb, Priority::Normal, 0);
+    dispatch.release = fastrand::i64(1..300);
+    let mut timer = Timer::after(duration(dispatch.release * MS)).slack(duration(SLACK * MS));
+    if let Some(within) = within {
+        dispatch.deadline = dispatch.release + within;
+        timer = timer.deadline(duration(within * MS));
+    }
+    let set = (timer.key(dispatch.id() as u32), Letter::new(dispatch.members[0].1));
+    run.sends.push((u64::MAX, dispatch));
+    set
 }
 
 /// Starts the record of a run, and moves the state's link on.
@@ -108,7 +122,10 @@ fn finish(mut run: Run) -> Handled {
 }
 
 fn send(turn: &Turn, run: &mut Run, dispatch: Dispatch) {
-    let terms = dispatch.terms();
+    // A lift passes its permit's limit on to all that it sends.
+    let is_lift = matches!(run.cause, Cause::Order(order) if order.verb == Verb::Lift);
+    let is_note = !dispatch.members[0].0.is_endpoint();
+    let terms = if is_lift && is_note { turn.limited(dispatch.terms()) } else { dispatch.terms() };
     let ticket = match dispatch.post(turn.directory()) {
         Post::One(to, letter) => turn.send(to, &letter, terms),
         Post::Command(to, command) => turn.send(to, &command, terms),
@@ -134,7 +151,10 @@ impl<const EQUIPMENT: bool> Actor for Ledger<EQUIPMENT> {
             to if report.kind == Depart.kind() => {
                 Cause::Departed { guest: number(to), word: (&report.outcome).into() }
             }
-            _ if report.kind == (Alarm {}).kind() => Cause::Alarm,
+            _ if report.is_timer() => match given_back(&report) {
+                Some(order) => Cause::TimerReport(order, (&report.outcome).into()),
+                None => return Ok(()),
+            },
             to => {
                 let to = Party::at(to, cx.directory());
                 let (word, given_back) = ((&report.outcome).into(), given_back(&report));
@@ -168,18 +188,28 @@ impl<const EQUIPMENT: bool> Handle<Letter> for Ledger<EQUIPMENT> {
         match order.verb {
             Verb::Pay => self.statement.balance += i64::from(order.amount),
             Verb::Dawdle => cx.spend(micros(order.amount as u64)),
-            Verb::Lift | Verb::Drive => {
+            Verb::Lift | Verb::Drive | Verb::Timed => {
                 // Longer than any permit lasts, so that the rule has to shorten it.
                 let command = Dispatch::one(Party::Hoist(cx.index()), order.verb, Priority::Control, 400);
                 send(cx, &mut run, command);
+                if order.verb == Verb::Lift {
+                    let partner = site.partner(run.actor);
+                    send(cx, &mut run, Dispatch::one(partner, Verb::Note, Priority::Control, 400));
+                }
                 cx.spend(micros(order.amount as u64));
             }
             Verb::Relay if fastrand::u8(..5) == 0 => {
-                let mut timer = Dispatch::new(Shape::Timer, &[run.actor], Verb::Ring, Priority::Normal, 0);
-                timer.release = fastrand::i64(1..300);
-                let wait = Timer::after(duration(timer.release * MS)).key(timer.id() as u32);
-                cx.set_timer(wait, &Letter::new(timer.members[0].1));
-                run.sends.push((u64::MAX, timer));
+                let (timer, letter) = timer(&mut run, Verb::Ring, fastrand::bool().then_some(40));
+                cx.set_timer(timer, &letter);
+            }
+            Verb::Arm if order.amount == 0 => {
+                let (timer, letter) = timer(&mut run, Verb::Halt, None);
+                cx.set_safety_timer::<Winch, _>(timer, &letter);
+            }
+            Verb::Arm => {
+                let verb = if order.amount == 1 { Verb::Pulse } else { Verb::Drive };
+                let (timer, letter) = timer(&mut run, verb, None);
+                cx.set_timer(timer, &letter);
             }
             Verb::Relay => mix.for_actor().into_iter().for_each(|dispatch| send(cx, &mut run, dispatch)),
             Verb::Spray => {
@@ -235,8 +265,11 @@ impl HandleSafety<Letter> for Winch {
     fn handle(latch: &mut Link, letter: Letter, cx: &mut SafetyContext) -> Handled {
         let (order, seen) = (letter.open(), *latch);
         let mut run = Run { safety: true, ..begin(cx, latch, seen, Cause::Order(order)) };
-        if order.verb == Verb::Halt {
-            send(cx, &mut run, Dispatch::one(Party::Hoist(cx.index()), Verb::Halt, Priority::Safety, 100));
+        // Most stops command the hoist, and a few resumes do.
+        if (order.verb == Verb::Halt) == (order.amount == 0) {
+            let deadline = if fastrand::u8(..4) == 0 { 5 } else { 100 };
+            let hoist = Party::Hoist(cx.index());
+            send(cx, &mut run, Dispatch::one(hoist, order.verb, Priority::Safety, deadline));
         }
         finish(run)
     }

@@ -5,8 +5,12 @@ use crate::site::{EXTRA_VAULTS, Site};
 use fastrand::{i64 as between, u8 as die};
 use tidegate::Priority;
 
-/// No dispatch has a longer deadline, in milliseconds.
+/// No dispatch has a longer deadline, in milliseconds, unless it is `FAR` or more.
 pub(crate) const LONGEST_DEADLINE: i64 = 1_500;
+/// A deadline that no outage of an audit reaches.
+pub(crate) const FAR: i64 = 600_000;
+/// Of every timer.
+pub(crate) const SLACK: i64 = 20;
 pub(crate) const LARGEST_SAFETY_PAYLOAD: u32 = 8 << 10;
 /// The fewest members of a group that other turns may go ahead of.
 pub(crate) const WIDE: u32 = 16;
@@ -215,14 +219,52 @@ impl Mix {
     }
 
     fn safety(self, to: Party, verb: Verb) -> Dispatch {
-        Dispatch::one(to, verb, Priority::Safety, pick(&[20, 20, 60, 200]))
+        let message = Dispatch::one(to, verb, Priority::Safety, pick(&[20, 20, 60, 200]));
+        let unusual = die(..5) == 0;
+        message.with(|order| order.amount = unusual.into())
+    }
+
+    /// One sender's messages to one actor, some due in minutes or hours and some at once.
+    pub(crate) fn far_and_near(self) -> Vec<Step> {
+        let (to, sender) = (self.actor(), die(..SENDERS));
+        let step = |_| {
+            let mut note = self.note(to);
+            match (die(..8), to) {
+                (0..4, _) => {
+                    note.deadline = pick(&[FAR, between(FAR..80_000_000)]);
+                    note.release = pick(&[0, 0, between(0..2 * LONGEST_DEADLINE)]);
+                    note.members[0].1.size = pick(&[0, 0, 0, large()]);
+                }
+                (4, Party::Winch(_)) => note = self.safety(to, Verb::Resume),
+                _ => {}
+            }
+            Step { wait: pick(&[0, 0, 1, 30]), sender, dispatch: note }
+        };
+        (0..die(2..7)).map(step).collect()
+    }
+
+    /// A machine that is driven throughout, while stops and resumes from several senders cross.
+    fn shift(self) -> Vec<Step> {
+        let winch = self.winch();
+        let step = |_| {
+            let dispatch = match die(..12) {
+                0 => self.safety(winch, Verb::Halt),
+                1..4 => self.safety(winch, Verb::Resume),
+                4 => Dispatch::one(winch, Verb::Arm, Priority::Control, 200).with(|order| order.amount = 2),
+                _ => Dispatch::one(winch, Verb::Drive, Priority::Control, between(30..200)),
+            };
+            any(pick(&[0, 1, 10, 40]), dispatch)
+        };
+        (0..12).map(step).collect()
     }
 
     /// What an actor sends in one turn.
     pub(crate) fn for_actor(self) -> Vec<Dispatch> {
         let (to, winch) = (self.actor(), self.winch());
         let at_once = |steps: Vec<Step>| steps.into_iter().map(|step| step.dispatch).collect();
-        match die(..83) {
+        match die(..93) {
+            83..88 => at_once(self.far_and_near()),
+            88..93 => at_once(self.stop()),
             0..28 => vec![self.transfer()],
             28..38 => vec![self.note(winch), self.safety(winch, Verb::Resume), self.note(winch)],
             38..48 => at_once(self.lift()),
@@ -335,7 +377,16 @@ impl Mix {
             vec![any(0, Dispatch::one(to, verb, priority(), deadline()).with(|order| order.amount = amount))]
         };
         let roamer = self.roamer();
-        match die(..122) {
+        match die(..131) {
+            122..127 => self.shift(),
+            127..130 => {
+                let which = fastrand::i32(0..4);
+                vec![any(
+                    0,
+                    Dispatch::one(winch, Verb::Arm, priority(), 200).with(|order| order.amount = which),
+                )]
+            }
+            130 => vec![at_winch(0, Verb::Watch), at_winch(between(50..150), Verb::Calm)],
             0..15 => {
                 let sender = die(..SENDERS);
                 let count = pick(&[1, 2, 3, 4, 6, 20]);

@@ -65,6 +65,8 @@ pub(crate) enum Verb {
     Muster,
     /// Makes the actor reply to the sender.
     Echo,
+    /// Makes a winch set a timer that a rule may hold, or a safety timer.
+    Arm,
     /// Comes from a timer.
     Ring,
     Locked,
@@ -79,6 +81,8 @@ pub(crate) enum Verb {
     Tick,
     Ping,
     Pong,
+    Watch,
+    Calm,
     Enter,
     Leave,
     Clear,
@@ -108,6 +112,10 @@ pub(crate) struct Order {
     /// Bytes of padding.
     pub size: u32,
 }
+
+/// The numbers of the stops in `rules.toml`: the one that a gateway asks for, and the watchdog's.
+pub(crate) const DEFAULT_STOP: u64 = 0;
+pub(crate) const ALARM_STOP: u64 = 1;
 
 impl Order {
     fn padding(self) -> impl Iterator<Item = u8> {
@@ -228,7 +236,7 @@ pub(crate) enum Post {
 
 impl Dispatch {
     pub(crate) fn new(shape: Shape, to: &[Party], verb: Verb, priority: Priority, deadline: i64) -> Dispatch {
-        let order = Order { id: fastrand::u64(..1 << 56), verb, key: 0, amount: 0, size: 0 };
+        let order = Order { id: fastrand::u64(ALARM_STOP + 1..1 << 56), verb, key: 0, amount: 0, size: 0 };
         let members = to.iter().map(|&party| (party, order)).collect();
         Dispatch { shape, members, priority, deadline, release: 0, backdate: 0 }
     }

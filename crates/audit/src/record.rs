@@ -13,7 +13,7 @@ use tidegate::{Outcome, Priority, Reason};
 
 /// The variable that names the directory in which a process writes its record.
 pub(crate) const DIRECTORY: &str = "AUDIT_RECORD";
-const HEADER: &[u8] = b"tidegate audit 3\n";
+const HEADER: &[u8] = b"tidegate audit 4\n";
 
 /// A turn's place in its actor's history. The state keeps the latest, and each run names the one before,
 /// so the final state picks out exactly the runs that counted.
@@ -64,8 +64,34 @@ pub(crate) enum Cause {
         guest: u64,
         word: Word,
     },
-    /// A demand's alarm, or the report that it failed.
+    /// The report on the timer that carried this order.
+    TimerReport(Order, Word),
+    /// A demand's alarm.
     Alarm,
+}
+
+/// What a gateway did or was told.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Sign {
+    Attaching,
+    /// `left` is what the client said remained of its life, after it was handed over.
+    Command {
+        order: Order,
+        left: Option<i64>,
+    },
+    /// `actor` is the sender, unless that was a client.
+    Trip {
+        sender: u64,
+        actor: Option<Party>,
+        ticket: u64,
+        age: Option<i64>,
+    },
+    GoSafe {
+        first: bool,
+        stands_for: Option<Order>,
+    },
+    Detached,
+    Leaving,
 }
 
 /// One run of a handler, which may or may not count.
@@ -130,7 +156,7 @@ impl FloodTally {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Event {
     Ran(Run),
-    /// A load began, as the gateway of these endpoints.
+    /// A load began, and may be the gateway of these endpoints.
     Began {
         at: Stamp,
         hoists: Vec<Party>,
@@ -161,6 +187,13 @@ pub(crate) enum Event {
     /// The call of the last `Calling` had returned this long after it.
     Returned {
         after: i64,
+        ticket: u64,
+    },
+    /// The sender of a stop has been told that these recipients' gateways were handed it.
+    Braked {
+        at: Stamp,
+        id: u64,
+        winches: Vec<Party>,
     },
     /// `to` is `None` where the report is on the whole send.
     Reported {
@@ -170,12 +203,13 @@ pub(crate) enum Event {
         word: Word,
         given_back: Option<Order>,
     },
-    /// `left` is what the client said remained of the command's life, at `at` or later.
-    Commanded {
-        at: Stamp,
+    /// A gateway's signal was handed over between these times.
+    Signalled {
         hoist: Party,
-        order: Order,
-        left: Option<i64>,
+        attachment: u32,
+        since: Stamp,
+        at: Stamp,
+        sign: Sign,
     },
     /// A gateway waited this long for a signal, and had not been told of silence since its last command.
     Waited {

@@ -22,6 +22,16 @@ pub(crate) fn first_yard(number: u32) -> u32 {
     number % 2
 }
 
+/// Whether the rules declare a trip for the winch of this number.
+pub(crate) fn has_trip(number: u32) -> bool {
+    number.is_multiple_of(2)
+}
+
+/// Whether the hoist of this number has one gateway after another, even with no fault.
+pub(crate) fn changes_hands(number: u32) -> bool {
+    number % 4 >= 2
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Site {
     pub nodes: u32,
@@ -108,6 +118,8 @@ impl Site {
         text += "[[endpoint]]\nname = 'hoist'\neach = 'winch'\n";
         let roamers = self.numbers().step_by(ROAMERS_APART);
         let name_of = |n| format!("winch/{n}");
+        let tripped: Vec<String> = self.numbers().filter(|&n| has_trip(n)).map(name_of).collect();
+        writeln!(text, "[[set]]\nname = 'tripped'\nmembers = {tripped:?}")?;
         let all: Vec<String> = roamers.clone().map(name_of).collect();
         for yard in 0..2 {
             let first: Vec<String> =

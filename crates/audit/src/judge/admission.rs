@@ -1,14 +1,18 @@
 //! What may become of a message once it is accepted.
 
-use super::history::{Delivery, History, Message, Origin};
+use super::gateways::Tenure;
+use super::history::{Delivery, History, Message, Origin, delivery};
 use super::{Check, Verdict};
 use crate::clock::{MS, Stamp};
 use crate::order::{Party, Verb};
-use crate::record::{Event, Word};
+use crate::record::{Event, Run, Sign, Word};
+use crate::site::has_trip;
 use std::collections::HashMap;
 
 /// A node that loses this much of a message's time has not had a processor for each busy thread.
 const STARVED: i64 = 20 * MS;
+/// Allowed for the clocks' doubt about whether a resume was sent after a stop.
+const DOUBT: i64 = 250 * MS;
 
 pub(super) fn check(history: &History, processes: &[Vec<Event>], verdict: &mut Verdict) {
     supersession(history, verdict);
@@ -44,8 +48,7 @@ fn no_accepted_message_misses(history: &History, processes: &[Vec<Event>], verdi
     }
 }
 
-/// Only its own sender's later safety message to the same party may displace a message, or an unlock the
-/// command of a lift that came before it.
+/// A message gives way only to a later safety message of its own sender, and a resume to a stop.
 fn supersession(history: &History, verdict: &mut Verdict) {
     let sender = |message: &Message| match message.origin {
         Origin::Actor { actor, .. } => Origin::Actor { actor, safety: false },
@@ -54,12 +57,6 @@ fn supersession(history: &History, verdict: &mut Verdict) {
     let mut stops: HashMap<(Origin, Party), Vec<(Stamp, Stamp)>> = HashMap::new();
     for stop in history.messages.iter().filter(|message| message.order.verb.is_safety()) {
         stops.entry((sender(stop), stop.to)).or_default().push(stop.sent);
-    }
-    let mut unlocks: HashMap<_, Vec<&Delivery>> = HashMap::new();
-    for turn in history.messages.iter().flat_map(|message| &message.deliveries) {
-        if turn.order.verb == Verb::Unlock {
-            unlocks.entry((turn.to, turn.order.key)).or_default().push(turn);
-        }
     }
     let superseded = Word::Missed("Superseded".into());
     for send in history.messages.chunk_by(|a, b| a.order.id == b.order.id) {
@@ -71,18 +68,74 @@ fn supersession(history: &History, verdict: &mut Verdict) {
             // A group has one outcome, which any member can cause.
             let mut members =
                 send.iter().filter(|member| member.to == message.to || !member.shape.is_broadcast());
-            let displaced = members.any(|member| {
-                stops.get(&(sender(member), member.to)).is_some_and(|stops| stops.iter().any(is_later))
-            });
-            let revoked = message.cause.iter().filter(|lift| lift.order.verb == Verb::Lift).any(|lift| {
-                let is_between = |unlock: &&Delivery| {
-                    !history.clocks.before(unlock.start, lift.end)
-                        && !history.clocks.before(told.at, unlock.start)
-                };
-                matches!(message.to, Party::Hoist(_))
-                    && unlocks.get(&(lift.to, lift.order.key)).is_some_and(|all| all.iter().any(is_between))
-            });
-            verdict.check(Check::FalseSupersession, displaced || revoked, || format!("{message:?}"));
+            let displaced = !message.to.is_endpoint()
+                && members.any(|member| {
+                    stops.get(&(sender(member), member.to)).is_some_and(|stops| stops.iter().any(is_later))
+                });
+            let right = displaced
+                || is_crossed(history, message, told.at)
+                || is_barred(history, message, told.at)
+                || is_between_gateways(history, message, told.at)
+                || is_revoked(history, message, told.at);
+            verdict.check(Check::FalseSupersession, right, || format!("{message:?}"));
         }
     }
+}
+
+fn safety_turns<'a>(history: &'a History, winch: Party) -> impl Iterator<Item = &'a Run> {
+    history.lives.get(&winch).into_iter().flat_map(|life| life.safety_turns.iter().copied())
+}
+
+fn is_stop(run: &Run) -> bool {
+    delivery(run).is_some_and(|turn| turn.order.verb == Verb::Halt)
+}
+
+/// Whether it is a resume that was not surely sent after a stop's turn.
+fn is_crossed(history: &History, resume: &Message, told: Stamp) -> bool {
+    let crosses = |stop: &Run| {
+        !history.clocks.before(stop.start + stop.took + DOUBT, resume.sent.0)
+            && !history.clocks.before(told, stop.start)
+    };
+    resume.order.verb == Verb::Resume
+        && matches!(resume.to, Party::Winch(number) if has_trip(number))
+        && (!history.lives.contains_key(&resume.to)
+            || safety_turns(history, resume.to).any(|run| is_stop(run) && crosses(run)))
+}
+
+/// Whether it is a command that a later safety turn bars. An open trip bars it before that turn has run.
+fn is_barred(history: &History, command: &Message, told: Stamp) -> bool {
+    let (Party::Hoist(number), Some(cause)) = (command.to, command.cause) else { return false };
+    let seen = cause.latch as usize + usize::from(cause.order.verb.is_safety());
+    safety_turns(history, cause.to).skip(seen).any(|run| {
+        let in_time = !history.clocks.before(told, run.start);
+        let closes_interlock = is_stop(run) && cause.order.verb == Verb::Drive;
+        (in_time && (closes_interlock || !run.sends.is_empty())) || (is_stop(run) && has_trip(number))
+    })
+}
+
+/// Whether it is a safety command that a newcomer can have been told as "go safe", before its first ordinary one.
+fn is_between_gateways(history: &History, command: &Message, told: Stamp) -> bool {
+    let tenures = || history.tenures.iter().filter(|tenure| tenure.hoist == command.to);
+    let is_new = |tenure: &Tenure| {
+        let mut earlier =
+            tenure.heard.iter().take_while(|heard| history.clocks.before(heard.at, command.sent.0));
+        !earlier.any(|heard| match heard.sign {
+            Sign::Command { order, .. } => !order.verb.is_safety(),
+            sign => matches!(sign, Sign::Leaving | Sign::Detached),
+        })
+    };
+    command.order.verb.is_safety()
+        && tenures().count() > 1
+        && tenures().any(|tenure| !history.clocks.before(told, tenure.asked()) && is_new(tenure))
+}
+
+/// Whether it is the command of a lift whose permit was revoked before the report.
+fn is_revoked(history: &History, command: &Message, told: Stamp) -> bool {
+    let Some(lift) = command.cause.filter(|cause| cause.order.verb == Verb::Lift) else { return false };
+    let revokes = |turn: Delivery| {
+        (turn.order.verb, turn.order.key) == (Verb::Unlock, lift.order.key)
+            && history.precedes(&lift, &turn)
+            && !history.clocks.before(told, turn.start)
+    };
+    command.to.is_endpoint() && history.lives[&lift.to].deliveries().any(revokes)
 }

@@ -63,15 +63,12 @@ fn timing(history: &History, message: &Message, verdict: &mut Verdict) {
         verdict.check(Check::Early, !clocks.before(delivery.start, message.sent.0 + message.release), story);
         if message.to.is_endpoint() {
             verdict.check(Check::ExpiredCommand, is_in_date(history, delivery, message.due()), story);
-        } else if message.shape != Shape::Timer {
+        } else if message.shape != Shape::Timer || message.deadline > 0 {
             verdict.check(Check::Late, !clocks.before(message.due(), delivery.end), story);
         }
     }
     if message.order.verb == Verb::Fail {
         verdict.check(Check::FailureCounted, message.deliveries.is_empty(), story);
-    }
-    if message.shape == Shape::Timer && history.is_closed(message) {
-        verdict.check(Check::LostTimer, !message.deliveries.is_empty(), story);
     }
 }
 
@@ -142,7 +139,7 @@ fn refusals(message: &Message, verdict: &mut Verdict) {
     if message.forbidden {
         verdict.check(Check::Forbidden, kept_out, story);
     }
-    if message.order.verb.is_safety() && outsized {
+    if message.order.verb.is_safety() && outsized && message.shape != Shape::Timer {
         verdict.check(Check::PastLimit, kept_out, story);
     }
 }
@@ -181,7 +178,7 @@ fn reporting(history: &History, message: &Message, verdict: &mut Verdict) {
     if let Some(last) = message.told.last().filter(|_| doubted && to_the_end && history.is_closed(message)) {
         let settled = match last.word {
             // What was on its way to an endpoint that restarted stays unconfirmed.
-            Word::Unconfirmed { .. } if history.gateways(message.to).any(|gateway| !gateway.ended) => return,
+            Word::Unconfirmed { .. } if changed_gateway(history, message) => return,
             Word::Unconfirmed { last: true } if message.connection == Connection::EndedLater => true,
             Word::Unconfirmed { last: true } => {
                 !history.clocks.before(last.at, message.sent.0 + SETTLE_WITHIN)
@@ -191,6 +188,12 @@ fn reporting(history: &History, message: &Message, verdict: &mut Verdict) {
         };
         verdict.check(Check::Unsettled, settled, story);
     }
+}
+
+/// Whether a gateway of its endpoint ended while the command can have been on its way there, or its report on the way back.
+fn changed_gateway(history: &History, command: &Message) -> bool {
+    let mut tenures = history.tenures.iter().filter(|tenure| tenure.hoist == command.to);
+    tenures.any(|tenure| !tenure.lasted(history) && !history.clocks.before(command.due(), tenure.asked()))
 }
 
 fn report_bound(message: &Message) -> Stamp {

@@ -1,11 +1,12 @@
 //! Turns the records into what happened: the turns that counted, and the story of each message.
 
 use super::clocks::Clocks;
+use super::gateways::{Tenure, tenures};
 use super::yards::{Stay, stays};
 use super::{Check, Verdict};
 use crate::clock::{MS, SECOND, Stamp};
-use crate::order::{Dispatch, Order, Party, Shape};
-use crate::record::{Cause, Event, Link, Run, Statement, Word};
+use crate::order::{ALARM_STOP, DEFAULT_STOP, Dispatch, Order, Party, Shape, Verb};
+use crate::record::{Cause, Event, Link, Run, Sign, Statement, Word};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use tidegate::Priority;
 
@@ -24,6 +25,8 @@ pub(super) struct Delivery {
     pub latch: u32,
     /// For an endpoint: until when it was told that it may act, if it still could.
     pub expiry: Option<Stamp>,
+    /// For an endpoint: which attachment took it, and its place among that one's signals.
+    pub tenure: Option<(usize, usize)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -63,6 +66,10 @@ pub(super) struct Message {
     pub connection: Connection,
     /// Whether its sender's key rules it out.
     pub forbidden: bool,
+    /// What the send returned, unless its sender was killed first.
+    pub ticket: Option<u64>,
+    /// When its sender was told that the recipient's gateway had been handed it.
+    pub braked: Option<Stamp>,
     pub told: Vec<Told>,
     /// How often its handler ran, whether or not that counted.
     pub runs: u32,
@@ -127,6 +134,7 @@ pub(super) struct History<'a> {
     pub actors: BTreeSet<Party>,
     pub lives: BTreeMap<Party, Life<'a>>,
     pub sessions: HashMap<usize, Session>,
+    pub tenures: Vec<Tenure>,
     /// Those of one origin are in the order of sending, and a group's members are together.
     pub messages: Vec<Message>,
     index: HashMap<u64, std::ops::Range<usize>>,
@@ -143,12 +151,13 @@ pub(super) fn delivery(run: &Run) -> Option<Delivery> {
         place: Some((run.safety, run.link.serial)),
         latch: run.latch.serial,
         expiry: None,
+        tenure: None,
     })
 }
 
 impl<'a> History<'a> {
     pub(super) fn new(processes: &'a [Vec<Event>], verdict: &mut Verdict) -> History<'a> {
-        let mut history = History::default();
+        let mut history = History { tenures: tenures(processes), ..History::default() };
         for (process, events) in processes.iter().enumerate() {
             history.add_session(process, events, verdict);
         }
@@ -173,7 +182,9 @@ impl<'a> History<'a> {
     /// Whether a delivery of this message would certainly be in the history.
     pub(super) fn is_closed(&self, message: &Message) -> bool {
         if !message.to.is_endpoint() {
-            return self.is_closed_after(message.to, message.due());
+            let told = message.told.iter().find(|told| matches!(told.word, Word::Delivered { .. }));
+            return self.is_closed_after(message.to, message.due())
+                || told.is_some_and(|told| self.is_closed_after(message.to, told.at));
         }
         // A gateway that is killed may have taken a command and not yet recorded it.
         let mut gateways = self.gateways(message.to).peekable();
@@ -192,6 +203,13 @@ impl<'a> History<'a> {
 
     /// Whether one delivery certainly came before another to the same party.
     pub(super) fn precedes(&self, first: &Delivery, second: &Delivery) -> bool {
+        if let Some(((tenure, a), (other, b))) = first.tenure.zip(second.tenure) {
+            // A gateway that has been replaced can still take a command after its successor has had a stop.
+            let is_newer = || !self.clocks.before(self.tenures[tenure].asked(), self.tenures[other].asked());
+            if tenure == other || (first.order.verb == Verb::Halt && is_newer()) {
+                return tenure == other && a < b;
+            }
+        }
         match (first.place, second.place) {
             (Some((lane, a)), Some((other_lane, b))) if lane == other_lane => a < b,
             (Some((true, serial)), Some((false, _))) => serial <= second.latch,
@@ -213,6 +231,8 @@ impl<'a> History<'a> {
             deadline: dispatch.deadline * MS,
             connection: Connection::Lasting,
             forbidden: false,
+            ticket: None,
+            braked: None,
             told: Vec::new(),
             runs: 0,
             deliveries: Vec::new(),
@@ -267,10 +287,14 @@ impl<'a> History<'a> {
                         message.forbidden = !may_stop && message.priority == Priority::Safety;
                     }
                 }
-                (&Event::Returned { after }, _) => {
-                    self.members(calling)
-                        .iter_mut()
-                        .for_each(|message| message.sent.1 = message.sent.0 + after);
+                (&Event::Returned { after, ticket }, _) => {
+                    for message in self.members(calling) {
+                        (message.sent.1, message.ticket) = (message.sent.0 + after, Some(ticket));
+                    }
+                }
+                (&Event::Braked { at, id, ref winches }, _) => {
+                    let braked = self.members(id).iter_mut().filter(|message| winches.contains(&message.to));
+                    braked.for_each(|message| message.braked = Some(at));
                 }
                 (&Event::Reported { at, id, to, ref word, given_back }, _) => {
                     self.tell(id, to, word, at, given_back)
@@ -360,6 +384,10 @@ impl<'a> History<'a> {
                 let origin = Origin::Actor { actor: run.actor, safety: run.safety };
                 self.add(origin, delivery(run), dispatch, (run.start - run.lead, run.start));
                 tickets.insert((run.actor, *ticket), dispatch.id());
+                self.members(dispatch.id()).iter_mut().for_each(|message| message.ticket = Some(*ticket));
+            }
+            if let Cause::TimerReport(order, word) = &run.cause {
+                self.tell(order.id, None, word, run.start, Some(*order));
             }
             if let Cause::Report { ticket, to, word, given_back } = &run.cause {
                 let id = tickets.get(&(run.actor, *ticket));
@@ -376,31 +404,35 @@ impl<'a> History<'a> {
         let mut deliveries: Vec<Delivery> = turns.filter_map(|run| delivery(run)).collect();
         let (mut undone, mut runs) = (HashSet::new(), Vec::new());
         for event in processes.iter().flatten() {
-            match *event {
-                Event::Commanded { at, hoist: to, order, left } => {
-                    let expiry = left.map(|left| at + left);
-                    deliveries.push(Delivery {
-                        to,
-                        order,
-                        opened: at,
-                        start: at,
-                        end: at,
-                        place: None,
-                        latch: 0,
-                        expiry,
-                    });
-                }
-                Event::Ran(ref run) if self.lives.contains_key(&run.actor) => {
-                    undone.extend(run.sends.iter().map(|(_, dispatch)| dispatch.id()));
-                    runs.extend(delivery(run));
-                }
-                _ => {}
+            if let Event::Ran(run) = event
+                && self.lives.contains_key(&run.actor)
+            {
+                undone.extend(run.sends.iter().map(|(_, dispatch)| dispatch.id()));
+                runs.extend(delivery(run));
             }
         }
         for run in runs {
             let members = self.members(run.order.id).iter_mut();
             members.filter(|message| message.to == run.to).for_each(|message| message.runs += 1);
         }
+        for (tenure, Tenure { hoist, heard, .. }) in self.tenures.iter().enumerate() {
+            for (index, heard) in heard.iter().enumerate() {
+                let Sign::Command { order, left } = heard.sign else { continue };
+                deliveries.push(Delivery {
+                    to: *hoist,
+                    order,
+                    opened: heard.since,
+                    start: heard.at,
+                    end: heard.at,
+                    place: None,
+                    latch: 0,
+                    expiry: left.map(|left| heard.at + left),
+                    tenure: Some((tenure, index)),
+                });
+            }
+        }
+        // Nobody sends the stops that the rules file holds.
+        deliveries.retain(|delivery| ![DEFAULT_STOP, ALARM_STOP].contains(&delivery.order.id));
         for delivery in deliveries {
             let id = delivery.order.id;
             match self.members(id).iter_mut().find(|message| message.to == delivery.to) {

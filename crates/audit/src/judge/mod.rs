@@ -1,9 +1,12 @@
 //! Checks a record against the promises.
 
 mod admission;
+mod brakes;
 mod clocks;
 mod delivery;
+mod gateways;
 mod history;
+mod owed;
 mod rules;
 mod state;
 #[cfg(test)]
@@ -39,6 +42,15 @@ enum Check {
     Unsettled,
     Reordered,
     AfterStop,
+    UnsafeStart,
+    LostBrake,
+    FalseTrip,
+    StaleTrip,
+    OpenTrip,
+    UnlatchedTrip,
+    TrustedSuccessor,
+    CrossedResume,
+    FalseBraked,
     StaleLatch,
     TornGroup,
     GroupOrder,
@@ -46,6 +58,9 @@ enum Check {
     Flood,
     FailureCounted,
     LostTimer,
+    StaleTimer,
+    SafetyAlarm,
+    LostWork,
     ExpiredCommand,
     OutlivedPermit,
     RuleRequires,
@@ -99,6 +114,8 @@ pub(crate) fn judge(processes: &[Vec<Event>]) -> Verdict {
     let history = History::new(processes, &mut verdict);
     delivery::check(&history, &mut verdict);
     admission::check(&history, processes, &mut verdict);
+    brakes::check(&history, &mut verdict);
+    owed::check(&history, &mut verdict);
     rules::check(&history, &mut verdict);
     yards::check(&history, &mut verdict);
     state::check(&history, processes, &mut verdict);

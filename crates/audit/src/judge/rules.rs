@@ -3,9 +3,9 @@
 use super::delivery::{in_turn, is_in_date, whole};
 use super::history::{Delivery, History, Life, Message, delivery};
 use super::{Check, Verdict};
-use crate::clock::MS;
+use crate::clock::{MS, Stamp};
 use crate::order::{Party, Verb};
-use crate::record::{Cause, Word};
+use crate::record::{Run, Word};
 use std::collections::HashMap;
 
 const FRESH: i64 = 150 * MS;
@@ -15,9 +15,10 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
         requires(history, life, verdict);
         interlock(history, actor, life, verdict);
         spacing(history, life, verdict);
-        demand(history, actor, life, verdict);
+        limits(history, life, verdict);
     }
-    for message in history.messages.iter().filter(|message| message.order.verb == Verb::Timed) {
+    let timed = history.messages.iter().filter(|message| message.order.verb == Verb::Timed);
+    for message in timed.filter(|message| !message.to.is_endpoint()) {
         for turn in &message.deliveries {
             let story = || format!("{message:?}");
             verdict.check(
@@ -106,18 +107,35 @@ fn requires(history: &History, life: &Life, verdict: &mut Verdict) {
                 if let Some(used) = usable.into_iter().min_by_key(|&at| end(&permits[at])) {
                     permits.remove(used);
                 }
-                let commands =
-                    run.sends.iter().filter_map(|(_, sent)| history.message(sent.id(), sent.members[0].0));
-                for (command, permit) in
-                    commands.flat_map(|command| &command.deliveries).zip(newest.get(&key))
-                {
-                    let in_date = is_in_date(history, command, permit.start + FRESH);
-                    verdict
-                        .check(Check::OutlivedPermit, in_date, || format!("{command:?} outlived {permit:?}"));
+                if let Some(permit) = newest.get(&key) {
+                    bound_by(history, run, permit.start + FRESH, verdict);
                 }
             }
             _ => {}
         }
+    }
+}
+
+/// A rule's deadline binds its turn's commands too.
+fn limits(history: &History, life: &Life, verdict: &mut Verdict) {
+    for run in &life.turns {
+        let timed = delivery(run).filter(|turn| turn.order.verb == Verb::Timed);
+        if let Some(message) = timed.and_then(|turn| history.message(turn.order.id, turn.to)) {
+            bound_by(history, run, message.sent.1 + 80 * MS, verdict);
+        }
+    }
+}
+
+/// All that this turn sent ends by its limit: commands always, and messages since it passes the limit on.
+fn bound_by(history: &History, run: &Run, limit: Stamp, verdict: &mut Verdict) {
+    let sends = run.sends.iter().filter_map(|(_, sent)| history.message(sent.id(), sent.members[0].0));
+    for taken in sends.flat_map(|message| &message.deliveries) {
+        let in_date = if taken.to.is_endpoint() {
+            is_in_date(history, taken, limit)
+        } else {
+            !history.clocks.before(limit, taken.end)
+        };
+        verdict.check(Check::OutlivedPermit, in_date, || format!("{taken:?} outlived {limit:?}: {run:?}"));
     }
 }
 
@@ -165,25 +183,6 @@ fn spacing(history: &History, life: &Life, verdict: &mut Verdict) {
             }
             _ => {}
         }
-    }
-}
-
-fn demand(history: &History, actor: Party, life: &Life, verdict: &mut Verdict) {
-    let mut open: HashMap<u32, Delivery> = HashMap::new();
-    for turn in life.deliveries() {
-        let in_time = |ping: &Delivery| !history.clocks.before(ping.end + 100 * MS, turn.start);
-        match turn.order.verb {
-            Verb::Ping => _ = open.insert(turn.order.key, turn),
-            Verb::Pong if open.get(&turn.order.key).is_some_and(in_time) => {
-                open.remove(&turn.order.key);
-            }
-            _ => {}
-        }
-    }
-    open.retain(|_, ping| history.is_closed_after(actor, ping.end + 700 * MS));
-    let alarms = life.turns.iter().filter(|run| matches!(run.cause, Cause::Alarm)).count();
-    if !open.is_empty() {
-        verdict.check(Check::RuleDemand, alarms >= open.len(), || format!("{alarms} alarms for {open:?}"));
     }
 }
 

@@ -1,20 +1,21 @@
 //! A client that sends the mix, stands for some hoists, and at the end reads every actor's state.
 
+mod gateway;
 mod visits;
 
 use crate::clock::{MS, SECOND, Stamp, duration, exchange_beacons, now};
 use crate::mix::{LONGEST_DEADLINE, Mix, SENDERS, Step};
-use crate::order::{Actuate, Droplet, Echoed, Inspect, Party, Post, given_back};
+use crate::order::{Droplet, Echoed, Inspect, Party, Post, Verb, given_back};
 use crate::record::{Event, FloodTally, Word, record};
-use crate::site::Site;
+use crate::site::{Site, changes_hands};
 use crate::stalls;
 use async_executor::{LocalExecutor, Task};
 use async_io::Timer;
-use futures_lite::future::{or, yield_now};
+use futures_lite::future::{or, yield_now, zip};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use tidegate::prelude::*;
-use tidegate::{Client, ClientKey, ClusterFile, Grant, NodeKeys, Priority, Report, Sender, Signal};
+use tidegate::{Client, ClientKey, ClusterFile, Grant, NodeKeys, Priority, Report, Sender, Ticket};
 
 /// How long the actors have to answer once the load has ended, and with it the faults.
 const PATIENCE: i64 = 40 * SECOND;
@@ -92,24 +93,29 @@ impl Load {
         let client = self.connect(began + self.seconds * SECOND + PATIENCE)?;
         let site = Site::of(client.directory());
         let hoists: Vec<u32> = site.numbers().filter(|n| n % self.of == self.index).collect();
-        let parties = hoists.iter().copied().map(Party::Hoist).collect();
+        let shared: Vec<u32> = site.numbers().filter(|&n| changes_hands(n) && !hoists.contains(&n)).collect();
+        let parties = hoists.iter().chain(&shared).copied().map(Party::Hoist).collect();
         record(&Event::Began { at: now(), hoists: parties, actors: site.actors() });
 
         if self.orderly {
             record(&Event::Orderly);
         }
 
+        let calm = if self.orderly { began } else { began + self.seconds * SECOND };
         let senders = Senders::new(client.clone(), 0);
         let (client, senders, tasks) = (&client, &senders, LocalExecutor::new());
         tasks.spawn(stalls::watch()).detach();
         (0..SENDERS).for_each(|sender| tasks.spawn(senders.listen(sender)).detach());
-        hoists.into_iter().for_each(|hoist| tasks.spawn(gateway(client, hoist)).detach());
+        hoists.into_iter().for_each(|hoist| tasks.spawn(gateway::keep(client, hoist, calm)).detach());
+        let mut usurpers: Vec<Option<Task<()>>> = shared.iter().map(|_| None).collect();
         async_io::block_on(tasks.run(async {
             let mut pending = Vec::new();
             while now().ns - began.ns < self.seconds * SECOND {
                 let mix = Mix::at(site, ((now().ns - began.ns) / SECOND) as u32);
                 let scripts = if fastrand::u8(..40) == 0 { 20 } else { 1 };
-                let script = if self.orderly { Mix::orderly_script } else { Mix::script };
+                // A visitor sends nothing far, since it waits out the deadlines of what it leaves behind.
+                let usual = if fastrand::u8(..25) == 0 { Mix::far_and_near } else { Mix::script };
+                let script = if self.orderly { Mix::orderly_script } else { usual };
                 for step in (0..scripts).flat_map(|_| timetable(script(mix))) {
                     pending.push(tasks.spawn(perform(senders, step)));
                 }
@@ -119,6 +125,12 @@ impl Load {
                 if fastrand::u8(..10) == 0 {
                     let actor = mix.actor();
                     tasks.spawn(async move { read(client, actor, None).await }).detach();
+                }
+                for (&hoist, usurper) in shared.iter().zip(&mut usurpers).filter(|_| !self.orderly) {
+                    if usurper.as_ref().is_none_or(Task::is_finished) && fastrand::f64() < 0.25 / self.rate {
+                        let stay = Some(fastrand::i64(0..1_500 * MS));
+                        *usurper = Some(tasks.spawn(gateway::serve(client, hoist, stay)));
+                    }
                 }
                 pending.retain(|task| !task.is_finished());
                 self.pause().await;
@@ -178,7 +190,9 @@ async fn perform(senders: &Senders, Step { wait, sender, dispatch }: Step) {
         });
     };
     let at = now();
-    let returned = || record(&Event::Returned { after: now().ns - at.ns });
+    let returned = |ticket: Ticket| record(&Event::Returned { after: now().ns - at.ns, ticket: ticket.0 });
+    let halted = dispatch.members.iter().filter(|member| member.1.verb == Verb::Halt);
+    let mut halted: Vec<Party> = halted.map(|member| member.0).collect();
     record(&Event::Calling { at, sender: senders.first + u32::from(sender), dispatch });
     let sender = &senders.senders[usize::from(sender)];
     let sent = match post {
@@ -187,25 +201,43 @@ async fn perform(senders: &Senders, Step { wait, sender, dispatch }: Step) {
         Post::Group(group) => sender.send_group(group, terms),
         Post::All(set, letter) => {
             let broadcast = sender.broadcast(set, &letter, terms).expect("a letter encodes");
-            returned();
-            let outcomes = broadcast.outcomes().await;
-            outcomes.iter().for_each(tell);
-            if !outcomes.iter().all(|report| report.outcome.is_final()) {
-                broadcast.settled().await.iter().for_each(tell);
-            }
+            returned(broadcast.ticket());
+            let brakes = async {
+                if !halted.is_empty() {
+                    let unsure = broadcast.not_braked().await;
+                    halted.retain(|winch| !unsure.contains(&winch.address(directory)));
+                    record(&Event::Braked { at: now(), id, winches: halted });
+                }
+            };
+            let reports = async {
+                let outcomes = broadcast.outcomes().await;
+                outcomes.iter().for_each(tell);
+                if !outcomes.iter().all(|report| report.outcome.is_final()) {
+                    broadcast.settled().await.iter().for_each(tell);
+                }
+            };
+            zip(brakes, reports).await;
             return;
         }
     };
     let sent = sent.expect("a letter encodes");
-    returned();
-    if sent.accepted().await.is_ok() {
-        record(&Event::Reported { at: now(), id, to: None, word: Word::Accepted, given_back: None });
-    }
-    let report = sent.outcome().await;
-    tell(&report);
-    if !report.outcome.is_final() {
-        tell(&sent.settled().await);
-    }
+    returned(sent.ticket());
+    let brake = async {
+        if !halted.is_empty() && sent.braked().await {
+            record(&Event::Braked { at: now(), id, winches: halted });
+        }
+    };
+    let reports = async {
+        if sent.accepted().await.is_ok() {
+            record(&Event::Reported { at: now(), id, to: None, word: Word::Accepted, given_back: None });
+        }
+        let report = sent.outcome().await;
+        tell(&report);
+        if !report.outcome.is_final() {
+            tell(&sent.settled().await);
+        }
+    };
+    zip(brake, reports).await;
 }
 
 async fn flood(client: &Client, to: Party, count: u32) {
@@ -225,28 +257,6 @@ async fn flood(client: &Client, to: Party, count: u32) {
         tally.add(&sent.settled().await.outcome);
     }
     record(&Event::Flooded { to, priority, tally });
-}
-
-async fn gateway(client: &Client, number: u32) {
-    let endpoint = client.directory().endpoint(&format!("hoist/{number}")).expect("each winch has a hoist");
-    let mut attachment = client.attach(endpoint).silence_after(duration(QUIET));
-    let mut listening = None;
-    while let Ok(signal) = attachment.next().await {
-        let at = now();
-        if let Some(from) = listening.take().filter(|from: &Stamp| at.ns - from.ns > QUIET / 2) {
-            record(&Event::Waited { from, to: at });
-        }
-        let Signal::Command(command) = signal else { continue };
-        let left = client.time_left(&command).map(|left| left.as_nanos() as i64);
-        let Actuate { order } = command.message().expect("hoists are sent nothing else");
-        record(&Event::Commanded { at, hoist: Party::Hoist(number), order, left });
-        if fastrand::u8(..30) == 0 {
-            // A slow gateway lets commands expire in its queue.
-            sleep(fastrand::i64(0..500 * MS)).await;
-        }
-        listening = Some(now());
-    }
-    record(&Event::Crashed { what: format!("the gateway of hoist/{number}, which was detached") });
 }
 
 async fn read(client: &Client, actor: Party, closing: Option<Stamp>) -> bool {

@@ -31,6 +31,12 @@ pub(super) enum Fault {
     Corrupt,
     Terminate,
     Blackout,
+    /// Asks every node to end, as for planned work.
+    FullStop,
+    /// Starts two nodes on empty disks, and then gives one of them its own back.
+    TwoBlank,
+    /// Pauses a node or a load for longer than any command or trip lives.
+    LongPause,
     KillLoad,
     PauseLoad,
     /// Kills a node and the next, which mostly share shards.
@@ -74,7 +80,9 @@ impl Cluster {
             Fault::KillLoad | Fault::PauseLoad => vec![load],
             Fault::Isolate | Fault::OneWay | Fault::Lopsided => vec![self.rng.usize(..all)],
             Fault::Split | Fault::Flaky => (0..all).filter(|_| self.rng.bool()).collect(),
-            Fault::Blackout => (0..self.nodes).collect(),
+            Fault::Blackout | Fault::FullStop => (0..self.nodes).collect(),
+            Fault::TwoBlank => vec![self.bad_disk, (self.bad_disk + 1) % self.nodes],
+            Fault::LongPause => vec![self.rng.usize(..all)],
             Fault::Kill | Fault::Pause | Fault::Stutter | Fault::Terminate | Fault::Drain => vec![node],
             Fault::KillTwo => vec![node, (node + 1) % self.nodes],
             Fault::AddNode | Fault::Move | Fault::Lossy => Vec::new(),
@@ -95,6 +103,16 @@ impl Cluster {
                 Some(added) => added.kill()?,
                 None => self.operator.add_node(&self.relay, &mut self.processes[..self.nodes])?,
             },
+            Fault::FullStop => {
+                let mut nodes = self.processes[..self.nodes].iter().chain(&self.operator.added);
+                nodes.try_for_each(|node| node.signal(Signal::TERM))?;
+                sleep(millis(1_500));
+            }
+            Fault::TwoBlank => self.two_blank(struck[1])?,
+            Fault::LongPause => {
+                self.processes[struck[0]].signal(Signal::STOP)?;
+                sleep(millis(11_500));
+            }
             Fault::Exile => self.exile(struck[0])?,
             Fault::Move => self.operator.move_shard(&mut self.rng)?,
             Fault::Drain => self.operator.drain(node as u32)?,
@@ -148,6 +166,19 @@ impl Cluster {
         }
         self.heal()?;
         EXILES.into_iter().try_for_each(|node| self.operator.insist(&format!("undrain n{node}")).map(drop))
+    }
+
+    /// It is over before a spare can take a seat, so no shard has more than one bad disk afterwards.
+    fn two_blank(&mut self, other: usize) -> anyhow::Result<()> {
+        let (disk, aside) = (self.disk(other), self.work.join("aside"));
+        self.processes[other].kill()?;
+        self.damage(Fault::Wipe)?;
+        replace(&aside, &disk)?;
+        fs::remove_dir_all(&disk)?;
+        [self.bad_disk, other].into_iter().try_for_each(|node| self.processes[node].run())?;
+        sleep(millis(1_200));
+        self.processes[other].kill()?;
+        replace(&disk, &aside)
     }
 
     fn border(&self, inside: &[usize], directions: &[bool], weather: Weather) {

@@ -1,11 +1,13 @@
 //! Shows that each check can fail. Each case is one story told twice: it keeps every promise, and then one
 //! detail differs.
 
+mod brakes;
+
 use super::{Check, judge};
 use crate::clock::{MS, Stamp};
 use crate::order::Party::{Hoist, Vault, Winch};
 use crate::order::{Dispatch, Order, Party, Shape, Verb};
-use crate::record::{Cause, Event, FloodTally, Link, Run, Statement, Word};
+use crate::record::{Cause, Event, FloodTally, Link, Run, Sign, Statement, Word};
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use strum::IntoEnumIterator;
@@ -15,6 +17,7 @@ const A: Party = Winch(0);
 const B: Party = Winch(1);
 const V: Party = Vault(0);
 const DELIVERED: Word = Word::Delivered { least_age: 0 };
+const FIRST: Sign = Sign::GoSafe { first: true, stands_for: None };
 
 fn at(ms: i64) -> Stamp {
     Stamp { clock: 0, ns: ms * MS }
@@ -29,16 +32,32 @@ struct Story {
     /// What a node, which is no load, has recorded.
     node: Vec<Event>,
     states: BTreeMap<Party, Statement>,
+    /// The latest of `A`'s hoist.
+    attachment: u32,
 }
 
 impl Story {
     fn new() -> Story {
         let began = Event::Began { at: at(0), hoists: vec![Hoist(0)], actors: vec![A, B, V] };
-        Story {
+        let mut story = Story {
             events: vec![began],
             node: Vec::new(),
             states: [A, B, V].map(|actor| (actor, Statement::default())).into(),
-        }
+            attachment: 0,
+        };
+        story.attach(0);
+        story
+    }
+
+    fn signal(&mut self, ms: i64, sign: Sign) {
+        let (hoist, attachment) = (Hoist(0), self.attachment);
+        self.events.push(Event::Signalled { hoist, attachment, since: at(ms), at: at(ms), sign });
+    }
+
+    fn attach(&mut self, ms: i64) {
+        self.attachment += 1;
+        self.signal(ms, Sign::Attaching);
+        self.signal(ms, FIRST);
     }
 
     fn state(&mut self, actor: Party) -> &mut Statement {
@@ -47,7 +66,7 @@ impl Story {
 
     fn call(&mut self, ms: i64, dispatch: &Dispatch) {
         self.events.push(Event::Calling { at: at(ms), sender: 0, dispatch: dispatch.clone() });
-        self.events.push(Event::Returned { after: 0 });
+        self.events.push(Event::Returned { after: 0, ticket: ms as u64 });
     }
 
     fn tell(&mut self, ms: i64, dispatch: &Dispatch, word: Word) {
@@ -107,11 +126,14 @@ impl Story {
         let (command, ticket) = (one(Hoist(0), verb), ms as u64);
         self.deliver(ms, A, verb).sends.push((ticket, command.clone()));
         let (order, left) = (command.members[0].1, Some((expiry - taken) * MS));
-        self.events.push(Event::Commanded { at: at(taken), hoist: Hoist(0), order, left });
+        self.signal(taken, Sign::Command { order, left });
         self.turn(taken + 1, A, Cause::Report { ticket, to: Hoist(0), word: DELIVERED, given_back: None });
     }
 
     fn record(mut self) -> Vec<Vec<Event>> {
+        // A gateway writes its signals in the order of time.
+        self.events
+            .sort_by_key(|event| if let Event::Signalled { at, .. } = event { Some(at.ns) } else { None });
         for (actor, statement) in self.states {
             self.events.push(Event::Read { actor, statement, closing: Some(at(5_000)) });
         }
@@ -373,6 +395,7 @@ fn story(check: Check, kept: bool) -> Story {
         Check::Silence => s.events.push(Event::Waited { from: at(0), to: at(either(301, 310)) }),
         Check::Stuck => s.states.retain(|&actor, _| kept || actor != V),
         Check::Crash => s.events.extend((!kept).then(|| Event::Crashed { what: "n0".into() })),
+        _ => brakes::tell(&mut s, check, kept),
     }
     s
 }
