@@ -11,6 +11,7 @@ mod mix;
 mod order;
 mod process;
 mod record;
+mod show;
 mod site;
 mod stalls;
 
@@ -33,6 +34,8 @@ enum Command {
         #[arg(required = true)]
         directories: Vec<PathBuf>,
     },
+    /// Print the runs of one winch's handlers and the signals of its gateways, in order
+    Show(show::Show),
     /// Run one load, as `run` and `host` do
     Load(load::Load),
     #[command(flatten)]
@@ -68,6 +71,7 @@ fn main() -> ExitCode {
         Command::Keygen { file } => tidegate::NodeKeys::generate().save(&file).map(done).map_err(Into::into),
         Command::Host(host) => host.run().map(done),
         Command::Judge { directories } => judge(&directories),
+        Command::Show(show) => show.run().map(done),
         Command::Load(load) => process::end_with_parent().and_then(|()| load.run()).map(done),
         Command::Standard(standard) => {
             if std::env::var_os(stalls::WATCHED).is_some() {

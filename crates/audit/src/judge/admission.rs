@@ -113,7 +113,7 @@ fn is_barred(history: &History, command: &Message, told: Stamp) -> bool {
     })
 }
 
-/// Whether it is a safety command that a newcomer can have been told as "go safe", before its first ordinary one.
+/// Whether it is a command that a newcomer's "go safe" can have taken the place of, before its first ordinary one.
 fn is_between_gateways(history: &History, command: &Message, told: Stamp) -> bool {
     let tenures = || history.tenures.iter().filter(|tenure| tenure.hoist == command.to);
     let is_new = |tenure: &Tenure| {
@@ -124,8 +124,7 @@ fn is_between_gateways(history: &History, command: &Message, told: Stamp) -> boo
             sign => matches!(sign, Sign::Leaving | Sign::Detached),
         })
     };
-    command.order.verb.is_safety()
-        && tenures().count() > 1
+    tenures().count() > 1
         && tenures().any(|tenure| !history.clocks.before(told, tenure.asked()) && is_new(tenure))
 }
 

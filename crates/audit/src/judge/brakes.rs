@@ -71,6 +71,15 @@ impl Machine<'_> {
         rank(self.history, order, self.hoist)
     }
 
+    /// The latest safety turn that this signal shows to have counted.
+    fn latest(&self, heard: &Heard) -> Option<u32> {
+        match heard.sign {
+            Sign::GoSafe { stands_for, .. } => rank(self.history, stands_for?, self.hoist),
+            _ => self.command(heard),
+        }
+        .map(|rank| rank.seen)
+    }
+
     /// The rank of a command that no open trip lets by: any but a stop's.
     fn motion(&self, heard: &Heard) -> Option<Rank> {
         let is_stop = matches!(heard.sign, Sign::Command { order, .. } if order.verb == Verb::Halt);
@@ -82,7 +91,7 @@ impl Machine<'_> {
         let mut signals = tenure.heard.iter().enumerate().skip(1);
         if let Some((index, first)) = signals.find(|(_, heard)| !matches!(heard.sign, Sign::Trip { .. })) {
             let safe =
-                matches!(first.sign, Sign::GoSafe { first: true, .. } | Sign::Leaving | Sign::Detached);
+                matches!(first.sign, Sign::GoSafe { .. } | Sign::Leaving | Sign::Detached);
             verdict.check(Check::UnsafeStart, safe, || tenure.around(index));
         }
         let mut seen = 0;
@@ -171,8 +180,14 @@ impl Machine<'_> {
             let never_ran = sources.iter().all(|halt| halt.deliveries.is_empty());
             verdict.count("trips whose own stop never ran", never_ran.into());
 
+            // A trip opens as it arrives, which a gateway cannot see. So a default stop can have run before the
+            // hand-over, but the gateway cannot have heard of that.
+            let heard_of = tenure.heard[..index].iter().filter_map(|heard| self.latest(heard)).max();
             let closes = |stop: &&Delivery| match stop.order.id {
-                DEFAULT_STOP => !clocks.before(stop.end, heard.since),
+                DEFAULT_STOP => {
+                    Some(serial(stop)) > heard_of
+                        && sources.iter().any(|halt| !clocks.before(stop.end, halt.sent.0))
+                }
                 id => sources.iter().any(|halt| halt.order.id == id),
             };
             let closed_at = self.stops.iter().find(closes).map(serial);

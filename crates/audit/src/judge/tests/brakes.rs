@@ -155,7 +155,7 @@ fn only_a_later_unlock_of_its_own_key_supersedes_a_lifts_command() {
 }
 
 #[test]
-fn a_safety_command_gives_way_only_while_gateways_change() {
+fn a_command_gives_way_while_gateways_change() {
     for changes in [true, false] {
         let found = broken(|s| {
             if changes {

@@ -1,0 +1,44 @@
+//! Prints what happened at one winch and its hoist, to explain a verdict.
+
+use crate::clock::MS;
+use crate::order::Party;
+use crate::record::{Event, read_all};
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub(crate) struct Show {
+    /// A record of one machine
+    directory: PathBuf,
+    /// The number of the winch and of its hoist
+    winch: u32,
+    /// In milliseconds, as the verdict gives them
+    from: i64,
+    to: i64,
+}
+
+impl Show {
+    pub(crate) fn run(self) -> anyhow::Result<()> {
+        let processes = read_all(&[self.directory])?;
+        let mut lines = Vec::new();
+        for (process, events) in processes.iter().enumerate() {
+            for event in events {
+                match event {
+                    Event::Ran(run) if run.actor == Party::Winch(self.winch) => {
+                        let sends: Vec<u64> = run.sends.iter().map(|(_, sent)| sent.id()).collect();
+                        let (serial, latch, cause) = (run.link.serial, run.latch.serial, &run.cause);
+                        let line = format!("run {serial} after latch {latch}: {cause:?}, sends {sends:?}");
+                        lines.push((run.start, process, line));
+                    }
+                    Event::Signalled { hoist, at, sign, .. } if *hoist == Party::Hoist(self.winch) => {
+                        lines.push((*at, process, format!("gateway: {sign:?}")));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        lines.retain(|(at, ..)| (self.from * MS..self.to * MS).contains(&at.ns));
+        lines.sort_by_key(|(at, ..)| at.ns);
+        lines.iter().for_each(|(at, process, line)| println!("{at:?} process {process} {line}"));
+        Ok(())
+    }
+}
