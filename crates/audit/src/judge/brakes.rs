@@ -90,8 +90,7 @@ impl Machine<'_> {
     fn sequence(&self, tenure: &Tenure, verdict: &mut Verdict) {
         let mut signals = tenure.heard.iter().enumerate().skip(1);
         if let Some((index, first)) = signals.find(|(_, heard)| !matches!(heard.sign, Sign::Trip { .. })) {
-            let safe =
-                matches!(first.sign, Sign::GoSafe { .. } | Sign::Leaving | Sign::Detached);
+            let safe = matches!(first.sign, Sign::GoSafe { .. } | Sign::Leaving | Sign::Detached);
             verdict.check(Check::UnsafeStart, safe, || tenure.around(index));
         }
         let mut seen = 0;

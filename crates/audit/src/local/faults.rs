@@ -8,7 +8,8 @@ use rustix::process::Signal;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
-use tidegate::millis;
+use std::time::Instant;
+use tidegate::{millis, secs};
 use walkdir::WalkDir;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -49,6 +50,12 @@ pub(super) enum Fault {
     Exile,
 }
 
+impl Fault {
+    pub(super) fn harms_a_disk(self) -> bool {
+        matches!(self, Fault::Wipe | Fault::RollBack | Fault::Corrupt | Fault::TwoBlank)
+    }
+}
+
 /// The first nodes of a zone, which share shards.
 const EXILES: [usize; 3] = [0, 1, 2];
 
@@ -59,8 +66,7 @@ pub(super) struct Cluster {
     pub relay: Relay,
     pub operator: Operator,
     pub work: PathBuf,
-    /// The one node whose disk fails. From outside nobody knows when a node has caught up, and until
-    /// then a second bad disk would be outside the fault model.
+    /// The one node whose disk fails.
     pub bad_disk: usize,
     pub rng: Rng,
 }
@@ -69,6 +75,19 @@ impl Cluster {
     pub(super) fn heal(&mut self) -> anyhow::Result<()> {
         self.relay.heal();
         self.processes.iter_mut().chain(&mut self.operator.added).try_for_each(Process::run)
+    }
+
+    /// Heals, and says whether every replica has then caught up. One that has not counts as a bad disk already.
+    pub(super) fn recover(&mut self) -> anyhow::Result<bool> {
+        let began = Instant::now();
+        while began.elapsed() < secs(10) {
+            self.heal()?;
+            if self.operator.finds_all_seated()? {
+                return Ok(true);
+            }
+            sleep(millis(200));
+        }
+        Ok(false)
     }
 
     /// Returns the processes that it struck.

@@ -86,15 +86,22 @@ impl Local {
                 cluster.back_up()?;
                 sleep(millis(500));
             }
+            let mut round = Vec::new();
             for _ in 0..cluster.rng.u8(1..=3) {
-                if left() == 0 {
-                    break;
-                }
                 if deck.is_empty() {
                     deck = kinds.to_vec();
                     cluster.rng.shuffle(&mut deck);
                 }
-                let fault = deck.remove(0);
+                round.push(deck.remove(0));
+            }
+            // Only a whole shard may lose a disk, so that comes first. The other faults then add to it.
+            round.sort_by_key(|fault| (!fault.harms_a_disk(), *fault != Fault::TwoBlank));
+            round.dedup_by(|next, first| next.harms_a_disk() && *first == Fault::TwoBlank);
+            if round[0].harms_a_disk() && !cluster.recover()? {
+                writeln!(log, "{} some replica has not caught up, so disks are spared", now().ns / MS)?;
+                round.retain(|fault| !fault.harms_a_disk());
+            }
+            for fault in round.into_iter().take_while(|_| left() > 0) {
                 let at = now().ns / MS;
                 writeln!(log, "{at} {fault:?} {:?}", cluster.strike(fault)?)?;
                 sleep(millis(cluster.rng.u64(..150)));

@@ -38,11 +38,22 @@ impl Operator {
         Ok(operator)
     }
 
-    fn start(&self, arguments: &str) -> anyhow::Result<Child> {
-        let log = File::options().append(true).create(true).open(self.records.join("operator.log"))?;
+    fn command(&self, arguments: &str) -> anyhow::Result<Command> {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(arguments.split(' ')).arg("--cluster").arg(&self.file);
-        Ok(command.stdout(log.try_clone()?).stderr(log).spawn()?)
+        Ok(command)
+    }
+
+    fn start(&self, arguments: &str) -> anyhow::Result<Child> {
+        let log = File::options().append(true).create(true).open(self.records.join("operator.log"))?;
+        Ok(self.command(arguments)?.stdout(log.try_clone()?).stderr(log).spawn()?)
+    }
+
+    /// Whether no order is under way, and `status` lists no shard as lacking a replica.
+    pub(super) fn finds_all_seated(&mut self) -> anyhow::Result<bool> {
+        self.commands.retain_mut(|command| matches!(command.try_wait(), Ok(None)));
+        let status = String::from_utf8(self.command("status")?.output()?.stdout)?;
+        Ok(self.commands.is_empty() && status.contains("healthy") && !status.contains("SHARDS"))
     }
 
     /// Under faults an order may not be carried out in time, or at all. No promise depends on that.
