@@ -226,8 +226,13 @@ impl Gate {
 
     /// Trips go first. Neighbouring commands that are late, or barred, become one "go safe".
     pub(crate) fn take(&mut self, now: Moment, outcomes: &mut Outcomes) -> Option<Handed> {
-        if let Some((_, trip)) = self.trips.pop_front() {
-            return Some(Handed::Trip(trip));
+        while let Some((shard, trip)) = self.trips.pop_front() {
+            if now.since(trip.sent).least <= TRIP_AGE_MAX {
+                return Some(Handed::Trip(trip));
+            }
+            // It has grown too old while it waited here, but it is open, so the machine must still brake first.
+            self.go_safe(ActorId { shard, slot: trip.slot }, GO_SAFE, Blob::default());
+            self.commands.rotate_right(1);
         }
         let mut go_safe = None;
         while let Some(next) = self.commands.front() {

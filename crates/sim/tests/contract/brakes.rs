@@ -318,6 +318,23 @@ fn a_trip_is_handed_over_once_and_its_command_closes_it() {
 }
 
 #[test]
+fn a_trip_that_has_waited_over_ten_seconds_for_its_gateway_becomes_a_call_to_go_safe() {
+    with_trips(|quay| {
+        quay.hold(true);
+        (0..2).for_each(|number| quay.lab.kill(node(number)));
+        quay.press(STOP);
+        quay.lab.run_for(Span::secs(11));
+        quay.hold(false);
+        quay.lab.run_for(ms(10));
+        assert!(quay.lab.journal(quay.gateway).trips.is_empty());
+        assert_eq!(quay.went_safe_for(), [None, None]);
+        (0..2).for_each(|number| quay.lab.restart(NodeId(number)));
+        quay.lab.run_for(Span::secs(5));
+        assert!(quay.default_stops() > 0);
+    });
+}
+
+#[test]
 fn a_trip_brakes_with_two_nodes_down_or_every_disk_stalled_and_the_latch_follows() {
     for seed in 1..=6 {
         at_quay(seed, true, |quay| {
