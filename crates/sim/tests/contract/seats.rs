@@ -282,18 +282,23 @@ fn first_members_that_all_come_back_empty_do_not_take_the_shard_for_a_new_one() 
 }
 
 #[test]
-fn a_new_shard_starts_without_a_node_of_its_zone_only_when_told() {
-    in_one_zone(|lab| {
-        lab.nodes().for_each(|node| lab.replace_disk(node, DiskImage::default()));
-        (0..NODES - 1).for_each(|node| lab.restart(NodeId(node)));
-        lab.run_for(REPLACE_AFTER);
-        let answers = lab.order_as(lab.client, SHARD, Order::Report);
-        assert!(answers.iter().any(|(_, seating)| seating.waiting_for == [NodeId(5)]), "{answers:?}");
-        assert!(lab.views(SHARD).is_empty());
-        lab.order_as(lab.client, SHARD, Order::GoOnWithout { missing: NodeId(5), new: NodeId(5) });
-        lab.run_for(Span::secs(1));
-        lab.expect_members([0, 1, 2]);
-    });
+fn a_new_shard_starts_without_nodes_of_its_zone_only_when_told() {
+    for down in [1, 2] {
+        in_one_zone(|lab| {
+            lab.nodes().for_each(|node| lab.replace_disk(node, DiskImage::default()));
+            (0..NODES - down).for_each(|node| lab.restart(NodeId(node)));
+            lab.run_for(REPLACE_AFTER);
+            let absent: Vec<_> = (NODES - down..NODES).map(NodeId).collect();
+            let answers = lab.order_as(lab.client, SHARD, Order::Report);
+            assert!(answers.iter().any(|(_, seating)| seating.waiting_for == absent), "{answers:?}");
+            assert!(lab.views(SHARD).is_empty());
+            for node in absent {
+                lab.order_as(lab.client, SHARD, Order::GoOnWithout { missing: node, new: node });
+            }
+            lab.run_for(Span::secs(1));
+            lab.expect_members([0, 1, 2]);
+        });
+    }
 }
 
 #[test]
