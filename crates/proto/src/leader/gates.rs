@@ -4,7 +4,7 @@
 use std::ops::RangeInclusive;
 
 use super::{Leading, agenda::Work};
-use crate::{Address, Fast, Part, Reason, Span, rules::Gate, stream::Message};
+use crate::{Address, Fast, Part, Reason, Slow, Span, rules::Gate, stream::Message};
 
 impl Leading<'_> {
     /// The turn's limit, if it may start. Otherwise it is left with something to wake it.
@@ -68,7 +68,14 @@ impl Leading<'_> {
         let footprint = known
             .filter(|_| !rules.follow_sets(message.kind))
             .unwrap_or_else(|| Box::new(rules.footprint(&*self.host.program, &subject)));
-        let gate = rules.gate(&self.state.cells, &subject, &footprint, self.now);
+        let mut gate = rules.gate(&self.state.cells, &subject, &footprint, self.now);
+        // Nobody may have looked at a timer when its slack ended, and a resume can have run first since.
+        if let (Gate::Open { .. }, Some(carried)) = (&gate, self.leader.agenda.get(number)?.work.carried())
+            && carried.gives_up[0] <= self.now.fast
+            && let Some(reason) = rules.held_since(&self.state.cells, &footprint, carried.gives_up[0])
+        {
+            gate = Gate::Closed { retry: Slow::NEVER, reason };
+        }
         if let Gate::Closed { .. } = gate {
             let cells = footprint.marks.iter().map(|mark| mark.cell).chain([0]);
             self.occupancy(message.target).gated.extend(cells.map(|cell| (cell, number)));

@@ -213,6 +213,16 @@ impl Rule {
         }
     }
 
+    /// Of a cell that lets a message by: whether a safety turn may have opened it only since then. An ordinary turn
+    /// cannot have, for a timer that was overdue then, since it is due later than that timer.
+    pub(super) fn has_let_go_since(&self, cell: &Cell, time: Fast) -> bool {
+        match &*cell.memory {
+            Memory::Holders(holders) => holders.was_closed_since(time),
+            Memory::Permits(permits) => self.sees_safety && permits.are_all_after(time),
+            Memory::Demands(_) | Memory::Latest { .. } => false,
+        }
+    }
+
     pub(super) fn record(&self, cell: Option<Cell>, role: Role, holder: &str, turn: &Timing) -> Updated {
         let Some(mut memory) =
             cell.map(|cell| Arc::unwrap_or_clone(cell.memory)).or_else(|| self.blank(role))

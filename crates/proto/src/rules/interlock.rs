@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{cell::Timing, keys::NOBODY, rule::Role};
-use crate::{Fast, HORIZON};
+use crate::{Fast, HORIZON, Span};
 
 /// About what the holders of one key may take. Beyond it, a new one waits.
 pub(super) const HOLDERS_BYTES_MAX: usize = 24 << 10;
@@ -20,7 +20,7 @@ pub(super) struct Holders(BTreeMap<Box<str>, Hold>);
 struct Hold {
     places: u64,
     /// The end of the latest closing turn and the start of the latest opening one, kept only where
-    /// turns may be logged out of order.
+    /// turns may be logged out of order. Once it has opened, `closed` is the last moment at which it had not.
     closed: Option<Fast>,
     opened: Option<Fast>,
 }
@@ -41,6 +41,10 @@ impl Holders {
         self.0.iter().filter(|(_, hold)| hold.places > 0).all(|(holder, hold)| {
             other.and_then(|other| other.0.get(holder)).is_some_and(|other| other.opened > hold.closed)
         })
+    }
+
+    pub(super) fn was_closed_since(&self, time: Fast) -> bool {
+        self.0.values().any(|hold| hold.closed >= Some(time))
     }
 
     pub(super) fn has_room_for(&self, holder: &str) -> bool {
@@ -79,8 +83,12 @@ impl Holders {
             hold.closed = hold.closed.max(Some(turn.ended.fast));
             hold.places = (hold.closed >= hold.opened).into();
         } else {
+            let was_closed = hold.places > 0;
             hold.opened = hold.opened.max(Some(turn.started.fast));
             hold.places = (hold.closed > hold.opened).into();
+            if was_closed && hold.places == 0 {
+                hold.closed = hold.opened.map(|opened| opened - Span(1));
+            }
         }
     }
 

@@ -61,6 +61,10 @@ impl Permits {
             .then(|| Self { live: live().copied().collect(), revoked: self.revoked })
     }
 
+    pub(super) fn are_all_after(&self, time: Fast) -> bool {
+        self.live.iter().all(|permit| permit.started > time)
+    }
+
     pub(super) fn verdict(&self, limits: &Requires, now: Moment) -> Verdict {
         let fresh = || self.live.iter().filter(|permit| now.fast < permit.expires(limits));
         let ripe = fresh().filter(|permit| permit.ripens(limits) <= now.slow);

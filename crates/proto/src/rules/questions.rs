@@ -54,6 +54,14 @@ impl Rules {
         touches().filter(is_closable).map(|touch| touch.cell.fingerprint()).collect()
     }
 
+    /// For a message that may run now: a rule that held it then, or since.
+    pub(crate) fn held_since(&self, cells: &Cells, footprint: &Footprint, time: Fast) -> Option<Reason> {
+        footprint.binding.iter().filter(|touch| touch.role == Role::Gated).find_map(|touch| {
+            let rule = self.rule(touch.cell.rule)?;
+            rule.has_let_go_since(cells.get(&touch.cell)?, time).then(|| rule.reason(&touch.cell.key))
+        })
+    }
+
     /// The cells that a turn, which they now remember, has closed.
     pub(crate) fn closed_by(&self, cells: &Cells, footprint: &Footprint, now: Moment) -> Vec<u64> {
         let closes = |touch: &&Touch| {

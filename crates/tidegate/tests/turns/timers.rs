@@ -211,3 +211,37 @@ fn an_avalanche_of_timers_runs_whole_and_holds_up_no_stop() {
     site.sim.run_for(secs(3));
     assert_eq!(site.state(0).chats, 30_001);
 }
+
+/// The resume is waiting when the shard serves again, so it runs before anyone has looked at the timer.
+#[test]
+fn a_timer_that_was_held_at_the_end_of_its_slack_is_missed_even_if_nobody_saw_that() {
+    let permit = "requires = [{ message = 'drive', after = 'resume', revoked_by = 'stop' }]";
+    for (rule, form) in [(INTERLOCK, "site/interlock"), (permit, "site/requires")] {
+        let mut site = Site::new(rule);
+        site.run(0, &[later("drive", 300, 20, &[Step::Command])]);
+        assert!(site.sim.deliver(site.at[0], &Stop {}, safety()).is_delivered());
+        resume_twice_in_an_outage(&mut site);
+        assert!(site.watch(0, 500).is_empty(), "{rule}");
+        assert_eq!(timer_reports(&site.state(0)), [form]);
+    }
+}
+
+#[test]
+fn a_timer_that_only_an_outage_held_runs_whatever_resumes_come_meanwhile() {
+    let mut site = Site::new(INTERLOCK);
+    site.run(0, &[later("drive", 300, 20, &[])]);
+    assert!(site.sim.deliver(site.at[0], &Stop {}, safety()).is_delivered());
+    assert!(site.sim.deliver(site.at[0], &Resume {}, safety()).is_delivered());
+    resume_twice_in_an_outage(&mut site);
+    assert_eq!(site.state(0).count("drive"), 1);
+}
+
+fn resume_twice_in_an_outage(site: &mut Site) {
+    (0..3).for_each(|number| site.sim.world().pause(node(number)));
+    site.sim.run_for(millis(600));
+    (0..2).for_each(|_| _ = site.sim.send(site.at[0], &Resume {}, Terms::safety(secs(2))));
+    site.sim.run_for(millis(10));
+    (0..3).for_each(|number| site.sim.world().resume(node(number)));
+    site.sim.run_for(millis(500));
+    assert!(!site.latch(0).stopped);
+}
