@@ -185,6 +185,7 @@ mod tests {
 
     #[test]
     fn memory_is_held_only_against_the_thread_that_took_it() {
+        let _alone = memory::MEASURING.lock();
         let bystander = Scale::new(0, gettid()).unwrap();
         let greedy = move || {
             let own = Scale::new(0, gettid()).unwrap();

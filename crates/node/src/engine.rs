@@ -24,6 +24,7 @@ use crate::{
     restoring::Read,
     standby::Standby,
     sys::{Rank, spawn_for_jobs, warm_heap},
+    trimming::MemoryWatch,
     wire::Wire,
     workers::Workers,
 };
@@ -54,7 +55,6 @@ pub(crate) type Outcome = Arc<OnceLock<Result<(), Error>>>;
 struct Ending {
     result: Result<(), Error>,
     outcome: Outcome,
-    runner: Arc<Runner>,
 }
 
 impl Drop for Ending {
@@ -62,7 +62,6 @@ impl Drop for Ending {
         if let Err(error) = &self.result {
             tracing::error!("{error}");
         }
-        self.runner.casualties.end();
         self.outcome.get_or_init(|| self.result.clone());
     }
 }
@@ -85,6 +84,7 @@ pub(crate) struct Engine {
     urgent_workers: Workers<Job, (Lane, Notice)>,
     background_workers: Workers<Job, (Lane, Notice)>,
     jobs: JobCounters,
+    memory: MemoryWatch,
     /// When a stop was given to the store, if nothing has been synced since.
     stop_written_at: Option<Instant>,
     stop_by: Option<Instant>,
@@ -120,6 +120,13 @@ impl Runner {
     }
 }
 
+impl Drop for Engine {
+    /// Before the store, whose last writes can take longer than a halted thread waits for a sign of life.
+    fn drop(&mut self) {
+        self.runner.casualties.end();
+    }
+}
+
 impl Engine {
     pub(crate) fn start(
         id: NodeId,
@@ -143,12 +150,13 @@ impl Engine {
             standby,
             urgent_workers: runner.workers("tidegate-urgent", Rank::Urgent),
             background_workers: runner.workers("tidegate-work", Rank::Background),
-            runner: runner.clone(),
+            runner,
             jobs: JobCounters::default(),
+            memory: MemoryWatch::start()?,
             stop_written_at: None,
             stop_by: None,
             crash: None,
-            ending: Ending { result: Err(Error::Panicked), outcome: outcome.clone(), runner },
+            ending: Ending { result: Err(Error::Panicked), outcome: outcome.clone() },
         });
         spawn_for_jobs("tidegate-io", Rank::Urgent, || {
             warm_heap(WARM_BYTES);
@@ -317,7 +325,10 @@ impl Engine {
             Notice::Compacted { shard, index, had_room } => {
                 self.node.handle_compacted(shard, index, had_room)
             }
-            Notice::Room(room) => self.node.handle_room(room),
+            Notice::Room(room) => {
+                self.node.handle_room(room);
+                self.memory.set_state_bytes(self.node.state_bytes());
+            }
             Notice::Read(Read { restored, damaged }) => {
                 damaged.into_iter().for_each(|shard| self.store.forget(shard));
                 self.node.handle_restored(now, restored);

@@ -24,6 +24,7 @@ mod restoring;
 mod shaper;
 mod standby;
 mod sys;
+mod trimming;
 mod watchdog;
 mod wire;
 mod workers;

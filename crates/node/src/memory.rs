@@ -12,6 +12,10 @@ pub(crate) struct Usage {
     pub(crate) resident_bytes: u64,
 }
 
+/// Held by each test that measures the whole process.
+#[cfg(test)]
+pub(crate) static MEASURING: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+
 pub(crate) fn usage(thread: Option<Pid>) -> Option<Usage> {
     let task = thread.map_or_else(String::new, |thread| format!("task/{}/", thread.as_raw_pid()));
     let text = read_to_string(format!("/proc/self/{task}stat")).ok()?;

@@ -228,6 +228,11 @@ impl Node {
         self.host.room.measured(room);
     }
 
+    /// Of its shards' latest snapshots.
+    pub fn state_bytes(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.state_bytes() as u64).sum()
+    }
+
     pub fn handle_job(&mut self, now: Instant, result: JobResult) {
         self.host.net.set_now(now);
         if let Some(shard) = self.shards.iter_mut().find(|own| own.id == result.shard) {

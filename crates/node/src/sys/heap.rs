@@ -20,3 +20,12 @@ pub(crate) fn warm_heap(bytes: usize) {
     }
     drop(std::hint::black_box(pages));
 }
+
+/// Gives the system the free pages of all the C library's heaps.
+pub(crate) fn trim_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: any thread may call it at any time, and it changes no memory that is in use.
+    unsafe {
+        libc::malloc_trim(0)
+    };
+}

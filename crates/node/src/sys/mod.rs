@@ -7,7 +7,7 @@ mod priority;
 mod socket;
 
 pub(crate) use crash::{Crash, LastWords, Pulse, contain, last_halt, stray_halt};
-pub(crate) use heap::warm_heap;
+pub(crate) use heap::{trim_heap, warm_heap};
 #[cfg(test)]
 pub(crate) use priority::real_time_priority;
 pub(crate) use priority::{Rank, RealTime, spawn, spawn_for_jobs};

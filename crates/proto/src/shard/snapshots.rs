@@ -42,7 +42,7 @@ const CODING_COST: Span = Span::millis(10);
 
 /// How much of the log stays in memory for a follower that is away.
 pub(super) fn kept_bytes(state_bytes: usize) -> usize {
-    (state_bytes / 8).max(2 << 20)
+    (state_bytes / 4).max(2 << 20)
 }
 
 /// What is on disk, or on its way there.
@@ -172,6 +172,10 @@ impl Shard {
             (snapshots.sizes.index, snapshots.sizes.log_bytes) = (index, snapshots.sizes.log_bytes - covered);
         }
         self.reserve_room(host);
+    }
+
+    pub(crate) fn state_bytes(&self) -> usize {
+        self.snapshots.sizes.state_bytes
     }
 
     /// The disk itself counts a snapshot that it is writing.
