@@ -32,7 +32,7 @@ Who refuses? If any short replica made the shard refuse, one disk full of junk w
 
 95 MB of state under 16 MB/s of edits peaked at 322 MiB of disk and 489 MiB of memory. On 300 MB disks with a state that kept growing, normal work was refused, 998 of 999 stops were on time, the nodes served stops again after being killed, and took all work once the disks were enlarged.
 
-The first version passed that, and then filled a disk in a later run and could not start. Its checkpoint threads had been starved, and it had not counted the stretches that it still owed. Free space is now net of those.
+The first version passed that, and then filled a disk in a later run and could not start. Its checkpoint threads had been starved, and it had not counted the stretches that it still owed. Free space is now net of those. One run in three still filled a disk: a follower that had been left behind had room again, so the leader took work, which only the other, full follower could commit. Only a follower in step now counts, and one with an exhausted disk drops large entries whatever its leader thinks.
 
 ## Memory
 

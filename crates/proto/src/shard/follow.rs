@@ -4,13 +4,15 @@ use std::collections::VecDeque;
 
 use super::Shard;
 use crate::{
-    Instant, Lane, NodeId, Span,
+    Instant, Lane, NodeId, Pool, Span,
     host::Host,
     net::frame::Note,
     replication::{Effect, Message},
     stream::Party,
 };
 
+/// A full disk still takes entries this small, so that refusals can be committed.
+const REFUSALS_BYTES_MAX: usize = 2 << 10;
 const EARLY_MAX: usize = 128;
 /// How long an urgent message may wait for one that it overtook.
 const URGENT_GAP: Span = Span::micros(400);
@@ -48,6 +50,14 @@ impl Following {
 
 impl Shard {
     pub(super) fn handle_append(&mut self, host: &mut Host, from: NodeId, message: Message, note: Note) {
+        // Its leader should have stopped by now. The last of the disk is for stops and for a start.
+        if self.pool == Pool::Planning
+            && host.room.is_exhausted()
+            && let Message::Append { entries, .. } = &message
+            && entries.iter().map(|entry| entry.bytes.len()).sum::<usize>() > REFUSALS_BYTES_MAX
+        {
+            return;
+        }
         let before = self.replica.log().last();
         self.try_append(host, from, message, note);
         if self.following.early.is_empty() || self.replica.log().last() == before {

@@ -240,7 +240,8 @@ impl Shard {
             let listening = self.replica.others().filter(|&node| self.is_listening(now, node));
             listening.map(|node| (node, transfers.standing_of(now, node)))
         };
-        let counts = |node| self.replica.progress(node).is_some_and(|progress| progress.synced.is_some());
+        // Until one that is behind has caught up, every entry goes to the other, whatever room that has.
+        let counts = |node| self.can_commit_with(now, node) || self.is_short(now, node);
         let roomiest =
             standings().filter(|&(node, _)| counts(node)).map(|(_, standing)| standing.affords).max();
         let pins = standings()

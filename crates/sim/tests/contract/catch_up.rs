@@ -207,3 +207,34 @@ fn one_full_disk_is_left_behind_and_catches_up_once_it_has_room() {
         });
     }
 }
+
+#[test]
+fn a_follower_with_room_does_not_speak_for_a_full_one_until_it_has_caught_up() {
+    in_lab(|lab| {
+        wipe(lab);
+        narrow_links(lab, 20);
+        // Beside a snapshot of 6 MB, that is room for control.
+        leave_free(lab, &[1], 42);
+        lab.restart(NodeId(2));
+        lab.run_for(Span::secs(1));
+        assert!(!has_caught_up(lab) && priorities_served(lab) == 1);
+        lab.run_for(Span::secs(8));
+        assert_eq!(priorities_served(lab), 3);
+    });
+}
+
+#[test]
+fn a_follower_that_was_left_behind_is_not_counted_on_as_soon_as_it_has_room() {
+    in_lab(|lab| {
+        leave_free(lab, &[2], 36);
+        (0..6).for_each(|slot| _ = rewrite(lab, slot, MB, Priority::Normal));
+        narrow_links(lab, 20);
+        leave_free(lab, &[1], 500);
+        lab.report_room(NodeId(2), DiskRoom { free: 500 << 20, unsaved: 0 });
+        lab.run_for(ms(200));
+        lab.report_room(NodeId(1), DiskRoom { free: 36 << 20, unsaved: 0 });
+        lab.run_for(ms(200));
+        assert!(matches!(rewrite(lab, 7, 100, Priority::Normal), Outcome::Refused(_)));
+        leave_free(lab, &[1], 500);
+    });
+}
