@@ -31,7 +31,9 @@ impl Leading<'_> {
             let Some(item) = self.leader.agenda.get(number) else { continue };
             let read = self.read_footprint(item);
             let Some(footprint) = item.footprint.as_deref().or(read.as_ref()) else { continue };
-            memory.extend(self.compile_changes(self.memory_of(item, footprint)));
+            let changes = self.memory_of(item, footprint);
+            self.review_at_once_if_due(&changes);
+            memory.extend(self.compile_changes(changes));
             self.leader.agenda.get_mut(number).expect("it was just there").remembered = true;
         }
         self.log_together(memory.into_iter().chain(ops).collect(), 0);
@@ -48,6 +50,7 @@ impl Leading<'_> {
         let read = self.read_footprint(item);
         let Some(footprint) = item.footprint.as_deref().or(read.as_ref()) else { return };
         let changes = self.memory_of(item, footprint);
+        self.review_at_once_if_due(&changes);
         self.compile_changes(changes).into_iter().for_each(|op| self.log(op));
         if !self.state.added.guards.is_empty() {
             self.withdraw_commands(item, footprint);

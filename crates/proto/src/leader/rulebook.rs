@@ -136,8 +136,14 @@ impl Leading<'_> {
             Question::IsOver(id) => {
                 pages.get(&id).is_none_or(|page| !page.live && !page.is_starting(self.leader.shard, file))
             }
-            Question::IsOpen(id) => !self.state.cells.binds(id),
+            Question::IsOpen(id) => !self.state.cells.binds(id) && !self.awaits_old_pass(id),
         }
+    }
+
+    /// Whether an earlier leader has lent a pass of this rule, whose turn may have closed it before the edit.
+    fn awaits_old_pass(&self, id: RuleId) -> bool {
+        let mut old = self.state.loans.iter().filter(|(pass, _)| pass.term < self.leader.leadership.term);
+        old.any(|(_, loan)| loan.cells().any(|cell| cell.rule == id))
     }
 
     /// Takes the page's next step, if it can. Gives whether it did.
@@ -163,6 +169,8 @@ impl Leading<'_> {
                 if page.rule.is_interlock() {
                     self.host.report_trouble(INTERLOCK_OUTLIVES_FILE, format_args!("{}", page.rule.name));
                 }
+                return false;
+            } else if self.awaits_old_pass(id) {
                 return false;
             }
             page.rule.is_shared().then(|| Page { live: false, ..Page::clone(&page) })

@@ -48,6 +48,13 @@ impl Leading<'_> {
         }
     }
 
+    /// A turn that counts late, as after its group's verdict, can open a demand whose time is already up.
+    pub(super) fn review_at_once_if_due(&mut self, changes: &[Change]) {
+        if changes.iter().any(|change| self.leader.rules.is_lapsed(change, self.now.fast)) {
+            (self.leader.upkeep.is_catching_up, self.leader.unfinished) = (true, true);
+        }
+    }
+
     pub(super) fn upkeep(&mut self) {
         let now = self.host.net.now();
         if self.leader.upkeep.fade_at <= now {

@@ -73,8 +73,8 @@ pub(crate) struct Book<'a> {
     pub digest: Option<u64>,
     pub cells: &'a Cells,
     pub actor_type: &'a dyn Fn(u32) -> ActorType,
-    /// Whether a pass is out for the cell.
-    pub is_lent: &'a dyn Fn(&CellKey) -> bool,
+    /// The cells that a pass is out for.
+    pub lent: BTreeSet<&'a CellKey>,
 }
 
 impl Book<'_> {
@@ -86,7 +86,9 @@ impl Book<'_> {
         let before = || self.pages.into_iter().flatten();
         for (&id, page) in before().filter(|&(&id, _)| file.rule(id).is_none()) {
             let lasts = page.rule.is_interlock() || file.rules.iter().any(|new| new.replaces(&page.rule));
-            let holds = page.live && lasts && self.cells.binds(id) && !file.edit.forgets(&page.rule);
+            // A turn whose pass has not come back may have closed it.
+            let may_bind = self.cells.binds(id) || self.lent.iter().any(|cell| cell.rule == id);
+            let holds = page.live && lasts && may_bind && !file.edit.forgets(&page.rule);
             if holds || page.rule.is_shared() {
                 pages.insert(id, Page { live: holds, ..Page::clone(page) });
             }
@@ -190,7 +192,7 @@ impl Book<'_> {
             let heir =
                 || file.rules.iter().find(|rule| rule.family == key.rule && pages.contains_key(&rule.id));
             // A pass that is out would come back under the old id, and might have revoked it.
-            if let Some(heir) = (self.pages.is_none() && !(self.is_lent)(key)).then(heir).flatten() {
+            if let Some(heir) = (self.pages.is_none() && !self.lent.contains(key)).then(heir).flatten() {
                 revision.cells.push((CellKey { rule: heir.id, ..key.clone() }, Some(cell.clone())));
             }
             return revision.cells.push((key.clone(), None));

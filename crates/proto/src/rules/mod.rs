@@ -345,7 +345,13 @@ impl Rules {
 
     /// A turn counts. A safety turn may come here before an ordinary one that started earlier.
     pub fn delivered(&self, cells: &Cells, footprint: &Footprint, timing: &Timing) -> Vec<Change> {
-        self.record(cells, footprint.all.as_ref().unwrap_or(&footprint.binding), timing)
+        self.record(cells, footprint.all.as_ref().unwrap_or(&footprint.binding), timing, false)
+    }
+
+    /// Whether this change leaves a demand whose time is up.
+    pub(crate) fn is_lapsed(&self, change: &Change, now: Fast) -> bool {
+        let Change::Set(key, Some(cell)) = change else { return false };
+        cell.due() <= now && self.rule(key.rule).is_some_and(|rule| matches!(rule.form, Form::Demand { .. }))
     }
 
     /// The time that [`Cell::due`] named has come. The changes must remove the cell or move that time.
@@ -445,13 +451,14 @@ impl Rules {
         Gate::Open { until }
     }
 
-    fn record(&self, cells: &Cells, touches: &[Touch], timing: &Timing) -> Vec<Change> {
+    /// With `is_old`, the turn may have run before any rule left the file.
+    fn record(&self, cells: &Cells, touches: &[Touch], timing: &Timing, is_old: bool) -> Vec<Change> {
         let mut changes = Vec::new();
         for touches in touches.chunk_by(|a, b| a.cell == b.cell) {
             let key = &touches[0].cell;
             let Some(rule) = self.rule(key.rule) else { continue };
             let before = cells.get(key);
-            let phase = self.phases.get(&rule.id).copied();
+            let phase = self.phases.get(&rule.id).copied().filter(|&it| !is_old || it != Phase::Leaving);
             let mut cell = rule.trusted(cells, key).map(Cow::into_owned);
             for touch in
                 touches.iter().filter(|it| phase.is_none_or(|now| now.remembers(rule, it.role, before)))

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     ClientId, ShardId,
-    rules::{Book, CellKey, Page, Pages, RuleId},
+    rules::{Book, Page, Pages, RuleId},
 };
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -76,7 +76,7 @@ impl State {
             digest: self.rules.get(&()).copied(),
             cells: &self.cells,
             actor_type: &|slot| self.actor_type(slot),
-            is_lent: &|cell: &CellKey| self.loans.values().any(|loan| loan.cells().any(|lent| lent == cell)),
+            lent: self.loans.values().flat_map(|loan| loan.cells()).collect(),
         })
     }
 }

@@ -241,3 +241,22 @@ fn what_rules_remember_of_one_turn_counts_with_it_however_large_it_is() {
         assert_eq!(trial.attempt(0, "A", 0), None);
     }
 }
+
+#[test]
+fn a_turn_whose_pass_is_out_when_its_interlock_is_removed_still_closes_it() {
+    let mut closed = 0;
+    for moment in (0..8_000).step_by(200) {
+        let rule = "interlock = { message = 'A', after = 'B', until = 'C', shared = true, kept_by = 'a3' }";
+        let mut trial = under(0, "['a0', 'a3']", [rule]);
+        let note = trial.post(&[0], "B", 0, (0, 20));
+        trial.world.run_for(Span::micros(moment));
+        trial.world.nodes().for_each(|node| trial.world.kill(Peer::Node(node)));
+        trial.world.run_for(Span::millis(100));
+        trial.restart_all(rules::Rules::default());
+        trial.world.run_for(Span::secs(2));
+        let has_closed = matches!(trial.outcome(note), Outcome::Delivered(_));
+        assert_eq!(trial.attempt(3, "A", 0).is_some(), has_closed, "at {moment} us");
+        closed += usize::from(has_closed);
+    }
+    assert!((1..40).contains(&closed), "the stop must fall on both sides of the turn");
+}

@@ -97,7 +97,9 @@ fn check_watchdog(spec: &Spec, turns: &[Run], tally: &mut Tally) {
     let history = History { runs: &History { runs: turns }.seen_by(spec) };
     for trigger in history.unmet(spec) {
         let own = || turns.iter().filter(|run| run.actor == trigger.actor && trigger.precedes(run));
-        let next = own().find(|run| !run.is_safety && run.started > trigger.started + within + DOUBT * 2);
+        let next = own().find(|run| {
+            !run.is_safety && run.started - run.head_start > trigger.started + within + DOUBT * 2
+        });
         let is_stopped = next.is_none_or(|next| own().any(|run| spec.raised(run) && run.precedes(next)));
         check!(tally, "a watchdog's stop comes first", is_stopped, "r{}: {trigger:?}, {next:?}", spec.number);
     }

@@ -137,8 +137,9 @@ impl Keeper {
             ToKeeper::Return { pass, .. } if pass.term > self.serial.term => {}
             ToKeeper::Return { pass, from, used } => {
                 if let Some(loan) = loans.get(&pass) {
-                    let changes = used
-                        .map(|used| rules.record(cells, &loan.touches, &loan.timing(used, present, cells)));
+                    let (timing, is_old) =
+                        (used.map(|it| loan.timing(it, present, cells)), pass.term < self.serial.term);
+                    let changes = timing.map(|timing| rules.record(cells, &loan.touches, &timing, is_old));
                     out.push(Action::TakeBack(pass, changes.unwrap_or_default()));
                     self.borrowers.remove(&loan.claim);
                     for cell in cells_of(&loan.touches) {
