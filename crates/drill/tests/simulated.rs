@@ -147,6 +147,14 @@ fn the_first_seeds_of_the_swarm_pass_and_so_do_those_that_once_failed() {
 }
 
 #[test]
+fn random_workloads_miss_nothing_that_was_accepted_and_are_not_refused_needlessly() {
+    // These once failed.
+    let seeds = (0..24).chain([38, 48, 151, 212, 266, 282, 362, 824, 836]);
+    let failed = swarm::search(seeds.map(|seed| swarm::LOADS_FROM + seed), |_| {});
+    assert!(failed.is_empty(), "{}", failed.iter().map(ToString::to_string).collect::<String>());
+}
+
+#[test]
 fn gateways_get_their_stops_and_lifts_through_every_single_fault() {
     let lifts = r#"[[traffic]]; name = "lift"; kind = "lift"; from = "planner"; rate = 100; priority = "control"
         deadline = "100ms"; gap = ["50ms", "60ms"]"#;

@@ -5,13 +5,7 @@ use std::sync::Arc;
 use smallvec::smallvec;
 
 use super::{
-    Leading,
-    agenda::Queue,
-    commits::AfterCommit,
-    demand::Capacity,
-    dispatch::BATCH_TURNS_MAX,
-    entry::UNIT_BYTES_MAX,
-    headroom::{FAR_OFF, PILED_UP},
+    Leading, commits::AfterCommit, dispatch::BATCH_TURNS_MAX, entry::UNIT_BYTES_MAX, pacing::PILED_UP,
 };
 use crate::{
     BYTES_MAX, Fast, HORIZON, Part, Priority, Reason, SAFETY_BYTES_MAX, Span,
@@ -21,17 +15,8 @@ use crate::{
     stream::{
         Arrival, Inbound, MEMORY_SHARE, Message, MessageId, Party, Share, Slot, Status, StreamKey, Track,
     },
-    time::parting,
 };
 
-/// The share of the workers' time up to each deadline that a priority may fill, in thousandths. The rest
-/// is kept for higher priorities, timers, and the gaps between batches. Safety has a worker to itself.
-const SHARE: [i64; 4] = [900, 820, 740, 620];
-/// A channel with little waiting may go a little further, so that a greedy sender cannot starve it.
-const MODEST_SHARE: i64 = 30;
-const MODEST_MESSAGES_MAX: usize = 16;
-/// From admission to the start of a turn, with nothing in the way.
-const START_UP: Span = Span::micros(300);
 /// From the release of a group to its verdict, with room for one round that has to be repeated.
 pub(super) const VERDICT_WAIT: Span = Span::millis(30);
 /// Arrivals handled in one step, so that the node soon looks at its safety socket again.
@@ -53,20 +38,6 @@ const FLOOR_STEP: u64 = 8;
 const ASKED_MAX: u64 = 4096;
 /// The share of the log's allowance that each priority may fill, in percent.
 const LOG_SHARE: [usize; 4] = [100, 100, 80, 60];
-
-/// The time that a message asks for.
-struct Claim {
-    slot: u32,
-    part: Part,
-    priority: Priority,
-    /// When a worker can take it, and when it can start.
-    free: Fast,
-    start: Fast,
-    expires: Fast,
-    cost: Span,
-    /// Booked work that must now be done before it.
-    ahead: Span,
-}
 
 impl Leading<'_> {
     pub(super) fn handle_submit(&mut self, mut submit: Submit) {
@@ -93,7 +64,7 @@ impl Leading<'_> {
             !self.is_piled_up() && self.leader.behind_since.is_none_or(|since| now - since < patience);
         let mut budget = if keeps_step { BATCH_TURNS_MAX } else { SLICE };
         if self.host.net.pace.on_tick {
-            self.leader.headroom.paced.clear();
+            self.leader.pacing.paced.clear();
         }
         // Further passes serve the streams that waited for another.
         for _ in 0..PASSES_MAX {
@@ -128,7 +99,7 @@ impl Leading<'_> {
             true => SAFETY_SLICE,
             false if is_paced => self
                 .leader
-                .headroom
+                .pacing
                 .bulk_left(stream, streams, self.host.net.pace.tick)
                 .min(*budget / PACED_WEIGHT),
             false => *budget,
@@ -164,7 +135,7 @@ impl Leading<'_> {
         *budget = budget.saturating_sub((slice - left) * if is_paced { PACED_WEIGHT } else { 1 });
         if is_paced {
             self.leader.unfinished |= *budget < PACED_WEIGHT;
-            *self.leader.headroom.paced.entry(stream).or_default() += slice - left;
+            *self.leader.pacing.paced.entry(stream).or_default() += slice - left;
         }
     }
 
@@ -332,77 +303,7 @@ impl Leading<'_> {
         }
     }
 
-    fn reserve(&mut self, id: MessageId, message: &Message, priority: Priority) -> Result<Priority, Reason> {
-        let part = if priority == Priority::Safety { Part::Latch } else { Part::Body };
-        let (slot, now, expires) = (message.target, self.now, message.expires());
-        let cost = self.plan(slot, message.kind).1;
-        let wait = |message: &Message| (message.opens() - now.slow).max(Span::ZERO);
-        let parts = |message: &Message| parting(wait(message), self.host.net.drift_ppm());
-        let opens = |message: &Message| now.fast + wait(message) + parts(message);
-        let clears = |earlier: &Message| {
-            opens(earlier)
-                + if earlier.group.is_some() { self.host.net.pace.tick + VERDICT_WAIT } else { Span::ZERO }
-        };
-        // Its predecessors run first, so they must be released, and fit, within its deadline too.
-        let queue = Queue::Channel { party: id.stream.party, sender: message.sender, slot, part };
-        let (mut start, mut ahead) = (opens(message), Span::ZERO);
-        for (_, item) in self.leader.agenda.backwards(queue) {
-            if item.due <= expires || now.fast + ahead > expires {
-                break;
-            }
-            start = item.message().map_or(start, |(_, inbound)| start.max(clears(&inbound.message)));
-            ahead += item.cost;
-        }
-        let short_by = start + START_UP + cost - expires;
-        if short_by > Span::ZERO {
-            let width = now.since(message.sent).width() + parts(message);
-            let clocks_to_blame = short_by <= width && width > (message.deadline - message.release) / 4;
-            // Rounded up, so that neighbours share one refusal.
-            let needed = self.host.net.pace.with_batching(message.deadline + short_by);
-            let shortest = needed.rounded_up();
-            return Err(if clocks_to_blame {
-                Reason::ClockTooUncertain { width }
-            } else {
-                Reason::DeadlineTooShort { shortest }
-            });
-        }
-        let free = now.fast + self.in_the_way(slot, part, cost) + START_UP;
-        let claim = Claim { slot, part, priority, free, start: start.max(free), expires, cost, ahead };
-        let few = (self.leader.agenda.messages as usize / 8).min(MODEST_MESSAGES_MAX);
-        let share = SHARE[priority as usize];
-        let fits = priority <= self.host.net.strain.affordable()
-            && self.host.room.admits(self.leader.shard, priority)
-            && self.has_memory_for(id.stream.party, message, priority)
-            && (self.fits(&claim, share)
-                || self.leader.agenda.length(queue) <= few && self.fits(&claim, share + MODEST_SHARE));
-        // Bulk that lends its deadline is held to bulk's own share already.
-        if fits && ahead > Span::ZERO && priority < Priority::Bulk {
-            self.leader.headroom.note_lent(ahead, now.fast);
-        }
-        let retry_after = self.host.net.cluster.settings.retry_after();
-        if fits { Ok(priority) } else { Err(Reason::Overloaded { retry_after }) }
-    }
-
-    /// Whether it ends in time, and lets all that is booked end in time, within this share of the workers.
-    fn fits(&mut self, claim: &Claim, share: i64) -> bool {
-        let &Claim { slot, part, priority, free, start, expires, cost, ahead } = claim;
-        let (workers, tempo) = (self.workers(part) as i64, &self.leader.tempo);
-        let demand = &self.leader.agenda.demand[part as usize];
-        let mut own = if part == Part::Latch { share } else { tempo.discount(share, expires - free) };
-        if priority == Priority::Bulk && expires > free + FAR_OFF {
-            own -= (self.leader.headroom.lent(self.now.fast) / workers).min(own / 2);
-        }
-        if !demand.fits(free, start, expires, cost, ahead, Capacity(own * workers))
-            || workers > 1 && free + Capacity(own).time_for(self.queued(slot, priority)) + cost > expires
-        {
-            return false;
-        }
-        demand.displaces(free, expires, cost, Capacity(share * workers)).is_none_or(|deadline| {
-            deadline > free + FAR_OFF && self.leader.headroom.draw(priority, cost, self.now.fast)
-        })
-    }
-
-    fn has_memory_for(&self, from: Party, message: &Message, priority: Priority) -> bool {
+    pub(super) fn has_memory_for(&self, from: Party, message: &Message, priority: Priority) -> bool {
         let memory = self.host.net.cluster.settings.shard_memory;
         self.leader.agenda.room.admits(memory, Share::received(from, priority, message))
     }
@@ -412,7 +313,7 @@ impl Leading<'_> {
         if !self.host.room.admits(self.leader.shard, priority) {
             Hold::Log
         } else if self.has_memory_for(from, message, priority) {
-            Hold::WorkerShare(SHARE[priority as usize])
+            Hold::WorkerShare(self.leader.reserves.share(priority))
         } else {
             Hold::MemoryShare(
                 (self.host.net.cluster.settings.shard_memory / 16 * MEMORY_SHARE[priority as usize]) as u64,
@@ -420,23 +321,11 @@ impl Leading<'_> {
         }
     }
 
-    /// With several workers, one actor can fill before the shard does, since its turns run one at a time.
-    pub(super) fn count_queued(&mut self, slot: u32, priority: Priority, cost: Span) {
-        if self.workers(Part::Body) > 1 {
-            self.occupancy(slot).queued[priority as usize] += cost;
-        }
-    }
-
     /// No less than the work that waits for this actor.
     pub(super) fn backlog_at_most(&self, slot: u32) -> Span {
         match self.workers(Part::Body) {
             1 => self.leader.agenda.demand[Part::Body as usize].total(),
-            _ => self.queued(slot, Priority::Bulk),
+            _ => self.leader.agenda.plan_of(slot).map_or(Span::ZERO, |own| own.demand.total()),
         }
-    }
-
-    fn queued(&self, slot: u32, priority: Priority) -> Span {
-        let queued = self.leader.actors.get(&slot).map(|actor| actor.queued).unwrap_or_default();
-        queued[1..=priority as usize].iter().fold(Span::ZERO, |sum, &cost| sum + cost)
     }
 }

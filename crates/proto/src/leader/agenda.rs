@@ -11,8 +11,10 @@ use std::{
 use rustc_hash::FxHashMap;
 
 use super::{
+    booking::Rigidity,
     demand::Demand,
     lines::{Awaited, Lines},
+    rigid::Rigid,
 };
 use crate::{
     Address, Fast, Instant, Moment, Part, Reason, Span,
@@ -121,8 +123,8 @@ pub(super) struct Item {
     charged: bool,
     /// Where its cost is booked.
     bucket: Option<Fast>,
-    /// For a message with a release, the scale of its window.
-    scale: Option<u8>,
+    /// Where it stands among the rigid bookings, if it is one.
+    pub rigidity: Option<Box<Rigidity>>,
     /// The line that let it go, and lets the next go once it is looked at.
     line: Option<Awaited>,
 }
@@ -147,7 +149,7 @@ impl Item {
             bucket,
             held_behind: None,
             charged: false,
-            scale: None,
+            rigidity: None,
             line: None,
         }
     }
@@ -183,6 +185,13 @@ impl Item {
     }
 }
 
+/// One actor's ordinary turns.
+#[derive(Debug, Default)]
+pub(super) struct OwnPlan {
+    pub demand: Demand,
+    pub rigid: Rigid,
+}
+
 /// A queue's first and last items.
 #[derive(Debug)]
 struct Ends {
@@ -212,6 +221,9 @@ pub(super) struct Agenda {
     /// Accepted messages by actor and deadline. Only groups need it, so a shard without any does not pay for it.
     promises: Option<BTreeSet<(u32, Fast, u64)>>,
     pub demand: [Demand; 2],
+    /// With several workers, one actor can fill before the shard does, since its turns run one at a time.
+    by_actor: Option<FxHashMap<u32, OwnPlan>>,
+    pub rigid: Rigid,
     internal: u64,
     pub messages: u64,
     pub safety_messages: u64,
@@ -262,6 +274,18 @@ impl Agenda {
         }
     }
 
+    /// Call it before anything is inserted.
+    pub(super) fn book_by_actor(&mut self) {
+        self.by_actor.get_or_insert_default();
+    }
+
+    /// If turns are booked by actor.
+    #[inline]
+    pub(super) fn plan_of(&self, slot: u32) -> Option<&OwnPlan> {
+        static NONE: OwnPlan = OwnPlan { demand: Demand::NONE, rigid: Rigid::NONE };
+        Some(self.by_actor.as_ref()?.get(&slot).unwrap_or(&NONE))
+    }
+
     pub(super) fn internal_number(&mut self) -> u64 {
         self.internal += 1;
         INTERNAL + self.internal
@@ -298,13 +322,11 @@ impl Agenda {
         if let Some((id, inbound)) = item.message() {
             self.messages += 1;
             self.safety_messages += u64::from(item.part == Part::Latch);
-            let Message { deadline, release, .. } = inbound.message;
             item.charged =
                 self.room.take(Share::received(id.stream.party, inbound.priority, &inbound.message));
-            item.scale = (release > Span::ZERO).then(|| Demand::scale(deadline - release));
         }
         if item.is_booked() {
-            book(&mut self.demand, &mut item, Some(now));
+            book(&mut self.demand, &mut self.by_actor, &mut self.rigid, number, &mut item, Some(now));
         }
         if let Some(promises) = &mut self.promises {
             promises.extend(item.promise(number));
@@ -323,10 +345,10 @@ impl Agenda {
         while let Some(number) = from {
             let Some(item) = self.items.get_mut(&number).filter(|item| item.due > due) else { return };
             let booked = item.bucket.map(|_| now);
-            book(&mut self.demand, item, None);
+            book(&mut self.demand, &mut self.by_actor, &mut self.rigid, number, item, None);
             item.due = due;
-            book(&mut self.demand, item, booked);
-            if item.stage == Stage::Blocked && (item.scale.is_some() || !self.lines.is_empty()) {
+            book(&mut self.demand, &mut self.by_actor, &mut self.rigid, number, item, booked);
+            if item.stage == Stage::Blocked && (item.rigidity.is_some() || !self.lines.is_empty()) {
                 // Its release may need a more exact alarm, or it may be far back in a line.
                 item.stage = Stage::Ready;
             }
@@ -339,7 +361,10 @@ impl Agenda {
 
     pub(super) fn remove(&mut self, number: u64) -> Option<Box<Item>> {
         let mut item = self.items.remove(&number)?;
-        book(&mut self.demand, &mut item, None);
+        book(&mut self.demand, &mut self.by_actor, &mut self.rigid, number, &mut item, None);
+        if item.rigidity.is_some() {
+            self.open_line(Awaited::Rigid);
+        }
         if let Some(promises) = &mut self.promises
             && let Some(promise) = item.promise(number)
         {
@@ -411,6 +436,10 @@ impl Agenda {
         self.lines.retain(|number| self.items.contains_key(&number));
         shrink(&mut self.items);
         shrink(&mut self.tails);
+        if let Some(by_actor) = &mut self.by_actor {
+            by_actor.retain(|_, own| own.demand.total() > Span::ZERO);
+            shrink(by_actor);
+        }
     }
 
     /// About how many items could start.
@@ -451,7 +480,7 @@ impl Agenda {
     pub(super) fn start(&mut self, number: u64, stage: Stage) {
         let Some(item) = self.items.get_mut(&number) else { return };
         item.stage = stage;
-        book(&mut self.demand, item, None);
+        book(&mut self.demand, &mut self.by_actor, &mut self.rigid, number, item, None);
         if let Some(next) = item.next {
             self.wake(next);
         }
@@ -462,9 +491,18 @@ impl Agenda {
         let Some(item) = self.items.get_mut(&number).filter(|item| !item.is_waiting()) else { return };
         (item.stage, item.ran) = (Stage::Blocked, None);
         if item.is_booked() {
-            book(&mut self.demand, item, Some(now));
+            book(&mut self.demand, &mut self.by_actor, &mut self.rigid, number, item, Some(now));
         }
         self.wake(number);
+    }
+
+    /// Likewise, but it stays blocked until then.
+    pub(super) fn put_off(&mut self, now: Fast, number: u64, until: Instant) {
+        self.put_back(now, number);
+        if let Some(item) = self.items.get_mut(&number).filter(|item| item.is_waiting()) {
+            item.stage = Stage::Blocked;
+            self.set_alarm(number, until, true);
+        }
     }
 
     pub(super) fn set_alarm(&mut self, number: u64, at: Instant, exact: bool) {
@@ -529,15 +567,56 @@ impl Agenda {
 }
 
 /// Books an item's cost at its deadline as seen from `now`, or nowhere.
-fn book(demand: &mut [Demand; 2], item: &mut Item, now: Option<Fast>) {
-    let demand = &mut demand[item.part as usize];
+#[inline(always)]
+fn book(
+    demand: &mut [Demand; 2],
+    by_actor: &mut Option<FxHashMap<u32, OwnPlan>>,
+    rigid: &mut Rigid,
+    number: u64,
+    item: &mut Item,
+    now: Option<Fast>,
+) {
     let before = std::mem::replace(&mut item.bucket, now.map(|now| Demand::bucket(now, item.due)));
-    for (bucket, work) in [(before, Span::ZERO - item.cost), (item.bucket, item.cost)] {
-        let Some(bucket) = bucket else { continue };
-        demand.add(bucket, work);
-        if let Some(scale) = item.scale {
-            demand.add_held(scale, item.due, work);
+    rebook(&mut demand[item.part as usize], item, before);
+    if item.rigidity.is_some() || by_actor.is_some() {
+        book_apart(by_actor, rigid, number, item, before);
+    }
+}
+
+#[inline(always)]
+fn rebook(demand: &mut Demand, item: &Item, before: Option<Fast>) {
+    if let Some(bucket) = before {
+        demand.add(bucket, Span::ZERO - item.cost);
+    }
+    if let Some(bucket) = item.bucket {
+        demand.add(bucket, item.cost);
+    }
+}
+
+/// Among the rigid bookings, and in its actor's own plan.
+#[inline(never)]
+fn book_apart(
+    by_actor: &mut Option<FxHashMap<u32, OwnPlan>>,
+    rigid: &mut Rigid,
+    number: u64,
+    item: &Item,
+    before: Option<Fast>,
+) {
+    let replan = |rigid: &mut Rigid, is_shared: bool| {
+        let Some(rigidity) = &item.rigidity else { return };
+        let (key, workers) = ((item.due, number), if is_shared { rigidity.workers } else { 1 });
+        if before.is_some() {
+            rigid.remove(key);
         }
+        if item.bucket.is_some() {
+            rigid.insert(key, rigidity.stretch(item.due, item.cost, workers));
+        }
+    };
+    replan(rigid, true);
+    if let Some(by_actor) = by_actor.as_mut().filter(|_| item.part == Part::Body) {
+        let own = by_actor.entry(item.slot).or_default();
+        rebook(&mut own.demand, item, before);
+        replan(&mut own.rigid, false);
     }
 }
 

@@ -8,10 +8,11 @@ use super::{
     costs::saving,
     entry::UNIT_BYTES_MAX,
     lines::Awaited,
+    reserves::padded,
     workers::{Class, Running, class_of},
 };
 use crate::{
-    ActorId, Blob, Fast, Instant, Job, Lane, Part, Pool, Reason, Slow, Span,
+    ActorId, Blob, Fast, Instant, Job, Lane, Part, Pool, Priority, Reason, Slow, Span,
     cache::{Prefetch, fetch},
     job::{Batch, Cause, PlannedTurn, Seat, Task, TurnEnd},
     rules::Mark,
@@ -210,7 +211,7 @@ impl Leading<'_> {
 
     fn is_long_enough(&self, draft: &Draft) -> bool {
         let shortest = Span::millis(if self.leader.pool == Pool::Planning { 2 } else { 1 });
-        if draft.turns.len() >= BATCH_TURNS_MAX {
+        if draft.turns.len() >= BATCH_TURNS_MAX || self.must_make_way(draft.cost) {
             return true;
         } else if draft.cost.max(draft.saving) < shortest {
             return false;
@@ -227,6 +228,8 @@ impl Leading<'_> {
         let Some(item) = self.leader.agenda.get(number) else { return };
         let (slot, part, cost, due) = (item.slot, item.part, item.cost, item.due);
         let expires = item.message().map(|_| due);
+        // What the runtime owes is never refused, so lower priorities must leave room for it as for control.
+        let priority = item.message().map_or(Priority::Control, |(_, inbound)| inbound.priority);
         let rule_bytes = if part == Part::Latch { self.rule_bytes(item) } else { 0 };
         let marks = item.footprint.as_ref().map_or_else(Vec::new, |footprint| footprint.marks.clone());
         // A resume is judged on the stops that are logged, so none may be ahead of it in its batch.
@@ -235,6 +238,8 @@ impl Leading<'_> {
         let class = class_of(part, cost);
         if class == Class::Long && !self.has_worker(Class::Long) {
             return self.leader.agenda.wait_in_line(Awaited::LongWorker, number);
+        } else if class == Class::Long && self.yields_to_rigid(number) {
+            return;
         }
         // With several workers, a batch that took every actor would leave the others nothing to do.
         let workers = self.workers(part);
@@ -286,6 +291,9 @@ impl Leading<'_> {
         (draft.cost, draft.class, draft.full) = (draft.cost + cost, Some(class), alone);
         draft.first_due.get_or_insert(due);
         draft.expires = draft.expires.into_iter().chain(expires).min();
+        if part == Part::Body {
+            self.leader.reserves.spend(slot, priority, cost);
+        }
         self.leader.agenda.start(number, Stage::Running);
     }
 
@@ -352,6 +360,9 @@ impl Leading<'_> {
             self.dismiss(number);
             return None;
         };
+        if !self.leader.staging.is_idle() {
+            self.make_way_from_staged(number);
+        }
         let sets_timers = self.state.added.timer_lists.contains_key(&slot);
         let is_alarmed = self.leader.owed.holds(slot);
         let actor = self.occupancy(slot);
@@ -390,7 +401,7 @@ impl Leading<'_> {
     pub(super) fn wake_at(&mut self, number: u64, at: Slow, expires: Fast) {
         let wait = at - self.now.slow;
         if let Some(item) = self.leader.agenda.get(number).filter(|_| wait < expires - self.now.fast) {
-            let exact = !self.host.net.pace.is_lazy(item.due - self.now.fast - wait);
+            let exact = !self.host.net.pace.is_lazy(item.due - padded(item.cost) - self.now.fast - wait);
             self.leader.agenda.set_alarm(number, self.leader.timeline.when_slow(at), exact);
         }
     }

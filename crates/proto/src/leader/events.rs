@@ -9,7 +9,7 @@ use super::{
     owed::Debt,
 };
 use crate::{
-    ActorId, Address, Kind, Lane, Part, Priority, Reason, Span,
+    ActorId, Address, Fast, Kind, Lane, Part, Priority, Reason, Span,
     net::Haste,
     rules::Subject,
     state::{Event, Op},
@@ -20,6 +20,9 @@ impl Leading<'_> {
     /// Opens the term, and takes on all that earlier leaders left unfinished.
     pub(crate) fn begin(&mut self, lane: Lane) {
         self.leader.inherited = self.state.time();
+        if self.workers(Part::Body) > 1 {
+            self.leader.agenda.book_by_actor();
+        }
         self.begin_findings();
         self.record(Op::Begin);
         self.begin_epoch();
@@ -59,9 +62,7 @@ impl Leading<'_> {
                     self.press();
                 }
                 self.schedule_message(id, inbound, arrival);
-                // Its time was reserved from now, so a backlog may leave none to wait for a tick.
-                let backlog = self.leader.agenda.demand[Part::Body as usize].total();
-                self.leader.eager |= backlog > pace.tick && !pace.is_lazy(expires - self.now.fast - backlog);
+                self.start_unless_lazy(expires);
             }
             Event::Decided { id, arrival, status } => self.on_decided(id, arrival, &status),
             Event::Posted { id } => {
@@ -98,6 +99,13 @@ impl Leading<'_> {
             Event::Cell { slot, fingerprint } => self.wake_gated(slot, fingerprint..=fingerprint),
             Event::Provisional { id } => self.on_provisional(id),
         }
+    }
+
+    /// A message's time was reserved from now, so a backlog may leave none to wait for a tick.
+    fn start_unless_lazy(&mut self, due: Fast) {
+        let (pace, backlog) = (self.host.net.pace, self.leader.agenda.demand[Part::Body as usize].total());
+        let backlog = if backlog > pace.tick { backlog } else { Span::ZERO };
+        self.leader.eager |= !pace.is_lazy(due - self.now.fast - backlog);
     }
 
     /// Wakes items whose time has come, and misses those whose time has gone.
@@ -180,8 +188,8 @@ impl Leading<'_> {
         if message.group.is_some() {
             self.join_group(id, message, arrival);
         }
-        self.count_queued(slot, inbound.priority, cost);
-        let item = Item::new(slot, part, Work::Message { id, inbound }, cost, expires);
+        let mut item = Item::new(slot, part, Work::Message { id, inbound }, cost, expires);
+        item.rigidity = self.rigidity(&item);
         self.leader.agenda.insert(self.now.fast, arrival, item, true);
         self.leader.agenda.set_expiry(arrival, self.leader.timeline.when_fast(expires));
         if self.leader.rules.is_perishable(kind)
@@ -209,7 +217,10 @@ impl Leading<'_> {
         if !delivered || item.part == Part::Latch {
             self.note_decided(arrival, &item, status);
         }
-        self.count_queued(item.slot, inbound.priority, Span::ZERO - item.cost);
+        if let Some(due) = item.next.and_then(|next| Some(self.leader.agenda.get(next)?.due)) {
+            // It may have come during this one's turn, with nothing to start then.
+            self.start_unless_lazy(due);
+        }
         self.report(id.stream, id.seq..id.seq + 1, self.outcome_needed(message.expires()));
         if item.part == Part::Latch {
             self.on_safety_decided(item.slot, arrival);

@@ -14,6 +14,8 @@ pub(super) enum Awaited {
     /// The body of the actor in this slot.
     Actor(u32),
     LongWorker,
+    /// A rigid booking that a long turn may not pass.
+    Rigid,
 }
 
 #[derive(Debug, Default)]

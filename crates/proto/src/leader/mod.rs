@@ -7,6 +7,7 @@
 mod across;
 mod admission;
 mod agenda;
+mod booking;
 mod commits;
 mod costs;
 mod crashes;
@@ -20,16 +21,18 @@ mod forgetting;
 mod gates;
 mod gateways;
 mod guards;
-mod headroom;
 mod keys;
 mod lines;
 mod lives;
 mod members;
 mod owed;
+mod pacing;
 mod quotas;
 mod redo;
 mod remember;
+mod reserves;
 mod resume;
+mod rigid;
 mod rivals;
 mod rulebook;
 mod safety;
@@ -61,10 +64,11 @@ use self::{
     decider::Tally,
     entry::OpenEntry,
     findings::Findings,
-    headroom::Headroom,
     lives::Lives,
     members::Members,
     owed::Ledger,
+    pacing::Pacing,
+    reserves::Reserves,
     resume::Unresumed,
     sets::Sets,
     staged::Staging,
@@ -99,7 +103,8 @@ pub(crate) struct Leader {
     /// The parties whose backlog is not on the agenda yet.
     unresumed: BTreeMap<Party, Unresumed>,
     timeless: Timeless,
-    headroom: Headroom,
+    pacing: Pacing,
+    reserves: Reserves,
     costs: Costs,
     crashes: Crashes,
     tempo: Tempo,
@@ -169,7 +174,8 @@ impl Leader {
             agenda: Agenda::default(),
             unresumed: BTreeMap::new(),
             timeless: Timeless::default(),
-            headroom: Headroom::default(),
+            pacing: Pacing::default(),
+            reserves: Reserves::default(),
             costs: Costs::default(),
             crashes: Crashes::default(),
             tempo: Tempo::new(pool),

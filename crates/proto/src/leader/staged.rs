@@ -2,10 +2,19 @@
 //!
 //! Turns and arriving messages each have a pile. A turn holds its actor, its sends and its reports until it is
 //! whole, so it does not queue behind the megabytes that others send to the shard.
+//!
+//! Nobody knows that a turn is large until it has run, so nothing was reserved for logging it. But it does not count
+//! until it is whole. If a message that its actor has accepted runs out of time first, the turn is undone and runs
+//! again afterwards. Until then the actor promises nothing more that is urgent, so the turn does get its time.
 
 use std::{collections::VecDeque, sync::Arc};
 
-use super::{Leader, Leading};
+use super::{
+    Leader, Leading,
+    lines::Awaited,
+    reserves::padded,
+    waits::{DELAY_USUAL, STAGING_TAKES},
+};
 use crate::{
     Instant, Lane, Part, Peer, Priority, Span, codec,
     net::download::widened,
@@ -43,6 +52,8 @@ pub(super) struct Staging {
     turns: VecDeque<Staged<HeldActor>>,
     /// Each holds its stream. The most urgent is first, unless one has been begun.
     arrivals: VecDeque<Staged<(MessageId, Arc<Inbound>)>>,
+    /// The items whose large turns have given way, with their actors.
+    put_off: Vec<(u32, u64)>,
     /// When the last piece was logged, and how many bytes could be in flight then.
     last_piece: Option<(Instant, usize)>,
 }
@@ -68,10 +79,6 @@ impl<T> Staged<T> {
 }
 
 impl Staging {
-    pub(super) fn add_turns(&mut self, ops: Vec<Op>, actor: HeldActor) {
-        self.turns.push_back(Staged::new(ops, actor));
-    }
-
     pub(super) fn add_arrival(&mut self, id: MessageId, inbound: Arc<Inbound>) {
         let urgency = |inbound: &Inbound| (inbound.priority, inbound.message.expires());
         let goes_after =
@@ -83,6 +90,16 @@ impl Staging {
 
     pub(super) fn holds_stream(&self, stream: StreamKey) -> bool {
         self.arrivals.iter().any(|staged| staged.holds.0.stream == stream)
+    }
+
+    #[inline]
+    pub(super) fn is_idle(&self) -> bool {
+        self.turns.is_empty() && self.put_off.is_empty()
+    }
+
+    /// Whether a large turn holds this actor, or is about to again.
+    pub(super) fn wants_actor(&self, slot: u32) -> bool {
+        self.holds_actor(slot) || self.put_off.iter().any(|&(actor, _)| actor == slot)
     }
 
     pub(super) fn holds_actor(&self, slot: u32) -> bool {
@@ -114,6 +131,8 @@ impl Leader {
 impl Leading<'_> {
     /// Logs the next pieces of staged changes, as fast as they commit.
     pub(super) fn feed_staged(&mut self) {
+        let agenda = &self.leader.agenda;
+        self.leader.staging.put_off.retain(|&(_, item)| agenda.get(item).is_some());
         for _ in 0..PIECES_PER_STEP {
             let Some(pile) = self.leader.staging.next_pile() else { return };
             self.hasten(self.host.net.pace.at_once(Lane::Prompt));
@@ -136,6 +155,51 @@ impl Leading<'_> {
             }
         }
         self.leader.unfinished = true;
+    }
+
+    /// Begins to log an actor's turns. What waits for the actor is looked at again, as it may not have that long.
+    pub(super) fn stage_turns(&mut self, ops: Vec<Op>, actor: HeldActor) {
+        self.leader.eager |= self.leader.agenda.open_line(Awaited::Actor(actor.slot));
+        self.leader.staging.turns.push_back(Staged::new(ops, actor));
+    }
+
+    /// Frees the actor of an accepted message from a turn that is being logged, at the last moment for that.
+    pub(super) fn make_way_from_staged(&mut self, number: u64) {
+        let (agenda, now) = (&self.leader.agenda, self.now.fast);
+        let Some(item) = agenda.get(number).filter(|item| item.part == Part::Body) else { return };
+        let Some((_, inbound)) = item.message().filter(|(_, it)| !it.waitlisted) else { return };
+        let Some(at) = self.leader.staging.turns.iter().position(|it| it.holds.slot == item.slot) else {
+            return;
+        };
+        let Staged { holds, logged, .. } = &self.leader.staging.turns[at];
+        let can_wait = |&turn: &u64| {
+            let deadline = agenda.get(turn).and_then(|turn| Some(turn.work.seen()?.1.expires()));
+            deadline.is_none_or(|deadline| deadline > item.due + STAGING_TAKES)
+        };
+        if holds.round.is_some() || item.previous.is_some() || !holds.items.iter().all(can_wait) {
+            return;
+        }
+        let window = inbound.message.deadline - inbound.message.release;
+        let last_moment =
+            item.due - DELAY_USUAL - padded(self.backlog_at_most(item.slot).min(window / 2).max(item.cost));
+        if now < last_moment {
+            return self.leader.agenda.set_alarm(number, self.leader.timeline.when_fast(last_moment), true);
+        }
+        let (has_begun, again) =
+            (*logged > 0, self.leader.timeline.when_fast(item.due).max(self.host.net.now()));
+        let Some(Staged { holds: HeldActor { slot, items, .. }, .. }) = self.leader.staging.turns.remove(at)
+        else {
+            return;
+        };
+        if has_begun {
+            self.drop_pieces();
+        }
+        for item in items {
+            self.leader.agenda.put_off(now, item, again);
+            self.leader.staging.put_off.push((slot, item));
+        }
+        self.occupancy(slot).live[Part::Body as usize] = None;
+        self.vacate(slot, Part::Body);
     }
 
     /// Logging took time in which nothing was reserved for it, so it is judged again.

@@ -133,7 +133,7 @@ impl Leading<'_> {
             self.vacate(slot, batch.part);
         }
         for Unit { slot, items, ops, round, .. } in staged {
-            self.leader.staging.add_turns(ops, HeldActor { slot, items, round });
+            self.stage_turns(ops, HeldActor { slot, items, round });
         }
         if batch.part == Part::Body {
             self.seal_between_batches();

@@ -57,10 +57,12 @@ impl Leading<'_> {
 
     pub(super) fn upkeep(&mut self) {
         let now = self.host.net.now();
+        self.leader.reserves.fade(self.now.fast, self.workers(crate::Part::Body) as i64);
         if self.leader.upkeep.fade_at <= now {
             self.leader.upkeep.fade_at = now + FADE_EVERY;
             self.leader.costs.fade();
             self.leader.tempo.fade();
+            self.leader.reserves.tidy(self.now.fast);
         }
         let next = *self.leader.upkeep.sweep_at.get_or_insert(now + SWEEP_SOON);
         if next <= now {

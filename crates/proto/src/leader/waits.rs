@@ -9,6 +9,7 @@ use super::{
     Leading,
     admission::VERDICT_WAIT,
     agenda::{Item, Queue, Work},
+    booking::WAKE_UP,
 };
 use crate::{
     Fast, Reason, Span,
@@ -19,10 +20,10 @@ use crate::{
 const MEMBERS_LOOKED_AT_MAX: usize = 64;
 /// What a worker's wake-up or one long step of the node may take on a calm machine, and the most that is
 /// allowed for on a busy one.
-const DELAY_USUAL: Span = Span::millis(5);
+pub(super) const DELAY_USUAL: Span = Span::millis(5);
 const DELAY_MAX: Span = Span::millis(20);
 /// What it may take to log an actor's last turn in pieces.
-const STAGING_TAKES: Span = Span::millis(200);
+pub(super) const STAGING_TAKES: Span = Span::millis(200);
 
 impl Item {
     fn holding_rule(&self) -> Option<&Reason> {
@@ -33,9 +34,14 @@ impl Item {
 impl Leading<'_> {
     /// Whether it would fit only if nothing at all were delayed.
     pub(super) fn is_close_call(&self, message: &Message) -> bool {
-        let (left, net) = (message.expires() - self.now.fast, &self.host.net);
-        let may_be_delayed = left < DELAY_MAX && left < DELAY_USUAL + net.lag() + net.unease()
-            || left < STAGING_TAKES && self.leader.staging.holds_actor(message.target);
+        let (left, net) = (message.expires() - self.opens(message), &self.host.net);
+        if left >= DELAY_MAX && self.leader.staging.is_idle() {
+            return false;
+        }
+        // A held message has been logged by its release, and then needs only a worker.
+        let usual = if message.opens() > self.now.slow { WAKE_UP * 5 / 4 } else { DELAY_USUAL };
+        let may_be_delayed = left < DELAY_MAX && left < usual + net.lag() + net.unease()
+            || left < STAGING_TAKES && self.leader.staging.wants_actor(message.target);
         may_be_delayed && message.group.is_none()
     }
 

@@ -97,8 +97,6 @@ pub(super) struct Occupancy {
     pub fails_reports: bool,
     /// Its jobs that were written off and have not returned.
     pub hung: Vec<(u64, Part)>,
-    /// The cost of its waiting messages, by priority.
-    pub queued: [Span; 4],
 }
 
 impl Occupancy {
@@ -147,12 +145,22 @@ impl Leading<'_> {
 
     /// How long the jobs that are out should keep a new turn of this cost from starting.
     pub(super) fn in_the_way(&self, slot: u32, part: Part, cost: Span) -> Span {
-        let class = class_of(part, cost);
-        let blocks = |job: &&Running| {
-            job.part() == part && (job.class == class && self.workers(part) == 1 || job.slots.contains(&slot))
-        };
-        let ends = self.leader.jobs.iter().filter(blocks).map(|job| job.started + job.cost);
-        ends.max().map_or(Span::ZERO, |end| (end - self.host.net.now()).max(Span::ZERO))
+        let (class, workers, now) = (class_of(part, cost), self.workers(part) as i64, self.host.net.now());
+        let (mut own, mut all, mut busy) = (Span::ZERO, Span::ZERO, 0);
+        for job in self.leader.jobs.iter().filter(|job| job.part() == part) {
+            let left = (job.started + job.cost - now).max(Span::ZERO);
+            if job.class == class {
+                (all, busy) = (all + left, busy + 1);
+            }
+            if (workers > 1 || job.class != class) && job.slots.contains(&slot) {
+                own = own.max(left);
+            }
+        }
+        if busy == 0 || class == Class::Long && busy < workers {
+            own
+        } else {
+            own.max(all / workers.max(busy))
+        }
     }
 
     /// Work has come that cannot wait for a tick, so long batches end with the turn that they are in.

@@ -4,6 +4,7 @@
 //! on time. Each seed uses only some kinds of fault, since one kind can keep another from doing harm.
 
 mod draw;
+mod loads;
 mod storm;
 mod wide;
 
@@ -22,8 +23,9 @@ use tidegate_proto::Span;
 use tidegate_scenario::Scenario;
 use tidegate_sim::Rng;
 
-pub use self::wide::WIDE_FROM;
+pub use self::{loads::LOADS_FROM, wide::WIDE_FROM};
 use self::{
+    loads::Load,
     storm::{Blow, Storm},
     wide::Wide,
 };
@@ -70,6 +72,12 @@ pub fn has_gateways(seed: u64) -> bool {
 
 /// Runs one seed. It always does the same.
 pub fn trial(seed: u64) -> Trial {
+    if seed >= LOADS_FROM {
+        let load = Load::draw(seed);
+        let scenario = load.scenario(seed);
+        let outcome = catch_unwind(|| bear(&scenario, &load));
+        return judged(seed, scenario, Vec::new(), outcome);
+    }
     let mut rng = Rng::with_seed(seed).fork();
     let on_nodes = Blow::VARIANTS.iter().copied().filter(|blow| !Blow::ON_GATEWAYS.contains(blow));
     let kinds = [2, 4, 8, on_nodes.clone().count()][rng.usize(..4)];
@@ -91,6 +99,13 @@ pub fn trial(seed: u64) -> Trial {
     wide.iter_mut().for_each(|wide| wide.fit(&scenario));
     let mut faults = Vec::from_iter(wide.as_ref().map(|wide| format!("{:?}", wide.settings)));
     let outcome = catch_unwind(AssertUnwindSafe(|| weather(&scenario, rng, &blows, wide, &mut faults)));
+    judged(seed, scenario, faults, outcome)
+}
+
+/// A run's problems, report and records.
+type Ran = Result<(Vec<String>, Report, Vec<Packed>)>;
+
+fn judged(seed: u64, scenario: String, faults: Vec<String>, outcome: std::thread::Result<Ran>) -> Trial {
     let (problems, report, records) = match outcome {
         Ok(Ok((problems, report, records))) => (problems, Some(report), records),
         Ok(Err(error)) => (vec![format!("could not run: {error:#}")], None, Vec::new()),
@@ -114,13 +129,19 @@ pub fn search(seeds: impl Iterator<Item = u64> + Send, watch: impl Fn(&Trial) + 
     failed
 }
 
+fn bear(scenario: &str, load: &Load) -> Ran {
+    let (report, records) = Stage::new(&Scenario::parse("load", scenario)?, |_| {})?.finish();
+    let problems = problems(&report, false).into_iter().chain(load.needless_refusals(&report)).collect();
+    Ok((problems, report, records))
+}
+
 fn weather(
     scenario: &str,
     mut rng: Rng,
     blows: &[Blow],
     mut wide: Option<Wide>,
     log: &mut Vec<String>,
-) -> Result<(Vec<String>, Report, Vec<Packed>)> {
+) -> Ran {
     let mut stage = Stage::new(&Scenario::parse("swarm", scenario)?, |setup| {
         setup.hardware.sync_latency = Span::micros(rng.i64(20..=500));
         if blows.contains(&Blow::Absence) {

@@ -33,7 +33,7 @@ pub(super) struct Wide {
 }
 
 /// From `least` to `most`, evenly on a logarithmic scale, and often one of them.
-fn between(rng: &mut Rng, least: i64, most: i64) -> i64 {
+pub(super) fn between(rng: &mut Rng, least: i64, most: i64) -> i64 {
     match rng.u32(..6) {
         0 => least,
         1 => most,

@@ -163,7 +163,8 @@ impl Leading<'_> {
         let earliest = self.now.fast + self.leader.owed.backlog(part) * 2;
         let ends = self.now.fast + (timer.due - self.now.slow) + left;
         let (is_due, work) = (at <= pace.now, Work::Timer { key, carried });
-        let item = Item::new(slot, part, work, cost, if is_due { ends.max(earliest) } else { ends });
+        let mut item = Item::new(slot, part, work, cost, if is_due { ends.max(earliest) } else { ends });
+        self.book_timer(&mut item, self.now.fast + (at - pace.now));
         let number = self.leader.agenda.internal_number();
         self.leader.agenda.insert(self.now.fast, number, item, false);
         self.leader.agenda.set_alarm(number, at, exact || is_due && timer.due + left < self.now.slow);

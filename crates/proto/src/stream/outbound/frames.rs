@@ -44,7 +44,10 @@ impl Outbound {
         }
         if let Some(flight) = flow.flight(flow.sent).filter(|_| flow.sent < flow.published)
             && !stream.track.is_safety()
-            && net.needs_sample(stream.party, flight.message.expires() - now.fast)
+            && net.needs_sample(
+                stream.party,
+                (flight.message.expires() - now.fast).min(flight.message.deadline - flight.message.release),
+            )
         {
             flow.haste = Haste::NONE;
             return self.list(
