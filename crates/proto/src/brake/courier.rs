@@ -23,6 +23,9 @@ const COMMIT_PATIENCE: Span = Span::micros(1500);
 const HEARD_WITHIN: Span = Span::secs(1);
 /// A command that the gateway has but its program has not taken is asked about this often.
 const ASK_EVERY: Span = Span::millis(10);
+/// For this long after a command has expired, one lost packet must not keep the gateway from going safe.
+const GO_SAFE_WITHIN: Span = Span::millis(50);
+const GO_SAFE_REPEAT: Span = Span::millis(20);
 /// Expired commands that are sent one by one, so that they still close their trips. Earlier ones merge.
 const EXPIRED_MAX: u64 = 4;
 const WORD_BYTES_MAX: usize = 24 << 10;
@@ -140,8 +143,8 @@ impl Delivery {
             return;
         }
         let moment = view.timeline.at(now);
-        let is_pressing = |issued: &Issued| issued.command.outgoing.message.expires() > moment.fast;
-        let can_be_on_time = window.get(synced.saturating_sub(1)).is_some_and(is_pressing);
+        let expires = window.get(synced.saturating_sub(1)).map(|it| it.command.outgoing.message.expires());
+        let can_be_on_time = expires > Some(moment.fast);
         let mut send = |end: u64, vouched: Option<Term>, by_all: bool| {
             let first = self.received + 1;
             let commands = word(window, line, epoch, first.min(end)..end, moment.fast, vouched);
@@ -166,7 +169,10 @@ impl Delivery {
             send(synced, standing.vouched.map(|(term, _)| term), false);
         }
         let is_awaited = standing.leads || synced > committed;
-        let wait = view.answers.repeat_after(line.endpoint, self.tries, can_be_on_time && is_awaited);
+        let mut wait = view.answers.repeat_after(line.endpoint, self.tries, can_be_on_time && is_awaited);
+        if is_awaited && !can_be_on_time && lacks(synced) && expires > Some(moment.fast - GO_SAFE_WITHIN) {
+            wait = GO_SAFE_REPEAT;
+        }
         (self.due, self.tries) =
             (now + if lacks(synced) { wait } else { wait.max(ASK_EVERY) }, self.tries + 1);
     }

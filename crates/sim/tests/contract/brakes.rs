@@ -186,6 +186,21 @@ fn a_command_goes_through_the_followers_when_the_leader_cannot_reach_the_gateway
 }
 
 #[test]
+fn a_gateway_whose_link_fades_past_the_deadline_goes_safe_within_50_ms_of_it() {
+    for fade in (20..=45).step_by(5) {
+        without_trips(|quay| {
+            let gateway = quay.gateway_peer();
+            let cut = quay.lab.partition([gateway]);
+            let (stop, _) = quay.press(STOP);
+            quay.lab.run_for(ms(fade));
+            quay.lab.heal(cut);
+            quay.lab.run_for(ms(200));
+            assert!(quay.braked_after(stop.at).unwrap() <= ms(70), "after a fade of {fade} ms");
+        });
+    }
+}
+
+#[test]
 fn a_slow_gateway_is_told_to_go_safe_and_never_handed_the_drive_before_the_stop() {
     without_trips(|quay| {
         quay.hold(true);

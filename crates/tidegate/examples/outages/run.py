@@ -56,7 +56,7 @@ class Cluster:
         self.nodes = [self.start(number) for number in range(3)]
 
     def start(self, number: int) -> subprocess.Popen[bytes]:
-        with open(self.home / f"node-{number}.log", "ab") as log:
+        with (self.home / f"node-{number}.log").open("ab") as log:
             words = [str(self.program), "node", f"node-{number}"]
             return subprocess.Popen(words, cwd=self.home, stdout=log, stderr=log)
 
