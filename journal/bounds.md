@@ -70,6 +70,10 @@ What failed first: the leader kept its log from what a follower had acknowledged
 
 Not built: keeping a half-fetched snapshot across the fetcher's own restart.
 
+Not met: on disks of 4 ms and 60 MB/s that take one sync at a time, under 2,000 edits a second, a rolling restart had 7 of 1,000 stops late in its best run and 46 of 950 in the run before. With no restart it was 0 and 3 of 1,000. The machine's load was not ruled out.
+
+Four minutes of 16 MB/s of edits to 500 MB, with seven kills, peaked at 1,740 MiB of memory and 1,495 MiB of disk. 3.7% of the edits were refused, and the cause was not isolated.
+
 ## Deltas
 
 Best of five, on 125 KB of 50,000 slots, with changes that alter slots' lengths:

@@ -37,6 +37,8 @@ const STALLED_AFTER: Span = Span::secs(2);
 const NEAR_BYTES: usize = 32 << 10;
 /// ...or with more than this to be sent again.
 const RESENT_BYTES_MAX: usize = 128 << 10;
+/// One that has synced all but this much of what is committed can take the other's place.
+const IN_STEP_BYTES: usize = 512 << 10;
 /// A follower asks for no entries while this much waits for its disk.
 const UNSYNCED_BYTES_MAX: usize = 1 << 20;
 
@@ -218,8 +220,10 @@ impl Shard {
     }
 
     fn can_commit_with(&self, now: Instant, node: NodeId) -> bool {
+        let (log, synced) = (self.replica.log(), self.replica.progress(node).and_then(|it| it.synced));
+        let in_step = log.bytes_after(self.replica.committed()) + IN_STEP_BYTES;
         self.is_listening(now, node)
-            && self.replica.progress(node).is_some_and(|progress| progress.synced.is_some())
+            && synced.is_some_and(|synced| synced >= log.base().index && log.bytes_after(synced) <= in_step)
             && !self.snapshots.transfers.behind.contains(&node)
     }
 

@@ -234,7 +234,8 @@ fn a_follower_that_was_left_behind_is_not_counted_on_as_soon_as_it_has_room() {
         lab.run_for(ms(200));
         lab.report_room(NodeId(1), DiskRoom { free: 36 << 20, unsaved: 0 });
         lab.run_for(ms(200));
-        assert!(matches!(rewrite(lab, 7, 100, Priority::Normal), Outcome::Refused(_)));
+        let (lag, outcome) = (committed(lab, 0) - committed(lab, 2), rewrite(lab, 7, 100, Priority::Normal));
+        assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}, {lag} entries behind");
         leave_free(lab, &[1], 500);
     });
 }
