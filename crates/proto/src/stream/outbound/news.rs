@@ -99,7 +99,9 @@ impl Outbound {
                 self.throttled.push(stream);
             }
         }
-        if flow.sent < flow.published && flow.unanswered > unanswered {
+        // A shard's messages that only wait for the tick should wake nobody. Clients are few.
+        let is_wanted = flow.backed_up.is_some() || self.leader.is_none();
+        if is_wanted && flow.sent < flow.published && flow.unanswered > unanswered {
             self.list(stream, net.pace.at_once(Lane::Prompt));
         }
         if let Some(wanted) = receipt.wanted {
