@@ -36,6 +36,8 @@ pub(super) struct Link {
     pub heard: Instant,
     /// When it was last heard on a lane that is read at once, which renews the clock bound.
     pub sampled: Instant,
+    /// When it was last sent something on such a lane, which renews its bound on this clock.
+    pub offered: Instant,
     /// When it was first sent something that should be answered, since it was last heard.
     pub asked: Option<Instant>,
     pub connected: Instant,
@@ -58,6 +60,7 @@ impl Link {
             doubt: Span::ZERO,
             heard: Instant::LONG_AGO,
             sampled: Instant::LONG_AGO,
+            offered: Instant::LONG_AGO,
             asked: None,
             connected: Instant::LONG_AGO,
             pinged: Instant::LONG_AGO,
@@ -150,6 +153,9 @@ impl Link {
     }
 
     fn header(&mut self, now: Instant, drift_ppm: u32, lane: Lane, room: usize) -> Vec<u8> {
+        if lane != Lane::Lazy {
+            self.offered = now;
+        }
         let header = Header {
             sent: now,
             yours_at_least: self.clock.theirs_at_least(now, drift_ppm),

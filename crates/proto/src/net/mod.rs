@@ -10,6 +10,7 @@ mod haste;
 mod hiccups;
 mod link;
 mod lossy;
+mod sampling;
 mod seats;
 mod slices;
 mod strain;
@@ -26,6 +27,7 @@ use self::{
     hiccups::Hiccups,
     link::Link,
     lossy::Lossy,
+    sampling::{FRESH_FOR, WARM_FOR},
     strain::Strain,
 };
 pub(crate) use self::{
@@ -38,10 +40,6 @@ use crate::{
 };
 
 const CONNECT_EVERY: Span = Span::millis(50);
-/// A link that a stop may need is asked for a fresh clock sample this often. Its doubt grows by 4 ms a second.
-const FRESH_FOR: Span = Span::millis(500);
-/// Any other link that is kept open is asked this often.
-const WARM_FOR: Span = Span::secs(2);
 /// When every stream is overdue at once, the cause is not loss, and retries must not add to it.
 const RETRIES_PER_TICK: u32 = 4;
 const RETRIES_SAVED_MAX: u32 = 128;
@@ -237,7 +235,7 @@ impl Net {
                     self.contradictions += 1;
                     self.disagreements.note_apart(now, from, apart);
                     // The next envelope may be a poor sample to start again from.
-                    link.pinged = Instant::LONG_AGO;
+                    (link.pinged, link.offered) = (Instant::LONG_AGO, Instant::LONG_AGO);
                 }
             }
             if header.lane == Lane::Safety {
@@ -320,6 +318,9 @@ impl Net {
         if to == self.me {
             return self.to_self.push_back(frame.clone());
         }
+        if haste.lane == Lane::Lazy && matches!(self.me, Peer::Client(_)) {
+            self.offer_sample(to);
+        }
         let (pace, drift_ppm) = (self.pace, self.drift_ppm());
         if let Some(bytes) = self.listed(to, haste).and_then(|link| link.push(pace, drift_ppm, haste, frame))
         {
@@ -374,31 +375,6 @@ impl Net {
         let wake = if link.is_open() && haste.lane != Lane::Prompt { haste.wake() } else { self.pace.now };
         self.flush_at = self.flush_at.min(wake);
         Some(link)
-    }
-
-    /// Opens a link, and keeps it open.
-    pub(crate) fn keep_warm(&mut self, node: NodeId) {
-        self.sample(node, WARM_FOR);
-    }
-
-    /// Opens a link, and keeps its clock bound narrow enough for a stop.
-    pub(crate) fn keep_fresh(&mut self, node: NodeId) {
-        self.sample(node, FRESH_FOR);
-    }
-
-    fn sample(&mut self, node: NodeId, every: Span) {
-        let (now, peer) = (self.now(), Peer::Node(node));
-        let link = self.links.entry(peer).or_insert_with(Link::new);
-        let expected = link.asked.is_some_and(|asked| now - asked > CONNECT_EVERY);
-        let unanswered = link.pinged > link.heard || !link.is_open();
-        if now - link.pinged < if unanswered || expected { CONNECT_EVERY * 4 } else { every } {
-            return;
-        }
-        (link.pinged, link.wants_reply) = (now, true);
-        self.schedule(peer, self.pace.at_once(Lane::Prompt));
-        if unanswered {
-            self.doubt(node);
-        }
     }
 
     /// An answer is overdue. If the node has been silent too, it may have restarted.

@@ -1,0 +1,124 @@
+//! Keeps links' clock bounds narrow, with few wake-ups. Bounds hold however old they are, so nothing here bears on safety.
+//!
+//! Only an envelope that is read at once is a good sample, and it wakes its receiver. A stop needs its sender's sample
+//! of the node's clock, and is itself a sample the other way. So a client mostly asks on the lazy lane, and the node
+//! answers from its tick.
+
+use super::{CONNECT_EVERY, Net, link::Link};
+use crate::{Lane, NodeId, Peer, Span};
+
+/// A link that a stop may need gets a fresh clock sample this often. Its doubt grows by 4 ms a second.
+pub(super) const FRESH_FOR: Span = Span::millis(500);
+/// Any other link that is kept open gets one this often. So does a node from a client that sends it nothing.
+pub(super) const WARM_FOR: Span = Span::secs(2);
+
+impl Net {
+    /// Opens a link, and keeps it open.
+    pub(crate) fn keep_warm(&mut self, node: NodeId) {
+        self.sample(node, WARM_FOR);
+    }
+
+    /// Opens a link, and keeps its clock bound narrow enough for a stop.
+    pub(crate) fn keep_fresh(&mut self, node: NodeId) {
+        self.sample(node, FRESH_FOR);
+    }
+
+    fn sample(&mut self, node: NodeId, every: Span) {
+        let (now, peer) = (self.now(), Peer::Node(node));
+        let link = self.links.entry(peer).or_insert_with(Link::new);
+        let expected = link.asked.is_some_and(|asked| now - asked > CONNECT_EVERY);
+        let unanswered = link.pinged > link.heard || !link.is_open();
+        let is_sound = !unanswered && !expected;
+        // Urgent traffic in both directions does as well as a question and its answer.
+        let is_due = match is_sound {
+            true => now - link.pinged.max(link.sampled.min(link.offered)) >= every,
+            false => now - link.pinged >= CONNECT_EVERY * 4,
+        };
+        if !is_due {
+            return;
+        }
+        (link.pinged, link.wants_reply) = (now, true);
+        let can_wait = is_sound && matches!(self.me, Peer::Client(_)) && now - link.offered < WARM_FOR;
+        self.schedule(peer, self.pace.at_once(if can_wait { Lane::Lazy } else { Lane::Prompt }));
+        if unanswered {
+            self.doubt(node);
+        }
+    }
+
+    /// Goes with a client's lazy frame, whose release would otherwise be judged by an old sample.
+    pub(super) fn offer_sample(&mut self, to: Peer) {
+        if self.links.get(&to).is_some_and(|link| self.now() - link.offered >= FRESH_FOR) {
+            self.schedule(to, self.pace.at_once(Lane::Prompt));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{ClientId, Cluster, Instant, ShardId, Transmit, net::frame::Frame};
+
+    const NODE: Peer = Peer::Node(NodeId(0));
+
+    /// For 20 s, each end keeps the other fresh if that is a node, and the first does `also`. Gives how
+    /// often each end was woken, and the longest that each went without a sample.
+    fn run(first: Peer, also: impl Fn(&mut Net)) -> ([usize; 2], [Span; 2]) {
+        let peers = [first, NODE];
+        let mut ends = peers.map(|me| Net::new(Instant(0), me, Arc::new(Cluster::default())));
+        let (mut woken, mut longest) = ([0; 2], [Span::ZERO; 2]);
+        (0..2).for_each(|at| _ = ends[at].handle_session(peers[1 - at], 1));
+        for (tick, at) in (1..=2100).flat_map(|tick| [(tick, 0), (tick, 1)]) {
+            let (now, counts) = (Instant(0) + Span::millis(10) * tick, tick > 100);
+            let [end, other] = ends.get_disjoint_mut([at, 1 - at]).unwrap();
+            end.begin_step(now);
+            other.set_now(now);
+            if let Peer::Node(node) = other.me {
+                end.keep_fresh(node);
+            }
+            if at == 0 {
+                also(end);
+            }
+            end.flush(true);
+            let mut deliver = |from: &mut Net, to: &mut Net, to_at: usize| {
+                while let Some(transmit) = from.poll_transmit() {
+                    if let Transmit::Envelope { lane, bytes, .. } = transmit {
+                        to.receive(from.me, &bytes, &mut Vec::new()).unwrap();
+                        woken[to_at] += usize::from(counts && lane != Lane::Lazy);
+                    }
+                }
+            };
+            deliver(end, other, 1 - at);
+            other.flush(false);
+            deliver(other, end, at);
+            if counts {
+                longest[at] = longest[at].max(now - end.links[&other.me].sampled);
+            }
+        }
+        (woken, longest)
+    }
+
+    #[test]
+    fn a_quiet_client_stays_fresh_and_wakes_the_node_only_every_two_seconds() {
+        let (woken, longest) = run(Peer::Client(ClientId(1)), |_| {});
+        assert!(woken[1] <= 10 && longest[0] <= FRESH_FOR && longest[1] <= WARM_FOR, "{woken:?} {longest:?}");
+    }
+
+    #[test]
+    fn a_lazy_frame_from_a_client_never_rests_on_an_old_sample() {
+        let send =
+            |client: &mut Net| client.send(NODE, client.pace.at_once(Lane::Lazy), Frame::Where(ShardId(0)));
+        let (woken, longest) = run(Peer::Client(ClientId(1)), send);
+        assert!(woken[1] <= 40 && longest.iter().all(|&it| it <= FRESH_FOR), "{woken:?} {longest:?}");
+    }
+
+    #[test]
+    fn two_nodes_share_one_exchange() {
+        let (woken, longest) = run(Peer::Node(NodeId(1)), |_| {});
+        assert!(
+            woken.iter().all(|&it| it <= 40) && longest.iter().all(|&it| it <= FRESH_FOR),
+            "{woken:?} {longest:?}"
+        );
+    }
+}
