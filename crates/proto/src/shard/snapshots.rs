@@ -156,7 +156,8 @@ impl Shard {
         self.make_snapshot(host);
         self.reserve_room(host);
         if self.snapshots.unnoted > NOTE_COMMIT_BYTES {
-            self.snapshots.unnoted = 0;
+            // The note says nothing of what is not committed yet.
+            self.snapshots.unnoted = self.replica.log().bytes_after(self.replica.committed());
             self.replica.note_commit();
         }
         if now - self.snapshots.marked_at >= KEPT_FOR {
