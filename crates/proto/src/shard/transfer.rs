@@ -240,10 +240,8 @@ impl Shard {
     /// The lowest priority that one follower has room for, and that lets any other catch up.
     pub(super) fn followers_afford(&self, now: Instant) -> Priority {
         let (transfers, log) = (&self.snapshots.transfers, self.replica.log());
-        let standings = || {
-            let listening = self.replica.others().filter(|&node| self.is_listening(now, node));
-            listening.map(|node| (node, transfers.standing_of(now, node)))
-        };
+        // A jammed link loses heartbeats, so a follower that has just told how it stands may not seem to listen.
+        let standings = || self.replica.others().map(|node| (node, transfers.standing_of(now, node)));
         // Until one that is behind has caught up, every entry goes to the other, whatever room that has.
         let counts = |node| self.can_commit_with(now, node) || self.is_short(now, node);
         let roomiest =
