@@ -29,14 +29,14 @@ differed by up to 2% there. Other changes to the protocol landed in between.
 |---|---|
 | A turn patches its actor's state in place, and the journal keeps the way back. A run of changes to a stream is journaled once. Followers decode a few changes at a time. A shard's floor is logged in steps of eight. | with the shelves: sparse 1.05, 0.99 against 1.03, 0.96 cores |
 | Before a batch of work, a short loop [fetches](../crates/proto/src/cache.rs) what all of it will touch. | with the above: dense 2.44 against 2.21; `plain` at 300,000 a second 2.12 against 1.86; sparse no further gain |
-| The command's [code is in huge pages](../crates/cli/src/code.rs), shared by all its processes. | sparse 1.05, 1.06, 1.10 against 0.98, 0.98, 1.02 |
+| The command's [code is in huge pages](../crates/tidegate/src/commands/code.rs), shared by all its processes. | sparse 1.05, 1.06, 1.10 against 0.98, 0.98, 1.02 |
 | A step admits one batch, and entries are sealed between batches. Before, most of `plain`'s payloads went through the log, since an entry filled before their turns ran. | with the shelves: 289 bytes sent for each message on time against 169; 44% on time at 1,000,000 a second against 54%, one after the other |
-| Each thread [shelves](../crates/cli/src/heap/shelves.rs) its freed blocks, and fetches the next ahead. | half of `peak-dense` on a starved machine: 123, 118, 118 against 149, 131, 134 thousand on time a second; no clear gain on sparse or `plain` |
+| Each thread [shelves](../crates/tidegate/src/heap/shelves.rs) its freed blocks, and fetches the next ahead. | half of `peak-dense` on a starved machine: 123, 118, 118 against 149, 131, 134 thousand on time a second; no clear gain on sparse or `plain` |
 | The shelves, the sockets' buffers and the protocol's tables are in huge pages too. | sparse 1.14, 1.15 against 1.08, 1.11, with 20 MiB made ready for them. We kept 6 MiB. A small node takes 10 to 20 MB more than in 0.2.0 |
 | Release builds use fat LTO and one codegen unit. They took 225 s for 103. | 40 nodes: 4.40, 4.82, 4.46 against 4.20, 4.37, 4.21. An earlier run on ten nodes gave only 1.16 against 1.14 |
 
-The code's pages and the shelves belong to the `tidegate` command. A program of your own has neither, unless it copies
-them.
+The code's pages and the shelves at first belonged to the `tidegate` command. They are
+[now in the library](wake-ups-and-profiles.md).
 
 Admitting one batch at a time keeps the excess of a short burst out of the agenda, where it would be judged and
 refused. So after five ticks without catching up, or behind a backlog, a step takes a larger slice again.
@@ -75,6 +75,7 @@ Neither `peak-dense` nor `plain` meets its target. 0.2.0 had taken 8.9 cores for
 - **Followers that keep only the log.** Applying is about 6% of `peak` and 13% of `peak-dense`. But a follower answers a
   repeated frame from its state, and a takeover would replay up to a second of log on the thread that also serves stops.
 - **Arrays for the streams' hash maps.** An index and then a row are two misses, as a hash map's are.
-- **Profile-guided builds.** A stored profile goes stale with each commit and compiler.
+- **Profile-guided builds.** A stored profile goes stale with each commit and compiler. A script that makes one afresh
+  [came later](wake-ups-and-profiles.md).
 - **Small payloads inside `Blob`.** It would spare `plain`'s client about a quarter of its time, by the profile, and make
   every queued message 56 bytes larger.

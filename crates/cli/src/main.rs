@@ -1,9 +1,7 @@
 //! The `tidegate` command.
 
-mod code;
 mod demo;
 mod drill;
-mod heap;
 mod live;
 mod output;
 
@@ -11,6 +9,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use tidegate_drill::real;
+
+#[global_allocator]
+static HEAP: tidegate::Heap = tidegate::Heap;
 
 /// A drill exits with 0 if no promise was broken, 1 if one was, and this if it could not run.
 const COULD_NOT_RUN: u8 = 2;
@@ -34,8 +35,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    heap::keep_free_pages();
-    code::map_in_huge_pages();
+    tidegate::commands::prepare_process();
     let result = match Command::parse() {
         Command::Demo(command) => demo::run(command),
         Command::Drill(command) => command.run(),

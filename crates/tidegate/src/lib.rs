@@ -44,6 +44,8 @@ pub mod commands;
 mod deployment;
 mod directory;
 mod file_error;
+#[cfg(feature = "cli")]
+mod heap;
 mod keys;
 pub mod layout;
 mod message;
@@ -72,6 +74,8 @@ pub use commands::main;
 pub use deployment::{Deployment, Error};
 pub use directory::{Directory, Unknown};
 pub use file_error::FileError;
+#[cfg(feature = "cli")]
+pub use heap::Heap;
 pub use layout::{ClusterFile, Layout};
 pub use message::{Json, Message, Terms, micros, millis, secs};
 pub use payload::{CodecError, QuestionId};

@@ -60,6 +60,9 @@ impl HandleSafety<Resume> for Crane {
     }
 }
 
+#[global_allocator]
+static HEAP: tidegate::Heap = tidegate::Heap;
+
 fn main() -> std::process::ExitCode {
     let crane = ActorDef::new(|_| Crane).handles::<Locked>().handles::<Lift>();
     let crane = crane.handles_safety::<Stop>().handles_safety::<Resume>();

@@ -1,6 +1,7 @@
 //! The standard commands of a node binary.
 
 mod check;
+mod code;
 mod init;
 mod key;
 mod node;
@@ -30,7 +31,15 @@ pub fn main(app: App) -> ExitCode {
         #[command(subcommand)]
         command: Standard,
     }
+    prepare_process();
     Cli::parse().command.run(&app)
+}
+
+/// Maps the program's code in huge pages, and sets up [`Heap`](crate::Heap) if that is its allocator. [`main`] does
+/// this. A binary with a command line of its own calls it once, before it starts any thread.
+pub fn prepare_process() {
+    crate::heap::keep_free_pages();
+    code::map_in_huge_pages();
 }
 
 /// The standard commands, for a binary with more of its own. Flatten them into its top-level subcommands,

@@ -7,10 +7,7 @@ use std::{thread, time::Duration};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 
-use self::shelves::Shelved;
-
-#[global_allocator]
-static ALLOCATOR: Shelved = Shelved;
+pub use self::shelves::Heap;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
@@ -20,6 +17,11 @@ const KEPT_FOR: Duration = Duration::from_secs(60);
 /// stalls the thread that does so. So a thread of its own does, before any other finds it due. Call this before
 /// starting any thread.
 pub(crate) fn keep_free_pages() {
+    // The compiler may leave out an allocation that nothing sees.
+    drop(std::hint::black_box(Box::new(0_u8)));
+    if !shelves::is_in_use() {
+        return;
+    }
     // SAFETY: no other thread is reading the options.
     unsafe { mi_option_set(PURGE_DELAY, 2 * KEPT_FOR.as_millis() as std::ffi::c_long) }
     thread::spawn(|| {

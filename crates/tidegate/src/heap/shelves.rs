@@ -7,6 +7,7 @@ use std::{
     alloc::{GlobalAlloc, Layout},
     cell::Cell,
     ptr::NonNull,
+    sync::atomic::{AtomicBool, Ordering},
 };
 
 use mimalloc::MiMalloc;
@@ -20,7 +21,20 @@ const SHELF_BLOCKS: usize = 504;
 /// A block is fetched this many allocations before its turn.
 const AHEAD: usize = 2;
 
-pub(super) struct Shelved;
+/// The allocator of the `tidegate` command, for a node binary of your own. It keeps freed memory for a minute.
+///
+/// ```
+/// #[global_allocator]
+/// static HEAP: tidegate::Heap = tidegate::Heap;
+/// # fn main() { tidegate::commands::prepare_process() }
+/// ```
+pub struct Heap;
+
+static IS_IN_USE: AtomicBool = AtomicBool::new(false);
+
+pub(super) fn is_in_use() -> bool {
+    IS_IN_USE.load(Ordering::Relaxed)
+}
 
 struct Shelves {
     counts: [Cell<u16>; SHELVES],
@@ -34,6 +48,7 @@ thread_local!(static OWN: Option<Own> = Own::new());
 
 impl Own {
     fn new() -> Option<Self> {
+        IS_IN_USE.store(true, Ordering::Relaxed);
         // SAFETY: the layout is not empty, and zeroes are empty shelves.
         NonNull::new(unsafe { MiMalloc.alloc_zeroed(Layout::new::<Shelves>()) }.cast()).map(Self)
     }
@@ -113,7 +128,7 @@ fn fetch(_line: *const u8) {
 // and it is on one shelf or with one owner.
 //
 // None is inlined: copies would fill the instruction cache, and they have crashed LLVM 22.
-unsafe impl GlobalAlloc for Shelved {
+unsafe impl GlobalAlloc for Heap {
     #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let shelf = shelf_of(layout);
@@ -163,6 +178,9 @@ unsafe impl GlobalAlloc for Shelved {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[global_allocator]
+    static HEAP: Heap = Heap;
 
     #[test]
     fn a_shelf_has_the_smallest_blocks_that_fit() {
