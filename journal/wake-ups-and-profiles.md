@@ -1,0 +1,85 @@
+# Needless wake-ups, and a profile-guided build
+
+## The problem
+
+The work on correctness for 0.4.0 took `peak` from about 23 cores to over 28, where it began to shed. On a tenth of it,
+side by side, 0.3.0 took 31,200 samples and the new code 37,400. Of the difference, 3,600 were the I/O thread's own
+code, in dozens of places, 1,400 the drill's stall watcher, and 700 the kernel.
+
+All figures here are from a 32-core virtual machine at a load of 40 to 90. Counts are exact, and times are not.
+
+## Where a node's time goes
+
+One node of the tenth, by what it woke for. The build had no link-time optimisation.
+
+| woke for | a second | µs each | share of the I/O thread |
+|---|---|---|---|
+| a tick, or anything else that read lazy traffic | 145 | 260 to 850 | 85% |
+| an urgent frame alone | 80 | 110 to 130 | 7.5% |
+| mostly a packet that the drill then delays | 100 | 46 | 3.8% |
+| a timer | 14 | 171 | 1.9% |
+| a clock sample | 9 | 86 | 0.7% |
+
+By stage: handlers 14% (half of it work that the scenario asks for), sending 13%, sleeping and waking 8.5%, logging
+turns 7.5%, followers applying and all committing 6.6%, admission 4.3%, the disk 3.9%, the standby's timer 2.6%.
+
+## What we changed
+
+Counting packets by the line that asked for their haste found more than any profile did. Each packet on the prompt lane
+costs a wake-up, and under a drill's delay two.
+
+| change | gain by itself |
+|---|---|
+| A receipt sent all of a stream's waiting messages on the prompt lane. That was meant for a full window, and now applies only then, or to a client. | It had fired 7,729 times in a run with 25,169 prompt envelopes, and never for a full window. |
+| Urgent traffic counts as a clock sample, and two nodes share one exchange. | 4,917 empty prompt envelopes became 2,002, with the next change. |
+| A client that sends a node nothing asks on the lazy lane, three times out of four. The answer is prompt, and that is the direction on which a stop's deadline rests. A lazy message brings a prompt sample with it. | An idle client wakes a node 0.5 times a second, not 2. By arithmetic, that is 6,000 wake-ups a second for 20 clients and 200 nodes. |
+| A link that sends a packet over 576 bytes only now and then is probed every 30 s, or when such packets follow each other within 50 ms, as repeats do. | At one such packet a second, at most 4 datagrams beside 50, for about 50. If such a path narrows below 1,280 bytes, that is found at the second repeat rather than the first. |
+| The envelopes of one step share a salt. All are fixed before it is drawn, which is what the argument about restored memory needs. | Drawing had been 0.6% of the I/O thread. |
+| The stall watcher keeps its files open. | It had been 3.6% of a drill's samples. |
+
+The third and fourth grow with the cluster, so a tenth of the peak hardly shows them.
+
+## A profile-guided build
+
+[`deploy/build-profiled`](../deploy/build-profiled) builds, trains and builds again, so no profile is stored to go
+stale. Trained on 15 s of `two-zones-equipment`, faults included, and run beside the plain build on one zone of `peak`:
+
+| | plain | profile-guided |
+|---|---|---|
+| nodes' cores | 1.076, 1.124 | 0.939, 0.973 |
+
+That is 13%, more than all the changes above. The two builds took 15 minutes on that machine.
+
+A node is usually killed, and would then write no profile. So the counters lie in a mapped file. Our first try still
+gave only "truncated profile data": values cannot be profiled in that mode, and must be switched off in both builds.
+
+## What a user's binary gets
+
+The code's huge pages needed linker arguments, which a library cannot pass. An empty section that is aligned to 2 MB
+does as well, so `tidegate::main` now maps any node binary that way. The file grows by up to 6 MB.
+
+The allocator is one line that the program writes. A library that set it would break each program that has its own, and
+it keeps freed memory for longer than the C library's does.
+
+## Tried and dropped
+
+**Warming the cache at the start of a tick.** A miss takes 150 ns alone, and we guessed 6 ns among many, so fetching a
+line should pay if one in 25 is used. One binary ran with four settings, side by side, three times:
+
+| fetched | nodes' cores | thousands on time a second |
+|---|---|---|
+| nothing | 1.10, 0.85, 0.94 | 18.9, 9.5, 10.0 |
+| the node's, shards' and leaders' own structures | 1.09, 0.87, 0.98 | 17.8, 10.1, 10.8 |
+| and up to 2,048 lines that the last 12 ticks had used | 1.07, 0.85, 0.95 | 17.5, 9.4, 9.6 |
+| and every table of up to 128 rows | 1.10, 0.89, 0.96 | 18.9, 10.1, 9.9 |
+
+The machine was so full that nodes shed, so a gain of a few percent would not show. There was none of ten. With the
+gain from laying out code, this suggests that a cold node waits for instructions as much as for data.
+
+## Not built
+
+- **The flat data path.** None of its steps is in.
+- **Setting the standby's timer before the sleep**, which would save one of two calls, about 1.3%. A thread that
+  oversleeps would then wake its standby for nothing, just when the machine is full.
+- **Passing on a datagram that is due already**, instead of copying it into the drill's queue, about 1%. Jitter would
+  then no longer reorder lazy packets, and the drill would test less.
