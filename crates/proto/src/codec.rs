@@ -1,5 +1,7 @@
 //! Encoding without needless copies.
 
+mod writer;
+
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 
@@ -8,6 +10,10 @@ use crate::Blob;
 pub(crate) trait Buffer {
     fn push_byte(&mut self, byte: u8);
     fn push_bytes(&mut self, bytes: &[u8]);
+    /// Leaves out the last few.
+    fn push_all_but(&mut self, bytes: [u8; 8], unused: usize);
+    /// What it can take without growing.
+    fn spare(&self) -> usize;
 }
 
 macro_rules! buffer {
@@ -21,6 +27,17 @@ macro_rules! buffer {
             #[inline]
             fn push_bytes(&mut self, bytes: &[u8]) {
                 self.extend_from_slice(bytes);
+            }
+
+            #[inline]
+            fn push_all_but(&mut self, bytes: [u8; 8], unused: usize) {
+                self.extend_from_slice(&bytes);
+                self.truncate(self.len() - unused);
+            }
+
+            #[inline]
+            fn spare(&self) -> usize {
+                self.capacity() - self.len()
             }
         }
     };
@@ -61,7 +78,7 @@ pub fn append_postcard(value: &impl Serialize, out: &mut Vec<u8>) -> postcard::R
 }
 
 pub(crate) fn append(value: &impl Serialize, out: &mut impl Buffer) {
-    postcard::serialize_with_flavor(value, Appender(out)).expect("the protocol's own types always encode");
+    value.serialize(writer::Writer(out)).expect("the protocol's own types always encode");
 }
 
 /// For something large, where a buffer that grows and is then copied would take four times its size.

@@ -1,0 +1,205 @@
+//! Writes the same bytes as postcard, for the protocol's own types.
+//!
+//! Those are nearly all numbers. Postcard inlines a loop and a copy for each, which a node that has just woken must
+//! fetch and mispredict. Here each is a call of one short function that has no loop.
+
+use postcard::{Error, Result};
+use serde::{Serialize, Serializer, ser};
+
+use super::{Appender, Buffer};
+
+pub(super) struct Writer<'a, B>(pub &'a mut B);
+
+/// Seven bits to a byte, the lowest first. The eighth says that more follow.
+#[inline(never)]
+fn push_number(out: &mut impl Buffer, number: u64) {
+    if number >> 56 != 0 || out.spare() < 8 {
+        return push_otherwise(out, &number).expect("a number always encodes");
+    }
+    let unused = ((number | 1).leading_zeros() as usize - 8) / 7;
+    let halves = number & 0x0fff_ffff | (number & 0x00ff_ffff_f000_0000) << 4;
+    let quarters = halves & 0x0000_3fff_0000_3fff | (halves & 0x0fff_c000_0fff_c000) << 2;
+    let bytes = quarters & 0x007f_007f_007f_007f | (quarters & 0x3f80_3f80_3f80_3f80) << 1;
+    out.push_all_but((bytes | 0x0080_8080_8080_8080 >> (8 * unused)).to_le_bytes(), unused);
+}
+
+#[cold]
+fn push_otherwise(out: &mut impl Buffer, value: &impl Serialize) -> Result<()> {
+    postcard::serialize_with_flavor(value, Appender(out))
+}
+
+impl<B: Buffer> Writer<'_, B> {
+    #[inline]
+    fn number(self, number: u64) -> Result<Self> {
+        push_number(self.0, number);
+        Ok(self)
+    }
+
+    #[inline]
+    fn byte(self, byte: u8) -> Result<Self> {
+        self.0.push_byte(byte);
+        Ok(self)
+    }
+
+    #[inline]
+    fn length(self, length: Option<usize>) -> Result<Self> {
+        self.number(length.ok_or(Error::SerializeSeqLengthUnknown)? as u64)
+    }
+}
+
+type Name = &'static str;
+
+macro_rules! methods {
+    ($this:ident -> $output:ty; $($method:ident($($argument:tt: $type:ty),*) => $body:expr;)*) => {$(
+        #[inline]
+        fn $method($this, $($argument: $type),*) -> Result<$output> {
+            $body
+        }
+    )*};
+}
+
+#[inline]
+fn zigzag(number: i64) -> u64 {
+    (number << 1 ^ number >> 63) as u64
+}
+
+impl<B: Buffer> Serializer for Writer<'_, B> {
+    type Ok = ();
+    type Error = Error;
+    type SerializeSeq = Self;
+    type SerializeTuple = Self;
+    type SerializeTupleStruct = Self;
+    type SerializeTupleVariant = Self;
+    type SerializeMap = Self;
+    type SerializeStruct = Self;
+    type SerializeStructVariant = Self;
+
+    fn is_human_readable(&self) -> bool {
+        false
+    }
+
+    methods! {
+        self -> ();
+        serialize_bool(value: bool) => self.byte(value.into()).map(drop);
+        serialize_u8(value: u8) => self.byte(value).map(drop);
+        serialize_i8(value: i8) => self.byte(value as u8).map(drop);
+        serialize_u16(value: u16) => self.number(value.into()).map(drop);
+        serialize_u32(value: u32) => self.number(value.into()).map(drop);
+        serialize_u64(value: u64) => self.number(value).map(drop);
+        serialize_i16(value: i16) => self.serialize_i64(value.into());
+        serialize_i32(value: i32) => self.serialize_i64(value.into());
+        serialize_i64(value: i64) => self.number(zigzag(value)).map(drop);
+        serialize_u128(value: u128) => push_otherwise(self.0, &value);
+        serialize_i128(value: i128) => push_otherwise(self.0, &value);
+        serialize_f32(value: f32) => push_otherwise(self.0, &value);
+        serialize_f64(value: f64) => push_otherwise(self.0, &value);
+        serialize_char(value: char) => push_otherwise(self.0, &value);
+        serialize_str(text: &str) => self.serialize_bytes(text.as_bytes());
+        serialize_bytes(bytes: &[u8]) => self.number(bytes.len() as u64).map(|it| it.0.push_bytes(bytes));
+        serialize_none() => self.serialize_bool(false);
+        serialize_unit() => Ok(());
+        serialize_unit_struct(_: Name) => Ok(());
+        serialize_unit_variant(_: Name, variant: u32, _: Name) => self.serialize_u32(variant);
+    }
+
+    methods! {
+        self -> Self;
+        serialize_seq(length: Option<usize>) => self.length(length);
+        serialize_map(length: Option<usize>) => self.length(length);
+        serialize_tuple(_: usize) => Ok(self);
+        serialize_tuple_struct(_: Name, _: usize) => Ok(self);
+        serialize_struct(_: Name, _: usize) => Ok(self);
+        serialize_tuple_variant(_: Name, variant: u32, _: Name, _: usize) => self.number(variant.into());
+        serialize_struct_variant(_: Name, variant: u32, _: Name, _: usize) => self.number(variant.into());
+    }
+
+    #[inline]
+    fn serialize_some<T: Serialize + ?Sized>(self, inner: &T) -> Result<()> {
+        inner.serialize(self.byte(1)?)
+    }
+
+    #[inline]
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(self, _: Name, inner: &T) -> Result<()> {
+        inner.serialize(self)
+    }
+
+    #[inline]
+    fn serialize_newtype_variant<T: Serialize + ?Sized>(
+        self,
+        _: Name,
+        variant: u32,
+        _: Name,
+        inner: &T,
+    ) -> Result<()> {
+        inner.serialize(self.number(variant.into())?)
+    }
+}
+
+macro_rules! parts {
+    ($($compound:ident: $($method:ident($($name:ty)?))+;)*) => {$(
+        impl<B: Buffer> ser::$compound for Writer<'_, B> {
+            type Ok = ();
+            type Error = Error;
+
+            $(#[inline]
+            fn $method<T: Serialize + ?Sized>(&mut self, $(_: $name,)? part: &T) -> Result<()> {
+                part.serialize(Writer(&mut *self.0))
+            })+
+
+            #[inline]
+            fn end(self) -> Result<()> {
+                Ok(())
+            }
+        }
+    )*};
+}
+
+parts! {
+    SerializeSeq: serialize_element();
+    SerializeTuple: serialize_element();
+    SerializeTupleStruct: serialize_field();
+    SerializeTupleVariant: serialize_field();
+    SerializeMap: serialize_key() serialize_value();
+    SerializeStruct: serialize_field(Name);
+    SerializeStructVariant: serialize_field(Name);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[derive(Serialize)]
+    enum Every {
+        Unit,
+        Newtype(Option<String>),
+        Tuple(i8, u8, bool, char, f32, f64),
+        Struct { unsigned: (u16, u32, u64, u128), signed: (i16, i32, i64, i128), map: BTreeMap<u64, ()> },
+    }
+
+    proptest! {
+        #[test]
+        fn it_writes_what_postcard_writes(bits: u64, text: Option<String>, letter: char, room in 0usize..200) {
+            for n in (0..64).flat_map(|shift| [bits >> shift, !(bits >> shift), 1 << shift, (1 << shift) - 1]) {
+                let value = vec![
+                    Every::Unit,
+                    Every::Newtype(text.clone()),
+                    Every::Tuple(n as i8, n as u8, n % 2 == 0, letter, n as f32, n as f64),
+                    Every::Struct {
+                        unsigned: (n as u16, n as u32, n, n.into()),
+                        signed: (n as i16, n as i32, n as i64, (n as i64).into()),
+                        map: [(n, ()), (bits, ())].into(),
+                    },
+                ];
+                let (mut large, mut small) = (Vec::with_capacity(room), smallvec::SmallVec::<[u8; 64]>::new());
+                value.serialize(Writer(&mut large)).unwrap();
+                value.serialize(Writer(&mut small)).unwrap();
+                prop_assert_eq!(&large, &postcard::to_stdvec(&value).unwrap());
+                prop_assert_eq!(&large[..], &small[..]);
+            }
+        }
+    }
+}
