@@ -25,7 +25,7 @@ use crate::{
     log::{Log, SHARED_BYTES_MAX},
     pace::Pace,
     queue::{Request, Synced},
-    room::{self, Gauge},
+    room::Gauge,
     store::{POOLS, name_of},
 };
 
@@ -50,7 +50,7 @@ enum Input {
 pub(crate) struct Writer {
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
-    /// Ends the watch on the room when it is dropped.
+    /// Has the room measured at once, and ends that watch when it is dropped.
     watch: Option<Sender<()>>,
 }
 
@@ -150,7 +150,7 @@ impl Writer {
         });
         let ((watch, watched), own) = (mpsc::channel(), shared.clone());
         threads.push(spawn("room", Pool::Planning, move || {
-            while watched.recv_timeout(room::MEASURE_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+            while watched.recv_timeout(own.gauge.rest()) != Err(mpsc::RecvTimeoutError::Disconnected) {
                 own.report_room();
             }
         }));
@@ -179,6 +179,9 @@ impl Writer {
             return None;
         }
         shared.requests.lock().append(requests);
+        if let Some(watch) = self.watch.as_ref().filter(|_| shared.gauge.add_written(total)) {
+            let _ = watch.send(());
+        }
         let (pool, bytes) = if backlog <= SHARED_BYTES_MAX {
             (if has_stop { Pool::Equipment } else { Pool::Planning }, backlog)
         } else {
