@@ -424,7 +424,7 @@ impl Seat {
         }
         let Some(live) = self.live.as_ref().filter(|_| self.ran) else { return Ok(()) };
         bytes.clear();
-        guarded(|| live.save(bytes))?;
+        guarded(|| live.save_after(&self.saved, bytes))?;
         let limit = if part == Part::Latch { LATCH_BYTES_MAX } else { BYTES_MAX };
         if bytes.len() > limit {
             return Err(format!("its state grew to {} bytes, past the limit of {limit}", bytes.len()).into());

@@ -73,6 +73,11 @@ pub trait Live: Send {
 
     /// Appends the state, in at least one byte.
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String>;
+
+    /// Likewise, given what it was loaded from or last saved as. The same bytes need no second check.
+    fn save_after(&self, _saved: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
+        self.save(out)
+    }
 }
 
 /// What a turn is run for.

@@ -83,7 +83,11 @@ impl<A: Actor> Live for Body<A> {
     }
 
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
-        save_body(&self.def.body, self.questions_asked, &self.state, out)
+        self.save_after(&[], out)
+    }
+
+    fn save_after(&self, saved: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
+        save_body(&self.def.body, self.questions_asked, &self.state, saved, out)
     }
 }
 
@@ -110,7 +114,11 @@ impl<A: Actor> Live for Latch<A> {
     }
 
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
-        self.def.latch.save(&self.state, out)
+        self.save_after(&[], out)
+    }
+
+    fn save_after(&self, saved: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
+        self.def.latch.save(&self.state, saved, out)
     }
 }
 
@@ -118,10 +126,11 @@ pub(super) fn save_body<A: Actor>(
     shapes: &Shapes<A>,
     questions_asked: u32,
     state: &A,
+    readable: &[u8],
     out: &mut Vec<u8>,
 ) -> Result<(), String> {
     out.extend(questions_asked.to_le_bytes());
-    shapes.save(state, out)
+    shapes.save(state, readable, out)
 }
 
 fn split_body<A: Actor>(shapes: &Shapes<A>, saved: &[u8]) -> Result<(u32, A), String> {

@@ -59,7 +59,7 @@ impl<A: Actor> Context<'_, A> {
             return Err(cannot(&"it takes safety messages, so only equipment can spawn it"));
         }
         let mut saved = Vec::new();
-        save_body(&def.body, 0, state, &mut saved).map_err(Failure::new)?;
+        save_body(&def.body, 0, state, &[], &mut saved).map_err(Failure::new)?;
         let id = self.raw.borrow_mut().spawn(type_of::<B>(), saved.into());
         id.map(Addr::assume).map_err(|why| cannot(&why))
     }

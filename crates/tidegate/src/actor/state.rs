@@ -73,13 +73,17 @@ impl<T: Serialize + DeserializeOwned> Shapes<T> {
     }
 
     /// A state that only its memory could give back would be lost at the next takeover, so each is read back.
-    pub(super) fn save(&self, value: &T, out: &mut Vec<u8>) -> Result<(), String> {
+    /// But not if `out` ends up as `readable`, which has been read before.
+    pub(super) fn save(&self, value: &T, readable: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
         let Edition { version, fingerprint, .. } = self.current;
         let mut write = || {
             self.shape.vet(value)?;
             append_postcard(&(version, fingerprint.to_le_bytes()), out).map_err(payload::explain)?;
             let start = out.len();
             append_postcard(value, out).map_err(payload::explain)?;
+            if **out == *readable {
+                return Ok(());
+            }
             payload::read_state::<T>(&out[start..]).map(drop).map_err(|why| format!("unreadable: {why}"))
         };
         write().map_err(|why: String| format!("cannot save {}: {why}", self.what))
@@ -101,5 +105,40 @@ impl<T: Serialize + DeserializeOwned> Shapes<T> {
             ));
         };
         migrate(rest).map_err(|why| format!("cannot migrate {what} from version {version}: {why}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use serde::Deserialize;
+
+    use super::*;
+
+    thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(try_from = "u8")]
+    struct Low(u8);
+
+    impl TryFrom<u8> for Low {
+        type Error = &'static str;
+
+        fn try_from(number: u8) -> Result<Self, Self::Error> {
+            READS.set(READS.get() + 1);
+            if number < 100 { Ok(Self(number)) } else { Err("too high") }
+        }
+    }
+
+    #[test]
+    fn only_a_state_that_has_changed_is_read_back() {
+        let (shapes, mut saved) = (Shapes::new("it".into(), 1), Vec::new());
+        shapes.save(&Low(1), &[], &mut saved).unwrap();
+        let save = |number| {
+            READS.set(0);
+            (shapes.save(&Low(number), &saved, &mut Vec::new()).is_ok(), READS.get())
+        };
+        assert_eq!([1, 2, 200].map(save), [(true, 0), (true, 1), (false, 1)]);
     }
 }
