@@ -35,9 +35,11 @@ costs a wake-up, and under a drill's delay two.
 | A client that sends a node nothing asks on the lazy lane, three times out of four. The answer is prompt, and that is the direction on which a stop's deadline rests. A lazy message brings a prompt sample with it. | An idle client wakes a node 0.5 times a second, not 2. By arithmetic, that is 6,000 wake-ups a second for 20 clients and 200 nodes. |
 | A link that sends a packet over 576 bytes only now and then is probed every 30 s, or when such packets follow each other within 50 ms, as repeats do. | At one such packet a second, at most 4 datagrams beside 50, for about 50. If such a path narrows below 1,280 bytes, that is found at the second repeat rather than the first. |
 | The envelopes of one step share a salt. All are fixed before it is drawn, which is what the argument about restored memory needs. | Drawing had been 0.6% of the I/O thread. |
-| The stall watcher keeps its files open. | It had been 3.6% of a drill's samples. |
+| The stall watcher keeps its files open. | 3.6% of a drill's samples became 2.0%. |
 
-The third and fourth grow with the cluster, so a tenth of the peak hardly shows them.
+The third and fourth grow with the cluster, so a tenth of the peak hardly shows them. On one zone, side by side and
+without link-time optimisation, wake-ups fell by 15 to 19%, and the I/O threads' system calls by 14 to 17%. The nodes'
+cores were 1.26, 1.44 and 1.53 for 1.28, 1.51 and 1.54; in the last two pairs nodes shed. Other work landed in between.
 
 ## A profile-guided build
 
