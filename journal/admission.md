@@ -85,6 +85,38 @@ Two estimates learnt the same loss, one as a ratio and one for each turn. One ra
 On `plain` at 1,000,000 a second, counting lost time once had 79,675 accepted messages miss in 4 s, and twice 10,785. Three
 times had 152 and 346 at a later commit, against 1,634 and 1,496 for the two estimates. Less caution bought no throughput.
 
+## Reserves, and bookings that cannot move
+
+With no fault, accepted messages missed and control was refused beside bulk. All figures here are simulated, one run each.
+
+| case | before | after |
+|---|---|---|
+| control at half a worker, beside a flood of bulk | 28% of control refused | none |
+| a 30 ms bulk turn beside held control with 20 ms windows | 27 of 418 missed | none; the bulk is refused |
+| a turn that sends 4 MB, beside 50 ms control | 3 missed | none; the large message takes 173 ms, up from 130 |
+| idle actors beside a hot one, from the same client | 51% refused | 3 of 4,041 |
+| `overload.toml`: peak backlog, and flood refused | 61,555 and 1,063,841 | 61,378 and 1,065,579 |
+
+- **Shares follow the demand above them,** and a refusal shuts out lower priorities for 100 ms. In a model of one node, fixed
+  shares gave a miss in 278 of 400 random workloads, and this design in none of 20,400. The model gives control a whole
+  worker. We kept 82%, 74% and 62%, and the measured pace, since those were set on real machines and this was not run on any.
+- **Demand counts when a turn runs.** Counting it on acceptance took a burst of 500 ms for a rate, and refused a 20 µs message with 10 s.
+- **Held and long turns are one sequence, in a tree.** The finer buckets that it replaces knew nothing of order, so nothing
+  could tell dispatch when a long turn must wait. Plain messages stay in the buckets, and skip the test while the backlog is under
+  a 32nd of their time. Admitting took 526 million instructions in a short run before, and 519 after. Filling batches went from 296 to 311.
+- **Each actor has its own plan when there are several workers.** A sum of its queue counted messages held for later, and
+  refused 19% of a flow on a nearly idle shard. Giving actors a home worker, as the model does, would have meant a new dispatcher.
+- **A large turn gives way at the last moment.** We did not try learning the time to log it as part of its handler's cost:
+  one large sender would make that kind of turn long for every actor. Declared budgets for bytes are not built.
+- **The bar on long turns needs two urgent messages.** With one, a lone message barred a 5 ms query for 2 s.
+
+We expected the random workloads to find errors in the sums. The first that they found were in dispatch: a message that came during
+its predecessor's turn waited for a tick, and a long turn waited for a batch of short ones although its own worker was free.
+
+Not done: a send does not book its report's turn, which only counts as control's demand once it runs. A message is still batched
+when that leaves no time to repeat a lost packet, since prompt receipts would cost processor time at the peak. With several
+workers a long turn is booked as if they could share it, so among short ones that overload them it can start too late.
+
 ## Still there
 
 - The p99.9 of stops is 3 to 5 ms above that of `two-zones`. The slowest stops seem to be those that meet a takeover.

@@ -149,7 +149,7 @@ fn the_first_seeds_of_the_swarm_pass_and_so_do_those_that_once_failed() {
 #[test]
 fn random_workloads_miss_nothing_that_was_accepted_and_are_not_refused_needlessly() {
     // These once failed.
-    let seeds = (0..24).chain([38, 48, 151, 212, 266, 282, 362, 824, 836]);
+    let seeds = (0..24).chain([38, 48, 151, 212, 266, 282, 362, 824, 836, 1560, 1727, 1857, 2431, 2907]);
     let failed = swarm::search(seeds.map(|seed| swarm::LOADS_FROM + seed), |_| {});
     assert!(failed.is_empty(), "{}", failed.iter().map(ToString::to_string).collect::<String>());
 }

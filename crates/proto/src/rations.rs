@@ -8,15 +8,15 @@ use crate::{
     job::{Batch, guarded},
     net::Affordable,
     program::Effect,
-    stream::{StreamKey, check_terms},
+    stream::{StreamKey, check_terms, throttle::Refusers},
 };
 
 /// What a shard could still send when a batch started. Whatever passes is judged again as it is logged.
 #[derive(Debug)]
 pub(crate) struct Rations {
     pub affordable: Affordable,
-    /// How many more messages each throttled stream takes.
-    pub streams: Vec<(StreamKey, u64)>,
+    /// How many more messages each throttled stream takes for the actors that are refusing.
+    pub streams: Vec<(StreamKey, u64, Refusers)>,
     pub retry_after: Span,
     pub shards: u32,
 }
@@ -37,7 +37,8 @@ impl Rations {
             return false;
         }
         let stream = StreamKey::to_actor(to, letter, terms);
-        let Some((_, room)) = self.streams.iter_mut().find(|(throttled, _)| *throttled == stream) else {
+        let Some((_, room, _)) = self.streams.iter_mut().find(|it| it.0 == stream && it.2.include(to.slot))
+        else {
             return false;
         };
         if *room > 0 {

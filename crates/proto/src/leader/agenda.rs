@@ -457,6 +457,18 @@ impl Agenda {
         self.ready[part as usize].peek().map(|first| first.0.0)
     }
 
+    /// The item that [`take`](Self::take) would give.
+    pub(super) fn first(&mut self, part: Part) -> Option<&Item> {
+        let ready = &mut self.ready[part as usize];
+        loop {
+            let &Reverse((due, number)) = ready.peek()?;
+            match self.items.get(&number).filter(|item| item.stage == Stage::Ready && item.due == due) {
+                Some(item) => return Some(item),
+                None => _ = ready.pop(),
+            }
+        }
+    }
+
     /// Takes the most urgent ready item, which is blocked until it is started or woken again.
     pub(super) fn take(&mut self, part: Part) -> Option<u64> {
         while let Some(Reverse((due, number))) = self.ready[part as usize].pop() {

@@ -68,8 +68,12 @@ impl Demand {
         if now + capacity.time_for(self.total + own) <= due {
             return true;
         }
+        now + capacity.time_for(self.due_by(due) + ahead) + own <= due
+    }
+
+    pub(super) fn due_by(&self, due: Fast) -> Span {
         let earlier = self.buckets.iter().take_while(|&&(bucket, _)| bucket <= due);
-        now + capacity.time_for(earlier.fold(ahead, |sum, &(_, work)| sum + work)) + own <= due
+        earlier.fold(Span::ZERO, |sum, &(_, work)| sum + work)
     }
 
     /// When work must begin for all to end in time, if none is due before `due` and there is no more than `most`.

@@ -16,6 +16,7 @@ use crate::{
     cache::{Prefetch, fetch},
     job::{Batch, Cause, PlannedTurn, Seat, Task, TurnEnd},
     rules::Mark,
+    time::parting,
 };
 
 /// A batch of tiny turns stays brief, so that the node can run it on its own thread.
@@ -88,12 +89,23 @@ impl Leading<'_> {
             && self.has_worker(Class::Safety)
             && self.has_log_room()
             && !self.leader.upkeep.is_catching_up
-            && self.has_worker(Class::Short)
+            && (self.has_worker(Class::Short) || self.is_long_turn_next())
             && self.start_batch(Part::Body)
         {}
         if !self.leader.eager && self.has_worker(Class::Short) {
             self.leader.tempo.idle();
         }
+    }
+
+    /// Whether the most urgent turn is long and has its worker, so that it need not wait for a batch of short ones.
+    fn is_long_turn_next(&mut self) -> bool {
+        !self.leader.agenda.rigid.is_empty()
+            && self.has_worker(Class::Long)
+            && self
+                .leader
+                .agenda
+                .first(Part::Body)
+                .is_some_and(|item| class_of(item.part, item.cost) == Class::Long)
     }
 
     fn dispatch_safety(&mut self) {
@@ -109,7 +121,8 @@ impl Leading<'_> {
         let (mut draft, job) = (Draft::with_room(room), self.leader.jobs_started + 1);
         let mut considered = 0;
         self.prefetch_turns(part);
-        while !draft.full && !self.is_long_enough(&draft) {
+        let takes_short = part == Part::Latch || self.has_worker(Class::Short);
+        while !draft.full && !self.is_long_enough(&draft) && (takes_short || self.is_long_turn_next()) {
             let Some(number) = self.leader.agenda.take(part) else { break };
             self.consider(number, job, &mut draft);
             considered += 1;
@@ -401,7 +414,13 @@ impl Leading<'_> {
     pub(super) fn wake_at(&mut self, number: u64, at: Slow, expires: Fast) {
         let wait = at - self.now.slow;
         if let Some(item) = self.leader.agenda.get(number).filter(|_| wait < expires - self.now.fast) {
-            let exact = !self.host.net.pace.is_lazy(item.due - padded(item.cost) - self.now.fast - wait);
+            let exact = !self.host.net.pace.is_lazy(
+                item.due
+                    - padded(item.cost)
+                    - self.now.fast
+                    - wait
+                    - parting(wait, self.host.net.drift_ppm()),
+            );
             self.leader.agenda.set_alarm(number, self.leader.timeline.when_slow(at), exact);
         }
     }

@@ -216,15 +216,24 @@ impl Reserves {
             || claim.free + claim.cost > claim.expires
             || claim.rigid.is_some()
                 && !fits_rigid(claim, self.workers.share(claim), booked.rigid, booked.workers)
-            || booked.own.is_some_and(|own| !self.actor_admits(now, claim, own, booked.tempo));
+            || booked.own.is_some_and(|own| !self.actor_admits(now, claim, own, booked));
         !is_blocked && self.workers.admits(now, claim, booked.demand, booked.tempo, booked.workers)
     }
 
-    fn actor_admits(&mut self, now: Fast, claim: &Claim, own: &OwnPlan, tempo: &Tempo) -> bool {
+    fn actor_admits(&mut self, now: Fast, claim: &Claim, own: &OwnPlan, booked: &Booked) -> bool {
+        // At worst its actor gets a worker only once the others' turns that are due by then have all been started.
+        let others = booked.demand.due_by(claim.expires) - own.demand.due_by(claim.expires);
         let reserve = self.actors.entry(claim.slot).or_default();
         reserve.fade(now, 1);
-        fits_rigid(claim, reserve.share(claim), &own.rigid, 1)
-            && reserve.admits(now, claim, &own.demand, tempo, 1)
+        let start = claim.free + padded(others) / booked.workers;
+        own.demand.fits(
+            start,
+            claim.expires,
+            claim.cost,
+            claim.ahead,
+            Capacity(SHARE[Priority::Control as usize]),
+        ) && fits_rigid(claim, reserve.share(claim), &own.rigid, 1)
+            && reserve.admits(now, claim, &own.demand, booked.tempo, 1)
     }
 
     /// Notes a message's window, and says whether its turn would take over half of a higher priority's.

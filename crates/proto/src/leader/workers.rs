@@ -145,22 +145,22 @@ impl Leading<'_> {
 
     /// How long the jobs that are out should keep a new turn of this cost from starting.
     pub(super) fn in_the_way(&self, slot: u32, part: Part, cost: Span) -> Span {
-        let (class, workers, now) = (class_of(part, cost), self.workers(part) as i64, self.host.net.now());
-        let (mut own, mut all, mut busy) = (Span::ZERO, Span::ZERO, 0);
-        for job in self.leader.jobs.iter().filter(|job| job.part() == part) {
-            let left = (job.started + job.cost - now).max(Span::ZERO);
-            if job.class == class {
-                (all, busy) = (all + left, busy + 1);
-            }
-            if (workers > 1 || job.class != class) && job.slots.contains(&slot) {
-                own = own.max(left);
-            }
+        if self.leader.jobs.is_empty() {
+            return Span::ZERO;
         }
-        if busy == 0 || class == Class::Long && busy < workers {
-            own
-        } else {
-            own.max(all / workers.max(busy))
-        }
+        let (workers, now) = (self.workers(part), self.host.net.now());
+        let left = |job: &Running| (job.started + job.cost - now).max(Span::ZERO);
+        let jobs = || self.leader.jobs.iter().filter(|job| job.part() == part);
+        let wait_for = |class: Class| {
+            let add = |(all, busy), job| (all + left(job), busy + 1);
+            let (all, busy) = jobs().filter(|job| job.class == class).fold((Span::ZERO, 0), add);
+            if class == Class::Long && busy < workers { Span::ZERO } else { all / workers.max(busy) as i64 }
+        };
+        let class = class_of(part, cost);
+        let has_actor = |job: &&Running| (workers > 1 || job.class != class) && job.slots.contains(&slot);
+        // A long turn does not pass short ones that are due sooner and wait for their worker.
+        let batch = if class == Class::Long { wait_for(Class::Short) } else { Span::ZERO };
+        jobs().filter(has_actor).map(left).fold(wait_for(class).max(batch), Span::max)
     }
 
     /// Work has come that cannot wait for a tick, so long batches end with the turn that they are in.

@@ -394,8 +394,11 @@ impl Net {
         let Some(peer) = self.peer_of(party) else { return false };
         let Some(link) = self.links.get_mut(&peer).filter(|link| link.is_open()) else { return false };
         let silent = now - link.heard;
-        if silent < FRESH_FOR * 2 || silent.ppm(4 * drift_ppm) < slack / 4 || link.pinged > link.heard {
+        if silent < FRESH_FOR * 2 || silent.ppm(4 * drift_ppm) < slack / 4 {
             return false;
+        } else if link.pinged > link.heard {
+            // Another stream has just asked, unless the peer does not answer.
+            return now - link.pinged < self.pace.tick;
         }
         link.pinged = now;
         let bytes = link.greeting(now, drift_ppm);

@@ -15,7 +15,7 @@ mod receipts;
 mod room;
 mod send_times;
 mod sieve;
-mod throttle;
+pub(crate) mod throttle;
 
 use std::sync::Arc;
 

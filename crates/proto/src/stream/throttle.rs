@@ -1,6 +1,9 @@
 //! Limits a stream's unanswered messages while its receiver is refusing, so that the excess costs it nothing.
+//!
+//! While only a few of the receiver's actors refuse, messages to the others are not held back.
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::{Instant, Priority, Span};
 
@@ -9,8 +12,33 @@ pub(super) const THROTTLE_LASTS: Span = Span::millis(300);
 /// By priority, a window that is never too much. One refusal must not cost a modest stream many more.
 const WINDOW_MIN: [u64; 4] = [32, 32, 16, 1];
 
+/// If more of its actors refuse, the whole shard is taken to be full.
+const REFUSERS_MAX: usize = 4;
+
+/// The actors that have refused a stream's messages.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Refusers(SmallVec<[u32; REFUSERS_MAX + 1]>);
+
+impl Refusers {
+    /// Stands for every actor.
+    pub(super) fn all() -> Self {
+        Self((0..=REFUSERS_MAX as u32).collect())
+    }
+
+    pub(super) fn add(&mut self, slot: u32) {
+        if !self.include(slot) {
+            self.0.push(slot);
+        }
+    }
+
+    pub(crate) fn include(&self, slot: u32) -> bool {
+        self.0.len() > REFUSERS_MAX || self.0.contains(&slot)
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Throttle {
+    pub refusers: Refusers,
     window: u64,
     window_min: u64,
     refused_at: Instant,
@@ -29,6 +57,7 @@ impl Throttle {
     /// `open` is as it was before the first refusal.
     pub(super) fn new(now: Instant, priority: Priority, open: Open) -> Self {
         Self {
+            refusers: Refusers::default(),
             window: (open.end - open.start) / 2 + 1,
             window_min: WINDOW_MIN[priority as usize],
             refused_at: now,
@@ -47,7 +76,10 @@ impl Throttle {
     }
 
     /// Whether this sender may add one message.
-    pub(super) fn grant(&mut self, sender: u32, open: Open) -> bool {
+    pub(super) fn grant(&mut self, sender: u32, target: u32, open: Open) -> bool {
+        if !self.refusers.include(target) {
+            return true;
+        }
         let waits = self.latest.get(&sender).is_some_and(|&latest| latest >= open.start);
         if waits && self.room(open.clone()) == 0 {
             return false;

@@ -43,6 +43,140 @@ fn overload_refuses_low_priorities_and_no_accepted_message_misses() {
 }
 
 #[test]
+fn control_that_takes_half_a_worker_is_not_refused_for_a_flood_of_bulk() {
+    Lab::new(1, |_| {}).run(|lab| {
+        let flooder = lab.add_client(Grant::everything());
+        lab.await_settled(Span::secs(1));
+        let mut urgent = Vec::new();
+        for round in 0..1_200 {
+            for slot in 1..5 {
+                let letter = lab.work(planner(0, slot), ms(1), ms(1));
+                World::send(lab, flooder, [letter], Together::Independent, terms(Priority::Bulk, 600));
+            }
+            let letter = lab.work(planner(0, 0), ms(1), ms(1));
+            let sent = lab.send(&letter, control(50));
+            // At first its rise is sudden.
+            urgent.extend((round > 400).then_some(sent));
+            lab.run_for(ms(2));
+        }
+        lab.run_for(ms(100));
+        assert_eq!(
+            urgent.iter().filter(|sent| !matches!(lab.outcome(sent), Outcome::Delivered(_))).count(),
+            0
+        );
+    });
+}
+
+#[test]
+fn a_long_turn_waits_for_a_held_message_that_it_would_make_miss() {
+    in_lab(|lab| {
+        let other = lab.add_client(Grant::everything());
+        lab.await_settled(Span::secs(1));
+        let held = lab.send_note(planner(0, 0), window(100, 115));
+        lab.await_acceptance(&held);
+        let long = lab.work(planner(0, 0), ms(150), ms(150));
+        World::send(lab, other, [long.clone()], Together::Independent, terms(Priority::Bulk, 1_000));
+        lab.expect_delivered(&held);
+        lab.run_for(ms(500));
+        assert!(lab.turn_of(&long).is_some());
+    });
+}
+
+#[test]
+fn a_message_that_comes_during_its_predecessor_s_turn_does_not_wait_for_a_tick() {
+    in_lab(|lab| {
+        for _ in 0..20 {
+            let (first, second) =
+                (lab.work(planner(0, 0), ms(2), ms(2)), lab.work(planner(0, 0), ms(1), ms(1)));
+            lab.send(&first, control(8));
+            lab.run_for(ms(1));
+            let sent = lab.send(&second, control(8));
+            lab.expect_delivered(&sent);
+            lab.run_for(ms(13));
+        }
+    });
+}
+
+#[test]
+fn a_turn_that_sends_megabytes_gives_way_to_an_accepted_message() {
+    in_lab(|lab| {
+        let other = lab.add_client(Grant::everything());
+        lab.await_settled(Span::secs(1));
+        let held = lab.send_note(carrier(0, 0), window(100, 112));
+        lab.await_acceptance(&held);
+        let (trigger, large) = (
+            lab.note(carrier(0, 0)),
+            lab.letter(Address::Actor(planner(1, 0)), kind_with_budget(ms(1)), 4_000_000),
+        );
+        lab.relay(&trigger, &large, terms(Priority::Normal, 2_000));
+        let release = held.at + ms(90) - lab.now();
+        World::send(lab, other, [trigger], Together::Independent, Terms { release, ..control(2_000) });
+        lab.expect_delivered(&held);
+        lab.run_for(Span::secs(1));
+        assert!(lab.turn_of(&large).is_some());
+    });
+}
+
+#[test]
+fn an_actor_that_refuses_does_not_hold_back_its_sender_s_messages_to_others() {
+    let adjust = |setup: &mut tidegate_sim::Setup| {
+        std::sync::Arc::make_mut(&mut setup.cluster).settings.planning_workers = 4
+    };
+    Lab::new(1, adjust).run(|lab| {
+        let mut cold = Vec::new();
+        for _ in 0..500 {
+            for _ in 0..4 {
+                let letter = lab.work(planner(0, 0), ms(1), ms(1));
+                lab.send(&letter, terms(Priority::Normal, 200));
+            }
+            cold.push(lab.send_note(planner(0, 1), terms(Priority::Normal, 200)));
+            lab.run_for(ms(1));
+        }
+        lab.run_for(ms(300));
+        assert_eq!(cold.iter().filter(|sent| !matches!(lab.outcome(sent), Outcome::Delivered(_))).count(), 0);
+    });
+}
+
+/// `timers` ring together on top of an accepted backlog, and each takes `takes`. Gives how many messages missed.
+fn missed_beside_timers(timers: u64, takes: Span) -> usize {
+    let mut missed = 0;
+    Lab::new(1, |_| {}).run(|lab| {
+        let flooder = lab.add_client(Grant::everything());
+        lab.await_settled(Span::secs(1));
+        let (arm, ring) = (lab.note(planner(0, 0)), lab.work(planner(0, 0), takes, takes));
+        lab.script(&arm, move |turn, _| {
+            (0..timers).for_each(|key| turn.set_timer(key, ms(150), ms(1), ring.kind, ring.payload.clone()))
+        });
+        lab.send(&arm, control(50));
+        for round in 0..1_500 {
+            let letter = lab.work(planner(0, round % 5), ms(1), ms(1));
+            let terms = if round % 4 == 0 { control(60) } else { terms(Priority::Bulk, 400) };
+            World::send(lab, flooder, [letter], Together::Independent, terms);
+            lab.run_for(Span::micros(300));
+        }
+        lab.run_for(Span::secs(3));
+        let rung =
+            lab.history(planner(0, 0)).body.into_iter().filter(|it| matches!(it.cause, Cause::Timer(_)));
+        assert_eq!(rung.count() as u64, timers);
+        missed = lab
+            .journal(flooder)
+            .reports
+            .iter()
+            .filter(|(_, it)| matches!(it.outcome, Outcome::Missed(_)))
+            .count();
+    });
+    missed
+}
+
+#[test]
+fn timers_wait_rather_than_make_accepted_messages_miss() {
+    assert_eq!(
+        [(600, ms(1)), (20, ms(30)), (1, ms(300))].map(|(timers, takes)| missed_beside_timers(timers, takes)),
+        [0; 3]
+    );
+}
+
+#[test]
 fn a_greedy_sender_does_not_starve_another_of_its_priority() {
     in_lab(|lab| {
         let greedy = lab.add_client(Grant::everything());

@@ -13,6 +13,7 @@ use super::{
     Epoch, Message, MessageId, Party, Room, Share, Status, StreamKey, Track,
     echo::Echoes,
     outflow::{Flight, Outflow, Told},
+    throttle::Refusers,
 };
 use crate::{
     Fast, Instant, Lane, Reason, Settings, ShardId, Slow, Span, Ticket, Timeline,
@@ -126,7 +127,8 @@ impl Outbound {
         // A stream that has been idle has had no receipt to lift its throttle.
         flow.throttle.take_if(|throttle| throttle.is_over(self.timeline.when_fast(now)));
         let open = flow.unanswered..flow.end();
-        if flow.throttle.as_mut().is_none_or(|throttle| throttle.grant(message.sender, open)) {
+        if flow.throttle.as_mut().is_none_or(|throttle| throttle.grant(message.sender, message.target, open))
+        {
             Ok(())
         } else {
             overloaded
@@ -141,13 +143,13 @@ impl Outbound {
         let room = |stream: &StreamKey| {
             let flow = self.flows.get(stream)?;
             if flow.is_jammed(net.now()) {
-                return Some((*stream, 0));
+                return Some((*stream, 0, Refusers::all()));
             }
             let throttle = flow.throttle.as_ref().filter(|throttle| !throttle.is_over(net.now()))?;
-            Some((*stream, throttle.room(flow.unanswered..flow.end())))
+            Some((*stream, throttle.room(flow.unanswered..flow.end()), throttle.refusers.clone()))
         };
         let streams: Vec<_> = self.throttled.iter().filter_map(room).collect();
-        self.throttled = streams.iter().map(|(stream, _)| *stream).collect();
+        self.throttled = streams.iter().map(|(stream, ..)| *stream).collect();
         let (retry_after, shards) = (net.cluster.settings.retry_after(), net.cluster.shards.len() as u32);
         Some(Box::new(Rations { affordable: self.affordable, streams, retry_after, shards }))
     }

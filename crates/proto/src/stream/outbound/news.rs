@@ -35,13 +35,15 @@ impl Outbound {
         let theirs = receipt.stamp.timeline(net.drift_ppm()).at(net.now());
         let settle_within = net.cluster.settings.settle_within;
         let (unanswered, mut refused, mut answered_until) = (flow.unanswered, None, 0);
-        let mut settled = false;
+        let (mut settled, mut refusers) = (false, Vec::new());
         for mut run in receipt.runs {
             run.status.convert(theirs, now);
             let range = run.range();
             if matches!(&run.status, Status::Refused(reason) if matches!(**reason, Reason::Overloaded { .. }))
             {
                 refused = refused.max(Some(range.end));
+                let flights = flow.numbers(range.clone()).filter_map(|seq| flow.flight(seq));
+                refusers.extend(flights.map(|flight| flight.message.target));
             }
             if matches!(&run.status, Status::Refused(reason) if matches!(**reason, Reason::DeadlineTooShort { .. }))
                 && !stream.track.is_safety()
@@ -98,6 +100,9 @@ impl Outbound {
             if !self.throttled.contains(&stream) {
                 self.throttled.push(stream);
             }
+        }
+        if let Some(throttle) = &mut flow.throttle {
+            refusers.into_iter().for_each(|slot| throttle.refusers.add(slot));
         }
         // A shard's messages that only wait for the tick should wake nobody. Clients are few.
         let is_wanted = flow.backed_up.is_some() || self.leader.is_none();
