@@ -25,7 +25,7 @@ Each pair is from two different runs and builds, so it is rough. The second run 
 | The adopted program lies in the state. Every replica compares it in every step | 489 | 132 | 0.4% |
 | The ledger keeps its first timer's time beside the tree | 378 | 229 | 0.15% |
 | One bit says that no rule names a kind | 201 | 40 | 0.15% |
-| A roomy disk is measured once a second, or after 4 MiB, and not ten times a second | 0.5% | under 0.25% | at least 0.25% |
+| A roomy disk is measured once a second, or after 4 MiB, and not ten times a second | 0.5% | under 0.2% | at least 0.3% |
 
 **Numbers are written without a loop** (`codec/writer.rs`). A message of ten numbers takes 30 ns when warm, against postcard's 46. Slot by slot it saves 1.2% ± 0.5 of the I/O thread's time outside the kernel. Users' types keep postcard's writer. Decoding was left alone, and has about as much to give.
 
@@ -60,3 +60,5 @@ So a shed send costs about 5 µs, with the program's own work to make it and to 
 ## What is left
 
 After the first five changes, side by side with 0.3.0 and with the same flags, the tenth took 2.29 cores against 1.92. Of those 19%, new background threads were 3.6: each wake-up of a thread costs about 60 µs here, and the drill's own stall watcher wakes 50 times a second in each node. The I/O thread had 12% more cycles and 6% more datagrams. Timers and owed work were still about 1%. No other line stood out.
+
+With all of them, and the new admission, it took 2.60 cores against 2.24 at a load of 90, or 16% more. That run had no more cycles than 0.3.0, and the I/O thread still had 14% more samples. So the path of a turn is not back at 0.3.0's cost: timers and owed work have about 1% of all samples, and payloads' checks 0.5%. The flat path, in which a message is encoded once and handled where it lies, was not tried.
