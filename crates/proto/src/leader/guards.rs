@@ -45,6 +45,15 @@ impl Leading<'_> {
         }
     }
 
+    /// A rule has left the file. Its successor has other cells, so closing those would withdraw nothing.
+    pub(super) fn withdraw_all_commands(&mut self) {
+        let standing = self.state.added.guards.iter().filter(|(_, guard)| !guard.is_withdrawn);
+        let cells = standing.filter_map(|(command, guard)| Some((command.0, *guard.cells.first()?)));
+        for (slot, cell) in cells.collect::<BTreeSet<_>>() {
+            self.record(Op::Guard(GuardChange::Withdraw { slot, cell }));
+        }
+    }
+
     fn touches_across(&self, item: &Item) -> Vec<Touch> {
         let Some((from, message)) = item.work.seen() else { return Vec::new() };
         let subject = self.subject_from(from, message);

@@ -46,6 +46,9 @@ impl Leading<'_> {
             if is_opened {
                 self.record(Op::Rules { digest: !seal });
             }
+            if self.state.added.rulebook.pages().keys().any(|&id| !file.has(id)) {
+                self.withdraw_all_commands();
+            }
             revision.cells.into_iter().for_each(|(key, cell)| self.record(Op::Cell { key, cell }));
             revision.pages.into_iter().for_each(|(id, page)| self.log_page(id, page));
             self.log_rulebook(RulebookChange::Opened);

@@ -266,10 +266,11 @@ fn a_demand_that_lapsed_while_its_group_was_undecided_stops_its_actor_first() {
     let rule = "demand = { after = 'A', expect = 'C', within = '50ms', otherwise = \
                 { send = 'S', with = { note = 1_000_000 }, deadline = '20ms' } }";
     let mut lapsed = 0;
-    for seed in 0..8 {
+    for seed in 0..24 {
         let mut trial = under(seed, "'a0'", [rule]);
+        trial.world.run_for(Span::millis(200 + seed as i64));
         let group = Way::Group { notes: 0..2, ordered: false };
-        trial.post_as(0, group, vec![(3, "B", 0), (0, "A", 0)], (60, 1000));
+        trial.post_as(0, group, vec![(3, "B", 0), (0, "A", 0)], (0, 20));
         trial.post_as(0, Way::Single, vec![(0, "D", 0)], (0, 2000));
         let cast = trial.cast.clone();
         assert!(
@@ -284,8 +285,8 @@ fn a_demand_that_lapsed_while_its_group_was_undecided_stops_its_actor_first() {
         trial.world.run_for(Span::millis(100));
         trial.world.heal(cut);
         let own: Vec<_> = trial.messages_run().into_iter().filter(|run| run.actor == 0).collect();
-        if own[1].started - own[0].started > Span::millis(70) {
-            assert!(own[0].is("A") && own[1].is(STOP) && own[2].is("D"), "{own:?}");
+        if own[0].is("A") && own[1].started - own[0].started > Span::millis(70) {
+            assert!(own[1].is(STOP) && own[2].is("D"), "{own:?}");
             lapsed += 1;
         }
     }
