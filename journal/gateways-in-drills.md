@@ -48,7 +48,8 @@ Choices that the format left open:
   three after two faults. In `two-zones-equipment.toml` that covers about half of the run. A gateway counts as unable
   to hear only while two nodes of its zone are out together, a link is spoiled, or it is struck or stalled itself.
 - **A gateway shows its own stalls** by asking to run every 50 ms. A lost brake needs 70 ms of silence at a 20 ms
-  deadline, so a faster beat would only cost processor time.
+  deadline, so a faster beat would only cost processor time. Even that beat was two thirds of an idle gateway's
+  wake-ups, and on 200 machines 1,260 idle gateways took 2.4 cores. So one gateway beats for each process.
 - **A resume does not excuse a lift**, though it supersedes one just as a stop does. Only stops do.
 - **Gateways share a process by home node.** Then `kill-gateway` kills just those that it names.
 

@@ -293,6 +293,7 @@ impl Sorted {
     }
 
     fn gateway(&mut self, plan: &Plan, machine: u32, records: &[Packed]) {
+        let beside = std::cell::LazyCell::new(|| plan.scenario.machines_beside(machine));
         // Each run is a chain. Times cannot order its records, since a host's clock may be stepped.
         let mut firsts: Vec<_> = records.iter().filter(|record| record.after().length == 0).collect();
         firsts.sort_by_key(|record| record.at());
@@ -302,7 +303,11 @@ impl Sorted {
             let mut heard = Vec::new();
             for record @ Record { at, event, .. } in run.filter_map(Packed::unpack) {
                 match event {
-                    Event::Stall { since } => self.traces.of(machine).stalls.push(since..at),
+                    Event::Stall { since } => {
+                        for &machine in &*beside {
+                            self.traces.of(machine).stalls.push(since..at);
+                        }
+                    }
                     Event::Signal { signal, doubt_us } => heard.push(Heard { signal, at, doubt_us }),
                     _ => {}
                 }

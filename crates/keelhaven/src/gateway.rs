@@ -11,7 +11,7 @@ use crate::{
     site::{Site, micros, trip_name},
 };
 
-/// It asks to run this often, so that a longer gap shows that it could not hear.
+/// One gateway of each process asks to run this often, so that a longer gap shows that they could not hear.
 const HEARTBEAT: Nanos = 50 * MILLISECOND;
 
 /// One run of a gateway. Call [`poll`](Self::poll) whenever its client has had input, and at the time
@@ -22,6 +22,7 @@ pub struct Gateway {
     endpoint: Endpoint,
     bracket: Bracket,
     chain: Chain,
+    keeps_watch: bool,
     asked_to_attach: bool,
     attached: bool,
 }
@@ -33,6 +34,7 @@ impl Gateway {
             endpoint: site.endpoint_of(machine).expect("the terminal has gateways"),
             bracket: Bracket::new(site.now(), site.plan.scenario.clocks.drift_ppm),
             chain: Chain::default(),
+            keeps_watch: site.plan.scenario.machines_beside(machine).first() == Some(&machine),
             asked_to_attach: false,
             attached: false,
             site,
@@ -58,7 +60,7 @@ impl Gateway {
     /// after the last call returned.
     pub fn poll(&mut self, session: &mut Session<'_>) -> Instant {
         let (now, last_poll) = (self.site.now(), self.bracket.latest());
-        if now - last_poll > HEARTBEAT + STALL {
+        if self.keeps_watch && now - last_poll > HEARTBEAT + STALL {
             self.record(now, Event::Stall { since: last_poll });
         }
         let earliest = self.bracket.update(session.now(), now);
@@ -76,7 +78,7 @@ impl Gateway {
                 tidegate::Event::Report(_) => {}
             }
         }
-        session.now() + Span(HEARTBEAT)
+        if self.keeps_watch { session.now() + Span(HEARTBEAT) } else { Instant::NEVER }
     }
 
     fn take_signal(&self, session: &mut Session<'_>) -> Option<Signal> {

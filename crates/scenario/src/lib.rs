@@ -197,6 +197,12 @@ impl Scenario {
             .collect()
     }
 
+    /// The machines whose gateways share a process with this one's, and itself.
+    pub fn machines_beside(&self, machine: u32) -> Vec<u32> {
+        let mut processes = self.gateways_of(self.home(machine)).map(|party| self.machines_of(party));
+        processes.find(|machines| machines.contains(&machine)).unwrap_or_default()
+    }
+
     /// The zone in which a process runs.
     pub fn zone_around(&self, party: Party) -> u32 {
         match party {
