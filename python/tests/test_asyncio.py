@@ -33,7 +33,7 @@ def test_an_endpoint_outlives_cancelled_waits(site: Site) -> None:
     async def main() -> None:
         async with await aio.connect(site.cluster, site.key()) as client:
             drive = await client.attach("drive/0", silence_after_ms=50)
-            assert await drive.next() == Silence()
+            assert [await drive.next(), await drive.next()] == [tidegate.GoSafe(None), Silence()]
             # The exception keeps the cancelled wait alive.
             with pytest.raises(asyncio.TimeoutError) as _kept:
                 await asyncio.wait_for(drive.next(), 0.1)
@@ -65,6 +65,7 @@ def test_closing_ends_a_question_and_an_endpoint_that_awaits_silence(site: Site)
     async def main() -> None:
         async with await aio.connect(site.cluster, site.key()) as client:
             drive = await client.attach("drive/0", silence_after_ms=9e6)
+            assert await drive.next() == tidegate.GoSafe(None)
             held = tidegate.Terms("bulk", within_ms=9e6, release_ms=1e6)
             question = asyncio.create_task(client.ask("crane/0", "where", None, held))
             command = asyncio.create_task(drive.next())

@@ -83,8 +83,9 @@ def test_watch_prints_silence_and_commands(client: Client, site: Site) -> None:
     assert "--key" in site.run("watch", "--as", "drive/0").stderr
     options = ["--as", "drive/0", "--key", str(site.key()), "--silence-after", "50ms", "--count", "1"]
     with site.spawn(site.binary, "watch", *options) as watch:
-        assert [json.loads(read_line(watch)) for _ in range(2)] == [
+        assert [json.loads(read_line(watch)) for _ in range(3)] == [
             {"event": "attached"},
+            {"event": "go_safe", "stands_for": None},
             {"event": "silence"},
         ]
         with repeating(lambda: client.send("carrier/0", "bring", bring("box"), PATIENT)):

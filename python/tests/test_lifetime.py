@@ -37,8 +37,10 @@ def test_closing_keeps_outcomes_and_ends_waits(client: Client) -> None:
     done = client.send("carrier/0", "bring", bring("now"), PATIENT)
     done.outcome()
     held = client.send("carrier/1", "bring", bring("later"), Terms("bulk", within_ms=9e6, release_ms=8e6))
+    hoist = client.attach("hoist/0")
+    assert hoist.next() == tidegate.GoSafe(None)
     with ThreadPoolExecutor() as pool:
-        command, reply = pool.submit(client.attach("hoist/0").next), pool.submit(client.next_reply)
+        command, reply = pool.submit(hoist.next), pool.submit(client.next_reply)
         client.close()
         assert isinstance(command.exception(), tidegate.Closed)
         assert isinstance(reply.exception(), tidegate.Closed)
