@@ -123,7 +123,7 @@ impl Machine<'_> {
                 continue;
             };
             let next = (from + 1..ranks.len()).find(|&index| ranks[index].is_some());
-            if next.is_none() && !(tenure.lasted(self.history) && self.is_closed(&turn)) {
+            if next.is_none() && !(tenure.outlasted(self.history, turn.end) && self.is_closed(&turn)) {
                 continue;
             }
             let handed =
@@ -195,7 +195,9 @@ impl Machine<'_> {
                 let closed = closed_at.is_some_and(|serial| serial <= rank.seen);
                 verdict.check(Check::OpenTrip, closed, || format!("{rank:?} passed; {}", story()));
             }
-            if tenure.lasted(self.history) && self.history.is_closed_after(self.winch, heard.at + SECOND) {
+            if tenure.outlasted(self.history, heard.at)
+                && self.history.is_closed_after(self.winch, heard.at + SECOND)
+            {
                 verdict.check(Check::UnlatchedTrip, closed_at.is_some(), story);
             }
         }

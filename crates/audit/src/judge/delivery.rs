@@ -5,7 +5,7 @@ use super::yards::is_member;
 use super::{Check, Verdict};
 use crate::clock::{MS, SECOND, Stamp};
 use crate::load::QUIET;
-use crate::mix::{LARGEST_SAFETY_PAYLOAD, WIDE};
+use crate::mix::{FAR, LARGEST_SAFETY_PAYLOAD, WIDE};
 use crate::order::{Party, Shape, Verb};
 use crate::record::Word;
 use std::collections::{HashMap, HashSet};
@@ -193,7 +193,9 @@ fn reporting(history: &History, message: &Message, verdict: &mut Verdict) {
 /// Whether a gateway of its endpoint ended while the command can have been on its way there, or its report on the way back.
 fn changed_gateway(history: &History, command: &Message) -> bool {
     let mut tenures = history.tenures.iter().filter(|tenure| tenure.hoist == command.to);
-    tenures.any(|tenure| !tenure.lasted(history) && !history.clocks.before(command.due(), tenure.asked()))
+    tenures.any(|tenure| {
+        !tenure.outlasted(history, command.due()) && !history.clocks.before(command.due(), tenure.asked())
+    })
 }
 
 fn report_bound(message: &Message) -> Stamp {
@@ -207,7 +209,9 @@ pub(super) fn listening(history: &History, message: &Message) -> (bool, bool) {
         Origin::Client { process, .. } => {
             let session = &history.sessions[&process];
             let ran = session.last_sign.ns - bound.ns - session.stalled(message.due(), session.last_sign);
-            (session.ended || ran > SECOND, session.ended)
+            // The outcome of a far message is not due before the audit ends.
+            let ended = session.ended && message.deadline < FAR * MS;
+            (ended || ran > SECOND, ended)
         }
         Origin::Actor { actor, .. } => {
             let closed = history.is_closed_after(actor, bound);

@@ -1,7 +1,7 @@
 //! What each attachment of a gateway was told, in order.
 
 use super::history::{History, Origin};
-use crate::clock::Stamp;
+use crate::clock::{SECOND, Stamp};
 use crate::order::{Order, Party};
 use crate::record::{Event, Sign};
 use std::collections::BTreeMap;
@@ -31,9 +31,12 @@ impl Tenure {
         &self.heard[self.heard.len() - 1]
     }
 
-    /// Whether it was still the gateway when the audit ended.
-    pub(super) fn lasted(&self, history: &History) -> bool {
-        history.sessions[&self.process].ended && !matches!(self.last().sign, Sign::Leaving | Sign::Detached)
+    /// Whether it was still the gateway when its load ended, well after this time.
+    pub(super) fn outlasted(&self, history: &History, time: Stamp) -> bool {
+        let session = &history.sessions[&self.process];
+        session.ended
+            && history.clocks.before(time + 2 * SECOND, session.last_sign)
+            && !matches!(self.last().sign, Sign::Leaving | Sign::Detached)
     }
 
     /// The signals around one, for a story.

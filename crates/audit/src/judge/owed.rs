@@ -52,7 +52,7 @@ fn far(history: &History, message: &Message, verdict: &mut Verdict) {
     if accepted && history.is_closed_after(message.to, message.sent.1 + message.release) {
         let superseded = Word::Missed("Superseded".into());
         let displaced = match message.told.last().map(|told| &told.word) {
-            // Its sender was killed before it heard.
+            // Its sender has not heard yet, or was killed first.
             Some(Word::Accepted) => matches!(message.to, Party::Winch(_)),
             word => word == Some(&superseded),
         };
