@@ -3,6 +3,7 @@
 use crate::clock::MS;
 use crate::order::Party;
 use crate::record::{Event, read_all};
+use std::collections::HashSet;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -21,6 +22,7 @@ impl Show {
         let processes = read_all(&[self.directory])?;
         let mut lines = Vec::new();
         for (process, events) in processes.iter().enumerate() {
+            let mut sent = HashSet::new();
             for event in events {
                 match event {
                     Event::Ran(run) if run.actor == Party::Winch(self.winch) => {
@@ -31,6 +33,17 @@ impl Show {
                     }
                     Event::Signalled { hoist, at, sign, .. } if *hoist == Party::Hoist(self.winch) => {
                         lines.push((*at, process, format!("gateway: {sign:?}")));
+                    }
+                    Event::Calling { at, dispatch, .. }
+                        if dispatch.members[0].0 == Party::Winch(self.winch) =>
+                    {
+                        sent.insert(dispatch.id());
+                        let line =
+                            format!("sends {:?}, due in {} ms", dispatch.members[0].1, dispatch.deadline);
+                        lines.push((*at, process, line));
+                    }
+                    Event::Reported { at, id, word, .. } if sent.contains(id) => {
+                        lines.push((*at, process, format!("is told of {id}: {word:?}")));
                     }
                     _ => {}
                 }
