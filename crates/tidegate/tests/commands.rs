@@ -357,12 +357,20 @@ fn a_node_is_added_while_running_and_shards_move_on_command(site: &Site) {
 fn a_node_is_added_with_no_restart_of_any_node_or_client(site: &Site) {
     let nodes = site.nodes();
     let old_client = site.client("operator").unwrap();
+    // Its own shard stays where it is, and has a replica on every node that it knows of.
+    let gateway = site.client("operator").unwrap();
+    let hoist = gateway.attach(gateway.directory().endpoint("hoist/1").unwrap());
+    hoist.blocking_attached().unwrap();
+    let crane = gateway.directory().nth::<Crane>(1).unwrap();
+    assert!(
+        gateway.send(crane, &Note(0), Terms::normal(secs(10))).unwrap().blocking_settled().is_delivered()
+    );
     fs::copy(site.path("cluster.toml"), site.path("old.toml")).unwrap();
     site.append_fourth_node();
     nodes.iter().for_each(|node| node.signal(Signal::HUP));
     let mut added = site.node(3);
     added.says("is ready");
-    eventually(|| old_client.nodes_connected() == 4);
+    eventually(|| old_client.nodes_connected() == 4 && gateway.nodes_connected() == 4);
     site.run("move crane/0 --to node-3").unwrap();
     let connect = || Client::open(site.path("old.toml"), site.path("keys/operator.key")).unwrap();
     eventually(|| connect().nodes_connected() == 4);

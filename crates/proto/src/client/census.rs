@@ -37,8 +37,10 @@ impl Client {
     pub(super) fn take_census(&mut self) {
         let (now, known) = (self.net.now(), self.net.cluster.nodes.len() as u32);
         // Gateways are many, and need to know of a new node only once a shard of theirs has moved there.
+        // One that sends needs it for any shard.
         let is_content = self.census.is_complete
             && !self.contacts.needs_ticks()
+            && !self.contacts.has_sent()
             && self.contacts.nodes().iter().all(|node| node.0 < known);
         if now < self.census.ask_at || is_content {
             return;

@@ -79,6 +79,10 @@ impl Contacts {
         self.kept > 0 || self.nodes.is_empty()
     }
 
+    pub(super) fn has_sent(&self) -> bool {
+        self.has_sent
+    }
+
     pub(super) fn next_wake(&self) -> Instant {
         self.open_at
     }
