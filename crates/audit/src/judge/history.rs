@@ -321,10 +321,10 @@ impl<'a> History<'a> {
             let closing_reads = reads.iter().filter(|read| read.1.is_some()).map(|read| read.0);
             let last = closing_reads
                 .max_by_key(|read| (read.head.serial, read.latch.serial, read.drops, read.spray.total()));
-            if self.sessions.values().any(|session| session.ended && !session.hoists.is_empty()) {
-                let answered = reads.iter().filter(|read| read.1.is_some()).count();
-                verdict.check(Check::Stuck, answered > 0, || format!("{actor:?} was not read at the end"));
-            }
+            let loads = self.sessions.values().filter(|session| session.ended && !session.hoists.is_empty());
+            let (loads, answered) = (loads.count(), reads.iter().filter(|read| read.1.is_some()).count());
+            let story = || format!("only {answered} of {loads} loads could read {actor:?} at the end");
+            verdict.check(Check::Stuck, answered >= loads, story);
             let trace = |safety, mut link: Link| {
                 let mut chain = Vec::new();
                 while link.serial > 0 {
