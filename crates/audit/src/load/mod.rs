@@ -4,7 +4,7 @@ mod gateway;
 mod visits;
 
 use crate::clock::{MS, SECOND, Stamp, duration, exchange_beacons, now};
-use crate::mix::{LONGEST_DEADLINE, Mix, SENDERS, Step};
+use crate::mix::{FAR, LONGEST_DEADLINE, Mix, SENDERS, Step};
 use crate::order::{Droplet, Echoed, Inspect, Party, Post, Verb, given_back};
 use crate::record::{Event, FloodTally, Word, record};
 use crate::site::{Site, changes_hands};
@@ -117,7 +117,10 @@ impl Load {
                 let usual = if fastrand::u8(..25) == 0 { Mix::far_and_near } else { Mix::script };
                 let script = if self.orderly { Mix::orderly_script } else { usual };
                 for step in (0..scripts).flat_map(|_| timetable(script(mix))) {
-                    pending.push(tasks.spawn(perform(senders, step)));
+                    // If the receipt of a far message is lost, its outcome can take until its deadline.
+                    let is_far = step.dispatch.deadline >= FAR;
+                    let task = tasks.spawn(perform(senders, step));
+                    if is_far { task.detach() } else { pending.push(task) }
                 }
                 if self.flood > 0 && fastrand::f64() < 0.4 / self.rate {
                     pending.push(tasks.spawn(flood(client, mix.actor(), fastrand::u32(1..=self.flood))));
