@@ -41,6 +41,16 @@ The third and fourth grow with the cluster, so a tenth of the peak hardly shows 
 without link-time optimisation, wake-ups fell by 15 to 19%, and the I/O threads' system calls by 14 to 17%. The nodes'
 cores were 1.26, 1.44 and 1.53 for 1.28, 1.51 and 1.54; in the last two pairs nodes shed. Other work landed in between.
 
+As released, with fat LTO, on one zone, all three at once. Nodes shed in the first two runs, the new code a little more.
+
+| | 0.3.0 | before | after, with the other work |
+|---|---|---|---|
+| nodes' cores | 0.881, 0.855, 0.878 | 1.038, 1.026, 1.032 | 0.993, 0.962, 0.997 |
+| thousands on time a second | 19.8, 18.2, 19.8 | 19.8, 19.2, 19.8 | 19.5, 17.9, 19.8 |
+| wake-ups, thousands | 15.7, 15.7, 17.3 | 17.9, 18.1, 18.4 | 14.9, 15.0, 14.9 |
+
+So a plain build still takes 13% more than 0.3.0 there. What is left is spread thinly over the I/O thread's own code.
+
 ## A profile-guided build
 
 [`deploy/build-profiled`](../deploy/build-profiled) builds, trains and builds again, so no profile is stored to go
