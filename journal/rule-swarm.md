@@ -28,6 +28,8 @@ The drill's swarm was the alternative. Its program and rules are fixed by a scen
 | A shared rule that left the file ended with a pass out, whose turn had closed it | 1 of 10,000 |
 | After a rename, closing the new rule left the old one's command standing | 1 of 10,000 |
 
+With those fixed, seeds 0 to 9,999 show nothing, in 301 s on six threads of a busy machine.
+
 A closing in another shard still withdraws nothing. To be exact it would have to wait for the permitted turn's shard, and
 holding the pass until the command has left would let a dead gateway delay the closing. The judge does not ask for it.
 
