@@ -27,6 +27,8 @@ about two round trips in which a cut can still hold an actor. Stops are never he
 
 ## Overlapping groups
 
+This was the design until 0.3.0. Rounds remain; the waits were replaced by [rosters](group-rosters.md).
+
 The plan was one agreed order. But there is no common clock to order by, and a random order makes a group wait
 for one whose window has not opened. Instead the decider can log a new *round*, which voids all votes and frees the
 actors; undone turns cost nothing. Any stall of 16 ms starts a new round with a random pause. The voting time at first ignored the members' budgets, so a 38 ms handler

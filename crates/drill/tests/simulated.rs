@@ -134,15 +134,13 @@ fn lifts_at_the_edge_of_their_freshness_are_on_time() {
 #[test]
 fn the_first_seeds_of_the_swarm_pass_and_so_do_those_that_once_failed() {
     let once_failed = [224, 595, 624, 822, 841, 2_011, 2_308, 2_437, 3_953, 7_910, 9_608, 11_207, 11_461];
-    let mut failed = swarm::search(
+    let failed = swarm::search(
         (0..60)
             .chain((60..180).filter(|&seed| swarm::has_gateways(seed)))
             .chain(once_failed)
             .chain((swarm::WIDE_FROM..).take(8)),
         |_| {},
     );
-    // Admission still accepts some groups and held messages that then miss. The swarm reports those.
-    failed.retain(|trial| trial.problems.iter().any(|problem| !problem.starts_with("broken_admission")));
     assert!(failed.is_empty(), "{}", failed.iter().map(ToString::to_string).collect::<String>());
 }
 

@@ -9,23 +9,21 @@
 //! until the decider has just heard that all are ready, which leaves a round trip or two for that to happen.
 //! A wide group takes longer, so other turns go ahead of its members' (`leader/redo.rs`).
 
-use std::{
-    cmp::Reverse,
-    hash::{BuildHasher, Hash},
-};
+use std::hash::{BuildHasher, Hash};
 
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Address, Lane, Moment, Reason, ShardId, Span, Term, Ticket,
+    ActorId, Address, Fast, Lane, Moment, Reason, ShardId, Span, Term, Ticket,
     net::frame::{Leadership, Stamp},
     rules::across::{Seat, Word},
     sets::{SetWord, StopWord},
-    stream::Status,
+    stream::{Message, Status},
 };
 
 pub(crate) const WIDE: u16 = 16;
+const UNBATCHED_TICKS: i64 = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct GroupId {
@@ -94,9 +92,17 @@ impl Membership {
     }
 }
 
-/// Where groups want the same actors, the least goes first. A larger group costs more to run again.
-pub(crate) fn precedence(group: GroupId, size: u16) -> (Reverse<u16>, GroupId) {
-    (Reverse(size), group)
+impl Message {
+    /// The deadline to batch it by. A group with a short one needs that time for its round.
+    pub(crate) fn wanted_by(&self, tick: Span) -> Fast {
+        let Some(group) = &self.group else { return self.expires() };
+        let steps = if group.ordered { i64::from(group.size) } else { 0 };
+        if self.deadline < tick * UNBATCHED_TICKS + tick / 2 * steps {
+            self.sent.fast
+        } else {
+            self.expires()
+        }
+    }
 }
 
 /// A number below `bound` that looks random, and is the same for the same seed.
@@ -152,10 +158,16 @@ pub(crate) struct Vote {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Ballot {
-    /// This many of the shard's members are released, and their turns need this long.
+    /// This many of the shard's members stand, and their turns need this long. It replaces the shard's earlier word.
     Ready {
         count: u16,
         needs: Span,
+        /// What they add to the length of an ordered group.
+        chain: Span,
+        /// One of them was waitlisted, so the group was never accepted.
+        is_doubtful: bool,
+        /// Orders one leader's words.
+        serial: u32,
     },
     /// This many of the shard's members have committed provisional turns in this round.
     Yes(u16),

@@ -206,11 +206,18 @@ impl Leading<'_> {
                     return true;
                 }
             };
+        let is_doubtful = match self.book_member(id, &message) {
+            Ok(is_doubtful) => is_doubtful,
+            Err(reason) => {
+                self.refuse(id, &message, reason);
+                return true;
+            }
+        };
         self.make_room(message.bytes().min(UNIT_BYTES_MAX) + 128 * (1 + overtaken.len()));
         for &(track, seq) in overtaken {
             self.fence(MessageId { stream: StreamKey { track, ..id.stream }, seq }, &message);
         }
-        let waitlisted = priority != Priority::Safety && self.is_waitlisted(&message);
+        let waitlisted = is_doubtful || priority != Priority::Safety && self.is_waitlisted(&message);
         let small = Op::OVERHEAD + message.bytes() <= UNIT_BYTES_MAX;
         let inbound = Arc::new(Inbound { message, priority, waitlisted });
         if small {

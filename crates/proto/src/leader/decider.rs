@@ -8,7 +8,7 @@ use super::{
     members::{frame, votes_missing},
 };
 use crate::{
-    Fast, Instant, Lane, Reason, ShardId, Slow, Span,
+    Fast, Instant, Lane, Reason, ShardId, Slow, Span, Term,
     group::{Ballot, GroupId, GroupMessage, Verdict, Vote, WIDE},
     state::{Decision, Op},
     stream::{Party, Status},
@@ -23,12 +23,22 @@ const PATIENT_TICKS: i64 = 4;
 const STRAGGLERS_MAX: usize = 8;
 const REMIND_EVERY: Span = Span::millis(500);
 
+#[derive(Clone, Copy, Debug, Default)]
+struct Readiness {
+    /// The term of the shard's leader, and that leader's count of its words.
+    said: (Term, u32),
+    count: u16,
+    chain: Span,
+}
+
 #[derive(Debug)]
 pub(super) struct Tally {
     /// Before a commit, each shard's yes votes in this round. After it, the shards that have not applied it.
     shards: FxHashMap<ShardId, u16>,
-    /// The members that each shard has ready in this round, and the longest that any shard needs.
-    ready: FxHashMap<ShardId, u16>,
+    /// Each shard's latest word in this round, and the longest that any shard needs.
+    ready: FxHashMap<ShardId, Readiness>,
+    /// Some member was waitlisted, so the group is refused if it cannot fit.
+    is_doubtful: bool,
     needs: Span,
     /// Some shard has to be woken for each step.
     is_urgent: bool,
@@ -45,6 +55,7 @@ impl Tally {
         Self {
             shards,
             ready,
+            is_doubtful: false,
             needs,
             is_urgent,
             ask_at: Instant::NEVER,
@@ -53,6 +64,25 @@ impl Tally {
             keep,
         }
     }
+
+    /// Refuses a group that was never accepted, once the turns that it still needs cannot end in time.
+    fn refusal(&self, deadline: Span, now: Fast) -> Option<Status> {
+        if !self.is_doubtful {
+            return None;
+        }
+        let to_come = self.ready.iter().map(|(shard, it)| {
+            let voted = self.shards.get(shard).copied().unwrap_or(0);
+            it.chain * it.count.saturating_sub(voted).into() / it.count.max(1).into()
+        });
+        let short_by = to_come.fold(now, |end, more| end + more) - (self.closes - VOTE_GRACE);
+        let why = Reason::DeadlineTooShort { shortest: (deadline + short_by.max(Span::ZERO)).rounded_up() };
+        (short_by > Span::ZERO)
+            .then(|| Status::refused(Reason::GroupAborted { member: None, why: Box::new(why) }))
+    }
+}
+
+fn is_whole(counts: impl Iterator<Item = u16>, size: u16) -> bool {
+    counts.map(u32::from).sum::<u32>() == u32::from(size)
 }
 
 impl Leading<'_> {
@@ -71,13 +101,18 @@ impl Leading<'_> {
         let is_no = matches!(vote.ballot, Ballot::No { .. });
         if decision.is_some_and(|decision| decision.verdict != Verdict::Retry || vote.round < round && !is_no)
         {
+            if !vote.patient {
+                // The answer waits for the open entry, which may be a lazy one.
+                self.hasten(self.host.net.pace.at_once(Lane::Prompt));
+            }
             return self.announce(group, vec![vote.shard], !vote.patient);
         }
         let sent = self.now.before(vote.stamp.timeline(net.drift_ppm()).at(net.now()).since(vote.sent));
         let (closes, keep) = (sent.fast + vote.deadline + VOTE_GRACE, sent.slow + vote.deadline + VOTE_GRACE);
         // It has crossed a link that was long quiet, and may only seem late. Its repeat will follow a sample.
         let age = self.now.since(sent);
-        if !is_no && (age.least..=age.most).contains(&vote.deadline) && age.width() > vote.deadline / 2 {
+        let seems_late = age.least <= vote.deadline && age.most > vote.deadline + VOTE_GRACE / 4;
+        if !is_no && seems_late && age.width() > vote.deadline / 2 {
             return;
         }
         let tally = self.leader.tallies.entry(group).or_insert_with(|| Tally::new(net.now(), closes, keep));
@@ -90,10 +125,7 @@ impl Leading<'_> {
         // Others count on the actors being free soon after the group closes, and a review waits for a tick.
         let last_review = closes - (net.pace.tick * 3 / 2).min(VOTE_GRACE);
         let review_at = review_at.min(self.leader.timeline.when_fast(last_review));
-        let is_whole = |counts: &FxHashMap<ShardId, u16>| {
-            counts.values().map(|&count| u32::from(count)).sum::<u32>() == u32::from(vote.size)
-        };
-        let was_ready = is_whole(&tally.ready);
+        let was_ready = is_whole(tally.ready.values().map(|it| it.count), vote.size);
         (tally.closes, tally.is_urgent) = (closes, tally.is_urgent || !vote.patient);
         // Whoever has spoken is told the verdict.
         let ready = tally.ready.entry(vote.shard).or_default();
@@ -105,28 +137,46 @@ impl Leading<'_> {
             // A round above the record's means that this group was aborted and forgotten long ago.
             _ if closes <= self.now.fast || vote.round > round => self.time_out(group),
             Ballot::GiveWay => self.decide(group, round + 1, Verdict::Retry),
-            Ballot::Ready { count, needs } => {
-                (*ready, tally.needs) = (count.max(*ready), needs.max(tally.needs));
-                if is_whole(&tally.ready) {
-                    let is_urgent = tally.is_urgent;
-                    if !was_ready && !is_urgent {
-                        tally.ask_at = net.now() + net.pace.tick * 3 / 2;
-                    }
-                    let shards =
-                        tally.ready.keys().copied().filter(|&shard| !was_ready || shard == vote.shard);
-                    let shards = shards.collect();
+            Ballot::Ready { count, needs, chain, is_doubtful, serial } => {
+                // It is too late to step back once all have been told to go.
+                if !was_ready && (vote.leader.term, serial) >= ready.said {
+                    *ready = Readiness { said: (vote.leader.term, serial), count, chain };
+                }
+                (tally.needs, tally.is_doubtful) = (needs.max(tally.needs), tally.is_doubtful || is_doubtful);
+                if !is_whole(tally.ready.values().map(|it| it.count), vote.size) {
+                    return;
+                }
+                if let Some(status) = tally.refusal(vote.deadline, self.now.fast).filter(|_| !was_ready) {
+                    return self.abort(group, status);
+                }
+                let is_urgent = tally.is_urgent;
+                if !was_ready && !is_urgent {
+                    tally.ask_at = net.now() + net.pace.tick * 3 / 2;
+                } else if !was_ready && vote.size >= WIDE {
+                    tally.ask_at = net.now() + net.pace.tick / 2 + tally.needs + net.lag() + net.unease();
+                    self.leader.groups_due = self.leader.groups_due.min(tally.ask_at);
+                }
+                let shards = tally.ready.keys().copied().filter(|&shard| !was_ready || shard == vote.shard);
+                let (shards, go): (Vec<_>, _) =
+                    (shards.collect(), GroupMessage::Go { group, round, index: 0 });
+                if round == 0 && is_urgent {
+                    // The first round voids nothing, so it rests on no entry.
+                    shards.into_iter().for_each(|shard| self.tell(shard, go.clone(), false));
+                } else {
                     // The word to go waits for the open entry, which may be a lazy one.
                     self.hasten(self.host.net.pace.at_once(Lane::Prompt));
-                    self.tell_after_commit(shards, &GroupMessage::Go { group, round, index: 0 }, is_urgent);
+                    self.tell_after_commit(shards, &go, is_urgent);
                 }
             }
             Ballot::Yes(count) if tally.shards.get(&vote.shard).is_none_or(|&counted| count > counted) => {
                 tally.shards.insert(vote.shard, count);
                 tally.review_at = review_at;
-                if is_whole(&tally.shards) {
+                if is_whole(tally.shards.values().copied(), vote.size) {
                     // The votes have brought the era of every member.
                     let wide = Verdict::WideCommit { era: self.host.net.era };
                     self.decide(group, round, if vote.size >= WIDE { wide } else { Verdict::Commit });
+                } else if let Some(status) = tally.refusal(vote.deadline, self.now.fast) {
+                    self.abort(group, status);
                 }
             }
             Ballot::Yes(_) => {}
@@ -141,11 +191,17 @@ impl Leading<'_> {
     }
 
     /// One lost packet in a thousand would stall most wide groups. If many votes are late, the cause is not loss.
-    fn ask_stragglers(&mut self) {
+    pub(super) fn ask_stragglers(&mut self) {
         let (pace, mut asked) = (self.host.net.pace, Vec::new());
-        for (&group, tally) in self.leader.tallies.iter_mut().filter(|(_, tally)| tally.ask_at <= pace.now) {
+        for (&group, tally) in &mut self.leader.tallies {
+            if pace.now < tally.ask_at {
+                if tally.is_urgent {
+                    self.leader.groups_due = self.leader.groups_due.min(tally.ask_at);
+                }
+                continue;
+            }
             let lacking =
-                || tally.ready.iter().filter(|(shard, count)| tally.shards.get(shard) < Some(count));
+                || tally.ready.iter().filter(|(shard, it)| tally.shards.get(shard) < Some(&it.count));
             if lacking().count() <= STRAGGLERS_MAX {
                 asked.extend(lacking().map(|(&shard, _)| (group, shard)));
             }
@@ -158,7 +214,6 @@ impl Leading<'_> {
     }
 
     pub(super) fn review_tallies(&mut self) {
-        self.ask_stragglers();
         let now = self.host.net.now();
         let due: Vec<_> = self
             .leader

@@ -414,13 +414,12 @@ impl Leading<'_> {
     pub(super) fn wake_at(&mut self, number: u64, at: Slow, expires: Fast) {
         let wait = at - self.now.slow;
         if let Some(item) = self.leader.agenda.get(number).filter(|_| wait < expires - self.now.fast) {
-            let exact = !self.host.net.pace.is_lazy(
-                item.due
-                    - padded(item.cost)
-                    - self.now.fast
-                    - wait
-                    - parting(wait, self.host.net.drift_ppm()),
-            );
+            let left = item.due
+                - padded(item.cost)
+                - self.now.fast
+                - wait
+                - parting(wait, self.host.net.drift_ppm());
+            let exact = !self.host.net.pace.is_lazy(left) || self.is_hurried_member(item, left);
             self.leader.agenda.set_alarm(number, self.leader.timeline.when_slow(at), exact);
         }
     }

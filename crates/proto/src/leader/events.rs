@@ -69,8 +69,9 @@ impl Leading<'_> {
                 let Some(Some(unsettled)) = self.state.outbox.item(id.stream, id.seq) else { return };
                 self.leader.wide_sends.note_sent(id, &unsettled.outgoing);
                 let (message, ticket) = (unsettled.outgoing.message.clone(), unsettled.outgoing.ticket);
+                let pace = self.host.net.pace;
                 self.hasten(
-                    self.host.net.pace.haste(id.stream.track.priority(), message.expires() - self.now.fast),
+                    pace.haste(id.stream.track.priority(), message.wanted_by(pace.tick) - self.now.fast),
                 );
                 // The next stop supersedes a command that is still on its way, however far off its deadline is.
                 let is_command = matches!(id.stream.party.address(message.target), Address::Endpoint(_))

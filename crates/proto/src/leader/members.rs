@@ -6,9 +6,10 @@ use super::{
     Leading,
     agenda::{Item, Stage},
     commits::AfterCommit,
+    roster::Standing,
 };
 use crate::{
-    ActorId, Instant, Lane, Moment, Reason, ShardId, Span,
+    ActorId, Fast, Instant, Lane, Moment, Reason, ShardId, Span,
     group::{Ballot, GroupId, GroupMessage, Membership, Verdict, Vote, scatter},
     net::{
         Haste, Net,
@@ -23,6 +24,11 @@ const CHASE_PER_MEMBER: Span = Span::micros(50);
 const CHASE_WAIT_MAX: Span = Span::millis(200);
 /// With this many ticks left, the word that members are ready waits for one at each end.
 const LAZY_TICKS: i64 = 8;
+/// With fewer ticks left, a word that has no answer is repeated as soon as that is overdue.
+const HURRIED_TICKS: i64 = 6;
+/// Behind this many rivals, a member makes itself known, so that it hears at once if its group is refused.
+const QUEUED: usize = 2;
+const CROWDED_FOR: Span = Span::secs(1);
 
 /// A group's members in this shard.
 #[derive(Debug)]
@@ -35,14 +41,19 @@ pub(super) struct Members {
     cleared: Option<u16>,
     /// The items that could run in this round.
     ready: FxHashSet<u64>,
-    /// When one of them first could.
-    eligible_at: Option<Instant>,
+    /// How many the decider was last told are ready, and how often it has been told.
+    told: Option<u16>,
+    serial: u32,
+    /// If one was waitlisted, when the group is refused unless they have begun their turns.
+    gives_up: Option<Fast>,
     /// After a retry, other work gets the actors first.
     not_before: Instant,
     /// The items whose provisional turns of this round are committed.
     voted: Vec<u64>,
     chase_at: Instant,
     chases: u32,
+    /// It does not wait for a tick to ask again.
+    is_hurried: bool,
     /// When it last asked for a new round.
     gave_way_at: Instant,
 }
@@ -54,12 +65,12 @@ impl Members {
             self.chase_at = now;
         }
     }
+}
 
-    /// All the shards of a wide group ask the same decider, which on a busy machine is only slowed by that.
-    fn next_chase(&self, net: &Net) -> Instant {
-        let wait = CHASE_AFTER + CHASE_PER_MEMBER * i64::from(self.membership.size) + net.unease();
-        net.now() + (wait * i64::from(self.chases + 1)).min(CHASE_WAIT_MAX)
-    }
+/// All the shards of a wide group ask the same decider, which on a busy machine is only slowed by that.
+fn chase_wait(membership: &Membership, chases: u32, net: &Net) -> Span {
+    let wait = CHASE_AFTER + CHASE_PER_MEMBER * i64::from(membership.size) + net.unease();
+    (wait * i64::from(chases.max(1))).min(CHASE_WAIT_MAX)
 }
 
 fn group_of(id: MessageId, message: &Message) -> Option<(GroupId, Membership)> {
@@ -81,26 +92,49 @@ impl Leading<'_> {
             round: 0,
             cleared: None,
             ready: FxHashSet::default(),
-            eligible_at: None,
+            told: None,
+            serial: 0,
+            gives_up: None,
             not_before: Instant::LONG_AGO,
             voted: Vec::new(),
             chase_at: Instant::NEVER,
             chases: 0,
+            is_hurried: false,
             gave_way_at: Instant::LONG_AGO,
         });
         members.items.push(number);
         // Over a link that has long been quiet, its vote would seem older than the group's deadline.
         self.host.net.needs_sample(Party::Shard(membership.decider), message.expires() - self.now.fast);
         self.leader.agenda.index_promises();
-        self.occupancy(message.target).members.push(number);
+        let booking = self.booking(group, &membership, message);
+        let rivals = self.occupancy(message.target).members.add(number, booking);
+        let is_waitlisted = membership.formed.is_none()
+            && matches!(self.state.inbox.item(id.stream, id.seq), Some(Slot::Pending { inbound, .. }) if inbound.waitlisted);
+        if is_waitlisted {
+            // The other shards must hear of it before they give up on their own.
+            let at = message.expires()
+                - self.plan(message.target, message.kind).1
+                - self.steps(&membership).spare();
+            self.leader.groups.entry(group).and_modify(|members| members.gives_up = Some(at));
+            self.leader.groups_due = self.leader.groups_due.min(self.leader.timeline.when_fast(at));
+        }
+        if rivals >= QUEUED {
+            self.leader.crowded_until = self.host.net.now() + CROWDED_FOR;
+            if !membership.is_wide() {
+                self.vote_soon(group);
+            }
+        }
+        self.leader.eager |=
+            self.is_crowded() || booking.last_start - self.now.fast < self.host.net.pace.tick * HURRIED_TICKS;
     }
 
     pub(super) fn leave_group(&mut self, id: MessageId, message: &Message, number: u64, status: &Status) {
         let Some((group, _)) = group_of(id, message) else { return };
+        self.set_standing(number, message.target, Standing::Away);
         let waiting = &mut self.occupancy(message.target).members;
-        waiting.retain(|&item| item != number);
+        waiting.remove(number);
         // The next group need not wait for a tick.
-        let has_next = !waiting.is_empty();
+        let has_next = waiting.len() > 0;
         self.leader.eager |= has_next;
         if let Some(members) = self.leader.groups.get_mut(&group) {
             members.items.retain(|&item| item != number);
@@ -110,8 +144,10 @@ impl Leading<'_> {
             }
         }
         match status {
-            Status::Missed(reason) if !matches!(**reason, Reason::GroupAborted { .. }) => {
-                self.vote_no(id, message, (**reason).clone(), false)
+            Status::Missed(reason) | Status::Refused(reason)
+                if !matches!(**reason, Reason::GroupAborted { .. }) =>
+            {
+                self.vote_no(id, message, (**reason).clone(), matches!(status, Status::Refused(_)))
             }
             _ => {}
         }
@@ -128,7 +164,14 @@ impl Leading<'_> {
             0,
             Ballot::No { member, why, refused },
         );
-        self.hasten(self.host.net.pace.within(Span::ZERO));
+        // The other members should hear of it before their windows close, or they take a turn in a queue.
+        let pace = self.host.net.pace;
+        let is_urgent = self.is_crowded() || message.expires() - self.now.fast < pace.tick * LAZY_TICKS;
+        self.hasten(if is_urgent && !pace.strained {
+            pace.at_once(Lane::Prompt)
+        } else {
+            pace.within(Span::ZERO)
+        });
         self.send_after_commit(
             Party::Shard(membership.decider),
             frame(membership.decider, GroupMessage::Vote(vote)),
@@ -150,28 +193,59 @@ impl Leading<'_> {
             return None;
         }
         let (round, cleared) = (members.round, members.cleared);
-        let (waited, is_ready) =
-            (now - *members.eligible_at.get_or_insert(now), members.ready.contains(&number));
         let pressing = self.pressed_by(number).map(|other| other.to_hurry());
         self.leader.agenda.lend(self.now.fast, pressing.flatten(), due);
-        if pressing.is_some() || cleared.is_none() && !is_ready && self.defers(number, waited) {
+        if pressing.is_some() {
+            self.step_back(number, Standing::Away);
             self.leader.agenda.set_alarm(number, now + self.host.net.pace.tick / 4, false);
             self.occupancy(slot).parked.push(number);
-        } else if cleared.is_some_and(|cleared| !membership.ordered || membership.index <= cleared) {
-            return Some(round);
-        } else if cleared.is_none() && !is_ready {
-            self.leader.groups.get_mut(&group)?.ready.insert(number);
+        } else if let Some(cleared) = cleared {
+            self.set_standing(number, slot, Standing::Begun);
+            if !membership.ordered || membership.index <= cleared {
+                return Some(round);
+            }
+        } else if let Some(until) =
+            self.leader.actors.get(&slot)?.members.blocked_until(number, self.now.fast)
+        {
+            self.step_back(number, Standing::Waiting);
+            self.recall_at(number, until);
+            self.occupancy(slot).parked.push(number);
+        } else if self.leader.groups.get_mut(&group)?.ready.insert(number) {
+            self.set_standing(number, slot, Standing::Ready);
+            // The word to go should not find the worker in a long batch.
+            self.leader.pressed_at = now;
             self.vote_soon(group);
         }
         self.leader.agenda.get_mut(number)?.held_by = Some(Box::new(votes_missing()));
         None
     }
 
-    /// If this member is ready, whether its group has begun to run.
-    pub(super) fn is_under_way(&self, number: u64) -> Option<bool> {
-        let (group, _) = group_of_item(self.leader.agenda.get(number)?)?;
-        let members = self.leader.groups.get(&group)?;
-        members.ready.contains(&number).then_some(members.cleared.is_some())
+    /// Takes back the word that this member is ready. The decider may have said go already.
+    pub(super) fn step_back(&mut self, number: u64, standing: Standing) {
+        let Some(item) = self.leader.agenda.get(number) else { return };
+        let (slot, Some((group, _))) = (item.slot, group_of_item(item)) else { return };
+        let members = self.leader.groups.get_mut(&group);
+        if members.is_some_and(|members| members.cleared.is_none() && members.ready.remove(&number)) {
+            self.vote_soon(group);
+        }
+        self.set_standing(number, slot, standing);
+    }
+
+    pub(super) fn has_begun(&self, number: u64) -> bool {
+        let group = self.leader.agenda.get(number).and_then(group_of_item);
+        group.and_then(|(group, _)| self.leader.groups.get(&group)).is_some_and(|it| it.cleared.is_some())
+    }
+
+    /// Whether an item is a member that cannot wait for a tick, with this much time left.
+    pub(super) fn is_hurried_member(&self, item: &Item, left: Span) -> bool {
+        group_of_item(item).is_some_and(|(_, membership)| {
+            let hold = self.steps(&membership).hold(&membership, item.cost);
+            self.is_crowded() || left < self.host.net.pace.tick * LAZY_TICKS + hold
+        })
+    }
+
+    pub(super) fn is_crowded(&self) -> bool {
+        self.host.net.now() < self.leader.crowded_until && !self.host.net.pace.strained
     }
 
     /// Asks for a new round of this member's group, which frees all its actors.
@@ -212,6 +286,7 @@ impl Leading<'_> {
             (item.ran, members.round) = (Some(ran), members.round.max(round));
         }
         self.occupancy(slot).provisional = Some(member);
+        self.set_standing(member, slot, Standing::Begun);
         // The actor is held until the verdict, so nothing on the way to that may linger.
         self.hasten(self.host.net.pace.at_once(Lane::Prompt));
         self.after_commit(AfterCommit::Vote { group, round, member });
@@ -220,14 +295,14 @@ impl Leading<'_> {
     pub(super) fn count_committed(&mut self, group: GroupId, round: u32, member: u64) {
         if let Some(members) = self.leader.groups.get_mut(&group).filter(|members| members.round == round) {
             members.voted.push(member);
+            if let Some((_, ended)) = self.leader.agenda.get(member).and_then(|item| item.ran) {
+                self.leader.commit_time.observe(self.now.slow - ended.slow);
+            }
             self.vote_soon(group);
         }
     }
 
     fn vote_soon(&mut self, group: GroupId) {
-        let Some(members) = self.leader.groups.get_mut(&group) else { return };
-        members.chases = 0;
-        members.chase_at = members.next_chase(&self.host.net);
         if !self.leader.new_votes.contains(&group) {
             self.leader.new_votes.push(group);
         }
@@ -239,52 +314,106 @@ impl Leading<'_> {
         }
     }
 
+    /// Does what has come due for members and for the groups that this shard decides.
+    pub(super) fn tend_groups(&mut self) {
+        let pace = self.host.net.pace;
+        if pace.on_tick || self.leader.groups_due <= pace.now {
+            self.leader.groups_due = Instant::NEVER;
+            self.chase_verdicts();
+            self.ask_stragglers();
+        }
+        if pace.on_tick {
+            self.review_tallies();
+        }
+    }
+
     /// Members that hear nothing ask again, and give way to what cannot wait any longer.
-    pub(super) fn chase_verdicts(&mut self) {
-        let now = self.host.net.now();
-        let (mut overdue, mut holding) = (Vec::new(), Vec::new());
+    fn chase_verdicts(&mut self) {
+        let (now, mut next) = (self.host.net.now(), Instant::NEVER);
+        let (mut overdue, mut holding, mut hopeless) = (Vec::new(), Vec::new(), Vec::new());
         for (&group, members) in &mut self.leader.groups {
             if members.chase_at <= now {
-                members.chase_at = members.next_chase(&self.host.net);
                 members.chases += 1;
                 overdue.push(group);
+            } else if members.is_hurried {
+                next = next.min(members.chase_at);
+            }
+            match members.gives_up {
+                Some(at) if self.now.fast < at => {
+                    next = next.min(self.leader.timeline.when_fast(at + Span(1)))
+                }
+                Some(_) => hopeless.extend_from_slice(&members.items),
+                None => {}
             }
             holding.extend_from_slice(&members.voted);
         }
+        self.leader.groups_due = next;
         overdue.into_iter().for_each(|group| self.send_vote(group, true));
         holding.retain(|&member| self.pressed_by(member).is_some());
         holding.into_iter().for_each(|member| self.give_way(member));
+        for number in hopeless {
+            let waiting = self.leader.agenda.get(number).filter(|item| item.is_waiting());
+            if let Some((_, inbound)) = waiting.and_then(Item::message) {
+                self.end(number, Status::refused(self.too_short(&inbound.message)));
+            }
+        }
     }
 
     /// `again` is for a vote that has had no answer.
     fn send_vote(&mut self, group: GroupId, again: bool) {
         let Some(members) = self.leader.groups.get(&group) else { return };
-        let (&Members { membership, sent, round, .. }, net) = (members, &self.host.net);
-        let has_run = !members.voted.is_empty();
-        let numbers = members.voted.iter().chain(members.ready.iter().filter(|_| !has_run));
-        let items = || numbers.clone().filter_map(|&number| self.leader.agenda.get(number));
-        let (count, needs) =
-            (numbers.clone().count() as u16, items().fold(Span::ZERO, |sum, it| sum + it.cost));
-        let steps = if membership.ordered { membership.size.into() } else { 1 };
-        let takes = (needs + net.round_trip(Party::Shard(membership.decider)) * 4) * steps;
+        let (&Members { membership, sent, round, serial, .. }, net) = (members, &self.host.net);
+        let (has_run, steps, pace) = (!members.voted.is_empty(), self.steps(&membership), net.pace);
+        let numbers = if has_run { &members.voted } else { &members.items };
+        let items = || numbers.iter().filter_map(|&number| self.leader.agenda.get(number));
+        // Some of its members are of no use to the decider.
+        let stands = has_run || members.cleared.is_some() || members.ready.len() == numbers.len();
+        let count = if stands { numbers.len() as u16 } else { 0 };
+        let is_first_word = serial == 0 && members.ready.is_empty();
+        if !has_run && !again && members.told.unwrap_or(0) == count && !is_first_word {
+            return;
+        }
+        let needs = items().fold(Span::ZERO, |sum, it| sum + it.cost);
+        let hold = steps.hold(&membership, items().map(|item| item.cost).max().unwrap_or_default());
+        let left = items().map(|item| item.due - self.now.fast).min().unwrap_or_default();
         // Where groups queue for an actor, each one's wait adds to the next one's.
         let is_alone =
-            |item: &Item| self.leader.actors.get(&item.slot).is_none_or(|actor| actor.members.len() == 1);
-        let has_time = items()
-            .all(|item| item.due - self.now.fast > net.pace.tick * LAZY_TICKS + takes && is_alone(item));
-        let patient = items().all(|item| self.holds_up_nothing(item));
-        let ballot = if has_run { Ballot::Yes(count) } else { Ballot::Ready { count, needs } };
+            items().all(|item| self.leader.actors.get(&item.slot).is_none_or(|it| it.members.len() == 1));
+        let has_time = is_alone && !self.is_crowded() && left > pace.tick * LAZY_TICKS + hold * 2;
+        // Other turns go ahead of a wide group's, but other groups do not.
+        let patient = !self.is_crowded() && items().all(|item| self.holds_up_nothing(item));
+        let chain = if membership.ordered { needs + steps.hand_on() * count.into() } else { Span::ZERO };
+        let ballot = match has_run {
+            true => Ballot::Yes(count),
+            false => Ballot::Ready { count, needs, chain, is_doubtful: members.gives_up.is_some(), serial },
+        };
         let vote = Vote { patient, ..self.vote(group, membership, sent, round, ballot) };
         let places = items().filter(|_| has_run).filter_map(group_of_item);
         let latest = places.map(|(_, membership)| membership).max_by_key(|membership| membership.index);
         let is_lazy = if again { patient } else { !has_run && (has_time || patient) };
-        let haste = net.pace.at_once(if is_lazy { Lane::Lazy } else { Lane::Prompt });
-        self.tell_with(haste, membership.decider, GroupMessage::Vote(vote), again);
+        let chases = if again { members.chases } else { 0 };
+        // The first repeat is for a lost packet, and the later ones for a lost leader.
+        let to_all = again && !(members.is_hurried && chases == 1);
+        let is_hurried = !patient
+            && !membership.is_wide()
+            && chases == 0
+            && (left < pace.tick * HURRIED_TICKS || has_run && !is_alone);
+        let wait = match (is_hurried, has_run) {
+            (true, true) => steps.hand_on() * 3 + needs + net.unease(),
+            (true, false) => steps.round_trip * 3 + net.unease(),
+            (false, _) => chase_wait(&membership, chases, net) + pace.tick * if is_lazy { 2 } else { 0 },
+        };
+        let haste = pace.at_once(if is_lazy { Lane::Lazy } else { Lane::Prompt });
+        self.tell_with(haste, membership.decider, GroupMessage::Vote(vote), to_all);
         if let Some(Membership { next: Some(next), index, .. }) = latest {
-            self.tell(next, GroupMessage::Go { group, round, index: index + 1 }, again);
+            self.tell(next, GroupMessage::Go { group, round, index: index + 1 }, to_all);
         }
-        if let Some(members) = self.leader.groups.get_mut(&group).filter(|_| is_lazy) {
-            members.chase_at += self.host.net.pace.tick * 2;
+        let Some(members) = self.leader.groups.get_mut(&group) else { return };
+        (members.told, members.serial, members.chases) = (Some(count), serial + 1, chases);
+        members.chase_at = if stands { pace.now + wait } else { Instant::NEVER };
+        members.is_hurried = is_hurried;
+        if is_hurried {
+            self.leader.groups_due = self.leader.groups_due.min(members.chase_at);
         }
     }
 
@@ -303,9 +432,10 @@ impl Leading<'_> {
 
     pub(super) fn handle_verdict(&mut self, group: GroupId, decider: ShardId, round: u32, verdict: Verdict) {
         match verdict {
-            // Groups that were in each other's way come back at different times.
+            // One that keeps failing leaves its actors to others for longer.
             Verdict::Retry => {
-                self.enter_round(group, round, Span::micros(3_000 + scatter((group, round), 8_000) as i64))
+                let pause = Span::micros(3_000 + scatter((group, round), 8_000) as i64);
+                self.enter_round(group, round, if round == 1 { pause / 8 } else { pause })
             }
             Verdict::Commit | Verdict::WideCommit { .. } => {
                 if let Verdict::WideCommit { era } = verdict {
@@ -337,7 +467,12 @@ impl Leading<'_> {
         (members.chase_at, members.gave_way_at) = (Instant::NEVER, Instant::LONG_AGO);
         members.voted.clear();
         members.ready.clear();
-        members.items.iter().for_each(|&item| self.leader.agenda.wake(item));
+        members.told = None;
+        for number in members.items.clone() {
+            self.step_back(number, Standing::Away);
+            self.leader.agenda.wake(number);
+        }
+        self.leader.eager = true;
         self.resolve(group, false);
     }
 

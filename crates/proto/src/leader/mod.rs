@@ -34,6 +34,8 @@ mod reserves;
 mod resume;
 mod rigid;
 mod rivals;
+mod roster;
+mod rounds;
 mod rulebook;
 mod safety;
 mod sending;
@@ -70,6 +72,7 @@ use self::{
     pacing::Pacing,
     reserves::Reserves,
     resume::Unresumed,
+    rounds::CommitTime,
     sets::Sets,
     staged::Staging,
     tempo::Tempo,
@@ -132,6 +135,11 @@ pub(crate) struct Leader {
     groups: FxHashMap<GroupId, Members>,
     /// Groups that have news for their deciders.
     new_votes: Vec<GroupId>,
+    /// When a group cannot wait for the next tick.
+    groups_due: Instant,
+    /// Until then, groups are taken to queue for this shard's actors, so none of their steps waits for a tick.
+    crowded_until: Instant,
+    commit_time: CommitTime,
     tallies: FxHashMap<GroupId, Tally>,
     wide_sends: WideSends,
     /// Those in force in this shard.
@@ -196,6 +204,9 @@ impl Leader {
             events: Vec::new(),
             groups: FxHashMap::default(),
             new_votes: Vec::new(),
+            groups_due: Instant::NEVER,
+            crowded_until: Instant::LONG_AGO,
+            commit_time: CommitTime::default(),
             tallies: FxHashMap::default(),
             wide_sends: WideSends::default(),
             rules: Arc::default(),
@@ -240,6 +251,7 @@ impl Leader {
             .wake()
             .min(self.agenda.next_alarm())
             .min(self.outbound.next_wake())
+            .min(self.groups_due)
             .min(self.next_overdue_job())
             .min(self.owed.next_wake().map_or(Instant::NEVER, |at| self.timeline.when_slow(at)))
     }
@@ -319,10 +331,9 @@ impl Leading<'_> {
         self.dispatch();
         self.send_new_votes();
         self.feed_staged();
+        self.tend_groups();
         if self.host.net.pace.on_tick {
             self.ask_for_send_times();
-            self.chase_verdicts();
-            self.review_tallies();
             self.clear_retired();
             self.tend_sets();
             self.tend_set_stops();

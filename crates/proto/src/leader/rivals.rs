@@ -3,25 +3,25 @@
 //! Nobody knows how long a group will hold an actor, but a new round frees it within two round trips. So a group
 //! does not start while an accepted message is running out of time, and gives way to one that begins to.
 //!
-//! Groups that want the same actors take turns *before* they say that they are ready, which holds nobody. That
-//! order is only advice, with a limit on every wait. If two start together all the same, one gives way at once.
+//! Groups that want the same actors take turns by its [roster](super::roster). If two start together all the same,
+//! one gives way at once.
 
 use super::{
     Leading,
     admission::VERDICT_WAIT,
     agenda::{Item, Stage},
     members::group_of_item,
+    roster::Standing,
 };
 use crate::{
     Fast, Part, Reason, Span,
-    group::precedence,
     stream::{Message, Party},
 };
 
 /// Of an actor's accepted messages, only this many are looked at one by one.
 const LOOKED_AT_MAX: usize = 64;
-/// A group waits for a rival that takes precedence for half of its time, and for any other for an eighth.
-const PATIENCE: [i64; 2] = [2, 8];
+/// A wait for a rival that would leave fewer ticks than this does not end by a tick.
+const EXACT_TICKS: i64 = 4;
 
 /// An accepted message that a group may keep from its actor for too long.
 pub(super) struct Endangered<'a> {
@@ -54,7 +54,12 @@ impl Leading<'_> {
                 free_by = free_by.min(agenda.demand[Part::Body as usize].latest_start(expires, backlog));
             }
             let is_backlog = expires - item.cost >= over;
-            (free_by < over).then_some(Endangered { number, item, free_by, is_backlog })
+            (free_by < over && group_of_item(item).is_none()).then_some(Endangered {
+                number,
+                item,
+                free_by,
+                is_backlog,
+            })
         })
     }
 
@@ -92,8 +97,8 @@ impl Leading<'_> {
         let round_trip = self.host.net.round_trip(Party::Shard(membership.decider));
         let free = self.now.fast + member.cost + VERDICT_WAIT + round_trip * 3;
         self.endangered(message).find(|&Endangered { number: other, item, free_by, .. }| {
-            // Two members never wait for each other, and nothing waits for its own successor.
-            let is_behind = item.queue() == member.queue() || group_of_item(item).is_some();
+            // Nothing waits for its own successor.
+            let is_behind = item.queue() == member.queue();
             free > free_by && (other < number || !is_behind) && !self.waits_for_rule(item)
         })
     }
@@ -105,41 +110,34 @@ impl Leading<'_> {
         })
     }
 
-    /// Whether the first member was accepted before the second arrived.
-    fn has_prior_claim(&self, first: u64, second: u64) -> bool {
-        let message = self.leader.agenda.get(first).and_then(Item::message);
-        first < second && message.is_some_and(|(_, inbound)| !inbound.waitlisted)
+    /// Notes a member's standing, and has its rivals step back or try again.
+    pub(super) fn set_standing(&mut self, number: u64, slot: u32, standing: Standing) {
+        let now = self.now.fast;
+        let roster = &mut self.occupancy(slot).members;
+        if roster.set(number, standing, now).is_none_or(|before| before == standing) {
+            return;
+        }
+        match standing {
+            Standing::Away if roster.len() > 1 => self.unpark(slot),
+            Standing::Away | Standing::Waiting => {}
+            Standing::Ready | Standing::Begun => {
+                for rival in roster.displaced_by(number, now) {
+                    self.step_back(rival, Standing::Waiting);
+                    self.leader.agenda.wake(rival);
+                    self.leader.eager = true;
+                }
+            }
+        }
     }
 
-    fn takes_precedence(&self, first: u64, second: u64) -> bool {
-        let of = |number| {
-            let (group, membership) = group_of_item(self.leader.agenda.get(number)?)?;
-            Some(precedence(group, membership.size))
-        };
-        of(first) < of(second)
+    /// Has a member looked at again by then.
+    pub(super) fn recall_at(&mut self, number: u64, at: Fast) {
+        let Some(item) = self.leader.agenda.get(number) else { return };
+        let exact = item.due - at < self.host.net.pace.tick * EXACT_TICKS;
+        self.leader.agenda.set_alarm(number, self.leader.timeline.when_fast(at), exact);
     }
 
-    /// Whether a member should let another group go first, having waited this long.
-    pub(super) fn defers(&self, number: u64, waited: Span) -> bool {
-        let Some(item) = self.leader.agenda.get(number) else { return false };
-        let spare = item.due - self.now.fast - VERDICT_WAIT + waited;
-        let rivals = self.leader.actors.get(&item.slot).map_or(&[][..], |actor| &actor.members);
-        let is_wide = |number| {
-            self.leader.agenda.get(number).and_then(group_of_item).is_some_and(|(_, it)| it.is_wide())
-        };
-        rivals.iter().take(LOOKED_AT_MAX).any(|&rival| {
-            let Some(has_begun) = self.is_under_way(rival).filter(|_| rival != number) else { return false };
-            let precedes = self.takes_precedence(rival, number);
-            // A rival that has not begun may be waiting elsewhere, and only a wide group is dear to run again.
-            let is_ahead =
-                is_wide(number) && is_wide(rival) && (precedes || self.has_prior_claim(rival, number));
-            (has_begun || is_ahead)
-                && !self.has_prior_claim(number, rival)
-                && waited < spare / PATIENCE[usize::from(!precedes)]
-        })
-    }
-
-    /// An item finds its actor taken. If both belong to groups that have begun, one of them may have to let go.
+    /// An item finds its actor taken. If both belong to groups, one of them may have to let go.
     pub(super) fn contend(&mut self, number: u64, slot: u32) {
         let Some(holder) = self.leader.actors.get(&slot).and_then(|actor| actor.provisional) else { return };
         let Some(item) = self.leader.agenda.get_mut(number) else { return };
@@ -147,12 +145,21 @@ impl Leading<'_> {
             // A rule that held it may have let go, which only a free actor can show.
             let is_accepted = item.message().is_some_and(|(_, inbound)| !inbound.waitlisted);
             item.held_by.take_if(|_| is_accepted);
-        } else if self.has_prior_claim(number, holder) {
-            if self.clear_member(number).is_some() {
-                self.give_way(holder);
-            }
-        } else if self.is_under_way(number) == Some(true) && self.takes_precedence(holder, number) {
+            return;
+        }
+        item.held_by.get_or_insert_with(|| Box::new(super::members::votes_missing()));
+        let (now, roster) = (self.now.fast, &self.leader.actors[&slot].members);
+        let (Some(own), Some(held)) = (roster.booking(number), roster.booking(holder)) else { return };
+        let last_call = roster.last_call(holder, &own);
+        let can_run_again = now + own.hold < held.last_start;
+        if last_call <= now && can_run_again {
+            self.give_way(holder);
+            self.clear_member(number);
+        } else if self.has_begun(number) && held.outweighs(&own) {
             self.give_way(number);
+        }
+        if now < last_call {
+            self.recall_at(number, last_call);
         }
     }
 }

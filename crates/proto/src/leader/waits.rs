@@ -54,7 +54,7 @@ impl Leading<'_> {
     /// Whether a group that is not sure to be over in time may hold this message's actor, or it is a member that
     /// may have to give way, or it is a close call.
     pub(super) fn is_waitlisted(&mut self, message: &Message) -> bool {
-        !self.leader.groups.is_empty() && self.may_lose_to_a_group(message)
+        message.group.is_none() && !self.leader.groups.is_empty() && self.may_lose_to_a_group(message)
             || message.group.is_some() && self.may_give_way(message)
             || self.is_close_call(message)
     }
@@ -68,11 +68,13 @@ impl Leading<'_> {
 
     /// When the groups that can take the message's actor before its deadline will all have had their verdicts.
     fn groups_over(&self, message: &Message) -> Fast {
-        let members = self.leader.actors.get(&message.target).map_or(&[][..], |actor| &actor.members);
+        let Some(members) = self.leader.actors.get(&message.target).map(|actor| &actor.members) else {
+            return Fast::LONG_AGO;
+        };
         if members.len() > MEMBERS_LOOKED_AT_MAX {
             return message.expires() + VERDICT_WAIT;
         }
-        let members = members.iter().filter_map(|&number| self.leader.agenda.get(number)?.message());
+        let members = members.numbers().filter_map(|number| self.leader.agenda.get(number)?.message());
         let in_the_way =
             members.map(|(_, inbound)| &inbound.message).filter(|it| it.opens() < message.expired());
         in_the_way.map(|member| member.expires() + VERDICT_WAIT).max().unwrap_or(Fast::LONG_AGO)

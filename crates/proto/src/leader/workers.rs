@@ -13,6 +13,7 @@ use super::{
     agenda::{Stage, Work},
     lines::Awaited,
     owed::Again,
+    roster::Roster,
 };
 use crate::{
     Instant, Live, Part, Pool, Reason, Span,
@@ -86,7 +87,7 @@ pub(super) struct Occupancy {
     /// When a safety turn was first dispatched beside the ordinary job that has it.
     pub stopped_at: Option<Instant>,
     /// Its items that are members of groups.
-    pub members: Vec<u64>,
+    pub members: Roster,
     /// The member for whose verdict it waits.
     pub provisional: Option<u64>,
     /// If other turns may go ahead of that member's, the era in which it first ran.

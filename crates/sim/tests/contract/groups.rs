@@ -396,6 +396,6 @@ fn a_group_that_may_have_to_give_way_is_not_called_accepted() {
         lab.run_for(ms(200));
         let reports = &lab.journal(other).reports;
         assert_eq!(reports.len(), 6);
-        assert!(reports.iter().all(|(_, it)| matches!(it.outcome, Outcome::Missed(_))), "{reports:?}");
+        assert!(reports.iter().all(|(_, it)| matches!(it.outcome, Outcome::Refused(_))), "{reports:?}");
     });
 }

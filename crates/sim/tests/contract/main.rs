@@ -1,6 +1,7 @@
 //! One scripted test for each behaviour that the runtime promises, on the production protocol code.
 
 mod backlogs;
+mod bookings;
 mod brakes;
 mod catch_up;
 mod delivery;

@@ -244,7 +244,7 @@ impl Outbound {
         let now = self.timeline.at(pace.now);
         let Some(flow) = self.flows.get_mut(&stream) else { return };
         let fresh = flow.range_mut(flow.published..end);
-        let expires = fresh.map(|(_, flight)| flight.message.expires()).min();
+        let expires = fresh.map(|(_, flight)| flight.message.wanted_by(pace.tick)).min();
         (flow.published, flow.floor) = (flow.published.max(end), flow.floor.max(flow.began_at));
         flow.tidy(stream, &mut self.room, now.slow);
         self.chores.note(stream, flow, false);
