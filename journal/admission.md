@@ -117,6 +117,9 @@ Not done: a send does not book its report's turn, which only counts as control's
 when that leaves no time to repeat a lost packet, since prompt receipts would cost processor time at the peak. With several
 workers a long turn is booked as if they could share it, so among short ones that overload them it can start too late.
 
+Of 1,000 random workloads that had not been used for any fix, two had a miss and one had needless refusals. They were not traced:
+swarm seeds 2000010459, 2000010572 and 2000010389. Nor were 2000003014 and 2000003211. Seed 2000002908 seems to be the shared long turn.
+
 ## Still there
 
 - The p99.9 of stops is 3 to 5 ms above that of `two-zones`. The slowest stops seem to be those that meet a takeover.
