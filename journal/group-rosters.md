@@ -74,8 +74,13 @@ Simulated, one run each.
 | delivered before, 4 s | 87.3% | 80.1% | 68.0% | 78.3% |
 | delivered, 15 s | 99.4% | 99.0% | 96.7% | 93.6% |
 | accepted and then missed | 0.2% | 0.8% | 2.4% | 5.0% |
+| delivered, as committed | 99.2% | 98.1% | 96.7% | 93.2% |
+| accepted and then missed | 0.3% | 1.5% | 2.5% | 6.4% |
 
-Every stop was on time. The short runs of the table of orders had flattered the winner. In `heavy-groups`, 16 of 1,000 convoys are now refused that all fitted before.
+The committed version asks a long rival to let go earlier, which an accepted group with a narrow window needs. In its run one stop of 624 was
+late, and in the other none. It delivered 440 groups a second of 1,000 offered, and 407 of 8,000.
+
+The short runs of the table of orders had flattered the winner. In `heavy-groups`, 16 of 1,000 convoys are now refused that all fitted before.
 
 The peak's groups alone, on 200 nodes for 6 s, were all delivered, with 39.2 datagrams a member before and 39.6 after.
 
