@@ -104,7 +104,7 @@ impl Leading<'_> {
         });
         members.items.push(number);
         // Over a link that has long been quiet, its vote would seem older than the group's deadline.
-        self.host.net.needs_sample(Party::Shard(membership.decider), message.expires() - self.now.fast);
+        self.host.net.needs_sample(Party::Shard(membership.decider), || message.expires() - self.now.fast);
         self.leader.agenda.index_promises();
         let booking = self.booking(group, &membership, message);
         let rivals = self.occupancy(message.target).members.add(number, booking);

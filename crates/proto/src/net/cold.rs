@@ -1,14 +1,40 @@
-//! A stop on a link whose clock sample is so old that drift would make it seem expired.
+//! A message on a link whose clock sample is so old that drift would make it seem expired.
 
-use super::{Haste, Net};
-use crate::{Lane, NodeId, Peer, Span, Transmit};
+use super::{Haste, Net, link::Link, sampling::FRESH_FOR};
+use crate::{Instant, Lane, NodeId, Peer, Span, Transmit, stream::Party};
 
 /// A stop waits for a fresh clock sample if drift may have added this much doubt.
 const DOUBT_MAX: Span = Span::millis(3);
 /// A peer that cannot answer may still hear, so the stop then leaves without one.
 const PATIENCE: Span = Span::millis(6);
 
+impl Link {
+    /// An older request says nothing of the peer today: it may have been lost in a fault that is long over.
+    fn awaits_sample(&self, now: Instant) -> bool {
+        self.pinged > self.heard && now - self.pinged < FRESH_FOR
+    }
+}
+
 impl Net {
+    /// Whether a link has been silent for so long that drift has eaten a good part of this slack.
+    /// If so, a fresh sample has been asked for.
+    pub(crate) fn needs_sample(&mut self, party: Party, slack: impl FnOnce() -> Span) -> bool {
+        let (now, drift_ppm) = (self.now(), self.drift_ppm());
+        let Some(peer) = self.peer_of(party) else { return false };
+        let Some(link) = self.links.get_mut(&peer).filter(|link| link.is_open()) else { return false };
+        let silent = now - link.heard;
+        if silent < FRESH_FOR * 2 || silent.ppm(4 * drift_ppm) < slack() / 4 {
+            return false;
+        } else if link.awaits_sample(now) {
+            // Another stream has just asked, unless the peer does not answer.
+            return now - link.pinged < self.pace.tick;
+        }
+        link.pinged = now;
+        let bytes = link.greeting(now, drift_ppm);
+        self.transmits.push_back(Transmit::Envelope { to: peer, lane: Lane::Prompt, bytes });
+        true
+    }
+
     /// When a safety frame should leave for this node. Asks for a sample if it has to wait.
     pub(super) fn warm_up(&mut self, node: NodeId, haste: Haste) -> Haste {
         let (to, now, drift_ppm) = (Peer::Node(node), self.now(), self.drift_ppm());
@@ -16,7 +42,7 @@ impl Net {
         if (now - link.sampled).ppm(4 * drift_ppm) < DOUBT_MAX {
             return haste;
         }
-        if link.pinged <= link.heard && now - link.pinged > PATIENCE {
+        if !link.awaits_sample(now) && now - link.pinged > PATIENCE {
             link.pinged = now;
             let bytes = link.greeting(now, drift_ppm);
             self.transmits.push_back(Transmit::Envelope { to, lane: Lane::Safety, bytes });

@@ -27,7 +27,7 @@ use self::{
     hiccups::Hiccups,
     link::Link,
     lossy::Lossy,
-    sampling::{FRESH_FOR, WARM_FOR},
+    sampling::WARM_FOR,
     strain::Strain,
 };
 pub(crate) use self::{
@@ -385,25 +385,6 @@ impl Net {
             link.connected = now;
             self.transmits.push_back(Transmit::Connect(node));
         }
-    }
-
-    /// Whether a link has been silent for so long that drift has eaten a good part of this slack.
-    /// If so, a fresh sample has been asked for.
-    pub(crate) fn needs_sample(&mut self, party: Party, slack: Span) -> bool {
-        let (now, drift_ppm) = (self.now(), self.drift_ppm());
-        let Some(peer) = self.peer_of(party) else { return false };
-        let Some(link) = self.links.get_mut(&peer).filter(|link| link.is_open()) else { return false };
-        let silent = now - link.heard;
-        if silent < FRESH_FOR * 2 || silent.ppm(4 * drift_ppm) < slack / 4 {
-            return false;
-        } else if link.pinged > link.heard {
-            // Another stream has just asked, unless the peer does not answer.
-            return now - link.pinged < self.pace.tick;
-        }
-        link.pinged = now;
-        let bytes = link.greeting(now, drift_ppm);
-        self.transmits.push_back(Transmit::Envelope { to: peer, lane: Lane::Prompt, bytes });
-        true
     }
 
     /// Sends what is due. With `lazy`, that includes what waits for a tick.

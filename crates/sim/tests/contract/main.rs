@@ -19,6 +19,7 @@ mod observing;
 mod order;
 mod overload;
 mod puppet;
+mod quiet;
 mod recovery;
 mod reports;
 mod restarts;

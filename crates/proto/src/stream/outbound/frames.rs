@@ -22,6 +22,8 @@ const SAFETY_REPEATS_MAX: u64 = 512;
 /// With more time left than this, a lost message can wait for its timeout.
 const ECHO_SLACK_MAX: Span = Span::millis(100);
 const ECHO_BYTES_MAX: usize = 4 << 10;
+/// So many unsent messages have a say in whether a silent link is sampled first.
+const SLACKS_MAX: usize = 256;
 
 impl Outbound {
     pub(super) fn list(&mut self, stream: StreamKey, haste: Haste) {
@@ -42,13 +44,13 @@ impl Outbound {
         if !net.pace.on_tick && !net.pace.is_due(haste) {
             return self.list(stream, haste);
         }
-        if let Some(flight) = flow.flight(flow.sent).filter(|_| flow.sent < flow.published)
-            && !stream.track.is_safety()
-            && net.needs_sample(
-                stream.party,
-                (flight.message.expires() - now.fast).min(flight.message.deadline - flight.message.release),
-            )
-        {
+        let unsent = flow.sent..flow.published;
+        let least_slack = || {
+            let messages = unsent.clone().take(SLACKS_MAX).filter_map(|seq| Some(&flow.flight(seq)?.message));
+            let slacks = messages.map(|it| (it.expires() - now.fast).min(it.deadline - it.release));
+            slacks.min().unwrap_or_default()
+        };
+        if !unsent.is_empty() && !stream.track.is_safety() && net.needs_sample(stream.party, least_slack) {
             flow.haste = Haste::NONE;
             return self.list(
                 stream,
