@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plants the bugs of a mutants.toml one at a time, and exits with 1 if its checks miss one.
 
-Works on a copy under target/. It takes too long for .ci/run.
+Works on a copy under target/. It takes too long for .ci/run, which only uses --match.
 """
 
 import argparse
@@ -29,6 +29,10 @@ def copy_sources() -> None:
     shutil.copytree(ROOT / "crates", COPY / "crates", copy_function=shutil.copy)
     for name in ("Cargo.toml", "Cargo.lock"):
         shutil.copy(ROOT / name, COPY)
+
+
+def occurrences(path: Path, text: str) -> int:
+    return path.read_text().count(text) if path.exists() else 0
 
 
 def cargo(verb: str, arguments: str) -> subprocess.CompletedProcess[str]:
@@ -66,15 +70,23 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("file", type=Path, help="a mutants.toml under crates/model or crates/sim")
     parser.add_argument("words", nargs="*", default=[""], help="only the rules that contain one of these")
+    parser.add_argument("--match", action="store_true", help="only check that each edit fits its source")
     arguments = parser.parse_args()
     plan = tomllib.loads(arguments.file.read_text())
     mutants = [mutant for mutant in plan["mutant"] if any(word in mutant["rule"] for word in arguments.words)]
     if not mutants:
         sys.exit("no rule contains any of these words")
+    misfits = [
+        f"{mutant['rule']}: {edit['file']} must contain exactly once: {edit['old']!r}"
+        for mutant in mutants
+        for edit in [mutant, *mutant.get("also", [])]
+        if occurrences(ROOT / "crates" / edit["file"], edit["old"]) != 1
+    ]
+    if misfits:
+        sys.exit("\n".join(misfits))
+    if arguments.match:
+        return
     copy_sources()
-    for edit in (edit for mutant in mutants for edit in [mutant, *mutant.get("also", [])]):
-        if (COPY / "crates" / edit["file"]).read_text().count(edit["old"]) != 1:
-            sys.exit(f"{edit['file']} must contain exactly once: {edit['old']!r}")
     for name, value in plan.get("environment", {}).items():
         os.environ.setdefault(name, value)
 

@@ -73,4 +73,18 @@ mod tests {
         assert_eq!(seen(None), (false, "node_silent".into()));
         assert_eq!(seen(Some(&deaf)), (false, "link_silent".into()));
     }
+
+    #[test]
+    fn a_retired_node_is_not_missed() {
+        for is_retired in [false, true] {
+            let mut plan = Plan::default();
+            for n in 0..4 {
+                let node = Node::new(format!("node-{n}"), ([127, 0, 0, 1], 7400 + 3 * n).into());
+                plan.node(if is_retired && n == 3 { node.retired() } else { node });
+            }
+            let well = Reading::default();
+            let seen = Overview::new(&plan.build().unwrap(), &[Some(&well), Some(&well), Some(&well), None]);
+            assert_eq!((seen.healthy, seen.zones[0].is_complete), (is_retired, is_retired));
+        }
+    }
 }
