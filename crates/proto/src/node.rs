@@ -434,6 +434,8 @@ impl Node {
             &Frame::Saved { bytes } => return net.note_saved(from, bytes),
             Frame::Newcomer(_)
             | Frame::Slice(_)
+            | Frame::Probe(_)
+            | Frame::Echo { .. }
             | Frame::Braked { .. }
             | Frame::Roll { .. }
             | Frame::Answer(_) => return,

@@ -4,17 +4,19 @@
 //! actor hears of it straight after the turn that sent, and both turns count together or not at all.
 
 use crate::{
-    Address, Clock, Fast, Input, Instant, Outcome, Reason, Report, Span, Turn,
+    Address, Clock, Fast, Input, Instant, Outcome, Priority, Reason, Report, Span, Turn,
     job::{Batch, guarded},
     net::Affordable,
     program::Effect,
-    stream::{StreamKey, check_terms, throttle::Refusers},
+    stream::{MESSAGE_OVERHEAD, StreamKey, check_terms, throttle::Refusers},
 };
 
 /// What a shard could still send when a batch started. Whatever passes is judged again as it is logged.
 #[derive(Debug)]
 pub(crate) struct Rations {
     pub affordable: Affordable,
+    /// While the link is short, how many more bytes of normal and of bulk messages it takes.
+    pub bytes: Option<[usize; 2]>,
     /// How many more messages each throttled stream takes for the actors that are refusing.
     pub streams: Vec<(StreamKey, u64, Refusers)>,
     pub retry_after: Span,
@@ -35,6 +37,16 @@ impl Rations {
             return true;
         } else if checked.is_err() {
             return false;
+        }
+        if let Some([normal, bulk]) = &mut self.bytes
+            && terms.priority >= Priority::Normal
+        {
+            if *if terms.priority == Priority::Bulk { &*bulk } else { &*normal } == 0 {
+                return true;
+            }
+            for left in [normal, bulk] {
+                *left = left.saturating_sub(letter.payload.len() + MESSAGE_OVERHEAD);
+            }
         }
         let stream = StreamKey::to_actor(to, letter, terms);
         let Some((_, room, _)) = self.streams.iter_mut().find(|it| it.0 == stream && it.2.include(to.slot))

@@ -249,6 +249,7 @@ impl Client {
             self.outbound.ask_new_leader(&mut self.net, shard);
         }
         let now = self.timeline.at(self.net.now());
+        self.outbound.send_held(&mut self.net);
         self.outbound.advance(&mut self.net, &mut self.events.reporter(now));
         self.commands.advance(&mut self.net);
         if self.net.pace.on_tick {

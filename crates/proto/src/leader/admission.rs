@@ -143,7 +143,8 @@ impl Leading<'_> {
         let priority = stream.track.priority();
         // Less urgent traffic waits until a new leader knows all that has been promised.
         let may_enter = self.leader.unresumed.is_empty() || priority <= Priority::Control;
-        may_enter && self.has_log_share(LOG_SHARE[priority as usize]) || self.host.is_safety(stream)
+        may_enter && self.has_log_share(LOG_SHARE[priority as usize]) && self.has_link_share(stream)
+            || self.host.is_safety(stream)
     }
 
     fn admit_messages(&mut self, stream: StreamKey, room: u64, budget: &mut usize) {
@@ -317,7 +318,7 @@ impl Leading<'_> {
 
     /// The budget for which a message was refused as overloaded.
     pub(super) fn spent_share(&self, from: Party, message: &Message, priority: Priority) -> Hold {
-        if !self.host.room.admits(self.leader.shard, priority) {
+        if !self.host.room.admits(self.leader.shard, priority) || self.is_lost_on(priority, message.bytes()) {
             Hold::Log
         } else if self.has_memory_for(from, message, priority) {
             Hold::WorkerShare(self.leader.reserves.share(priority))

@@ -109,6 +109,7 @@ impl Leading<'_> {
         let booked = Booked { demand, own, rigid: &agenda.rigid, tempo: &self.leader.tempo, workers };
         let fits = priority <= self.host.net.strain.affordable()
             && self.host.room.admits(self.leader.shard, priority)
+            && !self.is_lost_on(priority, message.bytes())
             && self.has_memory_for(id.stream.party, message, priority)
             && self.leader.reserves.admits(now.fast, &claim, &booked);
         if fits {

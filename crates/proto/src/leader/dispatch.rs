@@ -166,8 +166,9 @@ impl Leading<'_> {
         });
         // If a batch hangs, its turns are tried one to a job. The one that hangs then must be the one to blame.
         let may_shed = part == Part::Body && draft.turns.len() > 1;
+        let bytes = self.link_rations();
         let batch = Batch {
-            rations: may_shed.then(|| self.leader.outbound.rations(&self.host.net)).flatten(),
+            rations: may_shed.then(|| self.leader.outbound.rations(&self.host.net, bytes)).flatten(),
             term: self.leader.leadership.term,
             number: job,
             part,

@@ -1,6 +1,6 @@
 //! How changes become entries. A change is applied at once, and waits in the open entry for company.
 
-use super::{Leader, Leading, staged::PIECE_BYTES};
+use super::{Leader, Leading, link_share::FOLLOWERS, staged::PIECE_BYTES};
 use crate::{
     Job, Lane, Pool, codec,
     net::Haste,
@@ -20,7 +20,7 @@ pub(super) struct OpenEntry {
     ops: Vec<Op>,
     /// Each [`Op::Admit`]'s place, and the number of its first message.
     admits: Vec<(usize, u64)>,
-    bytes: usize,
+    pub bytes: usize,
     pub haste: Haste,
 }
 
@@ -64,11 +64,15 @@ impl Leading<'_> {
     /// Call this before changes that must be in one entry.
     pub(super) fn make_room(&mut self, bytes: usize) {
         if self.leader.open.bytes + bytes > ENTRY_BYTES_MAX {
-            let haste = self.leader.open.haste;
-            self.seal();
-            // What asked for the haste may be about to follow.
-            self.leader.open.haste = haste;
+            self.seal_early();
         }
+    }
+
+    pub(super) fn seal_early(&mut self) {
+        let haste = self.leader.open.haste;
+        self.seal();
+        // What asked for the haste may be about to follow.
+        self.leader.open.haste = haste;
     }
 
     /// Likewise for changes that decide these messages, which the open entry then need not carry.
@@ -130,9 +134,10 @@ impl Leading<'_> {
 
     /// An entry that fills or falls due while the next batch is out would have to carry that batch's messages.
     pub(super) fn seal_between_batches(&mut self) {
-        let open = &self.leader.open;
+        let (open, window) = (&self.leader.open, &self.host.net.window);
         if self.leader.intake.has_waiting()
             && (open.bytes > ENTRY_BYTES_MAX / 4 || open.haste.wake() <= self.host.net.now() + Job::BRIEF)
+            || window.is_short() && open.bytes > window.size() / 2
         {
             self.seal();
         }
@@ -163,6 +168,7 @@ impl Leading<'_> {
         open.ops = record.ops;
         self.state.set_time(index, self.now);
         self.state.witness(index, &bytes);
+        self.host.net.window.note_sealed(bytes.len() * FOLLOWERS);
         self.replica.propose(bytes.into());
         self.leader.sealed_until = index;
         let lane = if self.leader.draining || self.uncommitted_share() >= 50 {

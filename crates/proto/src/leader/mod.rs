@@ -23,6 +23,7 @@ mod gateways;
 mod guards;
 mod keys;
 mod lines;
+mod link_share;
 mod lives;
 mod members;
 mod owed;
@@ -313,6 +314,7 @@ impl Leading<'_> {
     /// Acts on what has been committed, has arrived or has come due.
     pub(crate) fn work(&mut self) {
         self.leader.unfinished = false;
+        self.leader.outbound.send_held(&mut self.host.net);
         self.release_committed();
         self.publish_findings();
         if self.host.net.pace.on_tick {

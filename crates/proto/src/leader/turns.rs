@@ -62,7 +62,7 @@ impl Unit {
 
 impl Changes {
     /// Leaves a small unit its buffers, for the next.
-    fn add(&mut self, unit: &mut Unit, turns: usize) {
+    fn add(&mut self, unit: &mut Unit, turns: usize, bundle_bytes: usize) {
         let own = unit.bytes();
         if own > UNIT_BYTES_MAX || unit.round.is_none() && own + unit.rule_bytes > UNIT_BYTES_MAX {
             unit.ops.extend(decisions(std::mem::take(&mut unit.delivered)));
@@ -70,7 +70,7 @@ impl Changes {
                 .push(std::mem::take(unit));
         }
         let own = own + unit.rule_bytes;
-        if self.bundles.last().is_none_or(|bundle| bundle.bytes + own > UNIT_BYTES_MAX) {
+        if self.bundles.last().is_none_or(|bundle| bundle.bytes + own > bundle_bytes) {
             let room = turns.min(UNIT_BYTES_MAX / Op::OVERHEAD / 2);
             self.bundles.push(Bundle {
                 ops: Vec::with_capacity(room),
@@ -97,6 +97,7 @@ impl Leading<'_> {
         let redos = batch.turns.split_off(batch.turns.len() - batch.redone.len());
         batch.turns.sort_by_cached_key(|turn| turn.seat as u32);
         let (mut changes, mut unit) = (Changes::default(), Unit::default());
+        let bundle_bytes = self.bundle_bytes(batch.part);
         for turns in batch.turns.chunk_by(|a, b| a.seat == b.seat) {
             let seat = &mut batch.seats[turns[0].seat];
             turns.iter().for_each(|turn| self.review(seat, turn));
@@ -113,7 +114,7 @@ impl Leading<'_> {
                     self.add_redo(&job, &mut batch.seats[redo.seat], redo, &batch.effects, &mut unit)
                 })
             {
-                changes.add(&mut unit, batch.turns.len());
+                changes.add(&mut unit, batch.turns.len(), bundle_bytes);
             }
         }
         let mut staged = changes.large;
@@ -121,7 +122,10 @@ impl Leading<'_> {
             changes.heavy.append(&mut staged);
         }
         changes.heavy.into_iter().for_each(|unit| self.log_deliveries(unit.ops, &unit.items));
-        for Bundle { ops, delivered, bytes } in changes.bundles {
+        for (at, Bundle { ops, delivered, bytes }) in changes.bundles.into_iter().enumerate() {
+            if at > 0 && bundle_bytes < UNIT_BYTES_MAX {
+                self.seal_early();
+            }
             ops.iter().for_each(|op| self.state.prefetch(op));
             self.make_room_deciding(bytes, delivered.iter().map(|(id, _)| *id));
             ops.into_iter().chain(decisions(delivered)).for_each(|op| self.log(op));

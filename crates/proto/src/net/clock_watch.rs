@@ -38,6 +38,11 @@ impl RateWatch {
         }
         Ok(((now - ours) - (theirs - sent)).max(Span::ZERO))
     }
+
+    /// How much longer than the best of late an envelope took, once it has been observed.
+    pub(super) fn delay(&self, now: Instant, sent: Instant) -> Option<Span> {
+        Some(self.theirs.theirs_at_least(now, HEALTHY_PPM)? - sent)
+    }
 }
 
 #[derive(Debug)]

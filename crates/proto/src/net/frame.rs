@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{clock_bound::true_span, slices::Slice};
 use crate::{
-    Age, Blob, ClientId, Grant, Instant, Lane, Moment, NodeId, SetId, ShardId, Term, Ticket, Timeline,
+    Age, Blob, ClientId, Grant, Instant, Lane, Moment, NodeId, SetId, ShardId, Span, Term, Ticket, Timeline,
     brake::{Addressed, FromGateway, ToGateway},
     group::GroupMessage,
     observe::{Answer, Question},
@@ -110,6 +110,13 @@ pub(crate) enum Frame {
         range: Range<u64>,
     },
     SendTimes(Box<SendTimes>),
+    /// Follows a burst, to find how long the sender's host took to send it.
+    Probe(u32),
+    /// A probe took this much longer than the best envelopes of late.
+    Echo {
+        number: u32,
+        delay: Span,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -120,11 +120,12 @@ impl Link {
     }
 
     /// Makes everything that waits leave no later than, and if possible ahead of, what comes next.
-    pub(super) fn hurry(&mut self, haste: Haste) {
+    /// It shares an envelope with that only within `room`.
+    pub(super) fn hurry(&mut self, haste: Haste, room: usize) {
         let (urgent, rest) = self.queues.split_at_mut(haste.lane as usize + 1);
         let urgent = &mut urgent[haste.lane as usize];
         for queue in rest.iter_mut().filter(|queue| !queue.bytes.is_empty()) {
-            if urgent.bytes.len() + queue.bytes.len() <= HURRY_BYTES_MAX {
+            if urgent.bytes.len() + queue.bytes.len() <= room.clamp(RIDE_BYTES_MAX, HURRY_BYTES_MAX) {
                 urgent.bytes.append(&mut queue.bytes);
                 urgent.by = urgent.by.min(haste.by);
                 queue.by = Instant::NEVER;
@@ -133,6 +134,12 @@ impl Link {
             }
         }
         self.schedule(haste);
+    }
+
+    /// Prompt frames wait until then, or for the tick, unless they can ride along with a stop.
+    pub(super) fn put_off(&mut self, until: Instant) {
+        let prompt = &mut self.queues[Lane::Prompt as usize];
+        prompt.by = prompt.by.max(until);
     }
 
     /// The next envelope that is due.

@@ -6,6 +6,7 @@ mod cold;
 mod copies;
 pub(crate) mod download;
 pub(crate) mod frame;
+mod halts;
 mod haste;
 mod hiccups;
 mod link;
@@ -14,6 +15,7 @@ mod sampling;
 mod seats;
 mod slices;
 mod strain;
+mod window;
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -24,15 +26,18 @@ use self::{
     clock_bound::ClockBound,
     clock_watch::{Disagreements, RateWatch},
     frame::{Frame, Header, Leadership},
+    halts::Halts,
     hiccups::Hiccups,
     link::Link,
     lossy::Lossy,
     sampling::WARM_FOR,
     strain::Strain,
+    window::Window,
 };
 pub(crate) use self::{
     haste::{Haste, Pace},
     strain::Affordable,
+    window::Rank,
 };
 use crate::{
     Cluster, Instant, Lane, NodeId, Peer, Priority, ShardId, Span, Term, Transmit, cache::fetch,
@@ -66,11 +71,15 @@ pub(crate) struct Net {
     pub flushed_at: Instant,
     next_tick: Instant,
     pub strain: Strain,
+    pub window: Window,
+    pub halts: Halts,
     hiccups: Hiccups,
     lossy: Lossy,
     retries_left: u32,
     links: FxHashMap<Peer, Link>,
     waiting: Vec<Peer>,
+    /// Those whose links hold what the window has let through.
+    passed: Vec<Peer>,
     /// The earliest that a waiting link needs a wake-up of its own.
     flush_at: Instant,
     routes: Vec<Route>,
@@ -96,11 +105,14 @@ impl Net {
             flushed_at: now,
             next_tick: now,
             strain: Strain::default(),
+            window: Window::new(now, cluster.settings.tick),
+            halts: Halts::default(),
             hiccups: Hiccups::default(),
             lossy: Lossy::default(),
             retries_left: RETRIES_SAVED_MAX,
             links: FxHashMap::default(),
             waiting: Vec::new(),
+            passed: Vec::new(),
             flush_at: Instant::NEVER,
             routes: cluster.shards.iter().map(|shard| route(shard.members)).collect(),
             rerouted: Vec::new(),
@@ -127,12 +139,17 @@ impl Net {
     /// Starts a step, which is a tick if one is due.
     pub(crate) fn begin_step(&mut self, now: Instant) {
         self.set_now(now);
+        self.window.begin_step(self.pace.now);
+        if let Some((node, number)) = self.window.poll_probe() {
+            self.send(Peer::Node(node), self.pace.at_once(Lane::Prompt), Frame::Probe(number));
+            self.push_out_due(Peer::Node(node), false);
+        }
         if self.next_tick <= now {
             self.pace.on_tick = true;
 
             self.strain.observe_tick(now - self.next_tick, self.pace.tick);
             self.hiccups.fade(now - self.next_tick + self.pace.tick);
-            self.pace.strained = self.strain.is_high(self.pace.tick);
+            self.pace.strained = self.strain.is_high(self.pace.tick) || self.window.overrun() > Span::ZERO;
             let share = if self.pace.strained { 4 } else { 1 };
             self.retries_left = (self.retries_left + RETRIES_PER_TICK / share).min(RETRIES_SAVED_MAX / share);
             // Keeping the phase keeps nodes that were paused together from ticking together.
@@ -146,7 +163,7 @@ impl Net {
     /// Answers that came just too late for this tick need not wait a whole one more. That also shifts the
     /// phase, until it no longer coincides with the followers'.
     pub(crate) fn shorten_tick(&mut self) {
-        if !self.pace.strained {
+        if !self.pace.strained && !self.window.is_short() {
             self.next_tick = self.next_tick.min(self.now() + self.pace.tick * 2 / 5);
         }
     }
@@ -166,7 +183,7 @@ impl Net {
     }
 
     pub(crate) fn next_wake(&self) -> Instant {
-        self.next_tick.min(self.flush_at)
+        self.next_tick.min(self.flush_at).min(self.window.next_wake())
     }
 
     /// True if this is a run of the peer that was not in session before.
@@ -255,10 +272,22 @@ impl Net {
             if let Some(stamp) = frame.stamp_mut() {
                 stamp.arrive(now, header.sent, age, drift_ppm);
             }
-            frames.push(frame);
+            match (frame, from) {
+                (Frame::Probe(number), _) => self.echo(from, number, header.sent),
+                (Frame::Echo { number, delay }, Peer::Node(node)) => {
+                    self.window.handle_echo(now, node, number, delay)
+                }
+                (frame, _) => frames.push(frame),
+            }
             rest = next;
         }
         Ok(())
+    }
+
+    fn echo(&mut self, to: Peer, number: u32, sent: Instant) {
+        if let Some(delay) = self.links.get(&to).and_then(|link| link.rates.delay(self.now(), sent)) {
+            self.send(to, self.pace.at_once(Lane::Prompt), Frame::Echo { number, delay });
+        }
     }
 
     pub(crate) fn end_era(&mut self, era: u32) {
@@ -330,9 +359,21 @@ impl Net {
 
     /// Sends the lazy frames for a node without waiting for the tick.
     pub(crate) fn push_out(&mut self, node: NodeId) {
-        let (to, pace, drift_ppm) = (Peer::Node(node), Pace { on_tick: true, ..self.pace }, self.drift_ppm());
+        self.push_out_due(Peer::Node(node), true);
+    }
+
+    fn push_out_due(&mut self, to: Peer, lazy: bool) {
+        let (pace, drift_ppm) = (Pace { on_tick: lazy, ..self.pace }, self.drift_ppm());
         while let Some((lane, bytes)) = self.links.get_mut(&to).and_then(|link| link.poll(pace, drift_ppm)) {
             self.transmits.push_back(Transmit::Envelope { to, lane, bytes });
+        }
+    }
+
+    /// The window has let these bytes into frames for a peer.
+    pub(crate) fn pass(&mut self, to: Peer, bytes: usize) {
+        self.window.take(bytes);
+        if !self.passed.contains(&to) {
+            self.passed.push(to);
         }
     }
 
@@ -349,10 +390,11 @@ impl Net {
     }
 
     pub(crate) fn hurry_to(&mut self, peer: Peer, haste: Haste) {
+        let room = self.halts.limit(self.now()).unwrap_or(usize::MAX).min(self.window.size());
         if peer != self.me
             && let Some(link) = self.listed(peer, haste)
         {
-            link.hurry(haste);
+            link.hurry(haste, room);
         }
     }
 
@@ -390,17 +432,30 @@ impl Net {
     /// Sends what is due. With `lazy`, that includes what waits for a tick.
     pub(crate) fn flush(&mut self, lazy: bool) {
         let (pace, drift_ppm) = (Pace { on_tick: lazy, ..self.pace }, self.drift_ppm());
+        if self.window.is_full() {
+            while let Some(to) = self.passed.pop() {
+                self.hurry_to(to, pace.at_once(Lane::Lazy));
+                self.push_out_due(to, true);
+            }
+            self.window.flushed();
+        } else if lazy {
+            self.passed.clear();
+            self.window.flushed();
+        }
         if !lazy && self.flush_at > pace.now {
             return;
         }
         if lazy {
             self.flushed_at = pace.now;
         }
-        let first = self.transmits.len();
+        let (first, busy_until) = (self.transmits.len(), self.window.busy_until().filter(|_| !lazy));
         self.flush_at = Instant::NEVER;
         self.waiting.iter().filter_map(|to| self.links.get(to)).for_each(fetch);
         self.waiting.retain(|&to| {
             let Some(link) = self.links.get_mut(&to) else { return false };
+            if let Some(until) = busy_until {
+                link.put_off(until.min(self.next_tick));
+            }
             while let Some((lane, bytes)) = link.poll(pace, drift_ppm) {
                 let envelope = Transmit::Envelope { to, lane, bytes };
                 if lane == Lane::Safety {
@@ -426,15 +481,20 @@ impl Net {
     }
 
     pub(crate) fn poll_transmit(&mut self) -> Option<Transmit> {
-        match self.transmits.pop_front()? {
+        let transmit = match self.transmits.pop_front()? {
             Transmit::Envelope { to, lane, bytes } if self.lossy.may_slice(self.pace, to, bytes.len()) => {
                 for bytes in self.lossy.slice(&bytes).rev() {
                     self.transmits.push_front(Transmit::Envelope { to, lane, bytes });
                 }
-                self.transmits.pop_front()
+                self.transmits.pop_front()?
             }
-            transmit => Some(transmit),
+            transmit => transmit,
+        };
+        if let Transmit::Envelope { to, bytes, .. } = &transmit {
+            let node = if let Peer::Node(node) = to { Some(*node) } else { None };
+            self.window.count(self.pace.now, node, bytes.len());
         }
+        Some(transmit)
     }
 
     /// What was sent to this node again has been lost again.
@@ -488,7 +548,7 @@ impl Net {
 
     /// What to add besides, where only ordinary traffic waits.
     pub(crate) fn unease(&self) -> Span {
-        self.strain.unease(self.pace.tick)
+        self.strain.unease(self.pace.tick) + self.window.overrun()
     }
 
     pub(crate) fn route(&self, shard: ShardId) -> Option<Route> {

@@ -1,7 +1,13 @@
 //! A leader keeps its followers fed, and gives the shard back to its home.
 
 use super::Shard;
-use crate::{Instant, Lane, NodeId, Peer, Pool, Span, host::Host, leader::Leader, net::frame::Note};
+use crate::{
+    Instant, Lane, NodeId, Peer, Pool, Span,
+    host::Host,
+    leader::Leader,
+    net::{Rank, frame::Note},
+    replication::BATCH_BYTES_MAX,
+};
 
 /// A shard that has logged nothing for this long sends few heartbeats.
 const IDLE_AFTER: Span = Span::secs(1);
@@ -20,6 +26,10 @@ const RESEND_COST: Span = Span(250);
 const RESEND_CREDIT: Span = Span::millis(100);
 /// What stands between a follower and a stop is free, up to this size.
 const STOP_RESEND_BYTES_MAX: usize = 96 << 10;
+/// Entries that fit the datagram of a heartbeat do not wait for the window.
+const SMALL_BYTES: usize = 1200;
+/// A follower that has not asked about a gap for this long is gone, and its link is not to blame.
+const GAP_LASTS: Span = Span::millis(500);
 const CHECK_EVERY: Span = Span::millis(40);
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,6 +45,8 @@ struct Follower {
     gap: (u64, Instant),
     /// Whether what it lacks there has been sent again.
     resent: bool,
+    /// The lane of entries that wait for the window.
+    held: Option<Lane>,
     unwilling: bool,
     reluctant: bool,
 }
@@ -58,6 +70,8 @@ pub(super) struct Feed {
     check_index: u64,
     good_checks: u32,
     draining_since: Option<Instant>,
+    /// The last commit after which both followers had a gap.
+    halted_at: Option<u64>,
 }
 
 impl Feed {
@@ -142,9 +156,9 @@ impl Shard {
                 pace.tick
             };
             if announce || safety_work && quiet >= SAFETY_HEARTBEAT {
-                self.append(host, node, Lane::Prompt, false, idle);
+                self.append(host, node, Lane::Prompt, 0, idle);
             } else if pace.on_tick && quiet + pace.tick / 2 >= heartbeat {
-                self.append(host, node, Lane::Lazy, false, idle);
+                self.append(host, node, Lane::Lazy, 0, idle);
             }
         }
         if pace.on_tick {
@@ -166,6 +180,14 @@ impl Shard {
         let (Some(rank), Some(progress)) = (self.replica.rank(node), self.replica.progress(node)) else {
             return true;
         };
+        let committed = self.replica.committed();
+        let has_gap = |other| {
+            let gap = self.replica.rank(other).map(|rank| self.feed.followers[rank].gap);
+            gap.zip(self.replica.progress(other))
+                .is_some_and(|((after, at), progress)| after >= progress.matched && now - at < GAP_LASTS)
+        };
+        let halts =
+            matched >= committed && self.replica.others().all(|other| other == node || has_gap(other));
         let log = self.replica.log();
         let bytes =
             log.bytes_after(matched.max(progress.matched)).saturating_sub(log.bytes_after(progress.sent));
@@ -175,6 +197,9 @@ impl Shard {
         }
         if *resent && now - gap.1 >= round_trip {
             host.net.note_lossy(node);
+            if halts && self.feed.halted_at.replace(committed) != Some(committed) {
+                host.net.halts.note(now);
+            }
         }
         if self.feed.safety_index.is_some() && bytes <= STOP_RESEND_BYTES_MAX {
             *resent = true;
@@ -205,7 +230,7 @@ impl Shard {
             self.replica.rewind(node);
         }
         if !(safety && self.send_entries(host, node, Lane::Safety)) {
-            self.append(host, node, Lane::Prompt, false, host.net.now() - self.feed.sealed_at > IDLE_AFTER);
+            self.append(host, node, Lane::Prompt, 0, host.net.now() - self.feed.sealed_at > IDLE_AFTER);
         }
     }
 
@@ -219,6 +244,8 @@ impl Shard {
             pieces.map_or(4 << 20, |bytes| bytes * 3 / 2)
         };
         let (Some(rank), mut any) = (self.replica.rank(node), false) else { return false };
+        let held = self.feed.followers[rank].held.take();
+        let lane = held.map_or(lane, |held| held.min(lane));
         let is_resend =
             self.replica.progress(node).is_some_and(|it| it.sent < self.feed.followers[rank].sent_until);
         if self.holds_back(host.net.now(), node, is_resend, self.feed.safety_index.is_some()) {
@@ -237,27 +264,35 @@ impl Shard {
             // What a follower asks for again, it needs now.
             let again = progress.sent < self.feed.followers[rank].sent_until;
             let early = lane == Lane::Lazy && !host.net.pace.on_tick && !again;
+            let gathers = early && held.is_none() && !host.net.window.is_short();
             if unsent == 0
                 || progress.sent < log.base().index
                 || in_flight > window
-                || early && unsent < EARLY_BYTES
+                || gathers && unsent < EARLY_BYTES
             {
                 break;
             }
             let urgent = self.feed.safety_index.is_some() && unsent < window / 2;
-            self.append(
-                host,
-                node,
-                if urgent {
-                    Lane::Safety
-                } else if again {
-                    Lane::Prompt
-                } else {
-                    lane
-                },
-                true,
-                false,
-            );
+            let turn = if progress.sent < self.replica.committed() { Rank::CatchUp } else { Rank::Log };
+            let room = if urgent || unsent <= SMALL_BYTES { usize::MAX } else { host.net.window.room(turn) };
+            if room == 0 {
+                host.net.window.wait(turn, unsent);
+                self.feed.followers[rank].held = Some(lane);
+                break;
+            }
+            let lane = if urgent {
+                Lane::Safety
+            } else if again {
+                Lane::Prompt
+            } else {
+                lane
+            };
+            self.append(host, node, lane, room, false);
+            if unsent > SMALL_BYTES {
+                let left =
+                    self.replica.progress(node).map_or(0, |it| self.replica.log().bytes_after(it.sent));
+                host.net.pass(Peer::Node(node), unsent - left);
+            }
             if early {
                 host.net.push_out(node);
             }
@@ -266,10 +301,13 @@ impl Shard {
         any
     }
 
-    fn append(&mut self, host: &mut Host, node: NodeId, lane: Lane, with_entries: bool, idle: bool) {
-        let (Some(rank), Some(message)) =
-            (self.replica.rank(node), self.replica.append_for(node, with_entries))
-        else {
+    /// With no `room` for entries it is a heartbeat.
+    fn append(&mut self, host: &mut Host, node: NodeId, lane: Lane, room: usize, idle: bool) {
+        let with_entries = room > 0;
+        let (Some(rank), Some(message)) = (
+            self.replica.rank(node),
+            self.replica.append_up_to(node, with_entries.then_some(room.min(BATCH_BYTES_MAX))),
+        ) else {
             return;
         };
         let follower = &mut self.feed.followers[rank];

@@ -20,6 +20,8 @@ const WAITING_BYTES_MAX: usize = 6 << 20;
 /// What all clients' streams together may have waiting. It is checked whenever a quarter as much has come.
 const CLIENT_BYTES_MAX: usize = 64 << 20;
 const BURST_BYTES_MIN: usize = 24 << 10;
+/// What waits this soon after is the end of the same burst.
+const BURST_TAIL: Span = Span::millis(500);
 /// Chunks share a socket with all that is urgent, so a download waits while this many others go on that are no
 /// less urgent. One whose sender has been silent for a while does not count.
 const DOWNLOADS_MAX: usize = 4;
@@ -68,6 +70,8 @@ pub(crate) struct Inflow {
     listed: bool,
     /// What has been pulled since its receipts were last hurried.
     pulled_bytes: usize,
+    /// When a full frame last waited.
+    burst_at: Option<Instant>,
 }
 
 pub(crate) struct Intake {
@@ -179,6 +183,9 @@ impl Intake {
         {
             let bytes = submit.items.iter().map(|item| item.message.bytes()).sum();
             self.unchecked += bytes;
+            if waiting + bytes >= BURST_BYTES_MIN {
+                flow.burst_at = Some(net.now());
+            }
             let timeline = submit.stamp.timeline(net.drift_ppm());
             let at = flow.batches.iter().rposition(|batch| batch.first <= range.start).map_or(0, |at| at + 1);
             flow.batches.insert(
@@ -231,9 +238,11 @@ impl Intake {
         flows.any(|flow| flow.missing.as_ref().is_some_and(|(track, ..)| *track == stream.track))
     }
 
-    /// Whether at least a full frame of this stream waits, and the first of it has over half its time left.
+    /// Whether at least a full frame of this stream waits, or just has, and the first of it has over half its time left.
     pub(crate) fn is_patient_burst(&self, stream: StreamKey, now: Instant) -> bool {
-        let flow = self.flows.get(&stream).filter(|flow| flow.bytes() >= BURST_BYTES_MIN);
+        let is_its_tail = |flow: &Inflow| flow.burst_at.is_some_and(|at| now - at < BURST_TAIL);
+        let flow =
+            self.flows.get(&stream).filter(|flow| flow.bytes() >= BURST_BYTES_MIN || is_its_tail(flow));
         flow.and_then(|flow| flow.batches.front()).is_some_and(|batch| {
             let has_time = |item: &Item| {
                 item.message.expires() - batch.timeline.at(now).fast > item.message.deadline / 2

@@ -212,6 +212,11 @@ impl Message {
         self.payload.len() + MESSAGE_OVERHEAD
     }
 
+    /// What it takes of a frame.
+    pub(crate) fn inline_bytes(&self) -> usize {
+        MESSAGE_OVERHEAD / 4 + if self.payload.len() > INLINE_BYTES_MAX { 0 } else { self.payload.len() }
+    }
+
     /// What it takes of a stream's window. A large payload waits until it is fetched.
     pub(crate) fn window_bytes(&self) -> usize {
         self.bytes().min(32 << 10)

@@ -100,6 +100,8 @@ pub(super) struct Outflow {
     pub published: u64,
     pub bytes_in_flight: usize,
     pub backed_up: Option<BackedUp>,
+    /// It waits for the process's window, and not its own.
+    pub is_held: bool,
     /// Each channel's latest message below `indexed`. Entries below `unanswered` mean nothing.
     latest: FxHashMap<(u32, u32), u64>,
     indexed: u64,
@@ -147,6 +149,7 @@ impl Outflow {
             published: base,
             bytes_in_flight: 0,
             backed_up: None,
+            is_held: false,
             latest: FxHashMap::default(),
             indexed: base,
             throttle: None,
@@ -266,7 +269,7 @@ impl Outflow {
 
     /// When the first message was sent that waits for the window to open.
     pub(super) fn stuck_since(&self, track: Track, from: Party) -> Option<Slow> {
-        let is_shut = !track.is_safety() && self.bytes_in_flight >= track.window(from);
+        let is_shut = self.is_held || !track.is_safety() && self.bytes_in_flight >= track.window(from);
         self.flight(self.sent).filter(|_| is_shut).map(|first| first.message.sent.slow)
     }
 

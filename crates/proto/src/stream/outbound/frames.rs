@@ -6,7 +6,7 @@ use super::Outbound;
 use crate::{
     Fast, Lane, Priority, Span,
     net::{
-        Haste, Net, Pace,
+        Haste, Net, Pace, Rank,
         frame::{Frame, Item, Path, Stamp, StreamId, Submit},
     },
     stream::{
@@ -35,6 +35,17 @@ impl Outbound {
         }
     }
 
+    /// Gives the streams that wait for the process's window their turns, in the order in which they began to wait.
+    pub(crate) fn send_held(&mut self, net: &mut Net) {
+        let mut served = Vec::new();
+        for stream in std::mem::take(&mut self.held) {
+            let room = self.room_for(net, stream);
+            self.send(net, stream, net.pace.within(Span::ZERO), false, room);
+            served.extend(self.held.pop_if(|last| room > 0 && *last == stream));
+        }
+        self.held.append(&mut served);
+    }
+
     pub(super) fn send_if_due(&mut self, net: &mut Net, stream: StreamKey) {
         let now = self.timeline.at(net.now());
         let Some(flow) = self.flows.get_mut(&stream) else { return };
@@ -60,25 +71,49 @@ impl Outbound {
         if self.leader.is_none() || flow.throttle.is_some() {
             haste = haste.no_later_than(net.now());
         }
-        self.send(net, stream, haste, stream.track.is_safety());
+        let room = self.room_for(net, stream);
+        self.send(net, stream, haste, stream.track.is_safety(), room);
     }
 
-    /// Sends what has not been sent, as far as the window allows. Only the first stream `takes_along` others,
+    /// What the process's window lets a stream send now.
+    pub(super) fn room_for(&self, net: &Net, stream: StreamKey) -> usize {
+        Rank::of(stream.track.priority())
+            .filter(|_| net.peer_of(stream.party) != Some(net.me))
+            .map_or(usize::MAX, |rank| net.window.room(rank))
+    }
+
+    /// Sends what has not been sent, as far as its own window and `room` allow. Only the first stream `takes_along` others,
     /// since two safety streams can each have predecessors on the other.
-    fn send(&mut self, net: &mut Net, stream: StreamKey, haste: Haste, takes_along: bool) {
+    fn send(&mut self, net: &mut Net, stream: StreamKey, haste: Haste, takes_along: bool, room: usize) {
         let Some(flow) = self.flows.get_mut(&stream) else { return };
         let mut haste = haste.sooner(std::mem::replace(&mut flow.haste, Haste::NONE));
         let (first, mut end, mut bytes, mut lenders) = (flow.sent, flow.sent, flow.bytes_in_flight, 0);
         let (before, mut expires) = (bytes, Fast::NEVER);
+        let (mut inline, mut held) = (0, 0);
         for (_, flight) in flow.range_mut(flow.sent..flow.published) {
-            if bytes >= stream.track.window(self.me) {
+            if bytes + held >= stream.track.window(self.me) {
                 break;
+            } else if inline >= room {
+                held += flight.message.window_bytes();
+                continue;
             }
             bytes += flight.message.window_bytes();
+            inline += flight.message.inline_bytes();
             lenders |= flight.after.iter().fold(0, |tracks, (track, _)| tracks | track.bit());
             (end, expires) = (end + 1, expires.min(flight.message.expires()));
         }
         (flow.sent, flow.bytes_in_flight) = (end, bytes);
+        flow.is_held = held > 0;
+        if let Some(rank) = Rank::of(stream.track.priority()).filter(|_| held > 0) {
+            net.window.wait(rank, held);
+            flow.haste = haste;
+            if !self.held.contains(&stream) {
+                self.held.push(stream);
+            }
+        }
+        if let Some(peer) = net.peer_of(stream.party).filter(|_| room != usize::MAX && inline > 0) {
+            net.pass(peer, inline);
+        }
         let newly = BackedUp { since: net.now(), sent: end, closed: flow.closed };
         flow.backed_up = (end < flow.published).then(|| flow.backed_up.unwrap_or(newly));
         if first < end && bytes >= stream.track.window(self.me) {
@@ -108,7 +143,7 @@ impl Outbound {
                     if let Some(flow) = self.flows.get_mut(&lender).filter(is_few).filter(|_| takes_along) {
                         flow.rewind();
                     }
-                    self.send(net, lender, haste, false);
+                    self.send(net, lender, haste, false, usize::MAX);
                 }
                 net.hurry(stream.party, haste);
             }

@@ -44,6 +44,8 @@ pub(crate) struct Outbound {
     /// Streams with something to send.
     listed: Vec<StreamKey>,
     send_at: Instant,
+    /// Streams that wait for the process's window.
+    held: Vec<StreamKey>,
     /// Streams that had a throttle or a jam lately.
     throttled: Vec<StreamKey>,
     echoes: Echoes,
@@ -74,6 +76,7 @@ impl Outbound {
             tracks,
             listed,
             send_at: Instant::NEVER,
+            held: Vec::new(),
             throttled: Vec::new(),
             echoes: Echoes::default(),
             checks,
@@ -136,8 +139,8 @@ impl Outbound {
     }
 
     /// What a batch that starts now may send, if anything is being held back.
-    pub(crate) fn rations(&mut self, net: &Net) -> Option<Box<Rations>> {
-        if self.throttled.is_empty() && self.affordable == Affordable::ALL {
+    pub(crate) fn rations(&mut self, net: &Net, bytes: Option<[usize; 2]>) -> Option<Box<Rations>> {
+        if self.throttled.is_empty() && self.affordable == Affordable::ALL && bytes.is_none() {
             return None;
         }
         let room = |stream: &StreamKey| {
@@ -151,7 +154,7 @@ impl Outbound {
         let streams: Vec<_> = self.throttled.iter().filter_map(room).collect();
         self.throttled = streams.iter().map(|(stream, ..)| *stream).collect();
         let (retry_after, shards) = (net.cluster.settings.retry_after(), net.cluster.shards.len() as u32);
-        Some(Box::new(Rations { affordable: self.affordable, streams, retry_after, shards }))
+        Some(Box::new(Rations { affordable: self.affordable, bytes, streams, retry_after, shards }))
     }
 
     /// Takes on a message, which leaves once it is published. Pushes are in send order.
@@ -365,6 +368,7 @@ impl Outbound {
         tell: &mut impl FnMut(MessageId, &Flight, &Status),
     ) {
         let (local, now) = (net.now(), self.timeline.at(net.now()));
+        let room = self.room_for(net, stream);
         let Some(flow) = self.flows.get_mut(&stream) else { return };
         for at in [&mut flow.check_at, &mut flow.alarm_at].into_iter().filter(|at| **at <= local) {
             *at = Instant::NEVER;
@@ -383,7 +387,9 @@ impl Outbound {
         let (due, safety) = ((ask || resend) && flow.quiet_until <= local, stream.track.is_safety());
         // Asking the followers as well costs eight packets. On a busy machine the leader is probably just slow.
         let is_alive = || net.has_heard(stream.party, net.unease() + net.pace.tick * 4);
-        let spares_followers = !safety && net.pace.strained && (flow.tries < 2 || is_alive());
+        let spares_followers =
+            !safety && (net.pace.strained || net.window.is_short()) && (flow.tries < 2 || is_alive());
+        let is_paced = room != usize::MAX && (room == 0 || net.window.is_short());
         let path = if due && spares_followers { Path::Leader } else { Path::Again };
         if due && !safety && !net.may_retry(stream.track.priority()) {
             flow.quiet_until = local + net.pace.tick * 2 + net.unease() / 2;
@@ -399,7 +405,14 @@ impl Outbound {
             }
             flow.tries += 1;
             let overdue = || flow.asks(u64::MAX, |flight| flight.message.expired() <= now.slow);
-            let (asks, range) = (if ask { overdue() } else { Vec::new() }, flow.unanswered..flow.sent);
+            let (asks, mut range) = (if ask { overdue() } else { Vec::new() }, flow.unanswered..flow.sent);
+            if is_paced {
+                // Only the question leaves now. The messages queue for the window again.
+                range.end = range.start;
+                if resend {
+                    flow.rewind();
+                }
+            }
             let stalled = flow.sent < flow.published;
             net.retransmissions += 1;
             self.submit(net, stream, range, net.pace.haste(stream.track.priority(), Span::ZERO), path, asks);

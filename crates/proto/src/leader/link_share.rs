@@ -1,0 +1,66 @@
+//! What normal and bulk messages may add to a log while the link is short.
+//!
+//! A log commits in order, so urgent work waits for all that is ahead of it there. Less urgent work is therefore
+//! kept out while the node has more to send than the link carries in a tick or so. Arrivals are left in their
+//! streams, which holds their senders back. New sends are refused, and give way to arrivals, which have
+//! already been paid for.
+
+use super::{Leading, entry::UNIT_BYTES_MAX};
+use crate::{Part, Pool, Priority, stream::StreamKey};
+
+/// Each byte of a log crosses the link this often.
+pub(super) const FOLLOWERS: usize = 2;
+/// A log that may hold less than this would only let a stream's messages expire.
+const TRICKLE_BYTES: usize = 4 << 10;
+/// No stop waits in a planning log, so it may hold this much more.
+const PLANNING_TIMES: usize = 8;
+
+impl Leading<'_> {
+    /// How many more bytes of this priority may be logged, if the link limits that.
+    fn link_room(&self, priority: Priority, is_arrival: bool) -> Option<usize> {
+        let quarters = if priority == Priority::Bulk { 4 } else { 6 } + i64::from(is_arrival);
+        // A stop goes out with all that is ahead of it.
+        let share = if self.leader.pool == Pool::Equipment { 4 } else { 1 };
+        let spare = self.host.net.window.spare(priority, quarters)?;
+        Some((spare / FOLLOWERS / share).saturating_sub(self.leader.open.bytes))
+    }
+
+    /// The most that this priority may leave uncommitted, if losses limit that.
+    fn loss_limit(&self, priority: Priority) -> Option<usize> {
+        let limit =
+            self.host.net.halts.limit(self.host.net.now()).filter(|_| priority > Priority::Control)?;
+        let limit = if self.leader.pool == Pool::Equipment { limit } else { limit * PLANNING_TIMES };
+        Some(if priority == Priority::Bulk { limit } else { limit * 2 })
+    }
+
+    fn loss_room(&self, priority: Priority) -> Option<usize> {
+        Some(self.loss_limit(priority)?.saturating_sub(self.uncommitted_bytes() + self.leader.open.bytes))
+    }
+
+    /// Whether losses leave so little room that a message is better refused than kept waiting.
+    pub(super) fn is_lost_on(&self, priority: Priority, bytes: usize) -> bool {
+        self.loss_limit(priority).is_some_and(|limit| limit < TRICKLE_BYTES)
+            && self.loss_room(priority) < Some(bytes)
+    }
+
+    /// The most of a batch's changes that share an entry. An entry leaves whole, and a stop may have to follow it.
+    pub(super) fn bundle_bytes(&self, part: Part) -> usize {
+        if part == Part::Body { self.host.net.window.size().min(UNIT_BYTES_MAX) } else { UNIT_BYTES_MAX }
+    }
+
+    pub(super) fn has_link_share(&self, stream: StreamKey) -> bool {
+        let priority = stream.track.priority();
+        let is_lossy =
+            || self.loss_limit(priority) >= Some(TRICKLE_BYTES) && self.loss_room(priority) == Some(0);
+        priority <= Priority::Control
+            || self.link_room(priority, true) != Some(0) && !is_lossy()
+            || self.leader.intake.is_awaited(stream)
+    }
+
+    /// The bytes of normal and of bulk messages that a batch may send, if the link limits that.
+    pub(super) fn link_rations(&self) -> Option<[usize; 2]> {
+        let room =
+            |priority| self.link_room(priority, false).into_iter().chain(self.loss_room(priority)).min();
+        Some([room(Priority::Normal)?, room(Priority::Bulk)?])
+    }
+}

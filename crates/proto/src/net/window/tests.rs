@@ -1,0 +1,86 @@
+use super::*;
+
+const STEP: Span = Span::micros(50);
+
+/// A host with bulk that always waits.
+struct Host {
+    window: Window,
+    now: Instant,
+    empty_at: Instant,
+    echoes: VecDeque<(Instant, NodeId, u32, Span)>,
+}
+
+impl Host {
+    fn new() -> Self {
+        let now = Instant(0);
+        Self { window: Window::new(now, Span::millis(10)), now, empty_at: now, echoes: VecDeque::new() }
+    }
+
+    /// Each datagram `takes` so long, and is then `held` on its way. Gives the longest queue, and the link's use
+    /// in percent.
+    fn run(&mut self, ms: i64, takes: Span, held: Span) -> (Span, i64) {
+        let (until, mut longest, mut sent) = (self.now + Span::millis(ms), Span::ZERO, 0);
+        while self.now < until {
+            self.now += STEP;
+            let (now, window) = (self.now, &mut self.window);
+            while let Some((_, node, number, delay)) = self.echoes.pop_front_if(|echo| echo.0 <= now) {
+                window.handle_echo(now, node, number, delay);
+            }
+            window.begin_step(now);
+            self.empty_at = self.empty_at.max(now);
+            if let Some((node, number)) = window.poll_probe() {
+                let delay = self.empty_at - now + held;
+                self.echoes.push_back((now + delay + Span::micros(500), node, number, delay));
+            }
+            if window.next_wake().min(window.clear_at - REFILL) <= now {
+                let count = window.room(Rank::Bulk).div_ceil(DATAGRAM_BYTES);
+                window.take(count * DATAGRAM_BYTES);
+                window.flushed();
+                (0..count).for_each(|_| window.count(now, Some(NodeId(1)), DATAGRAM_BYTES));
+                (self.empty_at, sent) = (self.empty_at + takes * count as i64, sent + count as i64);
+            }
+            window.wait(Rank::Bulk, 1 << 20);
+            longest = longest.max(self.empty_at - now);
+        }
+        (longest, (takes * sent).0 * 100 / Span::millis(ms).0)
+    }
+}
+
+#[test]
+fn it_fills_links_of_any_rate_and_keeps_their_queues_short() {
+    for takes in [2, 20, 200].map(Span::micros) {
+        let mut host = Host::new();
+        host.run(100, takes, Span::ZERO);
+        let (longest, used) = host.run(500, takes, Span::ZERO);
+        assert!(longest < TARGET * 2 && used >= 70, "{takes:?}: {longest:?}, {used}%");
+    }
+}
+
+#[test]
+fn it_follows_a_link_that_narrows_and_widens() {
+    let (mut host, wide, narrow) = (Host::new(), Span::micros(50), Span::micros(200));
+    host.run(100, wide, Span::ZERO);
+    host.run(2000, narrow, Span::ZERO);
+    assert!(host.run(200, narrow, Span::ZERO).0 < TARGET * 2);
+    host.run(100, wide, Span::ZERO);
+    assert!(host.run(200, wide, Span::ZERO).1 >= 70);
+}
+
+#[test]
+fn a_spell_of_delay_on_every_hop_is_no_narrow_link() {
+    let (mut host, takes) = (Host::new(), Span::micros(20));
+    host.run(100, takes, Span::ZERO);
+    let size = host.window.size();
+    host.run(120, takes, Span::millis(8));
+    assert!(host.window.size() >= size && !host.window.is_short());
+}
+
+#[test]
+fn a_lower_rank_waits_while_a_higher_one_does() {
+    let mut window = Window::new(Instant(0), Span::millis(10));
+    window.wait(Rank::Normal, 1);
+    window.begin_step(Instant(1));
+    assert_eq!([Rank::Log, Rank::Normal, Rank::Bulk].map(|rank| window.room(rank) > 0), [true, true, false]);
+    window.begin_step(Instant(2));
+    assert!(window.room(Rank::Bulk) > 0, "one that has stopped asking holds nobody up");
+}
