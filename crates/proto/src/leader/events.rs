@@ -85,6 +85,9 @@ impl Leading<'_> {
                 }
             }
             Event::Issued { line, expired } => self.on_issued(line, expired),
+            Event::Unattached { line, command } => {
+                self.note_unbraked(line, &command.outgoing.message, &Status::refused(Reason::NotAttached))
+            }
             Event::OutboxFloor { stream, floor } => self.after_commit(AfterCommit::Floor { stream, floor }),
             Event::Noticed { slot, seq } => self.schedule_soon(slot, Some(seq)),
             Event::Finished { slot, notice } => {

@@ -13,6 +13,7 @@ use super::{
 };
 use crate::{
     Address, Fast, Instant, Kind, Part, Priority, Reason, Span, Terms,
+    brake::Line,
     net::frame::Submit,
     observe::{Failure, Fate, Hold, Route, Trace},
     stream::{Message, MessageId, Party, Slot, Status, StreamKey},
@@ -186,6 +187,17 @@ impl Leading<'_> {
         let failure =
             Failure { count: count.into(), ..self.bare(first.stream.track.priority(), Fate::Unconfirmed) };
         self.note_at_sender(failure, self.route(from, to, kind, deadline, release));
+    }
+
+    /// A safety command did not reach a gateway in time, or none has said so.
+    pub(super) fn note_unbraked(&mut self, line: Line, command: &Message, status: &Status) {
+        let failure = match status {
+            Status::Unconfirmed { .. } => self.bare(Priority::Safety, Fate::Unconfirmed),
+            _ => self.failure(Priority::Safety, status),
+        };
+        let (from, to) =
+            (Party::Shard(self.leader.shard).address(line.slot), Address::Endpoint(line.endpoint));
+        self.note_at_sender(failure, self.route(from, to, command.kind, command.deadline, Span::ZERO));
     }
 
     pub(super) fn publish_findings(&mut self) {

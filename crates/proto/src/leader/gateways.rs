@@ -263,6 +263,14 @@ impl Leading<'_> {
                 let cluster = self.host.net.cluster.clone();
                 let name = cluster.endpoints.get(line.endpoint.0 as usize).map_or("", |spec| &spec.name);
                 self.host.report_trouble(LATE_AT_GATEWAY, format_args!("{name}"));
+                let commands =
+                    self.state.added.commands.get(&line).into_iter().flat_map(|it| it.range(numbers.clone()));
+                // One that was unconfirmed has been counted already.
+                let news =
+                    commands.filter(|(_, it)| it.told == Told::Nothing).map(|(_, it)| it.command.clone());
+                for command in news.collect::<Vec<_>>() {
+                    self.note_unbraked(line, &command.outgoing.message, &status);
+                }
             }
             (self.leader.eager, self.leader.unfinished) = (true, true);
             self.hasten(self.host.net.pace.haste(Priority::Control, Span::ZERO));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Timer, TimerId};
+use super::{SafetyCommand, Timer, TimerId};
 use crate::{
     Slow,
     brake::Line,
@@ -29,6 +29,11 @@ pub(crate) enum Event {
     Issued {
         line: Line,
         expired: Slow,
+    },
+    /// A safety command has found no gateway.
+    Unattached {
+        line: Line,
+        command: Arc<SafetyCommand>,
     },
     OutboxFloor {
         stream: StreamKey,

@@ -168,6 +168,7 @@ impl State {
             self.added.open_lines.set(index, line, Some(number - 1));
         }
         if epoch.is_none() {
+            events.emit(|| Event::Unattached { line, command: command.clone() });
             self.report_command(index, line, command, Status::refused(Reason::NotAttached), events);
             self.tidy_line(index, line, number);
         } else {

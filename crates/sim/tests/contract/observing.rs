@@ -3,7 +3,7 @@
 use tidegate_proto::{observe::*, *};
 use tidegate_sim::World;
 
-use crate::lab::*;
+use crate::{lab::*, puppet::STOP};
 
 const HOME: NodeId = NodeId(0);
 
@@ -254,5 +254,29 @@ fn a_clock_that_jumps_is_reported() {
         assert!(events.iter().any(|what| matches!(what, Happening::Recovered { .. })), "{events:?}");
         assert!(events.iter().any(|what| matches!(what, Happening::ClockContradicted { .. })), "{events:?}");
         assert!(events.contains(&Happening::ClockSuspect), "{events:?}");
+    });
+}
+
+#[test]
+fn a_safety_command_that_brakes_nothing_is_one_failed_stop() {
+    let stop_and_count = |lab: &mut Lab| {
+        let machine = Address::Actor(ActorId { shard: ShardId(0), slot: 0 });
+        let (stop, brake) = (lab.letter(machine, STOP, 4), lab.command());
+        lab.relay(&stop, &brake, terms(Priority::Safety, 20));
+        lab.send(&stop, terms(Priority::Safety, 20));
+        lab.run_for(ms(300));
+        let stops = observation(lab, HOME).failures.into_iter().filter(|it| it.priority == Priority::Safety);
+        stops.map(|it| format!("{} {:?} {}", it.count, it.fate, it.reason)).collect::<Vec<_>>()
+    };
+    in_lab(|lab| {
+        let (refused, unconfirmed) = ("1 Refused not_attached", "1 Unconfirmed none");
+        assert_eq!(stop_and_count(lab), [refused]);
+        let gateway = lab.attach_gateway();
+        assert_eq!(stop_and_count(lab), [refused]);
+        let cut = lab.partition([Peer::Client(gateway)]);
+        assert_eq!(stop_and_count(lab), [refused, unconfirmed]);
+        lab.heal(cut);
+        lab.run_for(Span::secs(2));
+        assert_eq!(stop_and_count(lab), [refused, unconfirmed]);
     });
 }
