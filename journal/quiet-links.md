@@ -1,8 +1,11 @@
 # Asking a quiet link for a clock sample
 
 A link's clock bound widens by 4 ms a second, so a sender asks for a sample before it uses one that has been quiet.
-One wide seed had a held message refused as `clock_too_uncertain` after 46 s of quiet. Reading the code gave two ways
-in which the request was skipped, and a scripted test showed each (`contract/quiet.rs`).
+Wide seed 1000002192 had a held message refused as `clock_too_uncertain` after 46 s of quiet. Replayed at be3db06, its
+cause was a second stream that left while the first one's request was still on its way. Streams now wait for that.
+
+The first guess at that seed was wrong, but led to two more ways in which the request was skipped. `contract/quiet.rs`
+shows each.
 
 - A request without an answer meant "this peer does not answer, so do not wait for it", for ever. One that was lost in a
   short partition thus spoiled the link's next use, a minute later. Stops had the same rule: an actor's stop to another
