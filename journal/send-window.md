@@ -45,6 +45,8 @@ That also counted gaps from packets that had merely overtaken each other, and cu
 
 ## Not done
 
+On real processes, on one crowded host, `narrow-links` had 20% of stops and 74% of control messages in a run of 5 s, and 16.561% and 75.158% in one of 15 s. Without the bulk every stop was on time there. This has not been traced. Suspects are a probe that overtakes its burst, since the prompt lane is flushed first, and late readers that make the rate seem low.
+
 In `heavy-payloads` the bulk of up to a megabyte is refused more often than before: 15% was delivered in a 2 s run, against 67%. Its share already varied from 64% to 100% by seed. The cause has not been traced.
 
 With bulk in the stops' own logs, a link of 30 Mbit/s had 97.5% to 100% of stops on time, and some takeovers.
