@@ -73,7 +73,8 @@ The first build that worked cost far more than the probe. Each of these came fro
 | What we saw | Change |
 |---|---|
 | Keep-alives on the safety lane raised a node's threads twice a second for each gateway. | They leave from the safety port, which is what a firewall needs, and arrive on the prompt lane. |
-| The leader's trip and its command left within half a millisecond of each other. | The leader's trip is only a repeat. The followers' two go first. With one follower down the other is enough, and with both down the leader's repeat comes 3 to 9 ms later. |
+| The leader's trip and its command left within half a millisecond of each other. | The leader's trip is only a repeat. The followers' two go first. With one follower down the other is enough, and with both down the leader's repeat comes 9 ms later. At first it came after 3 ms, which is about when the commit does, so most stops still paid for it. |
+| A gateway answered the leader twice, for the trip and for the command. | One datagram carries both. |
 | Raising a gateway's thread for each stop, as a node does, cost more than the stop. | A client's thread stays raised for as long as it mostly sleeps. |
 | On 20 machines with a round trip of 2 to 6 ms, gateways sent 15 datagrams a brake: a repeat every 3 ms nearly always crossed its answer, and each drew another. 90.5% of stops were confirmed in time, though all were braked. | A repeat waits two and a half times what answers have lately taken, from 3 to 9 ms. A gateway that needed a repeat says so, and is then repeated to every 3 ms. It answers a trip once. |
 

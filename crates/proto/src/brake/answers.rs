@@ -10,7 +10,7 @@ use crate::{EndpointId, Span};
 
 const SOON: Span = Span::millis(3);
 /// Leaves a stop of 20 ms room for a repeat.
-const WAIT_MAX: Span = Span::millis(9);
+pub(super) const WAIT_MAX: Span = Span::millis(9);
 pub(super) const SLOWLY: Span = Span::millis(100);
 /// A gateway that has ignored this many copies is probably gone.
 const QUICK_REPEATS_MAX: u32 = 16;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Addressed, ToGateway, TripWord, answers::Answers, gate::TRIP_AGE_MAX};
+use super::{Addressed, ToGateway, TripWord, answers::{Answers, WAIT_MAX}, gate::TRIP_AGE_MAX};
 use crate::{
     Address, ClientId, EndpointId, Instant, Lane, Moment, Peer, ShardId, Span, Timeline,
     net::{
@@ -88,11 +88,11 @@ impl Relay {
     }
 
     /// A stop has come from a sender with the right. Each endpoint is given with its gateway in this replica's log.
-    /// With `answers`, its trip leaves only as a repeat would.
+    /// If it `can_wait`, its trip leaves only as a last repeat would.
     pub(crate) fn handle_stop(
         &mut self,
         now: Instant,
-        answers: Option<&Answers>,
+        can_wait: bool,
         trip: TripWord,
         endpoints: impl Iterator<Item = (EndpointId, Option<ClientId>)>,
     ) {
@@ -104,7 +104,7 @@ impl Relay {
         let awaited = self.seen[0].entry(trip.id).or_default();
         for (endpoint, attached) in endpoints {
             *awaited += 1;
-            let due = answers.map_or(now, |answers| now + answers.patience(endpoint));
+            let due = if can_wait { now + WAIT_MAX } else { now };
             let listeners = self.listeners.entry(endpoint).or_default();
             if let Some(client) = attached.filter(|client| !listeners.contains(client)) {
                 listeners.insert(0, client);

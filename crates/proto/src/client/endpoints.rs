@@ -309,8 +309,12 @@ impl Endpoints {
         };
         for (&endpoint, Attachment { gate, receipts, unanswered, answered, .. }) in &mut self.attachments {
             let mut answers = BTreeMap::<_, Vec<_>>::new();
-            for (shard, node, id) in unanswered.extract_if(.., |(shard, _, id)| gate.has_handed(*shard, *id))
-            {
+            // A receipt that is about to leave takes the answer along.
+            let is_due = |&mut (shard, node, id): &mut _| {
+                let follows = |it: &Receipt| it.due > Some(now) && it.to.contains(&node);
+                gate.has_handed(shard, id) && !receipts.values().any(follows)
+            };
+            for (shard, node, id) in unanswered.extract_if(.., is_due) {
                 answers.entry((shard, node)).or_default().push(id);
                 answered.push_back(((shard, node, id), now));
             }

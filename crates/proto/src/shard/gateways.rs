@@ -53,7 +53,7 @@ impl Shard {
                 let gateway = |endpoint| self.state.attached(endpoint).map(|(client, _)| client);
                 self.relay.handle_stop(
                     now,
-                    can_wait.then_some(&self.answers),
+                    can_wait,
                     trip,
                     specs.map(|spec| (spec.endpoint, gateway(spec.endpoint))),
                 );
