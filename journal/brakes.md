@@ -99,3 +99,4 @@ It found no fault. Of eleven of the gate's rules that we disabled, it first miss
 - We meant to keep `Session::next_command` and have it pass over trips. A replica would then be told that a trip was handed over when no program had seen it. It is gone, so that such a gateway fails to compile.
 - A default stop is sent in the gateway's name. Under an interlock that is paired by sender, no button could ever have opened what it closed. We refused such a file, and that rejected the starter quay with one more interlock. A default stop now closes it in nobody's name, which any `until` undoes. It stands for a stop whose sender was never logged, so no better name is known. Holds in other names stay.
 - A gateway took any command of a newer epoch as proof that it had been replaced. A vouched command is not committed, so in seed 1263 of the swarm a split detached four gateways that had no rival.
+- We blamed the machines for the gateways' packets, which were twice what we had counted on. A trace of one gateway in the simulator showed commands repeated within 100 µs. Any gateway's receipt made the courier forget that it led, so it repeated every other open command at once, through all three replicas. The tests had one machine to a shard, and could not see it.

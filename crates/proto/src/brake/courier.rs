@@ -83,7 +83,7 @@ impl Courier {
                 delivery.due = now + ASK_EVERY;
                 delivery.sent_at.take().into_iter().for_each(|sent_at| answers.observe(now - sent_at));
             }
-            self.seen = Standing::default();
+            self.wake = Some(now);
         }
     }
 
