@@ -176,6 +176,15 @@ fn gateways_get_their_stops_and_lifts_through_every_single_fault() {
 }
 
 #[test]
+fn a_brake_costs_its_gateway_one_answer_to_each_replica() {
+    let text = TERMINAL.replace("planners = 12 }", "planners = 12, gateways = true }");
+    let report = simulated::run(&Scenario::parse("test", &text).unwrap(), None).unwrap();
+    let gateways = report.gateways.as_ref().unwrap();
+    let brakes_per_s = report.verdict.traffic["stop"].offered as f64 * 7.0 / report.seconds;
+    assert!(gateways.sent_per_s - gateways.idle_sent_per_s.unwrap() <= brakes_per_s * 3.2, "{report}");
+}
+
+#[test]
 fn a_narrow_link_delays_stops_and_a_radio_delays_only_gateways() {
     let run = |from: &str, to: &str| {
         simulated::run(&Scenario::parse("test", &TERMINAL.replace(from, to)).unwrap(), None).unwrap()

@@ -8,7 +8,11 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{Addressed, ToGateway, TripWord, answers::{Answers, WAIT_MAX}, gate::TRIP_AGE_MAX};
+use super::{
+    Addressed, ToGateway, TripWord,
+    answers::{Answers, WAIT_MAX},
+    gate::TRIP_AGE_MAX,
+};
 use crate::{
     Address, ClientId, EndpointId, Instant, Lane, Moment, Peer, ShardId, Span, Timeline,
     net::{
