@@ -2,7 +2,7 @@
 
 ## The problem
 
-The brief asks for exactly-once delivery before a deadline, or a miss report within a bound. Taken literally
+The goal is exactly-once delivery before a deadline, or a miss report within a bound. Taken literally
 that cannot be built. A sender that hears nothing cannot tell a lost message from a lost receipt, and a process
 can be paused between reading its clock and running a handler. Each word needed a meaning that survives both.
 

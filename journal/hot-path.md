@@ -30,7 +30,7 @@ There were three causes.
 
 ## Before and after
 
-Alternating runs. Other work on the protocol landed between the two commits too.
+Alternating runs. The two commits differ in other changes to the protocol too.
 
 | | cda7ad5 | after | after, with huge pages |
 |---|---|---|---|

@@ -21,7 +21,7 @@ Callgrind counted about 25,000 instructions for a message of `plain` in the simu
 The virtual machines have no hardware counters, and their hosts were busy: one binary's cost varied by 70% from minute
 to minute. So every comparison ran its binaries at the same time, on slices of the scenarios. *Sparse* is one zone of
 `peak`, ten nodes for 6 s, unless it says otherwise. *Dense* is a quarter of `peak-dense`. Two copies of one binary
-differed by up to 2% there. Other changes to the protocol landed in between.
+differed by up to 2% there. The builds differ in other changes to the protocol too.
 
 ## What we changed
 

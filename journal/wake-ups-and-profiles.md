@@ -39,11 +39,11 @@ costs a wake-up, and under a drill's delay two.
 
 The third and fourth grow with the cluster, so a tenth of the peak hardly shows them. On one zone, side by side and
 without link-time optimisation, wake-ups fell by 15 to 19%, and the I/O threads' system calls by 14 to 17%. The nodes'
-cores were 1.26, 1.44 and 1.53 for 1.28, 1.51 and 1.54; in the last two pairs nodes shed. Other work landed in between.
+cores were 1.26, 1.44 and 1.53 for 1.28, 1.51 and 1.54; in the last two pairs nodes shed. The builds differ in other changes too.
 
 As released, with fat LTO, on one zone, all three at once. Nodes shed in the first two runs, the new code a little more.
 
-| | 0.3.0 | before | after, with the other work |
+| | 0.3.0 | before | after, with the other changes |
 |---|---|---|---|
 | nodes' cores | 0.881, 0.855, 0.878 | 1.038, 1.026, 1.032 | 0.993, 0.962, 0.997 |
 | thousands on time a second | 19.8, 18.2, 19.8 | 19.8, 19.2, 19.8 | 19.5, 17.9, 19.8 |
