@@ -182,6 +182,13 @@ impl Pacer {
         Some((self.tickets, bytes))
     }
 
+    /// A log has grown by this much, which a follower in step would have been sent anyway. Only what is gained on
+    /// the log must be earned, or one that grows as fast as bytes are earned could never be caught.
+    pub(crate) fn refund(&mut self, net: &Net, bytes: u32) {
+        let earliest = self.paid_at.min(net.now() - net.pace.tick);
+        self.paid_at = (self.paid_at - BYTE_TIME * i64::from(bytes)).max(earliest);
+    }
+
     /// False once it has been answered or given up.
     pub(crate) fn awaits(&self, ticket: u64) -> bool {
         self.requests.binary_search_by_key(&ticket, |request| request.ticket).is_ok()

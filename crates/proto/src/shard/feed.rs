@@ -188,7 +188,7 @@ impl Shard {
         };
         let halts =
             matched >= committed && self.replica.others().all(|other| other == node || has_gap(other));
-        let log = self.replica.log();
+        let (log, is_paced) = (self.replica.log(), self.sets_own_pace(now, node));
         let bytes =
             log.bytes_after(matched.max(progress.matched)).saturating_sub(log.bytes_after(progress.sent));
         let Follower { resends_paid_at: paid_at, gap, resent, .. } = &mut self.feed.followers[rank];
@@ -204,6 +204,14 @@ impl Shard {
         if self.feed.safety_index.is_some() && bytes <= STOP_RESEND_BYTES_MAX {
             *resent = true;
             return true;
+        }
+        // It is sent only what it asks for, so going back adds nothing, and all that follows the gap is wasted.
+        if is_paced {
+            let allowed = !*resent || now - gap.1 >= round_trip;
+            if allowed {
+                (gap.1, *resent) = (now, true);
+            }
+            return allowed;
         }
         // One that is only slow gets further. One that does not has lost something, and the commit waits for it.
         let halts_shard =

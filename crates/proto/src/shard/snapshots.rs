@@ -105,6 +105,7 @@ impl Snapshots {
                 self.sizes.add_entry(entry.bytes.len());
                 self.unnoted += entry.bytes.len();
                 self.untrimmed += entry.bytes.len();
+                self.transfers.note_logged(entry.bytes.len());
             }
             Write::Install(Snapshot { position, bytes }) => {
                 self.sizes = Sizes { state_bytes: bytes.len(), index: position.index, log_bytes: 0 };

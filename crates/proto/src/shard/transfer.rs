@@ -71,10 +71,12 @@ pub(crate) enum Transfer {
         ticket: u64,
         bytes: u32,
     },
-    /// Follows the entries. `largest` is about the least that an answer can hold.
+    /// Follows the entries. `largest` is about the least that an answer can hold, and `grown` is what
+    /// has been logged since the last.
     Pulled {
         ticket: u64,
         largest: u32,
+        grown: u32,
         is_behind: bool,
     },
     Standing(Standing),
@@ -143,6 +145,8 @@ pub(super) struct Transfers {
     wanted_at: Instant,
     /// The followers that are sent entries only when they ask.
     behind: Vec<NodeId>,
+    /// By rank, the bytes logged since it last asked.
+    grown: [u32; 3],
 }
 
 impl Default for Transfers {
@@ -157,6 +161,7 @@ impl Default for Transfers {
             offer,
             wanted_at: never,
             behind,
+            grown: [0; 3],
         }
     }
 }
@@ -164,6 +169,10 @@ impl Default for Transfers {
 impl Transfers {
     pub(super) fn is_busy(&self) -> bool {
         !matches!(self.intake, Intake::Idle) || self.offer.is_some() || !self.behind.is_empty()
+    }
+
+    pub(super) fn note_logged(&mut self, bytes: usize) {
+        self.grown = self.grown.map(|grown| grown.saturating_add(bytes as u32));
     }
 
     pub(super) fn lacks_snapshot(&self, now: Instant) -> bool {
@@ -216,7 +225,12 @@ impl Shard {
         }
         behind.push(node);
         let can_serve_stop = has_stop && progress.synced.is_some() && unsent <= RESENT_BYTES_MAX;
-        !can_serve_stop && self.replica.others().any(|other| self.can_commit_with(now, other))
+        !can_serve_stop && self.sets_own_pace(now, node)
+    }
+
+    pub(super) fn sets_own_pace(&self, now: Instant, node: NodeId) -> bool {
+        self.snapshots.transfers.behind.contains(&node)
+            && self.replica.others().any(|other| self.can_commit_with(now, other))
     }
 
     fn can_commit_with(&self, now: Instant, node: NodeId) -> bool {
@@ -307,7 +321,9 @@ impl Shard {
             }
             self.send(host, node, Lane::Prompt, append, self.log_note(host, Lane::Lazy, false));
         }
-        self.send_transfer(host, node, Transfer::Pulled { ticket, largest, is_behind: largest > 0 });
+        let grown = &mut self.snapshots.transfers.grown;
+        let grown = self.replica.rank(node).map_or(0, |rank| std::mem::take(&mut grown[rank]));
+        self.send_transfer(host, node, Transfer::Pulled { ticket, largest, grown, is_behind: largest > 0 });
     }
 }
 
@@ -359,7 +375,8 @@ impl Shard {
                 Intake::Decoding(_) | Intake::Decoded(_) => {}
             },
             Transfer::Pull { ticket, bytes } => self.answer_pull(host, from, ticket, bytes as usize),
-            Transfer::Pulled { ticket, largest, is_behind } => {
+            Transfer::Pulled { ticket, largest, grown, is_behind } => {
+                host.pacer.refund(&host.net, grown);
                 host.pacer.handle_answer(now, ticket);
                 if let Intake::Pulling(told, size) = &mut transfers.intake {
                     // It goes on telling how it stands for a while, but asks for no more.
