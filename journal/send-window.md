@@ -43,12 +43,28 @@ Large entries were lost again and again, and stops waited behind them. The first
 
 That also counted gaps from packets that had merely overtaken each other, and cut the bulk of `actor-stops` from 99.8% to 69% on a sound network. So a halt counts only once a repeat has been lost too.
 
+## Large bulk on a fast link
+
+With the window, `heavy-payloads` (simulated, 2 s, seed 1) delivered 15% of its megabyte bulk, against 67% before. The limit for losses was the first suspect, and was wrong: it never applied, and no link was ever thought short. With no loss at all, 100% was delivered.
+
+The fault was older, and lay in catching up. One lost datagram makes a follower of a fast log far behind, so that it must ask for its entries. Two things then kept it there until it lacked 64 MiB, at which the leader refuses bulk:
+
+- It could ask for 100 MB a second in all, and the log grew as fast. Now only what it gains on the log counts.
+- After a further loss it waited up to 200 ms for the credit for resends, and meanwhile spent its allowance on entries beyond the gap. It sets its own pace, so the leader now goes back at once, at most once a round trip.
+
+| bulk delivered, by seed | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| before the window | 67% | 100% | 64% | 100% |
+| with the window | 15% | 100% | 91% | 77% |
+| counting only the gain | 48% | 100% | 100% | 100% |
+| and going back at once | 100% | 100% | 100% | 100% |
+
+`narrow-links` keeps 634 of 634 stops, and the case with 20% loss 318 of 318, though with 1.4% of its bulk against 4.6%. These drills were not run on real processes, where a follower that catches up may now read more each second.
+
 ## Not done
 
 On real processes, on one crowded host, `narrow-links` had 20% of stops and 74% of control messages in a run of 5 s, and 16.561% and 75.158% in one of 15 s. Without the bulk every stop was on time there. This has not been traced. Suspects are a probe that overtakes its burst, since the prompt lane is flushed first, and late readers that make the rate seem low.
 
-In `heavy-payloads` the bulk of up to a megabyte is refused more often than before: 15% was delivered in a 2 s run, against 67%. Its share already varied from 64% to 100% by seed. The cause has not been traced.
-
-With bulk in the stops' own logs, a link of 30 Mbit/s had 97.5% to 100% of stops on time, and some takeovers.
+**With bulk in the stops' own logs, a link of 30 Mbit/s misses stops.** The test for this first asked for every stop. It was lowered to 95% when builds gave 97.5% to 100%, and that hides a fault: it shows only that one seed does not collapse. Its own seed had 122 of 122, but seeds 1 to 12 had 74.5% to 97.7%, six of them under 95%, with 8 to 36 takeovers in 2 s and no node at fault. Seed 10 also broke a promise: as the flood began, one accepted control message expired. On seeds 1, 5 and 9 every stop was on time without the bulk, and with the same bulk sent to planners. The cause has not been traced. The test should ask for every stop on several seeds once it has.
 
 The streams' throttle, jam and echo, the retry allowance and the credit for resends remain. They guard against receivers that are short of processor time, which the window does not see.
