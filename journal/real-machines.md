@@ -89,3 +89,35 @@ exact, no run has had such a violation.
 
 A stop makes its sender receive about 40 packets where 20 would do, and at 55 µs each that is a millisecond. A tick's
 burst of 22 packets could wait for a stop that is passing. Either would shorten the median, not the stalls.
+
+## With gateways
+
+Two more sets of 200 two-core machines, both far noisier than the earlier ones. The probe ran beside each drill. Shares are % within 20 ms.
+
+| set | code | run | braked | probe | confirmed | probe | lifts | cores | violations |
+|---|---|---|---|---|---|---|---|---|---|
+| A | | the probe alone | | 98.2 | | 99.0 | | | |
+| A | 0.3.0 | `peak`, 25 s | | | 89.9 | 93.9 | 99.87 | 43.9 | none; it does not count missed acceptances |
+| A | 1bcd75a | the same | | | 91.5 | 95.7 | 99.65 | 53.9 | 91 missed acceptances |
+| A | 1bcd75a | `peak-equipment`, 60 s | 95.7 | 94.0 | 77.4 | 89.4 | 99.17 | 60.9 | 77 lost brakes, 14 missed acceptances |
+| A | 1bcd75a | `busy-port` with gateways, 60 s | 89.8; carriers' own 69.8 | 87.1 | 46.7; carriers' own 19.7 | 78.3 | 95.04 | 97.9 | 323 lost brakes, 6 late reports |
+| B | bcbb89b | `peak-equipment`, 60 s | 97.8 | 98.0 | 86.7 | 93.5 | 99.61 | 58.9 | 5 lost brakes, 93 missed acceptances, 1 late report |
+
+Trips do what the probe promised: the brake is as good as the network allows. Confirmation is not. With gateways it fails twice as often as the probe's, and a late stop makes more work: 1,400 to 1,700 takeovers and 2,800 to 6,700 default stops a minute. We did not trace those hop by hop.
+
+The lost brakes that the reports showed were all default stops, told 84 to 190 ms after their turn, so their machines had already braked for the trip. The times on set A pointed at a real fault: once a command had expired, it was repeated only every 100 ms, so one lost packet passed the bound. It is now repeated every 20 ms for 50 ms. Set B also has the cure for the needless repeats in [brakes.md](brakes.md#wrong-guesses). The sets differ, so neither gain can be read from this table.
+
+A first merge of set A lacked six machines' records, and showed 610 lost brakes, most of them false. Merge only whole runs.
+
+Some stops and group members were reported as `handler_failed` on both sets, though no handler fails in these drills. We suspect that a stalled virtual machine looks like a hung handler, and have not shown it.
+
+## Four nodes on a host
+
+Ten four-core machines with data on a loop device, and `peak` at a fifth of its size for 25 s. 0.3.0 raises its threads there, and 1bcd75a does not. They alternated, with no probe.
+
+| | stops on time, of 482 | violations |
+|---|---|---|
+| 0.3.0 | 32.2%, 44.8%, 15.8% | none |
+| 1bcd75a | 98.1%, 47.3%, 56.4% | 3 missed acceptances; 20 late reports; none |
+
+Each pair gained, but only the first is near the target. From the fourth run on, both versions also lost a tenth of their other traffic, so the machines had probably become slower.

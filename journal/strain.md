@@ -144,3 +144,18 @@ in the rule above. We do not know why.
 - A machine that is really starved can still make reports late. Those that we saw came in the first second of a load,
   before shedding had begun.
 - Past about 40 nodes on one disk, syncs took longer than a stop has. [slow-disks.md](slow-disks.md) traces that.
+
+## With 1,260 gateways on the same machine
+
+`peak-equipment` on 32 cores with a tmpfs, three runs of each, of 10 to 20 s.
+
+| code | gateways' cores, and idle | their datagrams a second | confirmed | braked | on time a second |
+|---|---|---|---|---|---|
+| 41c275a, before trips, with a kill | 13.4 | | 80 to 88% | 78 to 87% | 81,000 to 92,000 |
+| 2eebe59 | 7.5, 1.9 | | 84 to 92% | 86 to 93% | 111,000 to 133,000 |
+| 12c2b0b: raised gateways, and one stall watcher a process | 6.3, 0.9 | 45,500 | 99.3 to 99.8% | 100% | 142,000 to 149,000 |
+| 8a1dee2: three datagrams a brake | 5.1, 1.0 | 28,100 | 97.9 to 99.9% | 99.8 to 100% | 124,000 to 168,000 |
+
+Over half of a gateway's samples are the kernel's, in waking it. The drill's injected delay wakes it a second time for each packet, which a real network would not. The nodes take 23 cores even while they refuse most traffic, as they did for the first release. So the way to fit is fewer wake-ups, and shedding will not do it.
+
+We took the machine's quarter of headroom for granted, and timed the peak only after most of 0.4.0's checks were in. By then it had gone, in pieces of 0.5% to 2% each.
