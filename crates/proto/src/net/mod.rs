@@ -482,7 +482,9 @@ impl Net {
 
     pub(crate) fn poll_transmit(&mut self) -> Option<Transmit> {
         let transmit = match self.transmits.pop_front()? {
-            Transmit::Envelope { to, lane, bytes } if self.lossy.may_slice(self.pace, to, bytes.len()) => {
+            Transmit::Envelope { to, lane, bytes }
+                if self.lossy.may_slice(self.pace, &self.halts, to, bytes.len()) =>
+            {
                 for bytes in self.lossy.slice(&bytes).rev() {
                     self.transmits.push_front(Transmit::Envelope { to, lane, bytes });
                 }

@@ -1,7 +1,7 @@
 //! Large entries on a network that loses datagrams, and so loses most large envelopes.
 
 use tidegate_proto::*;
-use tidegate_sim::World;
+use tidegate_sim::{Conditions, Ends, World};
 
 use crate::{lab::*, puppet::*};
 
@@ -21,6 +21,11 @@ fn send_doomed(lab: &mut Lab, from: ActorId, bytes: usize) -> (Letter, Letter) {
 
 #[track_caller]
 fn expect_reports_in_bound(lab: &mut Lab, from: ActorId, sends: &[(Letter, Letter)]) {
+    expect_reports_within(lab, from, sends, ms(20) + lab.cluster().settings.report_bound);
+}
+
+#[track_caller]
+fn expect_reports_within(lab: &mut Lab, from: ActorId, sends: &[(Letter, Letter)], limit: Span) {
     lab.run_for(Span::secs(3));
     let history = lab.history(from).body;
     for (trigger, doomed) in sends {
@@ -29,7 +34,7 @@ fn expect_reports_in_bound(lab: &mut Lab, from: ActorId, sends: &[(Letter, Lette
         let is_report =
             |seen: &&Seen| matches!(seen.cause, Cause::Report { returned, .. } if returned == doomed);
         let waited = history.iter().find(is_report).expect("it was reported").started - sent.started;
-        assert!(waited <= ms(20) + lab.cluster().settings.report_bound, "waited {waited:?} for {doomed:?}");
+        assert!(waited <= limit, "waited {waited:?} for {doomed:?}");
     }
 }
 
@@ -63,4 +68,20 @@ fn a_neighbour_s_large_entries_do_not_keep_an_actor_from_its_reports() {
         let sends: Vec<_> = (0..100).map(send).collect();
         expect_reports_in_bound(lab, carrier(0, 0), &sends);
     });
+}
+
+/// Whole envelopes of this size hardly ever arrive, so without slices each leader is deposed for committing nothing.
+#[test]
+fn nodes_that_are_short_of_processor_time_still_commit_and_report_large_turns() {
+    for seed in 1..=10 {
+        Lab::new(seed, |setup| setup.hardware.wake_latency = ms(3)).run(|lab| {
+            let loss = Conditions { loss: 0.1, ..Conditions::PERFECT };
+            let lossy = lab.impair(Ends::all(), Ends::all(), false, loss);
+            let sends: Vec<_> = (0..8).map(|_| send_doomed(lab, carrier(0, 0), 250_000)).collect();
+            lab.run_for(Span::secs(3));
+            // Only so that the history can be read.
+            lab.heal(lossy);
+            expect_reports_within(lab, carrier(0, 0), &sends, Span::secs(1));
+        });
+    }
 }
