@@ -62,4 +62,31 @@ reports on a send with a 20 ms deadline, in ms from its turn, on an equipment an
 
 A wider window would shorten that, but a stop commits only after what is ahead of it.
 
-A strained node does not slice, so heavy loss together with a lack of processor time can still make reports late.
+## A strained node must slice too
+
+At first a strained node never sliced. A drill on real processes, with 10% loss, three nodes on one core and actors sending
+5,000 messages of 1 KB a second, then ended in `silent_loss` in five of six runs, of 83 to 1,920 messages.
+
+Nothing was lost. In the records of four such runs, 11,223 messages had no outcome at their sender's last roll call, and a
+report's turn ran for every one of them afterwards. But they had waited for many seconds.
+
+We guessed that reports queued behind large turns. In fact the shard could not commit. A carrier that is behind sends 256 KB in a
+turn, and a whole piece of 24 KB arrives about one time in six. After 250 ms without a commit a follower took over, ran the same
+turn again, and fared no better. One carrier ran 117 sending turns, of which two had counted by its roll call. The simulator had not
+shown it, since its nodes are not strained unless a test makes them wake late.
+
+Now a strained node slices while `net/halts.rs` remembers a halt: both followers had a gap, and a repeat was lost too. One slow
+follower, which is what made slicing harmful above, is no halt. The trial and its allowance still apply. Slicing whatever the strain
+was not tried.
+
+| one core of a busy host | runs | on time | takeovers | `silent_loss` | late reports to stalled senders |
+|---|---|---|---|---|---|
+| before | 6 | 0 to 34% | 7 to 29 | in 5 | 2,239 to 12,617 |
+| after | 4 | 81 to 97% | none | none | 0 to 45 |
+| before, beside two busy loops | 1 | 0% | 13 | none | 4,458 |
+| after, beside two busy loops | 3 | 14 to 54% | 1 or 2 | none | 1,130 to 7,915 |
+
+The host's load varied. The one pair that ran side by side had 34% and 97%. In `heavy-payloads` no stop of 422 failed in two runs
+with the change. Two runs without it lost 4 and 17, and each had one `broken_admission`; we take that difference for noise.
+
+So heavy loss together with a lack of processor time can still make reports late.
