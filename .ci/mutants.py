@@ -24,9 +24,10 @@ BUILD = {
 
 
 def copy_sources() -> None:
-    shutil.rmtree(COPY / "crates", ignore_errors=True)
-    # Plain copies get new times, so that no earlier mutant's build is reused.
-    shutil.copytree(ROOT / "crates", COPY / "crates", copy_function=shutil.copy)
+    for folder in ("crates", "testing"):
+        shutil.rmtree(COPY / folder, ignore_errors=True)
+        # Plain copies get new times, so that no earlier mutant's build is reused.
+        shutil.copytree(ROOT / folder, COPY / folder, copy_function=shutil.copy)
     for name in ("Cargo.toml", "Cargo.lock"):
         shutil.copy(ROOT / name, COPY)
 
@@ -68,7 +69,7 @@ def failed_test(tests: str) -> str | None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("file", type=Path, help="a mutants.toml under crates/model or crates/sim")
+    parser.add_argument("file", type=Path, help="a mutants.toml under testing/model or crates/sim")
     parser.add_argument("words", nargs="*", default=[""], help="only the rules that contain one of these")
     parser.add_argument("--match", action="store_true", help="only check that each edit fits its source")
     arguments = parser.parse_args()

@@ -21,9 +21,9 @@ oscillator is caught.
 ## Two clocks instead of intervals
 
 The first sketch stored every time as an interval and widened all of them at each takeover. With 50,000 waiting
-messages that is a pass over the backlog at the worst moment. Instead a shard has two clocks. `Fast` never
-understates elapsed time and judges deadlines and freshness; `Slow` never overstates it and judges releases and
-minimum waits. A takeover moves `Fast` ahead by the doubt, and stored times stay as they are. A blackout is the same
+messages that is a pass over the backlog at the worst moment. Instead a shard has two clocks. `UpperTime` never
+understates elapsed time and judges deadlines and freshness; `LowerTime` never overstates it and judges releases and
+minimum waits. A takeover moves `UpperTime` ahead by the doubt, and stored times stay as they are. A blackout is the same
 thing with a doubt of two days. The types keep one from being compared with the other.
 
 What it costs: after a blackout every waiting message is missed even if power was gone for a second, and a

@@ -35,7 +35,7 @@ The model check drives the real code with up to three spare nodes. The node that
 
 None has a violation. Two early counterexamples were errors in the model, which counted the disk of a leader that was leaving.
 
-Four mutants of the rules are caught. Removing the newcomer's wait for both welcomes is not, in 3,000,000 walks. That rule rests on an argument: a member answers the newcomer and hands over to it, loses the new seats in a restart, and recovers under the old ones without ever meeting the newcomer, who then uses the forgotten vote. `crates/model/tests/welcome.rs` tests only that the rule is kept. Asking the zone before a first start is tested in the simulator, not in the model.
+Four mutants of the rules are caught. Removing the newcomer's wait for both welcomes is not, in 3,000,000 walks. That rule rests on an argument: a member answers the newcomer and hands over to it, loses the new seats in a restart, and recovers under the old ones without ever meeting the newcomer, who then uses the forgotten vote. `testing/model/tests/welcome.rs` tests only that the rule is kept. Asking the zone before a first start is tested in the simulator, not in the model.
 
 The simulator's storms replace, drain and terminate nodes: 1,000 seeds passed at a4a1524.
 

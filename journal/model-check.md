@@ -7,12 +7,12 @@ Replication departs from Raft where published protocols have had bugs: votes are
 ```sh
 cargo test -p tidegate-model                      # the quick suite: about 30 s on two cores
 cargo run --release -p tidegate-model -- deep     # about 13 minutes on six
-.ci/mutants.py crates/model/mutants.toml          # disables replication's rules one at a time
+.ci/mutants.py testing/model/mutants.toml          # disables replication's rules one at a time
 ```
 
 ## Choices
 
-**The real code, or a model of it.** `Replica` can be cloned and hashed and has no timers, so the check drives the real code. The group rules are spread through a leader that cannot be copied, so they are restated in `crates/model/src/group`, which was compared with `leader/members.rs` and `leader/decider.rs` by reading. Nothing keeps those two in step.
+**The real code, or a model of it.** `Replica` can be cloned and hashed and has no timers, so the check drives the real code. The group rules are spread through a leader that cannot be copied, so they are restated in `testing/model/src/group`, which was compared with `leader/members.rs` and `leader/decider.rs` by reading. Nothing keeps those two in step.
 
 **A search of our own, not stateright.** One step here contains many choices: each envelope that it causes may arrive, be lost or be delayed. Straight-line code that asks for each choice, under an odometer that tries every answer, avoids storing the states in between. The same code takes random walks. stateright was not tried.
 
@@ -53,7 +53,7 @@ It also showed a duty of the timers. A replica that probes after an election of 
 ## Teeth
 
 - The tests drop each of replication's three assumptions (one bad disk at a time, and the two duties of the link layer) and each of eleven group rules, and require a counterexample.
-- `crates/model/mutants.toml` disables 24 rules in the real replication code. The quick suite catches 23. "An election of all three needs all three" takes the deep one.
+- `testing/model/mutants.toml` disables 24 rules in the real replication code. The quick suite catches 23. "An election of all three needs all three" takes the deep one.
 - Two more edits gave no counterexample in 180,000 walks each, and are not in that file: letting a replica acknowledge while it catches up, and letting an election of all three go on after a voter restarts. Both rules seem to be caution that safety does not need. They stay.
 
 ## What is not checked

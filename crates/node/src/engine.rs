@@ -17,8 +17,8 @@ use crate::{
     Error, Status,
     casualties::{Casualties, Findings},
     clock::LocalClock,
-    errands::{Errand, Errands},
     inbox::{Inbox, Notice},
+    inline_tasks::{InlineTask, InlineTasks},
     logging::log_event,
     overruns::Overruns,
     restoring::Read,
@@ -78,7 +78,7 @@ pub(crate) struct Engine {
     early_outputs: Vec<Output>,
     /// Empty between cycles.
     transmits: Vec<Transmit>,
-    errands: Errands,
+    inline_tasks: InlineTasks,
     runner: Arc<Runner>,
     standby: Standby<Box<Engine>>,
     urgent_workers: Workers<Job, (Lane, Notice)>,
@@ -146,7 +146,7 @@ impl Engine {
             notices,
             early_outputs: Vec::new(),
             transmits: Vec::new(),
-            errands: Errands::default(),
+            inline_tasks: InlineTasks::default(),
             standby,
             urgent_workers: runner.workers("tidegate-urgent", Rank::Urgent),
             background_workers: runner.workers("tidegate-work", Rank::Background),
@@ -186,13 +186,13 @@ impl Engine {
         let runner = self.runner.clone();
         self.wire.boost.follow_this_thread();
         loop {
-            let errand = match self.work() {
-                ControlFlow::Continue(errand) => errand,
+            let task = match self.work() {
+                ControlFlow::Continue(task) => task,
                 ControlFlow::Break(result) => return self.ending.result = result,
             };
-            let (notice, engine) = self.standby.arm().lend(self, || match errand {
-                Errand::Job(job) => Some(runner.run(job)),
-                Errand::Write(write) => write.run().map(Notice::of_disk),
+            let (notice, engine) = self.standby.arm().lend(self, || match task {
+                InlineTask::Job(job) => Some(runner.run(job)),
+                InlineTask::Write(write) => write.run().map(Notice::of_disk),
             });
             let Some(engine) = engine else {
                 return notice.into_iter().for_each(|(lane, notice)| runner.inbox.post(lane, notice));
@@ -204,12 +204,12 @@ impl Engine {
         }
     }
 
-    /// Goes through cycles until there is an errand for this thread.
-    fn work(&mut self) -> ControlFlow<Stop, Errand> {
+    /// Goes through cycles until there is an inline task for this thread.
+    fn work(&mut self) -> ControlFlow<Stop, InlineTask> {
         loop {
-            // Errands that are ready run back to back, since each step of the protocol has a cost of its own.
-            if let Some(errand) = self.next_errand(false) {
-                return ControlFlow::Continue(errand);
+            // Inline tasks that are ready run back to back, since each step of the protocol has a cost of its own.
+            if let Some(task) = self.next_task(false) {
+                return ControlFlow::Continue(task);
             }
             self.take_notices()?;
             if self.wire.clock.0.is_some() {
@@ -221,9 +221,9 @@ impl Engine {
             self.node.advance(now);
             self.carry_out(now)?;
             self.wire.boost.set_yielding(self.stop_written_at.is_some_and(|at| now - at > SYNC_OVERDUE));
-            self.errands.add_writes(self.store.submit());
-            if let Some(errand) = self.next_errand(true) {
-                return ControlFlow::Continue(errand);
+            self.inline_tasks.add_writes(self.store.submit());
+            if let Some(task) = self.next_task(true) {
+                return ControlFlow::Continue(task);
             }
             self.standby.disarm();
             self.runner.overruns.demote();
@@ -239,7 +239,7 @@ impl Engine {
                 LANES.into_iter().for_each(|lane| self.wire.flush(lane));
                 return ControlFlow::Break(self.crash.map(Error::Crashed).map_or(Ok(()), Err));
             }
-            let wake = if self.errands.end_cycle() { now } else { self.node.next_wake() };
+            let wake = if self.inline_tasks.end_cycle() { now } else { self.node.next_wake() };
             self.await_input(wake.min(self.stop_by.unwrap_or(Instant::NEVER)))?;
         }
     }
@@ -358,21 +358,21 @@ impl Engine {
         ControlFlow::Continue(())
     }
 
-    /// Without `advanced`, the protocol has yet to see the last errand's result, which a stop may be waiting for.
-    fn next_errand(&mut self, advanced: bool) -> Option<Errand> {
-        if !advanced && self.errands.is_hurried {
+    /// Without `advanced`, the protocol has yet to see the last task's result, which a stop may be waiting for.
+    fn next_task(&mut self, advanced: bool) -> Option<InlineTask> {
+        if !advanced && self.inline_tasks.is_hurried {
             return None;
         }
-        let errand = self.errands.next()?;
-        self.jobs.on_io_thread += u64::from(matches!(errand, Errand::Job(_)));
-        // Lazy traffic waits for what the errand will add to it.
+        let task = self.inline_tasks.next()?;
+        self.jobs.on_io_thread += u64::from(matches!(task, InlineTask::Job(_)));
+        // Lazy traffic waits for what the task will add to it.
         self.wire.flush(Lane::Safety);
         self.wire.flush(Lane::Prompt);
-        Some(errand)
+        Some(task)
     }
 
     fn carry_out(&mut self, now: Instant) -> ControlFlow<Stop> {
-        self.errands.is_hurried = false;
+        self.inline_tasks.is_hurried = false;
         let mut early = std::mem::take(&mut self.early_outputs).into_iter();
         while let Some(output) = early.next().or_else(|| self.node.poll_output()) {
             match output {
@@ -381,7 +381,7 @@ impl Engine {
                     // No stop waits for planning, so its thread is not to be raised.
                     let lane = if pool == Pool::Planning { lane.max(Lane::Prompt) } else { lane };
                     if lane == Lane::Safety {
-                        self.errands.is_hurried = true;
+                        self.inline_tasks.is_hurried = true;
                         self.stop_written_at.get_or_insert(now);
                     }
                     self.store.write(shard, pool, number, lane, write);
@@ -399,7 +399,7 @@ impl Engine {
     }
 
     fn place(&mut self, job: Job) -> Result<(), Error> {
-        let Some(job) = self.errands.offer(job) else { return Ok(()) };
+        let Some(job) = self.inline_tasks.offer(job) else { return Ok(()) };
         self.jobs.on_workers += 1;
         if job.is_background() { &self.background_workers } else { &self.urgent_workers }.start(job)
     }

@@ -15,9 +15,9 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Address, Fast, Lane, Moment, Reason, ShardId, Span, Term, Ticket,
+    ActorId, Address, Lane, Moment, Reason, ShardId, Span, Term, Ticket, UpperTime,
     net::frame::{Leadership, Stamp},
-    rules::across::{Seat, Word},
+    rules::across::{GroupPlace, RuleMessage},
     sets::{SetWord, StopWord},
     stream::{Message, Status},
 };
@@ -35,7 +35,7 @@ pub(crate) struct GroupId {
 
 /// A message's place in a group.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Membership {
+pub(crate) struct GroupMembership {
     pub ticket: Ticket,
     pub decider: ShardId,
     pub index: u16,
@@ -49,9 +49,9 @@ pub(crate) struct Membership {
     pub formed: Option<(Term, Moment)>,
 }
 
-impl Membership {
-    pub(crate) fn gathered(seat: Seat) -> Self {
-        let Seat { group, formed, window, index, size, ordered, next } = seat;
+impl GroupMembership {
+    pub(crate) fn gathered(place: GroupPlace) -> Self {
+        let GroupPlace { group, formed, window, index, size, ordered, next } = place;
         let (ticket, formed) = (Ticket(group.number), Some((group.term, formed)));
         Self { ticket, decider: group.shard, index, size, ordered, next, deadline: window, formed }
     }
@@ -94,11 +94,11 @@ impl Membership {
 
 impl Message {
     /// The deadline to batch it by. A group with a short one needs that time for its round.
-    pub(crate) fn wanted_by(&self, tick: Span) -> Fast {
+    pub(crate) fn wanted_by(&self, tick: Span) -> UpperTime {
         let Some(group) = &self.group else { return self.expires() };
         let steps = if group.ordered { i64::from(group.size) } else { 0 };
         if self.deadline < tick * UNBATCHED_TICKS + tick / 2 * steps {
-            self.sent.fast
+            self.sent.upper
         } else {
             self.expires()
         }
@@ -119,7 +119,7 @@ pub(crate) enum GroupMessage {
     Rule {
         from: (ShardId, Leadership),
         stamp: Stamp,
-        word: Word,
+        word: RuleMessage,
     },
     /// Members may run: all of an atomic group, and those of an ordered group up to this one.
     Go {

@@ -112,7 +112,7 @@ impl Host {
     pub(crate) fn send_operation(&mut self, to: Peer, shard: ShardId, what: Operation) {
         self.net.send(
             to,
-            self.net.pace.at_once(Lane::Lazy),
+            self.net.step.at_once(Lane::Lazy),
             Frame::Operation { shard, what: Box::new(what) },
         );
     }
@@ -121,20 +121,20 @@ impl Host {
         let listed = self.net.cluster.nodes.get(known as usize).zip(self.addresses.get(known as usize));
         let newcomer = listed
             .map(|(spec, &address)| Box::new(Newcomer { id: NodeId(known), spec: spec.clone(), address }));
-        self.net.send(from, self.net.pace.at_once(Lane::Lazy), Frame::Newcomer(newcomer));
+        self.net.send(from, self.net.step.at_once(Lane::Lazy), Frame::Newcomer(newcomer));
     }
 
     pub(crate) fn answer_roll(&mut self, from: Peer, shard: ShardId, version: u32, round: u32) {
         let Some(route) = self.net.route(shard) else { return };
         let message = Message::roll_answer(route.seats, self.register.has_run(shard), version, round);
         let answer = Replicate { shard, version: route.seats.version(), message, note: Note::None };
-        self.net.send(from, self.net.pace.at_once(Lane::Prompt), Frame::Replicate(answer));
+        self.net.send(from, self.net.step.at_once(Lane::Prompt), Frame::Replicate(answer));
     }
 
     /// Call it on each tick.
     pub(crate) fn tend_disk(&mut self) {
         let now = self.net.now();
-        self.disk.handle_tick(now, self.net.pace.tick);
+        self.disk.handle_tick(now, self.net.step.tick);
         if let Some(bytes) = self.room.shortfall() {
             self.report_trouble(
                 DISK_SHORT,

@@ -14,14 +14,14 @@ use std::{
 };
 
 use crate::{
-    ActorId, ActorType, Address, BYTES_MAX, Blob, Clock, Fast, Input, Instant, Kind, LATCH_BYTES_MAX, Lane,
-    Live, Part, Position, Priority, Program, Report, ShardId, Snapshot, Span, Term, Timeline, Turn,
+    ActorId, ActorType, Address, BYTES_MAX, Blob, Clock, Input, Instant, Kind, LATCH_BYTES_MAX, Lane, Live,
+    Part, Position, Priority, Program, Report, ShardId, Snapshot, Span, Term, Timeline, Turn, UpperTime,
     cache::fetch,
     net::frame::Stamp,
     program::Effect,
-    rations::Rations,
     rules::Fields,
-    spawning::Nursery,
+    send_budget::SendBudget,
+    spawning::SlotAllocator,
     state::{Delta, State, Unreadable},
     stream::{Inbound, StreamKey},
     timer_lists::{TIMERS_AT_ONCE, list_timers},
@@ -110,17 +110,17 @@ pub(crate) struct Batch {
     pub program: Arc<dyn Program>,
     pub timeline: Timeline,
     pub cancelled: Arc<AtomicBool>,
-    pub nursery: Nursery,
-    pub seats: Vec<Seat>,
+    pub slot_allocator: SlotAllocator,
+    pub actors: Vec<BatchActor>,
     pub turns: Vec<PlannedTurn>,
-    /// The last seats and turns are provisional ones that are run again, each after the seat named here.
+    /// The last actors and turns are provisional ones that are run again, each after the actor named here.
     pub redone: Vec<usize>,
     pub effects: Vec<Effect>,
-    pub rations: Option<Box<Rations>>,
+    pub send_budget: Option<Box<SendBudget>>,
 }
 
 /// One actor's part in a batch.
-pub(crate) struct Seat {
+pub(crate) struct BatchActor {
     pub actor: ActorId,
     pub actor_type: ActorType,
     /// As it was before the batch, and its version.
@@ -157,12 +157,12 @@ pub(crate) struct Seat {
 
 pub(crate) struct PlannedTurn {
     pub item: u64,
-    pub seat: usize,
+    pub batch_actor: usize,
     pub cause: Cause,
     /// The turn must end by then.
-    pub until: Fast,
+    pub until: UpperTime,
     /// The tightest that its rules and its group set. Its commands and replies expire with it.
-    pub limit: Fast,
+    pub limit: UpperTime,
     pub end: TurnEnd,
     /// What the reports of its refused sends took.
     pub shedding: Span,
@@ -279,7 +279,7 @@ impl Batch {
         let mut now = clock.now();
         // Handlers that take far longer than planned must not keep newer, more urgent turns waiting.
         let cut_off = now + planned * 2 + Span::millis(1);
-        let (turns, seats) = (self.turns.len() - self.redone.len(), self.seats.len() - self.redone.len());
+        let (turns, actors) = (self.turns.len() - self.redone.len(), self.actors.len() - self.redone.len());
         let mut timers = 0;
         for at in 0..turns {
             if now > cut_off || timers > 2 * TIMERS_AT_ONCE || self.cancelled.load(Ordering::Relaxed) {
@@ -287,45 +287,48 @@ impl Batch {
             }
             self.prefetch_turn(at + TURNS_AHEAD);
             note(self.turns[at].item);
-            let timers_before = self.seats[self.turns[at].seat].timers.len();
+            let timers_before = self.actors[self.turns[at].batch_actor].timers.len();
             self.turns[at].end = self.run_turn(at, clock, &mut now);
-            timers += self.seats[self.turns[at].seat].timers.len() - timers_before;
+            timers += self.actors[self.turns[at].batch_actor].timers.len() - timers_before;
             // Of several turns, each takes a try alone to be blamed for its reports or its state.
             note(if turns == 1 { self.turns[at].item } else { NO_TURN });
             self.shed_sends(at, clock, &mut now, cut_off);
-            if self.part == Part::Body && self.seats[self.turns[at].seat].sends_stop {
+            if self.part == Part::Body && self.actors[self.turns[at].batch_actor].sends_stop {
                 break;
             }
         }
         let mut scratch = Vec::with_capacity(SCRATCH_BYTES);
-        for seat in 0..seats {
-            let Err(error) = self.seats[seat].save(self.part, &mut scratch) else { continue };
-            let ran = |turn: &&mut PlannedTurn| turn.seat == seat && matches!(turn.end, TurnEnd::Ran { .. });
+        for batch_actor in 0..actors {
+            let Err(error) = self.actors[batch_actor].save(self.part, &mut scratch) else { continue };
+            let ran = |turn: &&mut PlannedTurn| {
+                turn.batch_actor == batch_actor && matches!(turn.end, TurnEnd::Ran { .. })
+            };
             match &mut self.turns.iter_mut().filter(ran).collect::<Vec<_>>()[..] {
                 [only] => only.end = TurnEnd::Failed(error),
-                several => self.seats[seat].suspects = several.len() as u32,
+                several => self.actors[batch_actor].suspects = several.len() as u32,
             }
         }
         // A member that has voted must not be failed.
         note(NO_TURN);
         for at in 0..self.redone.len() {
-            let (ordinary, again) = self.seats.split_at_mut(seats);
-            let (ahead, seat) = (&mut ordinary[self.redone[at]], &mut again[at]);
+            let (ordinary, again) = self.actors.split_at_mut(actors);
+            let (ahead, batch_actor) = (&mut ordinary[self.redone[at]], &mut again[at]);
             if let Some(saved) = ahead.saved_after().filter(|_| !ahead.retires) {
-                (seat.saved, seat.tickets, seat.live) = (saved, ahead.tickets, ahead.live.take());
+                (batch_actor.saved, batch_actor.tickets, batch_actor.live) =
+                    (saved, ahead.tickets, ahead.live.take());
                 self.turns[turns + at].end = self.run_turn(turns + at, clock, &mut now);
-                // A seat that cannot be saved does not count.
-                _ = self.seats[seats + at].save(self.part, &mut scratch);
+                // An actor that cannot be saved does not count.
+                _ = self.actors[actors + at].save(self.part, &mut scratch);
             }
         }
     }
 
     fn prefetch_turn(&self, at: usize) {
         let Some(turn) = self.turns.get(at) else { return };
-        let seat = &self.seats[turn.seat];
-        if !seat.ran {
-            seat.live.as_deref().into_iter().for_each(fetch);
-            fetch(&*seat.saved);
+        let batch_actor = &self.actors[turn.batch_actor];
+        if !batch_actor.ran {
+            batch_actor.live.as_deref().into_iter().for_each(fetch);
+            fetch(&*batch_actor.saved);
         }
         if let Cause::Message { inbound, .. } = &turn.cause {
             fetch(&*inbound.message.payload);
@@ -334,12 +337,12 @@ impl Batch {
 
     /// `now` is the latest reading of the clock, and ends as one taken after the handler.
     fn run_turn(&mut self, at: usize, clock: &dyn Clock, now: &mut Instant) -> TurnEnd {
-        let Self { program, timeline, seats, turns, effects, part, nursery, redone, .. } = self;
+        let Self { program, timeline, actors, turns, effects, part, slot_allocator, redone, .. } = self;
         let (planned, first_effect) = (&turns[at], effects.len());
-        let seat = &mut seats[planned.seat];
+        let batch_actor = &mut actors[planned.batch_actor];
         let input = match &planned.cause {
-            _ if seat.spoiled || seat.closed => return TurnEnd::NotRun,
-            Cause::Timer { key, .. } if seat.timers.contains(key) => return TurnEnd::NotRun,
+            _ if batch_actor.spoiled || batch_actor.closed => return TurnEnd::NotRun,
+            Cause::Timer { key, .. } if batch_actor.timers.contains(key) => return TurnEnd::NotRun,
             Cause::Timer { kind, payload, .. } => Input::Timer { kind: *kind, payload },
             Cause::Message { from, inbound } => {
                 Input::Message { from: *from, kind: inbound.message.kind, payload: &inbound.message.payload }
@@ -348,12 +351,14 @@ impl Batch {
             Cause::Start => Input::Start,
             Cause::Report(report) => Input::Report(report),
         };
-        let live = match &mut seat.live {
+        let live = match &mut batch_actor.live {
             Some(live) => live,
-            None => match guarded(|| program.load(seat.actor, seat.actor_type, *part, &seat.saved)) {
-                Ok(live) => seat.live.insert(live),
+            None => match guarded(|| {
+                program.load(batch_actor.actor, batch_actor.actor_type, *part, &batch_actor.saved)
+            }) {
+                Ok(live) => batch_actor.live.insert(live),
                 Err(error) => {
-                    seat.spoiled = true;
+                    batch_actor.spoiled = true;
                     return TurnEnd::Failed(error);
                 }
             },
@@ -361,12 +366,13 @@ impl Batch {
         let started = clock.now();
         *now = started;
         let start = timeline.at(started);
-        if start.fast >= planned.until {
+        if start.upper >= planned.until {
             // A later turn of the same sender must not overtake one that may yet be tried again.
-            seat.closed = true;
+            batch_actor.closed = true;
             return TurnEnd::NotRun;
         }
-        let (actor, latch, next_ticket) = (seat.actor, &seat.latch[..], &mut seat.tickets);
+        let (actor, latch, next_ticket) =
+            (batch_actor.actor, &batch_actor.latch[..], &mut batch_actor.tickets);
         let mut turn = Turn {
             actor,
             now: start,
@@ -375,7 +381,7 @@ impl Batch {
             latch,
             clock,
             next_ticket,
-            nursery,
+            slot_allocator,
             effects,
         };
         let result = guarded(|| live.run(input, &mut turn));
@@ -383,21 +389,21 @@ impl Batch {
         *now = ended;
         // A turn that is run again after others could not wait for their list.
         if *part == Part::Body && redone.is_empty() {
-            seat.closed |= list_timers(effects, first_effect, &**program, seat.actor_type);
+            batch_actor.closed |= list_timers(effects, first_effect, &**program, batch_actor.actor_type);
         }
         let end = match result {
             Err(error) => TurnEnd::Failed(error),
-            Ok(()) if timeline.at(ended).fast > planned.until => TurnEnd::Overran { took: ended - started },
+            Ok(()) if timeline.at(ended).upper > planned.until => TurnEnd::Overran { took: ended - started },
             Ok(()) => TurnEnd::Ran { started, ended, effects: first_effect..effects.len() },
         };
-        seat.spoiled = !matches!(end, TurnEnd::Ran { .. });
-        seat.ran = true;
-        seat.note_effects(&effects[first_effect..]);
+        batch_actor.spoiled = !matches!(end, TurnEnd::Ran { .. });
+        batch_actor.ran = true;
+        batch_actor.note_effects(&effects[first_effect..]);
         end
     }
 }
 
-impl Seat {
+impl BatchActor {
     pub(crate) fn note_effects(&mut self, effects: &[Effect]) {
         for effect in effects {
             match effect {

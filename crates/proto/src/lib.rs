@@ -27,7 +27,6 @@ pub mod observe;
 mod operations;
 mod outcome;
 mod program;
-mod rations;
 mod register;
 #[doc(hidden)]
 pub mod replication;
@@ -35,6 +34,7 @@ mod room;
 mod rope;
 pub mod rules;
 mod screen;
+mod send_budget;
 mod sets;
 mod shard;
 mod spawning;

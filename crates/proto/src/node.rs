@@ -272,7 +272,7 @@ impl Node {
     /// Does all that is due.
     pub fn advance(&mut self, now: Instant) {
         self.host.net.begin_step(now);
-        let (now, begins) = (self.host.net.now(), self.host.net.pace.on_tick);
+        let (now, begins) = (self.host.net.now(), self.host.net.step.on_tick);
         // A tick that finds the last one waiting waits for nothing, or short ticks might never get to send.
         let is_behind = begins && self.stage.ends() != Instant::NEVER;
         if begins {
@@ -290,10 +290,10 @@ impl Node {
         }
 
         let seals = is_behind || matches!(self.stage, Stage::Turns { began } if self.has_run_turns(began));
-        self.host.net.pace.on_tick = seals;
+        self.host.net.step.on_tick = seals;
         self.shards.iter_mut().for_each(|shard| shard.flush(&mut self.host));
         if seals {
-            self.host.writes.handle_tick(now, self.host.net.pace.tick);
+            self.host.writes.handle_tick(now, self.host.net.step.tick);
             self.stage = Stage::Writes { until: now + STAGE_PATIENCE };
             let roles =
                 self.shards.iter().filter(|shard| shard.is_seated()).map(|shard| (shard.id, shard.role()));
@@ -305,7 +305,7 @@ impl Node {
         if sends {
             self.stage = if synced { Stage::Over } else { Stage::Writes { until: Instant::NEVER } };
         }
-        self.host.net.pace.on_tick = sends;
+        self.host.net.step.on_tick = sends;
         self.shards.iter_mut().for_each(|shard| shard.acknowledge(&mut self.host));
         self.host.net.flush(sends);
     }

@@ -1,8 +1,8 @@
 //! What the runtime needs from the user's actors, with their types erased.
 
 use crate::{
-    ActorId, ActorType, Address, Blob, Fast, Instant, Kind, Letter, Manifest, Moment, Report, SetId, Span,
-    Terms, Ticket, Together, name_hash, spawning::Nursery,
+    ActorId, ActorType, Address, Blob, Instant, Kind, Letter, Manifest, Moment, Report, SetId, Span, Terms,
+    Ticket, Together, UpperTime, name_hash, spawning::SlotAllocator,
 };
 
 /// The kind in the report that an actor's first turn has failed.
@@ -111,13 +111,13 @@ pub struct Turn<'a> {
     pub(crate) actor: ActorId,
     pub(crate) now: Moment,
     /// The tightest that its rules and its group set.
-    pub(crate) limit: Fast,
+    pub(crate) limit: UpperTime,
     /// The reading of `clock` that `now` was made from.
     pub(crate) started: Instant,
     pub(crate) latch: &'a [u8],
     pub(crate) clock: &'a dyn Clock,
     pub(crate) next_ticket: &'a mut u64,
-    pub(crate) nursery: &'a mut Nursery,
+    pub(crate) slot_allocator: &'a mut SlotAllocator,
     pub(crate) effects: &'a mut Vec<Effect>,
 }
 
@@ -132,7 +132,7 @@ pub(crate) enum Effect {
     Spawn { slot: u32, actor_type: ActorType, saved: Blob },
     Retire,
     Broadcast { ticket: Ticket, set: SetId, payload: Blob, terms: Terms },
-    Membership { set: SetId, wanted: bool },
+    GroupMembership { set: SetId, wanted: bool },
     // A send that was refused, and reported, in the job.
     Shed { to: Address, kind: Kind, terms: Terms, retry_after: Span },
     // What follows was done by the turn that took such a report.
@@ -145,8 +145,8 @@ impl Turn<'_> {
     }
 
     /// The start of this turn on the shard's timeline, which never goes backwards.
-    pub fn now(&self) -> Fast {
-        self.now.fast
+    pub fn now(&self) -> UpperTime {
+        self.now.upper
     }
 
     /// The same, on both of the timeline's clocks.
@@ -156,10 +156,10 @@ impl Turn<'_> {
 
     /// These terms, with a deadline that is no later than this turn's limit.
     pub fn limited(&self, terms: Terms) -> Terms {
-        if self.limit == Fast::NEVER {
+        if self.limit == UpperTime::NEVER {
             return terms;
         }
-        let left = self.limit - self.now.fast + terms.backdate.max(Span::ZERO);
+        let left = self.limit - self.now.upper + terms.backdate.max(Span::ZERO);
         Terms { deadline: terms.deadline.min(left), ..terms }
     }
 

@@ -24,7 +24,7 @@ pub enum SpawnError {
 }
 
 /// Gives slots to the turns of one batch.
-pub(crate) struct Nursery {
+pub(crate) struct SlotAllocator {
     /// Shared by all of a term's jobs, which run side by side. A turn that is undone leaves a gap.
     pub next: Arc<AtomicU32>,
     pub room: usize,
@@ -36,9 +36,9 @@ impl Turn<'_> {
         if saved.len() > BYTES_MAX {
             return Err(SpawnError::TooLarge);
         }
-        self.nursery.room = self.nursery.room.checked_sub(1).ok_or(SpawnError::Full)?;
+        self.slot_allocator.room = self.slot_allocator.room.checked_sub(1).ok_or(SpawnError::Full)?;
         let slot = self
-            .nursery
+            .slot_allocator
             .next
             .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |slot| slot.checked_add(1))
             .map_err(|_| SpawnError::Exhausted)?;

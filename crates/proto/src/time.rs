@@ -1,7 +1,7 @@
 //! Each kind of time has its own type, and none of them is the wall clock.
 //!
-//! No clock tells true time, so a shard keeps two that enclose it. Its [`Fast`] clock never
-//! understates how much time has passed, and judges deadlines and freshness. Its [`Slow`] clock never
+//! No clock tells true time, so a shard keeps two that enclose it. Its [`UpperTime`] clock never
+//! understates how much time has passed, and judges deadlines and freshness. Its [`LowerTime`] clock never
 //! overstates it, and judges releases and minimum waits. Every doubt (drift, a takeover, a blackout)
 //! moves them further apart, which can cost time but cannot break a promise.
 
@@ -125,36 +125,36 @@ clock!(
 );
 clock!(
     /// A reading of a timeline's clock that never understates the time that has passed.
-    Fast
+    UpperTime
 );
 clock!(
     /// A reading of a timeline's clock that never overstates the time that has passed.
-    Slow
+    LowerTime
 );
 
 /// One moment, on both clocks of a timeline.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Moment {
-    pub fast: Fast,
-    pub slow: Slow,
+    pub upper: UpperTime,
+    pub lower: LowerTime,
 }
 
 impl Moment {
     /// How long ago `earlier` truly was.
     pub fn since(self, earlier: Moment) -> Age {
-        Age { least: self.slow - earlier.slow, most: self.fast - earlier.fast }
+        Age { least: self.lower - earlier.lower, most: self.upper - earlier.upper }
     }
 
     /// The moment that was `age` ago, such that [`since`](Self::since) stays a true bound.
     pub fn before(self, age: Age) -> Moment {
-        Moment { fast: self.fast - age.most, slow: self.slow - age.least }
+        Moment { upper: self.upper - age.most, lower: self.lower - age.least }
     }
 }
 
 impl ops::Add<Span> for Moment {
     type Output = Self;
     fn add(self, span: Span) -> Self {
-        Moment { fast: self.fast + span, slow: self.slow + span }
+        Moment { upper: self.upper + span, lower: self.lower + span }
     }
 }
 
@@ -184,7 +184,7 @@ pub(crate) const fn error_ppm(drift_ppm: u32) -> u32 {
     (drift_ppm + drift_ppm * drift_ppm / (1_000_000 - drift_ppm) + 1) as u32
 }
 
-/// How much a timeline's fast clock gains on its slow one, while the slow one counts off `wait`.
+/// How much a timeline's upper clock gains on its lower one, while the lower one counts off `wait`.
 pub(crate) fn parting(wait: Span, drift_ppm: u32) -> Span {
     if wait <= Span::ZERO {
         return Span::ZERO;
@@ -210,19 +210,19 @@ impl Timeline {
         let elapsed = now - self.anchor;
         let doubt = elapsed.scaled(self.drift_ppm.into(), 1_000_000);
         Moment {
-            fast: self.at_anchor.fast + (elapsed + doubt),
-            slow: self.at_anchor.slow + (elapsed - doubt),
+            upper: self.at_anchor.upper + (elapsed + doubt),
+            lower: self.at_anchor.lower + (elapsed - doubt),
         }
     }
 
-    /// A local time, just after the fast clock has reached `time`.
-    pub fn when_fast(&self, time: Fast) -> Instant {
-        self.local(time - self.at_anchor.fast, i64::from(self.drift_ppm))
+    /// A local time, just after the upper clock has reached `time`.
+    pub fn when_upper(&self, time: UpperTime) -> Instant {
+        self.local(time - self.at_anchor.upper, i64::from(self.drift_ppm))
     }
 
-    /// A local time, just after the slow clock has reached `time`.
-    pub fn when_slow(&self, time: Slow) -> Instant {
-        self.local(time - self.at_anchor.slow, -i64::from(self.drift_ppm))
+    /// A local time, just after the lower clock has reached `time`.
+    pub fn when_lower(&self, time: LowerTime) -> Instant {
+        self.local(time - self.at_anchor.lower, -i64::from(self.drift_ppm))
     }
 
     fn local(&self, elapsed: Span, ppm: i64) -> Instant {

@@ -11,7 +11,7 @@ use super::{
     answers::{Answers, SLOWLY},
 };
 use crate::{
-    Fast, Instant, Lane, ShardId, Span, Term, Timeline,
+    Instant, Lane, ShardId, Span, Term, Timeline, UpperTime,
     net::{Net, frame::Stamp},
     state::{Issued, State, Told, Window},
     stream::Party,
@@ -144,10 +144,10 @@ impl Delivery {
         }
         let moment = view.timeline.at(now);
         let expires = window.get(synced.saturating_sub(1)).map(|it| it.command.outgoing.message.expires());
-        let can_be_on_time = expires > Some(moment.fast);
+        let can_be_on_time = expires > Some(moment.upper);
         let mut send = |end: u64, vouched: Option<Term>, by_all: bool| {
             let first = self.received + 1;
-            let commands = word(window, line, epoch, first.min(end)..end, moment.fast, vouched);
+            let commands = word(window, line, epoch, first.min(end)..end, moment.upper, vouched);
             let stamp = Stamp { at: now, moment };
             let word = ToGateway::Commands(commands);
             let is_repeat = standing.leads && self.tries > 0;
@@ -170,7 +170,7 @@ impl Delivery {
         }
         let is_awaited = standing.leads || synced > committed;
         let mut wait = view.answers.repeat_after(line.endpoint, self.tries, can_be_on_time && is_awaited);
-        if is_awaited && !can_be_on_time && lacks(synced) && expires > Some(moment.fast - GO_SAFE_WITHIN) {
+        if is_awaited && !can_be_on_time && lacks(synced) && expires > Some(moment.upper - GO_SAFE_WITHIN) {
             wait = GO_SAFE_REPEAT;
         }
         (self.due, self.tries) =
@@ -189,7 +189,7 @@ fn word(
     Line { slot, .. }: Line,
     epoch: u64,
     numbers: std::ops::Range<u64>,
-    now: Fast,
+    now: UpperTime,
     vouched: Option<Term>,
 ) -> Commands {
     let (end, numbers) = (numbers.end, window.clamp(numbers));

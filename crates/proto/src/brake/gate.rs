@@ -11,7 +11,8 @@ use std::{
 
 use super::{COMMAND_LIFE_MAX, CommandWord, Commands, Epoch, GO_SAFE, Mark, Shift, Stop, TripWord, Welcome};
 use crate::{
-    ActorId, Address, Blob, Command, Fast, Kind, Moment, NodeId, Reason, ShardId, Slow, Span, Term, Ticket,
+    ActorId, Address, Blob, Command, Kind, LowerTime, Moment, NodeId, Reason, ShardId, Span, Term, Ticket,
+    UpperTime,
     net::frame::Run,
     sets::sent_before,
     stream::{MessageId, Status},
@@ -80,7 +81,7 @@ pub(crate) struct Waiting {
     pub from: ActorId,
     pub kind: Kind,
     pub payload: Blob,
-    pub expires: Fast,
+    pub expires: UpperTime,
     /// The sender and ticket of the trip that it closed.
     pub closed: Option<(Address, Ticket)>,
     /// Zero for the "go safe" that begins an attachment.
@@ -103,7 +104,7 @@ struct Progress {
 struct Known {
     id: (ShardId, MessageId),
     sender: Option<(Address, Ticket)>,
-    forget_at: Slow,
+    forget_at: LowerTime,
 }
 
 /// Trips that were traded for a default stop.
@@ -112,14 +113,14 @@ struct Debt {
     /// The default stops that were asked for since. Any of them pays it.
     asked: Vec<MessageId>,
     /// The one that is outstanding, and when to ask again.
-    last: Option<(MessageId, Slow)>,
+    last: Option<(MessageId, LowerTime)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Gate {
     epochs: BTreeMap<ShardId, Epoch>,
     /// Until then, an earlier gateway may still be handed something.
-    clear_at: Option<Slow>,
+    clear_at: Option<LowerTime>,
     lines: BTreeMap<ActorId, Progress>,
     commands: VecDeque<Waiting>,
     /// Those that the program has not taken yet.
@@ -162,7 +163,7 @@ impl Gate {
     pub(crate) fn handle_welcome(&mut self, shard: ShardId, welcome: Welcome, shift: Shift) {
         let is_first = self.epochs.is_empty();
         self.epochs.insert(shard, welcome.epoch);
-        self.clear_at = self.clear_at.max(Some(shift.slow(welcome.clear_at)));
+        self.clear_at = self.clear_at.max(Some(shift.lower(welcome.clear_at)));
         for (slot, kind) in welcome.owed {
             self.owe(ActorId { shard, slot }, kind);
         }
@@ -173,11 +174,11 @@ impl Gate {
     }
 
     pub(crate) fn handle_trip(&mut self, shard: ShardId, mut trip: TripWord, shift: Shift) {
-        (trip.sent, trip.expires) = (shift.moment(trip.sent), shift.fast(trip.expires));
+        (trip.sent, trip.expires) = (shift.moment(trip.sent), shift.upper(trip.expires));
         if shift.ours.since(trip.sent).least > TRIP_AGE_MAX || self.find(shard, trip.id).is_some() {
             return;
         }
-        trip.expires = trip.expires.min(shift.ours.fast + COMMAND_LIFE_MAX);
+        trip.expires = trip.expires.min(shift.ours.upper + COMMAND_LIFE_MAX);
         self.remember(shard, trip.id, Some((trip.from, trip.ticket)), shift.ours);
         if self.trips.len() == WAITING_MAX {
             self.trips.pop_front();
@@ -219,7 +220,7 @@ impl Gate {
                 outcomes.push((from, Run { first, count, status: Status::missed(Reason::Expired) }));
                 self.go_safe(from, GO_SAFE, Blob::default());
             }
-            let (expires, closed, is_late) = (shift.fast(expires), None, false);
+            let (expires, closed, is_late) = (shift.upper(expires), None, false);
             self.commands.push_back(Waiting { from, kind, payload, expires, closed, number, stop, is_late });
         }
     }
@@ -236,12 +237,12 @@ impl Gate {
         }
         let mut go_safe = None;
         while let Some(next) = self.commands.front() {
-            let status = if next.is_late || next.expires <= now.fast || next.kind == GO_SAFE {
+            let status = if next.is_late || next.expires <= now.upper || next.kind == GO_SAFE {
                 Status::missed(Reason::Expired)
             } else if next.stop.is_none() && self.is_barred(now) {
                 Status::missed(Reason::Superseded)
             } else if go_safe.is_none() {
-                Status::Delivered { from: now.fast, until: now.slow }
+                Status::Delivered { from: now.upper, until: now.lower }
             } else {
                 break;
             };
@@ -276,7 +277,7 @@ impl Gate {
 
     /// Gives late commands their outcomes, and trades overdue trips for a default stop.
     pub(crate) fn advance(&mut self, now: Moment, outcomes: &mut Outcomes) {
-        for waiting in self.commands.iter_mut().filter(|waiting| waiting.expires <= now.fast) {
+        for waiting in self.commands.iter_mut().filter(|waiting| waiting.expires <= now.upper) {
             waiting.settle(Status::missed(Reason::Expired), outcomes);
         }
         while self.commands.len() > WAITING_MAX && self.commands.iter().take(2).all(|it| it.is_late) {
@@ -286,7 +287,7 @@ impl Gate {
         let is_overdue = |(shard, trip): &mut (ShardId, TripWord)| {
             let names_it =
                 |it: &Waiting| it.from.shard == *shard && it.stop == Some(Stop { id: Some(trip.id) });
-            trip.expires + COMMAND_GRACE <= now.fast && !commands.iter().any(names_it)
+            trip.expires + COMMAND_GRACE <= now.upper && !commands.iter().any(names_it)
         };
         for (shard, trip) in self.open.extract_if(.., is_overdue).collect::<Vec<_>>() {
             self.owe(ActorId { shard, slot: trip.slot }, trip.kind);
@@ -301,20 +302,20 @@ impl Gate {
     ) {
         for (&(actor, kind), debt) in &mut self.debts {
             if self.epochs.contains_key(&actor.shard)
-                && debt.last.is_none_or(|(_, again_at)| again_at <= now.slow)
+                && debt.last.is_none_or(|(_, again_at)| again_at <= now.lower)
                 && let Some(id) = ask(actor, kind)
             {
                 if debt.asked.len() == WAITING_MAX {
                     debt.asked.remove(0);
                 }
                 debt.asked.push(id);
-                debt.last = Some((id, now.slow + DEFAULT_STOP_DEADLINE + COMMAND_GRACE));
+                debt.last = Some((id, now.lower + DEFAULT_STOP_DEADLINE + COMMAND_GRACE));
             }
         }
     }
 
     /// A default stop is known to have failed.
-    pub(crate) fn ask_again_by(&mut self, time: Slow) {
+    pub(crate) fn ask_again_by(&mut self, time: LowerTime) {
         for (_, again_at) in self.debts.values_mut().filter_map(|debt| debt.last.as_mut()) {
             *again_at = time.min(*again_at);
         }
@@ -322,12 +323,12 @@ impl Gate {
 
     /// Queues a "go safe" that stands for this command.
     pub(crate) fn go_safe(&mut self, from: ActorId, kind: Kind, payload: Blob) {
-        let (expires, closed, number, stop, is_late) = (Fast::LONG_AGO, None, 0, None, true);
+        let (expires, closed, number, stop, is_late) = (UpperTime::LONG_AGO, None, 0, None, true);
         self.commands.push_back(Waiting { from, kind, payload, expires, closed, number, stop, is_late });
     }
 
     fn is_barred(&self, now: Moment) -> bool {
-        self.has_open_trip() || self.clear_at.is_some_and(|clear_at| now.slow < clear_at)
+        self.has_open_trip() || self.clear_at.is_some_and(|clear_at| now.lower < clear_at)
     }
 
     /// A default stop that was asked for before now may have run before the trip that this stands for.
@@ -354,10 +355,10 @@ impl Gate {
     }
 
     fn remember(&mut self, shard: ShardId, id: MessageId, sender: Option<(Address, Ticket)>, now: Moment) {
-        while self.known.len() > REMEMBERED_MIN && self.known[0].forget_at <= now.slow {
+        while self.known.len() > REMEMBERED_MIN && self.known[0].forget_at <= now.lower {
             self.known.pop_front();
         }
-        self.known.push_back(Known { id: (shard, id), sender, forget_at: now.slow + REMEMBERED_FOR });
+        self.known.push_back(Known { id: (shard, id), sender, forget_at: now.lower + REMEMBERED_FOR });
     }
 }
 

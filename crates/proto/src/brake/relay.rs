@@ -16,7 +16,7 @@ use super::{
 use crate::{
     Address, ClientId, EndpointId, Instant, Lane, Moment, Peer, ShardId, Span, Timeline,
     net::{
-        Haste, Net,
+        Net, SendBy,
         frame::{Frame, Stamp},
     },
     stream::MessageId,
@@ -150,7 +150,7 @@ impl Relay {
                 let braked = Frame::Braked { shard: self.shard, ticket: trip.ticket, slot: trip.slot };
                 net.send(
                     Peer::Client(client),
-                    Haste { lane: Lane::Prompt, by: net.now() + GATHER_FOR },
+                    SendBy { lane: Lane::Prompt, at: net.now() + GATHER_FOR },
                     braked,
                 );
             }
@@ -178,7 +178,7 @@ impl Relay {
                     Addressed { shard, client, endpoint, stamp, is_repeat: pending.tries > 0, word }
                         .send(net);
                 }
-                let can_be_on_time = pending.trips.iter().any(|trip| trip.expires > moment.fast);
+                let can_be_on_time = pending.trips.iter().any(|trip| trip.expires > moment.upper);
                 pending.due = now + answers.repeat_after(endpoint, pending.tries, can_be_on_time);
                 if pending.tries == 0 {
                     pending.sent_at = now;

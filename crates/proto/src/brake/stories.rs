@@ -12,7 +12,7 @@ use super::{
     *,
 };
 use crate::{
-    ActorId, Address, ClientId, Fast, Moment, NodeId, Priority, ShardId, Slow, Term, Ticket,
+    ActorId, Address, ClientId, LowerTime, Moment, NodeId, Priority, ShardId, Term, Ticket, UpperTime,
     stream::{Party, StreamKey, Track},
 };
 
@@ -83,7 +83,7 @@ struct World {
 }
 
 fn moment(waits: u8) -> Moment {
-    Moment { fast: Fast(0), slow: Slow(0) } + (DEFAULT_STOP_DEADLINE * 2) * i64::from(waits)
+    Moment { upper: UpperTime(0), lower: LowerTime(0) } + (DEFAULT_STOP_DEADLINE * 2) * i64::from(waits)
 }
 
 fn id(turn: Turn) -> Option<MessageId> {
@@ -99,7 +99,7 @@ fn id(turn: Turn) -> Option<MessageId> {
 impl World {
     fn new(left: Bounds) -> Self {
         let mut world = Self { left, ..Self::default() };
-        let welcome = Welcome { epoch: 1, clear_at: Slow(0), latest: None, owed: Vec::new() };
+        let welcome = Welcome { epoch: 1, clear_at: LowerTime(0), latest: None, owed: Vec::new() };
         world.gate.handle_welcome(ACTOR.shard, welcome, world.shift());
         world.take().unwrap();
         world
@@ -143,7 +143,7 @@ impl World {
                 let (id, sent) = (id(Turn::Stop(stop)).unwrap(), moment(self.presses[stop].at));
                 let (from, ticket) = (Address::Client { client: ClientId(0), sender: 0 }, Ticket(id.seq));
                 let trip =
-                    TripWord { id, slot: 0, kind: STOP, from, ticket, sent, expires: sent.fast + DEADLINE };
+                    TripWord { id, slot: 0, kind: STOP, from, ticket, sent, expires: sent.upper + DEADLINE };
                 self.gate.handle_trip(ACTOR.shard, trip, self.shift());
             }
             Step::Commit(turn) => {
@@ -183,7 +183,7 @@ impl World {
                 _ => STOP,
             },
             payload: vec![number as u8].into(),
-            expires: moment(at).fast + DEADLINE,
+            expires: moment(at).upper + DEADLINE,
             ended: moment(at),
             stop: id(turn).map(|id| Stop { id: Some(id) }),
             opens_epoch: false,

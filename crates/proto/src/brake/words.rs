@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Epoch, Stop};
 use crate::{
-    Address, Blob, ClientId, EndpointId, Fast, Kind, Lane, Moment, ShardId, Slow, Term, Ticket,
+    Address, Blob, ClientId, EndpointId, Kind, Lane, LowerTime, Moment, ShardId, Term, Ticket, UpperTime,
     net::{
         Net,
         frame::{Frame, Run, Stamp},
@@ -14,14 +14,14 @@ use crate::{
 
 /// A word between one shard and one gateway. Its times are on the timeline of its stamp.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Addressed<Word> {
+pub(crate) struct Addressed<RuleMessage> {
     pub shard: ShardId,
     pub client: ClientId,
     pub endpoint: EndpointId,
     pub stamp: Stamp,
     /// To a gateway: this has been sent before. From one: it has lately needed such a repeat.
     pub is_repeat: bool,
-    pub word: Word,
+    pub word: RuleMessage,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,7 +63,7 @@ pub(crate) enum ToGateway {
 pub(crate) struct Welcome {
     pub epoch: Epoch,
     /// By then all that was sent to earlier gateways has expired.
-    pub clear_at: Slow,
+    pub clear_at: LowerTime,
     /// The latest safety command, and the slot of the actor that sent it.
     pub latest: Option<(u32, Kind, Blob)>,
     /// The stops that its predecessor may have been handed, and owed. Each with its actor's slot.
@@ -78,7 +78,7 @@ pub(crate) struct TripWord {
     pub from: Address,
     pub ticket: Ticket,
     pub sent: Moment,
-    pub expires: Fast,
+    pub expires: UpperTime,
 }
 
 /// Consecutive safety commands of one line. Any before them that the gateway lacks have expired.
@@ -98,7 +98,7 @@ pub(crate) struct Commands {
 pub(crate) struct CommandWord {
     pub kind: Kind,
     pub payload: Blob,
-    pub expires: Fast,
+    pub expires: UpperTime,
     /// When its turn ended.
     pub ended: Moment,
     pub stop: Option<Stop>,
@@ -118,16 +118,16 @@ impl Shift {
         self.ours.before(self.theirs.since(moment))
     }
 
-    pub(crate) fn fast(self, time: Fast) -> Fast {
-        self.ours.fast - (self.theirs.fast - time)
+    pub(crate) fn upper(self, time: UpperTime) -> UpperTime {
+        self.ours.upper - (self.theirs.upper - time)
     }
 
-    pub(crate) fn slow(self, time: Slow) -> Slow {
-        self.ours.slow - (self.theirs.slow - time)
+    pub(crate) fn lower(self, time: LowerTime) -> LowerTime {
+        self.ours.lower - (self.theirs.lower - time)
     }
 }
 
-impl<Word> Addressed<Word> {
+impl<RuleMessage> Addressed<RuleMessage> {
     pub(crate) fn shift(&self, net: &Net, ours: Moment) -> Shift {
         Shift { theirs: self.stamp.timeline(net.drift_ppm()).at(net.now()), ours }
     }
@@ -161,12 +161,12 @@ impl Addressed<ToGateway> {
     /// Sends it over this node's own link.
     pub(crate) fn send(self, net: &mut Net) {
         let is_urgent = matches!(self.word, ToGateway::Trips(_) | ToGateway::Commands(_));
-        let (to, haste) = (crate::Peer::Client(self.client), net.pace.at_once(lane(is_urgent)));
-        net.send(to, haste, Frame::ToGateway(Box::new(self)));
+        let (to, send_by) = (crate::Peer::Client(self.client), net.step.at_once(lane(is_urgent)));
+        net.send(to, send_by, Frame::ToGateway(Box::new(self)));
     }
 
     /// Also sends it through the shard's other replicas, since this node's own link may be the fault.
     pub(crate) fn send_by_all(self, net: &mut Net, lane: Lane) {
-        net.send_to_replicas(self.shard, net.pace.at_once(lane), &Frame::ToGateway(Box::new(self)));
+        net.send_to_replicas(self.shard, net.step.at_once(lane), &Frame::ToGateway(Box::new(self)));
     }
 }

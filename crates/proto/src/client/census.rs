@@ -48,7 +48,7 @@ impl Client {
         let mut in_turn = (1..=known).map(|step| NodeId((self.census.asked.0 + step) % known));
         if let Some(node) = in_turn.find(|&node| self.net.is_warm(node)) {
             (self.census.ask_at, self.census.asked) = (now + ASK_EVERY, node);
-            self.net.send(Peer::Node(node), self.net.pace.at_once(Lane::Lazy), Frame::Census { known });
+            self.net.send(Peer::Node(node), self.net.step.at_once(Lane::Lazy), Frame::Census { known });
         }
     }
 

@@ -13,10 +13,11 @@ use rustc_hash::FxHashMap;
 
 use super::endpoints::Endpoints;
 use crate::{
-    ActorId, Address, Blob, ClientId, Fast, Instant, Kind, Moment, Priority, Reason, Span, Ticket, Timeline,
+    ActorId, Address, Blob, ClientId, Instant, Kind, Moment, Priority, Reason, Span, Ticket, Timeline,
+    UpperTime,
     brake::{Mark, gate::Passage},
     net::{
-        Haste, Net,
+        Net, SendBy,
         frame::{Download, Frame, Receipt, Stamp, StreamId, Submit},
     },
     sets::as_written,
@@ -44,8 +45,8 @@ pub struct Command {
 
 impl Command {
     /// The conversion rounds up, and an expiry must round down.
-    pub(super) fn local_expiry(timeline: &Timeline, expires: Fast) -> Instant {
-        timeline.when_fast(expires) - Span(3)
+    pub(super) fn local_expiry(timeline: &Timeline, expires: UpperTime) -> Instant {
+        timeline.when_upper(expires) - Span(3)
     }
 }
 
@@ -60,7 +61,7 @@ pub(super) struct Commands {
     /// Below this, a channel's messages were overtaken by a safety message.
     fences: FxHashMap<Channel, u64>,
     unreported: Vec<(StreamKey, Range<u64>)>,
-    haste: Haste,
+    send_by: SendBy,
 }
 
 impl Commands {
@@ -75,7 +76,7 @@ impl Commands {
             waiting,
             fences,
             unreported,
-            haste: Haste::NONE,
+            send_by: SendBy::NONE,
         }
     }
 
@@ -88,7 +89,7 @@ impl Commands {
     }
 
     pub(super) fn next_wake(&self) -> Instant {
-        self.haste.wake()
+        self.send_by.wake()
     }
 
     pub(super) fn handle_submit(&mut self, net: &mut Net, mut submit: Submit) {
@@ -132,11 +133,11 @@ impl Commands {
         let mut held = Vec::new();
         let ready = |(id, inbound): &(MessageId, Arc<Inbound>)| {
             let (message, sender) = (&inbound.message, (id.stream.party, inbound.message.sender));
-            let waits = || message.opens() > now.slow || passage(*id, message) == Passage::Later;
-            if message.expires() > now.fast && waits() {
+            let waits = || message.opens() > now.lower || passage(*id, message) == Passage::Later;
+            if message.expires() > now.upper && waits() {
                 held.push(sender);
             }
-            message.expires() > now.fast && !held.contains(&sender)
+            message.expires() > now.upper && !held.contains(&sender)
         };
         let queue = self.waiting.get_mut(&to)?;
         let (id, inbound) = queue.remove(queue.iter().position(ready)?)?;
@@ -144,8 +145,8 @@ impl Commands {
         self.decide(
             net,
             id,
-            Status::Delivered { from: now.fast, until: now.slow },
-            message.expires() - now.fast,
+            Status::Delivered { from: now.upper, until: now.lower },
+            message.expires() - now.upper,
         );
         let Address::Actor(from) = id.stream.party.address(message.sender) else { return None };
         let expires = Command::local_expiry(&self.timeline, message.expires());
@@ -156,14 +157,14 @@ impl Commands {
     pub(super) fn advance(&mut self, net: &mut Net) {
         self.receive(net);
         let now = self.timeline.at(net.now());
-        if net.pace.on_tick {
-            self.drop_waiting(net, .., Reason::Expired, |_, message| message.expires() <= now.fast);
+        if net.step.on_tick {
+            self.drop_waiting(net, .., Reason::Expired, |_, message| message.expires() <= now.upper);
             self.waiting.retain(|_, queue| !queue.is_empty());
         }
-        if !net.pace.is_due(self.haste) {
+        if !net.step.is_due(self.send_by) {
             return;
         }
-        let haste = net.pace.at_once(std::mem::replace(&mut self.haste, Haste::NONE).lane);
+        let send_by = net.step.at_once(std::mem::replace(&mut self.send_by, SendBy::NONE).lane);
         self.unreported.sort_unstable_by_key(|(stream, range)| (*stream, range.start));
         for ranges in std::mem::take(&mut self.unreported).chunk_by(|a, b| a.0 == b.0) {
             let (stream, mut found, mut covered) = (ranges[0].0, Vec::new(), 0);
@@ -189,7 +190,7 @@ impl Commands {
                     seen: Seen::of(inbox.end(), self.epochs.get(&stream), found),
                     wanted: None,
                 };
-                net.send_to(stream.party, haste, Frame::Receipt(receipt));
+                net.send_to(stream.party, send_by, Frame::Receipt(receipt));
             }
         }
     }
@@ -227,7 +228,7 @@ impl Commands {
                 return self.report(net, id.stream, id.seq..id.seq + u64::from(count), Span::ZERO);
             }
         };
-        let (sender, target, slack) = (message.sender, message.target, message.expires() - now.fast);
+        let (sender, target, slack) = (message.sender, message.target, message.expires() - now.upper);
         let inbound = Arc::new(Inbound { message, priority: id.stream.track.priority(), waitlisted: false });
         inbox.items.push_back(Slot::Pending { inbound: inbound.clone(), arrival: 0, index: 0 });
         if self
@@ -248,13 +249,13 @@ impl Commands {
                 (earlier.stream.party, message.sender, message.target) == (id.stream.party, sender, target)
             };
             self.drop_waiting(net, .., Reason::Superseded, |earlier, message| {
-                same(earlier, message) && message.opens() > now.slow
+                same(earlier, message) && message.opens() > now.lower
             });
         }
         self.waiting.entry(self.me.address(target)).or_default().push_back((id, inbound));
         // It is usually taken at once, and then one receipt does.
         self.unreported.push((id.stream, id.seq..id.seq + 1));
-        self.haste = self.haste.sooner(net.pace.within(Span::ZERO));
+        self.send_by = self.send_by.sooner(net.step.within(Span::ZERO));
     }
 
     fn drop_waiting(
@@ -285,7 +286,7 @@ impl Commands {
 
     fn report(&mut self, net: &Net, stream: StreamKey, range: Range<u64>, slack: Span) {
         self.unreported.push((stream, range));
-        self.haste =
-            self.haste.sooner(net.pace.haste(stream.track.priority(), slack).no_later_than(net.now()));
+        self.send_by =
+            self.send_by.sooner(net.step.send_by(stream.track.priority(), slack).no_later_than(net.now()));
     }
 }

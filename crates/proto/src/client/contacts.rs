@@ -105,7 +105,7 @@ impl Contacts {
             nodes
                 .into_iter()
                 .flatten()
-                .for_each(|&node| net.hurry_to(Peer::Node(node), net.pace.at_once(lane)));
+                .for_each(|&node| net.hurry_to(Peer::Node(node), net.step.at_once(lane)));
             self.next_opened += 1;
         }
     }

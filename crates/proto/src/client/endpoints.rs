@@ -252,7 +252,7 @@ impl Endpoints {
             kind,
             priority: Priority::Safety,
             payload,
-            expires: Command::local_expiry(&self.timeline, expires.max(moment.fast - TRIP_AGE_MAX)),
+            expires: Command::local_expiry(&self.timeline, expires.max(moment.upper - TRIP_AGE_MAX)),
             trip: closed,
         };
         Some(match handed {
@@ -263,7 +263,7 @@ impl Endpoints {
             }
             Handed::Command(waiting) => Signal::Command(command(waiting)),
             Handed::GoSafe(mut waiting) => {
-                waiting.expires = waiting.expires.min(moment.fast);
+                waiting.expires = waiting.expires.min(moment.upper);
                 Signal::GoSafe(GoSafe {
                     stands_for: (waiting.kind != GO_SAFE).then(|| command(waiting)),
                     is_first,
@@ -288,7 +288,7 @@ impl Endpoints {
         for (&endpoint, attachment) in self.attachments.iter_mut().filter(|(_, it)| it.gate.is_busy()) {
             attachment.change(now, |gate, outcomes| gate.advance(moment, outcomes));
             if has_failed {
-                attachment.gate.ask_again_by(moment.slow + ASK_AGAIN_AFTER);
+                attachment.gate.ask_again_by(moment.lower + ASK_AGAIN_AFTER);
             }
             attachment.gate.ask_default_stops(moment, |actor, kind| ask(endpoint, actor, kind));
             self.wake = now;
@@ -302,10 +302,10 @@ impl Endpoints {
         }
         let (client, is_repeat, mut wake) = (self.me, now < self.lossy_until, Instant::NEVER);
         let say = |net: &mut Net, node, (endpoint, shard), moment, word: FromGateway| {
-            let haste = net.pace.at_once(word.lane());
+            let send_by = net.step.at_once(word.lane());
             let said =
                 Addressed { shard, client, endpoint, stamp: Stamp { at: now, moment }, is_repeat, word };
-            net.send(Peer::Node(node), haste, Frame::FromGateway(Box::new(said)));
+            net.send(Peer::Node(node), send_by, Frame::FromGateway(Box::new(said)));
         };
         for (&endpoint, Attachment { gate, receipts, unanswered, answered, .. }) in &mut self.attachments {
             let mut answers = BTreeMap::<_, Vec<_>>::new();
@@ -435,7 +435,7 @@ impl Bond {
             if is_between {
                 members
                     .iter()
-                    .for_each(|&node| net.hurry_to(Peer::Node(node), net.pace.at_once(Lane::Safety)));
+                    .for_each(|&node| net.hurry_to(Peer::Node(node), net.step.at_once(Lane::Safety)));
             } else {
                 self.silent = members;
             }

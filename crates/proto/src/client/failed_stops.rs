@@ -46,7 +46,7 @@ impl FailedStops {
         self.tries = if node.is_some() { self.tries + 1 } else { 0 };
         if let Some(node) = node {
             let frame = Frame::Question(Box::new(Question::StopFailed(actor)));
-            net.send(Peer::Node(node), net.pace.at_once(Lane::Lazy), frame);
+            net.send(Peer::Node(node), net.step.at_once(Lane::Lazy), frame);
         }
     }
 }

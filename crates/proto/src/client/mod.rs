@@ -23,7 +23,7 @@ use crate::{
     Together, Transmit,
     brake::{DEFAULT_STOP, DEFAULT_STOP_SENDER, gate::DEFAULT_STOP_DEADLINE},
     net::{
-        Net, Pace, download,
+        Net, Step, download,
         frame::{Download, Frame},
     },
     observe::{Answer, Question},
@@ -134,7 +134,7 @@ impl Client {
         self.endpoints.detach_all(self.net.now());
         let last_word = |(stream, flight): (StreamKey, &Flight)| {
             let report = flight.report(stream, &Status::Unconfirmed { last: true }, Moment::default());
-            (self.timeline.when_slow(flight.message.expired()), report)
+            (self.timeline.when_lower(flight.message.expired()), report)
         };
         self.outbound
             .unsettled()
@@ -162,7 +162,7 @@ impl Client {
     pub fn order(&mut self, now: Instant, shard: ShardId, order: Order) {
         self.net.set_now(now);
         let frame = Frame::Operation { shard, what: Box::new(Operation::Order(order)) };
-        self.net.send_to_replicas(shard, self.net.pace.at_once(Lane::Prompt), &frame);
+        self.net.send_to_replicas(shard, self.net.step.at_once(Lane::Prompt), &frame);
     }
 
     /// A replica's answer to an [order](Self::order).
@@ -175,7 +175,7 @@ impl Client {
         self.net.set_now(now);
         self.net.send(
             Peer::Node(node),
-            self.net.pace.at_once(Lane::Lazy),
+            self.net.step.at_once(Lane::Lazy),
             Frame::Question(Box::new(question)),
         );
     }
@@ -240,25 +240,25 @@ impl Client {
             self.net.skip_ticks(now);
         }
         self.net.begin_step(now);
-        if self.net.pace.on_tick {
+        if self.net.step.on_tick {
             self.ask_default_stops();
         }
         self.endpoints.advance(&mut self.net);
         while let Some(shard) = self.net.poll_rerouted() {
-            self.outbound.reroute(self.net.pace, shard);
+            self.outbound.reroute(self.net.step, shard);
             self.outbound.ask_new_leader(&mut self.net, shard);
         }
         let now = self.timeline.at(self.net.now());
         self.outbound.send_held(&mut self.net);
         self.outbound.advance(&mut self.net, &mut self.events.reporter(now));
         self.commands.advance(&mut self.net);
-        if self.net.pace.on_tick {
+        if self.net.step.on_tick {
             self.contacts.tick(&mut self.net, self.endpoints.shards());
             self.renew_rolls();
             self.take_census();
             self.events.failed_stops.tell(&mut self.net);
         }
-        self.net.flush(self.net.pace.on_tick);
+        self.net.flush(self.net.step.on_tick);
         self.is_resting = self.rests_until().is_some();
     }
 
@@ -395,6 +395,6 @@ fn post(
     let id = MessageId { stream, seq: outbound.end(stream) };
     outbound.push(id, message, ticket, &net.cluster.settings);
     // Its tick may have passed by the time that this is flushed.
-    outbound.publish(Pace { on_tick: false, ..net.pace }, stream, id.seq + 1);
+    outbound.publish(Step { on_tick: false, ..net.step }, stream, id.seq + 1);
     id
 }

@@ -94,7 +94,7 @@ impl Client {
             let keepers = &self.net.cluster.changing_sets[&set].keepers;
             let shard = keepers[roll.keeper % keepers.len()];
             let call = Frame::RollCall { shard, set, asked: now };
-            self.net.send_to_replicas(shard, self.net.pace.at_once(Lane::Lazy), &call);
+            self.net.send_to_replicas(shard, self.net.step.at_once(Lane::Lazy), &call);
         }
     }
 

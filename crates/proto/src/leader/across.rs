@@ -9,12 +9,12 @@ use super::{
     members::frame,
 };
 use crate::{
-    Address, Fast, Lane, Part, ShardId, Term,
-    group::{GroupMessage, Membership},
+    Address, Lane, Part, ShardId, Term, UpperTime,
+    group::{GroupMembership, GroupMessage},
     net::frame::{Leadership, Stamp},
     rules::{
         Timing,
-        across::{Action, Claims, Keeper, Present, REPEAT, Standing, Word},
+        across::{Action, Claims, Keeper, Present, REPEAT, RuleMessage, Standing},
     },
     state::{Op, State},
     stream::{Message, MessageId, Party, Slot},
@@ -26,12 +26,16 @@ pub(super) const A_PASS: &str = "a pass for its key";
 pub(super) struct Across {
     claims: Claims,
     keeper: Keeper,
-    sweep_at: Fast,
+    sweep_at: UpperTime,
 }
 
 impl Across {
     pub(super) fn new(shard: ShardId, term: Term) -> Self {
-        Self { claims: Claims::new(shard, term), keeper: Keeper::new(shard, term), sweep_at: Fast::LONG_AGO }
+        Self {
+            claims: Claims::new(shard, term),
+            keeper: Keeper::new(shard, term),
+            sweep_at: UpperTime::LONG_AGO,
+        }
     }
 
     fn is_idle(&self, state: &State) -> bool {
@@ -51,23 +55,23 @@ impl Leading<'_> {
     }
 
     /// Until when the message's passes let it run. Otherwise it is woken when it has them.
-    pub(super) fn claim(&mut self, number: u64, from: Address, message: &Message) -> Option<Fast> {
-        let (subject, now) = (self.subject_from(from, message), self.now.fast);
+    pub(super) fn claim(&mut self, number: u64, from: Address, message: &Message) -> Option<UpperTime> {
+        let (subject, now) = (self.subject_from(from, message), self.now.upper);
         let (rules, claims, actor) = (&self.leader.rules, &self.leader.across.claims, subject.to);
         match message.group.as_deref() {
             None => {}
             // A member of a gathered group has had its claim.
-            Some(Membership { formed: Some(_), .. }) => return Some(Fast::NEVER),
+            Some(GroupMembership { formed: Some(_), .. }) => return Some(UpperTime::NEVER),
             Some(_) => {
                 // It would have been refused, had its actor been in the rule's scope by then.
-                let Some(reason) = rules.bars_from_group(&subject) else { return Some(Fast::NEVER) };
+                let Some(reason) = rules.bars_from_group(&subject) else { return Some(UpperTime::NEVER) };
                 self.miss(number, reason);
                 return None;
             }
         }
         let Some(reason) = rules.shared_rule(&subject, A_PASS) else {
             self.end_claim(number, None);
-            return Some(Fast::NEVER);
+            return Some(UpperTime::NEVER);
         };
         let (roams, needed) =
             (rules.follow_sets(message.kind), || rules.shared_touches(&*self.host.program, &subject));
@@ -112,15 +116,20 @@ impl Leading<'_> {
         self.perform(actions, false);
     }
 
-    pub(super) fn handle_word(&mut self, (shard, leader): (ShardId, Leadership), stamp: Stamp, word: Word) {
+    pub(super) fn handle_word(
+        &mut self,
+        (shard, leader): (ShardId, Leadership),
+        stamp: Stamp,
+        word: RuleMessage,
+    ) {
         self.host.net.learn_leader(Party::Shard(shard), Some(leader));
         let net = &self.host.net;
         let present = Present { ours: self.now, theirs: stamp.timeline(net.drift_ppm()).at(net.now()) };
         let (across, state, mut actions) = (&mut self.leader.across, &*self.state, Vec::new());
         match word {
-            Word::Poll(poll) => return self.handle_poll((shard, leader), poll),
-            Word::ToClaimant(word) => across.claims.hear(word, &state.uses, present, &mut actions),
-            Word::ToKeeper(word) => {
+            RuleMessage::Poll(poll) => return self.handle_poll((shard, leader), poll),
+            RuleMessage::ToClaimant(word) => across.claims.hear(word, &state.uses, present, &mut actions),
+            RuleMessage::ToKeeper(word) => {
                 across.keeper.hear(
                     word,
                     &self.leader.rules,
@@ -139,8 +148,8 @@ impl Leading<'_> {
             return;
         }
         let (across, mut actions) = (&mut self.leader.across, Vec::new());
-        if across.sweep_at <= self.now.fast {
-            across.sweep_at = self.now.fast + REPEAT / 2;
+        if across.sweep_at <= self.now.upper {
+            across.sweep_at = self.now.upper + REPEAT / 2;
             across.claims.sweep(&self.state.uses, self.now, &mut actions);
             across.keeper.sweep(&self.state.loans, self.now, &mut actions);
             self.perform_apart(std::mem::take(&mut actions), true);
@@ -154,7 +163,7 @@ impl Leading<'_> {
 
     /// A message that has its passes but waits for more than a worker could be waiting for their keys.
     fn give_back_idle_passes(&mut self) {
-        for number in self.leader.across.claims.idle(self.now.fast) {
+        for number in self.leader.across.claims.idle(self.now.upper) {
             let Some(item) = self.leader.agenda.get(number).filter(|item| item.stage == Stage::Blocked)
             else {
                 continue;
@@ -178,7 +187,7 @@ impl Leading<'_> {
     /// All in one entry. With `to_all`, what waits for a commit goes to every replica of its shard.
     pub(super) fn perform(&mut self, actions: impl IntoIterator<Item = Action>, to_all: bool) {
         let (stamp, prompt) =
-            (Stamp { at: self.host.net.now(), moment: self.now }, self.host.net.pace.at_once(Lane::Prompt));
+            (Stamp { at: self.host.net.now(), moment: self.now }, self.host.net.step.at_once(Lane::Prompt));
         let from = (self.leader.shard, self.leader.leadership);
         let message = |word| GroupMessage::Rule { from, stamp, word };
         for action in actions {
@@ -186,7 +195,7 @@ impl Leading<'_> {
                 Action::Say(shard, word) => self.tell(shard, message(word), false),
                 Action::Insist(shard, word) => self.tell(shard, message(word), true),
                 Action::Vouch(shard, word) => {
-                    self.hasten(prompt);
+                    self.seal_by(prompt);
                     if to_all {
                         self.after_commit(AfterCommit::Repeat { shard, message: Box::new(message(word)) });
                     } else {
@@ -212,10 +221,10 @@ impl Leading<'_> {
                     }
                 }
                 Action::Wake(number) => self.wake_now(number),
-                Action::Join(number, seat) => {
+                Action::Join(number, place) => {
                     if let Some((id, _)) = self.leader.agenda.get(number).and_then(|item| item.message()) {
-                        self.hasten(prompt);
-                        self.log(Op::Join { id, membership: Box::new(Membership::gathered(seat)) });
+                        self.seal_by(prompt);
+                        self.log(Op::Join { id, membership: Box::new(GroupMembership::gathered(place)) });
                     }
                 }
             }
@@ -231,8 +240,8 @@ impl Leading<'_> {
         let expires = inbound.message.expires();
         self.join_group(id, &inbound.message, number);
         self.leader.agenda.amend(number, Work::Message { id, inbound });
-        self.leader.agenda.lend(self.now.fast, Some(number), expires);
-        self.leader.agenda.set_alarm(number, self.leader.timeline.when_fast(expires), false);
+        self.leader.agenda.lend(self.now.upper, Some(number), expires);
+        self.leader.agenda.set_alarm(number, self.leader.timeline.when_upper(expires), false);
         self.wake_now(number);
     }
 

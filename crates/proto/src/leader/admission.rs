@@ -8,7 +8,7 @@ use super::{
     Leading, commits::AfterCommit, dispatch::BATCH_TURNS_MAX, entry::UNIT_BYTES_MAX, pacing::PILED_UP,
 };
 use crate::{
-    BYTES_MAX, Fast, HORIZON, Part, Priority, Reason, SAFETY_BYTES_MAX, Span,
+    BYTES_MAX, HORIZON, Part, Priority, Reason, SAFETY_BYTES_MAX, Span, UpperTime,
     net::frame::Submit,
     observe::Hold,
     state::{Op, Window},
@@ -52,18 +52,18 @@ impl Leading<'_> {
             .chain(std::iter::once(range.start..range.end.min(seen)));
         for range in asks.filter(|range| !range.is_empty()) {
             let range = range.start..range.end.min(range.start.saturating_add(ASKED_MAX));
-            self.hasten(self.host.net.pace.within(Span::ZERO));
-            self.after_commit(AfterCommit::Receipt { stream, range, needed: self.now.fast });
+            self.seal_by(self.host.net.step.within(Span::ZERO));
+            self.after_commit(AfterCommit::Receipt { stream, range, needed: self.now.upper });
         }
         self.leader.intake.offer(&self.host.net, submit);
     }
 
     pub(super) fn admit_arrivals(&mut self) {
-        let (now, patience) = (self.host.net.now(), self.host.net.pace.tick * KEEPS_STEP_TICKS);
+        let (now, patience) = (self.host.net.now(), self.host.net.step.tick * KEEPS_STEP_TICKS);
         let keeps_step =
             !self.is_piled_up() && self.leader.behind_since.is_none_or(|since| now - since < patience);
         let mut budget = if keeps_step { BATCH_TURNS_MAX } else { SLICE };
-        if self.host.net.pace.on_tick {
+        if self.host.net.step.on_tick {
             self.leader.pacing.paced.clear();
         }
         // Further passes serve the streams that waited for another.
@@ -100,7 +100,7 @@ impl Leading<'_> {
             false if is_paced => self
                 .leader
                 .pacing
-                .bulk_left(stream, streams, self.host.net.pace.tick)
+                .bulk_left(stream, streams, self.host.net.step.tick)
                 .min(*budget / PACED_WEIGHT),
             false => *budget,
         };
@@ -162,7 +162,7 @@ impl Leading<'_> {
                     let count =
                         u64::from(count).min(end - seq).min((SLICE * EXPIRED_PER_ARRIVAL) as u64) as u32;
                     self.extend_horizon(stream, Span::ZERO);
-                    self.reject(id, count, None, Reason::Expired, self.now.fast);
+                    self.reject(id, count, None, Reason::Expired, self.now.upper);
                     seq += u64::from(count);
                     *budget = budget.saturating_sub(count as usize / EXPIRED_PER_ARRIVAL);
                 }
@@ -187,7 +187,7 @@ impl Leading<'_> {
         }
         if unanswered > 0 && self.leader.intake.fills_window(stream, unanswered) {
             // Its sender must not stall for receipts that wait for company.
-            self.report(stream, seq.saturating_sub(1)..seq, self.now.fast);
+            self.report(stream, seq.saturating_sub(1)..seq, self.now.upper);
             self.after_commit(AfterCommit::Hurry { stream });
         }
     }
@@ -243,12 +243,19 @@ impl Leading<'_> {
 
     pub(super) fn refuse(&mut self, id: MessageId, message: &Message, reason: Reason) {
         // A sender that hears of overload soon stops sending more.
-        let soon = self.now.fast + self.host.net.pace.tick * 3;
+        let soon = self.now.upper + self.host.net.step.tick * 3;
         self.reject(id, 1, Some(message), reason.clone(), self.outcome_needed(message.expires()).min(soon));
         self.vote_no(id, message, reason, true);
     }
 
-    fn reject(&mut self, id: MessageId, count: u32, message: Option<&Message>, reason: Reason, needed: Fast) {
+    fn reject(
+        &mut self,
+        id: MessageId,
+        count: u32,
+        message: Option<&Message>,
+        reason: Reason,
+        needed: UpperTime,
+    ) {
         self.host.net.strain.observe_refusal(id.stream.track.priority(), &reason);
         let status =
             if reason == Reason::Superseded { Status::missed(reason) } else { Status::refused(reason) };
@@ -300,7 +307,7 @@ impl Leading<'_> {
             Err(Reason::NoHandler)
         } else if message.payload.len() > limit {
             Err(Reason::TooLarge { limit: limit as u32 })
-        } else if message.expires() - self.now.fast > HORIZON {
+        } else if message.expires() - self.now.upper > HORIZON {
             Err(Reason::DeadlineTooFar)
         } else if part == Part::Latch && (message.group.is_some() || message.release > Span::ZERO) {
             Err(Reason::SafetyCannotWait)

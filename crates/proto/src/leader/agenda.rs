@@ -17,8 +17,8 @@ use super::{
     rigid::Rigid,
 };
 use crate::{
-    Address, Fast, Instant, Moment, Part, Reason, Span,
-    net::Pace,
+    Address, Instant, Moment, Part, Reason, Span, UpperTime,
+    net::Step,
     rules::Footprint,
     state::shrink,
     stream::{Inbound, Message, MessageId, Party, Room, Share},
@@ -44,9 +44,9 @@ pub(super) enum Work {
         carried: Arc<Carried>,
     },
     /// `logged` is when it reached the mailbox, or this leader. One that has failed lets the others pass.
-    Notice {
+    PendingReport {
         seq: u64,
-        logged: Fast,
+        logged: UpperTime,
         is_queued: bool,
     },
     Start,
@@ -58,7 +58,7 @@ pub(super) struct Carried {
     pub from: Address,
     pub message: Message,
     /// When it is missed if a rule holds it, and if it only waits for a keeper's answer.
-    pub gives_up: [Fast; 2],
+    pub gives_up: [UpperTime; 2],
 }
 
 impl Work {
@@ -66,7 +66,7 @@ impl Work {
         match self {
             Self::Timer { carried, .. } => carried.as_deref(),
             Self::Alarm { carried, .. } => Some(carried),
-            Self::Message { .. } | Self::Notice { .. } | Self::Start => None,
+            Self::Message { .. } | Self::PendingReport { .. } | Self::Start => None,
         }
     }
 
@@ -93,7 +93,7 @@ pub(super) enum Stage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Queue {
     Channel { party: Party, sender: u32, slot: u32, part: Part },
-    Notices { slot: u32 },
+    PendingReports { slot: u32 },
 }
 
 #[derive(Debug)]
@@ -103,7 +103,7 @@ pub(super) struct Item {
     pub work: Work,
     pub cost: Span,
     /// Its own deadline, or an earlier one lent by a successor.
-    pub due: Fast,
+    pub due: UpperTime,
     pub stage: Stage,
     pub previous: Option<u64>,
     pub next: Option<u64>,
@@ -122,7 +122,7 @@ pub(super) struct Item {
     /// What [`Room::take`] said.
     charged: bool,
     /// Where its cost is booked.
-    bucket: Option<Fast>,
+    bucket: Option<UpperTime>,
     /// Where it stands among the rigid bookings, if it is one.
     pub rigidity: Option<Box<Rigidity>>,
     /// The line that let it go, and lets the next go once it is looked at.
@@ -130,7 +130,7 @@ pub(super) struct Item {
 }
 
 impl Item {
-    pub(super) fn new(slot: u32, part: Part, work: Work, cost: Span, due: Fast) -> Self {
+    pub(super) fn new(slot: u32, part: Part, work: Work, cost: Span, due: UpperTime) -> Self {
         let (previous, next, held_by, footprint, ran, remembered, held, bucket) = Default::default();
         Self {
             slot,
@@ -168,7 +168,7 @@ impl Item {
     }
 
     /// Its place among the promises, if it is an ordinary message that was accepted.
-    fn promise(&self, number: u64) -> Option<(u32, Fast, u64)> {
+    fn promise(&self, number: u64) -> Option<(u32, UpperTime, u64)> {
         let (_, inbound) = self.message().filter(|(_, it)| self.part == Part::Body && !it.waitlisted)?;
         Some((self.slot, inbound.message.expires(), number))
     }
@@ -179,7 +179,7 @@ impl Item {
             Work::Message { id, inbound } => {
                 Some(Queue::Channel { party: id.stream.party, sender: inbound.message.sender, slot, part })
             }
-            Work::Notice { is_queued, .. } => is_queued.then_some(Queue::Notices { slot }),
+            Work::PendingReport { is_queued, .. } => is_queued.then_some(Queue::PendingReports { slot }),
             Work::Timer { .. } | Work::Alarm { .. } | Work::Start => None,
         }
     }
@@ -206,7 +206,7 @@ pub(super) struct Agenda {
     items: FxHashMap<u64, Box<Item>>,
     tails: FxHashMap<Queue, Ends>,
     /// By [`Part`]. An entry is stale unless its item is ready and due then.
-    ready: [BinaryHeap<Reverse<(Fast, u64)>>; 2],
+    ready: [BinaryHeap<Reverse<(UpperTime, u64)>>; 2],
     /// Alarms that can wait for a tick, and those that cannot.
     alarms: [BinaryHeap<Reverse<(Instant, u64)>>; 2],
     /// Most messages are gone by the next tick, so only then do their deadlines become alarms.
@@ -219,7 +219,7 @@ pub(super) struct Agenda {
     deadlines_left: usize,
     lines: Lines,
     /// Accepted messages by actor and deadline. Only groups need it, so a shard without any does not pay for it.
-    promises: Option<BTreeSet<(u32, Fast, u64)>>,
+    promises: Option<BTreeSet<(u32, UpperTime, u64)>>,
     pub demand: [Demand; 2],
     /// With several workers, one actor can fill before the shard does, since its turns run one at a time.
     by_actor: Option<FxHashMap<u32, OwnPlan>>,
@@ -257,8 +257,8 @@ impl Agenda {
     }
 
     /// An actor's accepted messages with their own deadlines, the earliest first. They must have been indexed.
-    pub(super) fn promised(&self, slot: u32) -> impl Iterator<Item = (u64, &Item, Fast)> {
-        let of_actor = (slot, Fast::LONG_AGO, 0)..=(slot, Fast::NEVER, u64::MAX);
+    pub(super) fn promised(&self, slot: u32) -> impl Iterator<Item = (u64, &Item, UpperTime)> {
+        let of_actor = (slot, UpperTime::LONG_AGO, 0)..=(slot, UpperTime::NEVER, u64::MAX);
         let promises = self.promises.iter().flat_map(move |promises| promises.range(of_actor.clone()));
         promises.filter_map(|&(_, expires, number)| Some((number, self.get(number)?, expires)))
     }
@@ -309,7 +309,7 @@ impl Agenda {
 
     /// Adds an item at the end of its queue. With `ready`, it is woken unless it has to wait there.
     #[inline]
-    pub(super) fn insert(&mut self, now: Fast, number: u64, item: Item, ready: bool) {
+    pub(super) fn insert(&mut self, now: UpperTime, number: u64, item: Item, ready: bool) {
         let mut item = Box::new(item);
         item.previous = item.queue().and_then(|queue| {
             let ends = self.tails.entry(queue).or_insert(Ends { first: number, last: number, length: 0 });
@@ -341,7 +341,7 @@ impl Agenda {
     }
 
     /// Makes an item, and those before it, due no later than this.
-    pub(super) fn lend(&mut self, now: Fast, mut from: Option<u64>, due: Fast) {
+    pub(super) fn lend(&mut self, now: UpperTime, mut from: Option<u64>, due: UpperTime) {
         while let Some(number) = from {
             let Some(item) = self.items.get_mut(&number).filter(|item| item.due > due) else { return };
             let booked = item.bucket.map(|_| now);
@@ -453,7 +453,7 @@ impl Agenda {
     }
 
     /// When the most urgent ready item may be due.
-    pub(super) fn first_due(&self, part: Part) -> Option<Fast> {
+    pub(super) fn first_due(&self, part: Part) -> Option<UpperTime> {
         self.ready[part as usize].peek().map(|first| first.0.0)
     }
 
@@ -499,7 +499,7 @@ impl Agenda {
     }
 
     /// Its turn did not count, and may be tried again.
-    pub(super) fn put_back(&mut self, now: Fast, number: u64) {
+    pub(super) fn put_back(&mut self, now: UpperTime, number: u64) {
         let Some(item) = self.items.get_mut(&number).filter(|item| !item.is_waiting()) else { return };
         (item.stage, item.ran) = (Stage::Blocked, None);
         if item.is_booked() {
@@ -509,7 +509,7 @@ impl Agenda {
     }
 
     /// Likewise, but it stays blocked until then.
-    pub(super) fn put_off(&mut self, now: Fast, number: u64, until: Instant) {
+    pub(super) fn put_off(&mut self, now: UpperTime, number: u64, until: Instant) {
         self.put_back(now, number);
         if let Some(item) = self.items.get_mut(&number).filter(|item| item.is_waiting()) {
             item.stage = Stage::Blocked;
@@ -538,12 +538,12 @@ impl Agenda {
     }
 
     /// Call it once in each step, before polling.
-    pub(super) fn wind_alarms(&mut self, pace: Pace) {
+    pub(super) fn wind_alarms(&mut self, step: Step) {
         self.deadlines_left = DEADLINES_SLICE;
-        if !pace.on_tick {
+        if !step.on_tick {
             return;
         }
-        self.ticked_at = pace.now;
+        self.ticked_at = step.now;
         if self.messages == 0 {
             self.deadlines.clear();
         } else if self.deadlines.len() > 8 * self.items.len() + 4096 {
@@ -558,14 +558,14 @@ impl Agenda {
     }
 
     /// An item whose alarm has rung, and whether that was an exact one.
-    pub(super) fn poll_alarm(&mut self, pace: Pace) -> Option<(u64, bool)> {
+    pub(super) fn poll_alarm(&mut self, step: Step) -> Option<(u64, bool)> {
         if self.deadlines_left > 0 && self.has_deadline_due() {
             self.deadlines_left -= 1;
             return self.deadlines.pop().map(|alarm| (alarm.0.1, false));
         }
         let exact = [true, false].into_iter().find(|&exact| {
-            (exact || pace.on_tick)
-                && self.alarms[usize::from(exact)].peek().is_some_and(|alarm| alarm.0.0 <= pace.now)
+            (exact || step.on_tick)
+                && self.alarms[usize::from(exact)].peek().is_some_and(|alarm| alarm.0.0 <= step.now)
         })?;
         self.alarms[usize::from(exact)].pop().map(|alarm| (alarm.0.1, exact))
     }
@@ -586,7 +586,7 @@ fn book(
     rigid: &mut Rigid,
     number: u64,
     item: &mut Item,
-    now: Option<Fast>,
+    now: Option<UpperTime>,
 ) {
     let before = std::mem::replace(&mut item.bucket, now.map(|now| Demand::bucket(now, item.due)));
     rebook(&mut demand[item.part as usize], item, before);
@@ -596,7 +596,7 @@ fn book(
 }
 
 #[inline(always)]
-fn rebook(demand: &mut Demand, item: &Item, before: Option<Fast>) {
+fn rebook(demand: &mut Demand, item: &Item, before: Option<UpperTime>) {
     if let Some(bucket) = before {
         demand.add(bucket, Span::ZERO - item.cost);
     }
@@ -612,7 +612,7 @@ fn book_apart(
     rigid: &mut Rigid,
     number: u64,
     item: &Item,
-    before: Option<Fast>,
+    before: Option<UpperTime>,
 ) {
     let replan = |rigid: &mut Rigid, is_shared: bool| {
         let Some(rigidity) = &item.rigidity else { return };
@@ -640,8 +640,8 @@ mod tests {
     fn a_line_lets_all_its_items_go_by_deadline_even_if_one_stands_in_it_twice() {
         let (mut agenda, awaited) = (Agenda::default(), Awaited::Actor(0));
         for number in [3, 1, 2] {
-            let item = Item::new(0, Part::Body, Work::Start, Span::ZERO, Fast(number as i64));
-            agenda.insert(Fast(0), number, item, false);
+            let item = Item::new(0, Part::Body, Work::Start, Span::ZERO, UpperTime(number as i64));
+            agenda.insert(UpperTime(0), number, item, false);
             agenda.wait_in_line(awaited, number);
         }
         agenda.wait_in_line(awaited, 1);

@@ -12,8 +12,8 @@ use super::{
     workers::LONG_TURN,
 };
 use crate::{
-    Fast, Part, Priority, Reason, Span,
-    net::Pace,
+    Part, Priority, Reason, Span, UpperTime,
+    net::Step,
     stream::{Message, MessageId},
     time::parting,
 };
@@ -32,9 +32,9 @@ const PASSED_MAX: usize = 256;
 /// Of an item that is held or long, or waits behind one that is.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Rigidity {
-    opens: Fast,
+    opens: UpperTime,
     /// If it must be woken then and was promised its turn, the rhythm of the alarm.
-    alarm: Option<Pace>,
+    alarm: Option<Step>,
     /// It, or one before it in its queue, is long.
     is_long: bool,
     pub workers: i64,
@@ -42,14 +42,14 @@ pub(super) struct Rigidity {
 
 impl Rigidity {
     /// By when it is sure to have been woken and to have found a worker between batches, if it must start by then.
-    fn surely_starts(&self, latest: Fast) -> Fast {
-        let Some(pace) = self.alarm else { return self.opens };
-        let is_lazy = !pace.strained && pace.is_lazy(latest - self.opens);
-        self.opens + WAKE_UP + if is_lazy { pace.tick } else { Span::ZERO }
+    fn surely_starts(&self, latest: UpperTime) -> UpperTime {
+        let Some(step) = self.alarm else { return self.opens };
+        let is_lazy = !step.strained && step.is_lazy(latest - self.opens);
+        self.opens + WAKE_UP + if is_lazy { step.tick } else { Span::ZERO }
     }
 
     /// A successor that was promised nothing may have lent a deadline that leaves no time for that.
-    pub(super) fn stretch(&self, due: Fast, cost: Span, workers: i64) -> Stretch {
+    pub(super) fn stretch(&self, due: UpperTime, cost: Span, workers: i64) -> Stretch {
         let latest = due - padded(cost);
         Stretch::of(self.surely_starts(latest).min(latest), due, padded(cost), workers)
     }
@@ -68,7 +68,7 @@ impl Leading<'_> {
         let cost = self.plan(slot, message.kind).1;
         let clears = |earlier: &Message| {
             self.opens(earlier)
-                + if earlier.group.is_some() { self.host.net.pace.tick + VERDICT_WAIT } else { Span::ZERO }
+                + if earlier.group.is_some() { self.host.net.step.tick + VERDICT_WAIT } else { Span::ZERO }
         };
         // Its predecessors run first, so they must be released, and fit, within its deadline too.
         let queue = Queue::Channel { party: id.stream.party, sender: message.sender, slot, part };
@@ -76,7 +76,7 @@ impl Leading<'_> {
             (self.opens(message), Span::ZERO, Span::ZERO, None);
         for (_, item) in self.leader.agenda.backwards(queue) {
             last.get_or_insert(item);
-            if item.due <= expires || now.fast + ahead > expires {
+            if item.due <= expires || now.upper + ahead > expires {
                 break;
             }
             start = item.message().map_or(start, |(_, inbound)| start.max(clears(&inbound.message)));
@@ -96,7 +96,7 @@ impl Leading<'_> {
         let claim = Claim {
             slot,
             priority,
-            free: now.fast + self.in_the_way(slot, part, cost) + START_UP,
+            free: now.upper + self.in_the_way(slot, part, cost) + START_UP,
             expires,
             window: message.deadline - message.release,
             cost,
@@ -111,7 +111,7 @@ impl Leading<'_> {
             && self.host.room.admits(self.leader.shard, priority)
             && !self.is_lost_on(priority, message.bytes())
             && self.has_memory_for(id.stream.party, message, priority)
-            && self.leader.reserves.admits(now.fast, &claim, &booked);
+            && self.leader.reserves.admits(now.upper, &claim, &booked);
         if fits {
             Ok(priority)
         } else {
@@ -121,22 +121,22 @@ impl Leading<'_> {
 
     /// The latest that a message's release can come on the clock that judges its deadline.
     #[inline]
-    pub(super) fn opens(&self, message: &Message) -> Fast {
-        match message.opens() - self.now.slow {
-            wait if wait > Span::ZERO => self.now.fast + wait + parting(wait, self.host.net.drift_ppm()),
-            _ => self.now.fast,
+    pub(super) fn opens(&self, message: &Message) -> UpperTime {
+        match message.opens() - self.now.lower {
+            wait if wait > Span::ZERO => self.now.upper + wait + parting(wait, self.host.net.drift_ppm()),
+            _ => self.now.upper,
         }
     }
 
     /// The refusal of a message that would miss by this much on an idle shard.
     fn too_narrow(&self, message: &Message, short_by: Span) -> Reason {
-        let drift = parting(message.opens() - self.now.slow, self.host.net.drift_ppm());
+        let drift = parting(message.opens() - self.now.lower, self.host.net.drift_ppm());
         let width = self.now.since(message.sent).width() + drift;
         if short_by <= width && width > (message.deadline - message.release) / 4 {
             return Reason::ClockTooUncertain { width };
         }
         // Rounded up, so that neighbours share one refusal.
-        let shortest = self.host.net.pace.with_batching(message.deadline + short_by).rounded_up();
+        let shortest = self.host.net.step.with_batching(message.deadline + short_by).rounded_up();
         Reason::DeadlineTooShort { shortest }
     }
 
@@ -144,7 +144,7 @@ impl Leading<'_> {
     #[inline]
     pub(super) fn rigidity(&self, item: &Item) -> Option<Box<Rigidity>> {
         let (agenda, (_, inbound)) = (&self.leader.agenda, item.message()?);
-        if agenda.rigid.is_empty() && item.cost <= LONG_TURN && inbound.message.opens() <= self.now.slow {
+        if agenda.rigid.is_empty() && item.cost <= LONG_TURN && inbound.message.opens() <= self.now.lower {
             return None;
         }
         let last = agenda.backwards(item.queue()?).next();
@@ -162,22 +162,22 @@ impl Leading<'_> {
         cost: Span,
     ) -> Option<Rigidity> {
         let inherited = last.and_then(|last| last.rigidity.as_deref().filter(|_| last.is_waiting()));
-        let inherited = inherited.filter(|it| it.is_long || it.opens > self.now.fast);
-        let (is_held, is_long) = (message.opens() > self.now.slow, cost > LONG_TURN);
+        let inherited = inherited.filter(|it| it.is_long || it.opens > self.now.upper);
+        let (is_held, is_long) = (message.opens() > self.now.lower, cost > LONG_TURN);
         if !is_held && !is_long && inherited.is_none() || part == Part::Latch {
             return None;
         }
-        let opens = inherited.map_or(Fast::LONG_AGO, |it| it.opens).max(self.opens(message));
+        let opens = inherited.map_or(UpperTime::LONG_AGO, |it| it.opens).max(self.opens(message));
         Some(Rigidity {
             opens,
-            alarm: (opens > self.now.fast).then_some(self.host.net.pace),
+            alarm: (opens > self.now.upper).then_some(self.host.net.step),
             is_long: is_long || inherited.is_some_and(|it| it.is_long),
             workers: self.workers(part) as i64,
         })
     }
 
     /// For a timer's item that is about to join the agenda, and rings then.
-    pub(super) fn book_timer(&self, item: &mut Item, rings: Fast) {
+    pub(super) fn book_timer(&self, item: &mut Item, rings: UpperTime) {
         if item.part == Part::Latch {
             return;
         }
@@ -190,10 +190,10 @@ impl Leading<'_> {
             tempo,
             workers: workers as i64,
         };
-        item.due = timer_due(self.now.fast, item.due, item.cost, &booked);
+        item.due = timer_due(self.now.upper, item.due, item.cost, &booked);
         if item.cost > LONG_TURN {
             item.due =
-                agenda.rigid.first_gap(self.now.fast, rings, item.due, padded(item.cost), workers as i64);
+                agenda.rigid.first_gap(self.now.upper, rings, item.due, padded(item.cost), workers as i64);
             item.rigidity = Some(Box::new(Rigidity {
                 opens: rings,
                 alarm: None,
@@ -207,7 +207,7 @@ impl Leading<'_> {
     /// would be too late here when another worker may have time for it.
     #[inline]
     pub(super) fn must_make_way(&self, cost: Span) -> bool {
-        let (agenda, ends) = (&self.leader.agenda, self.now.fast + cost + LONG_TURN);
+        let (agenda, ends) = (&self.leader.agenda, self.now.upper + cost + LONG_TURN);
         cost >= BATCH_MIN
             && (ends > agenda.rigid.all().latest_start
                 || self.workers(Part::Body) > 1
@@ -222,7 +222,7 @@ impl Leading<'_> {
         let plans = || std::iter::once(&agenda.rigid).chain(agenda.plan_of(item.slot).map(|own| &own.rigid));
         let (key, mut passed) = ((item.due, number), 0);
         let must_start =
-            plans().map(|it| it.latest_start_from(key)).fold(item.due - padded(item.cost), Fast::min);
+            plans().map(|it| it.latest_start_from(key)).fold(item.due - padded(item.cost), UpperTime::min);
         let mut is_in_the_way = |other| {
             passed += 1;
             let clashes = |other: &Item| {
@@ -232,11 +232,11 @@ impl Leading<'_> {
             };
             passed > PASSED_MAX || agenda.get(other).is_some_and(clashes)
         };
-        let ends = self.now.fast + START_UP + item.cost;
+        let ends = self.now.upper + START_UP + item.cost;
         let yields =
-            self.now.fast < must_start && plans().any(|it| it.would_delay(key, ends, &mut is_in_the_way));
+            self.now.upper < must_start && plans().any(|it| it.would_delay(key, ends, &mut is_in_the_way));
         if yields {
-            self.leader.agenda.set_alarm(number, self.leader.timeline.when_fast(must_start), true);
+            self.leader.agenda.set_alarm(number, self.leader.timeline.when_upper(must_start), true);
             self.leader.agenda.wait_in_line(Awaited::Rigid, number);
         }
         yields

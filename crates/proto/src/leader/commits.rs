@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{Leading, members::frame};
 use crate::{
-    Fast, Lane, ShardId,
+    Lane, ShardId, UpperTime,
     brake::{Addressed, ToGateway},
     group::{GroupId, GroupMessage},
     net::frame::{Frame, Receipt, Stamp, StreamId},
@@ -20,7 +20,7 @@ pub(super) enum AfterCommit {
     Receipt {
         stream: StreamKey,
         range: Range<u64>,
-        needed: Fast,
+        needed: UpperTime,
     },
     Publish {
         stream: StreamKey,
@@ -86,18 +86,18 @@ impl Leading<'_> {
     }
 
     /// Has these messages' statuses reported, and their entry committed, in time for `needed`.
-    pub(super) fn report(&mut self, stream: StreamKey, range: Range<u64>, needed: Fast) {
-        self.hasten(self.host.net.pace.haste(stream.track.priority(), needed - self.now.fast));
+    pub(super) fn report(&mut self, stream: StreamKey, range: Range<u64>, needed: UpperTime) {
+        self.seal_by(self.host.net.step.send_by(stream.track.priority(), needed - self.now.upper));
         self.after_commit(AfterCommit::Receipt { stream, range, needed });
     }
 
     /// When a sender should have the outcome of a message with this deadline.
-    pub(super) fn outcome_needed(&self, expires: Fast) -> Fast {
+    pub(super) fn outcome_needed(&self, expires: UpperTime) -> UpperTime {
         expires + self.host.net.cluster.settings.ask_after()
     }
 
     pub(super) fn release_committed(&mut self) {
-        let (committed, pace) = (self.replica.committed(), self.host.net.pace);
+        let (committed, step) = (self.replica.committed(), self.host.net.step);
         for (_, action) in self.leader.after_commit.iter().take_while(|(index, _)| *index <= committed) {
             match *action {
                 AfterCommit::Receipt { stream, .. } => {
@@ -115,7 +115,7 @@ impl Leading<'_> {
         {
             match action {
                 AfterCommit::Receipt { stream, range, needed } => receipts.push((stream, range, needed)),
-                AfterCommit::Publish { stream, end } => self.leader.outbound.publish(pace, stream, end),
+                AfterCommit::Publish { stream, end } => self.leader.outbound.publish(step, stream, end),
                 AfterCommit::Hurry { stream } => self.leader.outbound.hurry(&mut self.host.net, stream),
                 AfterCommit::Floor { stream, floor } => self.leader.outbound.raise_floor(stream, floor),
                 AfterCommit::Sieve { stream, sieve } => {
@@ -123,7 +123,7 @@ impl Leading<'_> {
                 }
                 AfterCommit::Vote { group, round, member } => self.count_committed(group, round, member),
                 AfterCommit::Send { to, lane, frame } => {
-                    self.host.net.send_to(to, pace.at_once(lane), *frame)
+                    self.host.net.send_to(to, step.at_once(lane), *frame)
                 }
                 AfterCommit::Gateway(word) => word.send_by_all(&mut self.host.net, Lane::Prompt),
                 AfterCommit::Leave { shard, message } => {
@@ -154,7 +154,7 @@ impl Leading<'_> {
     }
 
     /// Reports what is committed, or else what this replica has synced up to `vouched`.
-    fn send_receipts(&mut self, mut receipts: Vec<(StreamKey, Range<u64>, Fast)>, vouched: Option<u64>) {
+    fn send_receipts(&mut self, mut receipts: Vec<(StreamKey, Range<u64>, UpperTime)>, vouched: Option<u64>) {
         receipts.sort_unstable_by_key(|(stream, range, _)| (*stream, range.start));
         for receipts in receipts.chunk_by(|a, b| a.0 == b.0) {
             self.send_stream_receipts(receipts, vouched);
@@ -162,11 +162,15 @@ impl Leading<'_> {
     }
 
     /// They are all of one stream, and sorted.
-    fn send_stream_receipts(&mut self, receipts: &[(StreamKey, Range<u64>, Fast)], vouched: Option<u64>) {
+    fn send_stream_receipts(
+        &mut self,
+        receipts: &[(StreamKey, Range<u64>, UpperTime)],
+        vouched: Option<u64>,
+    ) {
         let index = vouched.unwrap_or(self.replica.committed());
         let (stream, net) = (receipts[0].0, &mut self.host.net);
         let Some(inbox) = self.state.inbox.get(&stream) else { return };
-        let (mut found, mut covered, mut needed) = (Vec::new(), 0, Fast::NEVER);
+        let (mut found, mut covered, mut needed) = (Vec::new(), 0, UpperTime::NEVER);
         for (_, range, also) in receipts {
             if vouched.is_none() {
                 forgotten(inbox, range.start.max(covered)..range.end, &mut found);
@@ -174,10 +178,10 @@ impl Leading<'_> {
             runs(inbox, range.start.max(covered)..range.end, index, &mut found);
             (covered, needed) = (covered.max(range.end), needed.min(*also));
         }
-        let mut haste = net.pace.frame_haste(stream.track.priority(), needed - self.now.fast);
+        let mut send_by = net.step.frame_send_by(stream.track.priority(), needed - self.now.upper);
         if let Party::Client(_) = stream.party {
             // Clients are few, and a program may be waiting.
-            haste = haste.no_later_than(net.now());
+            send_by = send_by.no_later_than(net.now());
         }
         while !found.is_empty() {
             let rest = found.split_off(found.len().min(RECEIPT_RUNS_MAX));
@@ -194,7 +198,7 @@ impl Leading<'_> {
                 runs: std::mem::replace(&mut found, rest),
                 wanted: None,
             };
-            net.send_to(stream.party, haste, Frame::Receipt(receipt));
+            net.send_to(stream.party, send_by, Frame::Receipt(receipt));
         }
     }
 }

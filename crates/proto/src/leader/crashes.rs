@@ -77,7 +77,7 @@ impl Leading<'_> {
                 self.host.report_trouble(HANDLER_CRASHED, format_args!("a turn in shard {shard} {how}"));
             }
         }
-        self.hasten(self.host.net.pace.at_once(crate::Lane::Prompt));
+        self.seal_by(self.host.net.step.at_once(crate::Lane::Prompt));
         let Some(job) = job else {
             let actors = self.leader.actors.values_mut();
             return actors.for_each(|actor| actor.hung.retain(|(hung, _)| *hung != turns.number));

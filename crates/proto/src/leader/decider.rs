@@ -8,7 +8,7 @@ use super::{
     members::{frame, votes_missing},
 };
 use crate::{
-    Fast, Instant, Lane, Reason, ShardId, Slow, Span, Term,
+    Instant, Lane, LowerTime, Reason, ShardId, Span, Term, UpperTime,
     group::{Ballot, GroupId, GroupMessage, Verdict, Vote, WIDE},
     state::{Decision, Op},
     stream::{Party, Status},
@@ -45,12 +45,12 @@ pub(super) struct Tally {
     /// When to ask the shards that have not voted, if they are few.
     ask_at: Instant,
     review_at: Instant,
-    closes: Fast,
-    keep: Slow,
+    closes: UpperTime,
+    keep: LowerTime,
 }
 
 impl Tally {
-    fn new(now: Instant, closes: Fast, keep: Slow) -> Self {
+    fn new(now: Instant, closes: UpperTime, keep: LowerTime) -> Self {
         let (shards, ready, needs, is_urgent) = Default::default();
         Self {
             shards,
@@ -66,7 +66,7 @@ impl Tally {
     }
 
     /// Refuses a group that was never accepted, once the turns that it still needs cannot end in time.
-    fn refusal(&self, deadline: Span, now: Fast) -> Option<Status> {
+    fn refusal(&self, deadline: Span, now: UpperTime) -> Option<Status> {
         if !self.is_doubtful {
             return None;
         }
@@ -89,7 +89,7 @@ impl Leading<'_> {
     pub(super) fn resume_tallies(&mut self) {
         for (&group, decision) in self.state.decisions.iter() {
             let shards = decision.voters.iter().map(|&shard| (shard, 0)).collect();
-            let tally = Tally { shards, ..Tally::new(self.host.net.now(), Fast::NEVER, decision.keep) };
+            let tally = Tally { shards, ..Tally::new(self.host.net.now(), UpperTime::NEVER, decision.keep) };
             self.leader.tallies.insert(group, tally);
         }
     }
@@ -103,12 +103,13 @@ impl Leading<'_> {
         {
             if !vote.patient {
                 // The answer waits for the open entry, which may be a lazy one.
-                self.hasten(self.host.net.pace.at_once(Lane::Prompt));
+                self.seal_by(self.host.net.step.at_once(Lane::Prompt));
             }
             return self.announce(group, vec![vote.shard], !vote.patient);
         }
         let sent = self.now.before(vote.stamp.timeline(net.drift_ppm()).at(net.now()).since(vote.sent));
-        let (closes, keep) = (sent.fast + vote.deadline + VOTE_GRACE, sent.slow + vote.deadline + VOTE_GRACE);
+        let (closes, keep) =
+            (sent.upper + vote.deadline + VOTE_GRACE, sent.lower + vote.deadline + VOTE_GRACE);
         // It has crossed a link that was long quiet, and may only seem late. Its repeat will follow a sample.
         let age = self.now.since(sent);
         let seems_late = age.least <= vote.deadline && age.most > vote.deadline + VOTE_GRACE / 4;
@@ -119,12 +120,12 @@ impl Leading<'_> {
         let review_at = net.now()
             + VOTING_TIME
             + tally.needs * 2
-            + net.pace.tick * if tally.is_urgent { 0 } else { PATIENT_TICKS }
+            + net.step.tick * if tally.is_urgent { 0 } else { PATIENT_TICKS }
             + net.round_trip(Party::Shard(vote.shard)) * 3
             + net.unease() / 4;
         // Others count on the actors being free soon after the group closes, and a review waits for a tick.
-        let last_review = closes - (net.pace.tick * 3 / 2).min(VOTE_GRACE);
-        let review_at = review_at.min(self.leader.timeline.when_fast(last_review));
+        let last_review = closes - (net.step.tick * 3 / 2).min(VOTE_GRACE);
+        let review_at = review_at.min(self.leader.timeline.when_upper(last_review));
         let was_ready = is_whole(tally.ready.values().map(|it| it.count), vote.size);
         (tally.closes, tally.is_urgent) = (closes, tally.is_urgent || !vote.patient);
         // Whoever has spoken is told the verdict.
@@ -135,7 +136,7 @@ impl Leading<'_> {
                 self.abort(group, if refused { Status::refused(reason) } else { Status::missed(reason) });
             }
             // A round above the record's means that this group was aborted and forgotten long ago.
-            _ if closes <= self.now.fast || vote.round > round => self.time_out(group),
+            _ if closes <= self.now.upper || vote.round > round => self.time_out(group),
             Ballot::GiveWay => self.decide(group, round + 1, Verdict::Retry),
             Ballot::Ready { count, needs, chain, is_doubtful, serial } => {
                 // It is too late to step back once all have been told to go.
@@ -146,14 +147,14 @@ impl Leading<'_> {
                 if !is_whole(tally.ready.values().map(|it| it.count), vote.size) {
                     return;
                 }
-                if let Some(status) = tally.refusal(vote.deadline, self.now.fast).filter(|_| !was_ready) {
+                if let Some(status) = tally.refusal(vote.deadline, self.now.upper).filter(|_| !was_ready) {
                     return self.abort(group, status);
                 }
                 let is_urgent = tally.is_urgent;
                 if !was_ready && !is_urgent {
-                    tally.ask_at = net.now() + net.pace.tick * 3 / 2;
+                    tally.ask_at = net.now() + net.step.tick * 3 / 2;
                 } else if !was_ready && vote.size >= WIDE {
-                    tally.ask_at = net.now() + net.pace.tick / 2 + tally.needs + net.lag() + net.unease();
+                    tally.ask_at = net.now() + net.step.tick / 2 + tally.needs + net.lag() + net.unease();
                     self.leader.groups_due = self.leader.groups_due.min(tally.ask_at);
                 }
                 let shards = tally.ready.keys().copied().filter(|&shard| !was_ready || shard == vote.shard);
@@ -164,7 +165,7 @@ impl Leading<'_> {
                     shards.into_iter().for_each(|shard| self.tell(shard, go.clone(), false));
                 } else {
                     // The word to go waits for the open entry, which may be a lazy one.
-                    self.hasten(self.host.net.pace.at_once(Lane::Prompt));
+                    self.seal_by(self.host.net.step.at_once(Lane::Prompt));
                     self.tell_after_commit(shards, &go, is_urgent);
                 }
             }
@@ -175,7 +176,7 @@ impl Leading<'_> {
                     // The votes have brought the era of every member.
                     let wide = Verdict::WideCommit { era: self.host.net.era };
                     self.decide(group, round, if vote.size >= WIDE { wide } else { Verdict::Commit });
-                } else if let Some(status) = tally.refusal(vote.deadline, self.now.fast) {
+                } else if let Some(status) = tally.refusal(vote.deadline, self.now.upper) {
                     self.abort(group, status);
                 }
             }
@@ -192,9 +193,9 @@ impl Leading<'_> {
 
     /// One lost packet in a thousand would stall most wide groups. If many votes are late, the cause is not loss.
     pub(super) fn ask_stragglers(&mut self) {
-        let (pace, mut asked) = (self.host.net.pace, Vec::new());
+        let (step, mut asked) = (self.host.net.step, Vec::new());
         for (&group, tally) in &mut self.leader.tallies {
-            if pace.now < tally.ask_at {
+            if step.now < tally.ask_at {
                 if tally.is_urgent {
                     self.leader.groups_due = self.leader.groups_due.min(tally.ask_at);
                 }
@@ -205,7 +206,7 @@ impl Leading<'_> {
             if lacking().count() <= STRAGGLERS_MAX {
                 asked.extend(lacking().map(|(&shard, _)| (group, shard)));
             }
-            tally.ask_at = pace.now + pace.tick / 2;
+            tally.ask_at = step.now + step.tick / 2;
         }
         for (group, shard) in asked {
             let round = self.state.decisions.get(&group).map_or(0, |decision| decision.round);
@@ -229,7 +230,7 @@ impl Leading<'_> {
             let (round, verdict) =
                 decision.map_or((0, Verdict::Retry), |decision| (decision.round, decision.verdict.clone()));
             if tally.shards.is_empty() {
-                if tally.keep <= self.now.slow {
+                if tally.keep <= self.now.lower {
                     self.leader.tallies.remove(&group);
                     self.record(Op::Decision { group, decision: None });
                 }
@@ -243,7 +244,7 @@ impl Leading<'_> {
                     };
                     self.after_commit(AfterCommit::Repeat { shard, message: Box::new(message) });
                 }
-            } else if tally.closes - VOTE_GRACE <= self.now.fast {
+            } else if tally.closes - VOTE_GRACE <= self.now.upper {
                 self.time_out(group);
             } else {
                 self.decide(group, round + 1, Verdict::Retry);
@@ -271,7 +272,7 @@ impl Leading<'_> {
         (tally.review_at, tally.ask_at) = (self.host.net.now() + REMIND_EVERY, Instant::NEVER);
         let decision = Some(Decision { round, verdict, voters, keep: tally.keep });
         self.record(Op::Decision { group, decision });
-        self.hasten(self.host.net.pace.at_once(Lane::Prompt));
+        self.seal_by(self.host.net.step.at_once(Lane::Prompt));
         self.announce(group, shards, is_urgent);
     }
 

@@ -3,7 +3,7 @@
 //! Deadlines are rounded down to buckets whose width grows with their distance, so there are a few dozen
 //! however many messages wait. Releases are ignored here, and planned in [`super::rigid`].
 
-use crate::{Fast, Span};
+use crate::{Span, UpperTime};
 
 const BUCKET_BITS_MIN: u32 = 17;
 /// Work keeps its bucket as its deadline nears, and seems due by the bucket's width too soon. That would refuse
@@ -15,7 +15,7 @@ const SLACK_ONE_IN: i64 = 32;
 #[derive(Debug, Default)]
 pub(super) struct Demand {
     /// Sorted by deadline.
-    buckets: Vec<(Fast, Span)>,
+    buckets: Vec<(UpperTime, Span)>,
     total: Span,
 }
 
@@ -33,10 +33,10 @@ impl Demand {
     pub(super) const NONE: Self = Self { buckets: Vec::new(), total: Span::ZERO };
 
     /// At most a sixteenth of the slack earlier than `due`.
-    pub(super) fn bucket(now: Fast, due: Fast) -> Fast {
+    pub(super) fn bucket(now: UpperTime, due: UpperTime) -> UpperTime {
         let scale = Self::scale(due - now);
         let bits = scale.min(FINER_FROM_BITS.max(scale - 2));
-        Fast(due.0 >> bits << bits)
+        UpperTime(due.0 >> bits << bits)
     }
 
     /// The width of the buckets that divide this span into sixteen or more, as a power of two.
@@ -48,7 +48,7 @@ impl Demand {
         self.total
     }
 
-    pub(super) fn add(&mut self, bucket: Fast, work: Span) {
+    pub(super) fn add(&mut self, bucket: UpperTime, work: Span) {
         self.total += work;
         match self.buckets.binary_search_by_key(&bucket, |&(due, _)| due) {
             Ok(at) if self.buckets[at].1 + work == Span::ZERO => _ = self.buckets.remove(at),
@@ -59,35 +59,48 @@ impl Demand {
 
     /// Whether there is so little to do that `own` more work fits any share. That spares most messages the test.
     #[inline]
-    pub(super) fn is_slack(&self, now: Fast, due: Fast, own: Span) -> bool {
+    pub(super) fn is_slack(&self, now: UpperTime, due: UpperTime, own: Span) -> bool {
         self.total + own <= (due - now) / SLACK_ONE_IN
     }
 
     /// Whether `own` more work ends by `due`. `ahead` is booked work that must now be done before it.
-    pub(super) fn fits(&self, now: Fast, due: Fast, own: Span, ahead: Span, capacity: Capacity) -> bool {
+    pub(super) fn fits(
+        &self,
+        now: UpperTime,
+        due: UpperTime,
+        own: Span,
+        ahead: Span,
+        capacity: Capacity,
+    ) -> bool {
         if now + capacity.time_for(self.total + own) <= due {
             return true;
         }
         now + capacity.time_for(self.due_by(due) + ahead) + own <= due
     }
 
-    pub(super) fn due_by(&self, due: Fast) -> Span {
+    pub(super) fn due_by(&self, due: UpperTime) -> Span {
         let earlier = self.buckets.iter().take_while(|&&(bucket, _)| bucket <= due);
         earlier.fold(Span::ZERO, |sum, &(_, work)| sum + work)
     }
 
     /// When work must begin for all to end in time, if none is due before `due` and there is no more than `most`.
-    pub(super) fn latest_start(&self, due: Fast, most: Span) -> Fast {
+    pub(super) fn latest_start(&self, due: UpperTime, most: Span) -> UpperTime {
         let mut work = Span::ZERO;
-        let start = |&(bucket, more): &(Fast, Span)| {
+        let start = |&(bucket, more): &(UpperTime, Span)| {
             work += more;
             bucket.max(due) - work.min(most)
         };
-        self.buckets.iter().map(start).fold(due, Fast::min)
+        self.buckets.iter().map(start).fold(due, UpperTime::min)
     }
 
     /// The deadlines after `due` that would miss because of `own` more work.
-    fn displaced(&self, now: Fast, due: Fast, own: Span, capacity: Capacity) -> impl Iterator<Item = Fast> {
+    fn displaced(
+        &self,
+        now: UpperTime,
+        due: UpperTime,
+        own: Span,
+        capacity: Capacity,
+    ) -> impl Iterator<Item = UpperTime> {
         let buckets = if now + capacity.time_for(self.total + own) <= due { &[][..] } else { &self.buckets };
         let mut work = own;
         buckets.iter().filter_map(move |&(bucket, more)| {
@@ -96,11 +109,23 @@ impl Demand {
         })
     }
 
-    pub(super) fn displaces(&self, now: Fast, due: Fast, own: Span, capacity: Capacity) -> Option<Fast> {
+    pub(super) fn displaces(
+        &self,
+        now: UpperTime,
+        due: UpperTime,
+        own: Span,
+        capacity: Capacity,
+    ) -> Option<UpperTime> {
         self.displaced(now, due, own, capacity).next()
     }
 
-    pub(super) fn last_displaced(&self, now: Fast, due: Fast, own: Span, capacity: Capacity) -> Option<Fast> {
+    pub(super) fn last_displaced(
+        &self,
+        now: UpperTime,
+        due: UpperTime,
+        own: Span,
+        capacity: Capacity,
+    ) -> Option<UpperTime> {
         self.displaced(now, due, own, capacity).last()
     }
 }
@@ -114,7 +139,7 @@ mod tests {
     proptest! {
         #[test]
         fn what_is_admitted_meets_its_deadline(offers in prop::collection::vec((1i64..200_000, 1i64..8_000), 1..400)) {
-            let (now, mut demand, mut admitted) = (Fast(123_456_789), Demand::default(), Vec::new());
+            let (now, mut demand, mut admitted) = (UpperTime(123_456_789), Demand::default(), Vec::new());
             for (deadline, cost) in offers {
                 let (due, cost) = (now + Span::micros(deadline), Span::micros(cost));
                 if demand.fits(now, due, cost, Span::ZERO, Capacity(1000)) && demand.displaces(now, due, cost, Capacity(1000)).is_none() {
@@ -133,7 +158,7 @@ mod tests {
 
     #[test]
     fn urgent_work_fits_ahead_of_a_backlog_that_is_full_for_bulk() {
-        let (now, mut demand, cost) = (Fast(0), Demand::default(), Span::micros(50));
+        let (now, mut demand, cost) = (UpperTime(0), Demand::default(), Span::micros(50));
         let (soon, late) = (now + Span::millis(20), now + Span::secs(5));
         demand.add(Demand::bucket(now, late), Span::secs(3));
         assert!(!demand.fits(now, late, cost, Span::ZERO, Capacity(600)));

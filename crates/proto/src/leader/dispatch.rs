@@ -12,9 +12,9 @@ use super::{
     workers::{Class, Running, class_of},
 };
 use crate::{
-    ActorId, Blob, Fast, Instant, Job, Lane, Part, Pool, Priority, Reason, Slow, Span,
+    ActorId, Blob, Instant, Job, Lane, LowerTime, Part, Pool, Priority, Reason, Span, UpperTime,
     cache::{Prefetch, fetch},
-    job::{Batch, Cause, PlannedTurn, Seat, Task, TurnEnd},
+    job::{Batch, BatchActor, Cause, PlannedTurn, Task, TurnEnd},
     rules::Mark,
     time::parting,
 };
@@ -30,24 +30,24 @@ const CONSIDERED_MAX: usize = 1280;
 
 #[derive(Default)]
 struct Draft {
-    seats: Vec<Seat>,
-    /// For each seat, whether it takes no other turn.
+    actors: Vec<BatchActor>,
+    /// For each actor, whether it takes no other turn.
     exclusive: Vec<bool>,
     /// The cells of its turns.
     marks: Vec<Mark>,
-    /// For each seat, the most that rules will log for its safety turns. All of that goes in one entry.
+    /// For each actor, the most that rules will log for its safety turns. All of that goes in one entry.
     rule_bytes: Vec<usize>,
     turns: Vec<PlannedTurn>,
     rounds: Vec<(u64, u32)>,
-    /// The seats whose turns go ahead of a provisional one, and that member.
+    /// The actors whose turns go ahead of a provisional one, and that member.
     ahead: Vec<(usize, u64)>,
-    /// Of its turns, and of saving its seats.
+    /// Of its turns, and of saving its actors.
     cost: Span,
     saving: Span,
     /// The earliest deadline of its messages. Their outcomes wait for its end.
-    expires: Option<Fast>,
+    expires: Option<UpperTime>,
     class: Option<Class>,
-    first_due: Option<Fast>,
+    first_due: Option<UpperTime>,
     full: bool,
     isolated: bool,
     /// Items that could run, but not in this batch.
@@ -59,7 +59,7 @@ struct Draft {
 impl Draft {
     fn with_room(turns: usize) -> Self {
         Self {
-            seats: Vec::with_capacity(turns),
+            actors: Vec::with_capacity(turns),
             exclusive: Vec::with_capacity(turns),
             rule_bytes: Vec::with_capacity(turns),
             turns: Vec::with_capacity(turns),
@@ -71,8 +71,8 @@ impl Draft {
 /// A turn that may start.
 struct Cleared {
     cause: Cause,
-    until: Fast,
-    limit: Fast,
+    until: UpperTime,
+    limit: UpperTime,
     round: Option<u32>,
 }
 
@@ -82,7 +82,7 @@ impl Leading<'_> {
         if self.has_worker(Class::Long) {
             self.leader.eager |= self.leader.agenda.open_line(Awaited::LongWorker);
         }
-        let wanted = self.leader.eager || self.host.net.pace.on_tick;
+        let wanted = self.leader.eager || self.host.net.step.on_tick;
         self.leader.eager = wanted && self.leader.agenda.first_due(Part::Body).is_some();
         // A stop is back in microseconds, and meanwhile its actors' whole backlog would only be set aside.
         while self.leader.eager
@@ -141,7 +141,7 @@ impl Leading<'_> {
         let (now, cancelled) = (self.host.net.now(), Arc::default());
         let patience = match class {
             Class::Safety => Span::millis(2) + Span::micros(30) * draft.turns.len() as i64,
-            _ => ((first_due - self.now.fast) / 4).clamp(Span::millis(10), Span::millis(25)),
+            _ => ((first_due - self.now.upper) / 4).clamp(Span::millis(10), Span::millis(25)),
         };
         self.leader.jobs_started = job;
         let redone = self.plan_redos(job, &mut draft);
@@ -155,7 +155,7 @@ impl Leading<'_> {
             number: job,
             class,
             items: draft.turns.iter().map(|turn| turn.item).collect(),
-            slots: draft.seats.iter().map(|seat| seat.actor.slot).collect(),
+            slots: draft.actors.iter().map(|batch_actor| batch_actor.actor.slot).collect(),
             rounds: draft.rounds,
             isolated: draft.isolated,
             started: now,
@@ -166,17 +166,17 @@ impl Leading<'_> {
         });
         // If a batch hangs, its turns are tried one to a job. The one that hangs then must be the one to blame.
         let may_shed = part == Part::Body && draft.turns.len() > 1;
-        let bytes = self.link_rations();
+        let bytes = self.link_budget();
         let batch = Batch {
-            rations: may_shed.then(|| self.leader.outbound.rations(&self.host.net, bytes)).flatten(),
+            send_budget: may_shed.then(|| self.leader.outbound.send_budget(&self.host.net, bytes)).flatten(),
             term: self.leader.leadership.term,
             number: job,
             part,
             program: self.host.program.clone(),
             timeline: self.leader.timeline,
             cancelled,
-            nursery: self.nursery(),
-            seats: draft.seats,
+            slot_allocator: self.slot_allocator(),
+            actors: draft.actors,
             turns: draft.turns,
             redone,
             effects: Vec::with_capacity(room),
@@ -205,19 +205,20 @@ impl Leading<'_> {
         }
     }
 
-    /// Has each provisional turn that others go ahead of run again after them. Gives the seats of those others.
+    /// Has each provisional turn that others go ahead of run again after them. Gives the actors of those others.
     fn plan_redos(&mut self, job: u64, draft: &mut Draft) -> Vec<usize> {
         let plan = |(ahead, item): (usize, u64)| {
             let member =
                 self.leader.agenda.get(item).expect("nothing ends a provisional turn during dispatch");
             let (slot, (id, inbound)) = (member.slot, member.message().expect("a member is a message"));
             let (from, until) = (id.stream.party.address(inbound.message.sender), inbound.message.expires());
-            let (cause, seat) = (Cause::Message { from, inbound: inbound.clone() }, draft.seats.len());
+            let (cause, batch_actor) =
+                (Cause::Message { from, inbound: inbound.clone() }, draft.actors.len());
             let (limit, end, shedding) =
                 (self.standing_limit(from, &inbound.message), TurnEnd::NotRun, Span::ZERO);
-            draft.turns.push(PlannedTurn { item, seat, cause, until, limit, end, shedding });
+            draft.turns.push(PlannedTurn { item, batch_actor, cause, until, limit, end, shedding });
             draft.rounds.extend(self.round_of(item).map(|round| (item, round)));
-            draft.seats.push(self.seat(slot, Part::Body, job, seat));
+            draft.actors.push(self.batch_actor(slot, Part::Body, job, batch_actor));
             ahead
         };
         std::mem::take(&mut draft.ahead).into_iter().map(plan).collect()
@@ -230,7 +231,7 @@ impl Leading<'_> {
         } else if draft.cost.max(draft.saving) < shortest {
             return false;
         }
-        let slack = draft.expires.map_or(Span::ZERO, |expires| expires - self.now.fast);
+        let slack = draft.expires.map_or(Span::ZERO, |expires| expires - self.now.upper);
         self.leader.pool == Pool::Equipment
             || self.host.net.now() - self.leader.pressed_at < PRESSED_FOR
             || draft.cost.max(draft.saving) >= (slack / 6).min(PATIENT_BATCH)
@@ -258,37 +259,37 @@ impl Leading<'_> {
         // With several workers, a batch that took every actor would leave the others nothing to do.
         let workers = self.workers(part);
         let has_its_share =
-            workers > 1 && draft.cost > Job::BRIEF && draft.seats.len() >= self.state.actors.len() / workers;
+            workers > 1 && draft.cost > Job::BRIEF && draft.actors.len() >= self.state.actors.len() / workers;
         if has_its_share && self.occupancy(slot).job[part as usize].is_none() {
             draft.passed.push(slot);
             return self.leader.agenda.wait_in_line(Awaited::Actor(slot), number);
         }
         let actor = self.occupancy(slot);
         let alone = class == Class::Long || actor.suspect_turns[part as usize] > 0;
-        let seat = (actor.job[part as usize] == Some(job)).then_some(actor.seat);
+        let batch_actor = (actor.job[part as usize] == Some(job)).then_some(actor.batch_actor);
         let overtaken = actor.provisional.filter(|_| part == Part::Body);
         // A gate is judged on the cells as they are now, and a provisional turn must be undoable alone.
-        let shares_badly = |seat: usize| {
-            draft.exclusive[seat]
+        let shares_badly = |batch_actor: usize| {
+            draft.exclusive[batch_actor]
                 || is_resume
                 || cleared.round.is_some()
                 || marks.iter().any(|mark| draft.marks.iter().any(|other| mark.clashes_with(*other)))
-                || draft.rule_bytes[seat] + rule_bytes > UNIT_BYTES_MAX
+                || draft.rule_bytes[batch_actor] + rule_bytes > UNIT_BYTES_MAX
         };
-        if alone && !draft.turns.is_empty() || seat.is_some_and(shares_badly) {
+        if alone && !draft.turns.is_empty() || batch_actor.is_some_and(shares_badly) {
             draft.full |= alone;
             return draft.later.push(number);
         }
-        let seat = seat.unwrap_or_else(|| {
-            draft.seats.push(self.seat(slot, part, job, draft.seats.len()));
-            draft.saving += saving(draft.seats[draft.seats.len() - 1].saved.len());
+        let batch_actor = batch_actor.unwrap_or_else(|| {
+            draft.actors.push(self.batch_actor(slot, part, job, draft.actors.len()));
+            draft.saving += saving(draft.actors[draft.actors.len() - 1].saved.len());
             draft.exclusive.push(cleared.round.is_some());
             if let Some((member, item)) = overtaken.and_then(|it| Some((it, self.leader.agenda.get(it)?))) {
-                draft.ahead.push((draft.seats.len() - 1, member));
+                draft.ahead.push((draft.actors.len() - 1, member));
                 draft.cost += item.cost;
             }
             draft.rule_bytes.push(0);
-            draft.seats.len() - 1
+            draft.actors.len() - 1
         });
         if alone {
             let suspect = &mut self.occupancy(slot).suspect_turns[part as usize];
@@ -296,12 +297,12 @@ impl Leading<'_> {
             draft.isolated = class == Class::Safety;
         }
         draft.marks.extend(marks);
-        draft.rule_bytes[seat] += rule_bytes;
+        draft.rule_bytes[batch_actor] += rule_bytes;
         draft.rounds.extend(cleared.round.map(|round| (number, round)));
         let Cleared { cause, until, limit, .. } = cleared;
         let (end, shedding) = (TurnEnd::NotRun, Span::ZERO);
-        draft.seats[seat].may_shed &= !draft.exclusive[seat];
-        draft.turns.push(PlannedTurn { item: number, seat, cause, until, limit, end, shedding });
+        draft.actors[batch_actor].may_shed &= !draft.exclusive[batch_actor];
+        draft.turns.push(PlannedTurn { item: number, batch_actor, cause, until, limit, end, shedding });
         (draft.cost, draft.class, draft.full) = (draft.cost + cost, Some(class), alone);
         draft.first_due.get_or_insert(due);
         draft.expires = draft.expires.into_iter().chain(expires).min();
@@ -311,12 +312,12 @@ impl Leading<'_> {
         self.leader.agenda.start(number, Stage::Running);
     }
 
-    fn seat(&mut self, slot: u32, part: Part, job: u64, at: usize) -> Seat {
+    fn batch_actor(&mut self, slot: u32, part: Part, job: u64, at: usize) -> BatchActor {
         let (stored, actor) = (&self.state.actors[&slot], self.leader.actors.entry(slot).or_default());
         let (saved, version) = (stored.saved[part as usize].clone(), stored.version(part));
-        (actor.job[part as usize], actor.seat) = (Some(job), at);
+        (actor.job[part as usize], actor.batch_actor) = (Some(job), at);
         actor.stopped_at = (part == Part::Latch).then(|| actor.stopped_at.unwrap_or(self.host.net.now()));
-        Seat {
+        BatchActor {
             actor: ActorId { shard: self.leader.shard, slot },
             actor_type: stored.actor_type,
             live: actor.live[part as usize].take().filter(|(of, _)| *of == version).map(|(_, live)| live),
@@ -351,7 +352,7 @@ impl Leading<'_> {
         let previous = item.previous.and_then(|previous| self.leader.agenda.get(previous));
         let behind = previous.is_some_and(|previous| previous.stage != Stage::Running);
         if let Work::Message { id, inbound } = &work {
-            if inbound.message.expires() <= self.now.fast {
+            if inbound.message.expires() <= self.now.upper {
                 self.expire(number);
                 return None;
             } else if part == Part::Body && self.is_fenced(*id, &inbound.message) {
@@ -362,7 +363,7 @@ impl Leading<'_> {
             } else if part == Part::Latch && self.crosses_stop(&inbound.message) {
                 self.miss(number, Reason::Superseded);
                 return None;
-            } else if !behind && inbound.message.opens() > self.now.slow {
+            } else if !behind && inbound.message.opens() > self.now.lower {
                 self.wake_at(number, inbound.message.opens(), inbound.message.expires());
                 return None;
             }
@@ -412,16 +413,16 @@ impl Leading<'_> {
     }
 
     /// The alarm waits for a tick if that leaves the message, and those behind it, time enough.
-    pub(super) fn wake_at(&mut self, number: u64, at: Slow, expires: Fast) {
-        let wait = at - self.now.slow;
-        if let Some(item) = self.leader.agenda.get(number).filter(|_| wait < expires - self.now.fast) {
+    pub(super) fn wake_at(&mut self, number: u64, at: LowerTime, expires: UpperTime) {
+        let wait = at - self.now.lower;
+        if let Some(item) = self.leader.agenda.get(number).filter(|_| wait < expires - self.now.upper) {
             let left = item.due
                 - padded(item.cost)
-                - self.now.fast
+                - self.now.upper
                 - wait
                 - parting(wait, self.host.net.drift_ppm());
-            let exact = !self.host.net.pace.is_lazy(left) || self.is_hurried_member(item, left);
-            self.leader.agenda.set_alarm(number, self.leader.timeline.when_slow(at), exact);
+            let exact = !self.host.net.step.is_lazy(left) || self.is_hurried_member(item, left);
+            self.leader.agenda.set_alarm(number, self.leader.timeline.when_lower(at), exact);
         }
     }
 }

@@ -3,8 +3,8 @@
 use super::{Leader, Leading, link_share::FOLLOWERS, staged::PIECE_BYTES};
 use crate::{
     Job, Lane, Pool, codec,
-    net::Haste,
-    state::{Events, Op, Pile, Record, pack_cells},
+    net::SendBy,
+    state::{Events, FragmentQueue, Op, Record, pack_cells},
     stream::{MessageId, Slot},
 };
 
@@ -21,12 +21,12 @@ pub(super) struct OpenEntry {
     /// Each [`Op::Admit`]'s place, and the number of its first message.
     admits: Vec<(usize, u64)>,
     pub bytes: usize,
-    pub haste: Haste,
+    pub send_by: SendBy,
 }
 
 impl Default for OpenEntry {
     fn default() -> Self {
-        Self { ops: Vec::new(), admits: Vec::new(), bytes: 0, haste: Haste::NONE }
+        Self { ops: Vec::new(), admits: Vec::new(), bytes: 0, send_by: SendBy::NONE }
     }
 }
 
@@ -57,7 +57,7 @@ impl Leading<'_> {
     /// Logs a change in an entry that leaves at once.
     pub(crate) fn record_now(&mut self, op: Op) {
         self.record(op);
-        self.hasten(self.host.net.pace.at_once(Lane::Prompt));
+        self.seal_by(self.host.net.step.at_once(Lane::Prompt));
         self.seal();
     }
 
@@ -69,10 +69,10 @@ impl Leading<'_> {
     }
 
     pub(super) fn seal_early(&mut self) {
-        let haste = self.leader.open.haste;
+        let send_by = self.leader.open.send_by;
         self.seal();
-        // What asked for the haste may be about to follow.
-        self.leader.open.haste = haste;
+        // What asked for the early seal may be about to follow.
+        self.leader.open.send_by = send_by;
     }
 
     /// Likewise for changes that decide these messages, which the open entry then need not carry.
@@ -97,12 +97,12 @@ impl Leading<'_> {
     /// Applies a change and adds it to the open entry, with any that follow from it.
     pub(super) fn log(&mut self, op: Op) {
         let (index, mut events) = (self.index(), std::mem::take(&mut self.leader.events));
-        self.state.changed_at = self.now.fast;
+        self.state.changed_at = self.now.upper;
         if let Err(error) = self.state.apply(index, &op, &mut Events(Some(&mut events))) {
             panic!("a leader's own change does not apply: {error}");
         }
-        let (pace, open) = (self.host.net.pace, &mut self.leader.open);
-        open.haste = open.haste.sooner(pace.within(pace.tick * LINGER_TICKS_MAX));
+        let (step, open) = (self.host.net.step, &mut self.leader.open);
+        open.send_by = open.send_by.sooner(step.within(step.tick * LINGER_TICKS_MAX));
         match (open.ops.last_mut(), op) {
             (Some(Op::Admit { stream: last, messages }), Op::Admit { stream, messages: more })
                 if *last == stream =>
@@ -128,15 +128,15 @@ impl Leading<'_> {
         self.leader.events = events;
     }
 
-    pub(super) fn hasten(&mut self, haste: Haste) {
-        self.leader.open.haste = self.leader.open.haste.sooner(haste);
+    pub(super) fn seal_by(&mut self, send_by: SendBy) {
+        self.leader.open.send_by = self.leader.open.send_by.sooner(send_by);
     }
 
     /// An entry that fills or falls due while the next batch is out would have to carry that batch's messages.
     pub(super) fn seal_between_batches(&mut self) {
         let (open, window) = (&self.leader.open, &self.host.net.window);
         if self.leader.intake.has_waiting()
-            && (open.bytes > ENTRY_BYTES_MAX / 4 || open.haste.wake() <= self.host.net.now() + Job::BRIEF)
+            && (open.bytes > ENTRY_BYTES_MAX / 4 || open.send_by.wake() <= self.host.net.now() + Job::BRIEF)
             || window.is_short() && open.bytes > window.size() / 2
         {
             self.seal();
@@ -147,7 +147,7 @@ impl Leading<'_> {
     pub(crate) fn seal(&mut self) {
         let index = self.index();
         let open = &mut self.leader.open;
-        let lane = std::mem::replace(&mut open.haste, Haste::NONE).lane;
+        let lane = std::mem::replace(&mut open.send_by, SendBy::NONE).lane;
         if open.ops.is_empty() {
             return;
         }
@@ -208,9 +208,9 @@ impl Leading<'_> {
         let mut bytes = Vec::new();
         codec::append(&ops, &mut bytes);
         for piece in bytes.chunks(PIECE_BYTES) {
-            self.record(Op::Piece { pile: Pile::AtOnce, bytes: piece.into() });
+            self.record(Op::Piece { queue: FragmentQueue::AtOnce, bytes: piece.into() });
         }
         self.make_room(Op::OVERHEAD + to_follow);
-        self.log(Op::Assemble { pile: Pile::AtOnce, whole: None });
+        self.log(Op::Assemble { queue: FragmentQueue::AtOnce, whole: None });
     }
 }

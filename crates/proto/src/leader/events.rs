@@ -9,8 +9,8 @@ use super::{
     owed::Debt,
 };
 use crate::{
-    ActorId, Address, Fast, Kind, Lane, Part, Priority, Reason, Span,
-    net::Haste,
+    ActorId, Address, Kind, Lane, Part, Priority, Reason, Span, UpperTime,
+    net::SendBy,
     rules::Subject,
     state::{Event, Op},
     stream::{Inbound, Message, MessageId, Status},
@@ -23,10 +23,10 @@ impl Leading<'_> {
         if self.workers(Part::Body) > 1 {
             self.leader.agenda.book_by_actor();
         }
-        self.begin_findings();
+        self.begin_traces();
         self.record(Op::Begin);
         self.begin_epoch();
-        self.hasten(self.host.net.pace.at_once(lane));
+        self.seal_by(self.host.net.step.at_once(lane));
         self.resume_rules();
         self.resume_lives();
         self.begin_backlog();
@@ -44,10 +44,10 @@ impl Leading<'_> {
     pub(super) fn handle_event(&mut self, event: Event) {
         match event {
             Event::Admitted { id, inbound, arrival } => {
-                let (pace, expires) = (self.host.net.pace, inbound.message.expires());
+                let (step, expires) = (self.host.net.step, inbound.message.expires());
                 if id.stream.track.is_safety() {
                     // Its turn is about to run, and one entry should carry both.
-                    self.hasten(Haste { lane: Lane::Safety, by: pace.now + Span::millis(1) });
+                    self.seal_by(SendBy { lane: Lane::Safety, at: step.now + Span::millis(1) });
                     self.after_commit(AfterCommit::Receipt {
                         stream: id.stream,
                         range: id.seq..id.seq + 1,
@@ -56,7 +56,7 @@ impl Leading<'_> {
                 } else {
                     self.report(id.stream, id.seq..id.seq + 1, self.outcome_needed(expires));
                 }
-                if !pace.is_lazy(expires - self.now.fast)
+                if !step.is_lazy(expires - self.now.upper)
                     || self.leader.rules.is_perishable(inbound.message.kind)
                 {
                     self.press();
@@ -69,9 +69,9 @@ impl Leading<'_> {
                 let Some(Some(unsettled)) = self.state.outbox.item(id.stream, id.seq) else { return };
                 self.leader.wide_sends.note_sent(id, &unsettled.outgoing);
                 let (message, ticket) = (unsettled.outgoing.message.clone(), unsettled.outgoing.ticket);
-                let pace = self.host.net.pace;
-                self.hasten(
-                    pace.haste(id.stream.track.priority(), message.wanted_by(pace.tick) - self.now.fast),
+                let step = self.host.net.step;
+                self.seal_by(
+                    step.send_by(id.stream.track.priority(), message.wanted_by(step.tick) - self.now.upper),
                 );
                 // The next stop supersedes a command that is still on its way, however far off its deadline is.
                 let is_command = matches!(id.stream.party.address(message.target), Address::Endpoint(_))
@@ -80,7 +80,7 @@ impl Leading<'_> {
                 self.leader.outbound.push(id, message, ticket, &self.host.net.cluster.settings);
                 self.after_commit(AfterCommit::Publish { stream: id.stream, end: id.seq + 1 });
                 if perishable {
-                    self.hasten(self.host.net.pace.at_once(Lane::Prompt));
+                    self.seal_by(self.host.net.step.at_once(Lane::Prompt));
                     self.after_commit(AfterCommit::Hurry { stream: id.stream });
                 }
             }
@@ -91,7 +91,7 @@ impl Leading<'_> {
             Event::OutboxFloor { stream, floor } => self.after_commit(AfterCommit::Floor { stream, floor }),
             Event::Noticed { slot, seq } => self.schedule_soon(slot, Some(seq)),
             Event::Finished { slot, notice } => {
-                self.on_settled(notice.map_or(Debt::Start { slot }, |seq| Debt::Notice { slot, seq }));
+                self.on_settled(notice.map_or(Debt::Start { slot }, |seq| Debt::PendingReport { slot, seq }));
             }
             Event::Timer { id, old } => self.on_timer(id, old),
             Event::AlarmOwed { key, failed } => self.on_alarm_owed(key, failed),
@@ -106,20 +106,20 @@ impl Leading<'_> {
     }
 
     /// A message's time was reserved from now, so a backlog may leave none to wait for a tick.
-    fn start_unless_lazy(&mut self, due: Fast) {
-        let (pace, backlog) = (self.host.net.pace, self.leader.agenda.demand[Part::Body as usize].total());
-        let backlog = if backlog > pace.tick { backlog } else { Span::ZERO };
-        self.leader.eager |= !pace.is_lazy(due - self.now.fast - backlog);
+    fn start_unless_lazy(&mut self, due: UpperTime) {
+        let (step, backlog) = (self.host.net.step, self.leader.agenda.demand[Part::Body as usize].total());
+        let backlog = if backlog > step.tick { backlog } else { Span::ZERO };
+        self.leader.eager |= !step.is_lazy(due - self.now.upper - backlog);
     }
 
     /// Wakes items whose time has come, and misses those whose time has gone.
     pub(super) fn ring_alarms(&mut self) {
-        let pace = self.host.net.pace;
-        self.leader.agenda.wind_alarms(pace);
-        while let Some((number, exact)) = self.leader.agenda.poll_alarm(pace) {
+        let step = self.host.net.step;
+        self.leader.agenda.wind_alarms(step);
+        while let Some((number, exact)) = self.leader.agenda.poll_alarm(step) {
             let Some(item) = self.leader.agenda.get(number) else { continue };
             let late_by =
-                item.message().map_or(Span(-1), |(_, inbound)| self.now.fast - inbound.message.expires());
+                item.message().map_or(Span(-1), |(_, inbound)| self.now.upper - inbound.message.expires());
             match item.stage {
                 Stage::Provisional => {}
                 _ if late_by < Span::ZERO => {
@@ -132,11 +132,11 @@ impl Leading<'_> {
                 Stage::Running
                     if item.ran.is_some() && item.footprint.is_none() && self.round_of(number).is_none() => {}
                 // Its turn may have ended in time, with the result still on its way here.
-                Stage::Running if late_by < pace.tick => {
-                    self.leader.agenda.set_alarm(number, pace.now + pace.tick / 2, false)
+                Stage::Running if late_by < step.tick => {
+                    self.leader.agenda.set_alarm(number, step.now + step.tick / 2, false)
                 }
                 // An alarm that rings much later says that the whole node stood still.
-                Stage::Running if late_by < pace.tick * 5 / 2 && self.runs_alone(number) => {
+                Stage::Running if late_by < step.tick * 5 / 2 && self.runs_alone(number) => {
                     self.miss(number, Reason::HandlerFailed("it was still running at the deadline".into()))
                 }
                 _ => {
@@ -194,8 +194,8 @@ impl Leading<'_> {
         }
         let mut item = Item::new(slot, part, Work::Message { id, inbound }, cost, expires);
         item.rigidity = self.rigidity(&item);
-        self.leader.agenda.insert(self.now.fast, arrival, item, true);
-        self.leader.agenda.set_expiry(arrival, self.leader.timeline.when_fast(expires));
+        self.leader.agenda.insert(self.now.upper, arrival, item, true);
+        self.leader.agenda.set_expiry(arrival, self.leader.timeline.when_upper(expires));
         if self.leader.rules.is_perishable(kind)
             && let Some(previous) = self.leader.agenda.get(arrival).and_then(|item| item.previous)
         {

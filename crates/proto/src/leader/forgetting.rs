@@ -60,9 +60,9 @@ impl Leading<'_> {
         let known = self.state.added.horizons.get(&stream).filter(|known| known.end == u64::MAX);
         let unknown = known.is_none() && self.state.inbox.get(&stream).is_some_and(|inbox| !inbox.is_empty());
         let wait = with_drift(if unknown { HORIZON } else { deadline.min(HORIZON) });
-        if known.is_none_or(|known| known.until < self.now.slow + wait) {
+        if known.is_none_or(|known| known.until < self.now.lower + wait) {
             // Further than needed, so that the next messages need no change of their own.
-            let horizon = Horizon { end: u64::MAX, until: self.now.slow + with_drift(wait) };
+            let horizon = Horizon { end: u64::MAX, until: self.now.lower + with_drift(wait) };
             self.record(Op::Stream(StreamChange::Horizon { stream, horizon }));
         }
     }
@@ -80,7 +80,7 @@ impl Leading<'_> {
                     net,
                     stream,
                     inbox.end()..inbox.end(),
-                    net.pace.within(Span::ZERO),
+                    net.step.within(Span::ZERO),
                 );
             }
         }
@@ -88,7 +88,7 @@ impl Leading<'_> {
 
     /// False if it has left some for the next look.
     pub(super) fn forget_clients(&mut self) -> bool {
-        let (now, net) = (self.now.slow, &self.host.net);
+        let (now, net) = (self.now.lower, &self.host.net);
         let is_silent = |stream: StreamKey| {
             matches!(stream.party, Party::Client(_))
                 && self.leader.intake.flow(stream).is_none_or(|flow| net.now() - flow.heard > SILENT_FOR)

@@ -4,16 +4,16 @@
 use std::ops::RangeInclusive;
 
 use super::{Leading, agenda::Work};
-use crate::{Address, Fast, Part, Reason, Slow, Span, rules::Gate, stream::Message};
+use crate::{Address, LowerTime, Part, Reason, Span, UpperTime, rules::Gate, stream::Message};
 
 impl Leading<'_> {
     /// The turn's limit, if it may start. Otherwise it is left with something to wake it.
-    pub(super) fn pass_gate(&mut self, number: u64, part: Part, work: &Work) -> Option<Fast> {
+    pub(super) fn pass_gate(&mut self, number: u64, part: Part, work: &Work) -> Option<UpperTime> {
         // No rule can name a report or a hook.
-        let Some((from, message)) = work.seen() else { return Some(Fast::NEVER) };
+        let Some((from, message)) = work.seen() else { return Some(UpperTime::NEVER) };
         let permitted = if part == Part::Latch {
-            Some(Fast::NEVER)
-        } else if work.carried().is_some() && message.opens() > self.now.slow {
+            Some(UpperTime::NEVER)
+        } else if work.carried().is_some() && message.opens() > self.now.lower {
             let reason = self.leader.rules.release_rule(&self.subject_from(from, message));
             self.leader.agenda.get_mut(number)?.held_by = reason.map(Box::new);
             self.wake_at(number, message.opens(), message.expires());
@@ -21,7 +21,7 @@ impl Leading<'_> {
         } else if self.leader.rules.watches(message.kind) {
             self.ask_rules(number, from, message)
         } else {
-            Some(Fast::NEVER)
+            Some(UpperTime::NEVER)
         };
         if permitted.is_none() {
             self.hold_owed(number);
@@ -30,11 +30,11 @@ impl Leading<'_> {
     }
 
     /// The part of a turn's limit that no history changes: its `deadline` rules, and its group's window.
-    pub(super) fn standing_limit(&self, from: Address, message: &Message) -> Fast {
+    pub(super) fn standing_limit(&self, from: Address, message: &Message) -> UpperTime {
         let window = message
             .group
             .as_ref()
-            .map_or(Fast::NEVER, |group| group.began(message.sent).fast + group.deadline);
+            .map_or(UpperTime::NEVER, |group| group.began(message.sent).upper + group.deadline);
         match self.leader.rules.has_terms(message.kind) {
             true => window.min(self.leader.rules.deadline_limit(&self.subject_from(from, message))),
             false => window,
@@ -59,7 +59,7 @@ impl Leading<'_> {
     }
 
     /// Until when the rules that remember let the message run.
-    fn ask_rules(&mut self, number: u64, from: Address, message: &Message) -> Option<Fast> {
+    fn ask_rules(&mut self, number: u64, from: Address, message: &Message) -> Option<UpperTime> {
         if !self.has_keys(number, from, message) {
             return None;
         }
@@ -71,10 +71,10 @@ impl Leading<'_> {
         let mut gate = rules.gate(&self.state.cells, &subject, &footprint, self.now);
         // Nobody may have looked at a timer when its slack ended, and a resume can have run first since.
         if let (Gate::Open { .. }, Some(carried)) = (&gate, self.leader.agenda.get(number)?.work.carried())
-            && carried.gives_up[0] <= self.now.fast
+            && carried.gives_up[0] <= self.now.upper
             && let Some(reason) = rules.held_since(&self.state.cells, &footprint, carried.gives_up[0])
         {
-            gate = Gate::Closed { retry: Slow::NEVER, reason };
+            gate = Gate::Closed { retry: LowerTime::NEVER, reason };
         }
         if let Gate::Closed { .. } = gate {
             let cells = footprint.marks.iter().map(|mark| mark.cell).chain([0]);
@@ -99,7 +99,7 @@ impl Leading<'_> {
         let item =
             self.leader.agenda.get(number).filter(|item| item.held_by.is_some() && item.next.is_some());
         if let Some((_, inbound)) = item.and_then(|item| item.message()) {
-            let at = self.leader.timeline.when_fast(inbound.message.expires() + Span::micros(1));
+            let at = self.leader.timeline.when_upper(inbound.message.expires() + Span::micros(1));
             self.leader.agenda.set_alarm(number, at, true);
         }
     }

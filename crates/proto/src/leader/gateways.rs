@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use super::{Leading, agenda::Work, commits::AfterCommit};
 use crate::{
-    ActorId, Address, Blob, ClientId, EndpointId, Kind, Lane, Letter, Moment, Priority, Reason,
-    SAFETY_BYTES_MAX, Slow, Span, Terms, Ticket,
+    ActorId, Address, Blob, ClientId, EndpointId, Kind, Lane, Letter, LowerTime, Moment, Priority, Reason,
+    SAFETY_BYTES_MAX, Span, Terms, Ticket,
     brake::{
         Addressed, COMMAND_LIFE_MAX, DEFAULT_STOP, Epoch, FromGateway, GO_SAFE, Line, Stop, ToGateway,
         Welcome,
@@ -28,7 +28,7 @@ const LATE_AT_GATEWAY: Trouble = Trouble::event(
 );
 
 /// When each line next has a report due.
-pub(super) type Reviews = BTreeMap<Line, Slow>;
+pub(super) type Reviews = BTreeMap<Line, LowerTime>;
 
 /// Whether a letter to an endpoint travels on its line. What a safety turn sends does, unless it is held or too large.
 pub(super) fn is_safety_command(author: Author, letter: &Letter, terms: &Terms) -> bool {
@@ -185,7 +185,7 @@ impl Leading<'_> {
     }
 
     fn attach(&mut self, (client, attempt): (ClientId, u32), endpoint: EndpointId, before: Option<Gateway>) {
-        let clear_at = before.map_or(Slow::LONG_AGO, |before| self.clear_at(endpoint, before));
+        let clear_at = before.map_or(LowerTime::LONG_AGO, |before| self.clear_at(endpoint, before));
         let gateway = Gateway {
             client: Some(client),
             attempt,
@@ -201,7 +201,7 @@ impl Leading<'_> {
     }
 
     /// When all that this gateway and those before it were sent, and may not have dealt with, has expired.
-    fn clear_at(&self, endpoint: EndpointId, gateway: Gateway) -> Slow {
+    fn clear_at(&self, endpoint: EndpointId, gateway: Gateway) -> LowerTime {
         let Some(client) = gateway.client else { return gateway.clear_at };
         let outboxes = self.state.outbox.iter().filter(|(stream, _)| stream.party == Party::Client(client));
         let ordinary = outboxes
@@ -211,7 +211,9 @@ impl Leading<'_> {
         let unsettled = lines.flat_map(|line| line.items.iter()).filter(|issued| issued.told != Told::Final);
         let messages = ordinary.chain(unsettled.map(|issued| &issued.command.outgoing)).map(|it| &it.message);
         let own = messages.filter(|message| message.target == local_part(Address::Endpoint(endpoint)));
-        own.map(Message::expired).fold(gateway.clear_at, Slow::max).min(self.now.slow + COMMAND_LIFE_MAX)
+        own.map(Message::expired)
+            .fold(gateway.clear_at, LowerTime::max)
+            .min(self.now.lower + COMMAND_LIFE_MAX)
     }
 
     fn welcome(&mut self, client: ClientId, endpoint: EndpointId) {
@@ -240,7 +242,7 @@ impl Leading<'_> {
 
     fn tell_gateway(&mut self, client: ClientId, endpoint: EndpointId, word: ToGateway) {
         let stamp = Stamp { at: self.host.net.now(), moment: self.now };
-        self.hasten(self.host.net.pace.at_once(Lane::Prompt));
+        self.seal_by(self.host.net.step.at_once(Lane::Prompt));
         let word = Addressed { shard: self.leader.shard, client, endpoint, stamp, is_repeat: false, word };
         self.after_commit(AfterCommit::Gateway(Box::new(word)));
     }
@@ -273,31 +275,31 @@ impl Leading<'_> {
                 }
             }
             (self.leader.eager, self.leader.unfinished) = (true, true);
-            self.hasten(self.host.net.pace.haste(Priority::Control, Span::ZERO));
+            self.seal_by(self.host.net.step.send_by(Priority::Control, Span::ZERO));
         }
         self.record(Op::Line(Box::new(LineChange::Settle { line, numbers, status })));
     }
 
-    pub(super) fn on_issued(&mut self, line: Line, expired: Slow) {
-        self.hasten(self.host.net.pace.at_once(Lane::Safety));
+    pub(super) fn on_issued(&mut self, line: Line, expired: LowerTime) {
+        self.seal_by(self.host.net.step.at_once(Lane::Safety));
         let due = expired + self.host.net.cluster.settings.give_up_after();
         self.leader.reviews.entry(line).and_modify(|at| *at = due.min(*at)).or_insert(due);
     }
 
     pub(super) fn resume_lines(&mut self) {
         self.leader.reviews =
-            self.state.added.open_lines.keys().map(|&line| (line, Slow::LONG_AGO)).collect();
+            self.state.added.open_lines.keys().map(|&line| (line, LowerTime::LONG_AGO)).collect();
     }
 
     /// Reports the safety commands of which no gateway has said anything in time.
     pub(super) fn review_lines(&mut self) {
-        let (now, settings) = (self.now.slow, &self.host.net.cluster.settings);
+        let (now, settings) = (self.now.lower, &self.host.net.cluster.settings);
         let waits =
             |told| if told == Told::Nothing { settings.give_up_after() } else { settings.settle_within };
         let mut overdue = Vec::new();
         self.leader.reviews.retain(|&line, at| {
             if *at <= now {
-                *at = Slow::NEVER;
+                *at = LowerTime::NEVER;
                 let commands =
                     self.state.added.commands.get(&line).into_iter().flat_map(|window| window.iter());
                 for (number, issued) in commands.filter(|(_, issued)| issued.told != Told::Final) {
@@ -310,7 +312,7 @@ impl Leading<'_> {
                     }
                 }
             }
-            *at != Slow::NEVER
+            *at != LowerTime::NEVER
         });
         for (line, number, last) in overdue {
             self.record_report(line, number..number + 1, Status::Unconfirmed { last });

@@ -69,7 +69,7 @@ impl Leading<'_> {
     /// Forgets the guards of turns that never counted.
     pub(super) fn sweep_guards(&mut self) {
         let unsent = self.state.added.guards.iter().filter(|(_, guard)| guard.posted.is_none());
-        let expired = unsent.filter(|(_, guard)| guard.expires < self.now.fast).map(|(&command, _)| command);
+        let expired = unsent.filter(|(_, guard)| guard.expires < self.now.upper).map(|(&command, _)| command);
         for command in expired.take(FORGOTTEN_MAX).collect::<Vec<_>>() {
             self.record(Op::Guard(GuardChange::Forget(command)));
         }

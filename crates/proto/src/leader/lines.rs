@@ -7,7 +7,7 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 
 use rustc_hash::FxHashMap;
 
-use crate::Fast;
+use crate::UpperTime;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Awaited {
@@ -21,7 +21,7 @@ pub(super) enum Awaited {
 #[derive(Debug, Default)]
 struct Line {
     /// Some may have gone, or have been woken for another reason.
-    items: BinaryHeap<Reverse<(Fast, u64)>>,
+    items: BinaryHeap<Reverse<(UpperTime, u64)>>,
     is_open: bool,
 }
 
@@ -34,7 +34,7 @@ impl Lines {
     }
 
     /// Shuts the line too.
-    pub(super) fn join(&mut self, awaited: Awaited, due: Fast, number: u64) {
+    pub(super) fn join(&mut self, awaited: Awaited, due: UpperTime, number: u64) {
         let line = self.0.entry(awaited).or_default();
         line.items.push(Reverse((due, number)));
         line.is_open = false;

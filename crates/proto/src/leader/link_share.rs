@@ -58,7 +58,7 @@ impl Leading<'_> {
     }
 
     /// The bytes of normal and of bulk messages that a batch may send, if the link limits that.
-    pub(super) fn link_rations(&self) -> Option<[usize; 2]> {
+    pub(super) fn link_budget(&self) -> Option<[usize; 2]> {
         let room =
             |priority| self.link_room(priority, false).into_iter().chain(self.loss_room(priority)).min();
         Some([room(Priority::Normal)?, room(Priority::Bulk)?])

@@ -6,7 +6,7 @@ use super::Leading;
 use crate::{
     Instant, Reason, SHARD_ACTORS_MAX, Span,
     rules::CellKey,
-    spawning::Nursery,
+    spawning::SlotAllocator,
     state::{Life, Op},
 };
 
@@ -24,9 +24,9 @@ impl Leading<'_> {
         self.leader.lives.next_slot = Arc::new(self.state.first_free_slot().into());
     }
 
-    pub(super) fn nursery(&self) -> Nursery {
+    pub(super) fn slot_allocator(&self) -> SlotAllocator {
         let room = SHARD_ACTORS_MAX.saturating_sub(self.state.actors.len());
-        Nursery { next: self.leader.lives.next_slot.clone(), room }
+        SlotAllocator { next: self.leader.lives.next_slot.clone(), room }
     }
 
     /// Ends an item whose actor has retired.

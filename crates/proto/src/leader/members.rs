@@ -9,10 +9,10 @@ use super::{
     roster::Standing,
 };
 use crate::{
-    ActorId, Fast, Instant, Lane, Moment, Reason, ShardId, Span,
-    group::{Ballot, GroupId, GroupMessage, Membership, Verdict, Vote, scatter},
+    ActorId, Instant, Lane, Moment, Reason, ShardId, Span, UpperTime,
+    group::{Ballot, GroupId, GroupMembership, GroupMessage, Verdict, Vote, scatter},
     net::{
-        Haste, Net,
+        Net, SendBy,
         frame::{Frame, Stamp},
     },
     state::Op,
@@ -33,7 +33,7 @@ const CROWDED_FOR: Span = Span::secs(1);
 /// A group's members in this shard.
 #[derive(Debug)]
 pub(super) struct Members {
-    membership: Membership,
+    membership: GroupMembership,
     sent: Moment,
     items: Vec<u64>,
     round: u32,
@@ -45,7 +45,7 @@ pub(super) struct Members {
     told: Option<u16>,
     serial: u32,
     /// If one was waitlisted, when the group is refused unless they have begun their turns.
-    gives_up: Option<Fast>,
+    gives_up: Option<UpperTime>,
     /// After a retry, other work gets the actors first.
     not_before: Instant,
     /// The items whose provisional turns of this round are committed.
@@ -68,17 +68,17 @@ impl Members {
 }
 
 /// All the shards of a wide group ask the same decider, which on a busy machine is only slowed by that.
-fn chase_wait(membership: &Membership, chases: u32, net: &Net) -> Span {
+fn chase_wait(membership: &GroupMembership, chases: u32, net: &Net) -> Span {
     let wait = CHASE_AFTER + CHASE_PER_MEMBER * i64::from(membership.size) + net.unease();
     (wait * i64::from(chases.max(1))).min(CHASE_WAIT_MAX)
 }
 
-fn group_of(id: MessageId, message: &Message) -> Option<(GroupId, Membership)> {
+fn group_of(id: MessageId, message: &Message) -> Option<(GroupId, GroupMembership)> {
     let membership = *message.group.as_deref()?;
     Some((membership.group(id.stream.party.address(message.sender)), membership))
 }
 
-pub(super) fn group_of_item(item: &Item) -> Option<(GroupId, Membership)> {
+pub(super) fn group_of_item(item: &Item) -> Option<(GroupId, GroupMembership)> {
     item.message().and_then(|(id, inbound)| group_of(id, &inbound.message))
 }
 
@@ -104,7 +104,7 @@ impl Leading<'_> {
         });
         members.items.push(number);
         // Over a link that has long been quiet, its vote would seem older than the group's deadline.
-        self.host.net.needs_sample(Party::Shard(membership.decider), || message.expires() - self.now.fast);
+        self.host.net.needs_sample(Party::Shard(membership.decider), || message.expires() - self.now.upper);
         self.leader.agenda.index_promises();
         let booking = self.booking(group, &membership, message);
         let rivals = self.occupancy(message.target).members.add(number, booking);
@@ -116,7 +116,7 @@ impl Leading<'_> {
                 - self.plan(message.target, message.kind).1
                 - self.steps(&membership).spare();
             self.leader.groups.entry(group).and_modify(|members| members.gives_up = Some(at));
-            self.leader.groups_due = self.leader.groups_due.min(self.leader.timeline.when_fast(at));
+            self.leader.groups_due = self.leader.groups_due.min(self.leader.timeline.when_upper(at));
         }
         if rivals >= QUEUED {
             self.leader.crowded_until = self.host.net.now() + CROWDED_FOR;
@@ -124,8 +124,8 @@ impl Leading<'_> {
                 self.vote_soon(group);
             }
         }
-        self.leader.eager |=
-            self.is_crowded() || booking.last_start - self.now.fast < self.host.net.pace.tick * HURRIED_TICKS;
+        self.leader.eager |= self.is_crowded()
+            || booking.last_start - self.now.upper < self.host.net.step.tick * HURRIED_TICKS;
     }
 
     pub(super) fn leave_group(&mut self, id: MessageId, message: &Message, number: u64, status: &Status) {
@@ -165,12 +165,12 @@ impl Leading<'_> {
             Ballot::No { member, why, refused },
         );
         // The other members should hear of it before their windows close, or they take a turn in a queue.
-        let pace = self.host.net.pace;
-        let is_urgent = self.is_crowded() || message.expires() - self.now.fast < pace.tick * LAZY_TICKS;
-        self.hasten(if is_urgent && !pace.strained {
-            pace.at_once(Lane::Prompt)
+        let step = self.host.net.step;
+        let is_urgent = self.is_crowded() || message.expires() - self.now.upper < step.tick * LAZY_TICKS;
+        self.seal_by(if is_urgent && !step.strained {
+            step.at_once(Lane::Prompt)
         } else {
-            pace.within(Span::ZERO)
+            step.within(Span::ZERO)
         });
         self.send_after_commit(
             Party::Shard(membership.decider),
@@ -194,10 +194,10 @@ impl Leading<'_> {
         }
         let (round, cleared) = (members.round, members.cleared);
         let pressing = self.pressed_by(number).map(|other| other.to_hurry());
-        self.leader.agenda.lend(self.now.fast, pressing.flatten(), due);
+        self.leader.agenda.lend(self.now.upper, pressing.flatten(), due);
         if pressing.is_some() {
             self.step_back(number, Standing::Away);
-            self.leader.agenda.set_alarm(number, now + self.host.net.pace.tick / 4, false);
+            self.leader.agenda.set_alarm(number, now + self.host.net.step.tick / 4, false);
             self.occupancy(slot).parked.push(number);
         } else if let Some(cleared) = cleared {
             self.set_standing(number, slot, Standing::Begun);
@@ -205,7 +205,7 @@ impl Leading<'_> {
                 return Some(round);
             }
         } else if let Some(until) =
-            self.leader.actors.get(&slot)?.members.blocked_until(number, self.now.fast)
+            self.leader.actors.get(&slot)?.members.blocked_until(number, self.now.upper)
         {
             self.step_back(number, Standing::Waiting);
             self.recall_at(number, until);
@@ -240,21 +240,21 @@ impl Leading<'_> {
     pub(super) fn is_hurried_member(&self, item: &Item, left: Span) -> bool {
         group_of_item(item).is_some_and(|(_, membership)| {
             let hold = self.steps(&membership).hold(&membership, item.cost);
-            self.is_crowded() || left < self.host.net.pace.tick * LAZY_TICKS + hold
+            self.is_crowded() || left < self.host.net.step.tick * LAZY_TICKS + hold
         })
     }
 
     pub(super) fn is_crowded(&self) -> bool {
-        self.host.net.now() < self.leader.crowded_until && !self.host.net.pace.strained
+        self.host.net.now() < self.leader.crowded_until && !self.host.net.step.strained
     }
 
     /// Asks for a new round of this member's group, which frees all its actors.
     pub(super) fn give_way(&mut self, number: u64) {
         let Some((group, _)) = self.leader.agenda.get(number).and_then(group_of_item) else { return };
         let Some(members) = self.leader.groups.get_mut(&group) else { return };
-        let (&mut Members { membership, sent, round, .. }, pace) = (&mut *members, self.host.net.pace);
-        if pace.now - members.gave_way_at >= pace.tick / 2 {
-            members.gave_way_at = pace.now;
+        let (&mut Members { membership, sent, round, .. }, step) = (&mut *members, self.host.net.step);
+        if step.now - members.gave_way_at >= step.tick / 2 {
+            members.gave_way_at = step.now;
             let vote = self.vote(group, membership, sent, round, Ballot::GiveWay);
             self.tell(membership.decider, GroupMessage::Vote(vote), false);
         }
@@ -288,7 +288,7 @@ impl Leading<'_> {
         self.occupancy(slot).provisional = Some(member);
         self.set_standing(member, slot, Standing::Begun);
         // The actor is held until the verdict, so nothing on the way to that may linger.
-        self.hasten(self.host.net.pace.at_once(Lane::Prompt));
+        self.seal_by(self.host.net.step.at_once(Lane::Prompt));
         self.after_commit(AfterCommit::Vote { group, round, member });
     }
 
@@ -296,7 +296,7 @@ impl Leading<'_> {
         if let Some(members) = self.leader.groups.get_mut(&group).filter(|members| members.round == round) {
             members.voted.push(member);
             if let Some((_, ended)) = self.leader.agenda.get(member).and_then(|item| item.ran) {
-                self.leader.commit_time.observe(self.now.slow - ended.slow);
+                self.leader.commit_time.observe(self.now.lower - ended.lower);
             }
             self.vote_soon(group);
         }
@@ -316,13 +316,13 @@ impl Leading<'_> {
 
     /// Does what has come due for members and for the groups that this shard decides.
     pub(super) fn tend_groups(&mut self) {
-        let pace = self.host.net.pace;
-        if pace.on_tick || self.leader.groups_due <= pace.now {
+        let step = self.host.net.step;
+        if step.on_tick || self.leader.groups_due <= step.now {
             self.leader.groups_due = Instant::NEVER;
             self.chase_verdicts();
             self.ask_stragglers();
         }
-        if pace.on_tick {
+        if step.on_tick {
             self.review_tallies();
         }
     }
@@ -339,8 +339,8 @@ impl Leading<'_> {
                 next = next.min(members.chase_at);
             }
             match members.gives_up {
-                Some(at) if self.now.fast < at => {
-                    next = next.min(self.leader.timeline.when_fast(at + Span(1)))
+                Some(at) if self.now.upper < at => {
+                    next = next.min(self.leader.timeline.when_upper(at + Span(1)))
                 }
                 Some(_) => hopeless.extend_from_slice(&members.items),
                 None => {}
@@ -363,7 +363,7 @@ impl Leading<'_> {
     fn send_vote(&mut self, group: GroupId, again: bool) {
         let Some(members) = self.leader.groups.get(&group) else { return };
         let (&Members { membership, sent, round, serial, .. }, net) = (members, &self.host.net);
-        let (has_run, steps, pace) = (!members.voted.is_empty(), self.steps(&membership), net.pace);
+        let (has_run, steps, step) = (!members.voted.is_empty(), self.steps(&membership), net.step);
         let numbers = if has_run { &members.voted } else { &members.items };
         let items = || numbers.iter().filter_map(|&number| self.leader.agenda.get(number));
         // Some of its members are of no use to the decider.
@@ -375,11 +375,11 @@ impl Leading<'_> {
         }
         let needs = items().fold(Span::ZERO, |sum, it| sum + it.cost);
         let hold = steps.hold(&membership, items().map(|item| item.cost).max().unwrap_or_default());
-        let left = items().map(|item| item.due - self.now.fast).min().unwrap_or_default();
+        let left = items().map(|item| item.due - self.now.upper).min().unwrap_or_default();
         // Where groups queue for an actor, each one's wait adds to the next one's.
         let is_alone =
             items().all(|item| self.leader.actors.get(&item.slot).is_none_or(|it| it.members.len() == 1));
-        let has_time = is_alone && !self.is_crowded() && left > pace.tick * LAZY_TICKS + hold * 2;
+        let has_time = is_alone && !self.is_crowded() && left > step.tick * LAZY_TICKS + hold * 2;
         // Other turns go ahead of a wide group's, but other groups do not.
         let patient = !self.is_crowded() && items().all(|item| self.holds_up_nothing(item));
         let chain = if membership.ordered { needs + steps.hand_on() * count.into() } else { Span::ZERO };
@@ -397,20 +397,20 @@ impl Leading<'_> {
         let is_hurried = !patient
             && !membership.is_wide()
             && chases == 0
-            && (left < pace.tick * HURRIED_TICKS || has_run && !is_alone);
+            && (left < step.tick * HURRIED_TICKS || has_run && !is_alone);
         let wait = match (is_hurried, has_run) {
             (true, true) => steps.hand_on() * 3 + needs + net.unease(),
             (true, false) => steps.round_trip * 3 + net.unease(),
-            (false, _) => chase_wait(&membership, chases, net) + pace.tick * if is_lazy { 2 } else { 0 },
+            (false, _) => chase_wait(&membership, chases, net) + step.tick * if is_lazy { 2 } else { 0 },
         };
-        let haste = pace.at_once(if is_lazy { Lane::Lazy } else { Lane::Prompt });
-        self.tell_with(haste, membership.decider, GroupMessage::Vote(vote), to_all);
-        if let Some(Membership { next: Some(next), index, .. }) = latest {
+        let send_by = step.at_once(if is_lazy { Lane::Lazy } else { Lane::Prompt });
+        self.tell_with(send_by, membership.decider, GroupMessage::Vote(vote), to_all);
+        if let Some(GroupMembership { next: Some(next), index, .. }) = latest {
             self.tell(next, GroupMessage::Go { group, round, index: index + 1 }, to_all);
         }
         let Some(members) = self.leader.groups.get_mut(&group) else { return };
         (members.told, members.serial, members.chases) = (Some(count), serial + 1, chases);
-        members.chase_at = if stands { pace.now + wait } else { Instant::NEVER };
+        members.chase_at = if stands { step.now + wait } else { Instant::NEVER };
         members.is_hurried = is_hurried;
         if is_hurried {
             self.leader.groups_due = self.leader.groups_due.min(members.chase_at);
@@ -485,13 +485,13 @@ impl Leading<'_> {
                 continue;
             };
             let (slot, Some((id, inbound))) = (item.slot, item.message()) else { continue };
-            let expires = self.leader.timeline.when_fast(inbound.message.expires());
+            let expires = self.leader.timeline.when_upper(inbound.message.expires());
             if let Some((_, since)) = item.ran {
-                self.note_held(slot, since.fast);
+                self.note_held(slot, since.upper);
             }
             self.log_deliveries(vec![Op::Resolve { id, counts }], counts.then_some(number).as_slice());
             if !counts {
-                self.leader.agenda.put_back(self.now.fast, number);
+                self.leader.agenda.put_back(self.now.upper, number);
                 self.leader.agenda.set_alarm(number, expires, false);
             }
             let actor = self.occupancy(slot);
@@ -500,8 +500,15 @@ impl Leading<'_> {
         }
     }
 
-    fn vote(&self, group: GroupId, membership: Membership, sent: Moment, round: u32, ballot: Ballot) -> Vote {
-        let (stamp, Membership { size, deadline, .. }) =
+    fn vote(
+        &self,
+        group: GroupId,
+        membership: GroupMembership,
+        sent: Moment,
+        round: u32,
+        ballot: Ballot,
+    ) -> Vote {
+        let (stamp, GroupMembership { size, deadline, .. }) =
             (Stamp { at: self.host.net.now(), moment: self.now }, membership);
         let (shard, leader) = (self.leader.shard, self.leader.leadership);
         Vote { group, shard, leader, round, size, ballot, patient: false, stamp, sent, deadline }
@@ -509,16 +516,16 @@ impl Leading<'_> {
 
     /// With `to_all`, a follower passes it on in case the shard has a new leader.
     pub(super) fn tell(&mut self, shard: ShardId, message: GroupMessage, to_all: bool) {
-        self.tell_with(self.host.net.pace.at_once(Lane::Prompt), shard, message, to_all);
+        self.tell_with(self.host.net.step.at_once(Lane::Prompt), shard, message, to_all);
     }
 
-    fn tell_with(&mut self, haste: Haste, shard: ShardId, message: GroupMessage, to_all: bool) {
+    fn tell_with(&mut self, send_by: SendBy, shard: ShardId, message: GroupMessage, to_all: bool) {
         let (net, frame) = (&mut self.host.net, frame(shard, message));
         if to_all {
-            net.send_to_replicas(shard, haste, &frame);
+            net.send_to_replicas(shard, send_by, &frame);
             net.doubt_replicas(shard);
         } else {
-            net.send_to(Party::Shard(shard), haste, frame);
+            net.send_to(Party::Shard(shard), send_by, frame);
         }
     }
 }

@@ -16,7 +16,6 @@ mod demand;
 mod dispatch;
 mod entry;
 mod events;
-mod findings;
 mod forgetting;
 mod gates;
 mod gateways;
@@ -45,6 +44,7 @@ mod sets;
 mod staged;
 mod tempo;
 mod timeless;
+mod traces;
 mod turns;
 mod upkeep;
 mod waits;
@@ -66,7 +66,6 @@ use self::{
     crashes::Crashes,
     decider::Tally,
     entry::OpenEntry,
-    findings::Findings,
     lives::Lives,
     members::Members,
     owed::Ledger,
@@ -78,6 +77,7 @@ use self::{
     staged::Staging,
     tempo::Tempo,
     timeless::Timeless,
+    traces::Traces,
     upkeep::Upkeep,
     wide_sends::{Settled, WideSends},
     workers::{Occupancy, Running},
@@ -87,7 +87,7 @@ use crate::{
     group::{GroupId, GroupMessage},
     host::Host,
     net::{
-        Pace, download,
+        Step, download,
         frame::{Download, Frame, Leadership},
     },
     replication::Replica,
@@ -152,7 +152,7 @@ pub(crate) struct Leader {
     lives: Lives,
     sets: Sets,
     reviews: gateways::Reviews,
-    findings: Findings,
+    traces: Traces,
     /// The most urgent lane among the entries sealed since the shard last asked.
     pub sealed: Option<Lane>,
     /// The last entry that it sealed. Later changes are in the state, but not in the log.
@@ -218,16 +218,16 @@ impl Leader {
             lives: Lives::default(),
             sets: Sets::default(),
             reviews: Default::default(),
-            findings: Findings::default(),
+            traces: Traces::default(),
             sealed: None,
             sealed_until: 0,
             draining: false,
         }
     }
 
-    pub(crate) fn reroute(&mut self, pace: Pace, shard: ShardId) {
-        self.outbound.reroute(pace, shard);
-        self.groups.values_mut().for_each(|members| members.reroute(pace.now, shard));
+    pub(crate) fn reroute(&mut self, step: Step, shard: ShardId) {
+        self.outbound.reroute(step, shard);
+        self.groups.values_mut().for_each(|members| members.reroute(step.now, shard));
     }
 
     pub(crate) fn has_arrivals(&self) -> bool {
@@ -248,13 +248,13 @@ impl Leader {
             return Instant::LONG_AGO;
         }
         self.open
-            .haste
+            .send_by
             .wake()
             .min(self.agenda.next_alarm())
             .min(self.outbound.next_wake())
             .min(self.groups_due)
             .min(self.next_overdue_job())
-            .min(self.owed.next_wake().map_or(Instant::NEVER, |at| self.timeline.when_slow(at)))
+            .min(self.owed.next_wake().map_or(Instant::NEVER, |at| self.timeline.when_lower(at)))
     }
 }
 
@@ -316,8 +316,8 @@ impl Leading<'_> {
         self.leader.unfinished = false;
         self.leader.outbound.send_held(&mut self.host.net);
         self.release_committed();
-        self.publish_findings();
-        if self.host.net.pace.on_tick {
+        self.publish_traces();
+        if self.host.net.step.on_tick {
             // Before the turns, so that no actor runs while a report that it is owed waits for the next tick.
             self.tend_sends();
             self.review_lines();
@@ -334,7 +334,7 @@ impl Leading<'_> {
         self.send_new_votes();
         self.feed_staged();
         self.tend_groups();
-        if self.host.net.pace.on_tick {
+        if self.host.net.step.on_tick {
             self.ask_for_send_times();
             self.clear_retired();
             self.tend_sets();
@@ -348,7 +348,7 @@ impl Leading<'_> {
     /// Sends and seals what can wait no longer.
     pub(crate) fn flush(&mut self) {
         self.tend_sends();
-        if self.host.net.pace.is_due(self.leader.open.haste) {
+        if self.host.net.step.is_due(self.leader.open.send_by) {
             self.seal();
         }
     }
@@ -364,7 +364,7 @@ impl Leading<'_> {
         for (first, count, status) in self.leader.wide_sends.filter(self.state, settled) {
             // Only a failure has a bound on its report.
             if !matches!(status, Status::Delivered { .. }) {
-                self.hasten(self.host.net.pace.within(Span::ZERO));
+                self.seal_by(self.host.net.step.within(Span::ZERO));
             }
             if status == (Status::Unconfirmed { last: false }) {
                 self.note_unconfirmed(first, count);
@@ -372,7 +372,7 @@ impl Leading<'_> {
             if let Status::Unconfirmed { .. } = status {
                 // Little of the bound is left for the turn that gets the report.
                 (self.leader.eager, self.leader.unfinished) = (true, true);
-                self.hasten(self.host.net.pace.haste(Priority::Control, Span::ZERO));
+                self.seal_by(self.host.net.step.send_by(Priority::Control, Span::ZERO));
             }
             if first.stream.track.is_safety() {
                 // The actor may be waiting to hear that its stop has landed.

@@ -35,7 +35,7 @@ impl Leading<'_> {
     pub(super) fn holds_up_nothing(&self, member: &Item) -> bool {
         let is_free = |actor: &Occupancy| actor.redoable_in.is_some_and(|era| self.host.net.is_in_era(era));
         self.is_redoable(member)
-            && member.due - self.now.fast > self.host.net.pace.tick * ROUND_TICKS
+            && member.due - self.now.upper > self.host.net.step.tick * ROUND_TICKS
             && (member.stage != Stage::Provisional
                 || self.leader.actors.get(&member.slot).is_some_and(is_free))
     }
@@ -47,9 +47,9 @@ impl Leading<'_> {
         let member = actor.provisional.and_then(|member| self.leader.agenda.get(member)?.message());
         let (Some(era), Some((id, inbound))) = (actor.redoable_in, member) else { return false };
         // A report that waits says for how long its actor has stood still.
-        let has_reports = || self.leader.agenda.length(Queue::Notices { slot: item.slot }) > 0;
+        let has_reports = || self.leader.agenda.length(Queue::PendingReports { slot: item.slot }) > 0;
         (self.host.net.is_in_era(era) || matches!(item.work, Work::Timer { .. }) && !has_reports())
-            && self.now.fast + self.host.net.pace.tick / 2 < inbound.message.expires()
+            && self.now.upper + self.host.net.step.tick / 2 < inbound.message.expires()
             && group_of_item(item).is_none()
             && class_of(item.part, item.cost) == Class::Short
             && actor.suspect_turns[Part::Body as usize] == 0

@@ -20,7 +20,7 @@ use super::{
     tempo::Tempo,
     workers::LONG_TURN,
 };
-use crate::{Fast, Priority, Span, state::shrink};
+use crate::{Priority, Span, UpperTime, state::shrink};
 
 /// What each priority may fill of the time that higher ones leave, in thousandths. Not even control has it all,
 /// since there are gaps between batches, and timers and reports are never refused. Safety has its own worker.
@@ -48,15 +48,15 @@ pub(super) struct Claim {
     pub slot: u32,
     pub priority: Priority,
     /// When a worker can take it.
-    pub free: Fast,
-    pub expires: Fast,
+    pub free: UpperTime,
+    pub expires: UpperTime,
     /// From its release to its deadline, as it was sent.
     pub window: Span,
     pub cost: Span,
     /// Booked work that must now be done before it.
     pub ahead: Span,
     /// If it is rigid: when it can surely start, and how much of `ahead` is rigid too.
-    pub rigid: Option<(Fast, Span)>,
+    pub rigid: Option<(UpperTime, Span)>,
     /// Its channel has little waiting.
     pub is_modest: bool,
 }
@@ -82,7 +82,7 @@ enum Place {
 #[derive(Debug)]
 struct Narrowest {
     window: Span,
-    at: [Fast; 2],
+    at: [UpperTime; 2],
 }
 
 /// What is kept free of a shard's workers, or of one actor. Arrays are by priority.
@@ -90,12 +90,12 @@ struct Narrowest {
 struct Reserve {
     /// The work that has lately been asked for, refused or not, and when that last faded.
     asked: [Span; 4],
-    faded_at: Fast,
+    faded_at: UpperTime,
     shares: [i64; 4],
     /// Until when it is refused, since a higher one was.
-    shut_until: [Fast; 4],
+    shut_until: [UpperTime; 4],
     /// When the fixed part of its reserve will be whole again.
-    drawn_until: [Fast; 4],
+    drawn_until: [UpperTime; 4],
 }
 
 #[derive(Debug, Default)]
@@ -104,15 +104,15 @@ pub(super) struct Reserves {
     /// Only with several workers.
     actors: FxHashMap<u32, Reserve>,
     windows: FxHashMap<(Place, Priority), Narrowest>,
-    watches_until: Option<Fast>,
+    watches_until: Option<UpperTime>,
 }
 
 impl Default for Reserve {
     fn default() -> Self {
-        let never = [Fast::LONG_AGO; 4];
+        let never = [UpperTime::LONG_AGO; 4];
         Self {
             asked: Default::default(),
-            faded_at: Fast::LONG_AGO,
+            faded_at: UpperTime::LONG_AGO,
             shares: SHARE,
             shut_until: never,
             drawn_until: never,
@@ -121,7 +121,7 @@ impl Default for Reserve {
 }
 
 impl Reserve {
-    fn fade(&mut self, now: Fast, workers: i64) {
+    fn fade(&mut self, now: UpperTime, workers: i64) {
         let elapsed = (now - self.faded_at).min(MEMORY);
         if elapsed < MEMORY / 10 {
             return;
@@ -143,7 +143,14 @@ impl Reserve {
 
     /// Whether a message ends in time, and lets all that is due later do so, within its priority's share.
     #[inline(always)]
-    fn admits(&mut self, now: Fast, claim: &Claim, demand: &Demand, tempo: &Tempo, workers: i64) -> bool {
+    fn admits(
+        &mut self,
+        now: UpperTime,
+        claim: &Claim,
+        demand: &Demand,
+        tempo: &Tempo,
+        workers: i64,
+    ) -> bool {
         let &Claim { priority, free, expires, cost, ahead, .. } = claim;
         let share = self.share(claim);
         let fits = now >= self.shut_until[priority as usize]
@@ -163,7 +170,7 @@ impl Reserve {
         fits
     }
 
-    fn draw(&mut self, now: Fast, priority: Priority, cost: Span) -> bool {
+    fn draw(&mut self, now: UpperTime, priority: Priority, cost: Span) -> bool {
         let drawn_until = &mut self.drawn_until[priority as usize];
         let after = now.max(*drawn_until) + cost * RESERVED_ONE_IN;
         let covered = priority != Priority::Bulk && after <= now + FAR_OFF;
@@ -186,11 +193,11 @@ impl Reserves {
     }
 
     /// Call it on each tick.
-    pub(super) fn fade(&mut self, now: Fast, workers: i64) {
+    pub(super) fn fade(&mut self, now: UpperTime, workers: i64) {
         self.workers.fade(now, workers);
     }
 
-    pub(super) fn tidy(&mut self, now: Fast) {
+    pub(super) fn tidy(&mut self, now: UpperTime) {
         self.watches_until.take_if(|until| *until <= now);
         self.windows.retain(|_, it| now - it.at[1] < BAR_LASTS);
         self.actors.retain(|_, reserve| now - reserve.faded_at < BAR_LASTS);
@@ -209,7 +216,7 @@ impl Reserves {
 
     /// Whether to accept a message.
     #[inline]
-    pub(super) fn admits(&mut self, now: Fast, claim: &Claim, booked: &Booked) -> bool {
+    pub(super) fn admits(&mut self, now: UpperTime, claim: &Claim, booked: &Booked) -> bool {
         // None of these says that the workers are short of time, so they put no pressure on other messages.
         let is_blocked = (claim.cost > LONG_TURN || self.watches_until.is_some())
             && self.is_barred(now, claim)
@@ -220,7 +227,7 @@ impl Reserves {
         !is_blocked && self.workers.admits(now, claim, booked.demand, booked.tempo, booked.workers)
     }
 
-    fn actor_admits(&mut self, now: Fast, claim: &Claim, own: &OwnPlan, booked: &Booked) -> bool {
+    fn actor_admits(&mut self, now: UpperTime, claim: &Claim, own: &OwnPlan, booked: &Booked) -> bool {
         // At worst its actor gets a worker only once the others' turns that are due by then have all been started.
         let others = booked.demand.due_by(claim.expires) - own.demand.due_by(claim.expires);
         let reserve = self.actors.entry(claim.slot).or_default();
@@ -238,7 +245,7 @@ impl Reserves {
 
     /// Notes a message's window, and says whether its turn would take over half of a higher priority's.
     #[cold]
-    fn is_barred(&mut self, now: Fast, &Claim { slot, priority, window, cost, .. }: &Claim) -> bool {
+    fn is_barred(&mut self, now: UpperTime, &Claim { slot, priority, window, cost, .. }: &Claim) -> bool {
         let (is_long, mut is_barred) = (cost > LONG_TURN, false);
         if priority == Priority::Safety {
             return false;
@@ -250,7 +257,7 @@ impl Reserves {
                 let noted = self
                     .windows
                     .entry((place, priority))
-                    .or_insert(Narrowest { window, at: [Fast::LONG_AGO; 2] });
+                    .or_insert(Narrowest { window, at: [UpperTime::LONG_AGO; 2] });
                 if window <= noted.window * 5 / 4 {
                     *noted = Narrowest { window: window.min(noted.window), at: [noted.at[1], now] };
                 }
@@ -280,7 +287,7 @@ fn fits_rigid(claim: &Claim, share: i64, rigid: &Rigid, workers: i64) -> bool {
 
 /// When a timer should be due, so that it makes nothing miss that was accepted. If some of that is late already,
 /// the workers are slower than planned, and a timer is not made to wait for them.
-pub(super) fn timer_due(now: Fast, due: Fast, cost: Span, booked: &Booked) -> Fast {
+pub(super) fn timer_due(now: UpperTime, due: UpperTime, cost: Span, booked: &Booked) -> UpperTime {
     if booked.demand.is_slack(now, due, cost) {
         return due;
     }

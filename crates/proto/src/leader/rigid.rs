@@ -4,33 +4,33 @@
 //! sequence is summed up by three numbers, and a tree keeps them for every subtree. So testing, adding and removing
 //! a booking each take logarithmic time, and are exact however narrow or far away its window is.
 
-use crate::{Fast, Span};
+use crate::{Span, UpperTime};
 
 /// A turn is put off by up to about a thousand times its length.
 const GAP_TRIES: u32 = 11;
 
 /// A deadline, and an item's number.
-pub(super) type Key = (Fast, u64);
+pub(super) type Key = (UpperTime, u64);
 
 /// Of bookings that run in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Stretch {
     cost: Span,
-    earliest_end: Fast,
-    pub latest_start: Fast,
-    first_opens: Fast,
+    earliest_end: UpperTime,
+    pub latest_start: UpperTime,
+    first_opens: UpperTime,
 }
 
 impl Stretch {
     const EMPTY: Self = Self {
         cost: Span::ZERO,
-        earliest_end: Fast::LONG_AGO,
-        latest_start: Fast::NEVER,
-        first_opens: Fast::NEVER,
+        earliest_end: UpperTime::LONG_AGO,
+        latest_start: UpperTime::NEVER,
+        first_opens: UpperTime::NEVER,
     };
 
     /// One turn. Several workers get through a queue sooner, but not through the turn itself.
-    pub(super) fn of(opens: Fast, due: Fast, takes: Span, workers: i64) -> Self {
+    pub(super) fn of(opens: UpperTime, due: UpperTime, takes: Span, workers: i64) -> Self {
         let cost = takes / workers;
         Self { cost, earliest_end: opens + cost, latest_start: due - takes, first_opens: opens }
     }
@@ -44,7 +44,7 @@ impl Stretch {
         }
     }
 
-    fn end(self, free: Fast) -> Fast {
+    fn end(self, free: UpperTime) -> UpperTime {
         self.earliest_end.max(free + self.cost)
     }
 }
@@ -103,14 +103,21 @@ impl Rigid {
     }
 
     /// Whether a new booking that is due then ends in time and lets all later ones do so, if work begins at `free`.
-    pub(super) fn fits(&self, free: Fast, due: Fast, own: Stretch) -> bool {
+    pub(super) fn fits(&self, free: UpperTime, due: UpperTime, own: Stretch) -> bool {
         let [earlier, later] = self.around((due, u64::MAX));
         let start = earlier.end(free).max(own.first_opens);
         start <= own.then(later).latest_start
     }
 
     /// A deadline from `due` on by which a turn that cannot be refused fits, at most twice as far off as it need be.
-    pub(super) fn first_gap(&self, free: Fast, opens: Fast, due: Fast, takes: Span, workers: i64) -> Fast {
+    pub(super) fn first_gap(
+        &self,
+        free: UpperTime,
+        opens: UpperTime,
+        due: UpperTime,
+        takes: Span,
+        workers: i64,
+    ) -> UpperTime {
         let first = due.max(opens.max(free) + takes);
         let mut dues = (0..GAP_TRIES).map(|tries| first + takes * ((1 << tries) - 1));
         dues.find(|&due| self.fits(free, due, Stretch::of(opens, due, takes, workers))).unwrap_or(first)
@@ -121,18 +128,18 @@ impl Rigid {
     pub(super) fn would_delay(
         &self,
         key: Key,
-        ends: Fast,
+        ends: UpperTime,
         is_in_the_way: &mut impl FnMut(u64) -> bool,
     ) -> bool {
         ends > self.around(key)[0].latest_start && self.any_opening(key, ends, is_in_the_way)
     }
 
     /// When the bookings from `key` on must begin.
-    pub(super) fn latest_start_from(&self, key: Key) -> Fast {
+    pub(super) fn latest_start_from(&self, key: Key) -> UpperTime {
         self.around(key)[1].latest_start
     }
 
-    fn any_opening(&self, before: Key, by: Fast, test: &mut impl FnMut(u64) -> bool) -> bool {
+    fn any_opening(&self, before: Key, by: UpperTime, test: &mut impl FnMut(u64) -> bool) -> bool {
         let Some(node) = self.0.as_ref().filter(|node| node.all.first_opens < by) else { return false };
         node.sides[0].any_opening(before, by, test)
             || node.key < before
@@ -193,13 +200,13 @@ mod tests {
         ) {
             let (mut rigid, mut booked) = (Rigid::default(), BTreeMap::new());
             for (number, (opens, window, cost, removes)) in (0..).zip(offers) {
-                let (opens, due, cost) = (Fast(opens), Fast(opens + window), Span(cost));
+                let (opens, due, cost) = (UpperTime(opens), UpperTime(opens + window), Span(cost));
                 booked.insert((due, number), (opens, cost));
-                let end = |time: Fast, (&(due, _), &(opens, cost)): (&Key, &(Fast, Span))| {
+                let end = |time: UpperTime, (&(due, _), &(opens, cost)): (&Key, &(UpperTime, Span))| {
                     Some(time.max(opens) + cost).filter(|&end| end <= due)
                 };
-                let (fits, own) = (booked.iter().try_fold(Fast(0), end).is_some(), Stretch::of(opens, due, cost, 1));
-                prop_assert_eq!(rigid.fits(Fast(0), due, own), fits);
+                let (fits, own) = (booked.iter().try_fold(UpperTime(0), end).is_some(), Stretch::of(opens, due, cost, 1));
+                prop_assert_eq!(rigid.fits(UpperTime(0), due, own), fits);
                 if fits {
                     rigid.insert((due, number), own);
                 } else {

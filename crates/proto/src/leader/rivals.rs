@@ -14,7 +14,7 @@ use super::{
     roster::Standing,
 };
 use crate::{
-    Fast, Part, Reason, Span,
+    Part, Reason, Span, UpperTime,
     stream::{Message, Party},
 };
 
@@ -28,7 +28,7 @@ pub(super) struct Endangered<'a> {
     number: u64,
     item: &'a Item,
     /// When the actor must be free, for this and all that is due before it to end in time.
-    free_by: Fast,
+    free_by: UpperTime,
     /// It would have time to run after the group, if it were the only one.
     is_backlog: bool,
 }
@@ -81,7 +81,7 @@ impl Leading<'_> {
     /// Whether a member that is arriving may lose its window to what was accepted before it.
     pub(super) fn may_give_way(&mut self, member: &Message) -> bool {
         self.leader.agenda.index_promises();
-        let opens = member.opens().max(self.now.slow);
+        let opens = member.opens().max(self.now.lower);
         let opens_later = |item: &Item| item.message().is_some_and(|(_, it)| it.message.opens() > opens);
         self.endangered(member).enumerate().any(|(count, other)| {
             count + 1 == LOOKED_AT_MAX
@@ -95,7 +95,7 @@ impl Leading<'_> {
         let member = self.leader.agenda.get(number)?;
         let (message, (_, membership)) = (&member.message()?.1.message, group_of_item(member)?);
         let round_trip = self.host.net.round_trip(Party::Shard(membership.decider));
-        let free = self.now.fast + member.cost + VERDICT_WAIT + round_trip * 3;
+        let free = self.now.upper + member.cost + VERDICT_WAIT + round_trip * 3;
         self.endangered(message).find(|&Endangered { number: other, item, free_by, .. }| {
             // Nothing waits for its own successor.
             let is_behind = item.queue() == member.queue();
@@ -112,7 +112,7 @@ impl Leading<'_> {
 
     /// Notes a member's standing, and has its rivals step back or try again.
     pub(super) fn set_standing(&mut self, number: u64, slot: u32, standing: Standing) {
-        let now = self.now.fast;
+        let now = self.now.upper;
         let roster = &mut self.occupancy(slot).members;
         if roster.set(number, standing, now).is_none_or(|before| before == standing) {
             return;
@@ -131,10 +131,10 @@ impl Leading<'_> {
     }
 
     /// Has a member looked at again by then.
-    pub(super) fn recall_at(&mut self, number: u64, at: Fast) {
+    pub(super) fn recall_at(&mut self, number: u64, at: UpperTime) {
         let Some(item) = self.leader.agenda.get(number) else { return };
-        let exact = item.due - at < self.host.net.pace.tick * EXACT_TICKS;
-        self.leader.agenda.set_alarm(number, self.leader.timeline.when_fast(at), exact);
+        let exact = item.due - at < self.host.net.step.tick * EXACT_TICKS;
+        self.leader.agenda.set_alarm(number, self.leader.timeline.when_upper(at), exact);
     }
 
     /// An item finds its actor taken. If both belong to groups, one of them may have to let go.
@@ -148,7 +148,7 @@ impl Leading<'_> {
             return;
         }
         item.held_by.get_or_insert_with(|| Box::new(super::members::votes_missing()));
-        let (now, roster) = (self.now.fast, &self.leader.actors[&slot].members);
+        let (now, roster) = (self.now.upper, &self.leader.actors[&slot].members);
         let (Some(own), Some(held)) = (roster.booking(number), roster.booking(holder)) else { return };
         let last_call = roster.last_call(holder, &own);
         let can_run_again = now + own.hold < held.last_start;

@@ -10,7 +10,7 @@
 //! Whole-or-nothing does not rest on any of this. Two groups that start together all the same cost a round, and
 //! every wait here has a limit, so a group that is stuck elsewhere stops no other.
 
-use crate::{Fast, Priority, Span, group::GroupId};
+use crate::{Priority, Span, UpperTime, group::GroupId};
 
 /// Shards may disagree on a rank by less than half of this.
 const TIE: Span = Span::millis(2);
@@ -41,21 +41,21 @@ pub(super) struct Booking {
     pub size: u16,
     /// It goes by ticks, so it would never find all its actors free of smaller groups. It stands beside them.
     pub is_slow: bool,
-    pub rank: Fast,
-    pub opens: Fast,
+    pub rank: UpperTime,
+    pub opens: UpperTime,
     /// If the group stands any later, its turns may not end in time.
-    pub last_start: Fast,
+    pub last_start: UpperTime,
     /// For how long it keeps other groups from the actor.
     pub hold: Span,
 }
 
 impl Booking {
-    pub(super) fn rank(closes: Fast, window: Span) -> Fast {
+    pub(super) fn rank(closes: UpperTime, window: Span) -> UpperTime {
         closes - (window * 7 / 8).min(RANKED_WITHIN)
     }
 
     /// From then on it goes before every rival that has more time and has not begun.
-    fn hurries_at(&self) -> Fast {
+    fn hurries_at(&self) -> UpperTime {
         self.opens + (self.last_start - self.opens) / 2
     }
 
@@ -82,13 +82,13 @@ struct Place {
     number: u64,
     booking: Booking,
     standing: Standing,
-    since: Fast,
+    since: UpperTime,
 }
 
 impl Place {
     /// Until when another member waits for this one, which has begun. If this will not be over in time, the wait
     /// ends early, since it may be in the middle of a long turn when it is asked to let go.
-    fn last_call(&self, other: &Booking) -> Fast {
+    fn last_call(&self, other: &Booking) -> UpperTime {
         let is_over = self.since + self.booking.hold <= other.last_start;
         if is_over {
             other.last_start
@@ -98,10 +98,10 @@ impl Place {
     }
 
     /// Until when, at most, it keeps another member from standing.
-    fn blocks(&self, other: &Booking, now: Fast) -> Option<Fast> {
+    fn blocks(&self, other: &Booking, now: UpperTime) -> Option<UpperTime> {
         let lapses = match self.standing {
             Standing::Away => return None,
-            Standing::Waiting => Fast::NEVER,
+            Standing::Waiting => UpperTime::NEVER,
             Standing::Ready | Standing::Begun => self.since + self.booking.hold + LAPSE,
         };
         let until = if self.standing == Standing::Begun {
@@ -133,7 +133,7 @@ impl Roster {
     }
 
     /// When a member asks the one that holds the actor to let go.
-    pub(super) fn last_call(&self, holder: u64, waiting: &Booking) -> Fast {
+    pub(super) fn last_call(&self, holder: u64, waiting: &Booking) -> UpperTime {
         let holder = self.0.iter().find(|place| place.number == holder);
         holder.map_or(waiting.last_start, |holder| holder.last_call(waiting))
     }
@@ -154,7 +154,7 @@ impl Roster {
     }
 
     /// Gives the standing that it had.
-    pub(super) fn set(&mut self, number: u64, standing: Standing, now: Fast) -> Option<Standing> {
+    pub(super) fn set(&mut self, number: u64, standing: Standing, now: UpperTime) -> Option<Standing> {
         let place = self.0.iter_mut().find(|place| place.number == number)?;
         if place.standing != standing {
             place.since = now;
@@ -163,20 +163,20 @@ impl Roster {
     }
 
     /// If this member must not stand now, when to ask again at the latest.
-    pub(super) fn blocked_until(&self, number: u64, now: Fast) -> Option<Fast> {
+    pub(super) fn blocked_until(&self, number: u64, now: UpperTime) -> Option<UpperTime> {
         let booking = self.booking(number)?;
         self.0.iter().filter(|rival| rival.number != number).find_map(|rival| rival.blocks(&booking, now))
     }
 
     /// The members that stand, and must step back for this one.
-    pub(super) fn displaced_by(&self, number: u64, now: Fast) -> Vec<u64> {
+    pub(super) fn displaced_by(&self, number: u64, now: UpperTime) -> Vec<u64> {
         let Some(first) = self.0.iter().find(|place| place.number == number) else { return Vec::new() };
         let standing = self.0.iter().filter(|it| it.number != number && it.standing == Standing::Ready);
         standing.filter(|it| first.blocks(&it.booking, now).is_some()).map(|it| it.number).collect()
     }
 
     /// Whether a new member, and all that it would go before, can be expected to start in time.
-    pub(super) fn fits(&self, new: &Booking, priority: Priority, now: Fast) -> bool {
+    pub(super) fn fits(&self, new: &Booking, priority: Priority, now: UpperTime) -> bool {
         let (ahead, behind) = self.0.split_at(self.position(new));
         let mut queue = Queue { free: now, depth: 0 };
         ahead.iter().for_each(|place| _ = queue.serve(&place.booking));
@@ -193,14 +193,14 @@ impl Roster {
 /// The forecast of an actor's groups, one after another.
 #[derive(Clone, Copy)]
 struct Queue {
-    free: Fast,
+    free: UpperTime,
     /// How many have run since the actor was last free of groups.
     depth: i64,
 }
 
 impl Queue {
     /// Gives the start.
-    fn serve(&mut self, booking: &Booking) -> Fast {
+    fn serve(&mut self, booking: &Booking) -> UpperTime {
         if self.free <= booking.opens {
             (self.free, self.depth) = (booking.opens, 0);
         }
@@ -218,7 +218,7 @@ mod tests {
     use super::*;
     use crate::{ActorId, Address, ShardId, Term, Ticket};
 
-    const START: Fast = Fast(0);
+    const START: UpperTime = UpperTime(0);
 
     fn booking(ticket: u64, opens: Span, window_ms: i64) -> Booking {
         let from = Address::Actor(ActorId { shard: ShardId(0), slot: 0 });

@@ -3,7 +3,7 @@
 use super::{Leading, roster::Booking};
 use crate::{
     Reason, Span,
-    group::{GroupId, Membership},
+    group::{GroupId, GroupMembership},
     stream::{Message, MessageId, Party},
 };
 
@@ -50,13 +50,13 @@ impl Steps {
     }
 
     /// From the word that the last member is ready to the end of the last turn, if every turn costs this much.
-    fn turns(self, membership: &Membership, cost: Span) -> Span {
+    fn turns(self, membership: &GroupMembership, cost: Span) -> Span {
         let before = if membership.ordered { i64::from(membership.size) - 1 } else { 0 };
         self.round_trip + (cost + self.hand_on()) * before + cost
     }
 
     /// Likewise until the verdict has come.
-    pub(super) fn hold(self, membership: &Membership, cost: Span) -> Span {
+    pub(super) fn hold(self, membership: &GroupMembership, cost: Span) -> Span {
         self.turns(membership, cost) + self.hand_on() * 2
     }
 
@@ -67,7 +67,7 @@ impl Steps {
 }
 
 impl Leading<'_> {
-    pub(super) fn steps(&self, membership: &Membership) -> Steps {
+    pub(super) fn steps(&self, membership: &GroupMembership) -> Steps {
         let (commit, net) = (self.leader.commit_time.0, &self.host.net);
         let round_trip = if membership.decider == self.leader.shard {
             commit
@@ -79,16 +79,21 @@ impl Leading<'_> {
 
     /// A shard knows only its own members' costs, and takes the others' to be the same. The shard of the dearest
     /// member therefore books enough for all.
-    pub(super) fn booking(&mut self, group: GroupId, membership: &Membership, message: &Message) -> Booking {
+    pub(super) fn booking(
+        &mut self,
+        group: GroupId,
+        membership: &GroupMembership,
+        message: &Message,
+    ) -> Booking {
         let (steps, cost) = (self.steps(membership), self.plan(message.target, message.kind).1);
         let release = if membership.formed.is_some() { Span::ZERO } else { message.release };
-        let closes = membership.began(message.sent).fast + membership.deadline;
+        let closes = membership.began(message.sent).upper + membership.deadline;
         Booking {
             group,
             size: membership.size,
             is_slow: membership.is_wide() && !self.is_crowded(),
             rank: Booking::rank(closes, membership.deadline - release),
-            opens: self.now.fast + (message.opens() - self.now.slow).max(Span::ZERO),
+            opens: self.now.upper + (message.opens() - self.now.lower).max(Span::ZERO),
             last_start: message.expires() - steps.turns(membership, cost) - steps.spare(),
             hold: steps.hold(membership, cost),
         }
@@ -105,7 +110,7 @@ impl Leading<'_> {
             let (steps, cost) = (self.steps(membership), self.plan(message.target, message.kind).1);
             booking.last_start += steps.turns(membership, cost) - steps.turns(membership, Span::ZERO) - cost;
         }
-        let (now, short_by) = (self.now.fast, booking.opens - booking.last_start);
+        let (now, short_by) = (self.now.upper, booking.opens - booking.last_start);
         if short_by > Span::ZERO {
             self.leader.commit_time.fade();
             Err(Reason::DeadlineTooShort { shortest: (message.deadline + short_by).rounded_up() })

@@ -9,7 +9,7 @@ use crate::{
     observe::Trouble,
     rules::{
         Page, Poll, Polls, Question, READ_AT_ONCE_MAX, RuleId, Tightened,
-        across::{Action, Word},
+        across::{Action, RuleMessage},
     },
     state::{Op, RulebookChange},
     stream::{Inbound, Message, MessageId, Party, StreamKey, Track},
@@ -118,11 +118,17 @@ impl Leading<'_> {
         match poll {
             Poll::Ask(question) if self.can_affirm(question) => {
                 self.record(Op::Nothing);
-                self.perform([Action::Vouch(from, Word::Poll(Poll::Yes(question, leader.term)))], false);
+                self.perform(
+                    [Action::Vouch(from, RuleMessage::Poll(Poll::Yes(question, leader.term)))],
+                    false,
+                );
             }
             Poll::Yes(question, term) if term == self.leader.leadership.term => {
                 let next = self.leader.edits.polls.hear_yes(question, from);
-                self.perform(next.map(|shard| Action::Say(shard, Word::Poll(Poll::Ask(question)))), false);
+                self.perform(
+                    next.map(|shard| Action::Say(shard, RuleMessage::Poll(Poll::Ask(question)))),
+                    false,
+                );
                 if next.is_none() && self.leader.edits.polls.is_answered(question) {
                     self.leader.edits.tend_at = Instant::LONG_AGO;
                     self.compose_rules();
@@ -197,7 +203,7 @@ impl Leading<'_> {
         };
         let pending = self.leader.edits.polls.pending(question, shards);
         self.perform(
-            pending.iter().map(|&shard| Action::Insist(shard, Word::Poll(Poll::Ask(question)))),
+            pending.iter().map(|&shard| Action::Insist(shard, RuleMessage::Poll(Poll::Ask(question)))),
             false,
         );
         pending.is_empty()

@@ -8,7 +8,7 @@ use super::{
     agenda::{Item, Queue, Stage},
 };
 use crate::{
-    Fast, HORIZON, Job, Lane, Part, Reason, Span,
+    HORIZON, Job, Lane, Part, Reason, Span, UpperTime,
     state::{Channel, Fence, Op},
     stream::{Message, MessageId, SHORT_DEADLINE_MAX},
 };
@@ -27,7 +27,7 @@ impl Leading<'_> {
         }
         let last = self.leader.agenda.backwards(queue).next().map(|(number, _)| number);
         if last.is_some() {
-            self.leader.agenda.lend(self.now.fast, last, give_up);
+            self.leader.agenda.lend(self.now.upper, last, give_up);
             self.leader.eager = true;
         } else if self.occupancy(slot).job[Part::Body as usize].is_some() {
             // Any turn of this actor that begins from now on would be undone, with its earlier ones.
@@ -36,7 +36,7 @@ impl Leading<'_> {
     }
 
     pub(super) fn on_safety_decided(&mut self, slot: u32, number: u64) {
-        self.hasten(self.host.net.pace.at_once(Lane::Safety));
+        self.seal_by(self.host.net.step.at_once(Lane::Safety));
         self.occupancy(slot).stops.retain(|&stop| stop != number);
         self.unpark(slot);
     }
@@ -51,14 +51,14 @@ impl Leading<'_> {
         let is_free = |item: &Item| {
             (item.held_by.is_none() || item.stage != Stage::Blocked)
                 && item.message().is_some_and(|(_, inbound)| {
-                    inbound.message.opens() <= self.now.slow && inbound.message.group.is_none()
+                    inbound.message.opens() <= self.now.lower && inbound.message.group.is_none()
                 })
         };
         let work =
             ahead().fold(self.in_the_way(slot, Part::Body, Span::ZERO), |sum, (_, item)| sum + item.cost);
         let undecided = self.leader.actors.get(&slot).is_some_and(|actor| actor.provisional.is_some());
-        if !undecided && self.now.fast + work < give_up && ahead().all(|(_, item)| is_free(item)) {
-            self.leader.agenda.set_alarm(number, self.leader.timeline.when_fast(give_up), true);
+        if !undecided && self.now.upper + work < give_up && ahead().all(|(_, item)| is_free(item)) {
+            self.leader.agenda.set_alarm(number, self.leader.timeline.when_upper(give_up), true);
             return false;
         }
         let passed = |(earlier, item): (u64, &Item)| {
@@ -80,7 +80,7 @@ impl Leading<'_> {
     pub(super) fn fence(&mut self, id: MessageId, between: &Message) {
         if !self.is_fenced(id, between) {
             let life = if id.stream.track.is_long() { HORIZON } else { SHORT_DEADLINE_MAX };
-            let fence = Fence { below: id.seq.saturating_add(1), keep: self.now.slow + life };
+            let fence = Fence { below: id.seq.saturating_add(1), keep: self.now.lower + life };
             self.log(Op::Fence { channel: channel(id, between), fence: Some(fence) });
         }
     }
@@ -90,14 +90,14 @@ impl Leading<'_> {
     }
 
     /// A safety message's actor, the queue of ordinary messages that it is behind, and until when it waits.
-    fn behind(&self, number: u64) -> Option<(u32, Queue, Fast)> {
+    fn behind(&self, number: u64) -> Option<(u32, Queue, UpperTime)> {
         let (id, inbound) = self.leader.agenda.get(number)?.message()?;
         let Message { sender, target: slot, sent, deadline, .. } = inbound.message;
         let patience = (deadline * WAIT_SHARE / 100).min(WAIT_MAX);
         Some((
             slot,
             Queue::Channel { party: id.stream.party, sender, slot, part: Part::Body },
-            sent.fast + patience,
+            sent.upper + patience,
         ))
     }
 }

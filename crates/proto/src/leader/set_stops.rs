@@ -27,7 +27,7 @@ impl Leading<'_> {
     pub(super) fn set_news(&self, set: SetId, kind: Kind, sent: Moment) -> Option<Op> {
         let is_stop = self.host.rules.trips().is_stop(kind)?;
         // A resume must have been sent after the stop came here, as for a member.
-        let at = if is_stop { Moment { slow: self.now.slow, ..sent } } else { sent };
+        let at = if is_stop { Moment { lower: self.now.lower, ..sent } } else { sent };
         Some(Op::Set(SetChange::Owe { chore: Chore::Tell { set, kind, is_stop }, at }))
     }
 
@@ -54,9 +54,9 @@ impl Leading<'_> {
             return;
         };
         let is_late =
-            matches!(chore, Chore::Tell { is_stop: false, .. }) && message.expires() <= self.now.fast;
+            matches!(chore, Chore::Tell { is_stop: false, .. }) && message.expires() <= self.now.upper;
         // The letters of one broadcast come together.
-        let is_known = self.state.added.set_chores.get(&chore).is_some_and(|known| known.slow >= at.slow);
+        let is_known = self.state.added.set_chores.get(&chore).is_some_and(|known| known.lower >= at.lower);
         if has_right && !is_late && !is_known && self.warden(set).is_some() {
             self.record(op);
         }
@@ -159,7 +159,7 @@ impl Leading<'_> {
         for actor in recalled {
             self.record(Op::Set(SetChange::Owe { chore: Chore::Recall { set, actor }, at: now }));
         }
-        if known.is_none_or(|known| known.slow < at.slow) {
+        if known.is_none_or(|known| known.lower < at.lower) {
             self.note_fact(Fact::Stopped(set, stop), Some(at));
         }
     }
@@ -178,7 +178,7 @@ impl Leading<'_> {
             .added
             .set_facts
             .get(&Fact::Resumed(set, resume))
-            .is_none_or(|known| known.fast < at.fast)
+            .is_none_or(|known| known.upper < at.upper)
         {
             self.note_fact(Fact::Resumed(set, resume), Some(at));
         }

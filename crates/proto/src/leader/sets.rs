@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Leading, commits::AfterCommit};
 use crate::{
-    ActorId, Blob, ChangingSet, HORIZON, Instant, JOINED, Kind, Moment, Peer, Reason, SetId, ShardId, Slow,
-    Span,
+    ActorId, Blob, ChangingSet, HORIZON, Instant, JOINED, Kind, LowerTime, Moment, Peer, Reason, SetId,
+    ShardId, Span,
     group::GroupMessage,
     net::frame::Frame,
     program::Effect,
@@ -22,7 +22,7 @@ const NEWS_WITHIN: Span = Span::millis(150);
 pub(super) struct Sets {
     /// Actors whose places are not yet as they want them.
     pub restless: BTreeSet<u32>,
-    errands: BTreeMap<(u32, SetId), Errand>,
+    announcements: BTreeMap<(u32, SetId), Announcement>,
     pub repeat_chores_at: Instant,
     /// The time of each actor's last recall, by which its copies are known.
     pub recalled: BTreeMap<(u32, SetId), Moment>,
@@ -30,12 +30,12 @@ pub(super) struct Sets {
 
 /// Tells the keepers of one version of a place. A new leader starts it afresh.
 #[derive(Debug)]
-struct Errand {
+struct Announcement {
     version: u64,
     unaware: Vec<ShardId>,
     repeat_at: Instant,
     /// By then every roll that is older than the last keeper's answer has run out.
-    leases_end: Slow,
+    leases_end: LowerTime,
     /// How often the warden has been asked which stops the set is under, and its answer.
     asked: u32,
     stops: Option<Vec<Kind>>,
@@ -66,8 +66,8 @@ impl Leading<'_> {
         let mut sets = Vec::new();
         for effect in effects {
             match *effect {
-                Effect::Membership { wanted: true, .. } => return None,
-                Effect::Membership { set, .. } => sets.push(set),
+                Effect::GroupMembership { wanted: true, .. } => return None,
+                Effect::GroupMembership { set, .. } => sets.push(set),
                 _ => {}
             }
         }
@@ -138,14 +138,15 @@ impl Leading<'_> {
                 self.say(actor.shard, SetWord::Enrolled { set, slot: actor.slot, version, keeper });
             }
             SetWord::Enrolled { set, slot, version, keeper } => {
-                let errand = self.leader.sets.errands.get_mut(&(slot, set));
-                let awaited =
-                    |errand: &&mut Errand| errand.version == version && errand.unaware.contains(&keeper);
-                if let Some(errand) = errand.filter(awaited) {
-                    errand.unaware.retain(|&shard| shard != keeper);
+                let announcement = self.leader.sets.announcements.get_mut(&(slot, set));
+                let awaited = |announcement: &&mut Announcement| {
+                    announcement.version == version && announcement.unaware.contains(&keeper)
+                };
+                if let Some(announcement) = announcement.filter(awaited) {
+                    announcement.unaware.retain(|&shard| shard != keeper);
                     // A client's clock may run slow.
                     let drift = LEASE * i64::from(2 * self.host.net.drift_ppm()) / 1_000_000;
-                    errand.leases_end = self.now.slow + LEASE + drift;
+                    announcement.leases_end = self.now.lower + LEASE + drift;
                 }
             }
         }
@@ -166,7 +167,7 @@ impl Leading<'_> {
                 let Some(next) = self.next_step(slot, place, joining) else { continue };
                 self.leader.sets.restless.insert(slot);
                 if next != place {
-                    self.leader.sets.errands.remove(&(slot, place.set));
+                    self.leader.sets.announcements.remove(&(slot, place.set));
                     self.record(Op::Set(SetChange::Place { slot, place: next }));
                     self.wake_gated(slot, 0..=u64::MAX);
                 }
@@ -179,8 +180,8 @@ impl Leading<'_> {
         let announced = |standing| Place { standing, version: place.version + 1, ..place };
         Some(match (place.wanted, place.standing) {
             (true, Standing::Never | Standing::Left { .. }) => announced(Standing::Entering),
-            (true, Standing::Entering) => match self.run_errand(slot, place) {
-                Some(leases_end) if leases_end <= self.now.slow && self.catch_up_on_stops(slot, place) => {
+            (true, Standing::Entering) => match self.run_announcement(slot, place) {
+                Some(leases_end) if leases_end <= self.now.lower && self.catch_up_on_stops(slot, place) => {
                     Place { standing: Standing::In, ..place }
                 }
                 _ => place,
@@ -188,7 +189,7 @@ impl Leading<'_> {
             (true, Standing::In) if place.owed_word => {
                 let payload = Blob::from(&place.set.0.to_le_bytes()[..]);
                 let timer =
-                    Timer { due: self.now.slow, slack: self.host.net.pace.tick, kind: JOINED, payload };
+                    Timer { due: self.now.lower, slack: self.host.net.step.tick, kind: JOINED, payload };
                 self.make_room(2 * Op::SET_CHANGE_BYTES);
                 self.log(Op::Timer { slot, key: sets::joined_key(place.set), timer: Some(timer) });
                 Place { owed_word: false, ..place }
@@ -198,7 +199,7 @@ impl Leading<'_> {
                 announced(Standing::Left { at: self.now, keepers_know: false })
             }
             (false, Standing::Left { at, keepers_know: false }) => {
-                let keepers_know = self.run_errand(slot, place).is_some();
+                let keepers_know = self.run_announcement(slot, place).is_some();
                 Place { standing: Standing::Left { at, keepers_know }, ..place }
             }
             (true, Standing::In) | (false, Standing::Never | Standing::Left { .. }) => return None,
@@ -208,50 +209,58 @@ impl Leading<'_> {
     /// Whether a joiner whom every roll lists is owed each stop that it has missed. Otherwise the warden is asked.
     fn catch_up_on_stops(&mut self, slot: u32, Place { set, version, .. }: Place) -> bool {
         let (now, actor) = (self.host.net.now(), self.own(slot));
-        let Some(errand) = self.leader.sets.errands.get_mut(&(slot, set)) else { return false };
+        let Some(announcement) = self.leader.sets.announcements.get_mut(&(slot, set)) else { return false };
         if self.host.rules.trips().of(actor).next().is_none() || !self.state.actors.contains_key(&slot) {
             return true;
-        } else if let Some(stops) = errand.stops.take() {
+        } else if let Some(stops) = announcement.stops.take() {
             self.stop_joiner(actor, &stops);
             return true;
-        } else if errand.repeat_at <= now && errand.leases_end + NEWS_WITHIN <= self.now.slow {
-            (errand.repeat_at, errand.asked) = (now + REPEAT, errand.asked + 1);
+        } else if announcement.repeat_at <= now && announcement.leases_end + NEWS_WITHIN <= self.now.lower {
+            (announcement.repeat_at, announcement.asked) = (now + REPEAT, announcement.asked + 1);
             self.ask_warden(set, actor, version);
         }
         false
     }
 
     pub(super) fn hear_warden(&mut self, joiner: (u32, SetId), version: u64, stops: Vec<Kind>) {
-        let is_awaited = |errand: &&mut Errand| errand.version == version && errand.asked > 0;
-        let Some(errand) = self.leader.sets.errands.get_mut(&joiner).filter(is_awaited) else { return };
-        if errand.asked > 1 && !std::mem::replace(&mut errand.has_waited_again, true) {
+        let is_awaited =
+            |announcement: &&mut Announcement| announcement.version == version && announcement.asked > 0;
+        let Some(announcement) = self.leader.sets.announcements.get_mut(&joiner).filter(is_awaited) else {
+            return;
+        };
+        if announcement.asked > 1 && !std::mem::replace(&mut announcement.has_waited_again, true) {
             // What held up the answer may have held up news too.
-            (errand.asked, errand.leases_end) = (0, self.now.slow);
+            (announcement.asked, announcement.leases_end) = (0, self.now.lower);
         } else {
-            errand.stops = Some(stops);
+            announcement.stops = Some(stops);
         }
     }
 
     /// Once every keeper has committed this version: when the rolls that lack it will have run out.
-    fn run_errand(&mut self, slot: u32, Place { set, version, standing, .. }: Place) -> Option<Slow> {
+    fn run_announcement(
+        &mut self,
+        slot: u32,
+        Place { set, version, standing, .. }: Place,
+    ) -> Option<LowerTime> {
         let (now, actor) = (self.host.net.now(), self.own(slot));
         let keepers = &self.host.net.cluster.changing_sets.get(&set)?.keepers;
-        let errand = self.leader.sets.errands.entry((slot, set)).or_insert_with(|| Errand {
-            version,
-            unaware: keepers.clone(),
-            repeat_at: now,
-            leases_end: Slow::NEVER,
-            asked: 0,
-            stops: None,
-            has_waited_again: false,
-        });
-        if errand.unaware.is_empty() {
-            return Some(errand.leases_end);
+        let announcement =
+            self.leader.sets.announcements.entry((slot, set)).or_insert_with(|| Announcement {
+                version,
+                unaware: keepers.clone(),
+                repeat_at: now,
+                leases_end: LowerTime::NEVER,
+                asked: 0,
+                stops: None,
+                has_waited_again: false,
+            });
+        if announcement.unaware.is_empty() {
+            return Some(announcement.leases_end);
         }
-        if errand.repeat_at <= now {
-            errand.repeat_at = now + REPEAT;
+        if announcement.repeat_at <= now {
+            announcement.repeat_at = now + REPEAT;
             let word = SetWord::Enrol { set, actor, version, member: standing == Standing::Entering };
-            errand.unaware.clone().into_iter().for_each(|keeper| self.say(keeper, word));
+            announcement.unaware.clone().into_iter().for_each(|keeper| self.say(keeper, word));
         }
         None
     }

@@ -1,6 +1,6 @@
 //! Changes too large for one entry are logged in pieces, so that a stop can pass between them.
 //!
-//! Turns and arriving messages each have a pile. A turn holds its actor, its sends and its reports until it is
+//! Turns and arriving messages each have a queue. A turn holds its actor, its sends and its reports until it is
 //! whole, so it does not queue behind the megabytes that others send to the shard.
 //!
 //! Nobody knows that a turn is large until it has run, so nothing was reserved for logging it. But it does not count
@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Instant, Lane, Part, Peer, Priority, Span, codec,
     net::download::widened,
-    state::{Op, Pile},
+    state::{FragmentQueue, Op},
     stream::{Inbound, MessageId, StreamKey},
 };
 
@@ -67,14 +67,14 @@ impl<T> Staged<T> {
         self.ops.iter().map(Op::bytes).sum::<usize>() - self.logged
     }
 
-    fn next_piece(&mut self, pile: Pile) -> Option<Op> {
+    fn next_piece(&mut self, queue: FragmentQueue) -> Option<Op> {
         if self.bytes.is_empty() {
             self.bytes.reserve_exact(self.bytes_left());
             codec::append(&self.ops, &mut self.bytes);
         }
         let piece = self.bytes[self.logged..].chunks(PIECE_BYTES).next()?;
         self.logged += piece.len();
-        Some(Op::Piece { pile, bytes: piece.into() })
+        Some(Op::Piece { queue, bytes: piece.into() })
     }
 }
 
@@ -107,16 +107,16 @@ impl Staging {
     }
 
     /// A control message passes a turn that would take longer.
-    fn next_pile(&self) -> Option<Pile> {
+    fn next_queue(&self) -> Option<FragmentQueue> {
         match (self.turns.front(), self.arrivals.front()) {
             (Some(turn), Some(arrival))
                 if arrival.holds.1.priority <= Priority::Control
                     && arrival.bytes_left() * 2 < turn.bytes_left() =>
             {
-                Some(Pile::Arrival)
+                Some(FragmentQueue::Arrival)
             }
-            (Some(_), _) => Some(Pile::Turns),
-            (None, arrival) => arrival.map(|_| Pile::Arrival),
+            (Some(_), _) => Some(FragmentQueue::Turns),
+            (None, arrival) => arrival.map(|_| FragmentQueue::Arrival),
         }
     }
 }
@@ -134,23 +134,23 @@ impl Leading<'_> {
         let agenda = &self.leader.agenda;
         self.leader.staging.put_off.retain(|&(_, item)| agenda.get(item).is_some());
         for _ in 0..PIECES_PER_STEP {
-            let Some(pile) = self.leader.staging.next_pile() else { return };
-            self.hasten(self.host.net.pace.at_once(Lane::Prompt));
+            let Some(queue) = self.leader.staging.next_queue() else { return };
+            self.seal_by(self.host.net.step.at_once(Lane::Prompt));
             let widths = self.replica.others().filter_map(|node| self.host.net.width(Peer::Node(node)));
             let window = widened(IN_FLIGHT_BYTES, widths.min());
             if self.uncommitted_share() >= 50 || self.uncommitted_bytes() >= window {
                 return;
             }
-            let (staging, now) = (&mut self.leader.staging, self.now.fast);
+            let (staging, now) = (&mut self.leader.staging, self.now.upper);
             staging.last_piece = Some((self.host.net.now(), window));
-            let piece = match pile {
-                Pile::Arrival if staging.arrivals[0].holds.1.message.expires() <= now => None,
-                Pile::Arrival => staging.arrivals[0].next_piece(pile),
-                _ => staging.turns[0].next_piece(pile),
+            let piece = match queue {
+                FragmentQueue::Arrival if staging.arrivals[0].holds.1.message.expires() <= now => None,
+                FragmentQueue::Arrival => staging.arrivals[0].next_piece(queue),
+                _ => staging.turns[0].next_piece(queue),
             };
-            match (piece, pile) {
+            match (piece, queue) {
                 (Some(piece), _) => self.record(piece),
-                (None, Pile::Arrival) => self.finish_arrival(),
+                (None, FragmentQueue::Arrival) => self.finish_arrival(),
                 (None, _) => self.finish_turns(),
             }
         }
@@ -165,7 +165,7 @@ impl Leading<'_> {
 
     /// Frees the actor of an accepted message from a turn that is being logged, at the last moment for that.
     pub(super) fn make_way_from_staged(&mut self, number: u64) {
-        let (agenda, now) = (&self.leader.agenda, self.now.fast);
+        let (agenda, now) = (&self.leader.agenda, self.now.upper);
         let Some(item) = agenda.get(number).filter(|item| item.part == Part::Body) else { return };
         let Some((_, inbound)) = item.message().filter(|(_, it)| !it.waitlisted) else { return };
         let Some(at) = self.leader.staging.turns.iter().position(|it| it.holds.slot == item.slot) else {
@@ -183,10 +183,10 @@ impl Leading<'_> {
         let last_moment =
             item.due - DELAY_USUAL - padded(self.backlog_at_most(item.slot).min(window / 2).max(item.cost));
         if now < last_moment {
-            return self.leader.agenda.set_alarm(number, self.leader.timeline.when_fast(last_moment), true);
+            return self.leader.agenda.set_alarm(number, self.leader.timeline.when_upper(last_moment), true);
         }
         let (has_begun, again) =
-            (*logged > 0, self.leader.timeline.when_fast(item.due).max(self.host.net.now()));
+            (*logged > 0, self.leader.timeline.when_upper(item.due).max(self.host.net.now()));
         let Some(Staged { holds: HeldActor { slot, items, .. }, .. }) = self.leader.staging.turns.remove(at)
         else {
             return;
@@ -210,7 +210,7 @@ impl Leading<'_> {
         };
         self.leader.unfinished = true;
         match self.reserve_again(id, &inbound) {
-            Ok(()) => self.record(Op::Assemble { pile: Pile::Arrival, whole: Some(ops) }),
+            Ok(()) => self.record(Op::Assemble { queue: FragmentQueue::Arrival, whole: Some(ops) }),
             Err(reason) => {
                 if logged > 0 {
                     self.drop_pieces();
@@ -225,7 +225,7 @@ impl Leading<'_> {
         let HeldActor { slot, items, round } = holds;
         self.leader.unfinished = true;
         if items.iter().all(|&item| self.leader.agenda.get(item).is_some() && self.round_of(item) == round) {
-            let assemble = Op::Assemble { pile: Pile::Turns, whole: Some(ops) };
+            let assemble = Op::Assemble { queue: FragmentQueue::Turns, whole: Some(ops) };
             self.log_deliveries(vec![assemble], if round.is_none() { &items } else { &[] });
         } else {
             self.drop_pieces();
@@ -234,7 +234,7 @@ impl Leading<'_> {
         self.vacate(slot, Part::Body);
     }
 
-    /// Both piles go, so the other starts again.
+    /// Both queues go, so the other starts again.
     fn drop_pieces(&mut self) {
         self.record(Op::Begin);
         let staging = &mut self.leader.staging;

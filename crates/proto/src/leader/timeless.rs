@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use super::{Leading, resume::Backlog};
 use crate::{
-    HORIZON, Instant, Lane, Moment, Reason, Slow, Span,
+    HORIZON, Instant, Lane, LowerTime, Moment, Reason, Span,
     net::frame::{Frame, SendTimes, Stamp, StreamId, Submit},
     state::{Op, State},
     stream::{Message, MessageId, Party, Slot, Status, StreamKey},
@@ -31,7 +31,7 @@ struct Inquiry {
     unasked: Backlog,
     ask_at: Instant,
     /// By then all have expired, however short the blackout was.
-    until: Slow,
+    until: LowerTime,
 }
 
 fn waiting<'a>(
@@ -49,7 +49,7 @@ fn waiting<'a>(
 impl Leading<'_> {
     /// Whether it may only seem to have expired.
     pub(super) fn is_timeless(&self, message: &Message) -> bool {
-        self.state.outages().lost_time_since(message.sent.fast) && self.now.slow < message.expired()
+        self.state.outages().lost_time_since(message.sent.upper) && self.now.lower < message.expired()
     }
 
     /// Takes a party's ordinary streams out of a new leader's backlog, if its sender should be asked first.
@@ -57,9 +57,9 @@ impl Leading<'_> {
         let (state, outages) = (&*self.state, self.state.outages());
         let begins_timeless = |part: &(StreamKey, Range<u64>)| {
             let first = waiting(state, part).next().filter(|_| !part.0.track.is_safety());
-            first.is_some_and(|(_, message)| outages.lost_time_since(message.sent.fast))
+            first.is_some_and(|(_, message)| outages.lost_time_since(message.sent.upper))
         };
-        if outages.time_lost.is_none_or(|last| self.now.slow - last.slow > HORIZON)
+        if outages.time_lost.is_none_or(|last| self.now.lower - last.lower > HORIZON)
             || party == Party::Shard(self.leader.shard)
             || !backlog.iter().any(begins_timeless)
             // Provisional turns hold their actors, so their messages cannot wait.
@@ -68,7 +68,7 @@ impl Leading<'_> {
             return;
         }
         let backlog: Backlog = backlog.extract_if(.., |(stream, _)| !stream.track.is_safety()).collect();
-        let (mut until, mut unasked) = (Slow::LONG_AGO, Backlog::new());
+        let (mut until, mut unasked) = (LowerTime::LONG_AGO, Backlog::new());
         let all = backlog.iter().flat_map(|part| waiting(state, part));
         for (MessageId { stream, seq }, message) in all.filter(|(_, message)| self.is_timeless(message)) {
             until = until.max(message.expired());
@@ -97,7 +97,7 @@ impl Leading<'_> {
         let overtaken: Vec<_> = all.filter(|(_, message)| is_overtaken(message)).map(|(id, _)| id).collect();
         for first in overtaken {
             self.record(Op::Decide { first, count: 1, status: Status::missed(Reason::TimeLost) });
-            self.report(first.stream, first.seq..first.seq + 1, self.now.fast);
+            self.report(first.stream, first.seq..first.seq + 1, self.now.upper);
         }
         true
     }
@@ -106,8 +106,8 @@ impl Leading<'_> {
         if self.leader.timeless.0.is_empty() {
             return;
         }
-        let (now, slow, me) = (self.host.net.now(), self.now.slow, Party::Shard(self.leader.shard));
-        let is_over = |_: &Party, inquiry: &mut Inquiry| inquiry.unasked.is_empty() || inquiry.until <= slow;
+        let (now, lower, me) = (self.host.net.now(), self.now.lower, Party::Shard(self.leader.shard));
+        let is_over = |_: &Party, inquiry: &mut Inquiry| inquiry.unasked.is_empty() || inquiry.until <= lower;
         for (party, inquiry) in self.leader.timeless.0.extract_if(.., is_over).collect::<Vec<_>>() {
             self.take_backlog(party, inquiry.backlog);
         }
@@ -116,15 +116,15 @@ impl Leading<'_> {
                 continue;
             };
             inquiry.ask_at = now + ASK_EVERY + net.round_trip(party);
-            let (stream, haste) =
-                (StreamId { from: party, to: me, track: stream.track }, net.pace.at_once(Lane::Prompt));
+            let (stream, send_by) =
+                (StreamId { from: party, to: me, track: stream.track }, net.step.at_once(Lane::Prompt));
             let question = Frame::WhenSent { stream, range };
             match party {
                 Party::Shard(shard) => {
-                    net.send_to_replicas(shard, haste, &question);
+                    net.send_to_replicas(shard, send_by, &question);
                     net.doubt_replicas(shard);
                 }
-                Party::Client(_) => net.send_to(party, haste, question),
+                Party::Client(_) => net.send_to(party, send_by, question),
             }
         }
     }
@@ -152,8 +152,8 @@ impl Leading<'_> {
     fn convert_send_time(&self, message: &Message, sent: Moment, stamp: Stamp) -> Option<Moment> {
         let net = &self.host.net;
         let age = stamp.timeline(net.drift_ppm()).at(net.now()).since(sent);
-        let Moment { fast, slow } = self.now.before(age);
+        let Moment { upper, lower } = self.now.before(age);
         let is_sound = age.width() < HORIZON && age.most >= self.now.since(message.sent).least;
-        is_sound.then_some(Moment { fast, slow: slow.min(message.sent.slow) })
+        is_sound.then_some(Moment { upper, lower: lower.min(message.sent.lower) })
     }
 }

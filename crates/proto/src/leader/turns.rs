@@ -15,11 +15,11 @@ use super::{
 use crate::{
     Address, Instant, Letter, Moment, Part, Reason, Terms, Ticket,
     cache::{Prefetch, fetch},
-    job::{Batch, PlannedTurn, Seat, TurnEnd},
+    job::{Batch, BatchActor, PlannedTurn, TurnEnd},
     program::Effect,
     rules::Gate,
     sets,
-    state::{Author, Life, Notice, Op, Outgoing, Provisional, Reports},
+    state::{Author, Life, Op, Outgoing, PendingReport, Provisional, Reports},
     stream::{MessageId, Party, Poster, Posting, Status, StreamKey},
 };
 
@@ -95,23 +95,25 @@ impl Leading<'_> {
         self.host.net.strain.observe_turns(batch.turns.len());
         self.prefetch_batch(&batch);
         let redos = batch.turns.split_off(batch.turns.len() - batch.redone.len());
-        batch.turns.sort_by_cached_key(|turn| turn.seat as u32);
+        batch.turns.sort_by_cached_key(|turn| turn.batch_actor as u32);
         let (mut changes, mut unit) = (Changes::default(), Unit::default());
         let bundle_bytes = self.bundle_bytes(batch.part);
-        for turns in batch.turns.chunk_by(|a, b| a.seat == b.seat) {
-            let seat = &mut batch.seats[turns[0].seat];
-            turns.iter().for_each(|turn| self.review(seat, turn));
-            if seat.suspects > 0 {
-                self.occupancy(seat.actor.slot).suspect_turns[batch.part as usize] = seat.suspects;
+        for turns in batch.turns.chunk_by(|a, b| a.batch_actor == b.batch_actor) {
+            let batch_actor = &mut batch.actors[turns[0].batch_actor];
+            turns.iter().for_each(|turn| self.review(batch_actor, turn));
+            if batch_actor.suspects > 0 {
+                self.occupancy(batch_actor.actor.slot).suspect_turns[batch.part as usize] =
+                    batch_actor.suspects;
             }
-            if seat.shedding_failed {
-                self.occupancy(seat.actor.slot).fails_reports = true;
+            if batch_actor.shedding_failed {
+                self.occupancy(batch_actor.actor.slot).fails_reports = true;
             }
-            let redo = batch.redone.iter().position(|&ahead| ahead == turns[0].seat).map(|at| &redos[at]);
-            if self.may_count(&job, seat, turns)
-                && self.compile(&job, seat, turns, &batch.effects, &mut unit).is_some()
+            let redo =
+                batch.redone.iter().position(|&ahead| ahead == turns[0].batch_actor).map(|at| &redos[at]);
+            if self.may_count(&job, batch_actor, turns)
+                && self.compile(&job, batch_actor, turns, &batch.effects, &mut unit).is_some()
                 && redo.is_none_or(|redo| {
-                    self.add_redo(&job, &mut batch.seats[redo.seat], redo, &batch.effects, &mut unit)
+                    self.add_redo(&job, &mut batch.actors[redo.batch_actor], redo, &batch.effects, &mut unit)
                 })
             {
                 changes.add(&mut unit, batch.turns.len(), bundle_bytes);
@@ -146,7 +148,7 @@ impl Leading<'_> {
 
     fn prefetch_batch(&self, batch: &Batch) {
         batch.turns.iter().filter_map(|turn| self.leader.agenda.get(turn.item)).for_each(fetch);
-        batch.seats.iter().for_each(|seat| seat.saved.prefetch());
+        batch.actors.iter().for_each(|batch_actor| batch_actor.saved.prefetch());
         for effect in &batch.effects {
             if let Effect::Send { letter, terms, .. } = effect
                 && let Address::Actor(to) = letter.to
@@ -163,15 +165,15 @@ impl Leading<'_> {
     fn add_redo(
         &mut self,
         job: &Running,
-        seat: &mut Seat,
+        batch_actor: &mut BatchActor,
         turn: &PlannedTurn,
         effects: &[Effect],
         unit: &mut Unit,
     ) -> bool {
-        let (slot, turns, mut redo) = (seat.actor.slot, std::slice::from_ref(turn), Unit::default());
+        let (slot, turns, mut redo) = (batch_actor.actor.slot, std::slice::from_ref(turn), Unit::default());
         let stands = self.occupancy(slot).provisional == Some(turn.item)
-            && self.may_count(job, seat, turns)
-            && self.compile(job, seat, turns, effects, &mut redo).is_some()
+            && self.may_count(job, batch_actor, turns)
+            && self.compile(job, batch_actor, turns, effects, &mut redo).is_some()
             && unit.bytes() + unit.rule_bytes + redo.bytes() <= UNIT_BYTES_MAX;
         if stands {
             unit.ops.append(&mut redo.ops);
@@ -183,11 +185,11 @@ impl Leading<'_> {
     }
 
     /// Learns from how a turn went, and acts on one that failed.
-    fn review(&mut self, seat: &Seat, turn: &PlannedTurn) {
+    fn review(&mut self, batch_actor: &BatchActor, turn: &PlannedTurn) {
         let kind = turn.cause.kind().unwrap_or(Costs::OTHER);
         if let TurnEnd::Ran { .. } | TurnEnd::Overran { .. } = turn.end
             && let Some(budget) =
-                self.leader.costs.observe(seat.actor_type, kind, turn.end.took() + turn.shedding)
+                self.leader.costs.observe(batch_actor.actor_type, kind, turn.end.took() + turn.shedding)
         {
             self.host.handlers.observe(self.host.net.now(), budget, turn.end.took());
         }
@@ -212,9 +214,9 @@ impl Leading<'_> {
     }
 
     /// Whether the world still is as these turns assumed.
-    fn may_count(&self, job: &Running, seat: &Seat, turns: &[PlannedTurn]) -> bool {
+    fn may_count(&self, job: &Running, batch_actor: &BatchActor, turns: &[PlannedTurn]) -> bool {
         // An ordinary turn is ordered before a stop that it did not see, so it must have begun before it.
-        let stopped_at = self.leader.actors.get(&seat.actor.slot).and_then(|actor| actor.stopped_at);
+        let stopped_at = self.leader.actors.get(&batch_actor.actor.slot).and_then(|actor| actor.stopped_at);
         let stopped_at = stopped_at.filter(|_| job.part() == Part::Body).unwrap_or(Instant::NEVER);
         let stands = |turn: &PlannedTurn| {
             let TurnEnd::Ran { started, ended, .. } = turn.end else { return true };
@@ -223,7 +225,7 @@ impl Leading<'_> {
                 Some(((from, message), footprint)) if stopped_at != Instant::NEVER => {
                     let (subject, at) = (self.subject_from(from, message), self.leader.timeline.at(started));
                     let gate = self.leader.rules.gate(&self.state.cells, &subject, footprint, at);
-                    matches!(gate, Gate::Open { until } if until >= self.leader.timeline.at(ended).fast)
+                    matches!(gate, Gate::Open { until } if until >= self.leader.timeline.at(ended).upper)
                 }
                 _ => true,
             };
@@ -232,38 +234,41 @@ impl Leading<'_> {
                 && job.round_of(turn.item).is_none_or(|round| self.round_of(turn.item) == Some(round))
         };
         // An actor can retire while a safety turn of its own is out.
-        let retired = job.part() == Part::Latch && !self.state.actors.contains_key(&seat.actor.slot);
-        seat.delta.is_some() && !retired && seat.shed_at <= stopped_at && turns.iter().all(stands)
+        let retired = job.part() == Part::Latch && !self.state.actors.contains_key(&batch_actor.actor.slot);
+        batch_actor.delta.is_some()
+            && !retired
+            && batch_actor.shed_at <= stopped_at
+            && turns.iter().all(stands)
     }
 
     fn compile(
         &mut self,
         job: &Running,
-        seat: &mut Seat,
+        batch_actor: &mut BatchActor,
         turns: &[PlannedTurn],
         effects: &[Effect],
         unit: &mut Unit,
     ) -> Option<()> {
-        let (slot, part, round) = (seat.actor.slot, job.part(), job.round_of(turns[0].item));
+        let (slot, part, round) = (batch_actor.actor.slot, job.part(), job.round_of(turns[0].item));
         let state = Op::State {
             slot,
             part,
-            delta: seat.delta.take()?,
-            tickets: seat.tickets,
-            whole: seat.whole.take(),
+            delta: batch_actor.delta.take()?,
+            tickets: batch_actor.tickets,
+            whole: batch_actor.whole.take(),
         };
         // Bytes that are shared cannot be patched in place.
-        (seat.saved, seat.latch) = Default::default();
+        (batch_actor.saved, batch_actor.latch) = Default::default();
         // A turn that may yet be undone must not leave its object.
         self.occupancy(slot).live[part as usize] =
-            seat.live.take().filter(|_| round.is_none()).map(|live| (seat.version + 1, live));
+            batch_actor.live.take().filter(|_| round.is_none()).map(|live| (batch_actor.version + 1, live));
         (unit.slot, unit.round, unit.rule_bytes) = (slot, round, 0);
         unit.items.clear();
         unit.delivered.clear();
         unit.ops.clear();
         unit.ops.push(state);
         let author =
-            if part == Part::Latch { Author::Latch } else { Author::Body { saw: seat.latch_version } };
+            if part == Part::Latch { Author::Latch } else { Author::Body { saw: batch_actor.latch_version } };
         for turn in turns {
             let TurnEnd::Ran { started, ended, effects: Range { start, end } } = turn.end else { continue };
             self.host.counters.handler_time[self.leader.pool as usize] += ended - started + turn.shedding;
@@ -279,7 +284,7 @@ impl Leading<'_> {
             unit.ops.extend(Self::call_off(slot, effects));
             match item.work {
                 Work::Message { id, .. } => {
-                    unit.delivered.push((id, Status::Delivered { from: started.fast, until: ended.slow }))
+                    unit.delivered.push((id, Status::Delivered { from: started.upper, until: ended.lower }))
                 }
                 Work::Timer { key, .. } if renews(key) => {}
                 _ => unit.ops.extend(item.debt().map(Self::settling)),
@@ -298,10 +303,10 @@ impl Leading<'_> {
             if is_ruled {
                 self.guard_commands(turn.item, &unit.ops[first_op..]);
             }
-            if part == Part::Latch || seat.sends_stop {
+            if part == Part::Latch || batch_actor.sends_stop {
                 self.finish_commands(turn.item, author, &mut unit.ops, first_op);
             }
-            if seat.retires && effects.iter().any(|effect| matches!(effect, Effect::Retire)) {
+            if batch_actor.retires && effects.iter().any(|effect| matches!(effect, Effect::Retire)) {
                 unit.ops.push(Op::Life { slot, life: Life::Retire });
             }
             if let Some(round) = round {
@@ -402,7 +407,7 @@ impl Leading<'_> {
                     self.compile_effect(&send, slot, author, at, ops);
                 }
             }
-            Effect::Membership { set, wanted } => ops.push(self.want(slot, *set, *wanted)),
+            Effect::GroupMembership { set, wanted } => ops.push(self.want(slot, *set, *wanted)),
             &Effect::Shed { to, kind, ref terms, retry_after } => {
                 self.note_unsent(slot, (to, kind), terms, &Reason::Overloaded { retry_after })
             }
@@ -436,7 +441,7 @@ fn post(Posting { stream, message }: Posting, ticket: Ticket, reports: Reports) 
 
 fn refusal(slot: u32, ticket: Ticket, letter: &Letter, reason: Reason) -> Op {
     let (kind, payload) = sets::as_written(letter.kind, &letter.payload, true);
-    let notice = Notice {
+    let notice = PendingReport {
         ticket,
         to: letter.to,
         kind,

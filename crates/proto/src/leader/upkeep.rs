@@ -28,14 +28,14 @@ pub(super) struct Upkeep {
 impl Leading<'_> {
     /// Call it before dispatch, so that after a pause or a takeover no turn gets ahead of an alarm that is overdue.
     pub(super) fn review_cells(&mut self) {
-        let pace = self.host.net.pace;
+        let step = self.host.net.step;
         let is_overdue = self.leader.upkeep.is_catching_up
-            || self.leader.upkeep.reviewed_at.is_none_or(|at| pace.now - at >= pace.tick * 2);
-        if !pace.on_tick && !is_overdue || self.leader.upkeep.is_catching_up && !self.has_log_room() {
+            || self.leader.upkeep.reviewed_at.is_none_or(|at| step.now - at >= step.tick * 2);
+        if !step.on_tick && !is_overdue || self.leader.upkeep.is_catching_up && !self.has_log_room() {
             return;
         }
-        let due = self.state.cells.take_due(self.now.fast);
-        self.leader.upkeep.reviewed_at = Some(pace.now);
+        let due = self.state.cells.take_due(self.now.upper);
+        self.leader.upkeep.reviewed_at = Some(step.now);
         self.leader.upkeep.is_catching_up = is_overdue && due.len() >= Cells::DUE_SLICE;
         self.leader.unfinished |= self.leader.upkeep.is_catching_up;
         for key in due {
@@ -50,19 +50,19 @@ impl Leading<'_> {
 
     /// A turn that counts late, as after its group's verdict, can open a demand whose time is already up.
     pub(super) fn review_at_once_if_due(&mut self, changes: &[Change]) {
-        if changes.iter().any(|change| self.leader.rules.is_lapsed(change, self.now.fast)) {
+        if changes.iter().any(|change| self.leader.rules.is_lapsed(change, self.now.upper)) {
             (self.leader.upkeep.is_catching_up, self.leader.unfinished) = (true, true);
         }
     }
 
     pub(super) fn upkeep(&mut self) {
         let now = self.host.net.now();
-        self.leader.reserves.fade(self.now.fast, self.workers(crate::Part::Body) as i64);
+        self.leader.reserves.fade(self.now.upper, self.workers(crate::Part::Body) as i64);
         if self.leader.upkeep.fade_at <= now {
             self.leader.upkeep.fade_at = now + FADE_EVERY;
             self.leader.costs.fade();
             self.leader.tempo.fade();
-            self.leader.reserves.tidy(self.now.fast);
+            self.leader.reserves.tidy(self.now.upper);
         }
         let next = *self.leader.upkeep.sweep_at.get_or_insert(now + SWEEP_SOON);
         if next <= now {
@@ -84,7 +84,7 @@ impl Leading<'_> {
         let first = |stream| self.state.inbox.get(stream).map_or(0, Window::first);
         let passed =
             self.state.fences.iter().filter(|(channel, fence)| {
-                fence.keep <= self.now.slow || fence.below <= first(&channel.stream)
+                fence.keep <= self.now.lower || fence.below <= first(&channel.stream)
             });
         let mut ops: Vec<_> = passed.map(|(&channel, _)| Op::Fence { channel, fence: None }).collect();
         let is_gone =

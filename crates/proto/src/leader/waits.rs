@@ -12,7 +12,7 @@ use super::{
     booking::WAKE_UP,
 };
 use crate::{
-    Fast, Reason, Span,
+    Reason, Span, UpperTime,
     stream::{Message, Status},
 };
 
@@ -39,7 +39,7 @@ impl Leading<'_> {
             return false;
         }
         // A held message has been logged by its release, and then needs only a worker.
-        let usual = if message.opens() > self.now.slow { WAKE_UP * 5 / 4 } else { DELAY_USUAL };
+        let usual = if message.opens() > self.now.lower { WAKE_UP * 5 / 4 } else { DELAY_USUAL };
         let may_be_delayed = left < DELAY_MAX && left < usual + net.lag() + net.unease()
             || left < STAGING_TAKES && self.leader.staging.wants_actor(message.target);
         may_be_delayed && message.group.is_none()
@@ -47,8 +47,8 @@ impl Leading<'_> {
 
     /// The refusal of a message that was promised nothing.
     pub(super) fn too_short(&self, message: &Message) -> Reason {
-        let over = self.groups_over(message).max(self.now.fast + VERDICT_WAIT);
-        Reason::DeadlineTooShort { shortest: (over - message.sent.fast).rounded_up() }
+        let over = self.groups_over(message).max(self.now.upper + VERDICT_WAIT);
+        Reason::DeadlineTooShort { shortest: (over - message.sent.upper).rounded_up() }
     }
 
     /// Whether a group that is not sure to be over in time may hold this message's actor, or it is a member that
@@ -61,15 +61,15 @@ impl Leading<'_> {
 
     fn may_lose_to_a_group(&mut self, message: &Message) -> bool {
         let over = self.groups_over(message);
-        over > Fast::LONG_AGO
+        over > UpperTime::LONG_AGO
             && over + self.work_before(message) + self.plan(message.target, message.kind).1
                 > message.expires()
     }
 
     /// When the groups that can take the message's actor before its deadline will all have had their verdicts.
-    fn groups_over(&self, message: &Message) -> Fast {
+    fn groups_over(&self, message: &Message) -> UpperTime {
         let Some(members) = self.leader.actors.get(&message.target).map(|actor| &actor.members) else {
-            return Fast::LONG_AGO;
+            return UpperTime::LONG_AGO;
         };
         if members.len() > MEMBERS_LOOKED_AT_MAX {
             return message.expires() + VERDICT_WAIT;
@@ -77,7 +77,7 @@ impl Leading<'_> {
         let members = members.numbers().filter_map(|number| self.leader.agenda.get(number)?.message());
         let in_the_way =
             members.map(|(_, inbound)| &inbound.message).filter(|it| it.opens() < message.expired());
-        in_the_way.map(|member| member.expires() + VERDICT_WAIT).max().unwrap_or(Fast::LONG_AGO)
+        in_the_way.map(|member| member.expires() + VERDICT_WAIT).max().unwrap_or(UpperTime::LONG_AGO)
     }
 
     /// Ends a message whose deadline has passed.
@@ -110,13 +110,13 @@ impl Leading<'_> {
     }
 
     /// A group has held this actor since then, and with it the reports in its mailbox.
-    pub(super) fn note_held(&mut self, slot: u32, since: Fast) {
-        let reports = self.leader.agenda.backwards(Queue::Notices { slot }).map(|(number, _)| number);
+    pub(super) fn note_held(&mut self, slot: u32, since: UpperTime) {
+        let reports = self.leader.agenda.backwards(Queue::PendingReports { slot }).map(|(number, _)| number);
         for number in reports.collect::<Vec<_>>() {
             if let Some(item) = self.leader.agenda.get_mut(number)
-                && let Work::Notice { logged, .. } = item.work
+                && let Work::PendingReport { logged, .. } = item.work
             {
-                item.held += (self.now.fast - since.max(logged)).max(Span::ZERO);
+                item.held += (self.now.upper - since.max(logged)).max(Span::ZERO);
             }
         }
     }

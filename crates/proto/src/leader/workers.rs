@@ -74,8 +74,8 @@ impl Running {
 pub(super) struct Occupancy {
     /// The job that has it.
     pub job: [Option<u64>; 2],
-    /// Its seat in the batch that is being filled, if that has it.
-    pub seat: usize,
+    /// Its actor in the batch that is being filled, if that has it.
+    pub batch_actor: usize,
     /// Its deserialized state, and the version that this stands for.
     pub live: [Option<(u64, Box<dyn Live>)>; 2],
     /// Items to wake when anything about it changes.
@@ -182,7 +182,7 @@ impl Leading<'_> {
     pub(super) fn watch_jobs(&mut self) {
         let (now, mut at) = (self.host.net.now(), 0);
         while let Some(job) = self.leader.jobs.get_mut(at) {
-            let gap = (now - job.watched.0).min(self.host.net.pace.tick * STEP_TICKS_MAX);
+            let gap = (now - job.watched.0).min(self.host.net.step.tick * STEP_TICKS_MAX);
             job.watched = (now, job.watched.1 + gap);
             if job.overdue_at <= now {
                 job.overdue_at = Instant::NEVER;
@@ -228,14 +228,14 @@ impl Leading<'_> {
 
     /// A job that was written off has come back after all.
     pub(super) fn forgive(&mut self, batch: &Batch) {
-        for (at, seat) in batch.seats.iter().enumerate() {
-            let slow = |turn: &PlannedTurn| turn.seat == at && turn.end.took() > LONG_TURN;
-            let actor = self.occupancy(seat.actor.slot);
+        for (at, batch_actor) in batch.actors.iter().enumerate() {
+            let lower = |turn: &PlannedTurn| turn.batch_actor == at && turn.end.took() > LONG_TURN;
+            let actor = self.occupancy(batch_actor.actor.slot);
             actor.hung.retain(|(hung, _)| *hung != batch.number);
-            if !batch.turns.iter().any(slow) {
+            if !batch.turns.iter().any(lower) {
                 actor.suspect_turns[batch.part as usize] = 0;
             }
-            self.unpark(seat.actor.slot);
+            self.unpark(batch_actor.actor.slot);
         }
     }
 
@@ -244,7 +244,7 @@ impl Leading<'_> {
         for &number in items {
             if let Some(item) = self.leader.agenda.get(number).filter(|item| item.stage == Stage::Running) {
                 self.leader.tempo.undo(item.cost);
-                self.leader.agenda.put_back(self.now.fast, number);
+                self.leader.agenda.put_back(self.now.upper, number);
                 self.leader.eager = true;
             }
         }

@@ -1,6 +1,6 @@
 //! A message on a link whose clock sample is so old that drift would make it seem expired.
 
-use super::{Haste, Net, link::Link, sampling::FRESH_FOR};
+use super::{Net, SendBy, link::Link, sampling::FRESH_FOR};
 use crate::{Instant, Lane, NodeId, Peer, Span, Transmit, stream::Party};
 
 /// A stop waits for a fresh clock sample if drift may have added this much doubt.
@@ -27,7 +27,7 @@ impl Net {
             return false;
         } else if link.awaits_sample(now) {
             // Another stream has just asked, unless the peer does not answer.
-            return now - link.pinged < self.pace.tick;
+            return now - link.pinged < self.step.tick;
         }
         link.pinged = now;
         let bytes = link.greeting(now, drift_ppm);
@@ -36,17 +36,17 @@ impl Net {
     }
 
     /// When a safety frame should leave for this node. Asks for a sample if it has to wait.
-    pub(super) fn warm_up(&mut self, node: NodeId, haste: Haste) -> Haste {
+    pub(super) fn warm_up(&mut self, node: NodeId, send_by: SendBy) -> SendBy {
         let (to, now, drift_ppm) = (Peer::Node(node), self.now(), self.drift_ppm());
-        let Some(link) = self.links.get_mut(&to).filter(|link| link.is_open()) else { return haste };
+        let Some(link) = self.links.get_mut(&to).filter(|link| link.is_open()) else { return send_by };
         if (now - link.sampled).ppm(4 * drift_ppm) < DOUBT_MAX {
-            return haste;
+            return send_by;
         }
         if !link.awaits_sample(now) && now - link.pinged > PATIENCE {
             link.pinged = now;
             let bytes = link.greeting(now, drift_ppm);
             self.transmits.push_back(Transmit::Envelope { to, lane: Lane::Safety, bytes });
         }
-        Haste { by: haste.by.max(link.pinged + PATIENCE), ..haste }
+        SendBy { at: send_by.at.max(link.pinged + PATIENCE), ..send_by }
     }
 }

@@ -54,13 +54,13 @@ impl Downloader {
         if self.bytes.len() == self.total {
             return Some(std::mem::take(&mut self.bytes));
         }
-        if net.now() - self.progressed > net.pace.tick * 3 / 2 + net.width(from).unwrap_or_default() * 2 {
+        if net.now() - self.progressed > net.step.tick * 3 / 2 + net.width(from).unwrap_or_default() * 2 {
             (self.asked, self.progressed) = (self.bytes.len(), net.now());
         }
         while self.asked < self.total.min(self.bytes.len() + ROUND_BYTES) {
             if self.early.iter().all(|(offset, _)| *offset != self.asked) {
                 let fetch = Frame::Fetch { what: self.what, offset: self.asked as u64 };
-                net.send(from, net.pace.at_once(Lane::Prompt), fetch);
+                net.send(from, net.step.at_once(Lane::Prompt), fetch);
             }
             self.asked = self.total.min(self.asked + CHUNK_BYTES);
         }
@@ -78,7 +78,7 @@ pub(crate) fn widened(limit: usize, round_trip: Option<Span>) -> usize {
 pub(crate) fn serve(net: &mut Net, to: Peer, what: Download, offset: u64, whole: &[u8]) {
     if let Some(rest) = whole.get(offset as usize..) {
         let bytes = rest[..rest.len().min(CHUNK_BYTES)].into();
-        net.send(to, net.pace.at_once(Lane::Prompt), Frame::Chunk { what, offset, bytes });
+        net.send(to, net.step.at_once(Lane::Prompt), Frame::Chunk { what, offset, bytes });
     }
 }
 
@@ -168,7 +168,7 @@ impl Pacer {
         if self.paid_at > now || !fits && out().any(|request| request.shard == shard) {
             return None;
         }
-        self.paid_at = self.paid_at.max(now - net.pace.tick) + BYTE_TIME * bytes as i64;
+        self.paid_at = self.paid_at.max(now - net.step.tick) + BYTE_TIME * bytes as i64;
         self.tickets += 1;
         self.requests.push_back(Request {
             ticket: self.tickets,
@@ -185,7 +185,7 @@ impl Pacer {
     /// A log has grown by this much, which a follower in step would have been sent anyway. Only what is gained on
     /// the log must be earned, or one that grows as fast as bytes are earned could never be caught.
     pub(crate) fn refund(&mut self, net: &Net, bytes: u32) {
-        let earliest = self.paid_at.min(net.now() - net.pace.tick);
+        let earliest = self.paid_at.min(net.now() - net.step.tick);
         self.paid_at = (self.paid_at - BYTE_TIME * i64::from(bytes)).max(earliest);
     }
 

@@ -295,7 +295,7 @@ impl Stamp {
         let age = age + true_span(sent - self.at, drift_ppm);
         *self = Self {
             at: now,
-            moment: Moment { fast: self.moment.fast + age.most, slow: self.moment.slow + age.least },
+            moment: Moment { upper: self.moment.upper + age.most, lower: self.moment.lower + age.least },
         };
     }
 }

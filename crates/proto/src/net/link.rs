@@ -1,7 +1,7 @@
 //! One peer: its clock, and the frames that wait to go there.
 
 use super::{
-    Haste, Pace,
+    SendBy, Step,
     clock_bound::ClockBound,
     clock_watch::RateWatch,
     frame::{Frame, Header},
@@ -86,20 +86,20 @@ impl Link {
     }
 
     /// Asks for an envelope, even an empty one.
-    pub(super) fn schedule(&mut self, haste: Haste) {
-        let queue = &mut self.queues[haste.lane as usize];
-        queue.by = queue.by.min(haste.by);
+    pub(super) fn schedule(&mut self, send_by: SendBy) {
+        let queue = &mut self.queues[send_by.lane as usize];
+        queue.by = queue.by.min(send_by.at);
     }
 
     /// Queues a frame, and gives an envelope that must leave now to make room.
     pub(super) fn push(
         &mut self,
-        pace: Pace,
+        step: Step,
         drift_ppm: u32,
-        haste: Haste,
+        send_by: SendBy,
         frame: &Frame,
     ) -> Option<Vec<u8>> {
-        let lane = haste.lane as usize;
+        let lane = send_by.lane as usize;
         let bytes = &mut self.queues[lane].bytes;
         let before = bytes.len();
         if before == 0 {
@@ -110,30 +110,30 @@ impl Link {
         let mut full = None;
         if before > FULL_BYTES || before > 0 && bytes.len() > FRAME_BYTES_MAX {
             let last = bytes.split_off(before);
-            full = self.is_open().then(|| self.seal(pace.now, drift_ppm, lane));
+            full = self.is_open().then(|| self.seal(step.now, drift_ppm, lane));
             self.queues[lane].bytes.clear();
             self.queues[lane].bytes.extend_from_slice(&last);
         }
         let queue = &mut self.queues[lane];
-        queue.by = queue.by.min(if queue.bytes.len() > FULL_BYTES / 2 { pace.now } else { haste.by });
+        queue.by = queue.by.min(if queue.bytes.len() > FULL_BYTES / 2 { step.now } else { send_by.at });
         full
     }
 
     /// Makes everything that waits leave no later than, and if possible ahead of, what comes next.
     /// It shares an envelope with that only within `room`.
-    pub(super) fn hurry(&mut self, haste: Haste, room: usize) {
-        let (urgent, rest) = self.queues.split_at_mut(haste.lane as usize + 1);
-        let urgent = &mut urgent[haste.lane as usize];
+    pub(super) fn hurry(&mut self, send_by: SendBy, room: usize) {
+        let (urgent, rest) = self.queues.split_at_mut(send_by.lane as usize + 1);
+        let urgent = &mut urgent[send_by.lane as usize];
         for queue in rest.iter_mut().filter(|queue| !queue.bytes.is_empty()) {
             if urgent.bytes.len() + queue.bytes.len() <= room.clamp(RIDE_BYTES_MAX, HURRY_BYTES_MAX) {
                 urgent.bytes.append(&mut queue.bytes);
-                urgent.by = urgent.by.min(haste.by);
+                urgent.by = urgent.by.min(send_by.at);
                 queue.by = Instant::NEVER;
             } else {
-                queue.by = queue.by.min(haste.by);
+                queue.by = queue.by.min(send_by.at);
             }
         }
-        self.schedule(haste);
+        self.schedule(send_by);
     }
 
     /// Prompt frames wait until then, or for the tick, unless they can ride along with a stop.
@@ -143,10 +143,10 @@ impl Link {
     }
 
     /// The next envelope that is due.
-    pub(super) fn poll(&mut self, pace: Pace, drift_ppm: u32) -> Option<(Lane, Vec<u8>)> {
-        let due = |lane: &Lane| pace.is_due(Haste { lane: *lane, by: self.queues[*lane as usize].by });
+    pub(super) fn poll(&mut self, step: Step, drift_ppm: u32) -> Option<(Lane, Vec<u8>)> {
+        let due = |lane: &Lane| step.is_due(SendBy { lane: *lane, at: self.queues[*lane as usize].by });
         let lane = LANES.into_iter().find(due).filter(|_| self.is_open())?;
-        Some((lane, self.seal(pace.now, drift_ppm, lane as usize)))
+        Some((lane, self.seal(step.now, drift_ppm, lane as usize)))
     }
 
     pub(super) fn next_wake(&self) -> Instant {

@@ -6,7 +6,7 @@
 use rustc_hash::FxHashMap;
 
 use super::{
-    Malformed, Pace,
+    Malformed, Step,
     frame::{Frame, Header},
     halts::Halts,
     slices::{self, Gathering, Slice, WHOLE_BYTES_MAX},
@@ -62,11 +62,11 @@ impl Lossy {
 
     /// Where time is short the losses may be the load's own doing, and more packets would add to them. But
     /// where commits have halted, whole envelopes would only be lost again, under one leader after another.
-    pub(super) fn may_slice(&mut self, pace: Pace, halts: &Halts, to: Peer, bytes: usize) -> bool {
+    pub(super) fn may_slice(&mut self, step: Step, halts: &Halts, to: Peer, bytes: usize) -> bool {
         if bytes > WHOLE_BYTES_MAX
-            && (!pace.strained || halts.limit(pace.now).is_some())
+            && (!step.strained || halts.limit(step.now).is_some())
             && let Some(allowance) = self.allowances.get_mut(&to)
-            && pace.now < allowance.until
+            && step.now < allowance.until
             && bytes <= allowance.bytes
         {
             allowance.bytes -= bytes;
@@ -114,19 +114,19 @@ mod tests {
 
     #[test]
     fn a_suspected_link_has_a_trial_and_then_only_what_parity_has_earned() {
-        let pace = Pace { now: Instant(0), tick: Span::millis(10), on_tick: false, strained: false };
+        let step = Step { now: Instant(0), tick: Span::millis(10), on_tick: false, strained: false };
         let (mut lossy, to, size) = (Lossy::default(), Peer::Node(NodeId(1)), TRIAL_BYTES / 8);
         let calm = Halts::default();
-        let sliced = |lossy: &mut Lossy| (0..99).filter(|_| lossy.may_slice(pace, &calm, to, size)).count();
-        lossy.suspect(pace.now, to);
-        assert!(!lossy.may_slice(pace, &calm, Peer::Node(NodeId(2)), size));
-        assert!(!lossy.may_slice(pace, &calm, to, WHOLE_BYTES_MAX));
-        assert!(!lossy.may_slice(Pace { strained: true, ..pace }, &calm, to, size));
-        assert!(!lossy.may_slice(Pace { now: pace.now + ALLOWANCE_LASTS, ..pace }, &calm, to, size));
+        let sliced = |lossy: &mut Lossy| (0..99).filter(|_| lossy.may_slice(step, &calm, to, size)).count();
+        lossy.suspect(step.now, to);
+        assert!(!lossy.may_slice(step, &calm, Peer::Node(NodeId(2)), size));
+        assert!(!lossy.may_slice(step, &calm, to, WHOLE_BYTES_MAX));
+        assert!(!lossy.may_slice(Step { strained: true, ..step }, &calm, to, size));
+        assert!(!lossy.may_slice(Step { now: step.now + ALLOWANCE_LASTS, ..step }, &calm, to, size));
         assert_eq!(sliced(&mut lossy), 8);
-        lossy.suspect(pace.now, to);
+        lossy.suspect(step.now, to);
         assert_eq!(sliced(&mut lossy), 0);
-        lossy.confirm(pace.now, to, size as u32);
+        lossy.confirm(step.now, to, size as u32);
         assert_eq!(sliced(&mut lossy), REWARD);
     }
 }

@@ -7,12 +7,12 @@ mod copies;
 pub(crate) mod download;
 pub(crate) mod frame;
 mod halts;
-mod haste;
 mod hiccups;
 mod link;
 mod lossy;
 mod sampling;
 mod seats;
+mod send_by;
 mod slices;
 mod strain;
 mod window;
@@ -35,7 +35,7 @@ use self::{
     window::Window,
 };
 pub(crate) use self::{
-    haste::{Haste, Pace},
+    send_by::{SendBy, Step},
     strain::Affordable,
     window::Rank,
 };
@@ -62,7 +62,7 @@ pub(crate) struct Malformed;
 pub(crate) struct Net {
     pub me: Peer,
     pub cluster: Arc<Cluster>,
-    pub pace: Pace,
+    pub step: Step,
     pub contradictions: u64,
     pub retransmissions: u64,
     /// Rises with each commit of a wide group that this process can have heard of, however indirectly.
@@ -98,7 +98,7 @@ impl Net {
         };
         Self {
             me,
-            pace: Pace { now, tick: cluster.settings.tick, on_tick: false, strained: false },
+            step: Step { now, tick: cluster.settings.tick, on_tick: false, strained: false },
             contradictions: 0,
             retransmissions: 0,
             era: 0,
@@ -124,7 +124,7 @@ impl Net {
     }
 
     pub(crate) fn now(&self) -> Instant {
-        self.pace.now
+        self.step.now
     }
 
     pub(crate) fn drift_ppm(&self) -> u32 {
@@ -132,30 +132,30 @@ impl Net {
     }
 
     pub(crate) fn set_now(&mut self, now: Instant) {
-        self.pace.now = self.pace.now.max(now);
-        self.pace.on_tick = false;
+        self.step.now = self.step.now.max(now);
+        self.step.on_tick = false;
     }
 
     /// Starts a step, which is a tick if one is due.
     pub(crate) fn begin_step(&mut self, now: Instant) {
         self.set_now(now);
-        self.window.begin_step(self.pace.now);
+        self.window.begin_step(self.step.now);
         if let Some((node, number)) = self.window.poll_probe() {
-            self.send(Peer::Node(node), self.pace.at_once(Lane::Prompt), Frame::Probe(number));
+            self.send(Peer::Node(node), self.step.at_once(Lane::Prompt), Frame::Probe(number));
             self.push_out_due(Peer::Node(node), false);
         }
         if self.next_tick <= now {
-            self.pace.on_tick = true;
+            self.step.on_tick = true;
 
-            self.strain.observe_tick(now - self.next_tick, self.pace.tick);
-            self.hiccups.fade(now - self.next_tick + self.pace.tick);
-            self.pace.strained = self.strain.is_high(self.pace.tick) || self.window.overrun() > Span::ZERO;
-            let share = if self.pace.strained { 4 } else { 1 };
+            self.strain.observe_tick(now - self.next_tick, self.step.tick);
+            self.hiccups.fade(now - self.next_tick + self.step.tick);
+            self.step.strained = self.strain.is_high(self.step.tick) || self.window.overrun() > Span::ZERO;
+            let share = if self.step.strained { 4 } else { 1 };
             self.retries_left = (self.retries_left + RETRIES_PER_TICK / share).min(RETRIES_SAVED_MAX / share);
             // Keeping the phase keeps nodes that were paused together from ticking together.
-            self.next_tick += self.pace.tick * ((now - self.next_tick).0 / self.pace.tick.0 + 1);
+            self.next_tick += self.step.tick * ((now - self.next_tick).0 / self.step.tick.0 + 1);
             for (node, bytes) in self.lossy.tidy(now) {
-                self.send(Peer::Node(node), self.pace.at_once(Lane::Prompt), Frame::Saved { bytes });
+                self.send(Peer::Node(node), self.step.at_once(Lane::Prompt), Frame::Saved { bytes });
             }
         }
     }
@@ -163,8 +163,8 @@ impl Net {
     /// Answers that came just too late for this tick need not wait a whole one more. That also shifts the
     /// phase, until it no longer coincides with the followers'.
     pub(crate) fn shorten_tick(&mut self) {
-        if !self.pace.strained && !self.window.is_short() {
-            self.next_tick = self.next_tick.min(self.now() + self.pace.tick * 2 / 5);
+        if !self.step.strained && !self.window.is_short() {
+            self.next_tick = self.next_tick.min(self.now() + self.step.tick * 2 / 5);
         }
     }
 
@@ -218,7 +218,7 @@ impl Net {
     ) -> Result<(), Malformed> {
         self.open(from, bytes, frames)?;
         let (Peer::Node(node), [Frame::Slice(slice)]) = (from, &frames[..]) else { return Ok(()) };
-        let whole = self.lossy.gather(self.pace.now, node, slice);
+        let whole = self.lossy.gather(self.step.now, node, slice);
         frames.clear();
         whole?.map_or(Ok(()), |whole| self.open(from, &whole, frames))
     }
@@ -260,11 +260,11 @@ impl Net {
             }
         }
         if link.holds_stop() {
-            self.schedule(from, self.pace.at_once(Lane::Safety));
+            self.schedule(from, self.step.at_once(Lane::Safety));
         }
         if header.wants_reply || observed.is_err() || first_word {
             // A lazy envelope lies unread for up to a tick, which spoils it as a sample.
-            self.schedule(from, self.pace.at_once(Lane::Prompt));
+            self.schedule(from, self.step.at_once(Lane::Prompt));
         }
         let Ok(Some(age)) = observed else { return Ok(()) };
         while !rest.is_empty() {
@@ -286,7 +286,7 @@ impl Net {
 
     fn echo(&mut self, to: Peer, number: u32, sent: Instant) {
         if let Some(delay) = self.links.get(&to).and_then(|link| link.rates.delay(self.now(), sent)) {
-            self.send(to, self.pace.at_once(Lane::Prompt), Frame::Echo { number, delay });
+            self.send(to, self.step.at_once(Lane::Prompt), Frame::Echo { number, delay });
         }
     }
 
@@ -319,41 +319,42 @@ impl Net {
         self.links.get(&peer).map(|link| link.doubt)
     }
 
-    pub(crate) fn send(&mut self, to: Peer, haste: Haste, frame: Frame) {
+    pub(crate) fn send(&mut self, to: Peer, send_by: SendBy, frame: Frame) {
         if to == self.me {
             return self.to_self.push_back(frame);
         }
-        self.send_shared(to, haste, &frame);
+        self.send_shared(to, send_by, &frame);
     }
 
     /// Sends to all three replicas of a shard.
-    pub(crate) fn send_to_replicas(&mut self, shard: ShardId, haste: Haste, frame: &Frame) {
+    pub(crate) fn send_to_replicas(&mut self, shard: ShardId, send_by: SendBy, frame: &Frame) {
         for node in self.route(shard).into_iter().flat_map(|route| route.seats.members) {
-            let haste = if haste.lane == Lane::Safety { self.warm_up(node, haste) } else { haste };
-            self.send_shared(Peer::Node(node), haste, frame);
+            let send_by = if send_by.lane == Lane::Safety { self.warm_up(node, send_by) } else { send_by };
+            self.send_shared(Peer::Node(node), send_by, frame);
             if let Some(link) = self.links.get_mut(&Peer::Node(node)) {
-                link.asked.get_or_insert(self.pace.now);
+                link.asked.get_or_insert(self.step.now);
             }
         }
     }
 
-    pub(crate) fn send_to(&mut self, party: Party, haste: Haste, frame: Frame) {
+    pub(crate) fn send_to(&mut self, party: Party, send_by: SendBy, frame: Frame) {
         if let Some(peer) = self.peer_of(party) {
-            self.send(peer, haste, frame);
+            self.send(peer, send_by, frame);
         }
     }
 
-    fn send_shared(&mut self, to: Peer, haste: Haste, frame: &Frame) {
+    fn send_shared(&mut self, to: Peer, send_by: SendBy, frame: &Frame) {
         if to == self.me {
             return self.to_self.push_back(frame.clone());
         }
-        if haste.lane == Lane::Lazy && matches!(self.me, Peer::Client(_)) {
+        if send_by.lane == Lane::Lazy && matches!(self.me, Peer::Client(_)) {
             self.offer_sample(to);
         }
-        let (pace, drift_ppm) = (self.pace, self.drift_ppm());
-        if let Some(bytes) = self.listed(to, haste).and_then(|link| link.push(pace, drift_ppm, haste, frame))
+        let (step, drift_ppm) = (self.step, self.drift_ppm());
+        if let Some(bytes) =
+            self.listed(to, send_by).and_then(|link| link.push(step, drift_ppm, send_by, frame))
         {
-            self.transmits.push_back(Transmit::Envelope { to, lane: haste.lane, bytes });
+            self.transmits.push_back(Transmit::Envelope { to, lane: send_by.lane, bytes });
         }
     }
 
@@ -363,8 +364,8 @@ impl Net {
     }
 
     fn push_out_due(&mut self, to: Peer, lazy: bool) {
-        let (pace, drift_ppm) = (Pace { on_tick: lazy, ..self.pace }, self.drift_ppm());
-        while let Some((lane, bytes)) = self.links.get_mut(&to).and_then(|link| link.poll(pace, drift_ppm)) {
+        let (step, drift_ppm) = (Step { on_tick: lazy, ..self.step }, self.drift_ppm());
+        while let Some((lane, bytes)) = self.links.get_mut(&to).and_then(|link| link.poll(step, drift_ppm)) {
             self.transmits.push_back(Transmit::Envelope { to, lane, bytes });
         }
     }
@@ -380,32 +381,32 @@ impl Net {
     /// Sends at once, for a shard's leader to read at its next tick.
     pub(crate) fn send_for_tick(&mut self, shard: ShardId, frame: Frame) {
         let Some(node) = self.route(shard).map(|route| route.leader.node) else { return };
-        self.send(Peer::Node(node), self.pace.at_once(Lane::Lazy), frame);
+        self.send(Peer::Node(node), self.step.at_once(Lane::Lazy), frame);
         self.push_out(node);
     }
 
-    /// Lends this haste to everything that already waits to go to a party.
-    pub(crate) fn hurry(&mut self, party: Party, haste: Haste) {
-        self.peer_of(party).into_iter().for_each(|peer| self.hurry_to(peer, haste));
+    /// Lends this urgency to everything that already waits to go to a party.
+    pub(crate) fn hurry(&mut self, party: Party, send_by: SendBy) {
+        self.peer_of(party).into_iter().for_each(|peer| self.hurry_to(peer, send_by));
     }
 
-    pub(crate) fn hurry_to(&mut self, peer: Peer, haste: Haste) {
+    pub(crate) fn hurry_to(&mut self, peer: Peer, send_by: SendBy) {
         let room = self.halts.limit(self.now()).unwrap_or(usize::MAX).min(self.window.size());
         if peer != self.me
-            && let Some(link) = self.listed(peer, haste)
+            && let Some(link) = self.listed(peer, send_by)
         {
-            link.hurry(haste, room);
+            link.hurry(send_by, room);
         }
     }
 
-    fn schedule(&mut self, to: Peer, haste: Haste) {
-        if let Some(link) = self.listed(to, haste) {
-            link.schedule(haste);
+    fn schedule(&mut self, to: Peer, send_by: SendBy) {
+        if let Some(link) = self.listed(to, send_by) {
+            link.schedule(send_by);
         }
     }
 
     /// The link, put on the list of those to flush. Clients are never called; they call.
-    fn listed(&mut self, to: Peer, haste: Haste) -> Option<&mut Link> {
+    fn listed(&mut self, to: Peer, send_by: SendBy) -> Option<&mut Link> {
         let link = match to {
             Peer::Node(_) => self.links.entry(to).or_insert_with(Link::new),
             Peer::Client(_) => self.links.get_mut(&to)?,
@@ -414,7 +415,8 @@ impl Net {
         if !std::mem::replace(&mut link.listed, true) {
             self.waiting.push(to);
         }
-        let wake = if link.is_open() && haste.lane != Lane::Prompt { haste.wake() } else { self.pace.now };
+        let wake =
+            if link.is_open() && send_by.lane != Lane::Prompt { send_by.wake() } else { self.step.now };
         self.flush_at = self.flush_at.min(wake);
         Some(link)
     }
@@ -431,10 +433,10 @@ impl Net {
 
     /// Sends what is due. With `lazy`, that includes what waits for a tick.
     pub(crate) fn flush(&mut self, lazy: bool) {
-        let (pace, drift_ppm) = (Pace { on_tick: lazy, ..self.pace }, self.drift_ppm());
+        let (step, drift_ppm) = (Step { on_tick: lazy, ..self.step }, self.drift_ppm());
         if self.window.is_full() {
             while let Some(to) = self.passed.pop() {
-                self.hurry_to(to, pace.at_once(Lane::Lazy));
+                self.hurry_to(to, step.at_once(Lane::Lazy));
                 self.push_out_due(to, true);
             }
             self.window.flushed();
@@ -442,11 +444,11 @@ impl Net {
             self.passed.clear();
             self.window.flushed();
         }
-        if !lazy && self.flush_at > pace.now {
+        if !lazy && self.flush_at > step.now {
             return;
         }
         if lazy {
-            self.flushed_at = pace.now;
+            self.flushed_at = step.now;
         }
         let (first, busy_until) = (self.transmits.len(), self.window.busy_until().filter(|_| !lazy));
         self.flush_at = Instant::NEVER;
@@ -456,7 +458,7 @@ impl Net {
             if let Some(until) = busy_until {
                 link.put_off(until.min(self.next_tick));
             }
-            while let Some((lane, bytes)) = link.poll(pace, drift_ppm) {
+            while let Some((lane, bytes)) = link.poll(step, drift_ppm) {
                 let envelope = Transmit::Envelope { to, lane, bytes };
                 if lane == Lane::Safety {
                     self.transmits.insert(first, envelope)
@@ -465,9 +467,9 @@ impl Net {
                 }
             }
             if let (false, Peer::Node(node)) = (link.is_open(), to)
-                && pace.now - link.connected >= CONNECT_EVERY
+                && step.now - link.connected >= CONNECT_EVERY
             {
-                link.connected = pace.now;
+                link.connected = step.now;
                 self.transmits.push_back(Transmit::Connect(node));
             }
             self.flush_at = self.flush_at.min(link.next_wake());
@@ -483,7 +485,7 @@ impl Net {
     pub(crate) fn poll_transmit(&mut self) -> Option<Transmit> {
         let transmit = match self.transmits.pop_front()? {
             Transmit::Envelope { to, lane, bytes }
-                if self.lossy.may_slice(self.pace, &self.halts, to, bytes.len()) =>
+                if self.lossy.may_slice(self.step, &self.halts, to, bytes.len()) =>
             {
                 for bytes in self.lossy.slice(&bytes).rev() {
                     self.transmits.push_front(Transmit::Envelope { to, lane, bytes });
@@ -494,18 +496,18 @@ impl Net {
         };
         if let Transmit::Envelope { to, bytes, .. } = &transmit {
             let node = if let Peer::Node(node) = to { Some(*node) } else { None };
-            self.window.count(self.pace.now, node, bytes.len());
+            self.window.count(self.step.now, node, bytes.len());
         }
         Some(transmit)
     }
 
     /// What was sent to this node again has been lost again.
     pub(crate) fn note_lossy(&mut self, node: NodeId) {
-        self.lossy.suspect(self.pace.now, Peer::Node(node));
+        self.lossy.suspect(self.step.now, Peer::Node(node));
     }
 
     pub(crate) fn note_saved(&mut self, peer: Peer, bytes: u32) {
-        self.lossy.confirm(self.pace.now, peer, bytes);
+        self.lossy.confirm(self.step.now, peer, bytes);
     }
 
     pub(crate) fn poll_to_self(&mut self) -> Option<Frame> {
@@ -540,7 +542,7 @@ impl Net {
 
     /// What to add to any wait for an answer.
     pub(crate) fn lag(&self) -> Span {
-        self.strain.lag(self.pace.tick)
+        self.strain.lag(self.step.tick)
     }
 
     /// What to add to a wait for a stop's answer, where the network often holds packets up.
@@ -550,7 +552,7 @@ impl Net {
 
     /// What to add besides, where only ordinary traffic waits.
     pub(crate) fn unease(&self) -> Span {
-        self.strain.unease(self.pace.tick) + self.window.overrun()
+        self.strain.unease(self.step.tick) + self.window.overrun()
     }
 
     pub(crate) fn route(&self, shard: ShardId) -> Option<Route> {

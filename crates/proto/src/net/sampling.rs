@@ -39,7 +39,7 @@ impl Net {
         }
         (link.pinged, link.wants_reply) = (now, true);
         let can_wait = is_sound && matches!(self.me, Peer::Client(_)) && now - link.offered < WARM_FOR;
-        self.schedule(peer, self.pace.at_once(if can_wait { Lane::Lazy } else { Lane::Prompt }));
+        self.schedule(peer, self.step.at_once(if can_wait { Lane::Lazy } else { Lane::Prompt }));
         if unanswered {
             self.doubt(node);
         }
@@ -48,7 +48,7 @@ impl Net {
     /// Goes with a client's lazy frame, whose release would otherwise be judged by an old sample.
     pub(super) fn offer_sample(&mut self, to: Peer) {
         if self.links.get(&to).is_some_and(|link| self.now() - link.offered >= FRESH_FOR) {
-            self.schedule(to, self.pace.at_once(Lane::Prompt));
+            self.schedule(to, self.step.at_once(Lane::Prompt));
         }
     }
 }
@@ -108,7 +108,7 @@ mod tests {
     #[test]
     fn a_lazy_frame_from_a_client_never_rests_on_an_old_sample() {
         let send =
-            |client: &mut Net| client.send(NODE, client.pace.at_once(Lane::Lazy), Frame::Where(ShardId(0)));
+            |client: &mut Net| client.send(NODE, client.step.at_once(Lane::Lazy), Frame::Where(ShardId(0)));
         let (woken, longest) = run(Peer::Client(ClientId(1)), send);
         assert!(woken[1] <= 40 && longest.iter().all(|&it| it <= FRESH_FOR), "{woken:?} {longest:?}");
     }

@@ -38,7 +38,7 @@ impl Net {
     pub(crate) fn send_route(&mut self, to: Peer, shard: ShardId) {
         if let Some(route) = self.route(shard).filter(|_| to != self.me) {
             let frame = Frame::Route { shard, leader: route.leader, seats: route.seats };
-            self.send(to, self.pace.at_once(Lane::Lazy), frame);
+            self.send(to, self.step.at_once(Lane::Lazy), frame);
         }
     }
 
@@ -55,7 +55,7 @@ impl Net {
                 (Some(&neighbour), Peer::Node(_)) => self.send_route(Peer::Node(neighbour), shard),
                 // A node would learn from a route, which a client is not trusted with.
                 (Some(&neighbour), _) => {
-                    self.send(Peer::Node(neighbour), self.pace.at_once(Lane::Prompt), Frame::Where(shard))
+                    self.send(Peer::Node(neighbour), self.step.at_once(Lane::Prompt), Frame::Where(shard))
                 }
                 (None, _) => {}
             }

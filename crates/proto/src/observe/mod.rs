@@ -156,6 +156,6 @@ impl Host {
                 Answer::Noted(actor)
             }
         };
-        self.net.send(Peer::Client(client), self.net.pace.at_once(Lane::Lazy), Frame::Answer(answer));
+        self.net.send(Peer::Client(client), self.net.step.at_once(Lane::Lazy), Frame::Answer(answer));
     }
 }

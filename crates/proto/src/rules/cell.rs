@@ -1,7 +1,7 @@
 //! What one rule remembers about one key, and how each form reads and changes it.
 //!
-//! An upper limit runs on the fast clock from the start of the earlier turn to the end of the later
-//! one. A lower limit runs on the slow clock from the end of the earlier turn to the start of the
+//! An upper limit runs on the upper clock from the start of the earlier turn to the end of the later
+//! one. A lower limit runs on the lower clock from the end of the earlier turn to the start of the
 //! later one. Where two turns overlap, the reading that permits less is taken.
 
 use std::{borrow::Cow, hash::BuildHasher, sync::Arc};
@@ -17,7 +17,7 @@ use super::{
     permits::Permits,
     rule::{Form, KEY_BYTES_MAX, Key, Recurring, Role, Rule, RuleId},
 };
-use crate::{ActorId, Fast, Moment, ShardId, Slow, Span};
+use crate::{ActorId, LowerTime, Moment, ShardId, Span, UpperTime};
 
 /// What a full list of permits or demands takes.
 const LIST_BYTES_MAX: usize = 1300;
@@ -44,14 +44,14 @@ impl CellKey {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cell {
-    due: Fast,
+    due: UpperTime,
     /// Shared with the copies that undo a change or go into a snapshot.
     memory: Arc<Memory>,
 }
 
 impl Cell {
     /// When [`Rules::due`](super::Rules::due) wants to see this cell.
-    pub fn due(&self) -> Fast {
+    pub fn due(&self) -> UpperTime {
         self.due
     }
 
@@ -100,10 +100,10 @@ impl Cell {
     }
 
     #[cfg(test)]
-    pub(crate) fn due_at(due: Fast) -> Self {
+    pub(crate) fn due_at(due: UpperTime) -> Self {
         Self {
             due,
-            memory: Arc::new(Memory::Latest { started: due - Span::secs(1), ended: Slow(due.0 / 3) }),
+            memory: Arc::new(Memory::Latest { started: due - Span::secs(1), ended: LowerTime(due.0 / 3) }),
         }
     }
 }
@@ -115,8 +115,8 @@ enum Memory {
     Holders(Holders),
     /// The last turn that started a wait or a cycle.
     Latest {
-        started: Fast,
-        ended: Slow,
+        started: UpperTime,
+        ended: LowerTime,
     },
 }
 
@@ -128,8 +128,8 @@ pub struct Timing {
     pub ended: Moment,
 }
 
-/// A turn may run if it ends by the fast time; or else it may be worth asking at the slow one.
-pub(super) type Verdict = Result<Fast, Slow>;
+/// A turn may run if it ends by the upper time; or else it may be worth asking at the lower one.
+pub(super) type Verdict = Result<UpperTime, LowerTime>;
 
 /// A cell after a change.
 pub(super) struct Updated {
@@ -191,31 +191,31 @@ impl Rule {
             (_, Some(Memory::Holders(holders)))
                 if touch.role == Role::Starts && !holders.has_room_for(&touch.holder) =>
             {
-                Err(Slow::NEVER)
+                Err(LowerTime::NEVER)
             }
-            _ if touch.role != Role::Gated => Ok(Fast::NEVER),
+            _ if touch.role != Role::Gated => Ok(UpperTime::NEVER),
             (Form::Requires(limits), Some(Memory::Permits(permits))) => permits.verdict(limits, now),
             (Form::Recurring(cycle), Some(&Memory::Latest { started, ended })) => {
                 cycle.verdict(started, ended, now)
             }
-            (Form::Requires(_) | Form::Recurring(_), _) => Err(Slow::NEVER),
+            (Form::Requires(_) | Form::Recurring(_), _) => Err(LowerTime::NEVER),
             (Form::Separation { at_least }, Some(&Memory::Latest { ended, .. }))
-                if now.slow < ended + *at_least =>
+                if now.lower < ended + *at_least =>
             {
                 Err(ended + *at_least)
             }
             (Form::Interlock { at_most, .. }, Some(Memory::Holders(holders)))
                 if holders.count() >= u64::from(at_most.unwrap_or(1)) =>
             {
-                Err(Slow::NEVER)
+                Err(LowerTime::NEVER)
             }
-            _ => Ok(Fast::NEVER),
+            _ => Ok(UpperTime::NEVER),
         }
     }
 
     /// Of a cell that lets a message by: whether a safety turn may have opened it only since then. An ordinary turn
     /// cannot have, for a timer that was overdue then, since it is due later than that timer.
-    pub(super) fn has_let_go_since(&self, cell: &Cell, time: Fast) -> bool {
+    pub(super) fn has_let_go_since(&self, cell: &Cell, time: UpperTime) -> bool {
         match &*cell.memory {
             Memory::Holders(holders) => holders.was_closed_since(time),
             Memory::Permits(permits) => self.sees_safety && permits.are_all_after(time),
@@ -243,8 +243,8 @@ impl Rule {
                     holders.record(false, role, NOBODY, turn, true);
                 }
             }
-            (_, Memory::Latest { started, ended }, Role::Starts) if turn.ended.slow >= *ended => {
-                (*started, *ended) = (turn.started.fast, turn.ended.slow);
+            (_, Memory::Latest { started, ended }, Role::Starts) if turn.ended.lower >= *ended => {
+                (*started, *ended) = (turn.started.upper, turn.ended.lower);
             }
             _ => {}
         }
@@ -254,7 +254,7 @@ impl Rule {
     pub(super) fn review(&self, cell: &Cell, now: Moment) -> Updated {
         let mut memory = Memory::clone(&cell.memory);
         let alarm = match (&self.form, &mut memory) {
-            (Form::Demand { within, .. }, Memory::Demands(demands)) => demands.lapse(*within, now.fast),
+            (Form::Demand { within, .. }, Memory::Demands(demands)) => demands.lapse(*within, now.upper),
             _ => false,
         };
         Updated { cell: self.keep(memory, now), alarm }
@@ -267,7 +267,7 @@ impl Rule {
             Form::Demand { .. } => Some(Memory::Demands(Demands::default())),
             Form::Interlock { .. } => Some(Memory::Holders(Holders::default())),
             Form::Separation { .. } | Form::Recurring(_) => {
-                Some(Memory::Latest { started: Fast::LONG_AGO, ended: Slow::LONG_AGO })
+                Some(Memory::Latest { started: UpperTime::LONG_AGO, ended: LowerTime::LONG_AGO })
             }
             Form::Terms(_) | Form::Atomic { .. } => None,
         }
@@ -277,16 +277,16 @@ impl Rule {
     fn keep(&self, mut memory: Memory, now: Moment) -> Option<Cell> {
         let due = match (&self.form, &mut memory) {
             (Form::Requires(limits), Memory::Permits(permits)) => permits.prune(limits, now),
-            (Form::Demand { within, .. }, Memory::Demands(demands)) => demands.next(*within, now.fast),
-            (Form::Interlock { .. }, Memory::Holders(holders)) => holders.prune(now.fast),
+            (Form::Demand { within, .. }, Memory::Demands(demands)) => demands.next(*within, now.upper),
+            (Form::Interlock { .. }, Memory::Holders(holders)) => holders.prune(now.upper),
             (Form::Separation { at_least }, &mut Memory::Latest { ended, .. }) => {
-                let left = ended + *at_least - now.slow;
-                // The fast clock gets there first. The margin saves looking twice.
-                (left > Span::ZERO).then(|| now.fast + left + left / 100 + Span::millis(1))
+                let left = ended + *at_least - now.lower;
+                // The upper clock gets there first. The margin saves looking twice.
+                (left > Span::ZERO).then(|| now.upper + left + left / 100 + Span::millis(1))
             }
             (Form::Recurring(cycle), &mut Memory::Latest { started, ended }) => {
-                let age = now.since(Moment { fast: started, slow: ended });
-                (age.width() < cycle.open_for).then(|| now.fast + age.most.max(Span::secs(60)))
+                let age = now.since(Moment { upper: started, lower: ended });
+                (age.width() < cycle.open_for).then(|| now.upper + age.most.max(Span::secs(60)))
             }
             _ => None,
         };
@@ -296,13 +296,13 @@ impl Rule {
 
 impl Recurring {
     /// Only the part of a window that is certain is open, so windows narrow as their anchor ages.
-    fn verdict(&self, anchor_started: Fast, anchor_ended: Slow, now: Moment) -> Verdict {
+    fn verdict(&self, anchor_started: UpperTime, anchor_ended: LowerTime, now: Moment) -> Verdict {
         let first = anchor_ended + self.offset;
-        if now.slow < first {
+        if now.lower < first {
             return Err(first);
         }
-        let cycles = self.every * ((now.slow - first).0 / self.every.0);
+        let cycles = self.every * ((now.lower - first).0 / self.every.0);
         let closes = anchor_started + self.offset + cycles + self.open_for;
-        if now.fast < closes { Ok(closes) } else { Err(first + cycles + self.every) }
+        if now.upper < closes { Ok(closes) } else { Err(first + cycles + self.every) }
     }
 }

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
 
 use super::{Cell, CellKey, RuleId};
-use crate::{Fast, group::scatter, state::Outages};
+use crate::{UpperTime, group::scatter, state::Outages};
 
 /// The table has a bucket for about this many cells.
 const LOAD: usize = 64;
@@ -30,12 +30,12 @@ pub struct Cells {
 struct Bucket {
     rows: Arc<FxHashMap<CellKey, Cell>>,
     /// None of them is due before this.
-    due: Fast,
+    due: UpperTime,
 }
 
 impl Default for Bucket {
     fn default() -> Self {
-        Self { rows: Arc::default(), due: Fast::NEVER }
+        Self { rows: Arc::default(), due: UpperTime::NEVER }
     }
 }
 
@@ -73,13 +73,13 @@ impl Cells {
     }
 
     /// The time of the last entry before the last full stop.
-    pub(crate) fn stopped_at(&self) -> Option<Fast> {
-        self.outages.full_stop.map(|last| last.fast)
+    pub(crate) fn stopped_at(&self) -> Option<UpperTime> {
+        self.outages.full_stop.map(|last| last.upper)
     }
 
     /// Likewise for the last one whose length nobody knew.
-    pub(crate) fn time_lost_at(&self) -> Option<Fast> {
-        self.outages.time_lost.map(|last| last.fast)
+    pub(crate) fn time_lost_at(&self) -> Option<UpperTime> {
+        self.outages.time_lost.map(|last| last.upper)
     }
 
     /// Gives back what was there.
@@ -101,7 +101,7 @@ impl Cells {
     }
 
     /// Some of the cells that are due. Each must then be [`put`](Self::put) again, or it may never come up.
-    pub fn take_due(&mut self, now: Fast) -> Vec<CellKey> {
+    pub fn take_due(&mut self, now: UpperTime) -> Vec<CellKey> {
         let (mut found, mut opened) = (Vec::new(), 0);
         for _ in 0..self.buckets.len() {
             self.cursor = if self.cursor + 1 < self.buckets.len() { self.cursor + 1 } else { 0 };
@@ -109,7 +109,7 @@ impl Cells {
             if now < bucket.due {
                 continue;
             }
-            bucket.due = Fast::NEVER;
+            bucket.due = UpperTime::NEVER;
             for (key, cell) in bucket.rows.iter() {
                 if cell.due() <= now {
                     found.push(key.clone());
@@ -175,7 +175,7 @@ impl<'de> Deserialize<'de> for Cells {
         for (key, _) in rows.iter().filter(|(_, cell)| cell.binds()) {
             *cells.binding.entry(key.rule).or_default() += 1;
         }
-        cells.spread(Bucket { rows: Arc::new(rows), due: Fast::NEVER });
+        cells.spread(Bucket { rows: Arc::new(rows), due: UpperTime::NEVER });
         Ok(cells)
     }
 }
@@ -199,11 +199,11 @@ mod tests {
         fn it_is_a_map_that_finds_what_is_due(steps in prop::collection::vec((0u32..3000, 0i64..1000), 0..4000)) {
             let (mut cells, mut model) = (Cells::default(), BTreeMap::new());
             for (number, due) in steps {
-                let cell = Cell::due_at(Fast(due));
+                let cell = Cell::due_at(UpperTime(due));
                 prop_assert_eq!(cells.put(key(number), Some(cell.clone())), model.insert(key(number), cell));
             }
             let (copy, whole) = (cells.clone(), model.clone());
-            for now in (0..=1000).step_by(250).map(Fast) {
+            for now in (0..=1000).step_by(250).map(UpperTime) {
                 while let due @ [_, ..] = &cells.take_due(now)[..] {
                     for key in due {
                         prop_assert_eq!(cells.put(key.clone(), None), model.remove(key).filter(|cell| cell.due() <= now));

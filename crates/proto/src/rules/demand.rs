@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{cell::Timing, rule::Role};
-use crate::{Fast, Span};
+use crate::{Span, UpperTime};
 
 /// Beyond this many for one key, triggers share the alarm of an earlier one.
 const TRIGGERS_MAX: usize = 32;
@@ -17,8 +17,8 @@ pub(super) struct Demands {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Interval {
-    started: Fast,
-    ended: Fast,
+    started: UpperTime,
+    ended: UpperTime,
 }
 
 impl Demands {
@@ -31,7 +31,7 @@ impl Demands {
 
     /// Returns whether a demand has turned out unmet.
     pub(super) fn record(&mut self, within: Span, role: Role, turn: &Timing, out_of_order: bool) -> bool {
-        let turn = Interval { started: turn.started.fast, ended: turn.ended.fast };
+        let turn = Interval { started: turn.started.upper, ended: turn.ended.upper };
         if role == Role::Starts {
             let answer = self.answer.filter(|answer| turn.ended < answer.started);
             if answer.is_none_or(|answer| turn.started + within <= answer.ended) {
@@ -64,7 +64,7 @@ impl Demands {
     }
 
     /// These, with every demand that was open then due by then. `None` if that changes nothing.
-    pub(super) fn due_by(&self, within: Span, time: Fast) -> Option<Self> {
+    pub(super) fn due_by(&self, within: Span, time: UpperTime) -> Option<Self> {
         let was_open = |trigger: &Interval| trigger.started <= time && time < trigger.started + within;
         let mut aged = self.unanswered.iter().any(was_open).then(|| self.clone())?;
         aged.unanswered.iter_mut().filter(|it| was_open(it)).for_each(|it| it.started = time - within);
@@ -72,14 +72,14 @@ impl Demands {
     }
 
     /// Returns whether a demand's time is up.
-    pub(super) fn lapse(&mut self, within: Span, now: Fast) -> bool {
+    pub(super) fn lapse(&mut self, within: Span, now: UpperTime) -> bool {
         let before = self.unanswered.len();
         self.unanswered.retain(|trigger| now < trigger.started + within);
         self.unanswered.len() < before
     }
 
     /// Returns when to look again, unless nothing here matters any more.
-    pub(super) fn next(&mut self, within: Span, now: Fast) -> Option<Fast> {
+    pub(super) fn next(&mut self, within: Span, now: UpperTime) -> Option<UpperTime> {
         self.answer = self.answer.filter(|answer| now < answer.started + within);
         self.unanswered.iter().min().or(self.answer.as_ref()).map(|turn| turn.started + within)
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{cell::Timing, keys::NOBODY, rule::Role};
-use crate::{Fast, HORIZON, Span};
+use crate::{HORIZON, Span, UpperTime};
 
 /// About what the holders of one key may take. Beyond it, a new one waits.
 pub(super) const HOLDERS_BYTES_MAX: usize = 24 << 10;
@@ -21,8 +21,8 @@ struct Hold {
     places: u64,
     /// The end of the latest closing turn and the start of the latest opening one, kept only where
     /// turns may be logged out of order. Once it has opened, `closed` is the last moment at which it had not.
-    closed: Option<Fast>,
-    opened: Option<Fast>,
+    closed: Option<UpperTime>,
+    opened: Option<UpperTime>,
 }
 
 impl Holders {
@@ -43,7 +43,7 @@ impl Holders {
         })
     }
 
-    pub(super) fn was_closed_since(&self, time: Fast) -> bool {
+    pub(super) fn was_closed_since(&self, time: UpperTime) -> bool {
         self.0.values().any(|hold| hold.closed >= Some(time))
     }
 
@@ -80,11 +80,11 @@ impl Holders {
         } else if !out_of_order {
             hold.places = closes.into();
         } else if closes {
-            hold.closed = hold.closed.max(Some(turn.ended.fast));
+            hold.closed = hold.closed.max(Some(turn.ended.upper));
             hold.places = (hold.closed >= hold.opened).into();
         } else {
             let was_closed = hold.places > 0;
-            hold.opened = hold.opened.max(Some(turn.started.fast));
+            hold.opened = hold.opened.max(Some(turn.started.upper));
             hold.places = (hold.closed > hold.opened).into();
             if was_closed && hold.places == 0 {
                 hold.closed = hold.opened.map(|opened| opened - Span(1));
@@ -93,10 +93,10 @@ impl Holders {
     }
 
     /// Returns until when something here matters. Forgetting an opening can only leave it closed.
-    pub(super) fn prune(&mut self, now: Fast) -> Option<Fast> {
+    pub(super) fn prune(&mut self, now: UpperTime) -> Option<UpperTime> {
         let matters_until = |hold: &Hold| match hold.places {
-            0 => hold.opened.map_or(Fast::LONG_AGO, |opened| opened + HORIZON),
-            _ => Fast::NEVER,
+            0 => hold.opened.map_or(UpperTime::LONG_AGO, |opened| opened + HORIZON),
+            _ => UpperTime::NEVER,
         };
         self.0.retain(|_, hold| now < matters_until(hold));
         self.0.values().map(matters_until).max()

@@ -36,8 +36,8 @@ pub use scope::{Tie, Ties};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, ActorType, Address, Blob, Fast, Kind, Moment, Priority, Program, Reason, SetId, Slow, Span,
-    Trips,
+    ActorId, ActorType, Address, Blob, Kind, LowerTime, Moment, Priority, Program, Reason, SetId, Span,
+    Trips, UpperTime,
 };
 
 /// The most that a change takes in an entry, beyond its keys, cells and payloads.
@@ -183,9 +183,9 @@ pub struct Tightened {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Gate {
     /// The turn may run if it ends by `until`. What it sends to an endpoint expires by `until` too.
-    Open { until: Fast },
+    Open { until: UpperTime },
     /// Asked again at `retry`, and whenever one of the message's cells changes.
-    Closed { retry: Slow, reason: Reason },
+    Closed { retry: LowerTime, reason: Reason },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -319,7 +319,7 @@ impl Rules {
     pub fn gate(&self, cells: &Cells, subject: &Subject<'_>, footprint: &Footprint, now: Moment) -> Gate {
         let gate = match &footprint.keyless {
             None => self.judge(cells, &footprint.binding, now),
-            Some(reason) => Gate::Closed { retry: Slow::NEVER, reason: reason.clone() },
+            Some(reason) => Gate::Closed { retry: LowerTime::NEVER, reason: reason.clone() },
         };
         match gate {
             Gate::Open { until } if self.follow_sets(subject.kind) => self.catch_up(subject, until, now),
@@ -328,15 +328,15 @@ impl Rules {
     }
 
     /// Applies the terms of sets that the target has joined since the message was admitted.
-    fn catch_up(&self, subject: &Subject<'_>, mut until: Fast, now: Moment) -> Gate {
+    fn catch_up(&self, subject: &Subject<'_>, mut until: UpperTime, now: Moment) -> Gate {
         for Match { rule, .. } in self.matching(&self.terms, subject) {
             let Form::Terms(Tightened { deadline, release, .. }) = rule.form else { continue };
-            let opens = release.map_or(Slow::LONG_AGO, |release| subject.sent.slow + release);
+            let opens = release.map_or(LowerTime::LONG_AGO, |release| subject.sent.lower + release);
             if let Some(deadline) = deadline.filter(|&deadline| deadline < subject.deadline) {
-                until = until.min(subject.sent.fast + deadline);
+                until = until.min(subject.sent.upper + deadline);
             }
-            if now.slow < opens || until <= now.fast {
-                let retry = if until <= now.fast { Slow::NEVER } else { opens };
+            if now.lower < opens || until <= now.upper {
+                let retry = if until <= now.upper { LowerTime::NEVER } else { opens };
                 return Gate::Closed { retry, reason: rule.reason("") };
             }
         }
@@ -349,7 +349,7 @@ impl Rules {
     }
 
     /// Whether this change leaves a demand whose time is up.
-    pub(crate) fn is_lapsed(&self, change: &Change, now: Fast) -> bool {
+    pub(crate) fn is_lapsed(&self, change: &Change, now: UpperTime) -> bool {
         let Change::Set(key, Some(cell)) = change else { return false };
         cell.due() <= now && self.rule(key.rule).is_some_and(|rule| matches!(rule.form, Form::Demand { .. }))
     }
@@ -431,13 +431,13 @@ impl Rules {
     }
 
     fn judge(&self, cells: &Cells, touches: &[Touch], now: Moment) -> Gate {
-        let mut until = Fast::NEVER;
+        let mut until = UpperTime::NEVER;
         for touch in touches {
             let Some(rule) = self.rule(touch.cell.rule) else { continue };
             match (self.phases.get(&rule.id), touch.role) {
                 (Some(Phase::Starting), _) | (Some(Phase::Awaited), Role::Gated) => {
                     let reason = rule.unmet("every shard to take up this new rule".into());
-                    return Gate::Closed { retry: Slow::NEVER, reason };
+                    return Gate::Closed { retry: LowerTime::NEVER, reason };
                 }
                 (Some(Phase::Over), _) => continue,
                 _ => {}

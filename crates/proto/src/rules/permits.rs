@@ -6,7 +6,7 @@ use super::{
     cell::{Timing, Verdict},
     rule::{Requires, Role},
 };
-use crate::{Fast, Moment, Slow, Span};
+use crate::{LowerTime, Moment, Span, UpperTime};
 
 /// Beyond this many for one key, permits are merged, which can only permit less.
 const PERMITS_MAX: usize = 32;
@@ -16,30 +16,30 @@ pub(super) struct Permits {
     /// In the order of the log.
     live: Vec<Permit>,
     /// The end of the latest revocation, if a permit from before it may yet be logged.
-    revoked: Option<Fast>,
+    revoked: Option<UpperTime>,
 }
 
 /// One or more deliveries, with the least favourable of their times.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Permit {
     uses: u64,
-    sent: Fast,
-    started: Fast,
-    ended: Slow,
+    sent: UpperTime,
+    started: UpperTime,
+    ended: LowerTime,
 }
 
 impl Permit {
-    fn ripens(&self, limits: &Requires) -> Slow {
-        if limits.at_least == Span::ZERO { Slow::LONG_AGO } else { self.ended + limits.at_least }
+    fn ripens(&self, limits: &Requires) -> LowerTime {
+        if limits.at_least == Span::ZERO { LowerTime::LONG_AGO } else { self.ended + limits.at_least }
     }
 
-    fn expires(&self, limits: &Requires) -> Fast {
+    fn expires(&self, limits: &Requires) -> UpperTime {
         after(self.started, limits.within).min(after(self.sent, limits.sent_within))
     }
 }
 
-fn after(time: Fast, limit: Option<Span>) -> Fast {
-    limit.map_or(Fast::NEVER, |limit| time + limit)
+fn after(time: UpperTime, limit: Option<Span>) -> UpperTime {
+    limit.map_or(UpperTime::NEVER, |limit| time + limit)
 }
 
 impl Permits {
@@ -50,38 +50,38 @@ impl Permits {
         [&mut started.0, &mut ended.0, &mut sent.0].map(Some)
     }
 
-    pub(super) fn revoked(&self) -> Option<Fast> {
+    pub(super) fn revoked(&self) -> Option<UpperTime> {
         self.revoked
     }
 
     /// `None` if it has no permit from then or before.
-    pub(super) fn after(&self, time: Fast) -> Option<Self> {
+    pub(super) fn after(&self, time: UpperTime) -> Option<Self> {
         let live = || self.live.iter().filter(|permit| permit.started > time);
         (live().count() < self.live.len())
             .then(|| Self { live: live().copied().collect(), revoked: self.revoked })
     }
 
-    pub(super) fn are_all_after(&self, time: Fast) -> bool {
+    pub(super) fn are_all_after(&self, time: UpperTime) -> bool {
         self.live.iter().all(|permit| permit.started > time)
     }
 
     pub(super) fn verdict(&self, limits: &Requires, now: Moment) -> Verdict {
-        let fresh = || self.live.iter().filter(|permit| now.fast < permit.expires(limits));
-        let ripe = fresh().filter(|permit| permit.ripens(limits) <= now.slow);
+        let fresh = || self.live.iter().filter(|permit| now.upper < permit.expires(limits));
+        let ripe = fresh().filter(|permit| permit.ripens(limits) <= now.lower);
         ripe.map(|permit| permit.expires(limits))
             .max()
-            .ok_or_else(|| fresh().map(|permit| permit.ripens(limits)).min().unwrap_or(Slow::NEVER))
+            .ok_or_else(|| fresh().map(|permit| permit.ripens(limits)).min().unwrap_or(LowerTime::NEVER))
     }
 
     pub(super) fn record(&mut self, limits: &Requires, role: Role, turn: &Timing, out_of_order: bool) {
         match role {
             Role::Gated if limits.once => self.spend(limits, turn),
             Role::Ends if out_of_order => {
-                self.live.retain(|permit| permit.started > turn.ended.fast);
-                self.revoked = self.revoked.max(Some(turn.ended.fast));
+                self.live.retain(|permit| permit.started > turn.ended.upper);
+                self.revoked = self.revoked.max(Some(turn.ended.upper));
             }
             Role::Ends => self.live.clear(),
-            Role::Starts if self.revoked.is_none_or(|revoked| revoked <= turn.started.fast) => {
+            Role::Starts if self.revoked.is_none_or(|revoked| revoked <= turn.started.upper) => {
                 self.grant(limits, turn);
             }
             _ => {}
@@ -90,11 +90,11 @@ impl Permits {
 
     fn grant(&mut self, limits: &Requires, turn: &Timing) {
         let new =
-            Permit { uses: 1, sent: turn.sent.fast, started: turn.started.fast, ended: turn.ended.slow };
+            Permit { uses: 1, sent: turn.sent.upper, started: turn.started.upper, ended: turn.ended.lower };
         if !limits.once && limits.at_least == Span::ZERO {
             self.live.retain(|old| old.expires(limits) > new.expires(limits) || old.started > new.started);
         }
-        let timeless = limits.at_least == Span::ZERO && new.expires(limits) == Fast::NEVER;
+        let timeless = limits.at_least == Span::ZERO && new.expires(limits) == UpperTime::NEVER;
         let merge = timeless || self.live.len() >= PERMITS_MAX;
         match self.live.last_mut().filter(|_| merge) {
             Some(last) if limits.once => {
@@ -113,7 +113,7 @@ impl Permits {
     /// Uses up the permit that covers the whole turn and would expire first.
     fn spend(&mut self, limits: &Requires, turn: &Timing) {
         let covering = self.live.iter_mut().filter(|permit| {
-            permit.ripens(limits) <= turn.started.slow && turn.ended.fast <= permit.expires(limits)
+            permit.ripens(limits) <= turn.started.lower && turn.ended.upper <= permit.expires(limits)
         });
         if let Some(permit) = covering.min_by_key(|permit| permit.expires(limits)) {
             permit.uses -= 1;
@@ -121,11 +121,11 @@ impl Permits {
     }
 
     /// Returns until when something here matters.
-    pub(super) fn prune(&mut self, limits: &Requires, now: Moment) -> Option<Fast> {
-        self.live.retain(|permit| permit.uses > 0 && now.fast < permit.expires(limits));
+    pub(super) fn prune(&mut self, limits: &Requires, now: Moment) -> Option<UpperTime> {
+        self.live.retain(|permit| permit.uses > 0 && now.upper < permit.expires(limits));
         // A permit from before a revocation would have expired by then anyway.
         let forgotten = |revoked| after(revoked, limits.within).min(after(revoked, limits.sent_within));
-        self.revoked = self.revoked.filter(|&revoked| now.fast < forgotten(revoked));
+        self.revoked = self.revoked.filter(|&revoked| now.upper < forgotten(revoked));
         self.live.iter().map(|permit| permit.expires(limits)).chain(self.revoked.map(forgotten)).max()
     }
 }

@@ -1,7 +1,7 @@
 //! What a leader asks of the rules besides the gate: about a turn's limit, and about turns that are no message.
 
 use super::{Footprint, Form, Match, Role, Rule, Rules, Subject, Touch, cells::Cells};
-use crate::{Fast, Kind, Moment, Reason};
+use crate::{Kind, Moment, Reason, UpperTime};
 
 impl Rules {
     /// Whether a `deadline` or a `not_before` is about this kind. Asked for every turn.
@@ -15,8 +15,8 @@ impl Rules {
     }
 
     /// The limit that `deadline` rules put on the message's turn. The sender's own deadline is none.
-    pub(crate) fn deadline_limit(&self, subject: &Subject<'_>) -> Fast {
-        self.tighten(subject).deadline.map_or(Fast::NEVER, |deadline| subject.sent.fast + deadline)
+    pub(crate) fn deadline_limit(&self, subject: &Subject<'_>) -> UpperTime {
+        self.tighten(subject).deadline.map_or(UpperTime::NEVER, |deadline| subject.sent.upper + deadline)
     }
 
     /// The rule that holds the message back for the longest after its sending.
@@ -55,7 +55,7 @@ impl Rules {
     }
 
     /// For a message that may run now: a rule that held it then, or since.
-    pub(crate) fn held_since(&self, cells: &Cells, footprint: &Footprint, time: Fast) -> Option<Reason> {
+    pub(crate) fn held_since(&self, cells: &Cells, footprint: &Footprint, time: UpperTime) -> Option<Reason> {
         footprint.binding.iter().filter(|touch| touch.role == Role::Gated).find_map(|touch| {
             let rule = self.rule(touch.cell.rule)?;
             rule.has_let_go_since(cells.get(&touch.cell)?, time).then(|| rule.reason(&touch.cell.key))

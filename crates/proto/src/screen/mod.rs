@@ -5,7 +5,7 @@
 use crate::{
     Address, Cluster, ENVELOPE_BYTES_MAX, GROUP_MEMBERS_MAX, HORIZON, Peer, Reason,
     brake::FromGateway,
-    group::Membership,
+    group::GroupMembership,
     net::frame::{Download, Frame, Item, Run, StreamId, Submit},
     operations::Operation,
     stream::{Party, SEQ_MAX, Sieve, Status, Track},
@@ -57,7 +57,7 @@ fn is_sound(submit: &Submit, cluster: &Cluster) -> bool {
 }
 
 /// Only a rule gathers a group of several senders. A member of one with no decider would hold its actor for good.
-fn is_own_group(membership: &Membership, cluster: &Cluster) -> bool {
+fn is_own_group(membership: &GroupMembership, cluster: &Cluster) -> bool {
     membership.formed.is_none()
         && cluster.shard(membership.decider).is_some()
         && membership.index < membership.size

@@ -199,9 +199,9 @@ fn encoded(value: &impl serde::Serialize) -> Vec<u8> {
     bytes
 }
 
-fn join(submit: &mut Submit, change: fn(&mut Membership)) {
+fn join(submit: &mut Submit, change: fn(&mut GroupMembership)) {
     let (ticket, deadline) = (Ticket(1), Span::secs(1));
-    let mut membership = Membership {
+    let mut membership = GroupMembership {
         ticket,
         decider: SHARD,
         index: 0,

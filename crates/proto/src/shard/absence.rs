@@ -42,7 +42,7 @@ impl Absence {
 
 impl Shard {
     pub(super) fn hear_member(&mut self, now: Instant, node: NodeId) {
-        self.replica.rank(node).into_iter().for_each(|rank| self.steward.absence.hear(now, rank));
+        self.replica.rank(node).into_iter().for_each(|rank| self.membership.absence.hear(now, rank));
     }
 
     /// A leader's part.
@@ -78,7 +78,7 @@ impl Shard {
 
     fn silence_of(&mut self, host: &Host, node: NodeId) -> Span {
         let rank = self.replica.rank(node).filter(|_| node != host.id);
-        rank.map_or(Span::ZERO, |rank| self.steward.absence.watch(host.net.now(), rank))
+        rank.map_or(Span::ZERO, |rank| self.membership.absence.watch(host.net.now(), rank))
     }
 
     fn hail(&self, host: &mut Host, node: NodeId) {

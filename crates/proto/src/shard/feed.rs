@@ -123,24 +123,24 @@ impl Feed {
 impl Shard {
     pub(super) fn feed_followers(&mut self, host: &mut Host) {
         let Some(leader) = &mut self.leader else { return };
-        let (pace, sealed, safety_work) = (host.net.pace, leader.sealed.take(), leader.has_safety_work());
+        let (step, sealed, safety_work) = (host.net.step, leader.sealed.take(), leader.has_safety_work());
         let committed = self.replica.committed();
         // Followers that hold a safety message take over unless they hear that it is committed.
         let announce = committed > self.feed.announced && self.feed.safety_index.is_some();
         self.feed.announced = committed;
         if committed == self.replica.log().last().index {
-            self.feed.settled_at = pace.now;
+            self.feed.settled_at = step.now;
         }
         self.feed.safety_index.take_if(|index| *index <= committed);
         if sealed.is_some() {
-            self.feed.sealed_at = pace.now;
+            self.feed.sealed_at = step.now;
         }
         if sealed == Some(Lane::Safety) {
             self.feed.safety_index = Some(self.replica.log().last().index);
         }
-        let idle = pace.now - self.feed.sealed_at > IDLE_AFTER;
+        let idle = step.now - self.feed.sealed_at > IDLE_AFTER;
         // One follower makes a quorum. Waking both is a second chance, which a busy machine cannot afford.
-        let spared = self.replica.others().filter(|_| pace.strained && sealed == Some(Lane::Prompt));
+        let spared = self.replica.others().filter(|_| step.strained && sealed == Some(Lane::Prompt));
         let spared =
             spared.min_by_key(|&node| self.replica.progress(node).and_then(|progress| progress.synced));
         for node in self.replica.others() {
@@ -149,22 +149,22 @@ impl Shard {
             if self.send_entries(host, node, lane) {
                 continue;
             }
-            let quiet = pace.now - self.feed.followers[rank].sent_at;
-            let heartbeat = if pace.now - self.feed.sealed_at > IDLE_AFTER + IDLE_HEARTBEAT {
+            let quiet = step.now - self.feed.followers[rank].sent_at;
+            let heartbeat = if step.now - self.feed.sealed_at > IDLE_AFTER + IDLE_HEARTBEAT {
                 IDLE_HEARTBEAT
             } else {
-                pace.tick
+                step.tick
             };
             if announce || safety_work && quiet >= SAFETY_HEARTBEAT {
                 self.append(host, node, Lane::Prompt, 0, idle);
-            } else if pace.on_tick && quiet + pace.tick / 2 >= heartbeat {
+            } else if step.on_tick && quiet + step.tick / 2 >= heartbeat {
                 self.append(host, node, Lane::Lazy, 0, idle);
             }
         }
-        if pace.on_tick {
+        if step.on_tick {
             self.feed.tick_index = self.replica.log().last().index;
         }
-        if pace.on_tick || self.feed.draining_since.is_some() {
+        if step.on_tick || self.feed.draining_since.is_some() {
             self.consider_leaving(host);
         }
     }
@@ -215,7 +215,7 @@ impl Shard {
         }
         // One that is only slow gets further. One that does not has lost something, and the commit waits for it.
         let halts_shard =
-            matched >= self.replica.committed() && now - gap.1 >= host.net.pace.tick + round_trip;
+            matched >= self.replica.committed() && now - gap.1 >= host.net.step.tick + round_trip;
         let allowed = halts_shard || *paid_at <= now + RESEND_CREDIT;
         if allowed {
             (gap.1, *resent) = (now, true);
@@ -271,7 +271,7 @@ impl Shard {
             let in_flight = log.bytes_after(acknowledged).saturating_sub(unsent);
             // What a follower asks for again, it needs now.
             let again = progress.sent < self.feed.followers[rank].sent_until;
-            let early = lane == Lane::Lazy && !host.net.pace.on_tick && !again;
+            let early = lane == Lane::Lazy && !host.net.step.on_tick && !again;
             let gathers = early && held.is_none() && !host.net.window.is_short();
             if unsent == 0
                 || progress.sent < log.base().index
@@ -321,7 +321,7 @@ impl Shard {
         let follower = &mut self.feed.followers[rank];
         if lane != Lane::Lazy && with_entries && follower.sent_at > host.net.flushed_at {
             // The tick's entries still wait on the link, and these must not overtake them.
-            host.net.hurry_to(Peer::Node(node), host.net.pace.at_once(lane));
+            host.net.hurry_to(Peer::Node(node), host.net.step.at_once(lane));
         }
         follower.sent_at = host.net.now();
         follower.sent_until =
@@ -336,7 +336,7 @@ impl Shard {
     }
 
     fn consider_leaving(&mut self, host: &mut Host) {
-        let (now, tick, last) = (host.net.now(), host.net.pace.tick, self.replica.log().last().index);
+        let (now, tick, last) = (host.net.now(), host.net.step.tick, self.replica.log().last().index);
         let home = self.home();
         let mut ranks = self.replica.others().filter_map(|node| self.replica.rank(node));
         let alone_since = now - (tick * ALONE_TICKS + self.round_trip(host) * 2 + host.net.unease());

@@ -82,18 +82,18 @@ impl Shard {
         self.adopt_time(host, effect, note);
         self.settle(host, answer);
         if self.replica.term() != before {
-            self.vigil.new_term(now);
+            self.failover.new_term(now);
             self.following = Following::default();
         }
         if self.replica.term() != term || self.replica.leader() != Some(from) {
             return;
         }
         host.net.learn_leader(Party::Shard(self.id), self.leadership());
-        self.vigil.heard_leader(now, committed, tip, idle);
+        self.failover.heard_leader(now, committed, tip, idle);
         let following = &mut self.following;
         following.asked = true;
         if effect == Effect::Gap {
-            let at = now + if answer == Lane::Lazy { host.net.pace.tick / 4 } else { URGENT_GAP };
+            let at = now + if answer == Lane::Lazy { host.net.step.tick / 4 } else { URGENT_GAP };
             let at = at.max(following.asked_again_at);
             following.gap =
                 Some(following.gap.map_or((at, answer), |(was, lane)| (at.min(was), lane.min(answer))));
@@ -118,12 +118,12 @@ impl Shard {
         if self.leader.is_some() {
             return;
         }
-        let (pace, following) = (host.net.pace, &mut self.following);
+        let (step, following) = (host.net.step, &mut self.following);
         if let Some((_, lane)) =
-            following.gap.take_if(|&mut (at, lane)| at <= pace.now && (pace.on_tick || lane != Lane::Lazy))
+            following.gap.take_if(|&mut (at, lane)| at <= step.now && (step.on_tick || lane != Lane::Lazy))
         {
             // The next message that does not fit asks again, once the answer has had time to come.
-            following.asked_again_at = pace.now + if lane == Lane::Lazy { pace.tick } else { URGENT_GAP * 5 };
+            following.asked_again_at = step.now + if lane == Lane::Lazy { step.tick } else { URGENT_GAP * 5 };
             following.early.retain(
                 |(_, message, _)| matches!(message, Message::Append { entries, .. } if !entries.is_empty()),
             );
@@ -133,9 +133,9 @@ impl Shard {
         let urgent = std::iter::from_fn(|| following.awaited.pop_front_if(|(index, _)| *index <= synced))
             .map(|(_, lane)| lane)
             .min();
-        let due = pace.on_tick
+        let due = step.on_tick
             && (following.news
-                || following.asked && pace.now - following.acknowledged_at > pace.tick * 3 / 2);
+                || following.asked && step.now - following.acknowledged_at > step.tick * 3 / 2);
         if urgent.is_some() || due {
             self.send_ack(host, urgent.unwrap_or(Lane::Lazy), false);
         }
@@ -146,7 +146,7 @@ impl Shard {
         (self.following.news, self.following.asked, self.following.acknowledged_at) = (false, false, now);
         if let Some((leader, ack)) = self.replica.ack(gap) {
             let consent = if host.stands_aside() { Note::Reluctant } else { Note::None };
-            let willing = host.can_lead() && self.vigil.is_rested(now) && self.is_fit(host);
+            let willing = host.can_lead() && self.failover.is_rested(now) && self.is_fit(host);
             self.send(host, leader, lane, ack, if willing { consent } else { Note::Unwilling });
         }
     }

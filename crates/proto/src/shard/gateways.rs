@@ -48,7 +48,7 @@ impl Shard {
             };
             if has_right && unwrapped.is_none_or(|(set, ..)| is_member(set)) {
                 let (from, sent) = (stream.party.address(message.sender), shift.moment(message.sent));
-                let expires = shift.fast(message.expires());
+                let expires = shift.upper(message.expires());
                 let trip = TripWord { id, slot: to.slot, kind, from, ticket, sent, expires };
                 let gateway = |endpoint| self.state.attached(endpoint).map(|(client, _)| client);
                 self.relay.handle_stop(

@@ -16,14 +16,14 @@ use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use crate::{
-    Boot, HORIZON, Instant, Lane, Moment, Position, Slow, Span, Term, Timeline, codec,
+    Boot, HORIZON, Instant, Lane, LowerTime, Moment, Position, Span, Term, Timeline, codec,
     host::Host,
     net::frame::{Note, Stamp},
     replication::Message,
     state::{Outages, Record},
 };
 
-/// When nobody knows how long a shard was down, its fast clock jumps past every deadline and freshness.
+/// When nobody knows how long a shard was down, its upper clock jumps past every deadline and freshness.
 const BLACKOUT: Span = Span(HORIZON.0 * 2);
 /// An older mark would add over 2 ms of doubt for the entries since.
 const MARK_EVERY: Span = Span::secs(1);
@@ -33,7 +33,7 @@ const BOOT_DOUBT: Span = Span::micros(200);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Mark {
     entry: Position,
-    made: Slow,
+    made: LowerTime,
     reading: Stamp,
 }
 
@@ -51,11 +51,11 @@ pub(super) struct Marks {
 }
 
 fn parted(moment: Moment, by: Span) -> Moment {
-    Moment { fast: moment.fast + by, slow: moment.slow - by }
+    Moment { upper: moment.upper + by, lower: moment.lower - by }
 }
 
 fn width(moment: Moment) -> Span {
-    Span(moment.fast.0) - Span(moment.slow.0)
+    Span(moment.upper.0) - Span(moment.lower.0)
 }
 
 impl Mark {
@@ -75,10 +75,10 @@ impl Marks {
 
 /// The narrowest bounds that these give together. A host that was frozen unseen understates the time, so a
 /// reading that `least` or another one contradicts is left out.
-fn narrowest(readings: &[Moment], last: Moment, least: Slow) -> Option<Moment> {
-    let slow = readings.iter().map(|reading| reading.slow).fold(least, Slow::max);
-    let fasts = readings.iter().map(|reading| reading.fast);
-    Some(Moment { fast: fasts.filter(|&fast| fast - last.fast >= slow - last.slow).min()?, slow })
+fn narrowest(readings: &[Moment], last: Moment, least: LowerTime) -> Option<Moment> {
+    let lower = readings.iter().map(|reading| reading.lower).fold(least, LowerTime::max);
+    let fasts = readings.iter().map(|reading| reading.upper);
+    Some(Moment { upper: fasts.filter(|&upper| upper - last.upper >= lower - last.lower).min()?, lower })
 }
 
 impl Shard {
@@ -111,12 +111,12 @@ impl Shard {
         marks.seen = entry;
         if marks
             .latest
-            .is_some_and(|mark| mark.entry.term == entry.term && time.slow - mark.made < MARK_EVERY)
+            .is_some_and(|mark| mark.entry.term == entry.term && time.lower - mark.made < MARK_EVERY)
         {
             return;
         }
         let reading = Stamp { at: now, moment: parted(timeline.at(now), Span::ZERO - width(time)) };
-        marks.latest = Some(Mark { entry, made: time.slow, reading });
+        marks.latest = Some(Mark { entry, made: time.lower, reading });
         if let Some(Boot { id, ahead }) = host.boot {
             let kept =
                 [marks.latest, marks.settled].map(|mark| mark.map(|it| it.shifted(Span::ZERO - ahead)));
@@ -163,19 +163,20 @@ impl Shard {
         }
         let stopped = Outages { full_stop: Some(logged), ..self.state.outages() };
         if let Some(heard) = self.timeline.map(|timeline| timeline.at(now)) {
-            let moment = Moment { fast: heard.fast.max(logged.fast), slow: heard.slow.max(logged.slow) };
+            let moment =
+                Moment { upper: heard.upper.max(logged.upper), lower: heard.lower.max(logged.lower) };
             return (moment, after_full_stop.then_some(stopped));
         }
         // If its last entry was on the disk already, at least the time since it was read has passed.
         let since = if self.opened.1 == last { self.opened.0 } else { now };
-        let least = Timeline::new(since, logged, drift_ppm).at(now).slow;
+        let least = Timeline::new(since, logged, drift_ppm).at(now).lower;
         let readings = given.into_iter().chain(self.marks.reading_for(last));
         let readings: Vec<_> =
             readings.map(|it| parted(it.timeline(drift_ppm).at(now), width(logged))).collect();
         match narrowest(&readings, logged, least) {
             Some(moment) => (moment, after_full_stop.then_some(stopped)),
             None => (
-                Moment { fast: logged.fast + BLACKOUT, slow: least },
+                Moment { upper: logged.upper + BLACKOUT, lower: least },
                 Some(Outages { time_lost: Some(logged), ..stopped }),
             ),
         }
@@ -190,14 +191,14 @@ fn time_of(entry: &[u8]) -> Option<Moment> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Fast;
+    use crate::UpperTime;
 
     #[test]
     fn a_host_that_was_frozen_is_overruled_by_any_clock_that_shows_more() {
-        let moment = |fast, slow| Moment { fast: Fast(fast), slow: Slow(slow) };
+        let moment = |upper, lower| Moment { upper: UpperTime(upper), lower: LowerTime(lower) };
         let (last, frozen, sound, loose) =
             (moment(100, 90), moment(103, 91), moment(160, 140), moment(190, 120));
-        assert_eq!(narrowest(&[frozen, loose, sound], last, Slow(90)), Some(sound));
-        assert_eq!(narrowest(&[frozen], last, Slow(95)), None);
+        assert_eq!(narrowest(&[frozen, loose, sound], last, LowerTime(90)), Some(sound));
+        assert_eq!(narrowest(&[frozen], last, LowerTime(95)), None);
     }
 }

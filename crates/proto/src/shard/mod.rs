@@ -1,10 +1,12 @@
 //! One replica of a shard: its log, its state, and whichever role it has.
 
 mod absence;
+mod failover;
 mod feed;
 mod follow;
 mod gateways;
 mod marks;
+mod membership;
 mod orders;
 mod parting;
 mod programs;
@@ -12,15 +14,13 @@ mod replay;
 mod reseating;
 mod restoring;
 mod snapshots;
-mod steward;
 mod succession;
-mod takeover;
 mod transfer;
 
 pub use self::restoring::{Restored, Restorer};
 use self::{
-    feed::Feed, follow::Following, marks::Marks, parting::Parting, programs::Programs, replay::Replay,
-    restoring::Restoring, snapshots::Snapshots, steward::Steward, takeover::Vigil,
+    failover::Failover, feed::Feed, follow::Following, marks::Marks, membership::Membership,
+    parting::Parting, programs::Programs, replay::Replay, restoring::Restoring, snapshots::Snapshots,
 };
 pub(crate) use self::{succession::Build, transfer::Transfer};
 use crate::{
@@ -31,7 +31,7 @@ use crate::{
     job::{Done, Task},
     leader::{Leader, Leading},
     net::{
-        Haste,
+        SendBy,
         frame::{Frame, Leadership, Note, Path, Replicate, Stamp},
     },
     observe::{Happening, TakeoverCause},
@@ -56,9 +56,9 @@ pub(crate) struct Shard {
     leader: Option<Box<Leader>>,
     feed: Feed,
     following: Following,
-    vigil: Vigil,
+    failover: Failover,
     snapshots: Snapshots,
-    steward: Steward,
+    membership: Membership,
     relay: Relay,
     courier: Courier,
     answers: Answers,
@@ -85,7 +85,7 @@ impl Shard {
             opened: (now, replica.log().last()),
             id: stored.shard,
             pool: spec.pool,
-            steward: Steward::new(now, spec.members, replica.members()),
+            membership: Membership::new(now, spec.members, replica.members()),
             replica,
             state,
             replay: Replay::default(),
@@ -95,7 +95,7 @@ impl Shard {
             leader: None,
             feed: Feed::default(),
             following: Following::default(),
-            vigil: Vigil::new(now),
+            failover: Failover::new(now),
             snapshots: Snapshots::new(sizes),
             relay: Relay::new(stored.shard, now),
             courier: Courier::default(),
@@ -112,7 +112,7 @@ impl Shard {
         if self.replica.rank(node).is_some() {
             self.following.forget(node);
             self.programs.succession.forget(node);
-            self.vigil.probe_soon(host.net.now());
+            self.failover.probe_soon(host.net.now());
         }
     }
 
@@ -205,11 +205,11 @@ impl Shard {
         match self.leading(host) {
             Some(_) if is_caretaker => {}
             Some(mut leading) => leading.work(),
-            None => self.keep_vigil(host),
+            None => self.watch_leader(host),
         }
         self.send_commands(host);
         // Each look at something rarely used costs a cold node more than the look is worth.
-        if host.net.pace.on_tick && self.chores_at <= host.net.now() {
+        if host.net.step.on_tick && self.chores_at <= host.net.now() {
             self.chores_at =
                 host.net.now() + if self.snapshots.is_busy() { Span::ZERO } else { CHORES_EVERY };
             self.tend_snapshots(host);
@@ -235,7 +235,7 @@ impl Shard {
         let own = match &self.leader {
             Some(leader) if self.programs.is_caretaker => self.feed.next_wake(leader),
             Some(leader) => leader.next_wake().min(self.feed.next_wake(leader)),
-            None => self.vigil.next_wake().min(self.following.next_wake()),
+            None => self.failover.next_wake().min(self.following.next_wake()),
         };
         own.min(self.relay.next_wake()).min(self.courier.next_wake())
     }
@@ -246,7 +246,7 @@ impl Shard {
 
     pub(crate) fn reroute(&mut self, host: &Host, shard: ShardId) {
         if let Some(leader) = &mut self.leader {
-            leader.reroute(host.net.pace, shard);
+            leader.reroute(host.net.step, shard);
         }
     }
 
@@ -317,7 +317,7 @@ impl Shard {
         self.adopt_time(host, effect, note);
         self.exchange_marks(&message, note, term);
         if self.replica.term() != term {
-            self.vigil.new_term(host.net.now());
+            self.failover.new_term(host.net.now());
         }
         self.settle(host, Lane::Safety);
     }
@@ -330,7 +330,7 @@ impl Shard {
         }
     }
 
-    /// Carries out what the replica asks. Entries from others are written with the haste of `lane`.
+    /// Carries out what the replica asks. Entries from others are written with the urgency of `lane`.
     fn settle(&mut self, host: &mut Host, lane: Lane) {
         while let Some(action) = self.replica.poll() {
             match action {
@@ -367,7 +367,7 @@ impl Shard {
     fn send_own(&mut self, host: &mut Host, to: NodeId, message: Message) {
         let (lane, note) = match message {
             Message::Vote { .. } => (Lane::Safety, self.log_note(host, Lane::Safety, false)),
-            Message::Bid { .. } => (Lane::Safety, self.vigil.cause),
+            Message::Bid { .. } => (Lane::Safety, self.failover.cause),
             Message::FullVote { .. } => (Lane::Prompt, self.time_note()),
             Message::Roll { .. } => {
                 host.net.doubt(to);
@@ -383,7 +383,7 @@ impl Shard {
     fn send(&self, host: &mut Host, to: NodeId, lane: Lane, message: Message, note: Note) {
         let version = self.replica.seats().version();
         let frame = Frame::Replicate(Replicate { shard: self.id, version, message, note });
-        host.net.send(Peer::Node(to), host.net.pace.at_once(lane), frame);
+        host.net.send(Peer::Node(to), host.net.step.at_once(lane), frame);
     }
 
     fn log_note(&self, host: &Host, answer: Lane, idle: bool) -> Note {
@@ -399,14 +399,14 @@ impl Shard {
         self.leader = Some(Box::new(Leader::new(self.id, self.pool, leadership, timeline)));
         self.feed = Feed::new(now, self.replica.log().last().index);
         self.following = Following::default();
-        host.counters.takeovers += u64::from(self.vigil.has_bid(now));
-        let cause = self.vigil.has_bid(now).then_some(match self.vigil.cause {
+        host.counters.takeovers += u64::from(self.failover.has_bid(now));
+        let cause = self.failover.has_bid(now).then_some(match self.failover.cause {
             Note::Waiting { .. } => TakeoverCause::StopWaiting,
             _ => TakeoverCause::LeaderSilent,
         });
         host.note(Happening::TookLead { shard: self.id, cause });
         host.net.learn_leader(Party::Shard(self.id), Some(leadership));
-        let (vouchings, waiting) = (self.vigil.vouchings(), self.vigil.take_waiting());
+        let (vouchings, waiting) = (self.failover.vouchings(), self.failover.take_waiting());
         let lane = if waiting.iter().any(|submit| submit.stream.track.is_safety()) {
             Lane::Safety
         } else {
@@ -429,7 +429,7 @@ impl Shard {
         let Some(leader) = self.leader.take() else { return };
         self.state.undo(leader.sealed_until);
         host.note(Happening::LeftLead { shard: self.id, willingly: leader.draining });
-        self.vigil.left_office(host.net.now(), leader.draining);
+        self.failover.left_office(host.net.now(), leader.draining);
         self.pass_to_successor(host);
         if leader.backlog() > 1000 {
             self.start_in_background(host, Task::Discard(leader));
@@ -446,7 +446,7 @@ impl Shard {
             .filter_map(|stream| Some((host.net.peer_of(stream.party)?, can_wait(stream.track.priority()))))
             .collect();
         // A client's first message to this shard may be on its way to the old leader.
-        let clients = host.permits.keys().filter(|_| self.vigil.has_bid(host.net.now()));
+        let clients = host.permits.keys().filter(|_| self.failover.has_bid(host.net.now()));
         peers.extend(clients.map(|&client| (Peer::Client(client), true)));
         peers.sort_unstable();
         peers.dedup_by_key(|(peer, _)| *peer);
@@ -456,7 +456,7 @@ impl Shard {
             let (lane, by) =
                 (if can_wait { Lane::Lazy } else { Lane::Prompt }, first + ANNOUNCING_GAP * place);
             let route = Frame::Route { shard: self.id, leader, seats: self.replica.seats() };
-            host.net.send(peer, Haste { lane, by }, route);
+            host.net.send(peer, SendBy { lane, at: by }, route);
         }
     }
 
@@ -470,14 +470,14 @@ impl Shard {
     fn forward(&self, host: &mut Host, lane: Lane, frame: Frame) {
         let node = self.replica.term_owner();
         if node != host.id && (self.replica.leader().is_some() || self.replica.role() == Role::Follower) {
-            host.net.send(Peer::Node(node), host.net.pace.at_once(lane), frame);
+            host.net.send(Peer::Node(node), host.net.step.at_once(lane), frame);
         }
     }
 
     fn redirect(&self, host: &mut Host, to: Peer) {
         if let Some(leader) = self.leadership() {
             let route = Frame::Route { shard: self.id, leader, seats: self.replica.seats() };
-            host.net.send(to, host.net.pace.at_once(Lane::Lazy), route);
+            host.net.send(to, host.net.step.at_once(Lane::Lazy), route);
         }
     }
 }

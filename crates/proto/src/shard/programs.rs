@@ -57,7 +57,7 @@ impl Shard {
     /// Looks among failed turns for those that the program had no way to run.
     pub(super) fn review_batch(&mut self, host: &mut Host, batch: &Batch) {
         for turn in batch.turns.iter().filter(|turn| matches!(turn.end, TurnEnd::Failed(_))) {
-            let seat = &batch.seats[turn.seat];
+            let seat = &batch.actors[turn.batch_actor];
             if !seat.ran && seat.live.is_none() {
                 self.programs.note_unreadable(seat.actor.slot, batch.part, &seat.saved);
             } else if let Cause::Timer { kind, .. } = turn.cause

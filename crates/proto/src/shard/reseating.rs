@@ -1,6 +1,6 @@
 //! What a shard does when its seats change, and how senders come to know.
 
-use super::{Feed, Following, Marks, Shard, Snapshots, Vigil, snapshots::Sizes};
+use super::{Failover, Feed, Following, Marks, Shard, Snapshots, snapshots::Sizes};
 use crate::{
     Lane, Peer,
     host::Host,
@@ -42,7 +42,7 @@ impl Shard {
     pub(super) fn reseat(&mut self, host: &mut Host, emptied: bool) {
         let Some(spec) = host.net.cluster.shard(self.id) else { return };
         let now = host.net.now();
-        let has_moved = self.steward.reseat(now, self.replica.members());
+        let has_moved = self.membership.reseat(now, self.replica.members());
         if emptied {
             self.discard_after(0);
             let old = (
@@ -56,7 +56,7 @@ impl Shard {
             self.marks = Marks::default();
         }
         if emptied || !self.replica.is_seated() {
-            (self.feed, self.vigil) = (Feed::default(), Vigil::new(now));
+            (self.feed, self.failover) = (Feed::default(), Failover::new(now));
         }
         self.following = Following::default();
         host.net.learn_seats(self.id, self.replica.seats());
@@ -84,8 +84,8 @@ impl Shard {
         }
         if submit.path != Path::Forwarded {
             let lane = if submit.stream.track.is_safety() { Lane::Safety } else { Lane::Prompt };
-            let (to, haste) = (submit.stream.to, host.net.pace.at_once(lane));
-            host.net.send_to(to, haste, Frame::Submit(Submit { path: Path::Forwarded, ..submit }));
+            let (to, send_by) = (submit.stream.to, host.net.step.at_once(lane));
+            host.net.send_to(to, send_by, Frame::Submit(Submit { path: Path::Forwarded, ..submit }));
         }
     }
 }

@@ -395,7 +395,7 @@ impl Shard {
 
     fn send_transfer(&self, host: &mut Host, to: NodeId, what: Transfer) {
         let frame = Frame::Transfer { shard: self.id, what: Box::new(what) };
-        host.net.send(Peer::Node(to), host.net.pace.at_once(Lane::Prompt), frame);
+        host.net.send(Peer::Node(to), host.net.step.at_once(Lane::Prompt), frame);
     }
 }
 

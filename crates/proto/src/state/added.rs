@@ -9,7 +9,7 @@ use super::{
     journal::Journaled,
 };
 use crate::{
-    Fast, Rope,
+    Rope, UpperTime,
     stream::{Epoch, Epochs, StreamKey},
 };
 
@@ -105,19 +105,19 @@ impl State {
         (self.inbox.all_aside(), self.outbox.all_aside())
     }
 
-    fn notice_times(&self) -> Vec<(u32, u64, Fast)> {
+    fn notice_times(&self) -> Vec<(u32, u64, UpperTime)> {
         let all = self.notices.iter().flat_map(|(&slot, notices)| notices.iter().map(move |it| (slot, it)));
         all.filter_map(|(slot, (seq, notice))| Some((slot, seq, notice.as_ref()?.logged?))).collect()
     }
 
     fn read_rest<'a>(&mut self, bytes: &'a [u8]) -> Result<&'a [u8], Unreadable> {
         let ((inbox, outbox, times), rest) =
-            postcard::take_from_bytes::<(_, _, Vec<(u32, u64, Fast)>)>(bytes)?;
+            postcard::take_from_bytes::<(_, _, Vec<(u32, u64, UpperTime)>)>(bytes)?;
         self.inbox.restore_aside(inbox);
         self.outbox.restore_aside(outbox);
         for (slot, seq, logged) in times {
             self.notices.edit(0, slot).replace(seq..seq.saturating_add(1), |_, notice| {
-                Some(notice.clone().map(|notice| super::Notice { logged: Some(logged), ..notice }))
+                Some(notice.clone().map(|notice| super::PendingReport { logged: Some(logged), ..notice }))
             });
         }
         Ok(rest)

@@ -2,7 +2,7 @@
 
 use std::hash::Hash;
 
-use super::{Notice, Op, State, Unsettled, window::Windows};
+use super::{Op, PendingReport, State, Unsettled, window::Windows};
 use crate::{
     cache::{AHEAD_MAX, Prefetch, fetch, fetch_counts},
     stream::{Slot, StreamKey},
@@ -64,7 +64,7 @@ impl Prefetch for Unsettled {
     }
 }
 
-impl Prefetch for Notice {
+impl Prefetch for PendingReport {
     fn prefetch(&self) {
         self.payload.prefetch();
     }

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Event, Events, Notice, State};
+use super::{Event, Events, PendingReport, State};
 use crate::{
     ActorId, Address, Blob, ClientId, Kind, Priority, Reason, SetId, Span, Ticket,
     brake::DEFAULT_STOP_SENDER, rules::RuleId, stream::Status,
@@ -71,9 +71,16 @@ impl Alarm {
     }
 
     /// Tells the actor in whose name it was sent that it will never be delivered.
-    pub(crate) fn notice(&self, status: Status) -> Notice {
+    pub(crate) fn notice(&self, status: Status) -> PendingReport {
         let Self { to, kind, .. } = *self;
-        Notice { ticket: Ticket::RUNTIME, to, kind, status, payload: self.payload.clone(), logged: None }
+        PendingReport {
+            ticket: Ticket::RUNTIME,
+            to,
+            kind,
+            status,
+            payload: self.payload.clone(),
+            logged: None,
+        }
     }
 }
 

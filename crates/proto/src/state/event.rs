@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{SafetyCommand, Timer, TimerId};
 use crate::{
-    Slow,
+    LowerTime,
     brake::Line,
     stream::{Inbound, MessageId, Status, StreamKey},
 };
@@ -28,7 +28,7 @@ pub(crate) enum Event {
     /// A safety command waits for its gateway.
     Issued {
         line: Line,
-        expired: Slow,
+        expired: LowerTime,
     },
     /// A safety command has found no gateway.
     Unattached {

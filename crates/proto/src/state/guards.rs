@@ -8,18 +8,18 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, Events, Outgoing, State};
 use crate::{
-    Fast, Reason, Ticket,
+    Reason, Ticket, UpperTime,
     stream::{MessageId, Party, Status},
 };
 
 /// The sender's slot, the ticket and when it was sent. A turn that is undone leaves its tickets to the next.
-pub(crate) type Guarded = (u32, Ticket, Fast);
+pub(crate) type Guarded = (u32, Ticket, UpperTime);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Guard {
     /// Their fingerprints.
     pub cells: Vec<u64>,
-    pub expires: Fast,
+    pub expires: UpperTime,
     pub posted: Option<MessageId>,
     pub is_withdrawn: bool,
 }
@@ -29,7 +29,7 @@ pub(crate) enum GuardChange {
     Set {
         command: Guarded,
         cells: Vec<u64>,
-        expires: Fast,
+        expires: UpperTime,
     },
     /// This cell of the actor has closed.
     Withdraw {
@@ -48,7 +48,7 @@ impl Guard {
 
 impl Outgoing {
     pub(crate) fn guarded(&self) -> Guarded {
-        (self.message.sender, self.ticket, self.message.sent.fast)
+        (self.message.sender, self.ticket, self.message.sent.upper)
     }
 }
 

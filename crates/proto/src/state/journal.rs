@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::Unreadable;
 use crate::{
-    Fast,
+    UpperTime,
     rules::{Cell, CellKey, Cells},
     stream::SEQ_MAX,
 };
@@ -153,7 +153,7 @@ impl CellTable {
         self.cells.doubt(outages);
     }
 
-    pub(crate) fn take_due(&mut self, now: Fast) -> Vec<CellKey> {
+    pub(crate) fn take_due(&mut self, now: UpperTime) -> Vec<CellKey> {
         self.cells.take_due(now)
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Author, Event, Events, Outgoing, Reports, State, Unreadable};
 use crate::{
-    Address, ClientId, EndpointId, Moment, Reason, Slow,
+    Address, ClientId, EndpointId, LowerTime, Moment, Reason,
     brake::{Epoch, Line, Mark, Stop},
     cache::Prefetch,
     stream::{Party, Status, StreamKey, Track},
@@ -23,7 +23,7 @@ pub(crate) struct Gateway {
     pub attempt: u32,
     pub epoch: Epoch,
     /// By then all that was sent to earlier gateways has expired.
-    pub clear_at: Slow,
+    pub clear_at: LowerTime,
     /// An earlier gateway, or this one as it left, may have had a trip open.
     pub may_owe: bool,
 }

@@ -63,7 +63,7 @@ use self::{
 pub use self::{digest::Digest, witness::Sample};
 use crate::{
     ActorId, ActorType, Blob, ClientId, EndpointId, Moment, SetId, ShardSpec,
-    group::{GroupId, Membership},
+    group::{GroupId, GroupMembership},
     operations::Wishes,
     replication::Seats,
     rules::{
@@ -98,7 +98,7 @@ pub(crate) struct State {
     pub actors: Actors,
     pub inbox: Windows<StreamKey, Slot>,
     pub outbox: Windows<StreamKey, Option<Unsettled>>,
-    pub notices: Windows<u32, Option<Notice>>,
+    pub notices: Windows<u32, Option<PendingReport>>,
     pub timers: Timers,
     pub fences: Table<Channel, Fence>,
     pub cells: CellTable,
@@ -109,7 +109,7 @@ pub(crate) struct State {
     pub rules: Table<(), u64>,
     pub loans: Table<Serial, Box<Loan>>,
     pub uses: Table<Serial, Box<Timing>>,
-    pieces: Windows<Pile, Blob>,
+    pieces: Windows<FragmentQueue, Blob>,
     /// The last seats in the log, and their entry.
     pub seats: Table<(), (u64, Seats)>,
     pub wishes: Table<(), Wishes>,
@@ -133,7 +133,7 @@ pub(crate) struct State {
     commits: Commits,
     /// When the change that is being applied was made. Replicas differ in it, so nothing replicated may rest on it.
     #[serde(skip)]
-    pub changed_at: crate::Fast,
+    pub changed_at: crate::UpperTime,
 }
 
 impl State {
@@ -242,7 +242,7 @@ impl State {
         let mut reader = postcard::Deserializer::from_bytes(bytes);
         let Record { now, ops: count, .. } = Record::<usize>::deserialize(&mut reader)?;
         self.set_time(index, now);
-        self.changed_at = now.fast;
+        self.changed_at = now.upper;
         // A few changes at a time, so that they reuse the memory of the last few.
         let (mut ops, mut messages) = (Vec::with_capacity(count.min(DECODED_AT_ONCE)), 0);
         for left in (0..count).rev() {
@@ -263,9 +263,9 @@ impl State {
             self.commit_all(committed);
         }
         match *op {
-            Op::Begin => [Pile::Turns, Pile::AtOnce, Pile::Arrival]
+            Op::Begin => [FragmentQueue::Turns, FragmentQueue::AtOnce, FragmentQueue::Arrival]
                 .into_iter()
-                .for_each(|pile| self.pieces.remove(index, pile)),
+                .for_each(|queue| self.pieces.remove(index, queue)),
             Op::Nothing => {}
             Op::Floor { floor, .. } if floor >= SEQ_MAX => return Err(Unreadable::out_of_range()),
             Op::Reject { count, .. } if count > REJECTED_MAX => return Err(Unreadable::out_of_range()),
@@ -364,21 +364,21 @@ impl State {
             Op::Set(ref change) => self.apply_set_change(index, change, events),
             Op::Line(ref change) => self.apply_line_change(index, change, events)?,
             Op::Life { slot, ref life } => self.apply_life(index, slot, life, events),
-            Op::Piece { pile, ref bytes } => _ = self.pieces.edit(index, pile).push(bytes.clone()),
-            Op::Assemble { pile, ref whole } => {
+            Op::Piece { queue, ref bytes } => _ = self.pieces.edit(index, queue).push(bytes.clone()),
+            Op::Assemble { queue, ref whole } => {
                 let ops = match whole {
                     Some(ops) => Cow::Borrowed(ops),
-                    None => Cow::Owned(self.spelled_by(pile)?),
+                    None => Cow::Owned(self.spelled_by(queue)?),
                 };
-                self.pieces.remove(index, pile);
+                self.pieces.remove(index, queue);
                 ops.iter().try_for_each(|op| self.apply(index, op, events))?;
             }
         }
         Ok(())
     }
 
-    fn spelled_by(&self, pile: Pile) -> postcard::Result<Vec<Op>> {
-        let pieces = self.pieces.get(&pile).into_iter().flat_map(|pile| pile.items.iter());
+    fn spelled_by(&self, queue: FragmentQueue) -> postcard::Result<Vec<Op>> {
+        let pieces = self.pieces.get(&queue).into_iter().flat_map(|queue| queue.items.iter());
         postcard::from_bytes(&pieces.map(|piece| &piece[..]).collect::<Vec<_>>().concat())
     }
 
@@ -391,7 +391,7 @@ impl State {
         self.actors.edit(index, slot).ok_or_else(missing)
     }
 
-    fn join(&mut self, index: u64, id: MessageId, membership: &Membership, events: &mut Events<'_>) {
+    fn join(&mut self, index: u64, id: MessageId, membership: &GroupMembership, events: &mut Events<'_>) {
         let Some(&Slot::Pending { ref inbound, arrival, index: admitted }) =
             self.inbox.item(id.stream, id.seq)
         else {
@@ -399,8 +399,8 @@ impl State {
         };
         let (mut message, priority, waitlisted) =
             (inbound.message.clone(), inbound.priority, inbound.waitlisted);
-        let closes = membership.began(message.sent).fast + membership.deadline;
-        message.deadline = message.deadline.min(closes - message.sent.fast);
+        let closes = membership.began(message.sent).upper + membership.deadline;
+        message.deadline = message.deadline.min(closes - message.sent.upper);
         message.group = Some(Box::new(*membership));
         let slot = Slot::Pending {
             inbound: Arc::new(Inbound { message, priority, waitlisted }),

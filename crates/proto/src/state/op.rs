@@ -7,8 +7,8 @@ use smallvec::SmallVec;
 
 use super::{AlarmChange, Delta, GuardChange, Life, LineChange, PackedCells, SetChange, TimerTerms};
 use crate::{
-    Address, Blob, ClientId, EndpointId, Fast, Kind, Moment, Part, ShardId, Slow, Span, Ticket,
-    group::{GroupId, Membership, Verdict},
+    Address, Blob, ClientId, EndpointId, Kind, LowerTime, Moment, Part, ShardId, Span, Ticket, UpperTime,
+    group::{GroupId, GroupMembership, Verdict},
     manifest::Adopted,
     operations::Wishes,
     replication::Seats,
@@ -91,7 +91,7 @@ pub(crate) enum Op {
     /// A send that was refused before it left.
     Notify {
         slot: u32,
-        notice: Notice,
+        notice: PendingReport,
     },
     /// An actor has had a notice.
     Told {
@@ -142,19 +142,19 @@ pub(crate) enum Op {
     /// A waiting message becomes a member of a gathered group.
     Join {
         id: MessageId,
-        membership: Box<Membership>,
+        membership: Box<GroupMembership>,
     },
     /// They take effect once this entry is committed.
     Seats(Seats),
     Wishes(Wishes),
     /// Part of the encoding of changes too large for one entry.
     Piece {
-        pile: Pile,
+        queue: FragmentQueue,
         bytes: Blob,
     },
     /// Applies the changes that the pieces spell. `whole` spares the leader from decoding them.
     Assemble {
-        pile: Pile,
+        queue: FragmentQueue,
         #[serde(skip)]
         whole: Option<Vec<Op>>,
     },
@@ -273,9 +273,9 @@ impl Op {
     }
 }
 
-/// Where pieces gather. Those of different piles may alternate in the log.
+/// Where pieces gather. Those of different queues may alternate in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Pile {
+pub(crate) enum FragmentQueue {
     Turns,
     /// For changes that cannot wait, such as a stop's. All their pieces are logged in one step.
     AtOnce,
@@ -310,7 +310,7 @@ pub(crate) enum Reports {
 
 /// An outcome that waits for its sender's turn.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Notice {
+pub(crate) struct PendingReport {
     pub ticket: Ticket,
     pub to: Address,
     pub kind: Kind,
@@ -318,12 +318,12 @@ pub(crate) struct Notice {
     pub payload: Blob,
     /// When it reached the mailbox, as this replica saw it. A snapshot has it among its added tables.
     #[serde(skip)]
-    pub logged: Option<Fast>,
+    pub logged: Option<UpperTime>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Timer {
-    pub due: Slow,
+    pub due: LowerTime,
     pub slack: Span,
     pub kind: Kind,
     pub payload: Blob,
@@ -342,7 +342,7 @@ pub(crate) struct Channel {
 pub(crate) struct Fence {
     pub below: u64,
     /// By then they have all expired.
-    pub keep: Slow,
+    pub keep: LowerTime,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -362,5 +362,5 @@ pub(crate) struct Decision {
     /// The shards that must log a commit before it may be forgotten.
     pub voters: Vec<ShardId>,
     /// By then no vote is in time any more, so a forgotten group can only abort.
-    pub keep: Slow,
+    pub keep: LowerTime,
 }

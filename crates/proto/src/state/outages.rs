@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use crate::{
-    Fast, Moment,
+    Moment, UpperTime,
     stream::{Inbound, MessageId, Slot},
 };
 
@@ -15,14 +15,14 @@ use crate::{
 pub(crate) struct Outages {
     /// No replica ran on.
     pub full_stop: Option<Moment>,
-    /// Nobody could say how long it lasted, so the fast clock jumped past every deadline.
+    /// Nobody could say how long it lasted, so the upper clock jumped past every deadline.
     pub time_lost: Option<Moment>,
 }
 
 impl Outages {
     /// Whether the time since then has no upper bound.
-    pub(crate) fn lost_time_since(&self, time: Fast) -> bool {
-        self.time_lost.is_some_and(|last| time <= last.fast)
+    pub(crate) fn lost_time_since(&self, time: UpperTime) -> bool {
+        self.time_lost.is_some_and(|last| time <= last.upper)
     }
 }
 

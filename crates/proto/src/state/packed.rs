@@ -105,7 +105,7 @@ mod tests {
 
     use super::*;
     use crate::{
-        Fast,
+        UpperTime,
         state::{Events, State},
     };
 
@@ -125,7 +125,7 @@ mod tests {
         ) {
             let change = |(slot, rule, key, due): (u32, u64, String, Option<i64>)| Op::Cell {
                 key: CellKey { shard: ShardId(3), slot, rule: RuleId(rule), key: key.into() },
-                cell: due.map(|due| Cell::due_at(Fast(due))),
+                cell: due.map(|due| Cell::due_at(UpperTime(due))),
             };
             let ops: Vec<_> = changes.into_iter().map(change).collect();
             let mut packed = ops.clone();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Alarm, Author, Event, Events, Notice, Outgoing, Reports, State, Unreadable};
+use super::{Alarm, Author, Event, Events, Outgoing, PendingReport, Reports, State, Unreadable};
 use crate::{
     Address, Reason, Span,
     sets::as_written,
@@ -133,7 +133,13 @@ impl State {
         notices.into_iter().for_each(|(slot, notice)| self.notify(index, slot, notice, events));
     }
 
-    pub(super) fn notify(&mut self, index: u64, slot: u32, mut notice: Notice, events: &mut Events<'_>) {
+    pub(super) fn notify(
+        &mut self,
+        index: u64,
+        slot: u32,
+        mut notice: PendingReport,
+        events: &mut Events<'_>,
+    ) {
         if let Some(key) = Alarm::key_of(notice.ticket) {
             self.hear_of_alarm(index, key, notice.status, events);
         } else if self.actors.contains_key(&slot) {
@@ -145,15 +151,15 @@ impl State {
 }
 
 impl Outgoing {
-    pub(super) fn notice(&self, stream: StreamKey, mut status: Status) -> Notice {
+    pub(super) fn notice(&self, stream: StreamKey, mut status: Status) -> PendingReport {
         let Self { message, ticket, .. } = self;
         if let (Status::Delivered { from, until }, Some(_)) = (&mut status, &message.group) {
             // One report speaks for all members, whose turns may lie anywhere in the window.
-            (*from, *until) = (message.sent.fast + message.release.max(Span::ZERO), message.expired());
+            (*from, *until) = (message.sent.upper + message.release.max(Span::ZERO), message.expired());
         }
         let (kind, payload) =
             as_written(message.kind, &message.payload, !matches!(status, Status::Delivered { .. }));
-        Notice {
+        PendingReport {
             ticket: *ticket,
             to: stream.party.address(message.target),
             kind,

@@ -152,8 +152,12 @@ impl State {
                 let old = self.added.set_chores.get(&chore).copied().unwrap_or(at);
                 // Several stops count as one that lasted from the first to the last.
                 let is_stop = matches!(chore, Chore::Tell { is_stop: true, .. });
-                let fast = if is_stop { old.fast.min(at.fast) } else { old.fast.max(at.fast) };
-                self.added.set_chores.set(index, chore, Some(Moment { fast, slow: old.slow.max(at.slow) }));
+                let upper = if is_stop { old.upper.min(at.upper) } else { old.upper.max(at.upper) };
+                self.added.set_chores.set(
+                    index,
+                    chore,
+                    Some(Moment { upper, lower: old.lower.max(at.lower) }),
+                );
             }
             SetChange::Done(chore) => self.added.set_chores.set(index, chore, None),
             SetChange::Fact { fact, at } => self.added.set_facts.set(index, fact, at),

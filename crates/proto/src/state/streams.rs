@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, Events, State, Unreadable};
 use crate::{
-    Slow,
+    LowerTime,
     net::frame::Run,
     stream::{Epoch, Epochs, MessageId, Party, SEQ_MAX, Seen, Sieve, Slot, StreamKey},
 };
@@ -37,7 +37,7 @@ pub(crate) enum StreamChange {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Horizon {
     pub end: u64,
-    pub until: Slow,
+    pub until: LowerTime,
 }
 
 impl State {

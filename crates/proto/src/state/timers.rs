@@ -143,15 +143,19 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
-    use crate::{Blob, Kind, Slow};
+    use crate::{Blob, Kind, LowerTime};
 
     #[test]
     fn each_timer_is_in_one_place_while_their_number_passes_the_few_and_falls_back() {
         let (mut timers, mut expected) = (Timers::default(), BTreeMap::new());
         for step in 0..40_000_u64 {
             let id = (0, scatter(step, 2 * FEW_MAX as u64));
-            let timer =
-                Timer { due: Slow(step as i64), slack: Span::ZERO, kind: Kind(0), payload: Blob::default() };
+            let timer = Timer {
+                due: LowerTime(step as i64),
+                slack: Span::ZERO,
+                kind: Kind(0),
+                payload: Blob::default(),
+            };
             let sets = scatter((step, 1), 10) < if step / 4_000 % 2 == 0 { 9 } else { 2 };
             let old = if sets { expected.insert(id, timer.due) } else { expected.remove(&id) };
             assert_eq!(timers.put(id, sets.then_some(timer)).map(|timer| timer.due), old);

@@ -8,7 +8,7 @@ use super::{Epoch, Message, MessageId, Party, REJECTED_MAX, Seen, Sieve, StreamK
 use crate::{
     BYTES_MAX, Blob, Instant, Lane, Moment, Span, Timeline,
     net::{
-        Haste, Net,
+        Net, SendBy,
         download::{Downloader, ROUND_BYTES, widened},
         frame::{Download, Frame, Item, Leadership, Receipt, Stamp, StreamId, Submit},
     },
@@ -245,7 +245,7 @@ impl Intake {
             self.flows.get(&stream).filter(|flow| flow.bytes() >= BURST_BYTES_MIN || is_its_tail(flow));
         flow.and_then(|flow| flow.batches.front()).is_some_and(|batch| {
             let has_time = |item: &Item| {
-                item.message.expires() - batch.timeline.at(now).fast > item.message.deadline / 2
+                item.message.expires() - batch.timeline.at(now).upper > item.message.deadline / 2
             };
             batch.items.front().is_none_or(has_time)
         })
@@ -307,16 +307,16 @@ impl Intake {
             match &mut flow.missing {
                 Some((was, range, ask_at)) if (*was, range.start) == (track, wanted.start) => {
                     if *ask_at <= net.now() {
-                        *ask_at = net.now() + net.pace.tick + net.round_trip(stream.from);
+                        *ask_at = net.now() + net.step.tick + net.round_trip(stream.from);
                         self.ask_for(
                             net,
                             StreamKey { track, ..id.stream },
                             wanted,
-                            net.pace.at_once(Lane::Prompt),
+                            net.step.at_once(Lane::Prompt),
                         );
                     }
                 }
-                other => *other = Some((track, wanted, net.now() + net.pace.tick / 4)),
+                other => *other = Some((track, wanted, net.now() + net.step.tick / 4)),
             }
             return None;
         }
@@ -334,7 +334,7 @@ impl Intake {
     }
 
     /// Asks a sender for messages that seem to have been lost. With none, it still answers with its floor.
-    pub(crate) fn ask_for(&self, net: &mut Net, stream: StreamKey, wanted: Range<u64>, haste: Haste) {
+    pub(crate) fn ask_for(&self, net: &mut Net, stream: StreamKey, wanted: Range<u64>, send_by: SendBy) {
         let receipt = Receipt {
             stream: StreamId { from: stream.party, to: self.me, track: stream.track },
             leader: self.leader,
@@ -344,7 +344,7 @@ impl Intake {
             seen: Seen::default(),
             wanted: Some(wanted),
         };
-        net.send_to(stream.party, haste, Frame::Receipt(receipt));
+        net.send_to(stream.party, send_by, Frame::Receipt(receipt));
     }
 
     /// The same, once it is the turn of a message whose payload must be fetched.
@@ -357,7 +357,7 @@ impl Intake {
         let bytes = BYTES_MAX.min(item.large as usize);
         let rounds = bytes.div_ceil(ROUND_BYTES).max(1) as i64;
         if flow.download.is_none() {
-            let left = item.message.expires() - batch.timeline.at(net.now()).fast;
+            let left = item.message.expires() - batch.timeline.at(net.now()).upper;
             let is_outrun = has_successor
                 && left < item.message.deadline / 2
                 && left < flow.round_took * rounds * LOGGING_FACTOR;

@@ -32,8 +32,8 @@ pub(crate) use self::{
     sieve::Sieve,
 };
 use crate::{
-    ActorId, Address, Age, Blob, ClientId, EndpointId, Fast, Kind, Letter, Moment, Outcome, Priority, Reason,
-    ShardId, Slow, Span, Terms, group::Membership,
+    ActorId, Address, Age, Blob, ClientId, EndpointId, Kind, Letter, LowerTime, Moment, Outcome, Priority,
+    Reason, ShardId, Span, Terms, UpperTime, group::GroupMembership,
 };
 
 /// No stream gets this far, and numbers below it cannot overflow.
@@ -173,13 +173,13 @@ pub(crate) struct Message {
     pub sent: Moment,
     pub deadline: Span,
     pub release: Span,
-    pub group: Option<Box<Membership>>,
+    pub group: Option<Box<GroupMembership>>,
 }
 
 impl Message {
     /// Stands in for one that is settled and gone. Should it ever arrive, it has long expired.
     pub(crate) fn tombstone() -> Self {
-        let sent = Moment { fast: Fast::LONG_AGO, slow: Slow::LONG_AGO };
+        let sent = Moment { upper: UpperTime::LONG_AGO, lower: LowerTime::LONG_AGO };
         let (deadline, release, payload) = Default::default();
         Self {
             sender: u32::MAX,
@@ -194,18 +194,18 @@ impl Message {
     }
 
     /// The deadline may have passed.
-    pub(crate) fn expires(&self) -> Fast {
-        self.sent.fast + self.deadline
+    pub(crate) fn expires(&self) -> UpperTime {
+        self.sent.upper + self.deadline
     }
 
     /// The deadline has surely passed.
-    pub(crate) fn expired(&self) -> Slow {
-        self.sent.slow + self.deadline
+    pub(crate) fn expired(&self) -> LowerTime {
+        self.sent.lower + self.deadline
     }
 
     /// The release has surely come. With none, having arrived is proof enough.
-    pub(crate) fn opens(&self) -> Slow {
-        if self.release > Span::ZERO { self.sent.slow + self.release } else { Slow::LONG_AGO }
+    pub(crate) fn opens(&self) -> LowerTime {
+        if self.release > Span::ZERO { self.sent.lower + self.release } else { LowerTime::LONG_AGO }
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -228,8 +228,8 @@ impl Message {
 pub(crate) enum Status {
     Accepted,
     Delivered {
-        from: Fast,
-        until: Slow,
+        from: UpperTime,
+        until: LowerTime,
     },
     Refused(Arc<Reason>),
     Missed(Arc<Reason>),
@@ -259,9 +259,10 @@ impl Status {
     pub(crate) fn outcome(&self, now: Moment) -> Outcome {
         match self {
             Self::Accepted => Outcome::Accepted,
-            Self::Delivered { from, until } => {
-                Outcome::Delivered(Age { least: (now.slow - *until).max(Span::ZERO), most: now.fast - *from })
-            }
+            Self::Delivered { from, until } => Outcome::Delivered(Age {
+                least: (now.lower - *until).max(Span::ZERO),
+                most: now.upper - *from,
+            }),
             Self::Refused(reason) => Outcome::Refused((**reason).clone()),
             Self::Missed(reason) => Outcome::Missed((**reason).clone()),
             Self::Unconfirmed { last } => Outcome::Unconfirmed { last: *last },
@@ -272,7 +273,7 @@ impl Status {
     /// Moves it between timelines, given the same moment on both.
     pub(crate) fn convert(&mut self, theirs: Moment, ours: Moment) {
         if let Self::Delivered { from, until } = self {
-            (*from, *until) = (ours.fast - (theirs.fast - *from), ours.slow - (theirs.slow - *until));
+            (*from, *until) = (ours.upper - (theirs.upper - *from), ours.lower - (theirs.lower - *until));
         }
     }
 

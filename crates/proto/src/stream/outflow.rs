@@ -12,7 +12,9 @@ use std::{
 use rustc_hash::FxHashMap;
 
 use super::{Epoch, Message, Party, Room, Share, Sieve, Status, StreamKey, Track, throttle::Throttle};
-use crate::{Fast, Instant, NodeId, Settings, Slow, Span, Term, Ticket, net::Haste, state::shrink_queue};
+use crate::{
+    Instant, LowerTime, NodeId, Settings, Span, Term, Ticket, UpperTime, net::SendBy, state::shrink_queue,
+};
 
 /// The most messages that one frame asks about.
 const ASKED_MAX: usize = 1024;
@@ -77,7 +79,7 @@ pub(super) struct Outflow {
     final_aside: Vec<u64>,
     /// How many are `Unconfirmed`, and when that becomes final. Some of these may have settled since.
     unconfirmed: usize,
-    last_words: BinaryHeap<Reverse<(Slow, u64)>>,
+    last_words: BinaryHeap<Reverse<(LowerTime, u64)>>,
     /// What the receiver may forget, and what it was last told of that.
     pub floor: u64,
     pub floor_said: u64,
@@ -107,14 +109,14 @@ pub(super) struct Outflow {
     indexed: u64,
     pub throttle: Option<Throttle>,
     /// Until then, the receiver is taken to have no use for a message whose time is nearly up.
-    pub sheds_until: Fast,
-    pub haste: Haste,
+    pub sheds_until: UpperTime,
+    pub send_by: SendBy,
     pub listed: bool,
     /// No open flight's outcome is overdue before this.
-    review_at: Slow,
-    review_aside_at: Slow,
+    review_at: LowerTime,
+    review_aside_at: LowerTime,
     /// When an overdue one must be reported, and the exact alarm for that.
-    pub give_up_at: Slow,
+    pub give_up_at: LowerTime,
     pub alarm_at: Instant,
     /// No unanswered flight is overdue before this.
     pub resend_at: Instant,
@@ -153,12 +155,12 @@ impl Outflow {
             latest: FxHashMap::default(),
             indexed: base,
             throttle: None,
-            sheds_until: Fast::LONG_AGO,
-            haste: Haste::NONE,
+            sheds_until: UpperTime::LONG_AGO,
+            send_by: SendBy::NONE,
             listed: false,
-            review_at: Slow::NEVER,
-            review_aside_at: Slow::NEVER,
-            give_up_at: Slow::NEVER,
+            review_at: LowerTime::NEVER,
+            review_aside_at: LowerTime::NEVER,
+            give_up_at: LowerTime::NEVER,
             alarm_at: Instant::NEVER,
             resend_at: Instant::NEVER,
             tries: 0,
@@ -240,8 +242,8 @@ impl Outflow {
     }
 
     /// When something may next have to be asked about or reported.
-    pub(super) fn review_at(&self) -> Slow {
-        let last_word = self.last_words.peek().map_or(Slow::NEVER, |first| first.0.0);
+    pub(super) fn review_at(&self) -> LowerTime {
+        let last_word = self.last_words.peek().map_or(LowerTime::NEVER, |first| first.0.0);
         self.review_at.min(self.review_aside_at).min(last_word)
     }
 
@@ -268,9 +270,9 @@ impl Outflow {
     }
 
     /// When the first message was sent that waits for the window to open.
-    pub(super) fn stuck_since(&self, track: Track, from: Party) -> Option<Slow> {
+    pub(super) fn stuck_since(&self, track: Track, from: Party) -> Option<LowerTime> {
         let is_shut = self.is_held || !track.is_safety() && self.bytes_in_flight >= track.window(from);
-        self.flight(self.sent).filter(|_| is_shut).map(|first| first.message.sent.slow)
+        self.flight(self.sent).filter(|_| is_shut).map(|first| first.message.sent.lower)
     }
 
     /// All that an actor queues is replicated, and whatever it sends next to the same actors waits behind it.
@@ -307,7 +309,7 @@ impl Outflow {
     }
 
     /// Frees what is settled.
-    pub(super) fn tidy(&mut self, stream: StreamKey, room: &mut Room, now: Slow) {
+    pub(super) fn tidy(&mut self, stream: StreamKey, room: &mut Room, now: LowerTime) {
         self.move_cursors();
         for seq in self.final_aside.drain(..) {
             self.aside.remove(&seq).into_iter().for_each(|flight| flight.give_back(stream, room));
@@ -318,7 +320,7 @@ impl Outflow {
             let is_in_the_way = || {
                 self.final_bytes >= ASIDE_FREES_MIN.max(self.bytes / 2)
                     && self.base < self.unanswered.min(self.published).min(slice_end)
-                    && now - first.message.sent.slow > ASIDE_AFTER
+                    && now - first.message.sent.lower > ASIDE_AFTER
             };
             if first.told != Told::Final && !is_in_the_way() {
                 break;
@@ -334,11 +336,11 @@ impl Outflow {
             self.latest.retain(|_, seq| *seq >= self.unanswered);
         }
         if self.flights.is_empty() {
-            self.review_at = Slow::NEVER;
+            self.review_at = LowerTime::NEVER;
             self.latest.shrink_to(UNINDEXED_MAX as usize);
         }
         if self.aside.is_empty() {
-            (self.review_aside_at, self.unsieved) = (Slow::NEVER, 0);
+            (self.review_aside_at, self.unsieved) = (LowerTime::NEVER, 0);
         }
         if self.unconfirmed == 0 {
             self.last_words = BinaryHeap::new();
@@ -402,13 +404,13 @@ impl Outflow {
     /// Reports what can wait no longer. True if some outcome should be asked for.
     pub(super) fn review(
         &mut self,
-        now: Slow,
+        now: LowerTime,
         settings: &Settings,
         tell: &mut impl FnMut(u64, &Flight, &Status),
     ) -> bool {
-        let (mut given_up, mut give_up_at) = (Vec::new(), Slow::NEVER);
+        let (mut given_up, mut give_up_at) = (Vec::new(), LowerTime::NEVER);
         let mut look = |flights: &mut dyn Iterator<Item = (u64, &Flight)>| {
-            let mut next = Slow::NEVER;
+            let mut next = LowerTime::NEVER;
             for (seq, flight) in flights.filter(|(_, flight)| flight.told == Told::Nothing) {
                 let expired = flight.message.expired();
                 if expired + settings.ask_after() > now {
@@ -422,7 +424,7 @@ impl Outflow {
             }
             next
         };
-        let kept = if now < self.give_up_at { self.give_up_at } else { Slow::NEVER };
+        let kept = if now < self.give_up_at { self.give_up_at } else { LowerTime::NEVER };
         if self.review_aside_at <= now {
             self.review_aside_at = look(&mut self.aside.iter().map(|(&seq, flight)| (seq, flight)));
         }
@@ -430,7 +432,7 @@ impl Outflow {
             let open = self.flights.range((self.closed - self.base) as usize..);
             self.review_at = look(&mut (self.closed..).zip(open));
         }
-        let is_overdue = give_up_at != Slow::NEVER;
+        let is_overdue = give_up_at != LowerTime::NEVER;
         self.give_up_at = give_up_at.min(kept);
         for seq in given_up {
             tell(seq, self.mark(seq, Told::Unconfirmed, settings), &Status::Unconfirmed { last: false });

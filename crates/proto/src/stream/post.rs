@@ -7,7 +7,7 @@ use crate::{
     Address, Age, BYTES_MAX, ClientId, Cluster, EndpointId, GROUP_MEMBERS_MAX, HORIZON, Letter, Moment,
     Priority, Reason, SAFETY_BYTES_MAX, Span, Term, Terms, Ticket,
     brake::{COMMAND_LIFE_MAX, MARK_BYTES_MAX},
-    group::{GroupId, Membership},
+    group::{GroupId, GroupMembership},
 };
 
 #[derive(Debug)]
@@ -30,7 +30,7 @@ impl Poster<'_> {
     pub(crate) fn letter(&mut self, letter: &Letter, terms: &Terms) -> Result<Posting, Reason> {
         let message = self.message(letter, terms)?;
         let stream = StreamKey { party: self.party(letter.to)?, track: Track::for_letter(letter, terms) };
-        self.outbound.make_room(stream, &message, self.at.fast, &self.cluster.settings)?;
+        self.outbound.make_room(stream, &message, self.at.upper, &self.cluster.settings)?;
         Ok(Posting { stream, message })
     }
 
@@ -73,7 +73,7 @@ impl Poster<'_> {
             _ => Err(Reason::InvalidGroup),
         };
         let members = letters.iter().map(member).collect::<Result<Vec<_>, _>>()?;
-        let memberships = Membership::of(
+        let memberships = GroupMembership::of(
             GroupId { ticket, from: self.from, term: Term(0) },
             &members,
             ordered,

@@ -23,6 +23,6 @@ impl Outbound {
         let sent = |seq| Some(self.flight(MessageId { stream: stream.at_sender(), seq })?.message.sent);
         let (first, times) = (range.start, range.take(SendTimes::COUNT_MAX as usize).map(sent).collect());
         let answer = SendTimes { stream, first, stamp: Stamp::of(timeline, net.now()), times };
-        net.send(asker, net.pace.at_once(Lane::Prompt), Frame::SendTimes(Box::new(answer)));
+        net.send(asker, net.step.at_once(Lane::Prompt), Frame::SendTimes(Box::new(answer)));
     }
 }

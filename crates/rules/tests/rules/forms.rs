@@ -52,11 +52,11 @@ fn a_blackout_makes_permits_stale_and_does_not_count_as_waiting() {
         "{TWISTLOCK} }}\nseparation = {{ message = 'Lower', after = 'Locked', at_least = '50ms' }}"
     ));
     shard.turn("Locked", "A", 0, 1);
-    let after = Moment { fast: at(86_400_000).fast, slow: at(2).slow };
-    assert!(matches!(shard.gate(message("Lift", "A"), after), Gate::Closed { retry: Slow::NEVER, .. }));
+    let after = Moment { upper: at(86_400_000).upper, lower: at(2).lower };
+    assert!(matches!(shard.gate(message("Lift", "A"), after), Gate::Closed { retry: LowerTime::NEVER, .. }));
     shard.tick(after);
     assert!(
-        matches!(shard.gate(message("Lower", "A"), after), Gate::Closed { retry, .. } if retry == at(51).slow)
+        matches!(shard.gate(message("Lower", "A"), after), Gate::Closed { retry, .. } if retry == at(51).lower)
     );
     shard.tick(after + Span::millis(60));
     assert!(shard.cells.is_empty());
@@ -147,7 +147,7 @@ fn recurring_windows_count_from_their_anchor_and_narrow_with_doubt() {
     shard.turn("Beat", "", 0, 2);
     let opens = [11, 12, 39, 40, 111, 312].map(|ms| shard.open("Lift", "", ms));
     assert_eq!(opens, [None, Some(40), Some(40), None, None, Some(340)]);
-    shard.tick(Moment { fast: at(70_030).fast, slow: at(70_000).slow });
+    shard.tick(Moment { upper: at(70_030).upper, lower: at(70_000).lower });
     assert!(shard.cells.is_empty());
 }
 

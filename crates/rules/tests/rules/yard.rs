@@ -141,11 +141,11 @@ impl Shard {
     }
 
     pub(crate) fn tick(&mut self, now: Moment) {
-        let due = self.cells.take_due(now.fast);
+        let due = self.cells.take_due(now.upper);
         self.apply(
             due.iter().flat_map(|key| self.rules.due(key, self.cells.get(key).unwrap(), now)).collect(),
         );
-        let is_due = |key| self.cells.get(key).unwrap().due() <= now.fast;
+        let is_due = |key| self.cells.get(key).unwrap().due() <= now.upper;
         assert!(!self.cells.keys().any(is_due), "a cell stayed due");
     }
 

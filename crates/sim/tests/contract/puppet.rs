@@ -47,7 +47,7 @@ pub(crate) struct Seen {
     /// In true time.
     pub(crate) started: Span,
     pub(crate) ended: Span,
-    pub(crate) timeline: Fast,
+    pub(crate) timeline: UpperTime,
     pub(crate) payload_bytes: usize,
     pub(crate) latched: bool,
     /// For a report, how long a group kept it waiting.

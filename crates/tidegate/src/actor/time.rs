@@ -3,7 +3,7 @@
 use std::ops::Sub;
 
 use serde::{Deserialize, Serialize};
-use tidegate_proto::{Age, Fast, Moment, Slow};
+use tidegate_proto::{Age, LowerTime, Moment, UpperTime};
 
 /// A moment in one actor's life. It can be kept in the actor's state, and means nothing to another actor.
 ///
@@ -22,11 +22,11 @@ impl Time {
     }
 
     pub(super) fn of(moment: Moment) -> Self {
-        Self(moment.slow.0, moment.fast.0)
+        Self(moment.lower.0, moment.upper.0)
     }
 
     fn moment(self) -> Moment {
-        Moment { slow: Slow(self.0), fast: Fast(self.1) }
+        Moment { lower: LowerTime(self.0), upper: UpperTime(self.1) }
     }
 }
 

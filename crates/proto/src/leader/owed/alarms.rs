@@ -10,7 +10,8 @@ use super::{
     Debt,
 };
 use crate::{
-    ActorId, Address, Fast, HORIZON, Kind, Letter, Part, Priority, Reason, Span, Terms, codec, name_hash,
+    ActorId, Address, HORIZON, Kind, Letter, Part, Priority, Reason, Span, Terms, UpperTime, codec,
+    name_hash,
     observe::Trouble,
     program::Effect,
     rules::{Change, Recipient},
@@ -102,8 +103,8 @@ impl Leading<'_> {
             message.release = tightened.release.unwrap_or_default();
         }
         let cost = own.map_or(Span::ZERO, |slot| self.plan(slot, alarm.kind).1);
-        let due = self.now.fast + alarm.deadline.min(message.deadline);
-        let carried = Arc::new(Carried { from, message, gives_up: [Fast::NEVER; 2] });
+        let due = self.now.upper + alarm.deadline.min(message.deadline);
+        let carried = Arc::new(Carried { from, message, gives_up: [UpperTime::NEVER; 2] });
         Item::new(slot, part, Work::Alarm { key, carried }, cost, due)
     }
 
@@ -177,7 +178,7 @@ impl Leading<'_> {
         }
         // A safety alarm's commands run from this try, and an ordinary one keeps its wait for a release.
         if item.part == Part::Latch
-            || message.expires().min(self.standing_limit(*from, message)) <= self.now.fast
+            || message.expires().min(self.standing_limit(*from, message)) <= self.now.upper
         {
             let work = self.item_of(key, &alarm).work;
             self.end_claim(number, None);
@@ -231,7 +232,7 @@ impl Leading<'_> {
             self.refuse(id, message, reason);
             return true;
         };
-        let status = Status::Delivered { from: self.now.fast, until: self.now.slow };
+        let status = Status::Delivered { from: self.now.upper, until: self.now.lower };
         let mut ops = vec![Op::Reject { stream: id.stream, count: 1, status }];
         if alarm.member_of.is_none_or(|set| self.is_member(set, message)) {
             ops.push(Op::Alarm(AlarmChange::Raise(Box::new(alarm))));

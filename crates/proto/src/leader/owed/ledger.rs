@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Part, Slow, Span,
+    LowerTime, Part, Span,
     state::{TimerId, Timers},
 };
 
@@ -27,7 +27,7 @@ pub(in crate::leader) enum Debt {
     Start {
         slot: u32,
     },
-    Notice {
+    PendingReport {
         slot: u32,
         seq: u64,
     },
@@ -53,9 +53,9 @@ struct Entry {
 pub(in crate::leader) struct Ledger {
     entries: FxHashMap<Debt, Entry>,
     /// By [`Part`], the timers that are not on the agenda, by when they ring.
-    calendar: [BTreeSet<(Slow, TimerId)>; 2],
+    calendar: [BTreeSet<(LowerTime, TimerId)>; 2],
     /// By [`Part`], when the first of those rings. Every step asks.
-    first: [Option<Slow>; 2],
+    first: [Option<LowerTime>; 2],
     /// By [`Part`], the number and cost of the fresh ones.
     fresh: [(usize, Span); 2],
     /// How many safety alarms each actor is owed.
@@ -131,12 +131,12 @@ impl Ledger {
         self.holds.contains_key(&slot)
     }
 
-    pub(super) fn enter(&mut self, part: Part, rings: Slow, id: TimerId) {
+    pub(super) fn enter(&mut self, part: Part, rings: LowerTime, id: TimerId) {
         self.calendar[part as usize].insert((rings, id));
         self.first[part as usize] = Some(self.first(part).map_or(rings, |first| first.min(rings)));
     }
 
-    pub(super) fn strike(&mut self, part: Part, rings: Slow, id: TimerId) {
+    pub(super) fn strike(&mut self, part: Part, rings: LowerTime, id: TimerId) {
         self.calendar[part as usize].remove(&(rings, id));
         self.note_first(part);
     }
@@ -146,7 +146,7 @@ impl Ledger {
     }
 
     /// Whether the agenda has room for a timer that rings then. Half of the room is kept for those that are due.
-    pub(super) fn has_room(&self, part: Part, rings: Slow, now: Slow) -> bool {
+    pub(super) fn has_room(&self, part: Part, rings: LowerTime, now: LowerTime) -> bool {
         self.fresh[part as usize].0 < FRESH_MAX[part as usize] / if rings <= now { 1 } else { 2 }
     }
 
@@ -156,18 +156,18 @@ impl Ledger {
     }
 
     /// When the first timer that is not on the agenda rings.
-    pub(super) fn first(&self, part: Part) -> Option<Slow> {
+    pub(super) fn first(&self, part: Part) -> Option<LowerTime> {
         self.first[part as usize]
     }
 
     /// Timers usually reach the agenda at a tick, well before this.
-    pub(in crate::leader) fn next_wake(&self) -> Option<Slow> {
+    pub(in crate::leader) fn next_wake(&self) -> Option<LowerTime> {
         let next = |part| self.first(part).filter(|&rings| self.has_room(part, rings, rings));
         [Part::Body, Part::Latch].into_iter().filter_map(next).min()
     }
 
     /// The next timer for the agenda, if one rings by `horizon` and there is room.
-    pub(super) fn poll(&mut self, part: Part, now: Slow, horizon: Slow) -> Option<TimerId> {
+    pub(super) fn poll(&mut self, part: Part, now: LowerTime, horizon: LowerTime) -> Option<TimerId> {
         self.first(part).filter(|&rings| rings <= horizon && self.has_room(part, rings, now))?;
         let (_, id) = self.calendar[part as usize].pop_first()?;
         self.note_first(part);

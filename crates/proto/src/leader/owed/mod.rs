@@ -23,10 +23,10 @@ use super::{
     costs::Costs,
 };
 use crate::{
-    ActorId, Address, Blob, Fast, Part, Reason, Report, START, Span, Ticket,
+    ActorId, Address, Blob, Part, Reason, Report, START, Span, Ticket, UpperTime,
     job::Cause,
     observe::Trouble,
-    state::{AlarmChange, Notice, Op},
+    state::{AlarmChange, Op, PendingReport},
     stream::Status,
 };
 
@@ -53,7 +53,7 @@ impl Item {
         match self.work {
             Work::Message { .. } => None,
             Work::Start => Some(Debt::Start { slot }),
-            Work::Notice { seq, .. } => Some(Debt::Notice { slot, seq }),
+            Work::PendingReport { seq, .. } => Some(Debt::PendingReport { slot, seq }),
             Work::Timer { key, .. } => Some(Debt::Timer((slot, key))),
             Work::Alarm { key, .. } => Some(Debt::Alarm { key }),
         }
@@ -79,22 +79,22 @@ impl Leading<'_> {
     /// Schedules this notice, or with none the actor's first turn.
     pub(super) fn schedule_soon(&mut self, slot: u32, notice: Option<u64>) {
         let stored = notice.and_then(|seq| self.state.notices.item(slot, seq)?.as_ref());
-        let logged = stored.and_then(|notice| notice.logged).unwrap_or(self.now.fast);
+        let logged = stored.and_then(|notice| notice.logged).unwrap_or(self.now.upper);
         // A failure's report has a bound, so it does not queue behind what is overdue if much of that may be gone.
         let is_last_resort = stored.is_some_and(|notice| match notice.status {
             Status::Unconfirmed { last } => !last,
             Status::Delivered { .. } => false,
-            _ => self.host.net.pace.strained,
+            _ => self.host.net.step.strained,
         });
         let within = if is_last_resort { Span::secs(-1) } else { NOTICE_WITHIN };
-        let work = notice.map_or(Work::Start, |seq| Work::Notice { seq, logged, is_queued: true });
+        let work = notice.map_or(Work::Start, |seq| Work::PendingReport { seq, logged, is_queued: true });
         let cost = self.plan(slot, Costs::OTHER).1;
-        self.schedule_owed(Item::new(slot, Part::Body, work, cost, self.now.fast + within), true);
+        self.schedule_owed(Item::new(slot, Part::Body, work, cost, self.now.upper + within), true);
     }
 
     fn schedule_owed(&mut self, item: Item, ready: bool) -> u64 {
         let (number, debt) = (self.leader.agenda.internal_number(), item.debt().expect("it is no message"));
-        self.leader.agenda.insert(self.now.fast, number, item, ready);
+        self.leader.agenda.insert(self.now.upper, number, item, ready);
         self.leader.owed.place(debt, Some(number));
         number
     }
@@ -105,7 +105,7 @@ impl Leading<'_> {
         match debt {
             Debt::Alarm { key } => self.take_alarm(number, key),
             Debt::Timer(id) => self.take_timer(number, id),
-            Debt::Start { .. } | Debt::Notice { .. } => true,
+            Debt::Start { .. } | Debt::PendingReport { .. } => true,
         }
     }
 
@@ -124,8 +124,8 @@ impl Leading<'_> {
                 let (kind, payload) = (carried.message.kind, carried.message.payload.clone());
                 Cause::Alarm { from: carried.from, kind, payload }
             }
-            Work::Notice { seq, .. } => {
-                let Notice { ticket, to, kind, ref status, ref payload, .. } =
+            Work::PendingReport { seq, .. } => {
+                let PendingReport { ticket, to, kind, ref status, ref payload, .. } =
                     *self.state.notices.item(slot, seq)?.as_ref()?;
                 let payload = (!matches!(status, Status::Delivered { .. })).then(|| payload.clone());
                 let (outcome, held) = (status.outcome(self.now), self.leader.agenda.get(number)?.held);
@@ -138,7 +138,7 @@ impl Leading<'_> {
     pub(super) fn settling(debt: Debt) -> Op {
         match debt {
             Debt::Start { slot } => Op::Started { slot },
-            Debt::Notice { slot, seq } => Op::Told { slot, seq },
+            Debt::PendingReport { slot, seq } => Op::Told { slot, seq },
             Debt::Timer((slot, key)) => Op::Timer { slot, key, timer: None },
             Debt::Alarm { key } => Op::Alarm(AlarmChange::Done(key)),
         }
@@ -167,7 +167,7 @@ impl Leading<'_> {
         let is_last = again == Again::Never
             || match debt {
                 Debt::Start { .. } => failures == START_TRIES,
-                Debt::Notice { .. } => failures == NOTICE_TRIES,
+                Debt::PendingReport { .. } => failures == NOTICE_TRIES,
                 Debt::Timer(_) | Debt::Alarm { .. } => false,
             };
         if let Debt::Alarm { key } = debt {
@@ -187,15 +187,15 @@ impl Leading<'_> {
         self.end_claim(number, None);
         // Under a new number, so that nothing that was to wake it cuts the wait short.
         let Some(mut item) = self.leader.agenda.remove(number) else { return };
-        if let Work::Notice { is_queued, .. } = &mut item.work {
+        if let Work::PendingReport { is_queued, .. } = &mut item.work {
             *is_queued = false;
         }
-        self.retry_after(Item::new(slot, part, item.work, item.cost, self.now.fast), wait);
+        self.retry_after(Item::new(slot, part, item.work, item.cost, self.now.upper), wait);
     }
 
     fn retry_after(&mut self, mut item: Item, wait: Span) {
         // Failing work must not press on that which is sound.
-        item.due = self.now.fast + wait * 2;
+        item.due = self.now.upper + wait * 2;
         let exact = item.part == Part::Latch;
         let number = self.schedule_owed(item, false);
         self.leader.agenda.start(number, Stage::Blocked);
@@ -208,7 +208,7 @@ impl Leading<'_> {
         let (slot, Some(debt)) = (item.slot, item.debt()) else { return };
         item.ran = None;
         self.note_owed_failure(number, &reason);
-        if let Debt::Notice { .. } = debt {
+        if let Debt::PendingReport { .. } = debt {
             let shard = self.leader.shard.0;
             self.host.report_trouble(REPORT_FAILED, format_args!("actor {shard}.{slot}"));
         }
@@ -222,15 +222,21 @@ impl Leading<'_> {
         let (slot, kind, payload) = match debt {
             Debt::Start { slot } => (slot, START, Blob::default()),
             Debt::Timer(id) => self.state.timers.get(&id).map(|it| (id.0, it.kind, it.payload.clone()))?,
-            Debt::Notice { .. } => return None,
+            Debt::PendingReport { .. } => return None,
             Debt::Alarm { key } => {
                 let alarm = &self.state.added.alarms.get(&key)?.alarm;
                 let is_ours = alarm.from.shard == self.leader.shard;
                 return is_ours.then(|| Op::Notify { slot: alarm.from.slot, notice: alarm.notice(status) });
             }
         };
-        let notice =
-            Notice { ticket: Ticket::RUNTIME, to: self.address(slot), kind, status, payload, logged: None };
+        let notice = PendingReport {
+            ticket: Ticket::RUNTIME,
+            to: self.address(slot),
+            kind,
+            status,
+            payload,
+            logged: None,
+        };
         Some(Op::Notify { slot, notice })
     }
 
@@ -264,13 +270,13 @@ impl Leading<'_> {
         let waits_for_pass =
             matches!(reason, Reason::Constraint { waited_for, .. } if **waited_for == *A_PASS);
         let gives_up = carried.gives_up[usize::from(waits_for_pass)].min(carried.message.expires());
-        if self.now.fast >= gives_up && matches!(item.work, Work::Timer { .. }) {
+        if self.now.upper >= gives_up && matches!(item.work, Work::Timer { .. }) {
             return self.give_up(number, reason.clone());
         }
         // Its time is not reserved while it waits.
         self.leader.agenda.start(number, Stage::Blocked);
-        if gives_up != Fast::NEVER {
-            self.leader.agenda.set_alarm(number, self.leader.timeline.when_fast(gives_up), true);
+        if gives_up != UpperTime::NEVER {
+            self.leader.agenda.set_alarm(number, self.leader.timeline.when_upper(gives_up), true);
         }
     }
 

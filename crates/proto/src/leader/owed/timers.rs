@@ -10,7 +10,8 @@ use super::{
     Debt,
 };
 use crate::{
-    Fast, HORIZON, Instant, Lane, Letter, Moment, Part, Priority, Reason, Slow, Span, Terms, Ticket,
+    HORIZON, Instant, Lane, Letter, LowerTime, Moment, Part, Priority, Reason, Span, Terms, Ticket,
+    UpperTime,
     program::Effect,
     state::{Author, Op, Timer, TimerId, TimerTerms},
     stream::Message,
@@ -36,7 +37,7 @@ impl Leading<'_> {
         }
         let &Effect::SetTimer { key, after, slack, deadline, kind, ref payload } = effect else { return };
         let timer =
-            Timer { due: at.slow + after, slack: slack.max(Span::ZERO), kind, payload: payload.clone() };
+            Timer { due: at.lower + after, slack: slack.max(Span::ZERO), kind, payload: payload.clone() };
         let waited =
             if self.leader.rules.has_terms(kind) || self.is_resume(slot, kind) { after } else { Span::ZERO };
         let terms = TimerTerms { deadline, waited };
@@ -67,7 +68,7 @@ impl Leading<'_> {
         self.set_listed_timers();
         let mut left = SLICE;
         while left > 0
-            && (self.leader.owed.is_resuming() || self.host.net.pace.on_tick)
+            && (self.leader.owed.is_resuming() || self.host.net.step.on_tick)
             && let Some(at) = self.leader.owed.next_bucket()
         {
             for id in self.state.timers.bucket(at).map(|(&id, _)| id).collect::<Vec<_>>() {
@@ -82,7 +83,7 @@ impl Leading<'_> {
         self.leader.unfinished |= self.leader.owed.is_resuming();
         for part in [Part::Latch, Part::Body] {
             for _ in 0..SLICE {
-                let Some(id) = self.leader.owed.poll(part, self.now.slow, self.horizon()) else { break };
+                let Some(id) = self.leader.owed.poll(part, self.now.lower, self.horizon()) else { break };
                 self.schedule_timer(id);
             }
         }
@@ -106,15 +107,15 @@ impl Leading<'_> {
         }
         ops.push(Op::TimerListRead { slot, read: list.read });
         self.log_together(ops, 0);
-        self.hasten(self.host.net.pace.at_once(Lane::Prompt));
+        self.seal_by(self.host.net.step.at_once(Lane::Prompt));
         self.leader.unfinished = true;
         if list.read == list.bytes.len() {
             self.unpark(slot);
         }
     }
 
-    fn horizon(&self) -> Slow {
-        self.now.slow + self.host.net.pace.tick * LEAD_TICKS
+    fn horizon(&self) -> LowerTime {
+        self.now.lower + self.host.net.step.tick * LEAD_TICKS
     }
 
     fn enter_timer(&mut self, id: TimerId) {
@@ -123,7 +124,7 @@ impl Leading<'_> {
         let part = self.plan(id.0, kind).0.unwrap_or(Part::Body);
         let owed = &self.leader.owed;
         let is_next = rings <= self.horizon() && owed.first(part).is_none_or(|first| rings < first);
-        if is_next && owed.has_room(part, rings, self.now.slow) {
+        if is_next && owed.has_room(part, rings, self.now.lower) {
             self.schedule_timer(id);
         } else {
             self.leader.owed.enter(part, rings, id);
@@ -131,8 +132,8 @@ impl Leading<'_> {
     }
 
     /// Ringing as late as its slack allows lets one turn do more. One that can be missed needs all of its time.
-    fn rings(&self, timer: &Timer, terms: Option<&TimerTerms>) -> Slow {
-        let tick = self.host.net.pace.tick;
+    fn rings(&self, timer: &Timer, terms: Option<&TimerTerms>) -> LowerTime {
+        let tick = self.host.net.step.tick;
         if terms.is_some() || self.leader.rules.watches(timer.kind) {
             timer.due
         } else {
@@ -142,7 +143,7 @@ impl Leading<'_> {
 
     fn schedule_timer(&mut self, id @ (slot, key): TimerId) {
         let Some(timer) = self.state.timers.get(&id).cloned() else { return };
-        let (terms, pace) = (self.state.added.timer_terms.get(&id).copied(), self.host.net.pace);
+        let (terms, step) = (self.state.added.timer_terms.get(&id).copied(), self.host.net.step);
         let (part, cost) = self.plan(slot, timer.kind);
         let part = part.unwrap_or(Part::Body);
         let is_ruled =
@@ -153,31 +154,31 @@ impl Leading<'_> {
 
         // Timers on a common grid share a batch.
         let (exact, due) =
-            (left < pace.tick || part == Part::Latch, self.leader.timeline.when_slow(timer.due));
+            (left < step.tick || part == Part::Latch, self.leader.timeline.when_lower(timer.due));
         let spare =
             if part == Part::Latch { Span::ZERO } else { self.rings(&timer, terms.as_ref()) - timer.due };
-        let tick = pace.tick.0;
+        let tick = step.tick.0;
         let grid = if exact { 1 << spare.0.max(1).ilog2() } else { (tick * (spare.0 / tick).min(2)).max(1) };
         let at = Instant((due + spare).0 - (due + spare).0.rem_euclid(grid));
         // However many timers are overdue, they leave accepted messages their time.
-        let earliest = self.now.fast + self.leader.owed.backlog(part) * 2;
-        let ends = self.now.fast + (timer.due - self.now.slow) + left;
-        let (is_due, work) = (at <= pace.now, Work::Timer { key, carried });
+        let earliest = self.now.upper + self.leader.owed.backlog(part) * 2;
+        let ends = self.now.upper + (timer.due - self.now.lower) + left;
+        let (is_due, work) = (at <= step.now, Work::Timer { key, carried });
         let mut item = Item::new(slot, part, work, cost, if is_due { ends.max(earliest) } else { ends });
-        self.book_timer(&mut item, self.now.fast + (at - pace.now));
+        self.book_timer(&mut item, self.now.upper + (at - step.now));
         let number = self.leader.agenda.internal_number();
-        self.leader.agenda.insert(self.now.fast, number, item, false);
-        self.leader.agenda.set_alarm(number, at, exact || is_due && timer.due + left < self.now.slow);
+        self.leader.agenda.insert(self.now.upper, number, item, false);
+        self.leader.agenda.set_alarm(number, at, exact || is_due && timer.due + left < self.now.lower);
         self.leader.owed.place_timer(id, number, part, cost);
     }
 
     /// To rules, a timer is a message from its actor to itself, which was sent as it fell due.
     fn carried_by(&self, slot: u32, timer: &Timer, terms: TimerTerms, part: Part) -> Carried {
-        let mut sent = self.leader.timeline.at(self.leader.timeline.when_slow(timer.due));
+        let mut sent = self.leader.timeline.at(self.leader.timeline.when_lower(timer.due));
         let inherited = self.leader.inherited;
-        if timer.due <= inherited.slow {
+        if timer.due <= inherited.lower {
             // The time between the last leader and this one counts against it.
-            sent.fast = sent.fast.min(inherited.fast - (inherited.slow - timer.due));
+            sent.upper = sent.upper.min(inherited.upper - (inherited.lower - timer.due));
         }
         let (kind, payload, deadline) =
             (timer.kind, timer.payload.clone(), terms.deadline.unwrap_or(ENDLESS));
@@ -189,11 +190,11 @@ impl Leading<'_> {
             message.deadline = deadline.min(tightened.deadline.unwrap_or(deadline));
             message.release = tightened.release.map_or(release, |release| release - terms.waited);
         }
-        let slack_ends = sent.fast + timer.slack;
+        let slack_ends = sent.upper + timer.slack;
         Carried {
             from,
             message,
-            gives_up: [slack_ends, slack_ends.max(self.now.fast.max(sent.fast) + ANSWER_WITHIN)],
+            gives_up: [slack_ends, slack_ends.max(self.now.upper.max(sent.upper) + ANSWER_WITHIN)],
         }
     }
 
@@ -204,7 +205,7 @@ impl Leading<'_> {
             return false;
         };
         let waited = self.state.added.timer_terms.get(&id).map_or(Span::ZERO, |terms| terms.waited);
-        self.is_resume(id.0, timer.kind) && timer.due - waited <= stopped.slow
+        self.is_resume(id.0, timer.kind) && timer.due - waited <= stopped.lower
     }
 
     /// Whether a timer that dispatch has taken is for a turn of its own. Otherwise it is ended.
@@ -212,7 +213,7 @@ impl Leading<'_> {
         let Some(item) = self.leader.agenda.get(number) else { return false };
         let Some(Carried { from, message, gives_up }) = item.work.carried() else { return true };
         let subject = self.subject_from(*from, message);
-        if message.expires() <= self.now.fast {
+        if message.expires() <= self.now.upper {
             let reason = item.held_by.as_deref().cloned().unwrap_or(Reason::Expired);
             self.give_up(number, reason);
             return false;
@@ -223,8 +224,8 @@ impl Leading<'_> {
             return true;
         }
         // Only a message can be a member of a group. As one, it has a report if it fails.
-        let ends: Fast = gives_up[1].max(self.now.fast + ANSWER_WITHIN).min(message.expires());
-        let (priority, deadline) = (Priority::Control, (ends - self.now.fast).min(HORIZON));
+        let ends: UpperTime = gives_up[1].max(self.now.upper + ANSWER_WITHIN).min(message.expires());
+        let (priority, deadline) = (Priority::Control, (ends - self.now.upper).min(HORIZON));
         let terms =
             Terms { priority, deadline, release: Span::ZERO, backdate: Span::ZERO, report_success: false };
         let letter = Letter { to: *from, kind: message.kind, payload: message.payload.clone() };

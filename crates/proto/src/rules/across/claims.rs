@@ -2,9 +2,9 @@
 
 use rustc_hash::FxHashMap;
 
-use super::{Action, Present, RENEW, REPEAT, Serial, ToClaimant, ToKeeper, Word};
+use super::{Action, Present, RENEW, REPEAT, RuleMessage, Serial, ToClaimant, ToKeeper};
 use crate::{
-    ActorId, Fast, Moment, ShardId, Span, Term,
+    ActorId, Moment, ShardId, Span, Term, UpperTime,
     rules::{Timing, Touch},
 };
 
@@ -24,7 +24,7 @@ pub(crate) struct Claims {
 struct Claim {
     id: Serial,
     actor: ActorId,
-    deadline: Fast,
+    deadline: UpperTime,
     /// In the order of their shards. Passes are taken in this order, so claims cannot wait in a circle.
     keepers: Vec<(ShardId, Vec<Touch>)>,
     passes: Vec<Serial>,
@@ -32,9 +32,9 @@ struct Claim {
     /// holding others meanwhile could block the very message that would open it.
     watching: Option<usize>,
     /// When it was made or its last pass came, and the earliest of their limits.
-    since: Fast,
-    until: Fast,
-    repeat_at: Fast,
+    since: UpperTime,
+    until: UpperTime,
+    repeat_at: UpperTime,
     /// Whether the keeper has been heard since it was last asked.
     answered: bool,
 }
@@ -44,7 +44,7 @@ pub(crate) enum Standing {
     Unclaimed,
     Waiting,
     Passed {
-        until: Fast,
+        until: UpperTime,
     },
 }
 
@@ -53,26 +53,26 @@ impl Claim {
         self.keepers.get(self.watching.unwrap_or(self.passes.len()))
     }
 
-    fn ask(&mut self, now: Fast, out: &mut Vec<Action>) {
+    fn ask(&mut self, now: UpperTime, out: &mut Vec<Action>) {
         self.repeat_at = now + REPEAT;
         if let Some((keeper, touches)) = self.asking().cloned() {
             let word =
                 ToKeeper::Claim { claim: self.id, actor: self.actor, touches, deadline: self.deadline };
             let action = if std::mem::take(&mut self.answered) { Action::Say } else { Action::Insist };
-            out.push(action(keeper, Word::ToKeeper(word)));
+            out.push(action(keeper, RuleMessage::ToKeeper(word)));
         }
     }
 
     fn give_up(&mut self, out: &mut Vec<Action>) {
         if let Some(&(keeper, _)) = self.asking() {
-            out.push(Action::Say(keeper, Word::ToKeeper(ToKeeper::Withdraw { claim: self.id })));
+            out.push(Action::Say(keeper, RuleMessage::ToKeeper(ToKeeper::Withdraw { claim: self.id })));
         }
         out.extend(self.passes.drain(..).map(|pass| give_back(pass, self.id.shard, None)));
     }
 }
 
 fn give_back(pass: Serial, from: ShardId, used: Option<Timing>) -> Action {
-    Action::Vouch(pass.shard, Word::ToKeeper(ToKeeper::Return { pass, from, used }))
+    Action::Vouch(pass.shard, RuleMessage::ToKeeper(ToKeeper::Return { pass, from, used }))
 }
 
 impl Claims {
@@ -93,14 +93,14 @@ impl Claims {
         &mut self,
         message: u64,
         actor: ActorId,
-        deadline: Fast,
+        deadline: UpperTime,
         touches: &[Touch],
-        now: Fast,
+        now: UpperTime,
         out: &mut Vec<Action>,
     ) {
         let by_keeper = touches.chunk_by(|a, b| a.cell.shard == b.cell.shard);
         let keepers = by_keeper.map(|touches| (touches[0].cell.shard, touches.to_vec())).collect();
-        let (id, passes, until) = (self.serial.next(), Vec::new(), Fast::NEVER);
+        let (id, passes, until) = (self.serial.next(), Vec::new(), UpperTime::NEVER);
         let mut claim = Claim {
             id,
             actor,
@@ -118,7 +118,7 @@ impl Claims {
         self.claims.insert(message, claim);
     }
 
-    pub(crate) fn standing(&self, message: u64, now: Fast) -> Standing {
+    pub(crate) fn standing(&self, message: u64, now: UpperTime) -> Standing {
         match self.claims.get(&message) {
             Some(claim) if claim.asking().is_some() => Standing::Waiting,
             Some(claim) if now < claim.until => Standing::Passed { until: claim.until },
@@ -133,7 +133,7 @@ impl Claims {
     }
 
     /// The messages that have had all their passes for a while.
-    pub(crate) fn idle(&self, now: Fast) -> Vec<u64> {
+    pub(crate) fn idle(&self, now: UpperTime) -> Vec<u64> {
         let idle =
             self.claims.iter().filter(|(_, claim)| claim.asking().is_none() && claim.since + REPEAT <= now);
         idle.map(|(&message, _)| message).collect()
@@ -158,7 +158,7 @@ impl Claims {
     }
 
     pub(crate) fn hear(&mut self, word: ToClaimant, uses: &Uses, present: Present, out: &mut Vec<Action>) {
-        let (now, term) = (present.ours.fast, self.serial.term);
+        let (now, term) = (present.ours.upper, self.serial.term);
         match word {
             ToClaimant::Queued { claim } => {
                 if let Some((_, claim)) = self.find(claim) {
@@ -194,13 +194,13 @@ impl Claims {
             },
             ToClaimant::Returned { pass } if uses.contains_key(&pass) => out.push(Action::Use(pass, None)),
             ToClaimant::Returned { .. } => {}
-            ToClaimant::Join { claim, mut seat } => {
+            ToClaimant::Join { claim, mut place } => {
                 let Some((message, &mut Claim { since, .. })) = self.find(claim) else { return };
                 self.take(message);
-                seat.formed = present.ours.before(present.theirs.since(seat.formed));
+                place.formed = present.ours.before(present.theirs.since(place.formed));
                 // A cold link leaves much doubt about its age, but the group cannot be older than this claim.
-                seat.formed.fast = seat.formed.fast.max(since);
-                out.push(Action::Join(message, seat));
+                place.formed.upper = place.formed.upper.max(since);
+                out.push(Action::Join(message, place));
             }
         }
     }
@@ -211,10 +211,10 @@ impl Claims {
     }
 
     /// Takes a new name, so that no copy of a pass that was given back can be taken for a new one.
-    fn restart(&mut self, message: u64, watching: Option<usize>, now: Fast, out: &mut Vec<Action>) {
+    fn restart(&mut self, message: u64, watching: Option<usize>, now: UpperTime, out: &mut Vec<Action>) {
         let Some(mut claim) = self.take(message) else { return };
         claim.give_up(out);
-        (claim.id, claim.watching, claim.until) = (self.serial.next(), watching, Fast::NEVER);
+        (claim.id, claim.watching, claim.until) = (self.serial.next(), watching, UpperTime::NEVER);
         claim.ask(now, out);
         self.messages.insert(claim.id, message);
         self.claims.insert(message, claim);
@@ -223,21 +223,21 @@ impl Claims {
     /// Says again what may have been lost.
     pub(crate) fn sweep(&mut self, uses: &Uses, now: Moment, out: &mut Vec<Action>) {
         let hoards = |claim: &Claim| {
-            !claim.passes.is_empty() && claim.asking().is_some() && claim.since + HOARD_MAX < now.fast
+            !claim.passes.is_empty() && claim.asking().is_some() && claim.since + HOARD_MAX < now.upper
         };
         let hoarding = self
             .claims
             .iter()
             .filter(|(_, claim)| hoards(claim))
             .map(|(&message, claim)| (message, claim.passes.len()));
-        for (message, slow) in hoarding.collect::<Vec<_>>() {
-            self.restart(message, Some(slow), now.fast, out);
+        for (message, lower) in hoarding.collect::<Vec<_>>() {
+            self.restart(message, Some(lower), now.upper, out);
         }
         self.claims
             .values_mut()
-            .filter(|claim| claim.repeat_at <= now.fast)
-            .for_each(|claim| claim.ask(now.fast, out));
-        let unconfirmed = uses.iter().filter(|(_, timing)| timing.ended.fast + REPEAT <= now.fast);
+            .filter(|claim| claim.repeat_at <= now.upper)
+            .for_each(|claim| claim.ask(now.upper, out));
+        let unconfirmed = uses.iter().filter(|(_, timing)| timing.ended.upper + REPEAT <= now.upper);
         out.extend(unconfirmed.map(|(&pass, timing)| give_back(pass, self.serial.shard, Some(**timing))));
     }
 }

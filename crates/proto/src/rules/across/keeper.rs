@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Action, Loan, Present, RENEW, REPEAT, Seat, Serial, ToClaimant, ToKeeper, Word};
+use super::{Action, GroupPlace, Loan, Present, RENEW, REPEAT, RuleMessage, Serial, ToClaimant, ToKeeper};
 use crate::{
-    ActorId, Fast, Moment, Reason, ShardId, Slow, Span, Term,
+    ActorId, LowerTime, Moment, Reason, ShardId, Span, Term, UpperTime,
     rules::{CellKey, Cells, Form, Gate, Rule, Rules, Timing, Touch},
 };
 
@@ -31,16 +31,16 @@ pub(crate) struct Keeper {
 struct Waiter {
     actor: ActorId,
     touches: Vec<Touch>,
-    deadline: Fast,
-    heard: Fast,
-    retry: Slow,
+    deadline: UpperTime,
+    heard: UpperTime,
+    retry: LowerTime,
     /// What it was told, to say again if it asks again.
     held: Option<Reason>,
-    seat: Option<Seat>,
+    place: Option<GroupPlace>,
 }
 
 fn tell(shard: ShardId, word: ToClaimant) -> Action {
-    Action::Say(shard, Word::ToClaimant(word))
+    Action::Say(shard, RuleMessage::ToClaimant(word))
 }
 
 impl Loan {
@@ -50,23 +50,23 @@ impl Loan {
 
     fn offer(&self, pass: Serial) -> Action {
         let word = ToClaimant::Pass { claim: self.claim, pass, until: self.until };
-        Action::Vouch(self.claim.shard, Word::ToClaimant(word))
+        Action::Vouch(self.claim.shard, RuleMessage::ToClaimant(word))
     }
 
     /// The turn's times on the keeper's timeline. It lay between the loan and now.
     fn timing(&self, theirs: Timing, Present { ours, theirs: now }: Present, cells: &Cells) -> Timing {
         let since_end = now.since(theirs.ended).least.max(Span::ZERO);
         // Across a full stop, the two shards' clocks may both have lost the time.
-        let started = match Some(self.since.fast) <= cells.stopped_at() {
-            true => self.since.fast,
-            false => ours.before(now.since(theirs.started)).fast.max(self.since.fast),
+        let started = match Some(self.since.upper) <= cells.stopped_at() {
+            true => self.since.upper,
+            false => ours.before(now.since(theirs.started)).upper.max(self.since.upper),
         };
         Timing {
             sent: ours.before(now.since(theirs.sent)),
-            started: Moment { fast: started, slow: self.since.slow },
+            started: Moment { upper: started, lower: self.since.lower },
             ended: Moment {
-                fast: (ours.fast - since_end).min(self.until),
-                slow: (ours.slow - since_end).max(self.since.slow),
+                upper: (ours.upper - since_end).min(self.until),
+                lower: (ours.lower - since_end).max(self.since.lower),
             },
         }
     }
@@ -114,13 +114,13 @@ impl Keeper {
         match word {
             ToKeeper::Claim { claim, .. } if self.borrowers.contains(&claim) => {}
             ToKeeper::Claim { claim, actor, touches, deadline } => {
-                let heard = present.ours.fast;
+                let heard = present.ours.upper;
                 if let Some(waiter) = self.waiters.get_mut(&claim) {
                     waiter.heard = heard;
-                    let seat = waiter.seat.map(|seat| ToClaimant::Join { claim, seat });
+                    let place = waiter.place.map(|place| ToClaimant::Join { claim, place });
                     let held = waiter.held.clone().map(|reason| ToClaimant::Held { claim, reason });
                     return out
-                        .push(tell(claim.shard, seat.or(held).unwrap_or(ToClaimant::Queued { claim })));
+                        .push(tell(claim.shard, place.or(held).unwrap_or(ToClaimant::Queued { claim })));
                 }
                 for cell in cells_of(&touches) {
                     self.queues.entry(cell.clone()).or_default().push_back(claim);
@@ -129,7 +129,15 @@ impl Keeper {
                 let deadline = present.limit(deadline);
                 self.waiters.insert(
                     claim,
-                    Waiter { actor, touches, deadline, heard, retry: Slow::NEVER, held: None, seat: None },
+                    Waiter {
+                        actor,
+                        touches,
+                        deadline,
+                        heard,
+                        retry: LowerTime::NEVER,
+                        held: None,
+                        place: None,
+                    },
                 );
             }
             ToKeeper::Withdraw { claim } => drop(self.remove(claim)),
@@ -148,7 +156,7 @@ impl Keeper {
                     }
                 }
                 if used.is_some() {
-                    out.push(Action::Vouch(from, Word::ToClaimant(ToClaimant::Returned { pass })));
+                    out.push(Action::Vouch(from, RuleMessage::ToClaimant(ToClaimant::Returned { pass })));
                 }
             }
         }
@@ -174,7 +182,7 @@ impl Keeper {
                 Some(rule) if matches!(rule.form, Form::Atomic { .. }) => {
                     while self.gather(rule, &queue, now, out) {}
                     let reason = rule.reason(&cell.key);
-                    queue.iter().for_each(|&claim| self.hold(claim, Slow::NEVER, &reason, out));
+                    queue.iter().for_each(|&claim| self.hold(claim, LowerTime::NEVER, &reason, out));
                 }
                 _ => _ = queue.into_iter().any(|claim| self.lend(claim, rules, cells, now, out)),
             }
@@ -207,8 +215,8 @@ impl Keeper {
         true
     }
 
-    fn hold(&mut self, claim: Serial, retry: Slow, reason: &Reason, out: &mut Vec<Action>) {
-        let Some(waiter) = self.waiters.get_mut(&claim).filter(|waiter| waiter.seat.is_none()) else {
+    fn hold(&mut self, claim: Serial, retry: LowerTime, reason: &Reason, out: &mut Vec<Action>) {
+        let Some(waiter) = self.waiters.get_mut(&claim).filter(|waiter| waiter.place.is_none()) else {
             return;
         };
         waiter.retry = retry;
@@ -225,12 +233,13 @@ impl Keeper {
         if queue.len() < size {
             return false;
         }
-        let (mut places, mut actors, mut until) = (vec![None; size], FxHashSet::default(), now.fast + within);
+        let (mut places, mut actors, mut until) =
+            (vec![None; size], FxHashSet::default(), now.upper + within);
         for (claim, waiter) in queue.iter().map(|claim| (*claim, &self.waiters[claim])) {
             let fits =
                 |&place: &usize| places[place].is_none() && waiter.touches[0].role == rule.patterns[place].0;
-            let able = waiter.seat.is_none()
-                && now.fast + MARGIN < waiter.deadline
+            let able = waiter.place.is_none()
+                && now.upper + MARGIN < waiter.deadline
                 && !actors.contains(&waiter.actor);
             if let Some(place) = (0..size).find(fits).filter(|_| able) {
                 places[place] = Some(claim);
@@ -242,31 +251,31 @@ impl Keeper {
         let group = self.serial.next();
         for (index, &claim) in claims.iter().enumerate() {
             let next = claims.get(index + 1).filter(|_| ordered).map(|next| next.shard);
-            let seat = Seat {
+            let place = GroupPlace {
                 group,
                 formed: now,
-                window: until - now.fast,
+                window: until - now.upper,
                 index: index as u16,
                 size: size as u16,
                 ordered,
                 next,
             };
-            self.waiters.entry(claim).and_modify(|waiter| waiter.seat = Some(seat));
-            out.push(tell(claim.shard, ToClaimant::Join { claim, seat }));
+            self.waiters.entry(claim).and_modify(|waiter| waiter.place = Some(place));
+            out.push(tell(claim.shard, ToClaimant::Join { claim, place }));
         }
         true
     }
 
     /// Forgets claims that are not renewed, and says again what may have been lost.
     pub(crate) fn sweep(&mut self, loans: &Loans, now: Moment, out: &mut Vec<Action>) {
-        let silent = self.waiters.iter().filter(|(_, waiter)| waiter.heard + RENEW * 3 < now.fast);
+        let silent = self.waiters.iter().filter(|(_, waiter)| waiter.heard + RENEW * 3 < now.upper);
         for claim in silent.map(|(&claim, _)| claim).collect::<Vec<_>>() {
             self.remove(claim);
         }
-        for waiter in self.waiters.values().filter(|waiter| waiter.retry <= now.slow) {
+        for waiter in self.waiters.values().filter(|waiter| waiter.retry <= now.lower) {
             self.stirred.extend(cells_of(&waiter.touches).cloned());
         }
-        let overdue = loans.iter().filter(|(_, loan)| loan.since.fast + REPEAT <= now.fast);
+        let overdue = loans.iter().filter(|(_, loan)| loan.since.upper + REPEAT <= now.upper);
         out.extend(overdue.map(|(&pass, loan)| loan.offer(pass)));
     }
 }

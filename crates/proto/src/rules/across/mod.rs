@@ -19,7 +19,7 @@ pub(crate) use self::{
     keeper::Keeper,
 };
 use super::{Change, OVERHEAD, Poll, Timing, Touch};
-use crate::{ActorId, Fast, Moment, Reason, ShardId, Span, Term};
+use crate::{ActorId, Moment, Reason, ShardId, Span, Term, UpperTime};
 
 /// What has had no answer for this long is said again.
 pub(crate) const REPEAT: Span = Span::millis(10);
@@ -43,7 +43,7 @@ impl Serial {
 
 /// Times are on the timeline of the shard that says it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Word {
+pub(crate) enum RuleMessage {
     ToKeeper(ToKeeper),
     ToClaimant(ToClaimant),
     Poll(Poll),
@@ -51,7 +51,7 @@ pub(crate) enum Word {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToKeeper {
-    Claim { claim: Serial, actor: ActorId, touches: Vec<Touch>, deadline: Fast },
+    Claim { claim: Serial, actor: ActorId, touches: Vec<Touch>, deadline: UpperTime },
     Withdraw { claim: Serial },
     Return { pass: Serial, from: ShardId, used: Option<Timing> },
 }
@@ -69,7 +69,7 @@ pub(crate) enum ToClaimant {
     Pass {
         claim: Serial,
         pass: Serial,
-        until: Fast,
+        until: UpperTime,
     },
     /// The keeper has logged the return.
     Returned {
@@ -78,13 +78,13 @@ pub(crate) enum ToClaimant {
     /// The message is now a member of a group, which its claims' shards run like any other.
     Join {
         claim: Serial,
-        seat: Seat,
+        place: GroupPlace,
     },
 }
 
 /// One place in a gathered group.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Seat {
+pub(crate) struct GroupPlace {
     pub group: Serial,
     /// Every member's turn must end within `window` of this.
     pub formed: Moment,
@@ -101,17 +101,17 @@ pub(crate) struct Loan {
     claim: Serial,
     touches: Vec<Touch>,
     since: Moment,
-    until: Fast,
+    until: UpperTime,
 }
 
 /// What the leader is to do, in order.
 #[derive(Debug)]
 pub(crate) enum Action {
-    Say(ShardId, Word),
+    Say(ShardId, RuleMessage),
     /// Say it to every replica, since the leader has not answered.
-    Insist(ShardId, Word),
+    Insist(ShardId, RuleMessage),
     /// Say it once all that has been logged so far is committed.
-    Vouch(ShardId, Word),
+    Vouch(ShardId, RuleMessage),
     Lend(Serial, Box<Loan>),
     /// The end of a loan and what its turn did to the cells, which count together or not at all.
     TakeBack(Serial, Vec<Change>),
@@ -119,7 +119,7 @@ pub(crate) enum Action {
     Held(u64, Reason),
     /// The message has its passes.
     Wake(u64),
-    Join(u64, Seat),
+    Join(u64, GroupPlace),
 }
 
 impl Action {
@@ -142,7 +142,7 @@ pub(crate) struct Present {
 
 impl Present {
     /// Their limit, no later than it truly is.
-    fn limit(self, limit: Fast) -> Fast {
-        if limit == Fast::NEVER { limit } else { self.ours.fast + (limit - self.theirs.fast) }
+    fn limit(self, limit: UpperTime) -> UpperTime {
+        if limit == UpperTime::NEVER { limit } else { self.ours.upper + (limit - self.theirs.upper) }
     }
 }

@@ -50,7 +50,7 @@ impl Outbound {
                 }
             }
             if speaks {
-                self.submit(net, stream, 0..0, net.pace.within(Span::ZERO), Path::Leader, asks);
+                self.submit(net, stream, 0..0, net.step.within(Span::ZERO), Path::Leader, asks);
             }
         }
     }
@@ -65,6 +65,6 @@ impl Outbound {
         let Some(flow) = self.flows.get_mut(&stream) else { return };
         flow.sieve_from = if sieve.kept.len() == Sieve::KEPT_MAX { sieve.range.end } else { 0 };
         flow.sieve = Some(Box::new(sieve));
-        self.submit(net, stream, 0..0, net.pace.within(Span::ZERO), Path::Leader, Vec::new());
+        self.submit(net, stream, 0..0, net.step.within(Span::ZERO), Path::Leader, Vec::new());
     }
 }

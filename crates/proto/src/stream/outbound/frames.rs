@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use super::Outbound;
 use crate::{
-    Fast, Lane, Priority, Span,
+    Lane, Priority, Span, UpperTime,
     net::{
-        Haste, Net, Pace, Rank,
+        Net, Rank, SendBy, Step,
         frame::{Frame, Item, Path, Stamp, StreamId, Submit},
     },
     stream::{
@@ -26,10 +26,10 @@ const ECHO_BYTES_MAX: usize = 4 << 10;
 const SLACKS_MAX: usize = 256;
 
 impl Outbound {
-    pub(super) fn list(&mut self, stream: StreamKey, haste: Haste) {
+    pub(super) fn list(&mut self, stream: StreamKey, send_by: SendBy) {
         let Some(flow) = self.flows.get_mut(&stream) else { return };
-        flow.haste = flow.haste.sooner(haste);
-        self.send_at = self.send_at.min(flow.haste.wake());
+        flow.send_by = flow.send_by.sooner(send_by);
+        self.send_at = self.send_at.min(flow.send_by.wake());
         if !std::mem::replace(&mut flow.listed, true) {
             self.listed.push(stream);
         }
@@ -40,7 +40,7 @@ impl Outbound {
         let mut served = Vec::new();
         for stream in std::mem::take(&mut self.held) {
             let room = self.room_for(net, stream);
-            self.send(net, stream, net.pace.within(Span::ZERO), false, room);
+            self.send(net, stream, net.step.within(Span::ZERO), false, room);
             served.extend(self.held.pop_if(|last| room > 0 && *last == stream));
         }
         self.held.append(&mut served);
@@ -50,29 +50,29 @@ impl Outbound {
         let now = self.timeline.at(net.now());
         let Some(flow) = self.flows.get_mut(&stream) else { return };
         flow.listed = false;
-        let mut haste = flow.haste;
+        let mut send_by = flow.send_by;
         // Lazy frames wait on the link, where they can ride along with any other.
-        if !net.pace.on_tick && !net.pace.is_due(haste) {
-            return self.list(stream, haste);
+        if !net.step.on_tick && !net.step.is_due(send_by) {
+            return self.list(stream, send_by);
         }
         let unsent = flow.sent..flow.published;
         let least_slack = || {
             let messages = unsent.clone().take(SLACKS_MAX).filter_map(|seq| Some(&flow.flight(seq)?.message));
-            let slacks = messages.map(|it| (it.expires() - now.fast).min(it.deadline - it.release));
+            let slacks = messages.map(|it| (it.expires() - now.upper).min(it.deadline - it.release));
             slacks.min().unwrap_or_default()
         };
         if !unsent.is_empty() && !stream.track.is_safety() && net.needs_sample(stream.party, least_slack) {
-            flow.haste = Haste::NONE;
+            flow.send_by = SendBy::NONE;
             return self.list(
                 stream,
-                Haste { lane: Lane::Prompt, by: net.now() + net.pace.tick + net.round_trip(stream.party) },
+                SendBy { lane: Lane::Prompt, at: net.now() + net.step.tick + net.round_trip(stream.party) },
             );
         }
         if self.leader.is_none() || flow.throttle.is_some() {
-            haste = haste.no_later_than(net.now());
+            send_by = send_by.no_later_than(net.now());
         }
         let room = self.room_for(net, stream);
-        self.send(net, stream, haste, stream.track.is_safety(), room);
+        self.send(net, stream, send_by, stream.track.is_safety(), room);
     }
 
     /// What the process's window lets a stream send now.
@@ -84,11 +84,11 @@ impl Outbound {
 
     /// Sends what has not been sent, as far as its own window and `room` allow. Only the first stream `takes_along` others,
     /// since two safety streams can each have predecessors on the other.
-    fn send(&mut self, net: &mut Net, stream: StreamKey, haste: Haste, takes_along: bool, room: usize) {
+    fn send(&mut self, net: &mut Net, stream: StreamKey, send_by: SendBy, takes_along: bool, room: usize) {
         let Some(flow) = self.flows.get_mut(&stream) else { return };
-        let mut haste = haste.sooner(std::mem::replace(&mut flow.haste, Haste::NONE));
+        let mut send_by = send_by.sooner(std::mem::replace(&mut flow.send_by, SendBy::NONE));
         let (first, mut end, mut bytes, mut lenders) = (flow.sent, flow.sent, flow.bytes_in_flight, 0);
-        let (before, mut expires) = (bytes, Fast::NEVER);
+        let (before, mut expires) = (bytes, UpperTime::NEVER);
         let (mut inline, mut held) = (0, 0);
         for (_, flight) in flow.range_mut(flow.sent..flow.published) {
             if bytes + held >= stream.track.window(self.me) {
@@ -106,7 +106,7 @@ impl Outbound {
         flow.is_held = held > 0;
         if let Some(rank) = Rank::of(stream.track.priority()).filter(|_| held > 0) {
             net.window.wait(rank, held);
-            flow.haste = haste;
+            flow.send_by = send_by;
             if !self.held.contains(&stream) {
                 self.held.push(stream);
             }
@@ -118,18 +118,18 @@ impl Outbound {
         flow.backed_up = (end < flow.published).then(|| flow.backed_up.unwrap_or(newly));
         if first < end && bytes >= stream.track.window(self.me) {
             // Nothing more can join them until they are answered.
-            haste = haste.no_later_than(net.now());
+            send_by = send_by.no_later_than(net.now());
         }
         // Where time is short the losses may be the load's own doing, and more packets would add to them.
         if first < end
             && !stream.track.is_safety()
             && self.echoes.note_frame()
-            && expires - self.timeline.at(net.now()).fast < ECHO_SLACK_MAX
+            && expires - self.timeline.at(net.now()).upper < ECHO_SLACK_MAX
             && bytes - before <= ECHO_BYTES_MAX
             && net.lag() == Span::ZERO
         {
-            haste = haste.no_later_than(net.now());
-            self.echoes.add(net.now() + net.pace.tick / 4, stream, first..end);
+            send_by = send_by.no_later_than(net.now());
+            self.echoes.add(net.now() + net.step.tick / 4, stream, first..end);
         }
         // A safety frame brings its predecessors, so that one lost packet cannot hold it up.
         let (mut next, path) =
@@ -143,15 +143,15 @@ impl Outbound {
                     if let Some(flow) = self.flows.get_mut(&lender).filter(is_few).filter(|_| takes_along) {
                         flow.rewind();
                     }
-                    self.send(net, lender, haste, false, usize::MAX);
+                    self.send(net, lender, send_by, false, usize::MAX);
                 }
-                net.hurry(stream.party, haste);
+                net.hurry(stream.party, send_by);
             }
             if stream.track.is_safety() && first - next > SAFETY_REPEATS_MAX {
                 next = first;
             }
             while next < end {
-                next = self.submit(net, stream, next..end, haste, path, Vec::new());
+                next = self.submit(net, stream, next..end, send_by, path, Vec::new());
             }
         }
         self.schedule_check(stream, &net.cluster.settings);
@@ -163,7 +163,7 @@ impl Outbound {
         net: &mut Net,
         stream: StreamKey,
         range: Range<u64>,
-        haste: Haste,
+        send_by: SendBy,
         path: Path,
         asks: Vec<Range<u64>>,
     ) -> u64 {
@@ -185,9 +185,9 @@ impl Outbound {
             if item.message.payload.len() > INLINE_BYTES_MAX {
                 item.large = std::mem::take(&mut item.message.payload).len() as u32;
             }
-            let slack = flight.message.expires() - stamp.moment.fast;
+            let slack = flight.message.expires() - stamp.moment.upper;
             flight.resend_at =
-                net.now() + self.queueing + patience(net.pace, stream.track.priority(), slack, round_trip);
+                net.now() + self.queueing + patience(net.step, stream.track.priority(), slack, round_trip);
             resend_at = resend_at.min(flight.resend_at);
             bytes += item.message.payload.len() + MESSAGE_OVERHEAD / 2 * (1 + item.after.len());
             items.push(item);
@@ -213,20 +213,20 @@ impl Outbound {
             path,
         });
         match stream.party {
-            Party::Shard(shard) if path != Path::Leader => net.send_to_replicas(shard, haste, &frame),
-            party => net.send_to(party, haste, frame),
+            Party::Shard(shard) if path != Path::Leader => net.send_to_replicas(shard, send_by, &frame),
+            party => net.send_to(party, send_by, frame),
         }
         end
     }
 }
 
 /// How long to wait for a receipt: past the time that batching may take, but early enough for a second try.
-fn patience(pace: Pace, priority: Priority, slack: Span, round_trip: Span) -> Span {
+fn patience(step: Step, priority: Priority, slack: Span, round_trip: Span) -> Span {
     if priority == Priority::Safety {
         round_trip * 2 + Span::millis(3)
-    } else if pace.is_lazy(slack) {
-        (slack * 6 / 10).min(Span::millis(1200)).max(pace.tick * 9 / 2) + round_trip * 2
+    } else if step.is_lazy(slack) {
+        (slack * 6 / 10).min(Span::millis(1200)).max(step.tick * 9 / 2) + round_trip * 2
     } else {
-        pace.tick * 7 / 2 + round_trip * 2
+        step.tick * 7 / 2 + round_trip * 2
     }
 }

@@ -16,13 +16,13 @@ use super::{
     throttle::Refusers,
 };
 use crate::{
-    Fast, Instant, Lane, Reason, Settings, ShardId, Slow, Span, Ticket, Timeline,
+    Instant, Lane, LowerTime, Reason, Settings, ShardId, Span, Ticket, Timeline, UpperTime,
     cache::{AHEAD_MAX, Prefetch, fetch},
     net::{
-        Affordable, Net, Pace,
+        Affordable, Net, Step,
         frame::{Leadership, Path},
     },
-    rations::Rations,
+    send_budget::SendBudget,
     state::shrink,
 };
 
@@ -96,7 +96,7 @@ impl Outbound {
         &mut self,
         stream: StreamKey,
         message: &Message,
-        now: Fast,
+        now: UpperTime,
         settings: &Settings,
     ) -> Result<(), Reason> {
         let overloaded = Err(Reason::Overloaded { retry_after: settings.retry_after() });
@@ -116,19 +116,19 @@ impl Outbound {
             return overloaded;
         }
         // It would wait behind messages that have already waited too long for the window to open.
-        let stuck_for = flow.stuck_since(stream.track, self.me).map(|since| message.sent.slow - since);
+        let stuck_for = flow.stuck_since(stream.track, self.me).map(|since| message.sent.lower - since);
         if stuck_for.is_some_and(|waited| waited > message.deadline / 4)
-            && !flow.gets_done_in(self.timeline.when_fast(now), message.deadline)
+            && !flow.gets_done_in(self.timeline.when_upper(now), message.deadline)
         {
             return overloaded;
-        } else if self.leader.is_some() && flow.is_jammed(self.timeline.when_fast(now)) {
+        } else if self.leader.is_some() && flow.is_jammed(self.timeline.when_upper(now)) {
             if !self.throttled.contains(&stream) {
                 self.throttled.push(stream);
             }
             return overloaded;
         }
         // A stream that has been idle has had no receipt to lift its throttle.
-        flow.throttle.take_if(|throttle| throttle.is_over(self.timeline.when_fast(now)));
+        flow.throttle.take_if(|throttle| throttle.is_over(self.timeline.when_upper(now)));
         let open = flow.unanswered..flow.end();
         if flow.throttle.as_mut().is_none_or(|throttle| throttle.grant(message.sender, message.target, open))
         {
@@ -139,7 +139,7 @@ impl Outbound {
     }
 
     /// What a batch that starts now may send, if anything is being held back.
-    pub(crate) fn rations(&mut self, net: &Net, bytes: Option<[usize; 2]>) -> Option<Box<Rations>> {
+    pub(crate) fn send_budget(&mut self, net: &Net, bytes: Option<[usize; 2]>) -> Option<Box<SendBudget>> {
         if self.throttled.is_empty() && self.affordable == Affordable::ALL && bytes.is_none() {
             return None;
         }
@@ -154,7 +154,7 @@ impl Outbound {
         let streams: Vec<_> = self.throttled.iter().filter_map(room).collect();
         self.throttled = streams.iter().map(|(stream, ..)| *stream).collect();
         let (retry_after, shards) = (net.cluster.settings.retry_after(), net.cluster.shards.len() as u32);
-        Some(Box::new(Rations { affordable: self.affordable, bytes, streams, retry_after, shards }))
+        Some(Box::new(SendBudget { affordable: self.affordable, bytes, streams, retry_after, shards }))
     }
 
     /// Takes on a message, which leaves once it is published. Pushes are in send order.
@@ -243,24 +243,24 @@ impl Outbound {
     }
 
     /// Lets the messages below `end` leave.
-    pub(crate) fn publish(&mut self, pace: Pace, stream: StreamKey, end: u64) {
-        let now = self.timeline.at(pace.now);
+    pub(crate) fn publish(&mut self, step: Step, stream: StreamKey, end: u64) {
+        let now = self.timeline.at(step.now);
         let Some(flow) = self.flows.get_mut(&stream) else { return };
         let fresh = flow.range_mut(flow.published..end);
-        let expires = fresh.map(|(_, flight)| flight.message.wanted_by(pace.tick)).min();
+        let expires = fresh.map(|(_, flight)| flight.message.wanted_by(step.tick)).min();
         (flow.published, flow.floor) = (flow.published.max(end), flow.floor.max(flow.began_at));
-        flow.tidy(stream, &mut self.room, now.slow);
+        flow.tidy(stream, &mut self.room, now.lower);
         self.chores.note(stream, flow, false);
         if let Some(expires) = expires {
-            self.list(stream, pace.frame_haste(stream.track.priority(), expires - now.fast));
+            self.list(stream, step.frame_send_by(stream.track.priority(), expires - now.upper));
         }
     }
 
     /// Sends what is published now, behind whatever of the stream already waits on the link.
     pub(crate) fn hurry(&mut self, net: &mut Net, stream: StreamKey) {
-        let haste = net.pace.at_once(Lane::Prompt);
-        net.hurry(stream.party, haste);
-        self.list(stream, haste);
+        let send_by = net.step.at_once(Lane::Prompt);
+        net.hurry(stream.party, send_by);
+        self.list(stream, send_by);
     }
 
     /// Lets the receiver forget the outcomes below `floor`.
@@ -287,13 +287,13 @@ impl Outbound {
     }
 
     /// A shard has a new leader, which knows nothing of what the old one had not logged.
-    pub(crate) fn reroute(&mut self, pace: Pace, shard: ShardId) {
+    pub(crate) fn reroute(&mut self, step: Step, shard: ShardId) {
         for stream in Track::all().map(|track| StreamKey { party: Party::Shard(shard), track }) {
             if let Some(flow) = self.flows.get_mut(&stream).filter(|flow| flow.unanswered < flow.sent) {
                 flow.rewind();
                 self.list(
                     stream,
-                    pace.at_once(if stream.track.is_safety() { Lane::Safety } else { Lane::Prompt }),
+                    step.at_once(if stream.track.is_safety() { Lane::Safety } else { Lane::Prompt }),
                 );
             }
         }
@@ -305,7 +305,7 @@ impl Outbound {
             if let Some(flow) = self.flows.get(&stream).filter(|flow| flow.first() < flow.unanswered) {
                 let mut asks = flow.asks(flow.base, |_| true);
                 asks.push(flow.base..flow.unanswered);
-                self.submit(net, stream, 0..0, net.pace.within(Span::ZERO), Path::Leader, asks);
+                self.submit(net, stream, 0..0, net.step.within(Span::ZERO), Path::Leader, asks);
             }
         }
     }
@@ -314,22 +314,22 @@ impl Outbound {
     pub(crate) fn advance(&mut self, net: &mut Net, tell: &mut impl FnMut(MessageId, &Flight, &Status)) {
         if self.leader.is_some() {
             // A client's lateness may be its own program's doing, and says nothing of the cluster.
-            self.affordable = net.strain.affordable_sends(net.pace.tick);
+            self.affordable = net.strain.affordable_sends(net.step.tick);
         }
         self.head_start = (net.lag() * 3)
-            .max(net.unease() / 4 - net.pace.tick / 2)
+            .max(net.unease() / 4 - net.step.tick / 2)
             .min(net.cluster.settings.give_up_after() * 5 / 6);
-        while net.pace.on_tick
+        while net.step.on_tick
             && let Some((stream, range)) = self.echoes.poll(net.now())
         {
             if self.flows.get(&stream).is_some_and(|flow| flow.unanswered < range.end) {
-                self.submit(net, stream, range, net.pace.within(Span::ZERO), Path::Leader, Vec::new());
+                self.submit(net, stream, range, net.step.within(Span::ZERO), Path::Leader, Vec::new());
             }
         }
-        if net.pace.on_tick {
+        if net.step.on_tick {
             self.do_chores(net);
         }
-        if net.pace.on_tick || self.send_at <= net.now() {
+        if net.step.on_tick || self.send_at <= net.now() {
             self.send_at = Instant::NEVER;
             let stops = self.listed.iter().filter(|stream| stream.track.is_safety()).count();
             self.queueing = STREAM_COST * stops as i64;
@@ -345,7 +345,7 @@ impl Outbound {
             }
             self.queueing = Span::ZERO;
         }
-        for heap in usize::from(!net.pace.on_tick)..2 {
+        for heap in usize::from(!net.step.on_tick)..2 {
             while let Some(&Reverse((at, stream))) =
                 self.checks[heap].peek().filter(|check| check.0.0 <= net.now())
             {
@@ -375,8 +375,8 @@ impl Outbound {
         }
         let mut tell =
             |seq, flight: &Flight, status: &Status| tell(MessageId { stream, seq }, flight, status);
-        let ask = flow.review(now.slow + self.head_start, &net.cluster.settings, &mut tell);
-        flow.tidy(stream, &mut self.room, now.slow);
+        let ask = flow.review(now.lower + self.head_start, &net.cluster.settings, &mut tell);
+        flow.tidy(stream, &mut self.room, now.lower);
         self.chores.note(stream, flow, self.leader.is_none());
         if flow.resend_at <= local {
             let unanswered =
@@ -386,25 +386,25 @@ impl Outbound {
         let resend = flow.resend_at <= local;
         let (due, safety) = ((ask || resend) && flow.quiet_until <= local, stream.track.is_safety());
         // Asking the followers as well costs eight packets. On a busy machine the leader is probably just slow.
-        let is_alive = || net.has_heard(stream.party, net.unease() + net.pace.tick * 4);
+        let is_alive = || net.has_heard(stream.party, net.unease() + net.step.tick * 4);
         let spares_followers =
-            !safety && (net.pace.strained || net.window.is_short()) && (flow.tries < 2 || is_alive());
+            !safety && (net.step.strained || net.window.is_short()) && (flow.tries < 2 || is_alive());
         let is_paced = room != usize::MAX && (room == 0 || net.window.is_short());
         let path = if due && spares_followers { Path::Leader } else { Path::Again };
         if due && !safety && !net.may_retry(stream.track.priority()) {
-            flow.quiet_until = local + net.pace.tick * 2 + net.unease() / 2;
+            flow.quiet_until = local + net.step.tick * 2 + net.unease() / 2;
         } else if due && safety && local - self.wide_receipt_at < RECEIPTS_PAUSE {
             // Its receipt is probably unread, and each repeat would put three more in front of the rest.
             flow.quiet_until = self.wide_receipt_at + RECEIPTS_PAUSE;
         } else if due {
             let wait = net.round_trip(stream.party)
-                + if safety { Span::millis(2) } else { net.pace.tick + net.unease() / 4 };
+                + if safety { Span::millis(2) } else { net.step.tick + net.unease() / 4 };
             flow.quiet_until = local + (wait * (1 << (flow.tries / 2).min(8))).min(RETRY_WAIT_MAX.max(wait));
             if flow.tries == 0 && resend && !safety {
                 self.echoes.note_loss();
             }
             flow.tries += 1;
-            let overdue = || flow.asks(u64::MAX, |flight| flight.message.expired() <= now.slow);
+            let overdue = || flow.asks(u64::MAX, |flight| flight.message.expired() <= now.lower);
             let (asks, mut range) = (if ask { overdue() } else { Vec::new() }, flow.unanswered..flow.sent);
             if is_paced {
                 // Only the question leaves now. The messages queue for the window again.
@@ -415,9 +415,16 @@ impl Outbound {
             }
             let stalled = flow.sent < flow.published;
             net.retransmissions += 1;
-            self.submit(net, stream, range, net.pace.haste(stream.track.priority(), Span::ZERO), path, asks);
+            self.submit(
+                net,
+                stream,
+                range,
+                net.step.send_by(stream.track.priority(), Span::ZERO),
+                path,
+                asks,
+            );
             if stalled {
-                self.list(stream, net.pace.within(Span::ZERO));
+                self.list(stream, net.step.within(Span::ZERO));
             }
             if let Party::Shard(shard) = stream.party {
                 net.doubt_replicas(shard);
@@ -448,7 +455,8 @@ impl Outbound {
     pub(crate) fn schedule_check(&mut self, stream: StreamKey, settings: &Settings) {
         let Some(flow) = self.flows.get_mut(&stream).filter(|flow| !flow.is_empty()) else { return };
         let chase = if flow.has_unconfirmed() { Instant::LONG_AGO } else { flow.resend_at };
-        let at = self.timeline.when_slow(flow.review_at() - self.head_start).min(chase.max(flow.quiet_until));
+        let at =
+            self.timeline.when_lower(flow.review_at() - self.head_start).min(chase.max(flow.quiet_until));
         if at < flow.check_at {
             flow.check_at = at;
             self.checks[usize::from(stream.track.is_safety())].push(Reverse((at, stream)));
@@ -456,9 +464,9 @@ impl Outbound {
         // A report does not wait for a tick. Nor does asking, if a tick could use up the time for that.
         let ticks_fit = settings.tick * 3 / 2 <= settings.give_up_after() - settings.ask_after();
         let due = if ticks_fit { flow.give_up_at } else { flow.review_at() };
-        if due != Slow::NEVER {
+        if due != LowerTime::NEVER {
             // On a grid, so that a stream of reports costs few wake-ups.
-            let (at, grid) = (self.timeline.when_slow(due - self.head_start), settings.report_bound / 20);
+            let (at, grid) = (self.timeline.when_lower(due - self.head_start), settings.report_bound / 20);
             let at = at + Span(grid.0 - at.0.rem_euclid(grid.0));
             if at < flow.alarm_at {
                 flow.alarm_at = at;

@@ -48,7 +48,7 @@ impl Outbound {
             if matches!(&run.status, Status::Refused(reason) if matches!(**reason, Reason::DeadlineTooShort { .. }))
                 && !stream.track.is_safety()
             {
-                flow.sheds_until = now.fast + THROTTLE_LASTS;
+                flow.sheds_until = now.upper + THROTTLE_LASTS;
             }
             for seq in flow.numbers(range.start..range.end.min(flow.published)) {
                 let flight = flow.flight_mut(seq).expect("it has that number");
@@ -68,7 +68,7 @@ impl Outbound {
                     }
                 }
                 // The receiver may have forgotten a message this old, and takes it for a new one.
-                let forgotten = flight.message.expired() + settle_within <= now.slow;
+                let forgotten = flight.message.expired() + settle_within <= now.lower;
                 let news = if status.is_final() {
                     flight.told != Told::Final
                 } else {
@@ -85,7 +85,7 @@ impl Outbound {
                 }
             }
         }
-        flow.tidy(stream, &mut self.room, now.slow);
+        flow.tidy(stream, &mut self.room, now.lower);
         flow.doubt_hole(answered_until, net.now() + RECEIPTS_CROSS_WITHIN);
         if flow.unanswered > unanswered || settled {
             (flow.tries, flow.quiet_until) = (0, Instant::LONG_AGO);
@@ -107,12 +107,12 @@ impl Outbound {
         // A shard's messages that only wait for the tick should wake nobody. Clients are few.
         let is_wanted = flow.backed_up.is_some() || self.leader.is_none();
         if is_wanted && flow.sent < flow.published && flow.unanswered > unanswered {
-            self.list(stream, net.pace.at_once(Lane::Prompt));
+            self.list(stream, net.step.at_once(Lane::Prompt));
         }
         if let Some(wanted) = receipt.wanted {
             self.echoes.note_loss();
             net.retransmissions += 1;
-            self.submit(net, stream, wanted, net.pace.at_once(Lane::Prompt), Path::Leader, Vec::new());
+            self.submit(net, stream, wanted, net.step.at_once(Lane::Prompt), Path::Leader, Vec::new());
         }
         self.schedule_check(stream, &net.cluster.settings);
     }

@@ -5,31 +5,31 @@ use crate::{Instant, Lane, Priority, Span};
 const LINGER_MAX: Span = Span::millis(400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Haste {
+pub(crate) struct SendBy {
     pub lane: Lane,
-    pub by: Instant,
+    pub at: Instant,
 }
 
-impl Haste {
-    pub(crate) const NONE: Self = Self { lane: Lane::Lazy, by: Instant::NEVER };
+impl SendBy {
+    pub(crate) const NONE: Self = Self { lane: Lane::Lazy, at: Instant::NEVER };
 
     pub(crate) fn sooner(self, other: Self) -> Self {
-        Self { lane: self.lane.min(other.lane), by: self.by.min(other.by) }
+        Self { lane: self.lane.min(other.lane), at: self.at.min(other.at) }
     }
 
     pub(crate) fn no_later_than(self, by: Instant) -> Self {
-        Self { by: self.by.min(by), ..self }
+        Self { at: self.at.min(by), ..self }
     }
 
     /// When to wake for it. What is lazy waits for a tick, and needs no wake-up of its own.
     pub(crate) fn wake(self) -> Instant {
-        if self.lane == Lane::Lazy { Instant::NEVER } else { self.by }
+        if self.lane == Lane::Lazy { Instant::NEVER } else { self.at }
     }
 }
 
 /// The present, in the rhythm of a node or client.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Pace {
+pub(crate) struct Step {
     pub now: Instant,
     pub tick: Span,
     /// Whether lazy work is being done in this step.
@@ -38,13 +38,13 @@ pub(crate) struct Pace {
     pub strained: bool,
 }
 
-impl Pace {
-    pub(crate) fn at_once(self, lane: Lane) -> Haste {
-        Haste { lane, by: self.now }
+impl Step {
+    pub(crate) fn at_once(self, lane: Lane) -> SendBy {
+        SendBy { lane, at: self.now }
     }
 
-    pub(crate) fn within(self, linger: Span) -> Haste {
-        Haste { lane: Lane::Lazy, by: self.now + linger }
+    pub(crate) fn within(self, linger: Span) -> SendBy {
+        SendBy { lane: Lane::Lazy, at: self.now + linger }
     }
 
     /// A tick here and one at the receiver, and some to spare.
@@ -57,19 +57,19 @@ impl Pace {
         self.strained || slack >= self.lazy_from()
     }
 
-    pub(crate) fn haste(self, priority: Priority, slack: Span) -> Haste {
+    pub(crate) fn send_by(self, priority: Priority, slack: Span) -> SendBy {
         if priority == Priority::Safety {
             self.at_once(Lane::Safety)
         } else if self.is_lazy(slack) {
             self.within(((slack - self.lazy_from()) / 5).clamp(Span::ZERO, LINGER_MAX))
         } else {
-            Haste { lane: Lane::Prompt, by: self.now + slack.max(Span::ZERO) / 16 }
+            SendBy { lane: Lane::Prompt, at: self.now + slack.max(Span::ZERO) / 16 }
         }
     }
 
     /// The same for a frame, which need not wait for this process's tick if that has come.
-    pub(crate) fn frame_haste(self, priority: Priority, slack: Span) -> Haste {
-        self.haste(priority, if self.on_tick { slack + self.tick } else { slack })
+    pub(crate) fn frame_send_by(self, priority: Priority, slack: Span) -> SendBy {
+        self.send_by(priority, if self.on_tick { slack + self.tick } else { slack })
     }
 
     /// A deadline that still leaves `needed` after the batching that it allows.
@@ -78,11 +78,11 @@ impl Pace {
         if self.is_lazy(prompt) { (needed + self.tick * 2) * 5 / 4 } else { prompt }
     }
 
-    pub(crate) fn is_due(self, haste: Haste) -> bool {
-        if self.on_tick && haste.lane != Lane::Safety {
-            haste.by < self.now + self.tick
+    pub(crate) fn is_due(self, send_by: SendBy) -> bool {
+        if self.on_tick && send_by.lane != Lane::Safety {
+            send_by.at < self.now + self.tick
         } else {
-            haste.wake() <= self.now
+            send_by.wake() <= self.now
         }
     }
 }

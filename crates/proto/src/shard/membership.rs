@@ -21,7 +21,7 @@ const TELL_ZONE_EVERY: Span = Span::secs(1);
 const TELL_ZONE_FOR: Span = Span::secs(10);
 
 #[derive(Debug)]
-pub(super) struct Steward {
+pub(super) struct Membership {
     /// The cluster file's.
     places: [NodeId; 3],
     seated_at: Instant,
@@ -54,7 +54,7 @@ struct Swap {
     urgent: bool,
 }
 
-impl Steward {
+impl Membership {
     pub(super) fn new(now: Instant, places: [NodeId; 3], members: [NodeId; 3]) -> Self {
         Self {
             places,
@@ -97,42 +97,42 @@ impl Shard {
         let members = self.replica.members();
         let (places, drained) = match self.state.wishes.get(&()) {
             Some(wishes) => (wishes.places, &wishes.drained[..]),
-            None => (self.steward.places, &[][..]),
+            None => (self.membership.places, &[][..]),
         };
         let fit = |node: &NodeId| members.contains(node) && !drained.contains(node);
         places.into_iter().chain(members).find(fit).unwrap_or(members[0])
     }
 
     pub(super) fn tend_seats(&mut self, host: &mut Host) {
-        let (now, steward) = (host.net.now(), &mut self.steward);
-        if now - steward.reviewed_at < REVIEW_EVERY {
+        let (now, membership) = (host.net.now(), &mut self.membership);
+        if now - membership.reviewed_at < REVIEW_EVERY {
             return;
         }
         // After a pause, it was this node that was away.
-        let paused = now - steward.reviewed_at > REVIEW_EVERY * 10;
-        for (heard, node) in steward.heard.iter_mut().zip(self.replica.members()) {
+        let paused = now - membership.reviewed_at > REVIEW_EVERY * 10;
+        for (heard, node) in membership.heard.iter_mut().zip(self.replica.members()) {
             *heard = if paused || node == host.id { now } else { host.net.heard(node).max(*heard) };
         }
-        steward.reviewed_at = now;
-        steward.willing.retain(|willing| now - willing.last < WILLING_FOR);
-        let inviting_since = steward.inviting_since.take().unwrap_or(now);
+        membership.reviewed_at = now;
+        membership.willing.retain(|willing| now - willing.last < WILLING_FOR);
+        let inviting_since = membership.inviting_since.take().unwrap_or(now);
         if self.leader.is_some() {
             // A stand-in that has lost its disk does not know whom to call.
             self.replica
                 .others()
-                .filter(|node| !self.steward.places.contains(node))
+                .filter(|node| !self.membership.places.contains(node))
                 .for_each(|node| host.net.doubt(node));
             self.tell_zone(host);
             self.look_for_absence(host);
             self.review_seats(host, inviting_since);
         }
-        self.steward.committed =
-            self.steward.committed.min(self.replica.log().last().index).max(self.replica.committed());
+        self.membership.committed =
+            self.membership.committed.min(self.replica.log().last().index).max(self.replica.committed());
     }
 
     /// A member that is out returns at once, since the pair cannot afford to lose either of its own.
     pub(super) fn handle_willing(&mut self, host: &mut Host, node: NodeId) {
-        self.steward.note_willing(host.net.now(), node);
+        self.membership.note_willing(host.net.now(), node);
         if self.replica.seats().out() == Some(node)
             && !self.wishes().drained.contains(&node)
             && self.in_step(host).len() == 2
@@ -144,7 +144,7 @@ impl Shard {
     }
 
     pub(super) fn wishes(&self) -> Wishes {
-        let first = || Wishes { places: self.steward.places, drained: Vec::new() };
+        let first = || Wishes { places: self.membership.places, drained: Vec::new() };
         self.state.wishes.get(&()).cloned().unwrap_or_else(first)
     }
 
@@ -152,7 +152,7 @@ impl Shard {
         if let Some(mut leading) = self.leading(host) {
             leading.record_now(op);
             self.note_logged_seats();
-            self.steward.committed = self.replica.log().last().index;
+            self.membership.committed = self.replica.log().last().index;
         }
     }
 
@@ -161,7 +161,7 @@ impl Shard {
         let in_step = |&(rank, node): &(usize, NodeId)| {
             let synced = self.replica.progress(node).and_then(|progress| progress.synced);
             node == host.id && self.leader.is_some()
-                || synced.is_some_and(|synced| synced >= self.steward.committed)
+                || synced.is_some_and(|synced| synced >= self.membership.committed)
                     && self.feed.is_listening(host.net.now(), rank)
         };
         self.replica.members().into_iter().enumerate().filter(in_step).map(|(_, node)| node).collect()
@@ -176,11 +176,11 @@ impl Shard {
             host.send_operation(Peer::Node(node), self.id, Operation::Invite);
             host.net.doubt(node);
         }
-        self.steward.inviting_since = Some(inviting_since);
+        self.membership.inviting_since = Some(inviting_since);
         // Waiting gives each time to answer, so that the choice is not just the quickest.
         let answered = |swap: &Swap| {
             let steady = if swap.urgent { Span::ZERO } else { STEADY_AFTER };
-            now - inviting_since >= WILLING_FOR && self.steward.has_answered_for(swap.joining, steady)
+            now - inviting_since >= WILLING_FOR && self.membership.has_answered_for(swap.joining, steady)
         };
         let mut swaps: Vec<_> = swaps.into_iter().filter(answered).collect();
         // A seat that nobody fills is better given to a node that can only follow.
@@ -197,9 +197,9 @@ impl Shard {
     fn wanted_swaps(&self, host: &Host) -> Vec<Swap> {
         let (cluster, wishes, members) = (&host.net.cluster, self.wishes(), self.replica.members());
         let mut swaps = Vec::new();
-        for (leaving, heard) in members.into_iter().zip(self.steward.heard) {
+        for (leaving, heard) in members.into_iter().zip(self.membership.heard) {
             let is_out = self.replica.seats().out() == Some(leaving);
-            let heard = if is_out { self.steward.seated_at - OUT_AFTER } else { heard };
+            let heard = if is_out { self.membership.seated_at - OUT_AFTER } else { heard };
             let away = host.net.now() - heard >= cluster.settings.replace_after;
             if leaving == host.id || wishes.wants(leaving) && !away && !is_out {
                 continue;
@@ -232,13 +232,13 @@ impl Shard {
     /// Repeats that the shard runs, and where. A sender with an old route can reach the zone, and the zone must
     /// not take the shard for a new one.
     fn tell_zone(&mut self, host: &mut Host) {
-        let (now, steward, seats) = (host.net.now(), &mut self.steward, self.replica.seats());
-        let is_news = seats.members != steward.places || now - steward.moved_at < TELL_ZONE_FOR;
-        if !is_news || now - steward.told_at < TELL_ZONE_EVERY {
+        let (now, membership, seats) = (host.net.now(), &mut self.membership, self.replica.seats());
+        let is_news = seats.members != membership.places || now - membership.moved_at < TELL_ZONE_FOR;
+        if !is_news || now - membership.told_at < TELL_ZONE_EVERY {
             return;
         }
-        steward.told_at = now;
-        let zone = host.net.cluster.zone_of(steward.places[0]).map(Peer::Node);
+        membership.told_at = now;
+        let zone = host.net.cluster.zone_of(membership.places[0]).map(Peer::Node);
         let clients = host.permits.keys().filter(|_| seats.version() > 0).copied().map(Peer::Client);
         let peers: Vec<_> = zone.chain(clients).collect();
         peers.into_iter().for_each(|peer| host.net.send_route(peer, self.id));

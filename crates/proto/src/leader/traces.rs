@@ -12,7 +12,7 @@ use super::{
     agenda::{Item, Stage},
 };
 use crate::{
-    Address, Fast, Instant, Kind, Part, Priority, Reason, Span, Terms,
+    Address, Instant, Kind, Part, Priority, Reason, Span, Terms, UpperTime,
     brake::Line,
     net::frame::Submit,
     observe::{Failure, Fate, Hold, Route, Trace},
@@ -26,46 +26,46 @@ const MARKS_MAX: usize = 2048;
 #[derive(Debug)]
 struct Pending {
     index: u64,
-    sent: Fast,
+    sent: UpperTime,
     failure: Failure,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Findings {
+pub(super) struct Traces {
     failures: Vec<Pending>,
     /// Delivered safety messages, each as the failure that it is if it commits late.
     stops: VecDeque<Pending>,
-    led_from: Fast,
+    led_from: UpperTime,
     /// The steps in which waiting messages were accepted: the next arrival number after each, and its time.
     /// So no message has to carry that time itself.
-    marks: VecDeque<(u64, Fast)>,
+    marks: VecDeque<(u64, UpperTime)>,
     /// Earlier arrivals have no mark.
     marked_from: u64,
 }
 
-impl Findings {
-    fn accepted(&self, arrival: u64, now: Fast) -> Option<Fast> {
+impl Traces {
+    fn accepted(&self, arrival: u64, now: UpperTime) -> Option<UpperTime> {
         let mark = self.marks.get(self.marks.partition_point(|&(end, _)| end <= arrival));
         (arrival >= self.marked_from).then(|| mark.map_or(now, |&(_, at)| at))
     }
 }
 
 impl Leading<'_> {
-    pub(super) fn begin_findings(&mut self) {
-        let findings = &mut self.leader.findings;
-        (findings.led_from, findings.marked_from) = (self.now.fast, self.state.next_arrival());
+    pub(super) fn begin_traces(&mut self) {
+        let traces = &mut self.leader.traces;
+        (traces.led_from, traces.marked_from) = (self.now.upper, self.state.next_arrival());
     }
 
     /// Ends a step.
     pub(super) fn mark_arrivals(&mut self) {
-        let (findings, end) = (&mut self.leader.findings, self.state.next_arrival());
+        let (traces, end) = (&mut self.leader.traces, self.state.next_arrival());
         if self.leader.agenda.messages == 0 {
-            findings.marks.clear();
-        } else if findings.marks.back().is_none_or(|&(last, _)| last < end) {
-            if findings.marks.len() == MARKS_MAX {
-                findings.marked_from = findings.marks.pop_front().map_or(0, |(end, _)| end);
+            traces.marks.clear();
+        } else if traces.marks.back().is_none_or(|&(last, _)| last < end) {
+            if traces.marks.len() == MARKS_MAX {
+                traces.marked_from = traces.marks.pop_front().map_or(0, |(end, _)| end);
             }
-            findings.marks.push_back((end, self.now.fast));
+            traces.marks.push_back((end, self.now.upper));
         }
     }
 
@@ -90,14 +90,14 @@ impl Leading<'_> {
             failure.route = Some(self.inbound_route(id, message));
             failure.trace = Some(Trace { hold, ..self.trace(message, part, cost) });
         }
-        let pending = self.pending(message.map_or(self.now.fast, |message| message.sent.fast), failure);
-        self.leader.findings.failures.push(pending);
+        let pending = self.pending(message.map_or(self.now.upper, |message| message.sent.upper), failure);
+        self.leader.traces.failures.push(pending);
     }
 
     /// For a safety message, or one that was not delivered.
     pub(super) fn note_decided(&mut self, arrival: u64, item: &Item, status: &Status) {
         let Some((id, inbound)) = item.message() else { return };
-        let (message, sent) = (&inbound.message, inbound.message.sent.fast);
+        let (message, sent) = (&inbound.message, inbound.message.sent.upper);
         let mut failure = self.failure(inbound.priority, status);
         let delivered = failure.fate == Fate::Late;
         if !delivered && self.is_folded(&failure) {
@@ -105,13 +105,13 @@ impl Leading<'_> {
         }
         failure.route = Some(self.inbound_route(id, message));
         failure.trace = Some(Trace {
-            accepted: self.leader.findings.accepted(arrival, self.now.fast).map(|at| at - sent),
-            ran: item.ran.map(|(started, ended)| (started.fast - sent, ended.fast - sent)),
+            accepted: self.leader.traces.accepted(arrival, self.now.upper).map(|at| at - sent),
+            ran: item.ran.map(|(started, ended)| (started.upper - sent, ended.upper - sent)),
             hold: (!delivered).then(|| self.hold(item, message, failure.reason.as_ref())),
             ..self.trace(message, item.part, item.cost)
         });
-        let (pending, findings) = (self.pending(sent, failure), &mut self.leader.findings);
-        if delivered { findings.stops.push_back(pending) } else { findings.failures.push(pending) }
+        let (pending, traces) = (self.pending(sent, failure), &mut self.leader.traces);
+        if delivered { traces.stops.push_back(pending) } else { traces.failures.push(pending) }
     }
 
     /// Stops that the last leader ran and could not commit are the slow ones, so its successor times them.
@@ -135,7 +135,7 @@ impl Leading<'_> {
                     let vouched =
                         vouchings.iter().find(|(of, range, _)| *of == stream && range.contains(&seq));
                     let took =
-                        vouched.map(|&(.., at)| self.now.fast - sent.fast - (self.host.net.now() - at));
+                        vouched.map(|&(.., at)| self.now.upper - sent.upper - (self.host.net.now() - at));
                     if let Some(took) = took.filter(|&took| took <= item.message.deadline) {
                         self.host.observer.stops.record(took);
                         continue;
@@ -146,8 +146,8 @@ impl Leading<'_> {
                         Some(self.trace(&message, Part::Latch, Span::ZERO)),
                     );
                     let failure = Failure { route, trace, ..self.bare(Priority::Safety, Fate::Late) };
-                    let pending = self.pending(sent.fast, failure);
-                    self.leader.findings.stops.push_back(pending);
+                    let pending = self.pending(sent.upper, failure);
+                    self.leader.traces.stops.push_back(pending);
                 }
             }
         }
@@ -200,15 +200,15 @@ impl Leading<'_> {
         self.note_at_sender(failure, self.route(from, to, command.kind, command.deadline, Span::ZERO));
     }
 
-    pub(super) fn publish_findings(&mut self) {
-        let (committed, local, now) = (self.replica.committed(), self.host.net.now(), self.now.fast);
-        let (findings, observer) = (&mut self.leader.findings, &mut self.host.observer);
+    pub(super) fn publish_traces(&mut self) {
+        let (committed, local, now) = (self.replica.committed(), self.host.net.now(), self.now.upper);
+        let (traces, observer) = (&mut self.leader.traces, &mut self.host.observer);
         let mut publish = |Pending { sent, mut failure, .. }| {
             failure.trace.iter_mut().for_each(|trace| trace.committed = now - sent);
             observer.failures.record(local, failure);
         };
-        findings.failures.extract_if(.., |pending| pending.index <= committed).for_each(&mut publish);
-        while let Some(stop) = findings.stops.pop_front_if(|stop| stop.index <= committed) {
+        traces.failures.extract_if(.., |pending| pending.index <= committed).for_each(&mut publish);
+        while let Some(stop) = traces.stops.pop_front_if(|stop| stop.index <= committed) {
             observer.stops.record(now - stop.sent);
             if stop.failure.route.is_some_and(|route| now - stop.sent > route.deadline) {
                 publish(stop);
@@ -220,19 +220,18 @@ impl Leading<'_> {
     fn note_at_sender(&mut self, failure: Failure, route: Route) {
         if !self.is_folded(&failure) {
             let failure = Failure { route: Some(route), ..failure };
-            let pending = Pending { index: self.index(), sent: self.now.fast, failure };
-            self.leader.findings.failures.push(pending);
+            let pending = Pending { index: self.index(), sent: self.now.upper, failure };
+            self.leader.traces.failures.push(pending);
         }
     }
 
-    fn pending(&self, sent: Fast, failure: Failure) -> Pending {
+    fn pending(&self, sent: UpperTime, failure: Failure) -> Pending {
         Pending { index: self.last_change(), sent, failure }
     }
 
     /// Keeps a flood of failures cheap.
     fn is_folded(&mut self, failure: &Failure) -> bool {
-        let (index, sort, failures) =
-            (self.last_change(), failure.sort(), &mut self.leader.findings.failures);
+        let (index, sort, failures) = (self.last_change(), failure.sort(), &mut self.leader.traces.failures);
         let is_full = failures.len() >= UNCOMMITTED_MAX;
         let alike =
             failures.iter_mut().rev().take_while(|_| is_full).find(|last| last.failure.sort() == sort);
@@ -277,7 +276,7 @@ impl Leading<'_> {
         let (age, agenda) = (self.now.since(message.sent), &self.leader.agenda);
         Trace {
             doubt: age.width(),
-            led_from: self.leader.findings.led_from - message.sent.fast,
+            led_from: self.leader.traces.led_from - message.sent.upper,
             accepted: None,
             ran: None,
             decided: age.most,
@@ -297,7 +296,7 @@ impl Leading<'_> {
             (_, Some(Reason::Constraint { .. })) => Hold::Rule,
             _ if message.group.is_some() => Hold::Group,
             (Stage::Running, _) => Hold::Handler,
-            _ if message.opens() > self.now.slow => Hold::Release,
+            _ if message.opens() > self.now.lower => Hold::Release,
             _ if item.previous.is_some() => Hold::Predecessor,
             _ if is_busy => Hold::Actor,
             _ => Hold::Worker,

@@ -8,22 +8,22 @@ use tidegate_store::BriefWrite;
 const INLINE_COST_MAX: Span = Job::BRIEF;
 
 /// Work that should be brief, though it may not return.
-pub(crate) enum Errand {
+pub(crate) enum InlineTask {
     Job(Job),
     Write(BriefWrite),
 }
 
 #[derive(Default)]
-pub(crate) struct Errands {
+pub(crate) struct InlineTasks {
     jobs: Vec<Job>,
     writes: Vec<BriefWrite>,
     /// Of the jobs that this cycle has run.
     cost: Span,
-    /// The last errand was for a stop.
+    /// The last task was for a stop.
     pub(crate) is_hurried: bool,
 }
 
-impl Errands {
+impl InlineTasks {
     /// Gives back a job that needs a thread of its own.
     pub(crate) fn offer(&mut self, job: Job) -> Option<Job> {
         if job.is_background() || job.cost() > INLINE_COST_MAX {
@@ -38,16 +38,16 @@ impl Errands {
     }
 
     /// Writes come first, and then the most urgent job, if this cycle has time for it.
-    pub(crate) fn next(&mut self) -> Option<Errand> {
+    pub(crate) fn next(&mut self) -> Option<InlineTask> {
         if !self.writes.is_empty() {
-            return Some(Errand::Write(self.writes.remove(0)));
+            return Some(InlineTask::Write(self.writes.remove(0)));
         }
         let most_urgent = (0..self.jobs.len()).min_by_key(|&at| self.jobs[at].lane());
         let job = self.jobs.remove(most_urgent.filter(|&at| self.has_time_for(&self.jobs[at]))?);
         // Even a job that costs nothing is charged, so that every cycle ends.
         self.cost += job.cost().max(INLINE_COST_MAX / 16);
         self.is_hurried = job.lane() == Lane::Safety;
-        Some(Errand::Job(job))
+        Some(InlineTask::Job(job))
     }
 
     /// Says whether jobs are left for the next.

@@ -4,7 +4,7 @@
 //! actor hears of it straight after the turn that sent, and both turns count together or not at all.
 
 use crate::{
-    Address, Clock, Fast, Input, Instant, Outcome, Priority, Reason, Report, Span, Turn,
+    Address, Clock, Input, Instant, Outcome, Priority, Reason, Report, Span, Turn, UpperTime,
     job::{Batch, guarded},
     net::Affordable,
     program::Effect,
@@ -13,7 +13,7 @@ use crate::{
 
 /// What a shard could still send when a batch started. Whatever passes is judged again as it is logged.
 #[derive(Debug)]
-pub(crate) struct Rations {
+pub(crate) struct SendBudget {
     pub affordable: Affordable,
     /// While the link is short, how many more bytes of normal and of bulk messages it takes.
     pub bytes: Option<[usize; 2]>,
@@ -23,7 +23,7 @@ pub(crate) struct Rations {
     pub shards: u32,
 }
 
-impl Rations {
+impl SendBudget {
     /// `tried` has the full streams that this actor has had its one try at. A modest sender may pass there.
     fn refuses(&mut self, effect: &Effect, tried: &mut Vec<StreamKey>) -> bool {
         let Effect::Send { letter, terms, .. } = effect else { return false };
@@ -66,49 +66,54 @@ impl Rations {
 }
 
 impl Batch {
-    /// Reports the sends of the turn just run that have no ration, until `cut_off`. What the reports' own turns
+    /// Reports the sends of the turn just run that are over the budget, until `cut_off`. What the reports' own turns
     /// send is left alone, so that an actor that always tries again cannot spin here.
     pub(crate) fn shed_sends(&mut self, at: usize, clock: &dyn Clock, now: &mut Instant, cut_off: Instant) {
-        let Self { rations: Some(rations), timeline, seats, turns, effects, nursery, .. } = self else {
+        let Self { send_budget: Some(send_budget), timeline, actors, turns, effects, slot_allocator, .. } =
+            self
+        else {
             return;
         };
         let (planned, began) = (&mut turns[at], *now);
-        let (seat, Some(own)) = (&mut seats[planned.seat], planned.end.effects_mut()) else { return };
+        let (batch_actor, Some(own)) = (&mut actors[planned.batch_actor], planned.end.effects_mut()) else {
+            return;
+        };
         for sent in own.clone() {
-            if !seat.may_shed || seat.closed || *now > cut_off {
+            if !batch_actor.may_shed || batch_actor.closed || *now > cut_off {
                 break;
-            } else if !rations.refuses(&effects[sent], &mut seat.tried) {
+            } else if !send_budget.refuses(&effects[sent], &mut batch_actor.tried) {
                 continue;
             }
-            let (Some(live), Effect::Send { ticket, letter, terms }) = (&mut seat.live, &effects[sent])
+            let (Some(live), Effect::Send { ticket, letter, terms }) =
+                (&mut batch_actor.live, &effects[sent])
             else {
                 continue;
             };
             let (ticket, to, kind, terms) = (*ticket, letter.to, letter.kind, *terms);
-            let shed = Effect::Shed { to, kind, terms, retry_after: rations.retry_after };
+            let shed = Effect::Shed { to, kind, terms, retry_after: send_budget.retry_after };
             let Effect::Send { letter, .. } = std::mem::replace(&mut effects[sent], shed) else { continue };
-            let outcome = Outcome::Refused(Reason::Overloaded { retry_after: rations.retry_after });
+            let outcome = Outcome::Refused(Reason::Overloaded { retry_after: send_budget.retry_after });
             let report =
                 Report { ticket, to, kind, outcome, payload: Some(letter.payload), held: Span::ZERO };
             let (started, first) = (*now, effects.len());
             let mut turn = Turn {
-                actor: seat.actor,
+                actor: batch_actor.actor,
                 now: timeline.at(started),
-                limit: Fast::NEVER,
+                limit: UpperTime::NEVER,
                 started,
-                latch: &seat.latch,
+                latch: &batch_actor.latch,
                 clock,
-                next_ticket: &mut seat.tickets,
-                nursery,
+                next_ticket: &mut batch_actor.tickets,
+                slot_allocator,
                 effects,
             };
             let result = guarded(|| live.run(Input::Report(&report), &mut turn));
-            (*now, seat.shed_at) = (clock.now(), started);
+            (*now, batch_actor.shed_at) = (clock.now(), started);
             if result.is_err() {
-                (seat.spoiled, seat.shedding_failed) = (true, true);
+                (batch_actor.spoiled, batch_actor.shedding_failed) = (true, true);
                 break;
             } else if effects.len() > first {
-                seat.note_effects(&effects[first..]);
+                batch_actor.note_effects(&effects[first..]);
                 effects.insert(first, Effect::NextTurn { started });
             }
         }

@@ -52,7 +52,7 @@ struct Watch {
 
 /// How far the log has got with some messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Headway {
+enum LogProgress {
     Unseen,
     /// This follower has the leader's entry, but not yet on its disk.
     Syncing,
@@ -62,7 +62,7 @@ enum Headway {
 }
 
 #[derive(Debug)]
-pub(super) struct Vigil {
+pub(super) struct Failover {
     watches: Vec<Watch>,
     /// Why this replica last bid.
     pub cause: Note,
@@ -86,7 +86,7 @@ pub(super) struct Vigil {
     wake: Instant,
 }
 
-impl Vigil {
+impl Failover {
     pub(super) fn new(now: Instant) -> Self {
         Self {
             watches: Vec::new(),
@@ -206,18 +206,18 @@ impl Shard {
         let theirs = submit.stamp.timeline(host.net.drift_ppm()).at(now);
         let Some(last) = submit.items.iter().map(|item| item.message.expires()).max() else { return };
         // A recipient that was stopped just in time still owes its sender a receipt.
-        let expires = now + (last - theirs.fast).clamp(Span::ZERO, Span::secs(1)) + host.net.pace.tick;
+        let expires = now + (last - theirs.upper).clamp(Span::ZERO, Span::secs(1)) + host.net.step.tick;
         let affords = submit.items.iter().map(|item| item.message.deadline).min().unwrap_or_default() / 4;
-        if self.vigil.watches.len() == WATCHES_MAX {
+        if self.failover.watches.len() == WATCHES_MAX {
             let ordinary =
-                self.vigil.watches.iter().position(|it| !host.is_safety(it.submit.stream.at_receiver()));
+                self.failover.watches.iter().position(|it| !host.is_safety(it.submit.stream.at_receiver()));
             match ordinary {
-                Some(at) => drop(self.vigil.watches.remove(at)),
-                None if host.is_safety(submit.stream.at_receiver()) => drop(self.vigil.watches.remove(0)),
+                Some(at) => drop(self.failover.watches.remove(at)),
+                None if host.is_safety(submit.stream.at_receiver()) => drop(self.failover.watches.remove(0)),
                 None => return,
             }
         }
-        self.vigil.watches.push(Watch {
+        self.failover.watches.push(Watch {
             submit,
             since: now,
             expires,
@@ -229,34 +229,34 @@ impl Shard {
         });
     }
 
-    pub(super) fn keep_vigil(&mut self, host: &mut Host) {
-        let pace = host.net.pace;
-        self.vigil.wake = Instant::NEVER;
-        self.vigil.heat = ((self.vigil.cool_at - pace.now).0 / COOLING.0).max(0) as u32;
-        if !self.vigil.watches.is_empty() {
+    pub(super) fn watch_leader(&mut self, host: &mut Host) {
+        let step = host.net.step;
+        self.failover.wake = Instant::NEVER;
+        self.failover.heat = ((self.failover.cool_at - step.now).0 / COOLING.0).max(0) as u32;
+        if !self.failover.watches.is_empty() {
             self.catch_up();
         }
-        let mut watches = std::mem::take(&mut self.vigil.watches);
-        watches.retain_mut(|watch| watch.expires > pace.now && self.tend(host, watch));
-        self.vigil.watches = watches;
+        let mut watches = std::mem::take(&mut self.failover.watches);
+        watches.retain_mut(|watch| watch.expires > step.now && self.tend(host, watch));
+        self.failover.watches = watches;
         if self.replica.role() == Role::Recovering {
-            if pace.on_tick && self.vigil.probe_at <= pace.now {
-                self.vigil.probe_at = pace.now + PROBE_EVERY + self.round_trip(host) * 2;
+            if step.on_tick && self.failover.probe_at <= step.now {
+                self.failover.probe_at = step.now + PROBE_EVERY + self.round_trip(host) * 2;
                 self.replica.probe();
             }
-        } else if pace.now - self.vigil.heard.min(self.vigil.progressed) > pace.tick * 3 / 4
-            && (!self.replica.in_full_election() || self.vigil.probe_at <= pace.now)
+        } else if step.now - self.failover.heard.min(self.failover.progressed) > step.tick * 3 / 4
+            && (!self.replica.in_full_election() || self.failover.probe_at <= step.now)
         {
             if self.is_syncing(self.replica.committed() + 1) {
-                self.vigil.progressed = pace.now;
+                self.failover.progressed = step.now;
             }
-            let rested = self.vigil.bid_at + self.vigil.backed_off(pace.tick) + self.round_trip(host);
+            let rested = self.failover.bid_at + self.failover.backed_off(step.tick) + self.round_trip(host);
             let bid_at =
-                rested.max(self.leader_is_gone_at(host) + pace.tick / 2 * (1 + 2 * self.place_in_line(host)));
-            if bid_at <= pace.now {
+                rested.max(self.leader_is_gone_at(host) + step.tick / 2 * (1 + 2 * self.place_in_line(host)));
+            if bid_at <= step.now {
                 self.bid(host, Note::Silence);
             } else {
-                self.vigil.wake = self.vigil.wake.min(bid_at);
+                self.failover.wake = self.failover.wake.min(bid_at);
             }
         }
     }
@@ -269,7 +269,7 @@ impl Shard {
         last: Position,
         cause: Note,
     ) -> bool {
-        self.vigil.cause = cause;
+        self.failover.cause = cause;
         self.catch_up();
         if self.leader.is_some() {
             self.reassure(host, candidate, matches!(cause, Note::Waiting { .. }));
@@ -286,20 +286,20 @@ impl Shard {
                 false
             }
             _ if self.is_about_to_win(host) && last <= self.replica.log().last() => false,
-            Note::Waiting { stream, seq } => match self.headway(stream, seq..seq.saturating_add(1)) {
-                Headway::Unseen => true,
-                Headway::Syncing => false,
+            Note::Waiting { stream, seq } => match self.log_progress(stream, seq..seq.saturating_add(1)) {
+                LogProgress::Unseen => true,
+                LogProgress::Syncing => false,
                 // The leader has done its part, and its voucher and this one's should be on their way.
-                Headway::Uncommitted => {
+                LogProgress::Uncommitted => {
                     let now = host.net.now();
-                    now - self.vigil.waiting_since(now, stream, seq) > self.takeover_delay(host) * 2
+                    now - self.failover.waiting_since(now, stream, seq) > self.takeover_delay(host) * 2
                 }
-                Headway::Accepted => host.net.now() - self.vigil.heard > self.takeover_delay(host),
-                Headway::Decided => false,
+                LogProgress::Accepted => host.net.now() - self.failover.heard > self.takeover_delay(host),
+                LogProgress::Decided => false,
             },
             // A node that can send but not hear would take every vote and use none.
             _ => {
-                !self.has_unused_vote(host, candidate, self.vigil.backed_off(host.net.pace.tick * 6))
+                !self.has_unused_vote(host, candidate, self.failover.backed_off(host.net.step.tick * 6))
                     && self.leader_is_gone_at(host) < host.net.now()
             }
         }
@@ -308,31 +308,31 @@ impl Shard {
     /// When two bids cross, the rival's vote is already on its way, and voting back would only start again.
     fn is_about_to_win(&self, host: &Host) -> bool {
         let vote_takes = self.takeover_delay(host).min(VOTE_TAKES.max(self.round_trip(host) * 3 / 2));
-        self.place_in_line(host) == 0 && host.net.now() - self.vigil.bidding_since < vote_takes * 3 / 2
+        self.place_in_line(host) == 0 && host.net.now() - self.failover.bidding_since < vote_takes * 3 / 2
     }
 
     /// Whether this term is the candidate's, has had no leader, and is younger than `age`.
     fn has_unused_vote(&self, host: &Host, candidate: NodeId, age: Span) -> bool {
         self.replica.leader().is_none()
             && self.replica.term_owner() == candidate
-            && host.net.now() - self.vigil.heard < age
+            && host.net.now() - self.failover.heard < age
     }
 
     fn leader_is_gone_at(&self, host: &Host) -> Instant {
-        let vigil = &self.vigil;
-        let heartbeat = if vigil.idle {
+        let failover = &self.failover;
+        let heartbeat = if failover.idle {
             IDLE_HEARTBEAT * 2
         } else if self.is_syncing(self.replica.committed() + 1) {
-            // Haste would gain nothing, and the next heartbeat may be lying unread.
-            host.net.pace.tick * 5 / 2
+            // Hurry would gain nothing, and the next heartbeat may be lying unread.
+            host.net.step.tick * 5 / 2
         } else {
-            host.net.pace.tick * 3 / 2
+            host.net.step.tick * 3 / 2
         };
-        (vigil.heard
-            + vigil.backed_off(heartbeat + self.round_trip(host))
+        (failover.heard
+            + failover.backed_off(heartbeat + self.round_trip(host))
             + host.net.unease()
             + host.net.hiccups())
-        .min(vigil.progressed + vigil.backed_off(STALLED_AFTER))
+        .min(failover.progressed + failover.backed_off(STALLED_AFTER))
     }
 
     /// False if there is no leader to pass it to.
@@ -356,8 +356,8 @@ impl Shard {
     /// False once the watch is over.
     fn tend(&mut self, host: &mut Host, watch: &mut Watch) -> bool {
         let (now, stream, range) = (host.net.now(), watch.submit.stream.at_receiver(), watch.submit.range());
-        let (headway, safety) = (self.headway(stream, range.clone()), host.is_safety(stream));
-        if headway == Headway::Decided || headway == Headway::Accepted && !safety {
+        let (log_progress, safety) = (self.log_progress(stream, range.clone()), host.is_safety(stream));
+        if log_progress == LogProgress::Decided || log_progress == LogProgress::Accepted && !safety {
             if watch.submit.path == Path::Again || !watch.vouched {
                 self.answer(host, &watch.submit, range, None);
             }
@@ -367,7 +367,7 @@ impl Shard {
             watch.forwarded = watch.forwarded || self.pass_on(host, &watch.submit);
             return true;
         }
-        if std::mem::replace(&mut watch.syncing, headway == Headway::Syncing) {
+        if std::mem::replace(&mut watch.syncing, log_progress == LogProgress::Syncing) {
             watch.since = now;
         }
         if watch.syncing {
@@ -384,30 +384,31 @@ impl Shard {
         }
         // A node that is short of processor time waits longer, but never so long that the stop is lost.
         let delay = self.takeover_delay(host).min(self.least_delay(host).max(watch.affords));
-        let in_line = self.vigil.backed_off(delay) * 6 / 10 * self.place_in_line(host);
+        let in_line = self.failover.backed_off(delay) * 6 / 10 * self.place_in_line(host);
         // Where packets often queue, it waits until a takeover can only just be in time.
-        let delay = self.vigil.backed_off(delay.max(host.net.hiccups().min(watch.affords * 9 / 5)));
-        let (forward_at, bid_at) = match headway {
-            Headway::Unseen => (watch.since + delay / 2, watch.since + delay),
+        let delay = self.failover.backed_off(delay.max(host.net.hiccups().min(watch.affords * 9 / 5)));
+        let (forward_at, bid_at) = match log_progress {
+            LogProgress::Unseen => (watch.since + delay / 2, watch.since + delay),
             // Any two vouchers suffice, so the sender is probably content.
-            Headway::Uncommitted => (watch.since + delay * 2, watch.since + delay * 4),
-            _ => (Instant::NEVER, watch.since.max(self.vigil.heard) + delay * 2),
+            LogProgress::Uncommitted => (watch.since + delay * 2, watch.since + delay * 4),
+            _ => (Instant::NEVER, watch.since.max(self.failover.heard) + delay * 2),
         };
         if !watch.forwarded && forward_at <= now {
             watch.forwarded = true;
             self.pass_on(host, &watch.submit);
         }
         // A new leader's first entry needs the time for a vote to get there, and for the entry to get here.
-        let bid_at = bid_at.max(self.vigil.term_began + delay + self.round_trip(host) * 2);
+        let bid_at = bid_at.max(self.failover.term_began + delay + self.round_trip(host) * 2);
         let again_after = delay / 2;
-        let mut bid_at = (bid_at + in_line).max(self.vigil.bid_at + again_after);
+        let mut bid_at = (bid_at + in_line).max(self.failover.bid_at + again_after);
         if bid_at <= now {
-            if headway != Headway::Unseen || self.could_be_logged(host, &watch.submit) {
+            if log_progress != LogProgress::Unseen || self.could_be_logged(host, &watch.submit) {
                 self.bid(host, Note::Waiting { stream, seq: range.end - 1 });
             }
             bid_at = now + again_after;
         }
-        self.vigil.wake = self.vigil.wake.min(if watch.forwarded { bid_at } else { bid_at.min(forward_at) });
+        self.failover.wake =
+            self.failover.wake.min(if watch.forwarded { bid_at } else { bid_at.min(forward_at) });
         true
     }
 
@@ -429,27 +430,28 @@ impl Shard {
     }
 
     fn bid(&mut self, host: &Host, cause: Note) {
-        if !self.is_fit(host) && host.net.now() - self.vigil.heard < CARETAKER_AFTER {
+        if !self.is_fit(host) && host.net.now() - self.failover.heard < CARETAKER_AFTER {
             return;
         }
-        if !self.vigil.has_bid(host.net.now()) || self.vigil.bidding_since == Instant::LONG_AGO {
-            self.vigil.bidding_since = host.net.now();
+        if !self.failover.has_bid(host.net.now()) || self.failover.bidding_since == Instant::LONG_AGO {
+            self.failover.bidding_since = host.net.now();
         }
-        (self.vigil.bid_at, self.vigil.cause) = (host.net.now(), cause);
+        (self.failover.bid_at, self.failover.cause) = (host.net.now(), cause);
         self.replica.bid();
     }
 
-    fn headway(&self, stream: StreamKey, range: Range<u64>) -> Headway {
+    fn log_progress(&self, stream: StreamKey, range: Range<u64>) -> LogProgress {
         let Some(inbox) = self.state.inbox.get(&stream).filter(|inbox| inbox.end() >= range.end) else {
-            return Headway::Unseen;
+            return LogProgress::Unseen;
         };
-        let headway = inbox.range(range).map(|(_, slot)| match slot.index() <= self.replica.committed() {
-            false if self.is_syncing(slot.index()) => Headway::Syncing,
-            false => Headway::Uncommitted,
-            true if slot.is_done() => Headway::Decided,
-            true => Headway::Accepted,
-        });
-        headway.min().unwrap_or(Headway::Decided)
+        let log_progress =
+            inbox.range(range).map(|(_, slot)| match slot.index() <= self.replica.committed() {
+                false if self.is_syncing(slot.index()) => LogProgress::Syncing,
+                false => LogProgress::Uncommitted,
+                true if slot.is_done() => LogProgress::Decided,
+                true => LogProgress::Accepted,
+            });
+        log_progress.min().unwrap_or(LogProgress::Decided)
     }
 
     /// Whether only its own disk keeps this follower from counting toward the commit of this entry.
@@ -487,13 +489,13 @@ impl Shard {
             wanted: None,
         };
         let lane = if submit.stream.track.is_safety() { Lane::Safety } else { Lane::Prompt };
-        host.net.send_to(submit.stream.from, host.net.pace.at_once(lane), Frame::Receipt(receipt));
+        host.net.send_to(submit.stream.from, host.net.step.at_once(lane), Frame::Receipt(receipt));
     }
 
     /// Followers fire in a fixed order, so that they do not cross. One that should not lead goes last.
     fn place_in_line(&self, host: &Host) -> i64 {
         let first = self.replica.seats().seated().find(|&node| node != self.replica.term_owner());
-        if host.is_fit_to_lead() && self.vigil.is_rested(host.net.now()) {
+        if host.is_fit_to_lead() && self.failover.is_rested(host.net.now()) {
             // Nobody waits for a replica that will not bid.
             i64::from(first.is_some_and(|first| first != host.id && !self.is_barred(host, first)))
         } else {
