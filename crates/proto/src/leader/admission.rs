@@ -5,7 +5,7 @@ use std::sync::Arc;
 use smallvec::smallvec;
 
 use super::{
-    Leading, commits::AfterCommit, dispatch::BATCH_TURNS_MAX, entry::UNIT_BYTES_MAX, pacing::PILED_UP,
+    Leading, commits::AfterCommit, dispatch::BATCH_TURNS_MAX, log::UNIT_BYTES_MAX, pacing::PILED_UP,
 };
 use crate::{
     BYTES_MAX, HORIZON, Part, Priority, Reason, SAFETY_BYTES_MAX, Span, UpperTime,

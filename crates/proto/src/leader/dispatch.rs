@@ -6,8 +6,8 @@ use super::{
     Leading,
     agenda::{Stage, Work},
     costs::saving,
-    entry::UNIT_BYTES_MAX,
     lines::Awaited,
+    log::UNIT_BYTES_MAX,
     reserves::padded,
     workers::{Class, Running, class_of},
 };

@@ -5,7 +5,7 @@
 //! streams, which holds their senders back. New sends are refused, and give way to arrivals, which have
 //! already been paid for.
 
-use super::{Leading, entry::UNIT_BYTES_MAX};
+use super::{Leading, log::UNIT_BYTES_MAX};
 use crate::{Part, Pool, Priority, stream::StreamKey};
 
 /// Each byte of a log crosses the link this often.
@@ -22,7 +22,7 @@ impl Leading<'_> {
         // A stop goes out with all that is ahead of it.
         let share = if self.leader.pool == Pool::Equipment { 4 } else { 1 };
         let spare = self.host.net.window.spare(priority, quarters)?;
-        Some((spare / FOLLOWERS / share).saturating_sub(self.leader.open.bytes))
+        Some((spare / FOLLOWERS / share).saturating_sub(self.tail.open_bytes()))
     }
 
     /// The most that this priority may leave uncommitted, if losses limit that.
@@ -34,7 +34,7 @@ impl Leading<'_> {
     }
 
     fn loss_room(&self, priority: Priority) -> Option<usize> {
-        Some(self.loss_limit(priority)?.saturating_sub(self.uncommitted_bytes() + self.leader.open.bytes))
+        Some(self.loss_limit(priority)?.saturating_sub(self.uncommitted_bytes() + self.tail.open_bytes()))
     }
 
     /// Whether losses leave so little room that a message is better refused than kept waiting.

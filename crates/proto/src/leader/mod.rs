@@ -14,7 +14,6 @@ mod crashes;
 mod decider;
 mod demand;
 mod dispatch;
-mod entry;
 mod events;
 mod forgetting;
 mod gates;
@@ -24,6 +23,7 @@ mod keys;
 mod lines;
 mod link_share;
 mod lives;
+mod log;
 mod members;
 mod owed;
 mod pacing;
@@ -51,21 +51,18 @@ mod waits;
 mod wide_sends;
 mod workers;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::log::{LogTail, LogWriter};
 use self::{
     across::Across,
     agenda::Agenda,
-    commits::AfterCommit,
+    commits::{AfterCommit, Receipts},
     costs::Costs,
     crashes::Crashes,
     decider::Tally,
-    entry::OpenEntry,
     lives::Lives,
     members::Members,
     owed::Ledger,
@@ -83,17 +80,17 @@ use self::{
     workers::{Occupancy, Running},
 };
 use crate::{
-    Instant, Lane, Moment, Peer, Pool, Priority, ShardId, Span, Timeline,
+    Instant, Lane, Moment, Peer, Pool, Priority, ShardId, Span, Timeline, UpperTime,
     group::{GroupId, GroupMessage},
     host::Host,
     net::{
-        Step, download,
+        SendBy, Step, download,
         frame::{Download, Frame, Leadership},
     },
     replication::Replica,
     rules::Rules,
-    state::{Event, Op, State},
-    stream::{Flight, Intake, MessageId, Outbound, Party, Status},
+    state::{Op, State},
+    stream::{Flight, Intake, MessageId, Outbound, Party, Status, StreamKey},
 };
 
 pub(crate) struct Leader {
@@ -129,10 +126,10 @@ pub(crate) struct Leader {
     unfinished: bool,
     /// Since when every step has left arrivals waiting.
     behind_since: Option<Instant>,
-    open: OpenEntry,
     staging: Staging,
-    after_commit: VecDeque<(u64, AfterCommit)>,
-    events: Vec<Event>,
+    receipts: Receipts,
+    /// As long as the queue of what waits for a commit, at the end of the last step.
+    after_commit: Range<usize>,
     groups: FxHashMap<GroupId, Members>,
     /// Groups that have news for their deciders.
     new_votes: Vec<GroupId>,
@@ -153,17 +150,12 @@ pub(crate) struct Leader {
     sets: Sets,
     reviews: gateways::Reviews,
     traces: Traces,
-    /// The most urgent lane among the entries sealed since the shard last asked.
-    pub sealed: Option<Lane>,
-    /// The last entry that it sealed. Later changes are in the state, but not in the log.
-    pub sealed_until: u64,
-    /// A hand-over is near, so nothing new is begun but safety work.
-    pub draining: bool,
 }
 
 /// A leader with all that it works on, at one moment.
 pub(crate) struct Leading<'a> {
     pub leader: &'a mut Leader,
+    pub tail: &'a mut LogTail,
     pub state: &'a mut State,
     pub replica: &'a mut Replica,
     pub host: &'a mut Host,
@@ -199,10 +191,9 @@ impl Leader {
             returned: false,
             unfinished: false,
             behind_since: None,
-            open: OpenEntry::default(),
             staging: Staging::default(),
-            after_commit: VecDeque::new(),
-            events: Vec::new(),
+            after_commit: 0..0,
+            receipts: Receipts::new(shard, leadership),
             groups: FxHashMap::default(),
             new_votes: Vec::new(),
             groups_due: Instant::NEVER,
@@ -219,9 +210,6 @@ impl Leader {
             sets: Sets::default(),
             reviews: Default::default(),
             traces: Traces::default(),
-            sealed: None,
-            sealed_until: 0,
-            draining: false,
         }
     }
 
@@ -247,10 +235,8 @@ impl Leader {
         if self.unfinished {
             return Instant::LONG_AGO;
         }
-        self.open
-            .send_by
-            .wake()
-            .min(self.agenda.next_alarm())
+        self.agenda
+            .next_alarm()
             .min(self.outbound.next_wake())
             .min(self.groups_due)
             .min(self.next_overdue_job())
@@ -348,9 +334,38 @@ impl Leading<'_> {
     /// Sends and seals what can wait no longer.
     pub(crate) fn flush(&mut self) {
         self.tend_sends();
-        if self.host.net.step.is_due(self.leader.open.send_by) {
-            self.seal();
+        self.with_log(|_, log, _| log.seal_if_due());
+        self.leader.after_commit = 0..self.tail.awaiting();
+    }
+
+    /// Passes on what has waited for a commit.
+    fn release_committed(&mut self) {
+        let step = self.host.net.step;
+        while let Some(action) = self.tail.poll_committed(self.replica.committed()) {
+            let (outbound, net) = (&mut self.leader.outbound, &mut self.host.net);
+            match action {
+                AfterCommit::Receipt { stream, range, needed } => {
+                    self.leader.receipts.owe(stream, range, needed)
+                }
+                AfterCommit::Publish { stream, end } => outbound.publish(step, stream, end),
+                AfterCommit::Hurry { stream } => outbound.hurry(net, stream),
+                AfterCommit::Floor { stream, floor } => outbound.raise_floor(stream, floor),
+                AfterCommit::Sieve { stream, sieve } => outbound.send_sieve(net, stream, *sieve),
+                AfterCommit::Vote { group, round, member } => self.count_committed(group, round, member),
+                AfterCommit::Send { to, lane, frame } => net.send_to(to, step.at_once(lane), *frame),
+                AfterCommit::Gateway(word) => word.send_by_all(net, Lane::Prompt),
+                AfterCommit::Leave { shard, message } => {
+                    net.send_for_tick(shard, members::frame(shard, *message))
+                }
+                AfterCommit::Repeat { shard, message } => self.tell(shard, *message, true),
+            }
         }
+        self.send_new_votes();
+        self.with_log(|leader, log, host| leader.receipts.send(log, &mut host.net, None));
+    }
+
+    pub(crate) fn vouch_after(&mut self, index: u64) {
+        self.with_log(|leader, log, host| leader.receipts.vouch_after(log, &mut host.net, index));
     }
 
     fn tend_sends(&mut self) {
@@ -381,6 +396,107 @@ impl Leading<'_> {
             }
             self.record(Op::Settle { first, count, status });
         }
+    }
+}
+
+/// The [`LogWriter`], for what is not a component yet. Each change has its events handled at once.
+impl Leading<'_> {
+    /// Lets a component log, and then tells the others what its changes mean for them.
+    #[inline]
+    pub(crate) fn with_log<T>(
+        &mut self,
+        work: impl FnOnce(&mut Leader, &mut LogWriter<'_>, &mut Host) -> T,
+    ) -> T {
+        let mut log = self.tail.writer(self.state, self.replica, self.host.net.step, self.now);
+        let result = work(self.leader, &mut log, self.host);
+        if self.tail.has_news() {
+            self.route_news();
+        }
+        result
+    }
+
+    fn route_news(&mut self) {
+        self.host.net.window.note_sealed(self.tail.take_sealed_bytes());
+        let mut events = self.tail.take_events();
+        events.drain(..).for_each(|event| self.handle_event(event));
+        self.tail.reuse(events);
+    }
+
+    fn writer(&mut self) -> LogWriter<'_> {
+        self.tail.writer(self.state, self.replica, self.host.net.step, self.now)
+    }
+
+    fn index(&self) -> u64 {
+        self.replica.log().last().index + 1
+    }
+
+    fn last_change(&self) -> u64 {
+        self.tail.last_change(self.replica)
+    }
+
+    pub(crate) fn record(&mut self, op: Op) {
+        self.with_log(|_, log, _| log.record(op));
+    }
+
+    /// Logs a change in an entry that leaves at once.
+    pub(crate) fn record_now(&mut self, op: Op) {
+        self.record(op);
+        self.seal_by(self.host.net.step.at_once(Lane::Prompt));
+        self.seal();
+    }
+
+    fn make_room(&mut self, bytes: usize) {
+        self.with_log(|_, log, _| log.make_room(bytes));
+    }
+
+    fn log(&mut self, op: Op) {
+        self.with_log(|_, log, _| log.append(op));
+    }
+
+    fn log_together(&mut self, ops: Vec<Op>, to_follow: usize) {
+        self.with_log(|_, log, _| log.fit_together(ops, to_follow)).into_iter().for_each(|op| self.log(op));
+    }
+
+    fn seal_by(&mut self, send_by: SendBy) {
+        self.writer().seal_by(send_by);
+    }
+
+    pub(crate) fn seal(&mut self) {
+        self.with_log(|_, log, _| log.seal());
+    }
+
+    fn uncommitted_share(&self) -> usize {
+        self.tail.uncommitted_share(self.replica)
+    }
+
+    fn uncommitted_bytes(&self) -> usize {
+        log::uncommitted_bytes(self.replica)
+    }
+
+    /// Whether anything but safety work may add to the log.
+    fn has_log_room(&self) -> bool {
+        self.has_log_share(100) && !self.host.room.is_exhausted()
+    }
+
+    fn has_log_share(&self, percent: usize) -> bool {
+        self.tail.has_share(self.replica, percent)
+    }
+
+    fn after_commit(&mut self, action: AfterCommit) {
+        self.writer().after_commit(action);
+    }
+
+    fn send_after_commit(&mut self, to: Party, frame: Frame) {
+        self.writer().send_after_commit(to, frame);
+    }
+
+    fn report(&mut self, stream: StreamKey, range: Range<u64>, needed: UpperTime) {
+        self.writer().report(stream, range, needed);
+    }
+
+    /// When a sender should have the outcome of a message with this deadline.
+    fn outcome_needed(&self, expires: UpperTime) -> UpperTime {
+        expires + self.host.net.cluster.settings.ask_after()
     }
 }
 

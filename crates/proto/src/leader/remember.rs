@@ -1,6 +1,6 @@
 //! Logs what the rules remember. It counts together with the turn that caused it, however large it is.
 
-use super::{Leading, agenda::Item, entry::UNIT_BYTES_MAX};
+use super::{Leading, agenda::Item, log::UNIT_BYTES_MAX};
 use crate::{
     rules::{Change, Footprint, Timing},
     state::Op,

@@ -6,8 +6,8 @@ use super::{
     Leading,
     agenda::{Item, Work},
     costs::Costs,
-    entry::UNIT_BYTES_MAX,
     gateways::{go_safe, is_safety_command, issue},
+    log::UNIT_BYTES_MAX,
     owed::Again,
     staged::HeldActor,
     workers::Running,
@@ -126,10 +126,10 @@ impl Leading<'_> {
         changes.heavy.into_iter().for_each(|unit| self.log_deliveries(unit.ops, &unit.items));
         for (at, Bundle { ops, delivered, bytes }) in changes.bundles.into_iter().enumerate() {
             if at > 0 && bundle_bytes < UNIT_BYTES_MAX {
-                self.seal_early();
+                self.with_log(|_, log, _| log.seal_early());
             }
             ops.iter().for_each(|op| self.state.prefetch(op));
-            self.make_room_deciding(bytes, delivered.iter().map(|(id, _)| *id));
+            self.with_log(|_, log, _| log.make_room_deciding(bytes, delivered.iter().map(|(id, _)| *id)));
             ops.into_iter().chain(decisions(delivered)).for_each(|op| self.log(op));
         }
         let mut done = job.items;
@@ -142,7 +142,13 @@ impl Leading<'_> {
             self.stage_turns(ops, HeldActor { slot, items, round });
         }
         if batch.part == Part::Body {
-            self.seal_between_batches();
+            self.with_log(|leader, log, host| {
+                if host.net.window.is_short() && log.open_bytes() > host.net.window.size() / 2 {
+                    log.seal();
+                } else if leader.intake.has_waiting() {
+                    log.seal_before_next_batch();
+                }
+            });
         }
     }
 

@@ -112,9 +112,6 @@ impl Feed {
     }
 
     pub(super) fn next_wake(&self, leader: &Leader) -> Instant {
-        if leader.sealed.is_some_and(|lane| lane != Lane::Lazy) {
-            return Instant::LONG_AGO;
-        }
         let sent_at = self.followers.iter().map(|follower| follower.sent_at).max();
         sent_at.filter(|_| leader.has_safety_work()).map_or(Instant::NEVER, |at| at + SAFETY_HEARTBEAT)
     }
@@ -122,8 +119,8 @@ impl Feed {
 
 impl Shard {
     pub(super) fn feed_followers(&mut self, host: &mut Host) {
-        let Some(leader) = &mut self.leader else { return };
-        let (step, sealed, safety_work) = (host.net.step, leader.sealed.take(), leader.has_safety_work());
+        let Some(leader) = &self.leader else { return };
+        let (step, sealed, safety_work) = (host.net.step, self.tail.take_sealed(), leader.has_safety_work());
         let committed = self.replica.committed();
         // Followers that hold a safety message take over unless they hear that it is committed.
         let announce = committed > self.feed.announced && self.feed.safety_index.is_some();
@@ -369,15 +366,15 @@ impl Shard {
         } else {
             best.filter(|_| !host.is_fit_to_lead())
         };
-        let Some(leader) = &mut self.leader else { return };
-        leader.draining = successor.is_some();
+        let Some(leader) = &self.leader else { return };
+        self.tail.set_draining(successor.is_some());
         let Some(successor) = successor else {
             self.feed.draining_since = None;
             return;
         };
         let draining_for = now - *self.feed.draining_since.get_or_insert(now);
         // With everything committed and reported, nobody has to ask the successor again.
-        let busy = self.replica.committed() < last || leader.has_open_entry() || leader.has_jobs();
+        let busy = self.replica.committed() < last || self.tail.has_open_entry() || leader.has_jobs();
         let wait = busy && draining_for < tick / 2 || leader.has_safety_work() && draining_for < tick;
         self.seal(host);
         if wait {

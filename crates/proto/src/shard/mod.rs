@@ -29,7 +29,7 @@ use crate::{
     brake::{answers::Answers, courier::Courier, relay::Relay},
     host::Host,
     job::{Done, Task},
-    leader::{Leader, Leading},
+    leader::{Leader, Leading, LogTail},
     net::{
         SendBy,
         frame::{Frame, Leadership, Note, Path, Replicate, Stamp},
@@ -54,6 +54,8 @@ pub(crate) struct Shard {
     marks: Marks,
     parting: Parting,
     leader: Option<Box<Leader>>,
+    /// Empty unless it leads.
+    tail: LogTail,
     feed: Feed,
     following: Following,
     failover: Failover,
@@ -93,6 +95,7 @@ impl Shard {
             marks: Marks::default(),
             parting: Parting::default(),
             leader: None,
+            tail: LogTail::new(spec.pool),
             feed: Feed::default(),
             following: Following::default(),
             failover: Failover::new(now),
@@ -138,7 +141,7 @@ impl Shard {
                 {
                     self.reassure(host, node, submit.stream.track.is_safety());
                 }
-                self.parting.note(&frame, self.leader.as_ref().is_some_and(|leader| leader.draining));
+                self.parting.note(&frame, self.tail.is_draining());
                 if let Some(mut leading) = self.leading(host) {
                     leading.handle(from, frame);
                 }
@@ -233,8 +236,9 @@ impl Shard {
 
     pub(crate) fn next_wake(&self) -> Instant {
         let own = match &self.leader {
+            Some(_) if self.tail.sealed().is_some_and(|lane| lane != Lane::Lazy) => Instant::LONG_AGO,
             Some(leader) if self.programs.is_caretaker => self.feed.next_wake(leader),
-            Some(leader) => leader.next_wake().min(self.feed.next_wake(leader)),
+            Some(leader) => leader.next_wake().min(self.tail.due().wake()).min(self.feed.next_wake(leader)),
             None => self.failover.next_wake().min(self.following.next_wake()),
         };
         own.min(self.relay.next_wake()).min(self.courier.next_wake())
@@ -281,7 +285,14 @@ impl Shard {
     fn leading<'a>(&'a mut self, host: &'a mut Host) -> Option<Leading<'a>> {
         let leader = self.leader.as_deref_mut()?;
         let now = leader.timeline.at(host.net.now());
-        Some(Leading { leader, state: &mut self.state, replica: &mut self.replica, host, now })
+        Some(Leading {
+            leader,
+            tail: &mut self.tail,
+            state: &mut self.state,
+            replica: &mut self.replica,
+            host,
+            now,
+        })
     }
 
     fn seal(&mut self, host: &mut Host) {
@@ -337,7 +348,7 @@ impl Shard {
                 Action::Send(to, message) => self.send_own(host, to, message),
                 Action::Write(number, write) => {
                     let lane =
-                        self.leader.as_ref().map_or(lane, |leader| leader.sealed.unwrap_or(Lane::Lazy));
+                        if self.leader.is_some() { self.tail.sealed().unwrap_or(Lane::Lazy) } else { lane };
                     self.snapshots.wrote(&write);
                     host.writes.hold(
                         host.net.now(),
@@ -427,9 +438,10 @@ impl Shard {
 
     fn leave_office(&mut self, host: &mut Host) {
         let Some(leader) = self.leader.take() else { return };
-        self.state.undo(leader.sealed_until);
-        host.note(Happening::LeftLead { shard: self.id, willingly: leader.draining });
-        self.failover.left_office(host.net.now(), leader.draining);
+        let tail = std::mem::replace(&mut self.tail, LogTail::new(self.pool));
+        self.state.undo(tail.sealed_until());
+        host.note(Happening::LeftLead { shard: self.id, willingly: tail.is_draining() });
+        self.failover.left_office(host.net.now(), tail.is_draining());
         self.pass_to_successor(host);
         if leader.backlog() > 1000 {
             self.start_in_background(host, Task::Discard(leader));

@@ -143,8 +143,8 @@ impl Shard {
         self.programs.is_caretaker = true;
         let synced = |node| Some((self.replica.progress(node)?.synced?, node));
         let heir = self.replica.others().filter(|&node| self.may_run(host, node)).filter_map(synced).max();
-        if let (Some((_, heir)), Some(leader)) = (heir, &mut self.leader) {
-            leader.draining = true;
+        if let Some((_, heir)) = heir.filter(|_| self.leader.is_some()) {
+            self.tail.set_draining(true);
             self.seal(host);
             host.counters.hand_overs += u64::from(self.replica.hand_over(heir));
         }

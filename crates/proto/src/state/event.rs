@@ -84,6 +84,12 @@ pub(crate) enum Event {
     },
 }
 
+impl Event {
+    pub(crate) fn is_delivery(&self) -> bool {
+        matches!(self, Self::Decided { status: Status::Delivered { .. }, .. })
+    }
+}
+
 /// Collects events on a leader, and drops them on a follower.
 pub(crate) struct Events<'a>(pub Option<&'a mut Vec<Event>>);
 

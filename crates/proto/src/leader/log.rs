@@ -1,0 +1,408 @@
+//! How changes become entries. A change is applied at once, and waits in the open entry for company.
+//!
+//! # Why it is safe
+//!
+//! Only a [`LogWriter`] changes a leader's [`State`], and it adds each change to the open entry as it applies it. So
+//! the state is always the log followed by the open entry, which is what a follower gets by applying them.
+//!
+//! It calls nobody. What a change means for the other components is queued as an [`Event`], and what may be said of it
+//! is queued until its entry is committed.
+//!
+//! What rules remember of a turn must count together with it. So whoever appends a delivered turn has the events
+//! handled before the entry can be sealed.
+
+use std::{collections::VecDeque, ops::Range};
+
+use super::{commits::AfterCommit, link_share::FOLLOWERS, staged::PIECE_BYTES};
+use crate::{
+    Job, Lane, Moment, Pool, UpperTime, codec,
+    net::{SendBy, Step, frame::Frame},
+    replication::Replica,
+    state::{Event, Events, FragmentQueue, Op, Record, State, pack_cells},
+    stream::{MessageId, Party, REJECTED_MAX, Slot, StreamKey},
+};
+
+/// An entry is sealed before it would pass this size.
+const ENTRY_BYTES_MAX: usize = 60 << 10;
+/// Larger changes are logged in pieces, so that a stop can pass between them.
+pub(super) const UNIT_BYTES_MAX: usize = 40 << 10;
+/// Nothing waits in the open entry for more ticks than this.
+const LINGER_TICKS_MAX: i64 = 3;
+
+/// What a [`LogWriter`] keeps from one step to the next. Each term has a new one.
+#[derive(Debug)]
+pub(crate) struct LogTail {
+    pool: Pool,
+    ops: Vec<Op>,
+    /// Each [`Op::Admit`]'s place, and the number of its first message.
+    admits: Vec<(usize, u64)>,
+    bytes: usize,
+    seal_by: SendBy,
+    events: Vec<Event>,
+    /// With the entry that each waits for, in order.
+    after_commit: VecDeque<(u64, AfterCommit)>,
+    /// The most urgent lane among the entries sealed since the shard last asked.
+    sealed: Option<Lane>,
+    sealed_until: u64,
+    /// What the entries sealed since the shard last asked will take of the link.
+    sealed_bytes: usize,
+    draining: bool,
+}
+
+/// A leader's log and state, at one moment.
+pub(crate) struct LogWriter<'a> {
+    tail: &'a mut LogTail,
+    state: &'a mut State,
+    replica: &'a mut Replica,
+    step: Step,
+    now: Moment,
+}
+
+impl LogTail {
+    pub(crate) fn new(pool: Pool) -> Self {
+        Self {
+            pool,
+            ops: Vec::new(),
+            admits: Vec::new(),
+            bytes: 0,
+            seal_by: SendBy::NONE,
+            events: Vec::new(),
+            after_commit: VecDeque::new(),
+            sealed: None,
+            sealed_until: 0,
+            sealed_bytes: 0,
+            draining: false,
+        }
+    }
+
+    pub(crate) fn writer<'a>(
+        &'a mut self,
+        state: &'a mut State,
+        replica: &'a mut Replica,
+        step: Step,
+        now: Moment,
+    ) -> LogWriter<'a> {
+        LogWriter { tail: self, state, replica, step, now }
+    }
+
+    /// Whether the state has changes that are not in the log yet.
+    pub(crate) fn has_open_entry(&self) -> bool {
+        !self.ops.is_empty()
+    }
+
+    pub(super) fn open_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// How many things wait for a commit.
+    pub(crate) fn awaiting(&self) -> usize {
+        self.after_commit.len()
+    }
+
+    /// When the open entry must be sealed.
+    pub(crate) fn due(&self) -> SendBy {
+        self.seal_by
+    }
+
+    pub(crate) fn sealed(&self) -> Option<Lane> {
+        self.sealed
+    }
+
+    pub(crate) fn take_sealed(&mut self) -> Option<Lane> {
+        self.sealed.take()
+    }
+
+    pub(super) fn take_sealed_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.sealed_bytes)
+    }
+
+    /// The last entry that it sealed. Later changes are in the state, but not in the log.
+    pub(crate) fn sealed_until(&self) -> u64 {
+        self.sealed_until
+    }
+
+    /// A hand-over is near, so nothing new is begun but safety work.
+    pub(crate) fn set_draining(&mut self, draining: bool) {
+        self.draining = draining;
+    }
+
+    pub(crate) fn is_draining(&self) -> bool {
+        self.draining
+    }
+
+    /// Whether there are events or sealed bytes to take.
+    #[inline]
+    pub(super) fn has_news(&self) -> bool {
+        !self.events.is_empty() || self.sealed_bytes > 0
+    }
+
+    /// The events so far. Those that handling them causes are queued afresh.
+    pub(super) fn take_events(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// The next thing that has waited for a commit, and need wait no longer.
+    pub(super) fn poll_committed(&mut self, committed: u64) -> Option<AfterCommit> {
+        self.after_commit.pop_front_if(|(index, _)| *index <= committed).map(|(_, action)| action)
+    }
+
+    /// Saves the next events an allocation.
+    pub(super) fn reuse(&mut self, handled: Vec<Event>) {
+        debug_assert!(handled.is_empty() && self.events.is_empty());
+        self.events = handled;
+    }
+
+    /// How much of the allowance for uncommitted bytes is used, in percent. A stop commits only after them.
+    pub(super) fn uncommitted_share(&self, replica: &Replica) -> usize {
+        let bytes = uncommitted_bytes(replica) * 100;
+        if self.pool == Pool::Equipment { bytes / (256 << 10) } else { bytes / (4 << 20) }
+    }
+
+    /// Whether work that may fill this much of the allowance can add to the log.
+    pub(super) fn has_share(&self, replica: &Replica, percent: usize) -> bool {
+        !self.draining && self.uncommitted_share(replica) < percent
+    }
+
+    /// The index of the entry that holds the latest change.
+    pub(super) fn last_change(&self, replica: &Replica) -> u64 {
+        replica.log().last().index + u64::from(self.has_open_entry())
+    }
+
+    /// Between steps.
+    #[allow(dead_code, reason = "the simulator is about to call it")]
+    pub(crate) fn check_invariants(&self, replica: &Replica) {
+        assert!(self.events.is_empty(), "events were left unhandled: {:?}", self.events);
+        assert!(self.sealed_until <= replica.log().last().index);
+        assert!(!self.has_open_entry() || self.seal_by.at != crate::Instant::NEVER, "nothing will seal it");
+        let awaited = || self.after_commit.iter().map(|(index, _)| *index);
+        assert!(awaited().is_sorted() && awaited().all(|index| index <= self.last_change(replica)));
+    }
+}
+
+pub(super) fn uncommitted_bytes(replica: &Replica) -> usize {
+    replica.log().bytes_after(replica.committed())
+}
+
+#[allow(dead_code, reason = "not every component uses it yet")]
+impl LogWriter<'_> {
+    pub(crate) fn state(&self) -> &State {
+        self.state
+    }
+
+    pub(crate) fn replica(&self) -> &Replica {
+        self.replica
+    }
+
+    pub(crate) fn now(&self) -> Moment {
+        self.now
+    }
+
+    pub(crate) fn step(&self) -> Step {
+        self.step
+    }
+
+    /// The index that the open entry will have.
+    pub(super) fn index(&self) -> u64 {
+        self.replica.log().last().index + 1
+    }
+
+    /// The index of the entry that holds the latest change.
+    pub(super) fn last_change(&self) -> u64 {
+        self.tail.last_change(self.replica)
+    }
+
+    pub(super) fn committed(&self) -> u64 {
+        self.replica.committed()
+    }
+
+    pub(super) fn open_bytes(&self) -> usize {
+        self.tail.bytes
+    }
+
+    pub(super) fn uncommitted_bytes(&self) -> usize {
+        uncommitted_bytes(self.replica)
+    }
+
+    pub(super) fn uncommitted_share(&self) -> usize {
+        self.tail.uncommitted_share(self.replica)
+    }
+
+    pub(super) fn has_share(&self, percent: usize) -> bool {
+        self.tail.has_share(self.replica, percent)
+    }
+
+    /// The cells that have come due. Their alarms are each replica's own, so this logs nothing.
+    pub(super) fn take_due_cells(&mut self) -> Vec<crate::rules::CellKey> {
+        self.state.cells.take_due(self.now.upper)
+    }
+
+    /// Nor does this.
+    pub(super) fn doubt_cells(&mut self) {
+        self.state.doubt_cells();
+    }
+
+    /// Logs a change that stands alone.
+    pub(crate) fn record(&mut self, op: Op) {
+        self.make_room(op.bytes());
+        self.append(op);
+    }
+
+    /// Call this before changes that must be in one entry.
+    pub(super) fn make_room(&mut self, bytes: usize) {
+        if self.tail.bytes + bytes > ENTRY_BYTES_MAX {
+            self.seal_early();
+        }
+    }
+
+    /// Likewise for changes that decide these messages, which the open entry then need not carry.
+    pub(super) fn make_room_deciding(&mut self, bytes: usize, decided: impl Iterator<Item = MessageId>) {
+        let (index, inbox) = (self.index(), &self.state.inbox);
+        let carried = |id: MessageId| match inbox.item(id.stream, id.seq)? {
+            Slot::Pending { inbound, index: admitted, .. } if *admitted == index => {
+                // A larger one came in pieces.
+                Some(inbound.message.bytes()).filter(|bytes| bytes + Op::OVERHEAD <= UNIT_BYTES_MAX)
+            }
+            _ => None,
+        };
+        // One byte stands in for each.
+        let saved: usize = decided.filter_map(carried).map(|bytes| bytes - 1).sum();
+        if self.tail.bytes + bytes <= ENTRY_BYTES_MAX + saved {
+            self.tail.bytes -= saved;
+        } else {
+            self.make_room(bytes);
+        }
+    }
+
+    /// Applies a change and adds it to the open entry.
+    pub(super) fn append(&mut self, op: Op) {
+        let (index, step, tail) = (self.index(), self.step, &mut *self.tail);
+        self.state.changed_at = self.now.upper;
+        if let Err(error) = self.state.apply(index, &op, &mut Events(Some(&mut tail.events))) {
+            panic!("a leader's own change does not apply: {error}");
+        }
+        tail.seal_by = tail.seal_by.sooner(step.within(step.tick * LINGER_TICKS_MAX));
+        match (tail.ops.last_mut(), op) {
+            (Some(Op::Admit { stream: last, messages }), Op::Admit { stream, messages: more })
+                if *last == stream =>
+            {
+                tail.bytes += more.iter().flatten().map(|inbound| inbound.message.bytes()).sum::<usize>();
+                messages.extend(more);
+            }
+            (
+                Some(Op::Reject { stream: last, count, status: same }),
+                Op::Reject { stream, count: more, status },
+            ) if *last == stream && *same == status && *count + more <= REJECTED_MAX => {
+                *count += more;
+            }
+            (_, op) => {
+                if let Op::Admit { stream, messages } = &op {
+                    tail.admits.push((tail.ops.len(), self.state.inbox.end(*stream) - messages.len() as u64));
+                }
+                tail.bytes += op.bytes();
+                tail.ops.push(op);
+            }
+        }
+    }
+
+    /// Logs changes of any size at once, to count together with up to `to_follow` bytes that they cause.
+    pub(super) fn append_together(&mut self, ops: Vec<Op>, to_follow: usize) {
+        self.fit_together(ops, to_follow).into_iter().for_each(|op| self.append(op));
+    }
+
+    /// Makes room for that, and gives what is then to be appended.
+    pub(super) fn fit_together(&mut self, ops: Vec<Op>, to_follow: usize) -> Vec<Op> {
+        let whole = ops.iter().map(Op::bytes).sum::<usize>() + to_follow;
+        if whole <= ENTRY_BYTES_MAX {
+            self.make_room(whole);
+            return ops;
+        }
+        let mut bytes = Vec::new();
+        codec::append(&ops, &mut bytes);
+        for piece in bytes.chunks(PIECE_BYTES) {
+            self.record(Op::Piece { queue: FragmentQueue::AtOnce, bytes: piece.into() });
+        }
+        self.make_room(Op::OVERHEAD + to_follow);
+        vec![Op::Assemble { queue: FragmentQueue::AtOnce, whole: None }]
+    }
+
+    pub(super) fn seal_by(&mut self, send_by: SendBy) {
+        self.tail.seal_by = self.tail.seal_by.sooner(send_by);
+    }
+
+    pub(super) fn seal_if_due(&mut self) {
+        if self.step.is_due(self.tail.seal_by) {
+            self.seal();
+        }
+    }
+
+    /// An entry that fills or falls due while the next batch is out would have to carry that batch's messages.
+    pub(super) fn seal_before_next_batch(&mut self) {
+        if self.tail.bytes > ENTRY_BYTES_MAX / 4 || self.tail.seal_by.wake() <= self.step.now + Job::BRIEF {
+            self.seal();
+        }
+    }
+
+    pub(super) fn seal_early(&mut self) {
+        let seal_by = self.tail.seal_by;
+        self.seal();
+        // What asked for the haste may be about to follow.
+        self.tail.seal_by = seal_by;
+    }
+
+    /// Hands the open entry to the replicas.
+    pub(crate) fn seal(&mut self) {
+        let (index, tail) = (self.index(), &mut *self.tail);
+        let lane = std::mem::replace(&mut tail.seal_by, SendBy::NONE).lane;
+        if tail.ops.is_empty() {
+            return;
+        }
+        debug_assert!(!tail.events.iter().any(Event::is_delivery), "rules have yet to hear of a turn");
+        // In the usual case one entry both accepts and delivers a message, and need not carry it.
+        for (at, first) in tail.admits.drain(..) {
+            let Op::Admit { stream, messages } = &mut tail.ops[at] else { continue };
+            let Some(inbox) = self.state.inbox.get(stream) else { continue };
+            for (seq, message) in (first..).zip(messages) {
+                message.take_if(|_| inbox.get(seq).is_none_or(Slot::is_done));
+            }
+        }
+        pack_cells(&mut tail.ops);
+        let changes_seats = tail.ops.iter().any(|op| matches!(op, Op::Seats(_)));
+        let mut record = Record { changes_seats, now: self.now, ops: std::mem::take(&mut tail.ops) };
+        let mut bytes = Vec::with_capacity(std::mem::take(&mut tail.bytes));
+        codec::append(&record, &mut bytes);
+        record.ops.clear();
+        tail.ops = record.ops;
+        self.state.set_time(index, self.now);
+        self.state.witness(index, &bytes);
+        tail.sealed_bytes += bytes.len() * FOLLOWERS;
+        self.replica.propose(bytes.into());
+        tail.sealed_until = index;
+        let lane = if tail.has_share(self.replica, 50) { lane } else { lane.min(Lane::Prompt) };
+        tail.sealed = Some(tail.sealed.map_or(lane, |sealed| sealed.min(lane)));
+    }
+
+    /// Does this once every change so far is committed.
+    pub(super) fn after_commit(&mut self, action: AfterCommit) {
+        let (index, waiting) = (self.last_change(), &mut self.tail.after_commit);
+        if !waiting.back_mut().is_some_and(|(at, last)| *at == index && last.absorb(&action)) {
+            waiting.push_back((index, action));
+        }
+    }
+
+    pub(super) fn send_after_commit(&mut self, to: Party, frame: Frame) {
+        self.after_commit(AfterCommit::Send { to, lane: Lane::Prompt, frame: Box::new(frame) });
+    }
+
+    /// Has these messages' statuses reported, and their entry committed, in time for `needed`.
+    pub(super) fn report(&mut self, stream: StreamKey, range: Range<u64>, needed: UpperTime) {
+        self.seal_by(self.step.send_by(stream.track.priority(), needed - self.now.upper));
+        self.after_commit(AfterCommit::Receipt { stream, range, needed });
+    }
+
+    /// What waits for the entries after `after`, up to `until`.
+    pub(super) fn awaiting(&self, after: u64, until: u64) -> impl Iterator<Item = &AfterCommit> {
+        let waiting = &self.tail.after_commit;
+        let later = waiting.range(waiting.partition_point(|(at, _)| *at <= after)..);
+        later.take_while(move |(at, _)| *at <= until).map(|(_, action)| action)
+    }
+}
