@@ -16,6 +16,7 @@ mod footprint;
 mod group;
 mod host;
 mod ids;
+mod invariants;
 mod io;
 mod job;
 mod leader;

@@ -10,6 +10,7 @@ use crate::{
     disk_watch::DiskWatch,
     group::GroupMessage,
     host::{Host, Permit},
+    invariants::Check,
     net::{
         Net,
         download::Pacer,
@@ -357,6 +358,12 @@ impl Node {
     #[doc(hidden)]
     pub fn take_samples(&mut self) -> impl Iterator<Item = (ShardId, crate::Sample)> {
         self.shards.iter_mut().flat_map(|shard| std::iter::repeat(shard.id).zip(shard.take_samples()))
+    }
+
+    /// For a simulator, which calls it after each step with that step's number. Panics if one is broken.
+    #[doc(hidden)]
+    pub fn check_invariants(&self, step: u64) {
+        self.shards.iter().for_each(|shard| shard.check_invariants(Check::after(step)));
     }
 
     #[doc(hidden)]

@@ -4,6 +4,8 @@ mod events;
 
 use std::{
     cell::{RefCell, RefMut},
+    fs::File,
+    io::Write,
     rc::Rc,
 };
 
@@ -73,6 +75,21 @@ pub struct World {
     agreement: Agreement,
     /// Kept only for its capacity.
     inputs: Vec<Input>,
+}
+
+/// With `SIM_DIGESTS=FILE`, each world adds its digest to that file. Two commits that give the same lines, in any
+/// order, have sent the same packets at the same times.
+impl Drop for World {
+    fn drop(&mut self) {
+        let Some(path) = std::env::var_os("SIM_DIGESTS") else { return };
+        let thread = std::thread::current();
+        let line =
+            format!("{} {} {:016x}\n", thread.name().unwrap_or("-"), self.setup.seed, self.totals.digest);
+        let file = File::options().create(true).append(true).open(&path);
+        if let Err(error) = file.and_then(|mut file| file.write_all(line.as_bytes())) {
+            eprintln!("SIM_DIGESTS: cannot write to {}: {error}", path.display());
+        }
+    }
 }
 
 impl World {

@@ -33,7 +33,6 @@ impl Leader {
             self.intake.streams().chain(self.outbound.streams()).filter(is_a_client_s).count(),
         );
         to.add("groups", self.groups.len() + self.tallies.len());
-        to.add("uncommitted", self.after_commit.len());
     }
 }
 

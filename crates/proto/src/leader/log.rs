@@ -16,6 +16,7 @@ use std::{collections::VecDeque, ops::Range};
 use super::{commits::AfterCommit, link_share::FOLLOWERS, staged::PIECE_BYTES};
 use crate::{
     Job, Lane, Moment, Pool, UpperTime, codec,
+    invariants::Check,
     net::{SendBy, Step, frame::Frame},
     replication::Replica,
     state::{Event, Events, FragmentQueue, Op, Record, State, pack_cells},
@@ -169,13 +170,14 @@ impl LogTail {
     }
 
     /// Between steps.
-    #[allow(dead_code, reason = "the simulator is about to call it")]
-    pub(crate) fn check_invariants(&self, replica: &Replica) {
+    pub(crate) fn check_invariants(&self, check: Check, replica: &Replica) {
         assert!(self.events.is_empty(), "events were left unhandled: {:?}", self.events);
         assert!(self.sealed_until <= replica.log().last().index);
         assert!(!self.has_open_entry() || self.seal_by.at != crate::Instant::NEVER, "nothing will seal it");
         let awaited = || self.after_commit.iter().map(|(index, _)| *index);
-        assert!(awaited().is_sorted() && awaited().all(|index| index <= self.last_change(replica)));
+        if check.scans(self.after_commit.len()) {
+            assert!(awaited().is_sorted() && awaited().all(|index| index <= self.last_change(replica)));
+        }
     }
 }
 
@@ -345,7 +347,7 @@ impl LogWriter<'_> {
     pub(super) fn seal_early(&mut self) {
         let seal_by = self.tail.seal_by;
         self.seal();
-        // What asked for the haste may be about to follow.
+        // What asked for the seal may be about to follow.
         self.tail.seal_by = seal_by;
     }
 

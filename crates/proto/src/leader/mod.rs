@@ -19,6 +19,7 @@ mod forgetting;
 mod gates;
 mod gateways;
 mod guards;
+mod invariants;
 mod keys;
 mod lines;
 mod link_share;
@@ -128,8 +129,6 @@ pub(crate) struct Leader {
     behind_since: Option<Instant>,
     staging: Staging,
     receipts: Receipts,
-    /// As long as the queue of what waits for a commit, at the end of the last step.
-    after_commit: Range<usize>,
     groups: FxHashMap<GroupId, Members>,
     /// Groups that have news for their deciders.
     new_votes: Vec<GroupId>,
@@ -192,7 +191,6 @@ impl Leader {
             unfinished: false,
             behind_since: None,
             staging: Staging::default(),
-            after_commit: 0..0,
             receipts: Receipts::new(shard, leadership),
             groups: FxHashMap::default(),
             new_votes: Vec::new(),
@@ -335,7 +333,6 @@ impl Leading<'_> {
     pub(crate) fn flush(&mut self) {
         self.tend_sends();
         self.with_log(|_, log, _| log.seal_if_due());
-        self.leader.after_commit = 0..self.tail.awaiting();
     }
 
     /// Passes on what has waited for a commit.

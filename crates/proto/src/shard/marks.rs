@@ -77,8 +77,8 @@ impl Marks {
 /// reading that `least` or another one contradicts is left out.
 fn narrowest(readings: &[Moment], last: Moment, least: LowerTime) -> Option<Moment> {
     let lower = readings.iter().map(|reading| reading.lower).fold(least, LowerTime::max);
-    let fasts = readings.iter().map(|reading| reading.upper);
-    Some(Moment { upper: fasts.filter(|&upper| upper - last.upper >= lower - last.lower).min()?, lower })
+    let uppers = readings.iter().map(|reading| reading.upper);
+    Some(Moment { upper: uppers.filter(|&upper| upper - last.upper >= lower - last.lower).min()?, lower })
 }
 
 impl Shard {

@@ -98,8 +98,15 @@ impl Shard {
         self.state.take_samples()
     }
 
+    pub(crate) fn check_invariants(&self, check: crate::invariants::Check) {
+        assert_eq!(self.leader.is_some(), self.replica.role() == crate::Role::Leader, "only a leader leads");
+        self.tail.check_invariants(check, &self.replica);
+        self.leader.iter().for_each(|leader| leader.check_invariants(check, &self.state));
+    }
+
     pub(crate) fn add_footprint(&self, to: &mut crate::Footprint) {
         to.add_state(&self.state);
+        to.add("uncommitted", self.tail.awaiting());
         self.leader.iter().for_each(|leader| leader.add_footprint(to));
     }
 

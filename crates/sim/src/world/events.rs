@@ -152,7 +152,7 @@ impl World {
         }
         let driver_wake = process.core.advance(now);
         self.perform_outputs(index);
-        self.compare_replicas(index);
+        self.check_node(index);
 
         let process = self.process(index);
         let next = process.core.next_wake().min(driver_wake);
@@ -169,12 +169,15 @@ impl World {
         self.wake_by(index, at);
     }
 
-    fn compare_replicas(&mut self, index: usize) {
+    fn check_node(&mut self, index: usize) {
         let machine = &mut self.machines[index];
-        if let (Peer::Node(id), Some(Process { core: Core::Node(node), .. })) =
+        let (Peer::Node(id), Some(Process { core: Core::Node(node), .. })) =
             (machine.peer, &mut machine.process)
-            && self.setup.compares_replicas
-        {
+        else {
+            return;
+        };
+        node.check_invariants(self.totals.wakes);
+        if self.setup.compares_replicas {
             node.take_samples().for_each(|(shard, sample)| self.agreement.check(id, shard, sample));
         }
     }

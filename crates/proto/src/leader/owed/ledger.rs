@@ -10,7 +10,8 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     LowerTime, Part, Span,
-    state::{TimerId, Timers},
+    invariants::Check,
+    state::{State, TimerId, Timers},
 };
 
 /// By [`Part`], the most timers that may be on the agenda before dispatch has looked at them. A stop can wait
@@ -181,6 +182,31 @@ impl Ledger {
     /// Whether some timer may be neither here nor on the agenda.
     pub(super) fn is_resuming(&self) -> bool {
         !self.is_rereading && self.unread < Timers::BUCKETS
+    }
+
+    pub(in crate::leader) fn check_invariants(&self, check: Check, state: &State) {
+        for part in [Part::Body, Part::Latch] {
+            let first = self.calendar[part as usize].first().map(|&(rings, _)| rings);
+            assert_eq!(self.first(part), first, "the first timer to ring is known");
+        }
+        if !check.scans(self.entries.len()) {
+            return;
+        }
+        let (mut fresh, mut holds) = ([(0, Span::ZERO); 2], 0);
+        for (debt, entry) in &self.entries {
+            let is_logged = match *debt {
+                Debt::Timer(id) => state.timers.get(&id).is_some(),
+                Debt::Alarm { key } => state.added.alarms.contains_key(&key),
+                // These go with an actor that retires, and leave here when it is cleared away.
+                Debt::Start { .. } | Debt::PendingReport { .. } => true,
+            };
+            assert!(is_logged, "{debt:?} is not owed in the log");
+            if let Some((part, cost)) = entry.fresh {
+                fresh[part as usize] = (fresh[part as usize].0 + 1, fresh[part as usize].1 + cost);
+            }
+            holds += u32::from(entry.holds.is_some());
+        }
+        assert_eq!((fresh, holds), (self.fresh, self.holds.values().sum()), "the ledger's sums are right");
     }
 
     pub(super) fn next_bucket(&mut self) -> Option<usize> {
