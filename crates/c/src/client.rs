@@ -1,0 +1,80 @@
+//! Connecting and closing.
+
+use std::{ffi::c_char, mem::MaybeUninit, ptr, thread};
+
+use tidegate::Client;
+
+use crate::{
+    arguments::{Timeout, output, path},
+    handles::{self, Object},
+    status::{Failure, Result, call, failed},
+    tidegate_client, tidegate_status,
+};
+
+impl Object for Client {
+    const NAME: &str = "client";
+}
+
+/// Reads a cluster file and a key file, and connects. It fails if no node answers within five seconds.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidegate_connect(
+    cluster_file: *const c_char,
+    key_file: *const c_char,
+    client: *mut tidegate_client,
+) -> tidegate_status {
+    call(|| {
+        let client = unsafe { output("client", client, tidegate_client::default()) }?;
+        let (cluster, key) = unsafe { (path("cluster_file", cluster_file)?, path("key_file", key_file)?) };
+        handles::check_process()?;
+        let opened = without_signals(|| Client::open(cluster, key))?;
+        let opened =
+            opened.map_err(|why| Failure(tidegate_status::TIDEGATE_CANNOT_CONNECT, why.to_string()))?;
+        client.id = handles::insert(None, opened)?;
+        Ok(())
+    })
+}
+
+/// The threads that `work` starts inherit a mask that blocks every signal, so the program's own threads get them.
+fn without_signals<T: Send>(work: impl FnOnce() -> T + Send) -> Result<T> {
+    let masked = || {
+        let mut all = MaybeUninit::uninit();
+        // SAFETY: the first call fills the set.
+        unsafe {
+            libc::sigfillset(all.as_mut_ptr());
+            libc::pthread_sigmask(libc::SIG_BLOCK, all.as_ptr(), ptr::null_mut());
+        }
+        // The timers' thread starts with the first timer.
+        _ = Timeout::after(1).and_then(|soon| soon.wait(std::future::pending::<()>()));
+        work()
+    };
+    thread::scope(|scope| {
+        let worker = thread::Builder::new().spawn_scoped(scope, masked).map_err(failed)?;
+        Ok(worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+    })
+}
+
+/// How many nodes the client has heard in the last four seconds.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidegate_nodes_connected(
+    client: tidegate_client,
+    count: *mut usize,
+) -> tidegate_status {
+    call(|| {
+        let count = unsafe { output("count", count, 0) }?;
+        *count = handles::get::<Client>(client.id)?.nodes_connected();
+        Ok(())
+    })
+}
+
+/// Waits until every send is accepted or has an outcome. Then it gives up the client's endpoints, releases its
+/// tickets and ends the connection, which it also does after TIDEGATE_TIMEOUT.
+#[unsafe(no_mangle)]
+pub extern "C" fn tidegate_close(client: tidegate_client, timeout_us: i64) -> tidegate_status {
+    call(|| {
+        let timeout = Timeout::after(timeout_us)?;
+        let connection = handles::remove::<Client>(client.id)?;
+        let flushed = timeout.wait(connection.flush());
+        let ended = connection.disconnect().map_err(failed);
+        handles::remove_belongings(client).and(ended).and(flushed)
+    })
+}
