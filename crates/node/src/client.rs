@@ -131,7 +131,7 @@ fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
             // The next stop will begin on this thread, with no packet to announce it.
             crate::boost::raise_this_thread();
         }
-        transmits.drain(..).for_each(|transmit| wire.link.transmit(now, transmit));
+        wire.link.transmit_all(now, &mut transmits);
         wire.link.expire(now);
         if is_stopping || !flushes.is_empty() {
             LANES.into_iter().for_each(|lane| wire.flush(lane));

@@ -87,6 +87,8 @@ pub(crate) struct Engine {
     memory: MemoryWatch,
     /// When a stop was given to the store, if nothing has been synced since.
     stop_written_at: Option<Instant>,
+    /// The protocol's next timer, until the lazy lane has been read for it.
+    unread_wake: Instant,
     stop_by: Option<Instant>,
     /// What a handler did that the node cannot outlive.
     crash: Option<&'static str>,
@@ -154,6 +156,7 @@ impl Engine {
             jobs: JobCounters::default(),
             memory: MemoryWatch::start()?,
             stop_written_at: None,
+            unread_wake: Instant::NEVER,
             stop_by: None,
             crash: None,
             ending: Ending { result: Err(Error::Panicked), outcome: outcome.clone() },
@@ -216,7 +219,12 @@ impl Engine {
                 // A clock with injected drift parts from the host's.
                 crate::host::tell_boot(&mut self.node, &self.wire.clock);
             }
-            let now = self.wire.clock.now();
+            let mut now = self.wire.clock.now();
+            if self.unread_wake <= now {
+                // A tick or a repeat has come due in mid-cycle, and what it would act on may be lying unread.
+                self.read(self.unread_wake);
+                now = self.wire.clock.now();
+            }
             self.fail_casualties(now);
             self.node.advance(now);
             self.carry_out(now)?;
@@ -278,7 +286,7 @@ impl Engine {
     /// False if nothing came and `wake` is still ahead. Lazy traffic is cheaper to handle all at once, so it
     /// is left for later unless something waits for it.
     fn read(&mut self, wake: Instant) -> bool {
-        let Self { wire, node, early_outputs, .. } = self;
+        let Self { wire, node, early_outputs, unread_wake, .. } = self;
         let mut has_news = false;
         let mut handle = |node: &mut Node, now, Received { session, envelope }: Received| {
             has_news = true;
@@ -297,6 +305,7 @@ impl Engine {
         };
         wire.read_urgent(|now, received| handle(node, now, received));
         let now = wire.clock.now();
+        *unread_wake = if wake <= now { Instant::NEVER } else { wake };
         if wake <= now || wire.is_lazy_busy() || node.lacks_lazy_traffic() {
             wire.read_lazy(|now, received| handle(node, now, received));
         }

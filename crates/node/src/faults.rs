@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use parking_lot::{Mutex, RwLock};
-use tidegate_proto::{Instant, NodeId, Span};
+use tidegate_proto::{Instant, Lane, NodeId, Span};
 
 use crate::host_now;
 
@@ -28,13 +28,13 @@ pub struct Impairment {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct LinkFaults {
-    /// The cheap way to delay: it runs from the kernel's time of arrival, so it needs no wake-up of its
-    /// own on the lazy lane.
+    /// The cheap way to delay the lazy lane: it runs from the kernel's time of arrival, and needs no wake-up.
     pub incoming: Impairment,
+    /// The cheap way to delay the others: one wake-up of the sender serves a whole burst.
     pub outgoing: Impairment,
 }
 
-type Links = dyn Fn(Remote) -> LinkFaults + Send + Sync;
+type Links = dyn Fn(Remote, Lane) -> LinkFaults + Send + Sync;
 pub(crate) type SendQueue = Box<dyn FnMut(Instant, usize) -> Option<Span> + Send>;
 
 /// The faults of one node or client. Every clone controls the same ones, also while it runs.
@@ -77,7 +77,7 @@ impl Faults {
                 rate: 1.0,
             }),
             handler_factor: RwLock::new(1.0),
-            links: RwLock::new(Box::new(|_| LinkFaults::default())),
+            links: RwLock::new(Box::new(|_, _| LinkFaults::default())),
             send_queue: Mutex::default(),
             disk: Arc::default(),
         }))
@@ -100,7 +100,7 @@ impl Faults {
     }
 
     /// Replaces the faults of every link. The function runs on the I/O thread for each datagram.
-    pub fn set_links(&self, links: impl Fn(Remote) -> LinkFaults + Send + Sync + 'static) {
+    pub fn set_links(&self, links: impl Fn(Remote, Lane) -> LinkFaults + Send + Sync + 'static) {
         *self.0.links.write() = Box::new(links);
     }
 
@@ -138,8 +138,8 @@ impl Faults {
         Span((work.0 as f64 * *self.0.handler_factor.read()) as i64)
     }
 
-    pub(crate) fn link(&self, remote: Remote) -> LinkFaults {
-        self.0.links.read()(remote)
+    pub(crate) fn link(&self, remote: Remote, lane: Lane) -> LinkFaults {
+        self.0.links.read()(remote, lane)
     }
 }
 

@@ -8,6 +8,9 @@ use tidegate_proto::{Instant, Lane, NodeId, Span};
 
 use crate::{Faults, Impairment, Remote, faults::SendQueue};
 
+/// A datagram may be held this much longer than was drawn, to share a wake-up with the next.
+const GATHER: Span = Span::micros(250);
+
 #[derive(Clone, Copy)]
 pub(crate) enum Direction {
     Incoming,
@@ -61,8 +64,8 @@ impl Shaper {
         datagram: &[u8],
         since: Instant,
     ) -> bool {
-        let link =
-            self.faults.link(self.nodes.get(&remote).map_or(Remote::Client(remote), |&id| Remote::Node(id)));
+        let peer = self.nodes.get(&remote).map_or(Remote::Client(remote), |&id| Remote::Node(id));
+        let link = self.faults.link(peer, lane);
         let impairment = match direction {
             Direction::Incoming => link.incoming,
             Direction::Outgoing => link.outgoing,
@@ -88,6 +91,15 @@ impl Shaper {
 
     pub(crate) fn next_due(&self, direction: Direction, lane: Lane) -> Instant {
         self.held[direction as usize][lane as usize].peek().map_or(Instant::NEVER, |held| held.0.due)
+    }
+
+    /// When to wake for these lanes: the last time that is due within [`GATHER`] of the first.
+    pub(crate) fn next_wake(&self, lanes: impl Iterator<Item = (Direction, Lane)> + Clone) -> Instant {
+        let first = lanes.clone().map(|(direction, lane)| self.next_due(direction, lane)).min();
+        let Some(first) = first.filter(|&first| first != Instant::NEVER) else { return Instant::NEVER };
+        let held =
+            lanes.flat_map(|(direction, lane)| self.held[direction as usize][lane as usize].iter().take(64));
+        held.map(|held| held.0.due).filter(|&due| due <= first + GATHER).fold(first, Instant::max)
     }
 
     pub(crate) fn release(&mut self, direction: Direction, lane: Lane, now: Instant) -> Option<Held> {
@@ -116,11 +128,28 @@ mod tests {
     }
 
     #[test]
+    fn a_burst_shares_one_wake_up_and_none_of_it_waits_for_a_far_later_datagram() {
+        let (nodes, faults) = ([([127, 0, 0, 1], 10).into()], Faults::new(7, Span::ZERO));
+        let outgoing = Impairment { delay: GATHER, jitter: GATHER, ..Impairment::default() };
+        faults.set_links(move |_, _| LinkFaults { outgoing, ..LinkFaults::default() });
+        let mut shaper = Shaper::new(faults, &nodes);
+        for since in [Instant(0); 20].into_iter().chain([Instant(0) + GATHER * 2]) {
+            shaper.takes(Direction::Outgoing, Lane::Safety, nodes[0], b"", since);
+        }
+        let wake = shaper.next_wake([(Direction::Outgoing, Lane::Safety)].into_iter());
+        assert!(wake <= Instant(0) + GATHER * 2);
+        assert_eq!(
+            std::iter::from_fn(|| shaper.release(Direction::Outgoing, Lane::Safety, wake)).count(),
+            20
+        );
+    }
+
+    #[test]
     fn faults_apply_to_their_own_link_and_direction_in_the_stated_shares() {
         let nodes = [([127, 0, 0, 1], 10).into(), ([127, 0, 0, 1], 20).into()];
         let incoming = Impairment { delay: Span(100), jitter: Span(50), loss: 0.5, duplicate: 0.2 };
         let faults = Faults::new(7, Span::ZERO);
-        faults.set_links(move |remote| match remote {
+        faults.set_links(move |remote, _| match remote {
             Remote::Node(NodeId(1)) => LinkFaults { incoming, ..LinkFaults::default() },
             _ => LinkFaults::default(),
         });

@@ -267,12 +267,10 @@ impl Wire {
             || timeout > self.tick * TICKS_ASLEEP_MAX
             || self.lazy_bytes_read > self.lazy_bytes_max;
         if let Some(shaper) = &self.shaper {
-            for lane in LANES {
-                timeout = timeout.min(shaper.next_due(Direction::Outgoing, lane) - began);
-                if lane != Lane::Lazy || wake_for_lazy {
-                    timeout = timeout.min(shaper.next_due(Direction::Incoming, lane) - began);
-                }
-            }
+            let read = LANES.into_iter().filter(|&lane| lane != Lane::Lazy || wake_for_lazy);
+            let sent = LANES.into_iter().map(|lane| (Direction::Outgoing, lane));
+            timeout = timeout
+                .min(shaper.next_wake(sent.chain(read.map(|lane| (Direction::Incoming, lane)))) - began);
         }
         let is_behind = self.ports.iter().any(|port| port.is_behind);
         let may_sleep = !is_behind && timeout > Span::ZERO && self.alarm.may_sleep(wake_for_lazy);

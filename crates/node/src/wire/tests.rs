@@ -127,8 +127,8 @@ fn lazy_traffic_wakes_only_a_thread_that_would_sleep_longer_than_two_ticks() {
 fn an_injected_delay_is_never_cut_short_in_either_direction() {
     let delayed = Impairment { delay: Span::millis(20), ..Impairment::default() };
     let mut pair = Pair::new(1500, Span::millis(5));
-    pair.faults[0].set_links(move |_| LinkFaults { outgoing: delayed, ..LinkFaults::default() });
-    pair.faults[1].set_links(move |_| LinkFaults { incoming: delayed, ..LinkFaults::default() });
+    pair.faults[0].set_links(move |_, _| LinkFaults { outgoing: delayed, ..LinkFaults::default() });
+    pair.faults[1].set_links(move |_, _| LinkFaults { incoming: delayed, ..LinkFaults::default() });
     for lane in LANES {
         let began = host_now();
         pair.send(lane, &[7; 5000]);
@@ -141,9 +141,9 @@ fn an_injected_delay_is_never_cut_short_in_either_direction() {
 fn a_partition_loses_what_is_sent_while_it_lasts() {
     let mut pair = Pair::new(1500, Span::millis(5));
     let outgoing = Impairment { loss: 1.0, ..Impairment::default() };
-    pair.faults[0].set_links(move |_| LinkFaults { outgoing, ..LinkFaults::default() });
+    pair.faults[0].set_links(move |_, _| LinkFaults { outgoing, ..LinkFaults::default() });
     pair.send(Lane::Safety, b"lost");
-    pair.faults[0].set_links(|_| LinkFaults::default());
+    pair.faults[0].set_links(|_, _| LinkFaults::default());
     pair.send(Lane::Safety, b"healed");
     assert_eq!(pair.receive(1), [b"healed"]);
 }

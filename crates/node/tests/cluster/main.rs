@@ -14,7 +14,7 @@ fn small_and_large_messages_cross_a_bad_network_exactly_once() {
     let incoming =
         Impairment { delay: Span::micros(250), jitter: Span::millis(1), loss: 0.002, duplicate: 0.05 };
     for faults in &site.faults {
-        faults.set_links(move |_| LinkFaults { incoming, ..LinkFaults::default() });
+        faults.set_links(move |_, _| LinkFaults { incoming, ..LinkFaults::default() });
     }
     let (nodes, client) = (site.start_all(), site.client());
     for (count, bytes) in (1..).zip([0, 100, 10_000, 300_000, 1]) {

@@ -3,6 +3,9 @@
 //! Copies that leave together share a radio's fade, so there a repeat must follow soon. On a wire a packet is almost
 //! never lost, only queued, and a needless repeat queues ahead of the stop's own receipts. Only the gateway can tell the
 //! two apart: it says when a repeat was the first copy that it got.
+//!
+//! A trip and its command reach a gateway three times over. So on a wire their answers travel on the lazy lane, where
+//! they wake nobody, and only the answer to a repeat is read at once.
 
 use rustc_hash::FxHashSet;
 
@@ -14,6 +17,16 @@ pub(super) const WAIT_MAX: Span = Span::millis(9);
 pub(super) const SLOWLY: Span = Span::millis(100);
 /// A gateway that has ignored this many copies is probably gone.
 const QUICK_REPEATS_MAX: u32 = 16;
+
+/// What has just been sent to a gateway.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Sent {
+    /// A trip, or the command of one. Other replicas brake the machine too.
+    Tripped,
+    Untripped,
+    /// It can no longer be on time.
+    Late,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Answers {
@@ -40,9 +53,14 @@ impl Answers {
         if self.lossy.contains(&endpoint) { SOON } else { (self.smoothed * 5 / 2).clamp(SOON, WAIT_MAX) }
     }
 
-    /// The same for anything, once it has been sent this many times.
-    pub(super) fn repeat_after(&self, endpoint: EndpointId, tries: u32, can_be_on_time: bool) -> Span {
-        if can_be_on_time && tries < QUICK_REPEATS_MAX { self.patience(endpoint) } else { SLOWLY }
+    /// The same for anything, once it has been sent this many times before.
+    pub(super) fn repeat_after(&self, endpoint: EndpointId, tries: u32, sent: Sent) -> Span {
+        match sent {
+            Sent::Late => SLOWLY,
+            _ if tries >= QUICK_REPEATS_MAX => SLOWLY,
+            Sent::Tripped if tries == 0 && !self.lossy.contains(&endpoint) => WAIT_MAX,
+            Sent::Tripped | Sent::Untripped => self.patience(endpoint),
+        }
     }
 }
 

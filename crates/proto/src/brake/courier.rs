@@ -7,8 +7,8 @@
 use rustc_hash::FxHashMap;
 
 use super::{
-    Addressed, CommandWord, Commands, Line, ToGateway,
-    answers::{Answers, SLOWLY},
+    Addressed, CommandWord, Commands, Line, Stop, ToGateway,
+    answers::{Answers, SLOWLY, Sent},
 };
 use crate::{
     Instant, Lane, ShardId, Span, Term, Timeline, UpperTime,
@@ -20,7 +20,7 @@ use crate::{
 /// How long a replica that has synced a command gives the commit, beyond a round trip.
 const COMMIT_PATIENCE: Span = Span::micros(1500);
 /// A gateway's link is used alone only if it has been heard this lately.
-const HEARD_WITHIN: Span = Span::secs(1);
+const HEARD_WITHIN: Span = Span::millis(1500);
 /// A command that the gateway has but its program has not taken is asked about this often.
 const ASK_EVERY: Span = Span::millis(10);
 /// For this long after a command has expired, one lost packet must not keep the gateway from going safe.
@@ -59,7 +59,7 @@ struct Delivery {
     synced: u64,
     due: Instant,
     tries: u32,
-    /// When the last command first left as committed.
+    /// When the last command first left as committed, if its answer is read at once.
     sent_at: Option<Instant>,
 }
 
@@ -123,18 +123,19 @@ impl Delivery {
         let synced = standing.vouched.map_or(0, |(_, index)| end_at(window, index)).max(committed);
         // An overruled entry takes its numbers with it.
         (self.sent, self.synced) = (self.sent.min(committed), self.synced.min(synced));
+        let are_tripped = |numbers| {
+            window.range(numbers).all(|(_, issued)| issued.command.stop.is_some_and(Stop::is_tripped))
+        };
         if self.sent < committed {
-            (self.sent, self.tries, self.sent_at) = (committed, 0, standing.leads.then_some(now));
+            let is_timed = standing.leads && !are_tripped(self.sent..committed);
+            (self.sent, self.tries, self.sent_at) = (committed, 0, is_timed.then_some(now));
             self.due = if standing.leads { now } else { now + SLOWLY };
             self.synced = committed;
         }
         if self.synced < synced {
             self.synced = synced;
             // A trip has braked the machine already, so its command can wait for a takeover.
-            let is_tripped = |issued: &Issued| {
-                issued.command.stop.is_some_and(|stop| stop.id.is_some_and(|id| id.stream.track.is_safety()))
-            };
-            if !window.range(committed..synced).all(|(_, issued)| is_tripped(issued)) {
+            if !are_tripped(committed..synced) {
                 let patience = (COMMIT_PATIENCE + view.round_trip).max(view.answers.patience(line.endpoint));
                 self.due = self.due.min(now + patience);
             }
@@ -169,7 +170,12 @@ impl Delivery {
             send(synced, standing.vouched.map(|(term, _)| term), false);
         }
         let is_awaited = standing.leads || synced > committed;
-        let mut wait = view.answers.repeat_after(line.endpoint, self.tries, can_be_on_time && is_awaited);
+        let sent = match can_be_on_time && is_awaited {
+            true if are_tripped(self.received + 1..synced) => Sent::Tripped,
+            true => Sent::Untripped,
+            false => Sent::Late,
+        };
+        let mut wait = view.answers.repeat_after(line.endpoint, self.tries, sent);
         if is_awaited && !can_be_on_time && lacks(synced) && expires > Some(moment.upper - GO_SAFE_WITHIN) {
             wait = GO_SAFE_REPEAT;
         }

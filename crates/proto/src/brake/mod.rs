@@ -56,6 +56,13 @@ pub(crate) struct Stop {
     pub id: Option<MessageId>,
 }
 
+impl Stop {
+    /// Whether the replicas that received the message have passed it on.
+    pub(crate) fn is_tripped(self) -> bool {
+        self.id.is_some_and(|id| id.stream.track.is_safety())
+    }
+}
+
 /// What an ordinary command's turn had seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Mark {

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use super::{
     Addressed, ToGateway, TripWord,
-    answers::{Answers, WAIT_MAX},
+    answers::{Answers, Sent, WAIT_MAX},
     gate::TRIP_AGE_MAX,
 };
 use crate::{
@@ -28,16 +28,14 @@ const LISTENERS_MAX: usize = 3;
 const PENDING_MAX: usize = 16;
 /// A stop's frames repeat their predecessors. A copy that comes later costs only a packet.
 const SEEN_FOR: Span = Span::millis(500);
-/// How long a receipt waits for those of the same stop, or for a voucher to share a packet with.
-const GATHER_FOR: Span = Span::millis(3);
+/// How long answers gather before they are read, and how long a later receipt waits for those of the same stop.
+const GATHER_FOR: Span = Span::micros(2500);
 
 #[derive(Debug)]
 struct Pending {
     trips: Vec<TripWord>,
     due: Instant,
     tries: u32,
-    /// When its newest trip first left.
-    sent_at: Instant,
 }
 
 #[derive(Debug)]
@@ -49,6 +47,8 @@ pub(crate) struct Relay {
     /// Each stop, and how many of its endpoints have not been handed it. The older half is dropped in turn.
     seen: [FxHashMap<MessageId, usize>; 2],
     turned_at: Instant,
+    /// When it wakes to read the answers to the latest trips, which wake nobody.
+    look_at: Instant,
     wake: Instant,
 }
 
@@ -60,6 +60,7 @@ impl Relay {
             pending: BTreeMap::new(),
             seen: Default::default(),
             turned_at: now,
+            look_at: Instant::LONG_AGO,
             wake: Instant::NEVER,
         }
     }
@@ -116,12 +117,8 @@ impl Relay {
             if listeners.is_empty() {
                 continue;
             }
-            let pending = self.pending.entry(endpoint).or_insert(Pending {
-                trips: Vec::new(),
-                due,
-                tries: 0,
-                sent_at: now,
-            });
+            let pending =
+                self.pending.entry(endpoint).or_insert(Pending { trips: Vec::new(), due, tries: 0 });
             pending.trips.retain(|other| other.id != trip.id);
             if pending.trips.len() == PENDING_MAX {
                 pending.trips.remove(0);
@@ -132,13 +129,7 @@ impl Relay {
     }
 
     /// The attached gateway has been handed these trips.
-    pub(crate) fn handle_tripped(
-        &mut self,
-        net: &mut Net,
-        answers: &mut Answers,
-        endpoint: EndpointId,
-        ids: &[MessageId],
-    ) {
+    pub(crate) fn handle_tripped(&mut self, net: &mut Net, endpoint: EndpointId, ids: &[MessageId]) {
         let Some(pending) = self.pending.get_mut(&endpoint) else { return };
         for trip in pending.trips.extract_if(.., |trip| ids.contains(&trip.id)) {
             let awaited = self.seen.iter_mut().find_map(|seen| seen.get_mut(&trip.id));
@@ -148,17 +139,12 @@ impl Relay {
             });
             if let (true, Address::Client { client, .. }) = (is_last, trip.from) {
                 let braked = Frame::Braked { shard: self.shard, ticket: trip.ticket, slot: trip.slot };
-                net.send(
-                    Peer::Client(client),
-                    SendBy { lane: Lane::Prompt, at: net.now() + GATHER_FOR },
-                    braked,
-                );
+                let is_straggler = net.now() > self.look_at + GATHER_FOR / 2;
+                let at = if is_straggler { net.now() + GATHER_FOR } else { self.look_at };
+                net.send(Peer::Client(client), SendBy { lane: Lane::Prompt, at }, braked);
             }
         }
         if pending.trips.is_empty() {
-            if pending.tries > 0 {
-                answers.observe(net.now() - pending.sent_at);
-            }
             self.pending.remove(&endpoint);
         }
         self.wake = net.now();
@@ -179,15 +165,17 @@ impl Relay {
                         .send(net);
                 }
                 let can_be_on_time = pending.trips.iter().any(|trip| trip.expires > moment.upper);
-                pending.due = now + answers.repeat_after(endpoint, pending.tries, can_be_on_time);
-                if pending.tries == 0 {
-                    pending.sent_at = now;
+                let sent = if can_be_on_time { Sent::Tripped } else { Sent::Late };
+                pending.due = now + answers.repeat_after(endpoint, pending.tries, sent);
+                if pending.tries == 0 && self.look_at <= now {
+                    self.look_at = now + GATHER_FOR;
                 }
                 pending.tries += 1;
             }
             wake = wake.min(pending.due);
             !pending.trips.is_empty()
         });
-        self.wake = wake;
+        self.wake =
+            if self.look_at > now && !self.pending.is_empty() { wake.min(self.look_at) } else { wake };
     }
 }

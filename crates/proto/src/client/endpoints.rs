@@ -8,19 +8,21 @@ use crate::{
     ActorId, Address, ClientEvent, ClientId, Command, EndpointId, Instant, Kind, Lane, Moment, NodeId, Peer,
     Priority, ShardId, Span, Timeline,
     brake::{
-        Addressed, CommandWord, Epoch, FromGateway, GO_SAFE, GoSafe, Mark, Signal, ToGateway, Trip,
+        Addressed, CommandWord, Epoch, FromGateway, GO_SAFE, GoSafe, Mark, Signal, Stop, ToGateway, Trip,
         gate::{Gate, Handed, Outcomes, Passage, TRIP_AGE_MAX, Waiting},
     },
     net::{
         Net,
         frame::{Frame, Run, Stamp},
     },
-    stream::MessageId,
+    stream::{MessageId, Status},
 };
 
-/// Keeps firewalls open and clock bounds narrow, and finds a node that has restarted. Every other round is only an
-/// empty envelope on the safety lane, which needs no answer.
-const ROUND_EVERY: Span = Span::millis(500);
+/// A round is an empty envelope to each replica on the safety lane. It keeps firewalls open and clock bounds narrow.
+/// A replica that has been quiet for half a round must answer, which finds a node that has restarted.
+const ROUND_EVERY: Span = Span::secs(1);
+/// A gateway asks this often whether it still counts, in case word of its successor was lost.
+const ROUNDS_PER_QUESTION: u32 = 5;
 const ASK_AGAIN_AFTER: Span = Span::millis(100);
 /// A gateway that leaves says so this many times, unless it is answered.
 const LEAVES_MAX: u32 = 10;
@@ -45,11 +47,12 @@ enum Stage {
 #[derive(Debug)]
 struct Bond {
     stage: Stage,
-    /// The replicas that have not answered since they were last all spoken to.
+    /// The replicas that owe an answer to its word.
     silent: SmallVec<[NodeId; 3]>,
+    /// Those that owe any envelope. They are sent its word if none comes.
+    pinged: SmallVec<[NodeId; 3]>,
     round_at: Instant,
-    /// The next round is such an empty envelope.
-    is_between: bool,
+    rounds: u32,
     again_at: Instant,
 }
 
@@ -75,6 +78,8 @@ struct Attachment {
     unanswered: Vec<(ShardId, NodeId, MessageId)>,
     /// The latest that were answered, and when.
     answered: VecDeque<((ShardId, NodeId, MessageId), Instant)>,
+    /// A replica is [waiting](crate::brake::answers) for what is owed.
+    is_awaited: bool,
 }
 
 pub(super) struct Endpoints {
@@ -161,6 +166,13 @@ impl Endpoints {
         }
     }
 
+    pub(super) fn note_heard(&mut self, now: Instant, node: NodeId) {
+        for bond in self.bonds.values_mut().filter(|bond| bond.pinged.contains(&node)) {
+            bond.pinged.retain(|other| *other != node);
+            self.wake = now;
+        }
+    }
+
     pub(super) fn handle(
         &mut self,
         net: &Net,
@@ -198,6 +210,7 @@ impl Endpoints {
             }
             (ToGateway::Trips(trips), _) => {
                 let attachment = self.attachments.get_mut(&endpoint)?;
+                attachment.is_awaited |= is_repeat;
                 for trip in trips {
                     attachment.gate.handle_trip(shard, trip, shift);
                     if attachment.ask(now, (shard, node, trip.id)) && is_repeat {
@@ -208,6 +221,8 @@ impl Endpoints {
             (ToGateway::Commands(commands), Stage::Attached(epoch)) if commands.epoch == epoch => {
                 let attachment = self.attachments.get_mut(&endpoint)?;
                 let from = ActorId { shard, slot: commands.slot };
+                let are_tripped = commands.commands.iter().all(|it| it.stop.is_some_and(Stop::is_tripped));
+                attachment.is_awaited |= is_repeat || !are_tripped;
                 let (receipt, before) =
                     (attachment.receipts.entry(from).or_default(), attachment.gate.received(from));
                 // A shard that was restored from a backup uses numbers again, for turns that ended after those came.
@@ -301,13 +316,23 @@ impl Endpoints {
             return;
         }
         let (client, is_repeat, mut wake) = (self.me, now < self.lossy_until, Instant::NEVER);
-        let say = |net: &mut Net, node, (endpoint, shard), moment, word: FromGateway| {
-            let send_by = net.step.at_once(word.lane());
-            let said =
-                Addressed { shard, client, endpoint, stamp: Stamp { at: now, moment }, is_repeat, word };
-            net.send(Peer::Node(node), send_by, Frame::FromGateway(Box::new(said)));
+        let frame = |(endpoint, shard), moment, word: FromGateway| {
+            let stamp = Stamp { at: now, moment };
+            Frame::FromGateway(Box::new(Addressed { shard, client, endpoint, stamp, is_repeat, word }))
         };
-        for (&endpoint, Attachment { gate, receipts, unanswered, answered, .. }) in &mut self.attachments {
+        let mut told_quietly = SmallVec::<[NodeId; 3]>::new();
+        for (&endpoint, attachment) in &mut self.attachments {
+            let Attachment { gate, receipts, unanswered, answered, is_awaited, .. } = attachment;
+            let is_quiet = !*is_awaited && !is_repeat;
+            let mut answer = |node, shard, moment, word| {
+                let frame = frame((endpoint, shard), moment, word);
+                if is_quiet {
+                    net.send_quietly(node, &frame);
+                    told_quietly.push(node);
+                } else {
+                    net.send(Peer::Node(node), net.step.at_once(Lane::Safety), frame);
+                }
+            };
             let mut answers = BTreeMap::<_, Vec<_>>::new();
             // A receipt that is about to leave takes the answer along.
             let is_due = |&mut (shard, node, id): &mut _| {
@@ -321,26 +346,29 @@ impl Endpoints {
             answered.drain(..answered.len().saturating_sub(OUTCOMES_SENT_MAX));
             for ((shard, node), ids) in answers {
                 let word = FromGateway::Tripped { ids, epoch: gate.epoch(shard) };
-                say(net, node, (endpoint, shard), Moment::default(), word);
+                answer(node, shard, Moment::default(), word);
             }
-            for (&from, receipt) in receipts {
+            for (&from, receipt) in receipts.iter_mut() {
                 if receipt.due.take_if(|due| *due <= now).is_some()
                     && let Some(epoch) = gate.epoch(from.shard)
                 {
                     let (number, outcomes) = (gate.received(from), receipt.answer());
                     let word = FromGateway::Received { slot: from.slot, epoch, number, outcomes };
                     for &node in &receipt.to {
-                        say(net, node, (endpoint, from.shard), self.timeline.at(now), word.clone());
+                        answer(node, from.shard, self.timeline.at(now), word.clone());
                     }
                 }
                 wake = wake.min(receipt.due.unwrap_or(Instant::NEVER));
             }
+            *is_awaited &= !unanswered.is_empty() || receipts.values().any(|it| it.due.is_some());
         }
+        told_quietly.into_iter().for_each(|node| net.push_out(node));
         self.bonds.retain(|&key, bond| {
             if bond.next_wake() <= now {
                 let word = bond.word();
                 for node in bond.hearers(net, key.1) {
-                    say(net, node, key, Moment::default(), word.clone());
+                    let send_by = net.step.at_once(word.lane());
+                    net.send(Peer::Node(node), send_by, frame(key, Moment::default(), word.clone()));
                 }
             }
             wake = wake.min(bond.next_wake());
@@ -372,6 +400,7 @@ impl Attachment {
         let mut outcomes = Outcomes::new();
         let result = change(&mut self.gate, &mut outcomes);
         for (from, run) in outcomes {
+            self.is_awaited |= !matches!(run.status, Status::Delivered { .. });
             let receipt = self.receipts.entry(from).or_default();
             receipt.outcomes.push(run);
             receipt.due = Some(now);
@@ -403,11 +432,13 @@ impl Receipt {
 
 impl Bond {
     fn new(stage: Stage, now: Instant) -> Self {
-        Self { stage, silent: SmallVec::new(), round_at: now, is_between: false, again_at: Instant::NEVER }
+        let (silent, pinged) = Default::default();
+        Self { stage, silent, pinged, round_at: now, rounds: 0, again_at: Instant::NEVER }
     }
 
     fn next_wake(&self) -> Instant {
-        let is_content = matches!(self.stage, Stage::Attached(_)) && self.silent.is_empty();
+        let is_content =
+            matches!(self.stage, Stage::Attached(_)) && self.silent.is_empty() && self.pinged.is_empty();
         if is_content { self.round_at } else { self.round_at.min(self.again_at) }
     }
 
@@ -425,19 +456,26 @@ impl Bond {
     /// The nodes to speak to now.
     fn hearers(&mut self, net: &mut Net, shard: ShardId) -> SmallVec<[NodeId; 3]> {
         let (now, members) = (net.now(), net.replicas(shard));
-        self.silent.retain(|node| members.contains(node));
+        self.silent = members
+            .iter()
+            .copied()
+            .filter(|it| self.silent.contains(it) || self.pinged.contains(it))
+            .collect();
+        self.pinged.clear();
         if !self.silent.is_empty() {
             net.doubt_replicas(shard);
         }
-        if self.round_at <= now || !matches!(self.stage, Stage::Attached(_)) {
-            let is_between = self.is_between && matches!(self.stage, Stage::Attached(_));
-            (self.is_between, self.round_at) = (!is_between, now + ROUND_EVERY);
-            if is_between {
-                members
-                    .iter()
-                    .for_each(|&node| net.hurry_to(Peer::Node(node), net.step.at_once(Lane::Safety)));
-            } else {
+        if !matches!(self.stage, Stage::Attached(_)) {
+            (self.silent, self.round_at) = (members, now + ROUND_EVERY);
+        } else if self.round_at <= now {
+            let asks = self.rounds.is_multiple_of(ROUNDS_PER_QUESTION);
+            (self.rounds, self.round_at) = (self.rounds.wrapping_add(1), now + ROUND_EVERY);
+            if asks {
                 self.silent = members;
+            } else {
+                self.pinged =
+                    members.iter().copied().filter(|&node| now - net.heard(node) > ROUND_EVERY / 2).collect();
+                members.into_iter().for_each(|node| net.show_safety_lane(node, self.pinged.contains(&node)));
             }
         }
         self.again_at = now + ASK_AGAIN_AFTER;

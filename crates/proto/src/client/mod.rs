@@ -229,6 +229,7 @@ impl Client {
 
     pub fn handle_envelope(&mut self, now: Instant, from: NodeId, bytes: &[u8]) {
         self.net.set_now(now);
+        self.endpoints.note_heard(self.net.now(), from);
         let mut frames = Vec::new();
         // The frames before a malformed one are whole, and there is nobody to complain to.
         let _ = self.net.receive(Peer::Node(from), bytes, &mut frames);

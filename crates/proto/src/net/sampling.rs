@@ -4,8 +4,8 @@
 //! of the node's clock, and is itself a sample the other way. So a client mostly asks on the lazy lane, and the node
 //! answers from its tick.
 
-use super::{CONNECT_EVERY, Net, link::Link};
-use crate::{Lane, NodeId, Peer, Span};
+use super::{CONNECT_EVERY, Net, frame::Frame, link::Link};
+use crate::{Lane, NodeId, Peer, Span, Transmit};
 
 /// A link that a stop may need gets a fresh clock sample this often. Its doubt grows by 4 ms a second.
 pub(super) const FRESH_FOR: Span = Span::millis(500);
@@ -45,6 +45,26 @@ impl Net {
         }
     }
 
+    /// Sends an empty envelope on the safety lane. A node learns from it where that lane is, and what the time is here.
+    pub(crate) fn show_safety_lane(&mut self, node: NodeId, wants_reply: bool) {
+        let (to, now) = (Peer::Node(node), self.step.at_once(Lane::Safety));
+        if let Some(link) = self.listed(to, now) {
+            link.wants_reply |= wants_reply;
+            link.schedule(now);
+        }
+    }
+
+    /// Queues a lazy frame that wakes its receiver for no sample. The frame's times must bear an old sample.
+    pub(crate) fn send_quietly(&mut self, node: NodeId, frame: &Frame) {
+        let (to, step, drift_ppm) = (Peer::Node(node), self.step, self.drift_ppm());
+        let lazy = step.at_once(Lane::Lazy);
+        if let Some(bytes) = self.listed(to, lazy).and_then(|link| link.push(step, drift_ppm, lazy, frame)) {
+            self.transmits.push_back(Transmit::Envelope { to, lane: Lane::Lazy, bytes });
+        }
+        // Once it has been pushed out, a flush takes the link off the list, and no tick is needed for that.
+        self.flush_at = step.now;
+    }
+
     /// Goes with a client's lazy frame, whose release would otherwise be judged by an old sample.
     pub(super) fn offer_sample(&mut self, to: Peer) {
         if self.links.get(&to).is_some_and(|link| self.now() - link.offered >= FRESH_FOR) {
@@ -58,7 +78,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::{ClientId, Cluster, Instant, ShardId, Transmit, net::frame::Frame};
+    use crate::{ClientId, Cluster, Instant, ShardId};
 
     const NODE: Peer = Peer::Node(NodeId(0));
 

@@ -88,7 +88,7 @@ impl Shard {
             }
             FromGateway::Tripped { ref ids, epoch } => {
                 if epoch.is_some_and(|epoch| known.is_none_or(|(_, gateway)| gateway.epoch <= epoch)) {
-                    self.relay.handle_tripped(&mut host.net, &mut self.answers, endpoint, ids);
+                    self.relay.handle_tripped(&mut host.net, endpoint, ids);
                 }
                 false
             }

@@ -1,7 +1,7 @@
 //! Injects the faults that act inside a process.
 
-use tidegate_node::{Faults, Impairment, LinkFaults, Remote};
-use tidegate_proto::Span;
+use tidegate_node::{Faults, Impairment, LinkFaults, Remote, link::LANES};
+use tidegate_proto::{Lane, Span};
 use tidegate_scenario::{Effect, InForce, Link, Party, Reception, Scenario, Victims};
 
 use crate::real::host_now;
@@ -34,8 +34,10 @@ pub(super) fn inject(faults: &Faults, scenario: &Scenario, me: Party, in_force: 
     spoil_links(faults, scenario, me, None, in_force);
 }
 
-/// Each process spoils what it receives. But a node cannot tell one client from another, so a client
-/// itself does the faults' harm to what it sends, and all of the harm if some clients have radios.
+/// Each process does the faults' harm to what it receives. But a node cannot tell one client from another, so a
+/// client also harms what it sends, and plays the whole network if some clients have radios.
+///
+/// Otherwise the network is played by whichever end needs fewer wake-ups for it, which depends on the lane.
 pub(super) fn spoil_links(
     faults: &Faults,
     scenario: &Scenario,
@@ -43,31 +45,33 @@ pub(super) fn spoil_links(
     radio: Option<Reception>,
     in_force: &InForce,
 ) {
-    let none = Link::default();
-    let (at_node, at_client) =
-        if scenario.radio.is_some() { (none, scenario.network) } else { (scenario.network, none) };
-    let (incoming, outgoing) = match me {
-        _ if radio.is_some() => (none, none),
-        Party::Node(_) => (scenario.network, none),
-        _ => (scenario.network, at_client),
-    };
+    let (none, network, is_node) = (Link::default(), scenario.network, matches!(me, Party::Node(_)));
+    let shared = |lane| if lane == Lane::Lazy { [network, none] } else { [none, network] };
     let with_node = |node| {
-        let harm = if let Party::Node(_) = me { none } else { in_force.harm(scenario, me, node) };
-        [incoming.then(in_force.harm(scenario, node, me)), outgoing.then(harm)]
+        let sent = if is_node { none } else { in_force.harm(scenario, me, node) };
+        LANES.map(|lane| {
+            let [incoming, outgoing] = match radio {
+                Some(_) => [none; 2],
+                None if !is_node && scenario.radio.is_some() => [network; 2],
+                None => shared(lane),
+            };
+            [incoming.then(in_force.harm(scenario, node, me)), outgoing.then(sent)]
+        })
     };
     let links: Vec<_> = (0..scenario.cluster.nodes).map(Party::Node).map(with_node).collect();
     let both = |[incoming, outgoing]: [Link; 2]| LinkFaults {
         incoming: impairment(incoming),
         outgoing: impairment(outgoing),
     };
-    let (steady, clients): (Vec<_>, _) = (links.iter().copied().map(both).collect(), both([at_node, none]));
-    faults.set_links(move |remote| match (remote, radio) {
-        (Remote::Node(node), None) => steady[node.0 as usize],
-        (Remote::Node(node), Some(radio)) => {
-            let air = radio.at(host_now());
-            both(links[node.0 as usize].map(|link| air.then(link)))
+    let clients = LANES.map(|lane| both(if scenario.radio.is_some() { [none; 2] } else { shared(lane) }));
+    // Most links have no fault, and then share one table that stays in the cache.
+    let is_even = links.iter().all(|link| *link == links[0]);
+    faults.set_links(move |remote, lane| match remote {
+        Remote::Node(node) => {
+            let link = links[if is_even { 0 } else { node.0 as usize }][lane as usize];
+            both(radio.map_or(link, |radio| link.map(|link| radio.at(host_now()).then(link))))
         }
-        (Remote::Client(_), _) => clients,
+        Remote::Client(_) => clients[lane as usize],
     });
 }
 
