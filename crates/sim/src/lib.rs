@@ -17,6 +17,7 @@ mod faults;
 mod link;
 mod network;
 mod process;
+mod processor;
 mod queue;
 mod setup;
 mod worker;
@@ -27,8 +28,9 @@ pub use disk::DiskImage;
 pub use driver::{Driver, Journal};
 pub use fastrand::Rng;
 pub use network::{Conditions, Ends, Impairment};
+pub use processor::{Processors, Spells};
 pub use setup::{Hardware, Setup};
-pub use world::{Sign, Totals, World};
+pub use world::{Sign, Stall, Totals, World};
 
 use tidegate_proto::Span;
 

@@ -12,6 +12,7 @@ use crate::{
     disk::Disk,
     link::{Links, Packet, Run},
     worker::Trap,
+    world::IoThread,
 };
 
 /// Each lane's socket holds this much for a process that does not read it.
@@ -84,10 +85,15 @@ pub(crate) enum Input {
 pub(crate) struct Inbox {
     pub(crate) lanes: [Vec<Input>; 3],
     bytes: [usize; 3],
+    /// When the lazy lane was last empty.
+    pub(crate) lazy_since: Span,
 }
 
 impl Inbox {
-    pub(crate) fn push(&mut self, lane: Lane, input: Input) {
+    pub(crate) fn push(&mut self, now: Span, lane: Lane, input: Input) {
+        if lane == Lane::Lazy && self.lanes[lane as usize].is_empty() {
+            self.lazy_since = now;
+        }
         if let Input::Packet(packet) = &input {
             if self.bytes[lane as usize] > SOCKET_BYTES {
                 return;
@@ -95,6 +101,16 @@ impl Inbox {
             self.bytes[lane as usize] += packet.bytes();
         }
         self.lanes[lane as usize].push(input);
+    }
+
+    pub(crate) fn take(&mut self, lane: Lane, mut wanted: impl FnMut(&Input) -> bool) -> Vec<Input> {
+        let taken: Vec<_> = self.lanes[lane as usize].extract_if(.., |input| wanted(input)).collect();
+        for input in &taken {
+            if let Input::Packet(packet) = input {
+                self.bytes[lane as usize] -= packet.bytes();
+            }
+        }
+        taken
     }
 
     /// Moves everything to `out`, the most urgent first.
@@ -109,6 +125,7 @@ pub(crate) struct Process {
     pub(crate) core: Core,
     pub(crate) links: Links,
     pub(crate) inbox: Inbox,
+    pub(crate) io: IoThread,
     pub(crate) wake_at: Span,
     pub(crate) paused: bool,
     /// Jobs that a pause kept from starting.
@@ -127,6 +144,7 @@ impl Process {
             core,
             links: Links::default(),
             inbox: Inbox::default(),
+            io: IoThread::default(),
             wake_at: NEVER,
             paused: false,
             held_jobs: Vec::new(),

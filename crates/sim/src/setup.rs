@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidegate_proto::{Cluster, Program, Span, rules::Rules};
 
-use crate::{Conditions, TrueClock};
+use crate::{Conditions, Processors, TrueClock};
 
 pub struct Setup {
     pub seed: u64,
@@ -50,6 +50,8 @@ pub struct Hardware {
     pub sync_latency: Span,
     /// For a sleeping thread to run.
     pub wake_latency: Span,
+    /// With `None`, every thread has a core and the runtime's own work takes no time.
+    pub processors: Option<Processors>,
 }
 
 impl Default for Hardware {
@@ -59,6 +61,7 @@ impl Default for Hardware {
             drift_ppm: 50,
             sync_latency: Span::micros(250),
             wake_latency: Span::micros(20),
+            processors: None,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The world, and how a script moves and observes it.
 
 mod events;
+mod threads;
 
 use std::{
     cell::{RefCell, RefMut},
@@ -15,7 +16,9 @@ use tidegate_proto::{
     Ticket, Together,
 };
 
-use self::events::Event;
+pub(crate) use self::threads::IoThread;
+pub use self::threads::Stall;
+use self::{events::Event, threads::Thread};
 use crate::{
     Driver, Journal, Rng, Setup,
     agreement::Agreement,
@@ -23,6 +26,7 @@ use crate::{
     driver::Recorder,
     network::Network,
     process::{Core, Input, Machine},
+    processor::Host,
     queue::Queue,
 };
 
@@ -73,6 +77,8 @@ pub struct World {
     signs: Vec<(NodeId, Sign)>,
     totals: Totals,
     agreement: Agreement,
+    hosts: Vec<Host<Thread>>,
+    stalls: Vec<Stall>,
     /// Kept only for its capacity.
     inputs: Vec<Input>,
 }
@@ -109,6 +115,8 @@ impl World {
             signs: Vec::new(),
             totals: Totals::default(),
             agreement: Agreement::default(),
+            hosts: Vec::new(),
+            stalls: Vec::new(),
             inputs: Vec::new(),
         };
         for node in world.nodes() {

@@ -8,6 +8,7 @@ use crate::{
     Capacity, Clocks, Cluster, Error, Network, Placement, Radio, Scenario, Terminal,
     error::{Problem, require},
     fault::FaultTable,
+    processors::ProcessorsTable,
     traffic::{BYTES_MAX, TrafficTable},
     values::{Length, Share},
 };
@@ -31,6 +32,7 @@ struct File {
     terminal: Terminal,
     #[serde(default)]
     network: NetworkTable,
+    processors: Option<ProcessorsTable>,
     radio: Option<RadioTable>,
     #[serde(default)]
     clocks: ClocksTable,
@@ -145,6 +147,7 @@ impl File {
             loss: loss.0,
             fade: fade.0,
         };
+        let processors = self.processors.map(ProcessorsTable::check).transpose();
         let mut scenario = Scenario {
             name: self.name,
             seed: self.seed,
@@ -154,6 +157,7 @@ impl File {
             terminal: self.terminal,
             network: Network { delay: delay.0, jitter: jitter.0, loss: loss.0, duplicate: duplicate.0 },
             capacity: Capacity { packets_per_s, mbit_per_s },
+            processors: processors.map_err(|problem| problem.inside("processors", 0))?,
             radio: self.radio.map(radio),
             clocks: Clocks { offset: self.clocks.offset.0, drift_ppm: self.clocks.drift_ppm },
             traffic: Vec::new(),

@@ -8,6 +8,7 @@ mod fault;
 mod file;
 mod in_force;
 mod links;
+mod processors;
 mod traffic;
 mod values;
 
@@ -17,6 +18,7 @@ pub use error::Error;
 pub use fault::{Choice, Effect, Fault, Incident, Step, Victims};
 pub use in_force::{InForce, Link};
 pub use links::{Capacity, Queue, Radio, Reception};
+pub use processors::{Processors, Spells};
 use serde::{Deserialize, Serialize};
 pub use traffic::{Arrival, Kind, Priority, Sender, Target, Traffic};
 
@@ -33,6 +35,8 @@ pub struct Scenario {
     pub terminal: Terminal,
     pub network: Network,
     pub capacity: Capacity,
+    /// Only a virtual drill can have these.
+    pub processors: Option<Processors>,
     pub radio: Option<Radio>,
     pub clocks: Clocks,
     pub traffic: Vec<Traffic>,

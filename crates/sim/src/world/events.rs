@@ -6,9 +6,9 @@ use std::{
 };
 
 use rustc_hash::FxBuildHasher;
-use tidegate_proto::{ENVELOPE_BYTES_MAX, Job, Lane, Output, Peer, ShardId, Span, Transmit, Write};
+use tidegate_proto::{ENVELOPE_BYTES_MAX, Instant, Job, Lane, Output, Peer, ShardId, Span, Transmit, Write};
 
-use super::{Sign, World};
+use super::{Sign, World, threads::Stay};
 use crate::{
     NEVER,
     disk::Change,
@@ -27,10 +27,12 @@ pub(super) enum Event {
     /// It is dropped unless the machine's process is still in the run with that count.
     Local(usize, u32, Local),
     Call(Box<dyn FnOnce(&mut World)>),
+    Worked(Stay),
 }
 
 pub(super) enum Local {
     Wake,
+    QueueForCore,
     StartJob(Box<Job>),
     FinishJob(Lane, Input),
     /// With when it began.
@@ -43,6 +45,7 @@ impl World {
     pub(super) fn handle(&mut self, event: Event) {
         match event {
             Event::Call(action) => action(self),
+            Event::Worked(stay) => self.finish_work(stay),
             Event::Arrive(index, packet) => self.deliver(index, packet.lane, Input::Packet(packet)),
             Event::Local(index, count, event) => {
                 let machine = &self.machines[index];
@@ -51,7 +54,8 @@ impl World {
                 }
                 match event {
                     Local::Wake => self.wake(index),
-                    Local::StartJob(job) => self.run_job(index, *job),
+                    Local::QueueForCore => self.queue_for_core(index),
+                    Local::StartJob(job) => _ = self.run_job(index, *job, 1.0),
                     Local::FinishJob(lane, result) => {
                         self.sign(index, Sign::RanJob);
                         self.deliver(index, lane, result);
@@ -84,15 +88,18 @@ impl World {
     }
 
     pub(crate) fn start_job(&mut self, index: usize, job: Job) {
+        if self.setup.hardware.processors.is_some() {
+            return self.place_job(index, job);
+        }
         let at = self.now + self.wake_latency();
         self.schedule(index, at, Local::StartJob(Box::new(job)));
     }
 
-    fn schedule(&mut self, index: usize, at: Span, event: Local) {
+    pub(super) fn schedule(&mut self, index: usize, at: Span, event: Local) {
         self.queue.push(at, Event::Local(index, self.machines[index].run.count, event));
     }
 
-    fn process(&mut self, index: usize) -> &mut Process {
+    pub(super) fn process(&mut self, index: usize) -> &mut Process {
         self.machines[index].process.as_mut().expect("only a running process acts")
     }
 
@@ -102,47 +109,59 @@ impl World {
         }
     }
 
-    fn wake_latency(&mut self) -> Span {
+    pub(super) fn wake_latency(&mut self) -> Span {
         self.setup.hardware.wake_latency + up_to(&mut self.rng, self.setup.hardware.wake_latency)
     }
 
     fn deliver(&mut self, index: usize, lane: Lane, input: Input) {
         let Some(process) = &mut self.machines[index].process else { return };
-        process.inbox.push(lane, input);
+        process.inbox.push(self.now, lane, input);
         let wait = if lane == Lane::Lazy { self.cluster().settings.tick } else { self.wake_latency() };
         self.wake_by(index, self.now + wait);
     }
 
     fn wake(&mut self, index: usize) {
-        let (time, now) = (self.now, self.machines[index].oscillator.read(self.now));
+        let time = self.now;
         if self.process(index).wake_at > time {
             return;
         }
         self.process(index).wake_at = NEVER;
         if self.process(index).paused {
             return;
+        } else if self.setup.hardware.processors.is_some() {
+            return self.rouse(index);
         }
-        self.totals.wakes += 1;
-        self.sign(index, Sign::Woke);
-
         let mut inputs = std::mem::take(&mut self.inputs);
         self.process(index).inbox.drain_into(&mut inputs);
-        for input in inputs.drain(..) {
-            match (input, &mut self.process(index).core) {
-                (Input::Packet(packet), _) => self.receive(index, packet),
-                (Input::Synced(shard, number, took), Core::Node(node)) => {
-                    node.handle_sync_time(took);
-                    node.handle_synced(now, shard, number);
-                }
-                (Input::Compacted(shard, index), Core::Node(node)) => {
-                    node.handle_compacted(shard, index, true)
-                }
-                (Input::JobDone(result), Core::Node(node)) => node.handle_job(now, *result),
-                (_, Core::Client(..)) => unreachable!("a client has no disk and no jobs"),
-            }
-        }
+        inputs.drain(..).for_each(|input| self.feed(index, input));
         self.inputs = inputs;
+        let driver_wake = self.advance(index);
+        self.perform_outputs(index);
+        let next = self.next_step(index, driver_wake);
+        self.forbid_spins(index, next);
+        let at = next.max(self.now + Span(1)) + self.wake_latency();
+        self.wake_by(index, at);
+    }
 
+    pub(super) fn feed(&mut self, index: usize, input: Input) {
+        let now = self.machines[index].oscillator.read(self.now);
+        match (input, &mut self.process(index).core) {
+            (Input::Packet(packet), _) => self.receive(index, packet),
+            (Input::Synced(shard, number, took), Core::Node(node)) => {
+                node.handle_sync_time(took);
+                node.handle_synced(now, shard, number);
+            }
+            (Input::Compacted(shard, index), Core::Node(node)) => node.handle_compacted(shard, index, true),
+            (Input::JobDone(result), Core::Node(node)) => node.handle_job(now, *result),
+            (_, Core::Client(..)) => unreachable!("a client has no disk and no jobs"),
+        }
+    }
+
+    /// Returns when a client's driver wants to run.
+    pub(super) fn advance(&mut self, index: usize) -> Instant {
+        let (time, now) = (self.now, self.machines[index].oscillator.read(self.now));
+        self.totals.wakes += 1;
+        self.sign(index, Sign::Woke);
         let process = self.process(index);
         if let Core::Node(node) = &mut process.core
             && time - process.swept_at > IDLE_LIMIT / 4
@@ -150,23 +169,27 @@ impl World {
             process.swept_at = time;
             process.links.end_idle(time).into_iter().for_each(|peer| node.handle_session_end(peer));
         }
-        let driver_wake = process.core.advance(now);
-        self.perform_outputs(index);
-        self.check_node(index);
+        process.core.advance(now)
+    }
 
+    /// Ends a step whose outputs have been taken. Gives the true time at which the process wants another.
+    pub(super) fn next_step(&mut self, index: usize, driver_wake: Instant) -> Span {
+        self.check_node(index);
+        let next = self.process(index).core.next_wake().min(driver_wake);
+        self.machines[index].oscillator.when(next)
+    }
+
+    fn forbid_spins(&mut self, index: usize, next: Span) {
+        let (time, machine) = (self.now, &self.machines[index]);
+        let (peer, now) = (machine.peer, machine.oscillator.read(time));
         let process = self.process(index);
-        let next = process.core.next_wake().min(driver_wake);
-        process.spins = if next <= now { process.spins + 1 } else { 0 };
+        process.spins = if next <= time + Span(1) { process.spins + 1 } else { 0 };
         process.excuse_busy_spins(now);
-        let (spins, machine) = (process.spins, &self.machines[index]);
         assert!(
-            spins < SPINS_MAX,
-            "{:?} spins at {time:?}: it wants to wake {:?} ago",
-            machine.peer,
-            now - next
+            process.spins < SPINS_MAX,
+            "{peer:?} spins at {time:?}: it wants to wake {:?} ago",
+            time - next
         );
-        let at = machine.oscillator.when(next).max(time + Span(1)) + self.wake_latency();
-        self.wake_by(index, at);
     }
 
     fn check_node(&mut self, index: usize) {
@@ -204,38 +227,41 @@ impl World {
     }
 
     fn perform_outputs(&mut self, index: usize) {
-        let time = self.now;
         while let Some(output) = self.process(index).core.poll_output() {
-            match output {
-                // As on a real link, a node that the cluster file does not have has no address.
-                Output::Transmit(Transmit::Connect(node))
-                    if node.0 as usize >= self.cluster().nodes.len() => {}
-                Output::Transmit(Transmit::Connect(node)) => {
-                    if self.process(index).links.connect(time, Peer::Node(node)) {
-                        self.transmit(index, Peer::Node(node), None, Lane::Prompt, Body::Hello);
-                    }
+            self.perform(index, output);
+        }
+    }
+
+    pub(super) fn perform(&mut self, index: usize, output: Output) {
+        let time = self.now;
+        match output {
+            // As on a real link, a node that the cluster file does not have has no address.
+            Output::Transmit(Transmit::Connect(node)) if node.0 as usize >= self.cluster().nodes.len() => {}
+            Output::Transmit(Transmit::Connect(node)) => {
+                if self.process(index).links.connect(time, Peer::Node(node)) {
+                    self.transmit(index, Peer::Node(node), None, Lane::Prompt, Body::Hello);
                 }
-                Output::Transmit(Transmit::Envelope { to, lane, mut bytes }) => {
-                    assert!(bytes.len() <= ENVELOPE_BYTES_MAX, "an envelope has {} bytes", bytes.len());
-                    if let Some(tamper) = &mut self.tampering {
-                        tamper(self.machines[index].peer, to, &mut bytes);
-                    }
-                    if let Some(run) = self.process(index).links.session(to) {
-                        self.transmit(index, to, Some(run), lane, Body::Envelope(bytes));
-                    }
-                }
-                Output::Write { shard, number, lane, write, .. } => {
-                    let sign = match write {
-                        Write::Entry(_) => Sign::WroteEntry,
-                        Write::Meta(_) => Sign::WroteMeta,
-                        Write::Install(_) => Sign::InstalledSnapshot,
-                    };
-                    self.sign(index, sign);
-                    self.write(index, shard, Change::Write { number, lane, write });
-                }
-                Output::Compact { shard, snapshot } => self.write(index, shard, Change::Compact(snapshot)),
-                Output::Job(job) => self.start_job(index, job),
             }
+            Output::Transmit(Transmit::Envelope { to, lane, mut bytes }) => {
+                assert!(bytes.len() <= ENVELOPE_BYTES_MAX, "an envelope has {} bytes", bytes.len());
+                if let Some(tamper) = &mut self.tampering {
+                    tamper(self.machines[index].peer, to, &mut bytes);
+                }
+                if let Some(run) = self.process(index).links.session(to) {
+                    self.transmit(index, to, Some(run), lane, Body::Envelope(bytes));
+                }
+            }
+            Output::Write { shard, number, lane, write, .. } => {
+                let sign = match write {
+                    Write::Entry(_) => Sign::WroteEntry,
+                    Write::Meta(_) => Sign::WroteMeta,
+                    Write::Install(_) => Sign::InstalledSnapshot,
+                };
+                self.sign(index, sign);
+                self.write(index, shard, Change::Write { number, lane, write });
+            }
+            Output::Compact { shard, snapshot } => self.write(index, shard, Change::Compact(snapshot)),
+            Output::Job(job) => self.start_job(index, job),
         }
     }
 
@@ -299,28 +325,33 @@ impl World {
         self.start_sync(index, shard);
     }
 
-    fn run_job(&mut self, index: usize, job: Job) {
+    /// Gives how long it takes, with its handlers slowed by `stretch`.
+    pub(super) fn run_job(&mut self, index: usize, job: Job, stretch: f64) -> Span {
         if self.process(index).paused {
-            return self.process(index).held_jobs.push(job);
+            self.process(index).held_jobs.push(job);
+            return Span::ZERO;
         }
         let (machine, true_clock) = (&mut self.machines[index], &self.setup.true_clock);
         let clock = WorkerClock {
             true_clock,
             oscillator: machine.oscillator,
-            slowdown: machine.handler_slowdown,
+            slowdown: machine.handler_slowdown * stretch,
             trap: Cell::new(machine.trap),
             sprung: Cell::new(None),
         };
-        let (lane, cost) = (job.lane(), job.cost());
+        let (lane, cost) = (job.lane(), Span((job.cost().0 as f64 * stretch) as i64));
         let result = job.run(&clock);
         // A job that never looked at its clock ran no handler, and takes as long as it said.
         let ended = if true_clock.now() == self.now { self.now + cost } else { true_clock.now() };
         true_clock.set(self.now);
         machine.trap = clock.trap.get();
-        if let Some((from, until)) = clock.sprung.get() {
+        let sprung = clock.sprung.get();
+        if let Some((from, until)) = sprung {
             self.schedule(index, from, Local::Pause);
             self.schedule(index, until, Local::Resume);
         }
         self.schedule(index, ended, Local::FinishJob(lane, Input::JobDone(Box::new(result))));
+        let paused = sprung.map_or(Span::ZERO, |(from, until)| until - from);
+        ended - self.now - paused
     }
 }

@@ -76,6 +76,7 @@ struct HostResult {
 
 /// Plays this host's part, and writes its result. After a crash, the same call rejoins the drill.
 pub fn run(scenario: &Scenario, seat: Seat, places: Places, result: &Path) -> Result<()> {
+    crate::real::ensure_no_processors(scenario)?;
     let (plan, hosts) = (Plan::new(scenario)?, Hosts::new(seat.hosts, seat.port, scenario)?);
     ensure!(seat.index < hosts.count(), "--index must be from 0 to {}", hosts.count() - 1);
     let (keys, epoch) = (NodeKeys::load(seat.keys)?, i64::from(seat.start) * SECOND);

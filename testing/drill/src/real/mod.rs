@@ -61,9 +61,17 @@ pub struct Show {
     pub onlookers: bool,
 }
 
+pub(crate) fn ensure_no_processors(scenario: &Scenario) -> Result<()> {
+    if scenario.processors.is_some() {
+        bail!("[processors] needs --virtual; confine real processes with `taskset` instead");
+    }
+    Ok(())
+}
+
 /// Runs the scenario and checks it. The program that calls this must [`serve`] when it is started
 /// with [`PARTY_SUBCOMMAND`].
 pub fn run(scenario: &Scenario, places: Places, show: Option<Show>) -> Result<Report> {
+    ensure_no_processors(scenario)?;
     scratch::ensure_checkable(scenario)?;
     let plan = Plan::new(scenario)?;
     places.record.map_or(Ok(()), scratch::ensure_unused)?;

@@ -26,7 +26,7 @@ pub enum Mode {
         data_file_system: String,
         clock_error_ms: f64,
     },
-    /// In the simulator, which knows nothing of CPU time or memory.
+    /// In the simulator, which knows nothing of memory, and of CPU time only if the scenario has `processors`.
     Virtual,
 }
 
@@ -157,6 +157,7 @@ impl Report {
         let mut node_cores: Vec<_> = nodes.iter().map(|(_, usage)| usage.counts.cpu_s / seconds).collect();
         node_cores.sort_by(f64::total_cmp);
         let measured = |figure: Option<f64>| figure.filter(|_| mode != Mode::Virtual);
+        let timed = |figure: Option<f64>| measured(figure).or(scenario.processors.and(figure));
         let rss_in = |second: usize| {
             nodes.iter().filter_map(|(_, usage)| Some(usage.seconds.get(second)?.rss_mb)).reduce(f32::max)
         };
@@ -169,11 +170,11 @@ impl Report {
             seed: scenario.seed,
             nodes: scenario.cluster.nodes,
             seconds,
-            cores: measured(Some(total.cpu_s / seconds)),
-            node_cores: measured(Some(node_cores.iter().sum())),
+            cores: timed(Some(total.cpu_s / seconds)),
+            node_cores: timed(Some(node_cores.iter().sum())),
             gateways: scenario.terminal.gateways.then(|| GatewayCosts::new(scenario, &mode, usage)),
-            median_node_cores: measured(node_cores.get(node_cores.len() / 2).copied()),
-            max_node_cores: measured(node_cores.last().copied()),
+            median_node_cores: timed(node_cores.get(node_cores.len() / 2).copied()),
+            max_node_cores: timed(node_cores.last().copied()),
             peak_node_rss_mb: measured(
                 nodes.iter().map(|(_, usage)| usage.peak_rss_mb.into()).reduce(f64::max),
             ),

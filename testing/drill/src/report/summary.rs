@@ -92,9 +92,12 @@ impl Report {
     fn write_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let on_time = self.verdict.on_time_messages_per_s;
         write!(f, "\n{} messages a second on time", HumanCount(on_time as u64))?;
-        if let (Some(cores), Some(rss)) = (self.cores, self.peak_node_rss_mb) {
+        if let Some(cores) = self.cores {
             let per_core = HumanCount((on_time / cores) as u64);
-            write!(f, " on {cores:.2} cores ({per_core} a core); largest node {rss:.0} MB")?;
+            write!(f, " on {cores:.2} cores ({per_core} a core)")?;
+        }
+        if let Some(rss) = self.peak_node_rss_mb {
+            write!(f, "; largest node {rss:.0} MB")?;
         }
         let backlog = HumanCount(self.peak_backlog);
         writeln!(f, "\n{:.2} datagrams a message; peak backlog {backlog}", self.datagrams_per_message)?;

@@ -33,9 +33,11 @@ impl Meters {
             [Peer::Node(node)] => world.status(node).unwrap_or_default().counters,
             _ => Default::default(),
         };
+        let cpu_s =
+            peers.iter().filter_map(|&peer| world.processor_time_of(peer)).map(|it| it.0 as f64 / 1e9).sum();
         let reading = Reading {
             at: world.now().0,
-            counts: Counts { datagrams: datagrams as f64, ..Counts::of_node(&counters) },
+            counts: Counts { cpu_s, datagrams: datagrams as f64, ..Counts::of_node(&counters) },
             peak_backlog: counters.peak_backlog,
             ..Reading::default()
         };

@@ -15,10 +15,10 @@ use std::{
 use anyhow::{Result, ensure};
 use keelhaven::{ClientLoad, Gateway, Phase, Terminal};
 use tidegate::{Deployment, Session};
-use tidegate_check::{Event, FaultEvent, MemorySink, Packed, Run, Sink, check};
+use tidegate_check::{Author, Chain, Event, FaultEvent, MemorySink, Packed, Run, STALL, Sink, check};
 use tidegate_proto::{Client, ClientId, Grant, Instant, NodeId, Peer, Span};
 use tidegate_scenario::{Capacity, Effect, InForce, Kind, Link, Party, Queue, Reception, Scenario};
-use tidegate_sim::{Conditions, DiskImage, Hardware, Rng, Setup, TrueClock, World};
+use tidegate_sim::{Conditions, DiskImage, Hardware, Processors, Rng, Setup, Spells, TrueClock, World};
 
 use super::meter::Meters;
 use crate::{
@@ -113,6 +113,16 @@ fn conditions(link: Link) -> Conditions {
     Conditions { delay: delay.into(), jitter: jitter.into(), loss, duplicate, ..Conditions::PERFECT }
 }
 
+fn processors(asked: tidegate_scenario::Processors) -> Processors {
+    let tidegate_scenario::Processors { cores, shared, busy_loops, slowdown, spells } = asked;
+    let spells = spells.map(|it| Spells {
+        every: it.every.into(),
+        lasts: it.lasts.into(),
+        late_by: it.late_by.into(),
+    });
+    Processors { cores, shared, busy_loops, slowdown, spells }
+}
+
 impl Stage {
     /// Starts everything, and fixes when the traffic begins.
     pub(super) fn new(scenario: &Scenario, adjust: impl FnOnce(&mut Setup)) -> Result<Self> {
@@ -132,7 +142,11 @@ impl Stage {
             rules: deployment.rules().clone(),
             program: deployment.program().clone(),
             network: Conditions::PERFECT,
-            hardware: Hardware { clock_offset: scenario.clocks.offset.into(), ..Hardware::default() },
+            hardware: Hardware {
+                clock_offset: scenario.clocks.offset.into(),
+                processors: scenario.processors.map(processors),
+                ..Hardware::default()
+            },
             compares_replicas: true,
             true_clock: true_clock.clone(),
         };
@@ -263,9 +277,23 @@ impl Stage {
         self.direct_clients(ClientLoad::collect);
         // The verdict counts the actors that never answered.
         self.muster(Phase::Done);
+        self.record_stalls();
         let records = self.sink.all.take();
         let verdict = check(self.terminal.plan(), &self.run, &[&records]);
         (Report::new(self.scenario(), Mode::Virtual, verdict, &self.meters.usage), records)
+    }
+
+    /// As a real drill's nodes do when they are kept from the processor.
+    fn record_stalls(&mut self) {
+        let mut chains = BTreeMap::<_, Chain>::new();
+        for stall in self.world.take_stalls().into_iter().filter(|stall| stall.waited.0 > STALL) {
+            let (node, event) = (stall.node.0, Event::Stall { since: stall.during.start.0 });
+            self.sink.append(chains.entry(node).or_default().append(
+                Author::Node(node),
+                stall.during.end.0,
+                event,
+            ));
+        }
     }
 
     /// Measures what the ready processes send when no traffic runs.

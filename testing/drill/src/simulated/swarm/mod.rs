@@ -43,6 +43,9 @@ const DEFAULT_STOP: Duration = Duration::from_millis(1_050);
 /// Far less than a cluster file allows, so that seats change hands within a storm.
 const REPLACE_AFTER: Span = Span::millis(100);
 
+/// Any seed plus `n` times this is the same run with all its processes on `n` cores.
+const SEEDS_PER_CORE: u64 = 10_000_000_000;
+
 /// What one seed did.
 #[derive(Debug)]
 pub struct Trial {
@@ -67,14 +70,20 @@ impl fmt::Display for Trial {
 
 /// Such seeds are several times slower, so only every sixth is one.
 pub fn has_gateways(seed: u64) -> bool {
-    seed % 6 == 3
+    seed % SEEDS_PER_CORE % 6 == 3
 }
 
 /// Runs one seed. It always does the same.
 pub fn trial(seed: u64) -> Trial {
+    let cores = seed / SEEDS_PER_CORE;
+    let processors = if cores > 0 { format!("\n[processors]\ncores = {cores}\n") } else { String::new() };
+    Trial { seed, ..trial_with(seed % SEEDS_PER_CORE, &processors) }
+}
+
+fn trial_with(seed: u64, processors: &str) -> Trial {
     if seed >= LOADS_FROM {
         let load = Load::draw(seed);
-        let scenario = load.scenario(seed);
+        let scenario = load.scenario(seed) + processors;
         let outcome = catch_unwind(|| bear(&scenario, &load));
         return judged(seed, scenario, Vec::new(), outcome);
     }
@@ -95,7 +104,8 @@ pub fn trial(seed: u64) -> Trial {
     let mut wide = Wide::draw(seed);
     let rest = rest + wide.as_ref().map_or(Duration::ZERO, |wide| wide.quiet(equipment.is_some()));
     let scenario = draw::scenario(seed, &mut rng, rest, restarts, equipment)
-        + &wide.as_mut().map(Wide::traffic).unwrap_or_default();
+        + &wide.as_mut().map(Wide::traffic).unwrap_or_default()
+        + processors;
     wide.iter_mut().for_each(|wide| wide.fit(&scenario));
     let mut faults = Vec::from_iter(wide.as_ref().map(|wide| format!("{:?}", wide.settings)));
     let outcome = catch_unwind(AssertUnwindSafe(|| weather(&scenario, rng, &blows, wide, &mut faults)));

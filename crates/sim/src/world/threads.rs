@@ -1,0 +1,324 @@
+//! The shell's threads where work takes time: they queue for cores, and act only once their work is done.
+//!
+//! It follows the real shell. An I/O thread reads each lane for a slice, leaves the lazy lane until a timer is due,
+//! sends its most urgent lane first, and runs brief jobs itself. It tells its node how late it woke and how long it slept.
+
+use std::ops::Range;
+
+use tidegate_proto::{Job, Lane, NodeId, Output, Peer, Span, Transmit, Write};
+
+use super::{
+    World,
+    events::{Event, Local},
+};
+use crate::{
+    NEVER,
+    network::datagrams,
+    process::{Core, Input},
+    processor::{Host, Processors, Runnable, SLICE, cost},
+    up_to,
+};
+
+const READ_SLICE: Span = Span::micros(700);
+/// Waits for a core are added up over this long.
+const STALL_PERIOD: Span = Span::millis(100);
+
+pub(super) enum Thread {
+    /// Of this machine, in the run with this count.
+    Io(usize, u32),
+    Worker(usize, u32, Box<Job>),
+    /// It only takes time: a busy loop, or the rest of a job.
+    Spin(Span),
+}
+
+/// A thread's stay on a core.
+pub(super) struct Stay {
+    host: usize,
+    runnable: Runnable<Thread>,
+    began: Span,
+}
+
+/// A time in which a node's I/O thread waited for a core.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stall {
+    pub node: NodeId,
+    pub during: Range<Span>,
+    /// In all.
+    pub waited: Span,
+}
+
+#[derive(Default)]
+pub(crate) struct IoThread {
+    is_awake: bool,
+    /// Something has happened that its next step must see.
+    is_wanted: bool,
+    ran: Span,
+    /// The same for the process's workers, which count as one.
+    worker_ran: Span,
+    /// When its protocol wants a step.
+    timer: Span,
+    /// Since when it has been off its core, and whether it meant to sleep.
+    left: (Span, bool),
+    queued_at: Span,
+    /// How long it has slept, and waited for a core, and since when.
+    slept: (Span, Span),
+    waited: (Span, Span),
+    /// What its present step will have done when it ends.
+    outputs: Vec<Output>,
+    errands: Vec<Job>,
+    errands_took: Span,
+    /// Of all the process's threads.
+    pub(crate) processor_time: Span,
+}
+
+impl World {
+    /// How long the running process has kept cores busy. Zero unless [`Hardware::processors`](crate::Hardware) is set.
+    pub fn processor_time_of(&self, peer: Peer) -> Option<Span> {
+        Some(self.machines[self.index(peer)].process.as_ref()?.io.processor_time)
+    }
+
+    /// Those since the last call.
+    pub fn take_stalls(&mut self) -> Vec<Stall> {
+        std::mem::take(&mut self.stalls)
+    }
+
+    fn processors(&self) -> Processors {
+        self.setup.hardware.processors.expect("only a world with processors has threads")
+    }
+
+    fn host_of(&mut self, index: usize) -> usize {
+        let Processors { cores, shared, busy_loops, .. } = self.processors();
+        let host = if shared { 0 } else { index };
+        while self.hosts.len() <= host {
+            self.hosts.push(Host::new(cores));
+            (0..busy_loops).for_each(|_| self.request(self.hosts.len() - 1, Thread::Spin(NEVER), Span::ZERO));
+        }
+        host
+    }
+
+    fn request(&mut self, host: usize, thread: Thread, ran: Span) {
+        self.hosts[host].enqueue(thread, ran);
+        self.dispatch(host);
+    }
+
+    fn dispatch(&mut self, host: usize) {
+        while let Some(runnable) = self.hosts[host].dispatch() {
+            self.go_on(Stay { host, runnable, began: self.now });
+        }
+    }
+
+    fn is_in_run(&self, index: usize, count: u32) -> bool {
+        self.machines[index].process.is_some() && self.machines[index].run.count == count
+    }
+
+    /// The I/O thread's sleep is over.
+    pub(super) fn rouse(&mut self, index: usize) {
+        let now = self.now;
+        let io = &mut self.process(index).io;
+        io.is_wanted = true;
+        if std::mem::replace(&mut io.is_awake, true) {
+            return;
+        }
+        io.queued_at = now;
+        match self.processors().spells.filter(|spells| now.0 % spells.every.0 < spells.lasts.0) {
+            Some(spells) => {
+                let late = spells.late_by + up_to(&mut self.rng, spells.late_by);
+                self.schedule(index, now + late, Local::QueueForCore);
+            }
+            None => self.queue_for_core(index),
+        }
+    }
+
+    pub(super) fn queue_for_core(&mut self, index: usize) {
+        let (host, ran) = (self.host_of(index), self.process(index).io.ran);
+        self.request(host, Thread::Io(index, self.machines[index].run.count), ran);
+    }
+
+    pub(super) fn place_job(&mut self, index: usize, job: Job) {
+        if job.is_background() || job.cost() > Job::BRIEF {
+            let (host, count) = (self.host_of(index), self.machines[index].run.count);
+            let ran = self.process(index).io.worker_ran;
+            self.request(host, Thread::Worker(index, count, Box::new(job)), ran);
+        } else {
+            self.process(index).io.errands.push(job);
+            self.rouse(index);
+        }
+    }
+
+    /// Does a thread's next piece of work.
+    fn go_on(&mut self, mut stay: Stay) {
+        let (takes, next) = match stay.runnable.thread {
+            Thread::Io(index, count) if self.is_in_run(index, count) => {
+                (self.work(index), Thread::Io(index, count))
+            }
+            Thread::Worker(index, count, job) if self.is_in_run(index, count) => {
+                // A job runs in one piece, so the share of a core that it will get is judged now.
+                let stretch = if job.cost() > SLICE { self.hosts[stay.host].stretch() } else { 1.0 };
+                let work = self.charge_job(index, *job, stretch) + self.own_work(index, cost::WAKE_UP);
+                self.process(index).io.worker_ran = stay.runnable.ran + work;
+                (work.min(SLICE), Thread::Spin(work - SLICE))
+            }
+            Thread::Spin(left) => (left.min(SLICE), Thread::Spin(left - SLICE)),
+            Thread::Io(..) | Thread::Worker(..) => (Span::ZERO, Thread::Spin(Span::ZERO)),
+        };
+        stay.runnable = Runnable { thread: next, ran: stay.runnable.ran + takes };
+        self.queue.push(self.now + takes, Event::Worked(stay));
+    }
+
+    pub(super) fn finish_work(&mut self, stay: Stay) {
+        let has_more = match stay.runnable.thread {
+            Thread::Io(index, count) => {
+                self.is_in_run(index, count) && self.finish_step(index, stay.runnable.ran)
+            }
+            Thread::Spin(left) => left > Span::ZERO,
+            Thread::Worker(..) => unreachable!("a job that has begun only takes time"),
+        };
+        if has_more && self.now - stay.began < SLICE {
+            return self.go_on(stay);
+        }
+        self.hosts[stay.host].release();
+        if has_more {
+            self.hosts[stay.host].enqueue(stay.runnable.thread, stay.runnable.ran);
+        }
+        self.dispatch(stay.host);
+    }
+
+    fn own_work(&mut self, index: usize, cost: Span) -> Span {
+        let takes = Span((cost.0 as f64 * self.processors().slowdown) as i64);
+        self.process(index).io.processor_time += takes;
+        takes
+    }
+
+    /// Runs a job, and gives the processor time that it needs.
+    fn charge_job(&mut self, index: usize, job: Job, stretch: f64) -> Span {
+        let work = Span((self.run_job(index, job, stretch).0 as f64 / stretch) as i64);
+        self.process(index).io.processor_time += work;
+        work + self.own_work(index, cost::JOB)
+    }
+
+    /// An errand or a step of the I/O thread. Gives how long it takes.
+    fn work(&mut self, index: usize) -> Span {
+        let time = self.now;
+        self.note_wait(index);
+        let process = self.process(index);
+        let io = &mut process.io;
+        if process.paused {
+            io.is_wanted = false;
+            return Span::ZERO;
+        }
+        let most_urgent = (0..io.errands.len()).min_by_key(|&at| io.errands[at].lane());
+        if let Some(at) = most_urgent.filter(|_| io.errands_took < Job::BRIEF && !io.left.1) {
+            let job = io.errands.remove(at);
+            let takes = self.charge_job(index, job, 1.0);
+            let io = &mut self.process(index).io;
+            (io.errands_took, io.is_wanted) = (io.errands_took + takes, true);
+            return takes;
+        }
+        (io.errands_took, io.is_wanted) = (Span::ZERO, false);
+        let mut takes = cost::STEP + if io.left.1 { cost::WAKE_UP } else { Span::ZERO };
+        self.tell_of_sleep(index);
+        for lane in [Lane::Safety, Lane::Prompt, Lane::Lazy] {
+            takes += self.read_lane(index, lane);
+        }
+        let driver_wake = self.advance(index);
+        let process = self.process(index);
+        let outputs = &mut process.io.outputs;
+        outputs.extend(std::iter::from_fn(|| process.core.poll_output()));
+        outputs.sort_by_key(|output| match output {
+            Output::Transmit(Transmit::Envelope { lane, .. }) => *lane,
+            _ => Lane::Lazy,
+        });
+        let syncs = outputs.iter().any(|output| matches!(output, Output::Write { .. }));
+        takes += outputs.iter().map(output_cost).fold(cost::SYNC * i64::from(syncs), |sum, it| sum + it);
+        self.process(index).io.timer = self.next_step(index, driver_wake).max(time);
+        self.own_work(index, takes)
+    }
+
+    fn note_wait(&mut self, index: usize) {
+        let (time, peer) = (self.now, self.machines[index].peer);
+        let io = &mut self.process(index).io;
+        io.waited.0 += time - std::mem::replace(&mut io.queued_at, time);
+        if time - io.waited.1 >= STALL_PERIOD {
+            let (waited, since) = std::mem::replace(&mut io.waited, (Span::ZERO, time));
+            if let (Peer::Node(node), true) = (peer, waited > SLICE) {
+                self.stalls.push(Stall { node, during: since..time, waited });
+            }
+        }
+    }
+
+    fn tell_of_sleep(&mut self, index: usize) {
+        let (time, tick) = (self.now, self.cluster().settings.tick);
+        let process = self.process(index);
+        let io = &mut process.io;
+        let slept = std::mem::take(&mut io.left.1);
+        let Core::Node(node) = &mut process.core else { return };
+        if slept {
+            io.slept.0 += time - io.left.0;
+            if time >= io.timer {
+                node.handle_wake_up(time - io.timer);
+            }
+        }
+        if time - io.slept.1 >= tick * 2 {
+            let (slept, since) = std::mem::replace(&mut io.slept, (Span::ZERO, time));
+            node.handle_rest(slept, time - since);
+        }
+    }
+
+    /// Takes a lane's notices, and as many packets as fit a slice. Gives what that costs.
+    fn read_lane(&mut self, index: usize, lane: Lane) -> Span {
+        let (time, tick) = (self.now, self.cluster().settings.tick);
+        let slice = Span((READ_SLICE.0 as f64 / self.processors().slowdown) as i64);
+        let process = self.process(index);
+        let reads = lane != Lane::Lazy
+            || time >= process.io.timer
+            || time >= process.inbox.lazy_since + tick
+            || !matches!(&process.core, Core::Node(node) if !node.lacks_lazy_traffic());
+        let mut takes = Span::ZERO;
+        let inputs = process.inbox.take(lane, |input| match input {
+            Input::Packet(_) if !reads || takes > slice => false,
+            Input::Packet(packet) => {
+                takes += cost::packet(datagrams(packet.bytes()), packet.bytes());
+                true
+            }
+            _ => true,
+        });
+        if reads && !process.inbox.lanes[lane as usize].is_empty() {
+            process.io.is_wanted = true;
+            process.inbox.lazy_since = process.inbox.lazy_since.min(time - tick);
+        }
+        inputs.into_iter().for_each(|input| self.feed(index, input));
+        takes
+    }
+
+    /// Carries out what the step asked for. True unless the thread goes to sleep.
+    fn finish_step(&mut self, index: usize, ran: Span) -> bool {
+        let (time, tick) = (self.now, self.cluster().settings.tick);
+        for output in std::mem::take(&mut self.process(index).io.outputs) {
+            self.perform(index, output);
+        }
+        let process = self.process(index);
+        let io = &mut process.io;
+        let has_urgent = process.inbox.lanes[..Lane::Lazy as usize].iter().any(|lane| !lane.is_empty());
+        io.is_awake =
+            !process.paused && (io.is_wanted || has_urgent || !io.errands.is_empty() || io.timer <= time);
+        (io.ran, io.left, io.queued_at) = (ran, (time, !io.is_awake), time);
+        if io.is_awake || process.paused {
+            return io.is_awake;
+        }
+        let is_unread = !process.inbox.lanes[Lane::Lazy as usize].is_empty();
+        let at = if is_unread { io.timer.min(process.inbox.lazy_since + tick) } else { io.timer };
+        let at = at + self.wake_latency();
+        self.wake_by(index, at);
+        false
+    }
+}
+
+fn output_cost(output: &Output) -> Span {
+    match output {
+        Output::Transmit(Transmit::Envelope { bytes, .. }) => {
+            cost::packet(datagrams(bytes.len()), bytes.len())
+        }
+        Output::Write { write: Write::Entry(entry), .. } => cost::write(entry.bytes.len()),
+        _ => Span::ZERO,
+    }
+}

@@ -1,0 +1,53 @@
+//! Virtual drills in which work takes time.
+
+use tidegate_drill::{report::Report, simulated};
+use tidegate_scenario::Scenario;
+
+const TERMINAL: &str = r#"
+name = "processors"
+warmup = "500ms"
+duration = "2s"
+cluster = { nodes = 3 }
+terminal = { zones = 1, carriers = 12, planners = 12 }
+network = { delay = "250us" }
+
+[[traffic]]
+name = "position"
+kind = "message"
+from = "carrier"
+to = "planner"
+rate = 5000
+priority = "control"
+deadline = "50ms"
+work = "100us"
+
+[processors]
+"#;
+
+fn drill(processors: &str) -> Report {
+    simulated::run(&Scenario::parse("test", &format!("{TERMINAL}{processors}")).unwrap(), None).unwrap()
+}
+
+fn percent_on_time(report: &Report) -> u64 {
+    let traffic = &report.verdict.traffic["position"];
+    traffic.on_time * 100 / traffic.offered
+}
+
+#[test]
+fn handlers_and_the_runtime_share_the_cores_with_other_threads() {
+    let roomy = drill("cores = 4");
+    assert!(percent_on_time(&roomy) == 100 && (0.55..1.0).contains(&roomy.cores.unwrap()), "{roomy}");
+    let crowded = drill("cores = 1\nbusy_loops = 8");
+    assert!(percent_on_time(&crowded) < 80 && crowded.cores.unwrap() < 0.5, "{crowded}");
+    let apart = drill("cores = 1\nshared = false");
+    assert_eq!(percent_on_time(&apart), 100, "{apart}");
+}
+
+#[test]
+fn spells_of_late_wake_ups_cost_time() {
+    let report = drill(
+        r#"cores = 4
+        spells = { every = "1s", lasts = "200ms", late_by = "30ms" }"#,
+    );
+    assert!((60..95).contains(&percent_on_time(&report)), "{report}");
+}
