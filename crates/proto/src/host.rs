@@ -4,14 +4,10 @@ mod speed;
 
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc};
 
-use rustc_hash::{FxHashMap, FxHashSet};
-
 pub(crate) use self::speed::HandlerSpeed;
 use crate::{
-    ActorId, ActorType, Boot, ClientId, Cluster, Counters, EndpointId, Grant, Instant, Job, Kind, Lane,
-    NodeId, Peer, Priority, Program, SetId, ShardId, Span,
+    Boot, ClientId, Counters, Job, Lane, NodeId, Peer, Program, ShardId,
     disk_watch::{DISK_HUNG, DiskWatch},
-    name_hash,
     net::{
         Net,
         download::Pacer,
@@ -19,17 +15,15 @@ use crate::{
     },
     observe::{Observer, Trouble},
     operations::{Newcomer, Operation},
+    permits::{Permit, Permits},
     register::Register,
     replication::Message,
     room::{DISK_SHORT, Room},
     rules::Rules,
     shard::Build,
-    stream::{Party, StreamKey},
+    stream::StreamKey,
     writes::Writes,
 };
-
-/// Far longer than an arrival waits to be admitted.
-const INTRODUCTION_LASTS: Span = Span::secs(60);
 
 const SLOW_HANDLERS: Trouble = Trouble::condition(
     "slow_handlers",
@@ -50,9 +44,7 @@ pub(crate) struct Host {
     pub boot: Option<Boot>,
     pub counters: Counters,
     pub observer: Observer,
-    pub permits: FxHashMap<ClientId, Permit>,
-    /// Clients that other nodes have spoken for, and when one last did.
-    pub introduced: FxHashMap<ClientId, (Permit, Instant)>,
+    pub permits: Permits,
     pub handlers: HandlerSpeed,
     pub resigned: bool,
     /// Of the nodes, only to tell clients.
@@ -85,28 +77,12 @@ impl Host {
         }
     }
 
-    /// What a client may send, by its own session or by another node's word.
     pub(crate) fn permit(&self, client: ClientId) -> Option<&Permit> {
-        let introduced =
-            || self.introduced.get(&client).filter(|(_, at)| self.net.now() - *at < INTRODUCTION_LASTS);
-        self.permits.get(&client).or_else(|| introduced().map(|(permit, _)| permit))
+        self.permits.of_sender(self.net.now(), client)
     }
 
-    pub(crate) fn handle_introduction(&mut self, client: ClientId, name: Arc<str>, grant: Grant) {
-        let now = self.net.now();
-        if let Some((_, at)) = self.introduced.get_mut(&client).filter(|(permit, _)| permit.grant == grant) {
-            *at = now;
-        } else if !self.permits.contains_key(&client) {
-            self.introduced.retain(|_, (_, at)| now - *at < INTRODUCTION_LASTS);
-            self.introduced.insert(client, (Permit::new(name, grant, &self.net.cluster), now));
-        }
-    }
-
-    /// Whether a stream may go ahead of all budgets and cause takeovers. Its track alone is only a claim.
     pub(crate) fn is_safety(&self, stream: StreamKey) -> bool {
-        let lacks_grant =
-            |client| self.permit(client).is_some_and(|permit| permit.grant.priority != Priority::Safety);
-        stream.track.is_safety() && !matches!(stream.party, Party::Client(client) if lacks_grant(client))
+        self.permits.is_safety(self.net.now(), stream)
     }
 
     pub(crate) fn send_operation(&mut self, to: Peer, shard: ShardId, what: Operation) {
@@ -158,57 +134,5 @@ impl Host {
             self.send_operation(from, shard, Operation::Build { build, asks: false });
             self.send_operation(from, shard, Operation::Willing);
         }
-    }
-}
-
-/// A client's [`Grant`], with its names resolved.
-pub(crate) struct Permit {
-    /// Of its key.
-    pub name: Arc<str>,
-    pub grant: Grant,
-    actors: FxHashSet<ActorId>,
-    types: Vec<ActorType>,
-    /// It may also send to whoever is in one of these at the time.
-    changing_sets: Vec<SetId>,
-}
-
-impl Permit {
-    pub(crate) fn new(name: Arc<str>, grant: Grant, cluster: &Cluster) -> Self {
-        let names = grant.targets.as_deref().unwrap_or_default();
-        let mut actors: FxHashSet<_> =
-            names.iter().filter_map(|name| cluster.sets.get(name)).flatten().copied().collect();
-        for (shard, spec) in (0..).map(ShardId).zip(&cluster.shards).filter(|_| !names.is_empty()) {
-            let named = (0..).zip(&spec.actors).filter(|(_, actor)| names.contains(&actor.name));
-            actors.extend(named.map(|(slot, _)| ActorId { shard, slot }));
-        }
-        // A type is known here by its hash alone, which an actor's or a set's name could share.
-        let is_set = |name: &String| {
-            cluster.sets.contains_key(name) || cluster.changing_sets.values().any(|spec| spec.name == *name)
-        };
-        let types = names.iter().filter(|name| !name.contains('/') && !is_set(name));
-        let types = types.map(|name| ActorType(name_hash(name))).collect();
-        let named = cluster.changing_sets.iter().filter(|(_, spec)| names.contains(&spec.name));
-        let changing_sets = named.map(|(&set, _)| set).collect();
-        Self { name, grant, actors, types, changing_sets }
-    }
-
-    pub(crate) fn may_send(
-        &self,
-        priority: Priority,
-        kind: Kind,
-        to: ActorId,
-        actor_type: ActorType,
-        is_member: impl Fn(SetId) -> bool,
-    ) -> bool {
-        priority >= self.grant.priority
-            && self.grant.kinds.contains(kind)
-            && (self.grant.targets.is_none()
-                || self.actors.contains(&to)
-                || self.types.contains(&actor_type)
-                || self.changing_sets.iter().copied().any(is_member))
-    }
-
-    pub(crate) fn may_attach(&self, endpoint: EndpointId) -> bool {
-        self.grant.endpoints.as_ref().is_none_or(|endpoints| endpoints.contains(&endpoint))
     }
 }

@@ -27,6 +27,7 @@ mod node;
 pub mod observe;
 mod operations;
 mod outcome;
+mod permits;
 mod program;
 mod register;
 #[doc(hidden)]

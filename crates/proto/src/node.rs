@@ -9,7 +9,7 @@ use crate::{
     Pool, Program, Restored, Restorer, ShardId, ShardStatus, Span, StoredShard, Term,
     disk_watch::DiskWatch,
     group::GroupMessage,
-    host::{Host, Permit},
+    host::Host,
     invariants::Check,
     net::{
         Net,
@@ -18,6 +18,7 @@ use crate::{
     },
     observe::{NodeEvent, Observation, Observer, Trouble},
     operations::Operation,
+    permits::Permits,
     register::Register,
     replication::Message,
     room::Room,
@@ -120,8 +121,7 @@ impl Node {
             boot: None,
             counters: Counters::default(),
             observer: Observer::new(now),
-            permits: FxHashMap::default(),
-            introduced: FxHashMap::default(),
+            permits: Permits::default(),
             handlers: Default::default(),
             resigned: false,
             addresses: Vec::new(),
@@ -172,26 +172,21 @@ impl Node {
                 self.shards.iter_mut().for_each(|shard| shard.handle_restart(&self.host, node))
             }
             Peer::Node(_) => {}
-            Peer::Client(client) => {
-                _ = self.host.permits.insert(
-                    client,
-                    Permit::new(format!("{:x}", client.0).into(), grant, &self.host.net.cluster),
-                )
-            }
+            Peer::Client(client) => self.host.permits.begin_session(client, grant, &self.host.net.cluster),
         }
         self.shards.iter().for_each(|shard| shard.greet(&mut self.host, peer));
     }
 
     /// Follows [`handle_session`](Self::handle_session) for a client. To rules, all runs under one name are one sender.
     pub fn name_client(&mut self, client: crate::ClientId, name: &str) {
-        self.host.permits.entry(client).and_modify(|permit| permit.name = name.into());
+        self.host.permits.name(client, name);
     }
 
     /// A session was revoked or has been idle for long.
     pub fn handle_session_end(&mut self, peer: Peer) {
         self.host.net.handle_session_end(peer);
         if let Peer::Client(client) = peer {
-            self.host.permits.remove(&client);
+            self.host.permits.end_session(client);
         }
     }
 
@@ -369,7 +364,7 @@ impl Node {
     #[doc(hidden)]
     pub fn add_footprint(&self, to: &mut crate::Footprint) {
         self.shards.iter().filter(|shard| shard.is_seated()).for_each(|shard| shard.add_footprint(to));
-        to.add("permits", self.host.permits.len());
+        to.add("permits", self.host.permits.clients().len());
     }
 
     /// The next event to log. Only the latest few are kept.
@@ -436,7 +431,13 @@ impl Node {
             Frame::Question(question) => return self.host.observer.take_question(from, (**question).clone()),
             &Frame::Census { known } => return self.host.answer_census(from, known),
             Frame::Introduce { client, name, grant } => {
-                return self.host.handle_introduction(*client, name.clone(), (**grant).clone());
+                return self.host.permits.introduce(
+                    net.now(),
+                    *client,
+                    name.clone(),
+                    (**grant).clone(),
+                    &net.cluster,
+                );
             }
             &Frame::Saved { bytes } => return net.note_saved(from, bytes),
             Frame::Newcomer(_)

@@ -88,7 +88,7 @@ impl Leading<'_> {
             });
         let mut ops: Vec<_> = passed.map(|(&channel, _)| Op::Fence { channel, fence: None }).collect();
         let is_gone =
-            |party| matches!(party, Party::Client(client) if !self.host.permits.contains_key(&client));
+            |party| matches!(party, Party::Client(client) if self.host.permits.get(&client).is_none());
         let unused =
             self.state.outbox.iter().filter(|(stream, outbox)| is_gone(stream.party) && outbox.is_empty());
         for (&stream, _) in unused.take(OUTBOXES_SLICE) {

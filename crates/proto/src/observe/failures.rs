@@ -4,7 +4,7 @@ use std::{borrow::Cow, cmp::Reverse, collections::VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorType, Address, Instant, Kind, Priority, Reason, ShardId, Span, codec, host::Permit};
+use crate::{ActorType, Address, Instant, Kind, Priority, Reason, ShardId, Span, codec, permits::Permit};
 
 /// For each priority, fate and reason, so that a flood of one sort pushes out no other.
 const KEPT_MAX: usize = 16;

@@ -239,7 +239,7 @@ impl Shard {
         }
         membership.told_at = now;
         let zone = host.net.cluster.zone_of(membership.places[0]).map(Peer::Node);
-        let clients = host.permits.keys().filter(|_| seats.version() > 0).copied().map(Peer::Client);
+        let clients = host.permits.clients().filter(|_| seats.version() > 0).map(Peer::Client);
         let peers: Vec<_> = zone.chain(clients).collect();
         peers.into_iter().for_each(|peer| host.net.send_route(peer, self.id));
     }

@@ -16,6 +16,7 @@ mod restoring;
 mod snapshots;
 mod succession;
 mod transfer;
+mod watching;
 
 pub use self::restoring::{Restored, Restorer};
 use self::{
@@ -378,7 +379,7 @@ impl Shard {
     fn send_own(&mut self, host: &mut Host, to: NodeId, message: Message) {
         let (lane, note) = match message {
             Message::Vote { .. } => (Lane::Safety, self.log_note(host, Lane::Safety, false)),
-            Message::Bid { .. } => (Lane::Safety, self.failover.cause),
+            Message::Bid { .. } => (Lane::Safety, self.failover.cause()),
             Message::FullVote { .. } => (Lane::Prompt, self.time_note()),
             Message::Roll { .. } => {
                 host.net.doubt(to);
@@ -411,7 +412,7 @@ impl Shard {
         self.feed = Feed::new(now, self.replica.log().last().index);
         self.following = Following::default();
         host.counters.takeovers += u64::from(self.failover.has_bid(now));
-        let cause = self.failover.has_bid(now).then_some(match self.failover.cause {
+        let cause = self.failover.has_bid(now).then_some(match self.failover.cause() {
             Note::Waiting { .. } => TakeoverCause::StopWaiting,
             _ => TakeoverCause::LeaderSilent,
         });
@@ -458,8 +459,8 @@ impl Shard {
             .filter_map(|stream| Some((host.net.peer_of(stream.party)?, can_wait(stream.track.priority()))))
             .collect();
         // A client's first message to this shard may be on its way to the old leader.
-        let clients = host.permits.keys().filter(|_| self.failover.has_bid(host.net.now()));
-        peers.extend(clients.map(|&client| (Peer::Client(client), true)));
+        let clients = host.permits.clients().filter(|_| self.failover.has_bid(host.net.now()));
+        peers.extend(clients.map(|client| (Peer::Client(client), true)));
         peers.sort_unstable();
         peers.dedup_by_key(|(peer, _)| *peer);
         peers.sort_by_key(|(_, can_wait)| *can_wait);

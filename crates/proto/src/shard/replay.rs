@@ -100,6 +100,7 @@ impl Shard {
 
     pub(crate) fn check_invariants(&self, check: crate::invariants::Check) {
         assert_eq!(self.leader.is_some(), self.replica.role() == crate::Role::Leader, "only a leader leads");
+        self.failover.check_invariants(&self.replica);
         self.tail.check_invariants(check, &self.replica);
         self.leader.iter().for_each(|leader| leader.check_invariants(check, &self.state));
     }

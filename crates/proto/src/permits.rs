@@ -1,0 +1,127 @@
+//! What each client may do. Only a session, or another node's introduction, changes that.
+
+use std::sync::Arc;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::{
+    ActorId, ActorType, ClientId, Cluster, EndpointId, Grant, Instant, Kind, Priority, SetId, ShardId, Span,
+    name_hash,
+    stream::{Party, StreamKey},
+};
+
+/// Far longer than an arrival waits to be admitted.
+const INTRODUCTION_LASTS: Span = Span::secs(60);
+
+#[derive(Default)]
+pub(crate) struct Permits {
+    sessions: FxHashMap<ClientId, Permit>,
+    /// Clients that other nodes have spoken for, and when one last did.
+    introduced: FxHashMap<ClientId, (Permit, Instant)>,
+}
+
+impl Permits {
+    pub(crate) fn begin_session(&mut self, client: ClientId, grant: Grant, cluster: &Cluster) {
+        self.sessions.insert(client, Permit::new(format!("{:x}", client.0).into(), grant, cluster));
+    }
+
+    pub(crate) fn name(&mut self, client: ClientId, name: &str) {
+        self.sessions.entry(client).and_modify(|permit| permit.name = name.into());
+    }
+
+    pub(crate) fn end_session(&mut self, client: ClientId) {
+        self.sessions.remove(&client);
+    }
+
+    pub(crate) fn introduce(
+        &mut self,
+        now: Instant,
+        client: ClientId,
+        name: Arc<str>,
+        grant: Grant,
+        cluster: &Cluster,
+    ) {
+        if let Some((_, at)) = self.introduced.get_mut(&client).filter(|(permit, _)| permit.grant == grant) {
+            *at = now;
+        } else if !self.sessions.contains_key(&client) {
+            self.introduced.retain(|_, (_, at)| now - *at < INTRODUCTION_LASTS);
+            self.introduced.insert(client, (Permit::new(name, grant, cluster), now));
+        }
+    }
+
+    /// Of a client that has a session with this node.
+    pub(crate) fn get(&self, client: &ClientId) -> Option<&Permit> {
+        self.sessions.get(client)
+    }
+
+    /// Those that have one.
+    pub(crate) fn clients(&self) -> impl ExactSizeIterator<Item = ClientId> {
+        self.sessions.keys().copied()
+    }
+
+    /// What a client may send, by its own session or by another node's word.
+    pub(crate) fn of_sender(&self, now: Instant, client: ClientId) -> Option<&Permit> {
+        let introduced = || self.introduced.get(&client).filter(|(_, at)| now - *at < INTRODUCTION_LASTS);
+        self.sessions.get(&client).or_else(|| introduced().map(|(permit, _)| permit))
+    }
+
+    /// Whether a stream may go ahead of all budgets and cause takeovers. Its track alone is only a claim.
+    pub(crate) fn is_safety(&self, now: Instant, stream: StreamKey) -> bool {
+        let lacks_grant = |client| {
+            self.of_sender(now, client).is_some_and(|permit| permit.grant.priority != Priority::Safety)
+        };
+        stream.track.is_safety() && !matches!(stream.party, Party::Client(client) if lacks_grant(client))
+    }
+}
+
+/// A client's [`Grant`], with its names resolved.
+pub(crate) struct Permit {
+    /// Of its key.
+    pub name: Arc<str>,
+    pub grant: Grant,
+    actors: FxHashSet<ActorId>,
+    types: Vec<ActorType>,
+    /// It may also send to whoever is in one of these at the time.
+    changing_sets: Vec<SetId>,
+}
+
+impl Permit {
+    pub(crate) fn new(name: Arc<str>, grant: Grant, cluster: &Cluster) -> Self {
+        let names = grant.targets.as_deref().unwrap_or_default();
+        let mut actors: FxHashSet<_> =
+            names.iter().filter_map(|name| cluster.sets.get(name)).flatten().copied().collect();
+        for (shard, spec) in (0..).map(ShardId).zip(&cluster.shards).filter(|_| !names.is_empty()) {
+            let named = (0..).zip(&spec.actors).filter(|(_, actor)| names.contains(&actor.name));
+            actors.extend(named.map(|(slot, _)| ActorId { shard, slot }));
+        }
+        // A type is known here by its hash alone, which an actor's or a set's name could share.
+        let is_set = |name: &String| {
+            cluster.sets.contains_key(name) || cluster.changing_sets.values().any(|spec| spec.name == *name)
+        };
+        let types = names.iter().filter(|name| !name.contains('/') && !is_set(name));
+        let types = types.map(|name| ActorType(name_hash(name))).collect();
+        let named = cluster.changing_sets.iter().filter(|(_, spec)| names.contains(&spec.name));
+        let changing_sets = named.map(|(&set, _)| set).collect();
+        Self { name, grant, actors, types, changing_sets }
+    }
+
+    pub(crate) fn may_send(
+        &self,
+        priority: Priority,
+        kind: Kind,
+        to: ActorId,
+        actor_type: ActorType,
+        is_member: impl Fn(SetId) -> bool,
+    ) -> bool {
+        priority >= self.grant.priority
+            && self.grant.kinds.contains(kind)
+            && (self.grant.targets.is_none()
+                || self.actors.contains(&to)
+                || self.types.contains(&actor_type)
+                || self.changing_sets.iter().copied().any(is_member))
+    }
+
+    pub(crate) fn may_attach(&self, endpoint: EndpointId) -> bool {
+        self.grant.endpoints.as_ref().is_none_or(|endpoints| endpoints.contains(&endpoint))
+    }
+}

@@ -1,0 +1,455 @@
+//! Takeover driven by deadlines.
+//!
+//! A safety message goes to all three replicas. A follower that sees no record of it passes it on, and
+//! then takes over and runs it itself. A crash, a pause and a bad link are thus the same event, and a wrong
+//! guess costs only a few packets. All three vouch for outcomes straight to the sender, so that a
+//! receipt rests on no one node either.
+//!
+//! A new leader needs the same disks as the old one, and one sync more. So a follower holds no wait for a commit
+//! against its leader until it has synced the entry itself.
+//!
+//! # Why it is safe
+//!
+//! It only chooses when to ask for votes and when to give one, and elections are safe whenever they happen. It reads
+//! the log and the state, and changes neither. A receipt reports what is committed, or says that it is only a voucher
+//! for what this disk has synced in this term. So a wrong guess here costs time, and never a right answer.
+
+mod view;
+
+use std::{collections::VecDeque, ops::Range};
+
+use self::view::LogProgress;
+pub(super) use self::view::View;
+use super::feed::IDLE_HEARTBEAT;
+use crate::{
+    Instant, NodeId, Position, Role, Span,
+    net::{
+        Step,
+        frame::{Note, Path, Receipt, Submit},
+    },
+    replication::Replica,
+    stream::{Party, StreamKey},
+};
+
+const WATCHES_MAX: usize = 256;
+const COOLING: Span = Span::millis(200);
+/// A longer `takeover_delay` is patience with a leader, and must not keep a shard that has none from voting.
+const VOTE_TAKES: Span = Span::millis(4);
+const PROBE_EVERY: Span = Span::millis(40);
+/// A leader that is heard but commits nothing for this long cannot hear its followers.
+const STALLED_AFTER: Span = Span::millis(250);
+/// A node that was deposed waits this long before it leads again, and twice as long each further time.
+const REST: Span = Span::millis(500);
+const REST_MAX: Span = Span::secs(16);
+/// A replica whose program may not run the shard could only hand over, so it gives the other this long to win.
+const CARETAKER_AFTER: Span = Span::millis(200);
+
+/// A frame that reached this follower, until the log has dealt with it.
+#[derive(Debug)]
+struct Watch {
+    submit: Submit,
+    /// When the present leader's chance began.
+    since: Instant,
+    expires: Instant,
+    /// The longest delay after which a takeover still has time to save it.
+    affords: Span,
+    forwarded: bool,
+    /// Its entry was last seen waiting for this follower's disk.
+    syncing: bool,
+    vouched: bool,
+    /// In any term.
+    first_vouched: Option<Instant>,
+}
+
+/// What the shard is to do.
+#[derive(Debug)]
+pub(super) enum Action {
+    /// Tell this frame's sender who leads.
+    Redirect(Party),
+    /// Pass it on to the leader.
+    Forward(Submit),
+    Confirm(Receipt),
+    Bid,
+    /// Ask the others how they stand.
+    Probe,
+}
+
+#[derive(Debug)]
+pub(super) struct Failover {
+    actions: VecDeque<Action>,
+    watches: Vec<Watch>,
+    /// Why this replica last bid.
+    cause: Note,
+    bid_at: Instant,
+    /// When its present series of bids began, until a new term ends that.
+    bidding_since: Instant,
+    term_began: Instant,
+    heard: Instant,
+    idle: bool,
+    committed: u64,
+    progressed: Instant,
+    /// Terms since anything was committed. Takeovers that do not help come less and less often.
+    fruitless: u32,
+    /// Each term adds [`COOLING`] to this. When all three nodes are short of processor time, takeovers only
+    /// add to the load, so they come less often while it lies far ahead.
+    cool_at: Instant,
+    heat: u32,
+    probe_at: Instant,
+    rest: Span,
+    rested_at: Instant,
+    wake: Instant,
+}
+
+impl Failover {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            actions: VecDeque::new(),
+            watches: Vec::new(),
+            cause: Note::Silence,
+            bid_at: Instant::LONG_AGO,
+            bidding_since: Instant::LONG_AGO,
+            term_began: Instant::LONG_AGO,
+            heard: now,
+            idle: false,
+            committed: 0,
+            progressed: now,
+            fruitless: 0,
+            cool_at: now,
+            heat: 0,
+            probe_at: now,
+            rest: Span::ZERO,
+            rested_at: now,
+            wake: Instant::NEVER,
+        }
+    }
+
+    pub(super) fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub(super) fn cause(&self) -> Note {
+        self.cause
+    }
+
+    pub(super) fn is_watching(&self) -> bool {
+        !self.watches.is_empty()
+    }
+
+    pub(super) fn check_invariants(&self, replica: &Replica) {
+        assert!(self.actions.is_empty(), "the shard has not done {:?}", self.actions);
+        assert!(self.watches.len() <= WATCHES_MAX && self.rest <= REST_MAX);
+        assert!(
+            replica.role() != Role::Leader || self.watches.is_empty(),
+            "a leader has taken over what it watched"
+        );
+        assert!(self.watches.iter().all(|watch| !watch.vouched || watch.first_vouched.is_some()));
+        assert!(self.bidding_since <= self.bid_at, "a series of bids begins with one");
+    }
+
+    pub(super) fn next_wake(&self) -> Instant {
+        self.wake
+    }
+
+    pub(super) fn probe_soon(&mut self, now: Instant) {
+        self.probe_at = self.probe_at.min(now + PROBE_EVERY / 4);
+    }
+
+    pub(super) fn heard_leader(&mut self, now: Instant, committed: u64, tip: u64, idle: bool) {
+        (self.heard, self.idle, self.probe_at) = (now, idle, now + IDLE_HEARTBEAT * 3);
+        if committed > self.committed || committed == tip {
+            (self.committed, self.progressed, self.fruitless) = (committed, now, 0);
+        }
+    }
+
+    pub(super) fn new_term(&mut self, now: Instant) {
+        (self.heard, self.progressed, self.idle) = (now, now, false);
+        (self.term_began, self.bidding_since) = (now, Instant::LONG_AGO);
+        self.fruitless += 1;
+        self.cool_at = (self.cool_at.max(now) + COOLING).min(now + COOLING * 8);
+        // An election of all three needs a sync on each, and a probe would start another.
+        self.probe_at = now + PROBE_EVERY * (1 << self.fruitless.min(4));
+        self.watches
+            .iter_mut()
+            .for_each(|watch| (watch.since, watch.forwarded, watch.vouched) = (now, false, false));
+    }
+
+    pub(super) fn left_office(&mut self, now: Instant, willingly: bool) {
+        (self.heard, self.progressed, self.idle, self.fruitless) = (now, now, false, 0);
+        if !willingly {
+            self.rest = if now - self.rested_at > self.rest * 2 + REST * 4 {
+                REST
+            } else {
+                (self.rest * 2).clamp(REST, REST_MAX)
+            };
+            self.rested_at = now + self.rest;
+        }
+    }
+
+    pub(super) fn is_rested(&self, now: Instant) -> bool {
+        self.rested_at <= now
+    }
+
+    pub(super) fn has_bid(&self, now: Instant) -> bool {
+        now - self.bid_at < STALLED_AFTER
+    }
+
+    /// When this follower vouched for these messages. A sender that went on asking had no second voucher.
+    pub(super) fn vouchings(&self) -> Vec<(StreamKey, Range<u64>, Instant)> {
+        let repeats = |stream| {
+            self.watches
+                .iter()
+                .filter(|it| it.submit.stream == stream && it.submit.path == Path::Again)
+                .count()
+        };
+        let vouching = |Watch { submit, first_vouched, .. }: &Watch| {
+            let at = first_vouched.filter(|_| repeats(submit.stream) < 2)?;
+            Some((submit.stream.at_receiver(), submit.range(), at))
+        };
+        self.watches.iter().filter_map(vouching).collect()
+    }
+
+    pub(super) fn take_waiting(&mut self) -> Vec<Submit> {
+        self.wake = Instant::NEVER;
+        self.watches.drain(..).map(|watch| watch.submit).collect()
+    }
+
+    /// Since when this message has waited for the leader alone, or else when the leader last got anywhere.
+    fn waiting_since(&self, now: Instant, stream: StreamKey, seq: u64) -> Instant {
+        let has_it = |watch: &&Watch| {
+            watch.submit.stream.at_receiver() == stream && watch.submit.range().contains(&seq)
+        };
+        let since = |watch: &Watch| if watch.syncing { now } else { watch.since };
+        self.watches.iter().find(has_it).map_or(self.progressed, since)
+    }
+
+    fn backed_off(&self, wait: Span) -> Span {
+        wait * (1 << self.fruitless.max(self.heat).saturating_sub(2).min(5))
+    }
+
+    /// Takes a frame that was meant for the leader.
+    pub(super) fn watch(&mut self, view: &View, submit: Submit) {
+        let now = view.now();
+        let misdirected = matches!(submit.path, Path::Leader | Path::Again);
+        if misdirected {
+            self.actions.push_back(Action::Redirect(submit.stream.from));
+        }
+        let forwarded = misdirected && self.pass_on(view, &submit);
+        if forwarded && submit.path == Path::Leader {
+            return;
+        }
+        submit.asks.iter().take(16).for_each(|range| self.answer(view, &submit, range.clone(), None));
+        let theirs = submit.stamp.timeline(view.net.drift_ppm()).at(now);
+        let Some(last) = submit.items.iter().map(|item| item.message.expires()).max() else { return };
+        // A recipient that was stopped just in time still owes its sender a receipt.
+        let expires = now + (last - theirs.upper).clamp(Span::ZERO, Span::secs(1)) + view.net.step.tick;
+        let affords = submit.items.iter().map(|item| item.message.deadline).min().unwrap_or_default() / 4;
+        if self.watches.len() == WATCHES_MAX {
+            let ordinary = self.watches.iter().position(|it| !view.is_safety(it.submit.stream.at_receiver()));
+            match ordinary {
+                Some(at) => drop(self.watches.remove(at)),
+                None if view.is_safety(submit.stream.at_receiver()) => drop(self.watches.remove(0)),
+                None => return,
+            }
+        }
+        self.watches.push(Watch {
+            submit,
+            since: now,
+            expires,
+            affords,
+            forwarded,
+            syncing: false,
+            vouched: false,
+            first_vouched: None,
+        });
+    }
+
+    /// Begins a follower's step. Gives whether [`advance`](Self::advance) has anything to do.
+    pub(super) fn begin_step(&mut self, step: Step, role: Role) -> bool {
+        self.wake = Instant::NEVER;
+        self.heat = ((self.cool_at - step.now).0 / COOLING.0).max(0) as u32;
+        self.is_watching() || role == Role::Recovering || self.misses_leader(step)
+    }
+
+    fn misses_leader(&self, step: Step) -> bool {
+        step.now - self.heard.min(self.progressed) > step.tick * 3 / 4
+    }
+
+    pub(super) fn advance(&mut self, view: &View) {
+        let step = view.net.step;
+        let mut watches = std::mem::take(&mut self.watches);
+        watches.retain_mut(|watch| watch.expires > step.now && self.tend(view, watch));
+        self.watches = watches;
+        if view.replica.role() == Role::Recovering {
+            if step.on_tick && self.probe_at <= step.now {
+                self.probe_at = step.now + PROBE_EVERY + view.round_trip * 2;
+                self.actions.push_back(Action::Probe);
+            }
+        } else if self.misses_leader(step) && (!view.replica.in_full_election() || self.probe_at <= step.now)
+        {
+            if view.is_syncing(view.replica.committed() + 1) {
+                self.progressed = step.now;
+            }
+            let rested = self.bid_at + self.backed_off(step.tick) + view.round_trip;
+            let bid_at =
+                rested.max(self.leader_is_gone_at(view) + step.tick / 2 * (1 + 2 * self.place_in_line(view)));
+            if bid_at <= step.now {
+                self.bid(view, Note::Silence);
+            } else {
+                self.wake = self.wake.min(bid_at);
+            }
+        }
+    }
+
+    /// Whether to vote for a follower that wants to take over. One that is merely cut off finds no taker.
+    pub(super) fn agrees_to_takeover(
+        &mut self,
+        view: &View,
+        candidate: NodeId,
+        last: Position,
+        cause: Note,
+    ) -> bool {
+        self.cause = cause;
+        if view.replica.role() == Role::Leader {
+            return false;
+        }
+        match cause {
+            // A node that wakes from a pause finds hundreds of bids in its socket. One vote answers them all.
+            _ if self.has_unused_vote(
+                view,
+                candidate,
+                view.net.cluster.settings.takeover_delay.min(VOTE_TAKES) / 4,
+            ) =>
+            {
+                false
+            }
+            _ if self.is_about_to_win(view) && last <= view.replica.log().last() => false,
+            Note::Waiting { stream, seq } => match view.log_progress(stream, seq..seq.saturating_add(1)) {
+                LogProgress::Unseen => true,
+                LogProgress::Syncing => false,
+                // The leader has done its part, and its voucher and this one's should be on their way.
+                LogProgress::Uncommitted => {
+                    let now = view.now();
+                    now - self.waiting_since(now, stream, seq) > view.takeover_delay() * 2
+                }
+                LogProgress::Accepted => view.now() - self.heard > view.takeover_delay(),
+                LogProgress::Decided => false,
+            },
+            // A node that can send but not hear would take every vote and use none.
+            _ => {
+                !self.has_unused_vote(view, candidate, self.backed_off(view.net.step.tick * 6))
+                    && self.leader_is_gone_at(view) < view.now()
+            }
+        }
+    }
+
+    /// When two bids cross, the rival's vote is already on its way, and voting back would only start again.
+    fn is_about_to_win(&self, view: &View) -> bool {
+        let vote_takes = view.takeover_delay().min(VOTE_TAKES.max(view.round_trip * 3 / 2));
+        self.place_in_line(view) == 0 && view.now() - self.bidding_since < vote_takes * 3 / 2
+    }
+
+    /// Whether this term is the candidate's, has had no leader, and is younger than `age`.
+    fn has_unused_vote(&self, view: &View, candidate: NodeId, age: Span) -> bool {
+        view.replica.leader().is_none()
+            && view.replica.term_owner() == candidate
+            && view.now() - self.heard < age
+    }
+
+    fn leader_is_gone_at(&self, view: &View) -> Instant {
+        let heartbeat = if self.idle {
+            IDLE_HEARTBEAT * 2
+        } else if view.is_syncing(view.replica.committed() + 1) {
+            // Hurry would gain nothing, and the next heartbeat may be lying unread.
+            view.net.step.tick * 5 / 2
+        } else {
+            view.net.step.tick * 3 / 2
+        };
+        (self.heard + self.backed_off(heartbeat + view.round_trip) + view.net.unease() + view.net.hiccups())
+            .min(self.progressed + self.backed_off(STALLED_AFTER))
+    }
+
+    /// False if there is no leader to pass it to.
+    fn pass_on(&mut self, view: &View, submit: &Submit) -> bool {
+        let forward = |_| Action::Forward(Submit { path: Path::Forwarded, ..submit.clone() });
+        self.actions.extend(view.leader.map(forward));
+        view.leader.is_some()
+    }
+
+    fn answer(&mut self, view: &View, submit: &Submit, range: Range<u64>, vouched: Option<u64>) {
+        self.actions.extend(view.receipt(submit, range, vouched).map(Action::Confirm));
+    }
+
+    /// False once the watch is over.
+    fn tend(&mut self, view: &View, watch: &mut Watch) -> bool {
+        let (now, stream, range) = (view.now(), watch.submit.stream.at_receiver(), watch.submit.range());
+        let (log_progress, safety) = (view.log_progress(stream, range.clone()), view.is_safety(stream));
+        if log_progress == LogProgress::Decided || log_progress == LogProgress::Accepted && !safety {
+            if watch.submit.path == Path::Again || !watch.vouched {
+                self.answer(view, &watch.submit, range, None);
+            }
+            return false;
+        }
+        if !safety {
+            watch.forwarded = watch.forwarded || self.pass_on(view, &watch.submit);
+            return true;
+        }
+        if std::mem::replace(&mut watch.syncing, log_progress == LogProgress::Syncing) {
+            watch.since = now;
+        }
+        if watch.syncing {
+            return true;
+        }
+        if let Some(synced) = view
+            .replica
+            .vouched()
+            .filter(|&synced| !watch.vouched && view.is_decided(stream, range.clone(), synced))
+        {
+            watch.vouched = true;
+            watch.first_vouched.get_or_insert(now);
+            self.answer(view, &watch.submit, range.clone(), Some(synced));
+        }
+        // A node that is short of processor time waits longer, but never so long that the stop is lost.
+        let delay = view.takeover_delay().min(view.least_delay().max(watch.affords));
+        let in_line = self.backed_off(delay) * 6 / 10 * self.place_in_line(view);
+        // Where packets often queue, it waits until a takeover can only just be in time.
+        let delay = self.backed_off(delay.max(view.net.hiccups().min(watch.affords * 9 / 5)));
+        let (forward_at, bid_at) = match log_progress {
+            LogProgress::Unseen => (watch.since + delay / 2, watch.since + delay),
+            // Any two vouchers suffice, so the sender is probably content.
+            LogProgress::Uncommitted => (watch.since + delay * 2, watch.since + delay * 4),
+            _ => (Instant::NEVER, watch.since.max(self.heard) + delay * 2),
+        };
+        if !watch.forwarded && forward_at <= now {
+            watch.forwarded = true;
+            self.pass_on(view, &watch.submit);
+        }
+        // A new leader's first entry needs the time for a vote to get there, and for the entry to get here.
+        let bid_at = bid_at.max(self.term_began + delay + view.round_trip * 2);
+        let again_after = delay / 2;
+        let mut bid_at = (bid_at + in_line).max(self.bid_at + again_after);
+        if bid_at <= now {
+            if log_progress != LogProgress::Unseen || view.could_be_logged(&watch.submit) {
+                self.bid(view, Note::Waiting { stream, seq: range.end - 1 });
+            }
+            bid_at = now + again_after;
+        }
+        self.wake = self.wake.min(if watch.forwarded { bid_at } else { bid_at.min(forward_at) });
+        true
+    }
+
+    fn bid(&mut self, view: &View, cause: Note) {
+        if !view.may_run && view.now() - self.heard < CARETAKER_AFTER {
+            return;
+        }
+        if !self.has_bid(view.now()) || self.bidding_since == Instant::LONG_AGO {
+            self.bidding_since = view.now();
+        }
+        (self.bid_at, self.cause) = (view.now(), cause);
+        self.actions.push_back(Action::Bid);
+    }
+
+    /// Followers fire in a fixed order, so that they do not cross. One that should not lead goes last.
+    fn place_in_line(&self, view: &View) -> i64 {
+        if view.is_sound && self.is_rested(view.now()) { i64::from(view.is_second) } else { 2 }
+    }
+}

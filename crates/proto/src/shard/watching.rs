@@ -1,0 +1,99 @@
+//! Shows [`Failover`] what this replica knows, and does what it asks.
+
+use super::{
+    Shard,
+    failover::{Action, Failover, View},
+};
+use crate::{
+    Lane, NodeId, Peer, Position, Span,
+    host::Host,
+    net::frame::{Frame, Note, StreamId, Submit},
+    stream::Party,
+};
+
+impl Shard {
+    /// Takes a frame that was meant for the leader.
+    pub(super) fn watch(&mut self, host: &mut Host, submit: Submit) {
+        self.catch_up();
+        self.ask_failover(host, |failover, view| failover.watch(view, submit));
+    }
+
+    pub(super) fn watch_leader(&mut self, host: &mut Host) {
+        if self.failover.begin_step(host.net.step, self.replica.role()) {
+            if self.failover.is_watching() {
+                self.catch_up();
+            }
+            self.ask_failover(host, Failover::advance);
+        }
+    }
+
+    pub(super) fn agrees_to_takeover(
+        &mut self,
+        host: &mut Host,
+        candidate: NodeId,
+        last: Position,
+        cause: Note,
+    ) -> bool {
+        self.catch_up();
+        if self.leader.is_some() {
+            self.reassure(host, candidate, matches!(cause, Note::Waiting { .. }));
+        }
+        self.ask_failover(host, |failover, view| failover.agrees_to_takeover(view, candidate, last, cause))
+    }
+
+    /// To the nearer of the other two: a slow link to one of them is a reason to act, not to wait.
+    pub(super) fn round_trip(&self, host: &Host) -> Span {
+        self.replica.others().filter_map(|node| host.net.width(Peer::Node(node))).min().unwrap_or_default()
+            + host.net.lag()
+    }
+
+    fn ask_failover<T>(&mut self, host: &mut Host, ask: impl FnOnce(&mut Failover, &View) -> T) -> T {
+        let may_run = self.is_fit(host);
+        let first = self.replica.seats().seated().find(|&node| node != self.replica.term_owner());
+        let view = View {
+            replica: &self.replica,
+            state: &self.state,
+            net: &host.net,
+            permits: &host.permits,
+            timeline: self.timeline,
+            leader: self.leadership(),
+            round_trip: self.round_trip(host),
+            is_sound: host.is_fit_to_lead(),
+            may_run,
+            is_second: first.is_some_and(|first| first != host.id && !self.is_barred(host, first)),
+        };
+        let answer = ask(&mut self.failover, &view);
+        while let Some(action) = self.failover.poll() {
+            match action {
+                Action::Redirect(sender) => {
+                    host.net.peer_of(sender).into_iter().for_each(|to| self.redirect(host, to))
+                }
+                Action::Forward(submit) => self.pass_on(host, submit),
+                Action::Confirm(receipt) => {
+                    let send_by = host.net.step.at_once(lane_of(receipt.stream));
+                    host.net.send_to(receipt.stream.from, send_by, Frame::Receipt(receipt));
+                }
+                Action::Bid => self.replica.bid(),
+                Action::Probe => self.replica.probe(),
+            }
+        }
+        answer
+    }
+
+    fn pass_on(&self, host: &mut Host, submit: Submit) {
+        let lane = lane_of(submit.stream);
+        // A leader that ignored a client that it has never met would be deposed for it.
+        if let Party::Client(client) = submit.stream.from
+            && host.is_safety(submit.stream.at_receiver())
+            && let Some(permit) = host.permits.get(&client)
+        {
+            let grant = Box::new(permit.grant.clone());
+            self.forward(host, lane, Frame::Introduce { client, name: permit.name.clone(), grant });
+        }
+        self.forward(host, lane, Frame::Submit(submit));
+    }
+}
+
+fn lane_of(stream: StreamId) -> Lane {
+    if stream.track.is_safety() { Lane::Safety } else { Lane::Prompt }
+}
