@@ -16,6 +16,8 @@ pub struct Setup {
     pub hardware: Hardware,
     /// Whether the world checks that replicas agree, which takes time.
     pub compares_replicas: bool,
+    /// Whether the components' invariants are checked after every step.
+    pub checks_invariants: bool,
     /// The world sets it. Give a clone to whatever needs true time, such as handlers that keep a record.
     pub true_clock: TrueClock,
 }
@@ -35,6 +37,7 @@ impl Setup {
             },
             hardware: Hardware::default(),
             compares_replicas: true,
+            checks_invariants: true,
             true_clock: TrueClock::default(),
         }
     }

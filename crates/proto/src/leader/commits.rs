@@ -4,14 +4,14 @@ use std::ops::Range;
 
 use super::LogWriter;
 use crate::{
-    Lane, ShardId, UpperTime,
+    Lane, ShardId, Span, UpperTime,
     brake::{Addressed, ToGateway},
     group::{GroupId, GroupMessage},
     net::{
-        Net,
+        Net, SendBy, Step,
         frame::{Frame, Leadership, Receipt, Stamp, StreamId},
     },
-    stream::{Party, Sieve, StreamKey, forgotten, runs},
+    stream::{Gathering, MESSAGE_OVERHEAD, Party, Sieve, StreamKey, forgotten, runs},
 };
 
 /// Keeps a receipt inside one envelope, whatever its reasons say.
@@ -90,17 +90,57 @@ impl AfterCommit {
 pub(super) struct Receipts {
     shard: ShardId,
     leadership: Leadership,
+    /// By priority.
+    gathered: [Vec<Owed>; 4],
+    gathering: Gathering,
     /// Empty between steps.
-    owed: Vec<(StreamKey, Range<u64>, UpperTime)>,
+    due: Vec<Owed>,
+}
+
+#[derive(Debug)]
+struct Owed {
+    stream: StreamKey,
+    range: Range<u64>,
+    send_by: SendBy,
 }
 
 impl Receipts {
     pub(super) fn new(shard: ShardId, leadership: Leadership) -> Self {
-        Self { shard, leadership, owed: Vec::new() }
+        Self {
+            shard,
+            leadership,
+            gathered: Default::default(),
+            gathering: Gathering::default(),
+            due: Vec::new(),
+        }
     }
 
-    pub(super) fn owe(&mut self, stream: StreamKey, range: Range<u64>, needed: UpperTime) {
-        self.owed.push((stream, range, needed));
+    /// What rests on these messages' entries is committed.
+    pub(super) fn owe(&mut self, step: Step, stream: StreamKey, range: Range<u64>, slack: Span) {
+        let (priority, messages) = (stream.track.priority(), range.end - range.start);
+        let send_by = step.frame_send_by(priority, slack);
+        if Gathering::is_for(stream) {
+            self.gathering.count(stream, messages, messages as usize * MESSAGE_OVERHEAD);
+            self.gathering.limit(step, stream, send_by);
+            self.gathered[priority as usize].push(Owed { stream, range, send_by });
+        } else {
+            self.due.push(Owed { stream, range, send_by: send_by.no_later_than(step.now) });
+        }
+    }
+
+    pub(super) fn hurry(&mut self, step: Step, stream: StreamKey) {
+        if Gathering::is_for(stream) {
+            self.gathering.rest(step, stream);
+        }
+    }
+
+    /// Sends what can wait no longer. Before a hand-over that is all.
+    pub(super) fn send_due(&mut self, log: &LogWriter<'_>, net: &mut Net) {
+        let is_due = self.gathering.take_due(net.step, log.is_draining() || net.window.is_short());
+        for (gathered, _) in self.gathered.iter_mut().zip(is_due).filter(|(_, is_due)| *is_due) {
+            self.due.append(gathered);
+        }
+        self.send(log, net, None);
     }
 
     /// Vouches for the safety outcomes that have reached this disk since entry `index` did. That promises
@@ -108,46 +148,40 @@ impl Receipts {
     pub(super) fn vouch_after(&mut self, log: &LogWriter<'_>, net: &mut Net, index: u64) {
         let Some(synced) = log.replica().vouched() else { return };
         for action in log.awaiting(index.max(log.committed()), synced) {
-            if let AfterCommit::Receipt { stream, range, needed } = action
+            if let AfterCommit::Receipt { stream, range, .. } = action
                 && stream.track.is_safety()
             {
-                self.owe(*stream, range.clone(), *needed);
+                let send_by = net.step.at_once(Lane::Safety);
+                self.due.push(Owed { stream: *stream, range: range.clone(), send_by });
             }
         }
         self.send(log, net, Some(synced));
     }
 
     /// Reports what is committed, or else what this replica has synced up to `vouched`.
-    pub(super) fn send(&mut self, log: &LogWriter<'_>, net: &mut Net, vouched: Option<u64>) {
-        self.owed.sort_unstable_by_key(|(stream, range, _)| (*stream, range.start));
-        for receipts in self.owed.chunk_by(|a, b| a.0 == b.0) {
+    fn send(&mut self, log: &LogWriter<'_>, net: &mut Net, vouched: Option<u64>) {
+        self.due.sort_unstable_by_key(|owed| (owed.stream, owed.range.start));
+        for receipts in self.due.chunk_by(|a, b| a.stream == b.stream) {
+            log.state().inbox.prefetch_end(receipts[0].stream);
+            net.prefetch(receipts[0].stream.party);
+        }
+        for receipts in self.due.chunk_by(|a, b| a.stream == b.stream) {
             self.send_stream(log, net, receipts, vouched);
         }
-        self.owed.clear();
+        self.due.clear();
     }
 
     /// They are all of one stream, and sorted.
-    fn send_stream(
-        &self,
-        log: &LogWriter<'_>,
-        net: &mut Net,
-        receipts: &[(StreamKey, Range<u64>, UpperTime)],
-        vouched: Option<u64>,
-    ) {
-        let (stream, index) = (receipts[0].0, vouched.unwrap_or(log.committed()));
+    fn send_stream(&self, log: &LogWriter<'_>, net: &mut Net, receipts: &[Owed], vouched: Option<u64>) {
+        let (stream, index) = (receipts[0].stream, vouched.unwrap_or(log.committed()));
         let Some(inbox) = log.state().inbox.get(&stream) else { return };
-        let (mut found, mut covered, mut needed) = (Vec::new(), 0, UpperTime::NEVER);
-        for (_, range, also) in receipts {
+        let (mut found, mut covered, mut send_by) = (Vec::new(), 0, SendBy::NONE);
+        for Owed { range, send_by: also, .. } in receipts {
             if vouched.is_none() {
                 forgotten(inbox, range.start.max(covered)..range.end, &mut found);
             }
             runs(inbox, range.start.max(covered)..range.end, index, &mut found);
-            (covered, needed) = (covered.max(range.end), needed.min(*also));
-        }
-        let mut send_by = net.step.frame_send_by(stream.track.priority(), needed - log.now().upper);
-        if let Party::Client(_) = stream.party {
-            // Clients are few, and a program may be waiting.
-            send_by = send_by.no_later_than(net.now());
+            (covered, send_by) = (covered.max(range.end), send_by.sooner(*also));
         }
         while !found.is_empty() {
             let rest = found.split_off(found.len().min(RECEIPT_RUNS_MAX));

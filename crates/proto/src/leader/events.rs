@@ -25,7 +25,9 @@ impl Leading<'_> {
         }
         self.begin_traces();
         self.record(Op::Begin);
-        self.begin_epoch();
+        self.with_log(|leader, log, _| {
+            leader.sender.begin_epoch(log, &mut leader.outbound, leader.leadership)
+        });
         self.seal_by(self.host.net.step.at_once(lane));
         self.resume_rules();
         self.resume_lives();
@@ -35,7 +37,9 @@ impl Leading<'_> {
             self.on_provisional(id);
         }
         self.resume_owed();
-        self.resume_sends();
+        self.with_log(|leader, log, host| {
+            leader.sender.resume(log, &mut leader.outbound, &host.net.cluster.settings)
+        });
         self.resume_lines();
         self.resume_guards();
         self.resume_tallies();
@@ -65,25 +69,9 @@ impl Leading<'_> {
                 self.start_unless_lazy(expires);
             }
             Event::Decided { id, arrival, status } => self.on_decided(id, arrival, &status),
-            Event::Posted { id } => {
-                let Some(Some(unsettled)) = self.state.outbox.item(id.stream, id.seq) else { return };
-                self.leader.wide_sends.note_sent(id, &unsettled.outgoing);
-                let (message, ticket) = (unsettled.outgoing.message.clone(), unsettled.outgoing.ticket);
-                let step = self.host.net.step;
-                self.seal_by(
-                    step.send_by(id.stream.track.priority(), message.wanted_by(step.tick) - self.now.upper),
-                );
-                // The next stop supersedes a command that is still on its way, however far off its deadline is.
-                let is_command = matches!(id.stream.party.address(message.target), Address::Endpoint(_))
-                    && matches!(id.stream.track.priority(), Priority::Control | Priority::Normal);
-                let perishable = is_command || self.leader.rules.is_perishable(message.kind);
-                self.leader.outbound.push(id, message, ticket, &self.host.net.cluster.settings);
-                self.after_commit(AfterCommit::Publish { stream: id.stream, end: id.seq + 1 });
-                if perishable {
-                    self.seal_by(self.host.net.step.at_once(Lane::Prompt));
-                    self.after_commit(AfterCommit::Hurry { stream: id.stream });
-                }
-            }
+            Event::Posted { id } => self.with_log(|leader, log, host| {
+                leader.sender.post(log, &mut leader.outbound, &leader.rules, &host.net.cluster.settings, id)
+            }),
             Event::Issued { line, expired } => self.on_issued(line, expired),
             Event::Unattached { line, command } => {
                 self.note_unbraked(line, &command.outgoing.message, &Status::refused(Reason::NotAttached))

@@ -19,8 +19,8 @@ use crate::{
     invariants::Check,
     net::{SendBy, Step, frame::Frame},
     replication::Replica,
-    state::{Event, Events, FragmentQueue, Op, Record, State, pack_cells},
-    stream::{MessageId, Party, REJECTED_MAX, Slot, StreamKey},
+    state::{Event, Events, FragmentQueue, Op, Record, State, StreamChange, pack_cells},
+    stream::{Epoch, MessageId, Party, REJECTED_MAX, Slot, StreamKey},
 };
 
 /// An entry is sealed before it would pass this size.
@@ -241,6 +241,17 @@ impl LogWriter<'_> {
     /// Nor does this.
     pub(super) fn doubt_cells(&mut self) {
         self.state.doubt_cells();
+    }
+
+    pub(super) fn is_draining(&self) -> bool {
+        self.tail.draining
+    }
+
+    /// Call it before a message of this epoch is logged or turned away.
+    pub(super) fn hear_epoch(&mut self, id: MessageId, epoch: Epoch) {
+        if matches!(id.stream.party, Party::Shard(_)) && self.state.heard_epoch(id) != epoch {
+            self.record(Op::Stream(StreamChange::Heard { stream: id.stream, epoch }));
+        }
     }
 
     /// Logs a change that stands alone.

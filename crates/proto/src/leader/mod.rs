@@ -71,13 +71,14 @@ use self::{
     reserves::Reserves,
     resume::Unresumed,
     rounds::CommitTime,
+    sending::Sender,
     sets::Sets,
     staged::Staging,
     tempo::Tempo,
     timeless::Timeless,
     traces::Traces,
     upkeep::Upkeep,
-    wide_sends::{Settled, WideSends},
+    wide_sends::Settled,
     workers::{Occupancy, Running},
 };
 use crate::{
@@ -91,7 +92,7 @@ use crate::{
     replication::Replica,
     rules::Rules,
     state::{Op, State},
-    stream::{Flight, Intake, MessageId, Outbound, Party, Status, StreamKey},
+    stream::{Epoch, Intake, MessageId, Outbound, Party, Status, StreamKey},
 };
 
 pub(crate) struct Leader {
@@ -138,7 +139,7 @@ pub(crate) struct Leader {
     crowded_until: Instant,
     commit_time: CommitTime,
     tallies: FxHashMap<GroupId, Tally>,
-    wide_sends: WideSends,
+    sender: Sender,
     /// Those in force in this shard.
     rules: Arc<Rules>,
     edits: rulebook::Edits,
@@ -198,7 +199,7 @@ impl Leader {
             crowded_until: Instant::LONG_AGO,
             commit_time: CommitTime::default(),
             tallies: FxHashMap::default(),
-            wide_sends: WideSends::default(),
+            sender: Sender::default(),
             rules: Arc::default(),
             edits: rulebook::Edits::default(),
             readings: keys::Readings::default(),
@@ -256,18 +257,14 @@ impl Leading<'_> {
             ),
             Frame::SendTimes(answer) => self.handle_send_times(*answer),
             Frame::Receipt(receipt) => {
-                let (mut settled, stream, seen) = (Vec::new(), receipt.stream.at_sender(), receipt.seen.end);
-                if receipt.wanted.is_some() {
-                    self.reopen(stream);
-                }
-                self.leader.outbound.handle_receipt(
-                    &mut self.host.net,
-                    from,
-                    receipt,
-                    &mut collect(&mut settled),
-                );
+                let (stream, seen) = (receipt.stream.at_sender(), receipt.seen.end);
+                let settled = self.with_log(|leader, log, host| {
+                    leader.sender.handle_receipt(log, &mut leader.outbound, &mut host.net, from, receipt)
+                });
                 self.settle(settled);
-                self.skip_to(stream, seen);
+                self.with_log(|leader, log, _| {
+                    leader.sender.skip_to(log, &mut leader.outbound, stream, seen)
+                });
             }
             Frame::Group { message, .. } => match message {
                 GroupMessage::Rule { from, stamp, word } => self.handle_word(from, stamp, word),
@@ -342,10 +339,13 @@ impl Leading<'_> {
             let (outbound, net) = (&mut self.leader.outbound, &mut self.host.net);
             match action {
                 AfterCommit::Receipt { stream, range, needed } => {
-                    self.leader.receipts.owe(stream, range, needed)
+                    self.leader.receipts.owe(step, stream, range, needed - self.now.upper)
                 }
                 AfterCommit::Publish { stream, end } => outbound.publish(step, stream, end),
-                AfterCommit::Hurry { stream } => outbound.hurry(net, stream),
+                AfterCommit::Hurry { stream } => {
+                    self.leader.receipts.hurry(step, stream);
+                    outbound.hurry(net, stream)
+                }
                 AfterCommit::Floor { stream, floor } => outbound.raise_floor(stream, floor),
                 AfterCommit::Sieve { stream, sieve } => outbound.send_sieve(net, stream, *sieve),
                 AfterCommit::Vote { group, round, member } => self.count_committed(group, round, member),
@@ -358,7 +358,7 @@ impl Leading<'_> {
             }
         }
         self.send_new_votes();
-        self.with_log(|leader, log, host| leader.receipts.send(log, &mut host.net, None));
+        self.with_log(|leader, log, host| leader.receipts.send_due(log, &mut host.net));
     }
 
     pub(crate) fn vouch_after(&mut self, index: u64) {
@@ -366,14 +366,13 @@ impl Leading<'_> {
     }
 
     fn tend_sends(&mut self) {
-        let mut settled = Vec::new();
-        self.leader.outbound.advance(&mut self.host.net, &mut collect(&mut settled));
+        let settled = self.leader.sender.advance(self.state, &mut self.leader.outbound, &mut self.host.net);
         self.settle(settled);
-        self.sift_sends();
+        self.with_log(|leader, log, _| leader.sender.sift(log, &mut leader.outbound));
     }
 
     fn settle(&mut self, settled: Vec<Settled>) {
-        for (first, count, status) in self.leader.wide_sends.filter(self.state, settled) {
+        for (first, count, status) in settled {
             // Only a failure has a bound on its report.
             if !matches!(status, Status::Delivered { .. }) {
                 self.seal_by(self.host.net.step.within(Span::ZERO));
@@ -491,21 +490,12 @@ impl Leading<'_> {
         self.writer().report(stream, range, needed);
     }
 
+    fn hear_epoch(&mut self, id: MessageId, epoch: Epoch) {
+        self.with_log(|_, log, _| log.hear_epoch(id, epoch));
+    }
+
     /// When a sender should have the outcome of a message with this deadline.
     fn outcome_needed(&self, expires: UpperTime) -> UpperTime {
         expires + self.host.net.cluster.settings.ask_after()
-    }
-}
-
-/// Gathers news of sent messages into runs. That one is accepted is no news to an actor.
-fn collect(runs: &mut Vec<Settled>) -> impl FnMut(MessageId, &Flight, &Status) {
-    move |id, _, status| match runs.last_mut() {
-        _ if *status == Status::Accepted => {}
-        Some((first, count, same))
-            if (first.stream, first.seq + u64::from(*count)) == (id.stream, id.seq) && same == status =>
-        {
-            *count += 1;
-        }
-        _ => runs.push((id, 1, status.clone())),
     }
 }

@@ -1,39 +1,57 @@
 //! Keeps the streams that a leader sends on in step with the outboxes in the shard's state.
+//!
+//! # Why it is safe
+//!
+//! A message is pushed on its stream when it enters an outbox, but leaves only once that is committed. It stays in the
+//! outbox until its outcome is logged, and the receiver may forget that outcome only once this is committed too. So the
+//! next leader finds every message that may have left, and the receiver still knows each that it asks about.
 
 use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 
-use super::{Leading, commits::AfterCommit};
+use super::{
+    LogWriter,
+    commits::AfterCommit,
+    wide_sends::{Settled, WideSends},
+};
 use crate::{
-    Ticket,
-    state::{Op, StreamChange},
-    stream::{Epoch, Message, MessageId, Party, SEQ_MAX, Sieve, StreamKey},
+    Address, Lane, Peer, Priority, Settings, Ticket,
+    net::{
+        Net,
+        frame::{Leadership, Receipt},
+    },
+    rules::Rules,
+    state::{Op, Reports, State, StreamChange},
+    stream::{Epoch, Flight, Message, MessageId, Outbound, Party, SEQ_MAX, Sieve, Status, StreamKey},
 };
 
 /// No true stream gets this far, and a broken client's word must leave numbers for the rest.
 const SKIP_MAX: u64 = SEQ_MAX >> 6;
 
-impl Leading<'_> {
-    /// Terms repeat after a restore, but not the nanosecond in which one began.
-    pub(super) fn begin_epoch(&mut self) {
-        let seed = (self.host.net.now(), self.leader.leadership.term, self.host.id);
-        let epoch = Epoch((FxBuildHasher.hash_one(seed) as u32).max(1));
-        self.record(Op::Stream(StreamChange::Epoch(epoch)));
-        self.leader.outbound.set_epoch(epoch);
-    }
+#[derive(Debug, Default)]
+pub(super) struct Sender {
+    wide_sends: WideSends,
+}
 
-    /// Call it before a message of this epoch is logged or turned away.
-    pub(super) fn hear_epoch(&mut self, id: MessageId, epoch: Epoch) {
-        if matches!(id.stream.party, Party::Shard(_)) && self.state.heard_epoch(id) != epoch {
-            self.record(Op::Stream(StreamChange::Heard { stream: id.stream, epoch }));
-        }
+impl Sender {
+    /// Terms repeat after a restore, but not the nanosecond in which one began.
+    pub(super) fn begin_epoch(
+        &self,
+        log: &mut LogWriter<'_>,
+        outbound: &mut Outbound,
+        leadership: Leadership,
+    ) {
+        let seed = (log.step().now, leadership.term, leadership.node);
+        let epoch = Epoch((FxBuildHasher.hash_one(seed) as u32).max(1));
+        log.record(Op::Stream(StreamChange::Epoch(epoch)));
+        outbound.set_epoch(epoch);
     }
 
     /// Sends again all that is unsettled. Receivers know what they have had.
-    pub(super) fn resume_sends(&mut self) {
+    pub(super) fn resume(&mut self, log: &mut LogWriter<'_>, outbound: &mut Outbound, settings: &Settings) {
         let mut ordered = Vec::new();
-        for (&stream, outbox) in self.state.outbox.iter() {
+        for (&stream, outbox) in log.state().outbox.iter() {
             let mut order = 0;
             for (seq, unsettled) in outbox.iter() {
                 order = unsettled.as_ref().map_or(order, |unsettled| unsettled.order);
@@ -41,9 +59,8 @@ impl Leading<'_> {
             }
         }
         ordered.sort_unstable_by_key(|(order, id, _)| (*order, *id));
-        let (outbound, settings) = (&mut self.leader.outbound, &self.host.net.cluster.settings);
         for (_, id, unsettled) in ordered {
-            outbound.set_epoch(self.state.sent_epoch(id));
+            outbound.set_epoch(log.state().sent_epoch(id));
             match unsettled {
                 Some(unsettled) => {
                     outbound.push(id, unsettled.outgoing.message.clone(), unsettled.outgoing.ticket, settings)
@@ -53,51 +70,139 @@ impl Leading<'_> {
             if unsettled.as_ref().is_none_or(|unsettled| unsettled.unconfirmed) {
                 outbound.restore_told(id, unsettled.is_none(), settings);
             } else if let Some(unsettled) = unsettled {
-                self.leader.wide_sends.note_sent(id, &unsettled.outgoing);
+                self.wide_sends.note_sent(id, &unsettled.outgoing);
             }
         }
-        outbound.set_epoch(self.state.epoch());
-        let busy = self.state.outbox.iter().filter(|(_, outbox)| !outbox.is_empty());
+        outbound.set_epoch(log.state().epoch());
+        let busy = log.state().outbox.iter().filter(|(_, outbox)| !outbox.is_empty());
         let busy: Vec<_> =
             busy.map(|(&stream, outbox)| (stream, outbox.first(), outbox.base, outbox.end())).collect();
         for (stream, floor, base, end) in busy {
-            self.leader.outbound.pass(stream, base);
+            outbound.pass(stream, base);
             // Their reports fall due whether or not this term has committed anything yet.
-            self.leader.outbound.schedule_check(stream, &self.host.net.cluster.settings);
-            self.after_commit(AfterCommit::Floor { stream, floor });
-            self.after_commit(AfterCommit::Publish { stream, end });
+            outbound.schedule_check(stream, settings);
+            log.after_commit(AfterCommit::Floor { stream, floor });
+            log.after_commit(AfterCommit::Publish { stream, end });
         }
     }
 
+    /// A message has entered an outbox.
+    pub(super) fn post(
+        &mut self,
+        log: &mut LogWriter<'_>,
+        outbound: &mut Outbound,
+        rules: &Rules,
+        settings: &Settings,
+        id: MessageId,
+    ) {
+        let Some(Some(unsettled)) = log.state().outbox.item(id.stream, id.seq) else { return };
+        self.wide_sends.note_sent(id, &unsettled.outgoing);
+        let (message, ticket) = (unsettled.outgoing.message.clone(), unsettled.outgoing.ticket);
+        let (step, priority) = (log.step(), id.stream.track.priority());
+        log.seal_by(step.send_by(priority, message.wanted_by(step.tick) - log.now().upper));
+        // The next stop supersedes a command that is still on its way, however far off its deadline is.
+        let is_command = matches!(id.stream.party.address(message.target), Address::Endpoint(_))
+            && matches!(priority, Priority::Control | Priority::Normal);
+        let perishable = is_command || rules.is_perishable(message.kind);
+        outbound.push(id, message, ticket, settings);
+        log.after_commit(AfterCommit::Publish { stream: id.stream, end: id.seq + 1 });
+        if perishable {
+            log.seal_by(step.at_once(Lane::Prompt));
+            log.after_commit(AfterCommit::Hurry { stream: id.stream });
+        }
+    }
+
+    /// Gives the outcomes that are to be logged. [`skip_to`](Self::skip_to) must follow them.
+    pub(super) fn handle_receipt(
+        &mut self,
+        log: &mut LogWriter<'_>,
+        outbound: &mut Outbound,
+        net: &mut Net,
+        from: Peer,
+        receipt: Receipt,
+    ) -> Vec<Settled> {
+        if receipt.wanted.is_some() {
+            self.reopen(log, outbound, receipt.stream.at_sender());
+        }
+        let mut settled = Vec::new();
+        outbound.handle_receipt(net, from, receipt, &mut collect(log.state(), &mut settled));
+        self.wide_sends.filter(log.state(), settled)
+    }
+
+    /// Sends what is due, and gives the outcomes that are to be logged. [`sift`](Self::sift) must follow them.
+    pub(super) fn advance(&mut self, state: &State, outbound: &mut Outbound, net: &mut Net) -> Vec<Settled> {
+        let mut settled = Vec::new();
+        outbound.advance(net, &mut collect(state, &mut settled));
+        self.wide_sends.filter(state, settled)
+    }
+
     /// A shard asks about a stream that may have been idle since an earlier term. It is then told the floor.
-    pub(super) fn reopen(&mut self, stream: StreamKey) {
-        let floor = self.state.outbox.end(stream);
-        if matches!(stream.party, Party::Shard(_)) && self.leader.outbound.open(stream, floor) {
-            self.after_commit(AfterCommit::Floor { stream, floor });
+    fn reopen(&self, log: &mut LogWriter<'_>, outbound: &mut Outbound, stream: StreamKey) {
+        let floor = log.state().outbox.end(stream);
+        if matches!(stream.party, Party::Shard(_)) && outbound.open(stream, floor) {
+            log.after_commit(AfterCommit::Floor { stream, floor });
         }
     }
 
     /// A receiver has had a stream up to `seen`. After a restore that can lie ahead, and new messages go on there.
-    pub(super) fn skip_to(&mut self, stream: StreamKey, seen: u64) {
-        let end = self.state.outbox.end(stream);
+    pub(super) fn skip_to(
+        &self,
+        log: &mut LogWriter<'_>,
+        outbound: &mut Outbound,
+        stream: StreamKey,
+        seen: u64,
+    ) {
+        let end = log.state().outbox.end(stream);
         // A forgotten stream to a client starts above all that the client has seen.
         let is_forgotten = end == 0 && matches!(stream.party, Party::Client(_));
         if end < seen && seen < SKIP_MAX && !is_forgotten {
-            self.record(Op::Stream(StreamChange::Pass { stream, base: seen }));
-            self.leader.outbound.pass(stream, seen);
-            self.after_commit(AfterCommit::Publish { stream, end: seen });
+            log.record(Op::Stream(StreamChange::Pass { stream, base: seen }));
+            outbound.pass(stream, seen);
+            log.after_commit(AfterCommit::Publish { stream, end: seen });
         }
     }
 
     /// A sieve is made from the state and leaves after its commit, since the next leader may ask for all in that.
-    pub(super) fn sift_sends(&mut self) {
-        while let Some((stream, range)) = self.leader.outbound.poll_unsieved() {
-            if self.state.outbox.get(&stream).is_some_and(|outbox| outbox.base < range.end) {
-                self.record(Op::Stream(StreamChange::Pass { stream, base: range.end }));
+    pub(super) fn sift(&self, log: &mut LogWriter<'_>, outbound: &mut Outbound) {
+        while let Some((stream, range)) = outbound.poll_unsieved() {
+            if log.state().outbox.get(&stream).is_some_and(|outbox| outbox.base < range.end) {
+                log.record(Op::Stream(StreamChange::Pass { stream, base: range.end }));
             }
-            let Some(outbox) = self.state.outbox.get(&stream) else { continue };
+            let Some(outbox) = log.state().outbox.get(&stream) else { continue };
             let sieve = Box::new(Sieve::over(range.clone(), outbox.aside(range).map(|(seq, _)| seq)));
-            self.after_commit(AfterCommit::Sieve { stream, sieve });
+            log.after_commit(AfterCommit::Sieve { stream, sieve });
+        }
+    }
+}
+
+/// Gathers news of sent messages into runs. That one is accepted is no news to an actor.
+///
+/// Nor is an actor told of a success that it expected, so when those ran does not matter. They settle as one.
+fn collect(state: &State, runs: &mut Vec<Settled>) -> impl FnMut(MessageId, &Flight, &Status) {
+    let mut is_last_untold = false;
+    move |id, _, status| {
+        if *status == Status::Accepted {
+            return;
+        }
+        let is_untold = matches!(status, Status::Delivered { .. })
+            && matches!(state.outbox.item(id.stream, id.seq),
+                Some(Some(sent)) if !sent.unconfirmed && sent.outgoing.reports != Reports::All);
+        let follows = |(first, count, _): &&mut Settled| {
+            (first.stream, first.seq + u64::from(*count)) == (id.stream, id.seq)
+        };
+        match runs.last_mut().filter(follows) {
+            Some((_, count, shared)) if is_untold && is_last_untold => {
+                shared.widen(status);
+                *count += 1;
+            }
+            Some((_, count, same)) if same == status => {
+                is_last_untold = false;
+                *count += 1;
+            }
+            _ => {
+                is_last_untold = is_untold;
+                runs.push((id, 1, status.clone()));
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{
     Deserializer, Serializer,
     de::{Error, SeqAccess, Visitor},
+    ser::SerializeSeq,
 };
 
 use super::frame::Item;
@@ -25,9 +26,10 @@ fn differ_only_in_target(first: &Item, other: &Item) -> bool {
 
 /// Each original, with the targets of the copies that follow it.
 pub(super) fn serialize<S: Serializer>(items: &[Item], serializer: S) -> Result<S::Ok, S::Error> {
-    let runs = items.chunk_by(differ_only_in_target).flat_map(|run| run.chunks(1 + COPIES_MAX));
-    let coded = runs.map(|run| (&run[0], Targets(&run[1..])));
-    serializer.collect_seq(coded.collect::<Vec<_>>())
+    let runs = || items.chunk_by(differ_only_in_target).flat_map(|run| run.chunks(1 + COPIES_MAX));
+    let mut list = serializer.serialize_seq(Some(runs().count()))?;
+    runs().try_for_each(|run| list.serialize_element(&(&run[0], Targets(&run[1..]))))?;
+    list.end()
 }
 
 struct Targets<'a>(&'a [Item]);

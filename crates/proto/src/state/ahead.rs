@@ -1,8 +1,6 @@
 //! What applying a change will touch, for the [cache](crate::cache).
 
-use std::hash::Hash;
-
-use super::{Op, PendingReport, State, Unsettled, window::Windows};
+use super::{Numbered, Op, PendingReport, State, Unsettled, window::Windows};
 use crate::{
     cache::{AHEAD_MAX, Prefetch, fetch, fetch_counts},
     stream::{Slot, StreamKey},
@@ -40,7 +38,7 @@ impl<T: Prefetch> Windows<StreamKey, T> {
     }
 }
 
-impl<K: Hash + Eq, T> Windows<K, T> {
+impl<K: Numbered, T> Windows<K, T> {
     pub(crate) fn prefetch_end(&self, key: K) {
         self.get(&key)
             .and_then(|window| window.get(window.end().wrapping_sub(1)))

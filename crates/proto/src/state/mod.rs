@@ -8,6 +8,7 @@ mod chunks;
 mod commits;
 mod delta;
 mod digest;
+mod direct;
 mod event;
 mod guards;
 mod journal;
@@ -36,6 +37,7 @@ pub(crate) use self::{
     actors::Actor,
     alarms::{Alarm, AlarmChange},
     delta::Delta,
+    direct::{DirectMap, Numbered},
     event::{Event, Events},
     guards::GuardChange,
     journal::{shrink, shrink_queue},

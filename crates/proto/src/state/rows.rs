@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
 
 use super::{
-    Actor,
+    Actor, DirectMap,
     journal::{put, shrink},
 };
 
@@ -19,7 +19,7 @@ type Bucket = FxHashMap<u32, Actor>;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Rows {
-    plain: Bucket,
+    plain: DirectMap<u32, Actor>,
     /// Empty until one is needed.
     buckets: Vec<Option<Arc<Bucket>>>,
     len: usize,
@@ -30,10 +30,15 @@ impl Rows {
         self.len
     }
 
+    #[inline]
     pub(crate) fn get(&self, slot: &u32) -> Option<&Actor> {
         if *slot < PLAIN_SLOTS {
             return self.plain.get(slot);
         }
+        self.spilled(slot)
+    }
+
+    fn spilled(&self, slot: &u32) -> Option<&Actor> {
         self.buckets.get(*slot as usize % BUCKETS)?.as_ref()?.get(slot)
     }
 
@@ -50,22 +55,26 @@ impl Rows {
     }
 
     pub(super) fn get_mut(&mut self, slot: &u32) -> Option<&mut Actor> {
-        self.home(*slot).get_mut(slot)
+        if *slot < PLAIN_SLOTS { self.plain.get_mut(slot) } else { self.home(*slot).get_mut(slot) }
     }
 
     /// Gives the actor that was there.
     pub(super) fn put(&mut self, slot: u32, actor: Option<Actor>) -> Option<Actor> {
-        let (home, added) = (self.home(slot), usize::from(actor.is_some()));
-        let old = put(home, slot, actor);
-        shrink(home);
+        let added = usize::from(actor.is_some());
+        let old = match actor {
+            _ if slot >= PLAIN_SLOTS => {
+                let old = put(self.home(slot), slot, actor);
+                shrink(self.home(slot));
+                old
+            }
+            Some(actor) => self.plain.insert(slot, actor),
+            None => self.plain.remove(&slot),
+        };
         self.len = self.len + added - usize::from(old.is_some());
         old
     }
 
     fn home(&mut self, slot: u32) -> &mut Bucket {
-        if slot < PLAIN_SLOTS {
-            return &mut self.plain;
-        }
         self.buckets.resize(BUCKETS, None);
         Arc::make_mut(self.buckets[slot as usize % BUCKETS].get_or_insert_default())
     }

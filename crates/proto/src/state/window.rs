@@ -5,7 +5,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    hash::Hash,
     ops::Range,
 };
 
@@ -13,8 +12,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
+    DirectMap, Numbered,
     chunks::Chunks,
-    journal::{Journal, Journaled, counted, shrink, shrink_queue},
+    journal::{Journal, Journaled, counted, shrink_queue},
 };
 use crate::cache::Prefetch;
 
@@ -105,9 +105,9 @@ enum Change {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(bound = "K: Serialize + DeserializeOwned + Hash + Eq, T: Serialize + DeserializeOwned")]
+#[serde(bound = "K: Serialize + DeserializeOwned + Numbered, T: Serialize + DeserializeOwned")]
 pub(crate) struct Windows<K, T> {
-    windows: FxHashMap<K, Window<T>>,
+    windows: DirectMap<K, Window<T>>,
     #[serde(skip)]
     journal: Journal<(K, Change)>,
     /// The items that the journal's changes have replaced or popped, in that order.
@@ -117,18 +117,18 @@ pub(crate) struct Windows<K, T> {
 
 impl<K, T> Default for Windows<K, T> {
     fn default() -> Self {
-        Self { windows: FxHashMap::default(), journal: Journal::default(), displaced: VecDeque::new() }
+        Self { windows: DirectMap::default(), journal: Journal::default(), displaced: VecDeque::new() }
     }
 }
 
 impl<K, T> std::ops::Deref for Windows<K, T> {
-    type Target = FxHashMap<K, Window<T>>;
+    type Target = DirectMap<K, Window<T>>;
     fn deref(&self) -> &Self::Target {
         &self.windows
     }
 }
 
-impl<K: Hash + Eq + Copy, T: Clone> Windows<K, T> {
+impl<K: Numbered, T: Clone> Windows<K, T> {
     pub(crate) fn end(&self, key: K) -> u64 {
         self.windows.get(&key).map_or(0, Window::end)
     }
@@ -139,7 +139,7 @@ impl<K: Hash + Eq + Copy, T: Clone> Windows<K, T> {
 
     pub(super) fn edit(&mut self, index: u64, key: K) -> Editor<'_, K, T> {
         let Self { windows, journal, displaced } = self;
-        Editor { window: windows.entry(key).or_default(), journal, displaced, index, key }
+        Editor { window: windows.get_or_insert_with(key, Window::default), journal, displaced, index, key }
     }
 
     /// An absent window is the same as an empty one that starts at zero.
@@ -158,14 +158,15 @@ impl<K: Hash + Eq + Copy, T: Clone> Windows<K, T> {
 
     /// For a snapshot that is being read.
     pub(super) fn restore_aside(&mut self, all: FxHashMap<K, BTreeMap<u64, T>>) {
-        all.into_iter().for_each(|(key, aside)| self.windows.entry(key).or_default().aside = aside);
+        all.into_iter()
+            .for_each(|(key, aside)| self.windows.get_or_insert_with(key, Window::default).aside = aside);
     }
 }
 
-impl<K: Hash + Eq + Copy, T: Clone + Prefetch> Journaled for Windows<K, T> {
+impl<K: Numbered, T: Clone + Prefetch> Journaled for Windows<K, T> {
     fn undo(&mut self, index: u64) {
         while let Some((key, change)) = self.journal.pop_after(index) {
-            let window = self.windows.entry(key).or_default();
+            let window = self.windows.get_or_insert_with(key, Window::default);
             let mut old = || self.displaced.pop_back().expect("it was displaced");
             match change {
                 Change::Pushed { count } => (0..count).for_each(|_| drop(window.items.pop_back())),
@@ -198,7 +199,7 @@ impl<K: Hash + Eq + Copy, T: Clone + Prefetch> Journaled for Windows<K, T> {
         self.displaced.range(..gone).for_each(T::prefetch);
         self.displaced.drain(..gone);
         shrink_queue(&mut self.displaced);
-        shrink(&mut self.windows);
+        self.windows.shrink();
     }
 }
 
@@ -316,6 +317,8 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    impl Numbered for () {}
 
     impl Prefetch for u64 {
         fn prefetch(&self) {}

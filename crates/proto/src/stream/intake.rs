@@ -2,8 +2,6 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use rustc_hash::FxHashMap;
-
 use super::{Epoch, Message, MessageId, Party, REJECTED_MAX, Seen, Sieve, StreamKey, Track};
 use crate::{
     BYTES_MAX, Blob, Instant, Lane, Moment, Span, Timeline,
@@ -12,7 +10,7 @@ use crate::{
         download::{Downloader, ROUND_BYTES, widened},
         frame::{Download, Frame, Item, Leadership, Receipt, Stamp, StreamId, Submit},
     },
-    state::shrink,
+    state::DirectMap,
 };
 
 /// What one stream may have waiting here. The sender repeats whatever is dropped.
@@ -78,7 +76,7 @@ pub(crate) struct Intake {
     me: Party,
     leader: Option<Leadership>,
     timeline: Timeline,
-    flows: FxHashMap<StreamKey, Inflow>,
+    flows: DirectMap<StreamKey, Inflow>,
     listed: Vec<StreamKey>,
     deferred: bool,
     /// Bytes that have come since the last check of their total.
@@ -113,7 +111,7 @@ impl Intake {
             me,
             leader,
             timeline,
-            flows: FxHashMap::default(),
+            flows: DirectMap::default(),
             listed: Vec::new(),
             deferred: false,
             unchecked: 0,
@@ -141,7 +139,7 @@ impl Intake {
     pub(crate) fn forget_silent(&mut self, since: Instant, is_logged: impl Fn(&StreamKey) -> bool) {
         self.flows.retain(|stream, flow| flow.heard >= since || is_logged(stream));
         self.flows.values_mut().filter(|flow| flow.heard < since).for_each(Inflow::drop_waiting);
-        shrink(&mut self.flows);
+        self.flows.shrink();
     }
 
     /// The clients' streams that hold the most lose it, and their senders repeat it.
@@ -168,7 +166,7 @@ impl Intake {
     pub(crate) fn offer(&mut self, net: &Net, mut submit: Submit) {
         let (stream, range) = (submit.stream.at_receiver(), submit.range());
         self.limit_clients();
-        let flow = self.flows.entry(stream).or_default();
+        let flow = self.flows.get_or_insert_with(stream, Inflow::default);
         flow.heard = net.now();
         flow.floor = flow.floor.max(submit.floor);
         flow.closed = flow.closed.max(submit.floor.saturating_add(submit.closed));

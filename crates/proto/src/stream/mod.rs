@@ -7,6 +7,7 @@
 
 mod echo;
 mod epochs;
+mod gathering;
 mod intake;
 mod outbound;
 mod outflow;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
     epochs::{Epoch, Epochs, Seen},
+    gathering::Gathering,
     intake::{Arrival, Intake},
     outbound::Outbound,
     outflow::{Flight, OUTCOMES_LEFT_MAX},
@@ -88,7 +90,7 @@ impl Track {
     const ASIDE: u8 = 8;
 
     pub(crate) fn all() -> impl Iterator<Item = Self> {
-        (0..16).map(Self).filter(|track| track.0 < Self::ASIDE || !track.is_safety())
+        (0..16).map(Self).filter(|track| track.exists())
     }
 
     pub(crate) fn for_letter(letter: &Letter, terms: &Terms) -> Self {
@@ -106,8 +108,12 @@ impl Track {
         Priority::ALL[usize::from(self.0 >> 1 & 3)]
     }
 
+    pub(crate) fn number(self) -> usize {
+        self.0.into()
+    }
+
     pub(crate) fn exists(self) -> bool {
-        Self::all().any(|track| track == self)
+        self.0 < Self::ASIDE || self.0 < 16 && !self.is_safety()
     }
 
     pub(crate) fn is_long(self) -> bool {
@@ -277,17 +283,26 @@ impl Status {
         }
     }
 
-    /// Widens this status to stand for `other` too, if it can.
+    /// Makes one success stand for another too.
+    pub(crate) fn widen(&mut self, other: &Self) {
+        if let (Self::Delivered { from, until }, Self::Delivered { from: also_from, until: also_until }) =
+            (self, other)
+        {
+            (*from, *until) = ((*from).min(*also_from), (*until).max(*also_until));
+        }
+    }
+
+    /// Widens this status to stand for `other` too, if that loses little.
     pub(crate) fn absorb(&mut self, other: &Self) -> bool {
-        match (self, other) {
-            (Self::Delivered { from, until }, Self::Delivered { from: other_from, until: other_until }) => {
-                let near = (*other_from - *from).max(*from - *other_from) <= Self::SHARED_WITHIN;
-                if near {
-                    (*from, *until) = ((*from).min(*other_from), (*until).max(*other_until));
-                }
-                near
+        let is_near = match (&*self, other) {
+            (Self::Delivered { from, .. }, Self::Delivered { from: also_from, .. }) => {
+                (*also_from - *from).max(*from - *also_from) <= Self::SHARED_WITHIN
             }
             (this, other) => this == other,
+        };
+        if is_near {
+            self.widen(other);
         }
+        is_near
     }
 }

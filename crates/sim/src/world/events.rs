@@ -199,7 +199,9 @@ impl World {
         else {
             return;
         };
-        node.check_invariants(self.totals.wakes);
+        if self.setup.checks_invariants {
+            node.check_invariants(self.totals.wakes);
+        }
         if self.setup.compares_replicas {
             node.take_samples().for_each(|(shard, sample)| self.agreement.check(id, shard, sample));
         }

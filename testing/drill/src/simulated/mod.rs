@@ -64,7 +64,8 @@ pub fn run(scenario: &Scenario, record: Option<&Path>) -> Result<Report> {
 
 /// Runs the scenario with no faults and no checks, for `bench/cost.py`. Gives the messages delivered after the warm-up.
 pub fn run_for_counting(scenario: &Scenario) -> Result<u64> {
-    let mut stage = Stage::new(scenario, |setup| setup.compares_replicas = false)?;
+    let mut stage =
+        Stage::new(scenario, |setup| (setup.compares_replicas, setup.checks_invariants) = (false, false))?;
     let measured = stage.measured();
     let delivered = |world: &World| -> u64 {
         let nodes = (0..world.cluster().nodes.len() as u32).filter_map(|node| world.status(NodeId(node)));

@@ -148,6 +148,7 @@ impl Stage {
                 ..Hardware::default()
             },
             compares_replicas: true,
+            checks_invariants: true,
             true_clock: true_clock.clone(),
         };
         adjust(&mut setup);

@@ -2,15 +2,18 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 use super::Outbound;
 use crate::{
     Lane, Priority, Span, UpperTime,
+    cache::AHEAD_MAX,
     net::{
         Net, Rank, SendBy, Step,
         frame::{Frame, Item, Path, Stamp, StreamId, Submit},
     },
     stream::{
-        INLINE_BYTES_MAX, MESSAGE_OVERHEAD, Party, StreamKey, Track,
+        Gathering, INLINE_BYTES_MAX, MESSAGE_OVERHEAD, Party, StreamKey, Track,
         outflow::{BackedUp, Outflow},
     },
 };
@@ -26,13 +29,34 @@ const ECHO_BYTES_MAX: usize = 4 << 10;
 const SLACKS_MAX: usize = 256;
 
 impl Outbound {
-    pub(super) fn list(&mut self, stream: StreamKey, send_by: SendBy) {
+    pub(super) fn list(&mut self, step: Step, stream: StreamKey, send_by: SendBy) {
         let Some(flow) = self.flows.get_mut(&stream) else { return };
         flow.send_by = flow.send_by.sooner(send_by);
         self.send_at = self.send_at.min(flow.send_by.wake());
+        if self.leader.is_some() && Gathering::is_for(stream) {
+            let is_free = flow.throttle.is_none() && flow.backed_up.is_none();
+            self.gathering.limit(step, stream, if is_free { send_by } else { step.within(Span::ZERO) });
+        }
         if !std::mem::replace(&mut flow.listed, true) {
             self.listed.push(stream);
         }
+    }
+
+    pub(super) fn send_listed(&mut self, net: &mut Net) {
+        let is_due = if net.step.on_tick {
+            self.gathering.take_due(net.step, net.window.is_short())
+        } else {
+            [true; 4]
+        };
+        let gathers = |stream: &StreamKey| {
+            self.leader.is_some() && Gathering::is_for(*stream) && !is_due[stream.track.priority() as usize]
+        };
+        let due: SmallVec<[_; 32]> = self.listed.extract_if(.., |stream| !gathers(stream)).collect();
+        for &stream in &due {
+            self.prefetch(stream, AHEAD_MAX);
+            net.prefetch(stream.party);
+        }
+        due.into_iter().for_each(|stream| self.send_if_due(net, stream));
     }
 
     /// Gives the streams that wait for the process's window their turns, in the order in which they began to wait.
@@ -46,14 +70,14 @@ impl Outbound {
         self.held.append(&mut served);
     }
 
-    pub(super) fn send_if_due(&mut self, net: &mut Net, stream: StreamKey) {
+    fn send_if_due(&mut self, net: &mut Net, stream: StreamKey) {
         let now = self.timeline.at(net.now());
         let Some(flow) = self.flows.get_mut(&stream) else { return };
         flow.listed = false;
         let mut send_by = flow.send_by;
         // Lazy frames wait on the link, where they can ride along with any other.
         if !net.step.on_tick && !net.step.is_due(send_by) {
-            return self.list(stream, send_by);
+            return self.list(net.step, stream, send_by);
         }
         let unsent = flow.sent..flow.published;
         let least_slack = || {
@@ -64,6 +88,7 @@ impl Outbound {
         if !unsent.is_empty() && !stream.track.is_safety() && net.needs_sample(stream.party, least_slack) {
             flow.send_by = SendBy::NONE;
             return self.list(
+                net.step,
                 stream,
                 SendBy { lane: Lane::Prompt, at: net.now() + net.step.tick + net.round_trip(stream.party) },
             );

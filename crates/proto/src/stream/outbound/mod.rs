@@ -6,24 +6,22 @@ mod news;
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
-use rustc_hash::FxHashMap;
-
 use self::chores::Chores;
 use super::{
-    Epoch, Message, MessageId, Party, Room, Share, Status, StreamKey, Track,
+    Epoch, Gathering, Message, MessageId, Party, Room, Share, Status, StreamKey, Track,
     echo::Echoes,
     outflow::{Flight, Outflow, Told},
     throttle::Refusers,
 };
 use crate::{
     Instant, Lane, LowerTime, Reason, Settings, ShardId, Span, Ticket, Timeline, UpperTime,
-    cache::{AHEAD_MAX, Prefetch, fetch},
+    cache::{Prefetch, fetch},
     net::{
         Affordable, Net, Step,
         frame::{Leadership, Path},
     },
     send_budget::SendBudget,
-    state::shrink,
+    state::DirectMap,
 };
 
 /// About what it takes to send one frame and read its receipts.
@@ -38,12 +36,13 @@ pub(crate) struct Outbound {
     me: Party,
     leader: Option<Leadership>,
     timeline: Timeline,
-    flows: FxHashMap<StreamKey, Outflow>,
+    flows: DirectMap<StreamKey, Outflow>,
     /// The tracks in use to each party, as bits.
-    tracks: FxHashMap<Party, u16>,
+    tracks: DirectMap<Party, u16>,
     /// Streams with something to send.
     listed: Vec<StreamKey>,
     send_at: Instant,
+    gathering: Gathering,
     /// Streams that wait for the process's window.
     held: Vec<StreamKey>,
     /// Streams that had a throttle or a jam lately.
@@ -76,6 +75,7 @@ impl Outbound {
             tracks,
             listed,
             send_at: Instant::NEVER,
+            gathering: Gathering::default(),
             held: Vec::new(),
             throttled: Vec::new(),
             echoes: Echoes::default(),
@@ -160,7 +160,7 @@ impl Outbound {
     /// Takes on a message, which leaves once it is published. Pushes are in send order.
     pub(crate) fn push(&mut self, id: MessageId, message: Message, ticket: Ticket, settings: &Settings) {
         let channel = (message.sender, message.target);
-        let tracks = self.tracks.entry(id.stream.party).or_default();
+        let tracks = self.tracks.get_or_insert_with(id.stream.party, || 0);
         *tracks |= id.stream.track.bit();
         let others = *tracks & !id.stream.track.bit();
         let predecessor = |track: Track| {
@@ -168,7 +168,7 @@ impl Outbound {
         };
         let mut after = Vec::new();
         Track::among(others).filter_map(predecessor).for_each(|earlier| after.push(earlier));
-        let flow = self.flows.entry(id.stream).or_insert_with(|| Outflow::starting_at(id.seq));
+        let flow = self.flows.get_or_insert_with(id.stream, || Outflow::starting_at(id.seq));
         if flow.end() < id.seq {
             flow.pass(id.stream, &mut self.room, id.seq);
         }
@@ -216,7 +216,7 @@ impl Outbound {
     /// True if it did not have this stream.
     pub(crate) fn open(&mut self, stream: StreamKey, end: u64) -> bool {
         let is_new = !self.flows.contains_key(&stream);
-        self.flows.entry(stream).or_insert_with(|| Outflow::starting_at(end));
+        self.flows.get_or_insert_with(stream, || Outflow::starting_at(end));
         is_new
     }
 
@@ -246,13 +246,17 @@ impl Outbound {
     pub(crate) fn publish(&mut self, step: Step, stream: StreamKey, end: u64) {
         let now = self.timeline.at(step.now);
         let Some(flow) = self.flows.get_mut(&stream) else { return };
-        let fresh = flow.range_mut(flow.published..end);
-        let expires = fresh.map(|(_, flight)| flight.message.wanted_by(step.tick)).min();
+        let (mut wanted_by, mut messages, mut bytes) = (UpperTime::NEVER, 0, 0);
+        for (_, Flight { message, .. }) in flow.range_mut(flow.published..end) {
+            wanted_by = wanted_by.min(message.wanted_by(step.tick));
+            (messages, bytes) = (messages + 1, bytes + message.bytes());
+        }
         (flow.published, flow.floor) = (flow.published.max(end), flow.floor.max(flow.began_at));
         flow.tidy(stream, &mut self.room, now.lower);
         self.chores.note(stream, flow, false);
-        if let Some(expires) = expires {
-            self.list(stream, step.frame_send_by(stream.track.priority(), expires - now.upper));
+        if messages > 0 {
+            self.gathering.count(stream, messages, bytes);
+            self.list(step, stream, step.frame_send_by(stream.track.priority(), wanted_by - now.upper));
         }
     }
 
@@ -260,7 +264,7 @@ impl Outbound {
     pub(crate) fn hurry(&mut self, net: &mut Net, stream: StreamKey) {
         let send_by = net.step.at_once(Lane::Prompt);
         net.hurry(stream.party, send_by);
-        self.list(stream, send_by);
+        self.list(net.step, stream, send_by);
     }
 
     /// Lets the receiver forget the outcomes below `floor`.
@@ -292,6 +296,7 @@ impl Outbound {
             if let Some(flow) = self.flows.get_mut(&stream).filter(|flow| flow.unanswered < flow.sent) {
                 flow.rewind();
                 self.list(
+                    step,
                     stream,
                     step.at_once(if stream.track.is_safety() { Lane::Safety } else { Lane::Prompt }),
                 );
@@ -336,13 +341,7 @@ impl Outbound {
             if stops >= WIDE_STOP_STREAMS {
                 self.wide_until = net.now() + self.queueing * 4;
             }
-            for &stream in &self.listed {
-                self.prefetch(stream, AHEAD_MAX);
-                net.prefetch(stream.party);
-            }
-            for stream in std::mem::take(&mut self.listed) {
-                self.send_if_due(net, stream);
-            }
+            self.send_listed(net);
             self.queueing = Span::ZERO;
         }
         for heap in usize::from(!net.step.on_tick)..2 {
@@ -424,7 +423,7 @@ impl Outbound {
                 asks,
             );
             if stalled {
-                self.list(stream, net.step.within(Span::ZERO));
+                self.list(net.step, stream, net.step.within(Span::ZERO));
             }
             if let Party::Shard(shard) = stream.party {
                 net.doubt_replicas(shard);
@@ -448,8 +447,8 @@ impl Outbound {
         if Track::all().all(|track| !self.flows.contains_key(&StreamKey { track, ..stream })) {
             self.tracks.remove(&stream.party);
         }
-        shrink(&mut self.flows);
-        shrink(&mut self.tracks);
+        self.flows.shrink();
+        self.tracks.shrink();
     }
 
     pub(crate) fn schedule_check(&mut self, stream: StreamKey, settings: &Settings) {

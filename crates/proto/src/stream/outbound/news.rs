@@ -107,7 +107,7 @@ impl Outbound {
         // A shard's messages that only wait for the tick should wake nobody. Clients are few.
         let is_wanted = flow.backed_up.is_some() || self.leader.is_none();
         if is_wanted && flow.sent < flow.published && flow.unanswered > unanswered {
-            self.list(stream, net.step.at_once(Lane::Prompt));
+            self.list(net.step, stream, net.step.at_once(Lane::Prompt));
         }
         if let Some(wanted) = receipt.wanted {
             self.echoes.note_loss();
