@@ -334,6 +334,7 @@ impl Engine {
             Notice::Compacted { shard, index, had_room } => {
                 self.node.handle_compacted(shard, index, had_room)
             }
+            Notice::Stashed(shard) => self.node.handle_stashed(shard),
             Notice::Room(room) => {
                 self.node.handle_room(room);
                 self.memory.set_state_bytes(self.node.state_bytes());
@@ -396,6 +397,7 @@ impl Engine {
                     self.store.write(shard, pool, number, lane, write);
                 }
                 Output::Compact { shard, snapshot } => self.store.compact(shard, snapshot),
+                Output::Stash { shard, pool, offset, bytes } => self.store.stash(shard, pool, offset, bytes),
                 Output::Job(job) => {
                     if let Err(error) = self.place(job) {
                         return ControlFlow::Break(Err(error));

@@ -20,6 +20,7 @@ pub(crate) enum Notice {
         index: u64,
         had_room: bool,
     },
+    Stashed(ShardId),
     Room(DiskRoom),
     Read(Read),
     Job(JobResult),
@@ -54,6 +55,7 @@ impl Notice {
             Event::Compacted { shard, index, had_room } => {
                 (Lane::Lazy, Self::Compacted { shard, index, had_room })
             }
+            Event::Stashed(shard) => (Lane::Lazy, Self::Stashed(shard)),
             Event::Room(room) => (Lane::Lazy, Self::Room(room)),
             Event::Failed(error) => (Lane::Prompt, Self::Stop(Err(Error::Disk(error.into())))),
         }

@@ -21,7 +21,7 @@ use crate::{
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Far from the limit, it looks this many times less often.
 const FAR_FACTOR: u32 = 5;
-const SLACK_BYTES: u64 = 300 << 20;
+const SLACK_BYTES: u64 = 200 << 20;
 /// What is in use cannot be given back, so it tries again only after this much growth.
 const STEP_BYTES: u64 = 48 << 20;
 

@@ -58,6 +58,14 @@ pub enum Output {
         shard: ShardId,
         snapshot: Snapshot,
     },
+    /// Off the urgent path, put these bytes into the shard's [`StoredShard::stash`], or empty that if there are
+    /// none. Answer with [`Node::handle_stashed`](crate::Node::handle_stashed), even if there was no room.
+    Stash {
+        shard: ShardId,
+        pool: Pool,
+        offset: usize,
+        bytes: Vec<u8>,
+    },
     /// Start this at once, however many others are running: the node limits their number, and
     /// writes off any that hangs. Give the result to [`Node::handle_job`](crate::Node::handle_job).
     Job(Job),
@@ -115,4 +123,6 @@ pub struct StoredShard {
     pub snapshot: Option<Snapshot>,
     /// Without gaps, from just after the snapshot, or from index 1.
     pub entries: Vec<Entry>,
+    /// What it has fetched of its next snapshot. Any of it may be lost or damaged, and an install may use it up.
+    pub stash: Vec<u8>,
 }

@@ -17,12 +17,12 @@ use crate::{
     ActorId, ActorType, Address, BYTES_MAX, Blob, Clock, Input, Instant, Kind, LATCH_BYTES_MAX, Lane, Live,
     Part, Position, Priority, Program, Report, ShardId, Snapshot, Span, Term, Timeline, Turn, UpperTime,
     cache::fetch,
-    net::frame::Stamp,
     program::Effect,
     rules::Fields,
     send_budget::SendBudget,
+    shard::{Chore, ChoreDone},
     spawning::SlotAllocator,
-    state::{Delta, State, Unreadable},
+    state::{Delta, State},
     stream::{Inbound, StreamKey},
     timer_lists::{TIMERS_AT_ONCE, list_timers},
 };
@@ -79,7 +79,7 @@ impl Turns {
 pub(crate) enum Task {
     Turns(Batch),
     Encode(Position, Box<State>),
-    Decode(Received),
+    Transfer(Box<Chore>),
     ReadKeys(Term, Arc<dyn Program>, Box<Fields>),
     /// Freeing a long backlog takes longer than a stop can wait.
     Discard(Box<dyn Send>),
@@ -91,16 +91,7 @@ pub(crate) enum Done {
     Encoded(Snapshot),
     Discarded,
     Keys(Term, Box<Fields>),
-    Decoded(Received, Result<Box<State>, Unreadable>),
-}
-
-/// A snapshot from a leader.
-#[derive(Debug)]
-pub(crate) struct Received {
-    pub term: Term,
-    pub stamp: Stamp,
-    pub position: Position,
-    pub bytes: Vec<u8>,
+    Transfer(Box<ChoreDone>),
 }
 
 pub(crate) struct Batch {
@@ -264,10 +255,7 @@ impl Job {
                 drop(garbage);
                 Done::Discarded
             }
-            Task::Decode(received) => {
-                let state = State::decode(&received.bytes).map(Box::new);
-                Done::Decoded(received, state)
-            }
+            Task::Transfer(chore) => Done::Transfer(Box::new(chore.run())),
         };
         JobResult { shard: self.shard, done }
     }

@@ -219,6 +219,11 @@ impl Node {
         }
     }
 
+    /// Answers one [`Output::Stash`].
+    pub fn handle_stashed(&mut self, shard: ShardId) {
+        self.shards.iter_mut().filter(|own| own.id == shard).for_each(Shard::handle_stashed);
+    }
+
     /// A node that is short of room refuses low priorities. Until it is told, it takes its disk to be endless.
     pub fn handle_room(&mut self, room: DiskRoom) {
         self.host.room.measured(room);

@@ -38,6 +38,11 @@ impl Rope {
         self.0.iter().map(|(_, piece)| &piece[..])
     }
 
+    /// Each can be freed once it is dropped, unless the rope has been cloned.
+    pub fn into_pieces(self) -> Vec<impl std::ops::Deref<Target = [u8]>> {
+        self.0.iter().map(|(_, piece)| piece.clone()).collect()
+    }
+
     /// A copy, unless it is one piece.
     pub fn whole(&self) -> Cow<'_, [u8]> {
         match &self.0[..] {

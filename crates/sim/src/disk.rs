@@ -21,13 +21,20 @@ impl DiskImage {
         self
     }
 
+    /// As in the store, a shard that has had no write keeps none.
+    pub(crate) fn stash(&mut self, shard: ShardId, offset: usize, bytes: &[u8]) {
+        let Some(StoredShard { stash, .. }) = self.shards.get_mut(&shard) else { return };
+        stash.resize(if bytes.is_empty() { 0 } else { stash.len().max(offset + bytes.len()) }, 0);
+        stash[offset..][..bytes.len()].copy_from_slice(bytes);
+    }
+
     fn apply(&mut self, shard: ShardId, change: Change) {
         let stored = self.shards.entry(shard).or_insert_with(|| StoredShard { shard, ..Default::default() });
         let base = stored.snapshot.as_ref().map_or(0, |snapshot| snapshot.position.index);
         match change {
             Change::Write { write: Write::Meta(meta), .. } => stored.meta = meta,
             Change::Write { write: Write::Install(snapshot), .. } => {
-                stored.entries.clear();
+                (stored.entries, stored.stash) = Default::default();
                 stored.snapshot = Some(snapshot);
             }
             Change::Write { write: Write::Entry(entry), .. } => {

@@ -77,6 +77,7 @@ pub(crate) enum Input {
     /// With how long the sync took.
     Synced(ShardId, u64, Span),
     Compacted(ShardId, u64),
+    Stashed(ShardId),
     JobDone(Box<JobResult>),
 }
 

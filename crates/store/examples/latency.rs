@@ -35,7 +35,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let opening = Instant::now();
     let (mut store, _) = Store::open(directory.path(), &identity, None, move |event| match event {
         Event::Synced { lane: Lane::Safety, .. } => drop(synced.send(Ok(Instant::now()))),
-        Event::Synced { .. } | Event::Compacted { .. } | Event::Room(_) => {}
+        Event::Synced { .. } | Event::Compacted { .. } | Event::Stashed(_) | Event::Room(_) => {}
         Event::Failed(error) => drop(synced.send(Err(error))),
     })?;
     let opened = opening.elapsed();

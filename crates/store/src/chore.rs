@@ -8,10 +8,8 @@ use crate::{
     disk::Directory,
     files::{self, Save},
     segments::{self, SegmentId},
+    stash::Stashed,
 };
-
-/// A snapshot that only shortens the log is not worth the last of the log's space.
-const KEPT_FREE_BYTES: u64 = 16 << 20;
 
 pub(crate) enum Chore {
     /// Then removes the files that the checkpoint no longer names.
@@ -28,6 +26,12 @@ pub(crate) enum Chore {
         shard: ShardId,
         file: SnapshotFile,
         bytes: Rope,
+    },
+    Stash {
+        shard: ShardId,
+        before: Stashed,
+        offset: usize,
+        bytes: Vec<u8>,
     },
     PrepareSegment {
         id: SegmentId,
@@ -48,6 +52,7 @@ pub(crate) enum Done {
         file: SnapshotFile,
         had_room: bool,
     },
+    Stashed(ShardId, Stashed),
     SegmentPrepared(SegmentId),
     SegmentRemoved,
 }
@@ -57,14 +62,14 @@ impl Chore {
     pub(crate) fn is_long(&self) -> bool {
         match self {
             Chore::Save { save, .. } => !save.is_small(),
-            Chore::WriteSnapshot { bytes, .. } => bytes.len() > 1 << 20,
+            Chore::WriteSnapshot { bytes, .. } => bytes.len() > files::SMALL_BYTES,
             _ => false,
         }
     }
 
     pub(crate) fn run(self, directory: &Directory) -> Result<Done, DiskError> {
         let remove = |names: Vec<String>| names.iter().try_for_each(|name| directory.remove(name));
-        Ok(match self {
+        let done = match self {
             Chore::Save { save, obsolete } => {
                 let of = &save.checkpoint;
                 let done = Done::Covered { shard: of.shard, serial: of.serial, snapshot: of.snapshot };
@@ -78,8 +83,11 @@ impl Chore {
                 Done::Covered { shard, serial: u64::MAX, snapshot: None }
             }
             Chore::WriteSnapshot { shard, file, bytes } => {
-                let had_room = files::write_snapshot(directory, &file.name(shard), &bytes, KEPT_FREE_BYTES)?;
+                let had_room = files::write_snapshot(directory, &file.name(shard), bytes)?;
                 Done::SnapshotWritten { shard, file, had_room }
+            }
+            Chore::Stash { shard, before, offset, bytes } => {
+                Done::Stashed(shard, before.add(directory, shard, offset, &bytes)?)
             }
             Chore::PrepareSegment { id, bytes } => {
                 segments::prepare(directory, id, bytes)?;
@@ -89,6 +97,9 @@ impl Chore {
                 directory.remove(&id.name())?;
                 Done::SegmentRemoved
             }
-        })
+        };
+        // What it has freed would otherwise go to whatever is filling the disk.
+        directory.reserve.replenish();
+        Ok(done)
     }
 }

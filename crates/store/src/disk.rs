@@ -10,12 +10,14 @@ use std::{
     },
 };
 
+use rustix::fs::FallocateFlags;
 use tidegate_proto::Pool;
 
 use crate::{
     DiskError,
     error::Context,
     pace::Pace,
+    reserve::{self, Reserve, WhenFull},
     store::{POOLS, name_of},
 };
 
@@ -28,6 +30,8 @@ const GATHERED_BYTES: usize = 32 << 10;
 pub(crate) enum Mode {
     /// Starts the file empty.
     Fresh,
+    /// Keeps what is there.
+    Kept,
     /// Keeps what is there, and takes only whole aligned blocks.
     Segment,
 }
@@ -39,6 +43,15 @@ pub(crate) trait Disk: Send + Sync {
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn remove(&self, path: &Path) -> io::Result<()>;
     fn sync_directory(&self, directory: &Path) -> io::Result<()>;
+
+    /// Creates the file if need be. What it gains is set aside on the device.
+    fn resize(&self, path: &Path, bytes: u64) -> io::Result<()> {
+        let file = fs::File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+        match file.metadata()?.len() {
+            has if has < bytes => Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), has, bytes - has)?),
+            _ => file.set_len(bytes),
+        }
+    }
 
     fn size(&self, path: &Path) -> io::Result<u64> {
         Ok(fs::metadata(path)?.len())
@@ -64,6 +77,7 @@ impl Disk for RealDisk {
         options.write(true).create(true).mode(0o600);
         match mode {
             Mode::Fresh => options.truncate(true),
+            Mode::Kept => &mut options,
             Mode::Segment => options.custom_flags(libc::O_DIRECT),
         };
         Ok(Box::new(options.open(path)?))
@@ -109,8 +123,8 @@ pub(crate) struct Directory {
     pace: Option<Arc<Pace>>,
     /// What is still to come of the snapshots that are being written to this disk.
     promised: Arc<AtomicU64>,
-    /// What the log has yet to write to it.
-    owed: Arc<AtomicU64>,
+    pub(crate) reserve: Arc<Reserve>,
+    when_full: WhenFull,
 }
 
 /// Space that others must count as taken.
@@ -133,8 +147,18 @@ impl Drop for Promise<'_> {
 }
 
 impl Directory {
+    /// The root of a node's data.
     pub(crate) fn new(disk: Arc<dyn Disk>, path: PathBuf) -> Self {
-        Self { disk, path, pace: None, promised: Arc::default(), owed: Arc::default() }
+        let reserve = Arc::new(Reserve::new(disk.clone(), path.join(reserve::FILE)));
+        Self { disk, path, pace: None, promised: Arc::default(), reserve, when_full: WhenFull::Draws }
+    }
+
+    pub(crate) fn when_full(&self, when_full: WhenFull) -> Self {
+        Self { when_full, ..self.clone() }
+    }
+
+    fn with_room<T>(&self, bytes: usize, call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        self.reserve.with_room(self.when_full, bytes, call)
     }
 
     pub(crate) fn paced(&self, pace: &Arc<Pace>) -> Self {
@@ -143,12 +167,8 @@ impl Directory {
 
     pub(crate) fn open(&self, name: &str, mode: Mode) -> Result<File, DiskError> {
         let path = self.path.join(name);
-        Ok(File {
-            file: self.disk.open(&path, mode).cannot("open", &path)?,
-            path,
-            pace: self.pace.clone(),
-            unsynced: 0,
-        })
+        let file = self.with_room(0, || self.disk.open(&path, mode)).cannot("open", &path)?;
+        Ok(File { file, path, directory: self.clone(), unsynced: 0 })
     }
 
     pub(crate) fn promise(&self, bytes: usize) -> Promise<'_> {
@@ -156,14 +176,10 @@ impl Directory {
         Promise { all: &self.promised, left: bytes as u64 }
     }
 
-    pub(crate) fn set_owed(&self, bytes: usize) {
-        self.owed.store(bytes as u64, Relaxed);
-    }
-
     /// Beyond what is promised or owed.
     pub(crate) fn free_bytes(&self) -> Result<u64, DiskError> {
         let free = self.disk.free_bytes(&self.path).cannot("measure", &self.path)?;
-        Ok(free.saturating_sub(self.promised.load(Relaxed) + self.owed.load(Relaxed)))
+        Ok(self.reserve.net_of(free).saturating_sub(self.promised.load(Relaxed)))
     }
 
     /// Zero if it cannot be told.
@@ -213,12 +229,17 @@ impl Directory {
         let mut draft = self.draft(name)?;
         draft.append(body)?;
         draft.append(trailer)?;
-        draft.publish()
+        draft.publish(name)
     }
 
-    pub(crate) fn draft(&self, name: &str) -> Result<Draft<'_>, DiskError> {
+    pub(crate) fn draft(&self, name: &str) -> Result<Draft, DiskError> {
         let file = self.open(&format!("{name}{DRAFT_SUFFIX}"), Mode::Fresh)?;
-        Ok(Draft { directory: self, path: self.path.join(name), file, written: 0, gathered: Vec::new() })
+        Ok(Draft { file, written: 0, may_have_more: false, gathered: Vec::new() })
+    }
+
+    /// Takes this file for a draft whose first bytes are written.
+    pub(crate) fn resume(&self, name: &str, written: usize) -> Result<Draft, DiskError> {
+        Ok(Draft { file: self.open(name, Mode::Kept)?, written, may_have_more: true, gathered: Vec::new() })
     }
 }
 
@@ -230,15 +251,14 @@ fn in_turn<T>(pace: &Option<Arc<Pace>>, bytes: usize, sync: impl FnOnce() -> T) 
 }
 
 /// New contents for a name. A crash leaves the old file or the new one.
-pub(crate) struct Draft<'a> {
-    directory: &'a Directory,
-    path: PathBuf,
+pub(crate) struct Draft {
     file: File,
     written: usize,
+    may_have_more: bool,
     gathered: Vec<u8>,
 }
 
-impl Draft<'_> {
+impl Draft {
     pub(crate) fn append(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
         if self.gathered.len() + bytes.len() <= GATHERED_BYTES {
             self.gathered.extend_from_slice(bytes);
@@ -256,12 +276,22 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// Durably gives it the name.
-    pub(crate) fn publish(mut self) -> Result<(), DiskError> {
+    pub(crate) fn sync(&mut self) -> Result<(), DiskError> {
         self.write(&[])?;
+        self.file.sync()
+    }
+
+    /// Durably gives it the name.
+    pub(crate) fn publish(mut self, name: &str) -> Result<(), DiskError> {
+        self.write(&[])?;
+        let (directory, from) = (self.file.directory.clone(), self.file.path.clone());
+        if self.may_have_more {
+            directory.disk.resize(&from, self.written as u64).cannot("shorten", &from)?;
+        }
         self.file.sync()?;
-        self.directory.disk.rename(&self.file.path, &self.path).cannot("replace", &self.path)?;
-        self.directory.sync()
+        let to = directory.path.join(name);
+        directory.with_room(0, || directory.disk.rename(&from, &to)).cannot("replace", &to)?;
+        directory.sync()
     }
 }
 
@@ -285,7 +315,7 @@ pub(crate) const DRAFT_SUFFIX: &str = ".draft";
 pub(crate) struct File {
     file: Box<dyn DiskFile>,
     path: PathBuf,
-    pace: Option<Arc<Pace>>,
+    directory: Directory,
     unsynced: usize,
 }
 
@@ -293,19 +323,21 @@ impl File {
     /// A chore's file is also synced after each piece.
     pub(crate) fn write(&mut self, mut bytes: &[u8], mut offset: usize) -> Result<(), DiskError> {
         while !bytes.is_empty() {
-            let piece_bytes = self.pace.as_ref().map_or(usize::MAX, |pace| pace.piece_bytes());
+            let piece_bytes =
+                self.directory.pace.as_ref().map_or(usize::MAX, |pace| pace.speed.piece_bytes());
             if self.unsynced >= piece_bytes {
                 self.sync()?;
             }
             let (piece, rest) = bytes.split_at(bytes.len().min(piece_bytes - self.unsynced));
-            self.file.write_at(piece, offset as u64).cannot("write", &self.path)?;
+            let write = || self.file.write_at(piece, offset as u64);
+            self.directory.with_room(piece.len(), write).cannot("write", &self.path)?;
             (bytes, offset, self.unsynced) = (rest, offset + piece.len(), self.unsynced + piece.len());
         }
         Ok(())
     }
 
     pub(crate) fn sync(&mut self) -> Result<(), DiskError> {
-        in_turn(&self.pace, std::mem::take(&mut self.unsynced), || self.file.sync())
+        in_turn(&self.directory.pace, std::mem::take(&mut self.unsynced), || self.file.sync())
             .cannot("sync", &self.path)
     }
 }

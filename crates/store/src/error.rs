@@ -25,6 +25,13 @@ pub enum DiskError {
     Misplaced { shard: ShardId, index: u64, covered: u64, last: u64 },
 }
 
+impl DiskError {
+    /// Whether a call other than a sync found no space.
+    pub(crate) fn is_full(&self) -> bool {
+        matches!(self, Self::Io { action, cause, .. } if *action != "sync" && crate::reserve::is_full(cause))
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error("{} is in use by another process; each node needs a directory of its own", .0.display())]

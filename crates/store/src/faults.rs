@@ -21,6 +21,9 @@ use crate::disk::{AlignedBuffer, Disk, DiskFile, Mode, RealDisk};
 #[derive(Debug, Default)]
 pub struct Faults {
     sync_delay_ns: AtomicU64,
+    bytes_per_s: AtomicU64,
+    /// Held during a sync, while there is such a rate.
+    device: parking_lot::FairMutex<()>,
     syncs_fail: AtomicBool,
     full: AtomicBool,
     write_through: AtomicBool,
@@ -31,6 +34,11 @@ impl Faults {
     /// Each sync takes this much longer.
     pub fn set_sync_delay(&self, delay: Duration) {
         self.sync_delay_ns.store(delay.as_nanos().try_into().unwrap_or(u64::MAX), Relaxed);
+    }
+
+    /// Syncs also take the time for their bytes at this rate, and wait for each other. Zero ends that.
+    pub fn set_bytes_per_s(&self, rate: u64) {
+        self.bytes_per_s.store(rate, Relaxed);
     }
 
     /// Syncs fail, and lose what they should have covered.
@@ -59,8 +67,11 @@ impl Faults {
         result
     }
 
-    fn before_sync(&self) -> io::Result<()> {
-        thread::sleep(Duration::from_nanos(self.sync_delay_ns.load(Relaxed)));
+    fn before_sync(&self, bytes: usize) -> io::Result<()> {
+        let writing_ns = (bytes as u64 * 1_000_000_000).checked_div(self.bytes_per_s.load(Relaxed));
+        let _alone = writing_ns.map(|_| self.device.lock());
+        let delay_ns = self.sync_delay_ns.load(Relaxed).saturating_add(writing_ns.unwrap_or(0));
+        thread::sleep(Duration::from_nanos(delay_ns));
         if self.syncs_fail.load(Relaxed) { Err(io::Error::from_raw_os_error(libc::EIO)) } else { Ok(()) }
     }
 }
@@ -79,7 +90,12 @@ impl FaultyDisk {
 impl Disk for FaultyDisk {
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn DiskFile>> {
         let file = RealDisk.open(path, mode)?;
-        Ok(Box::new(FaultyFile { file, faults: self.faults.clone(), unsynced: Vec::new() }))
+        Ok(Box::new(FaultyFile {
+            file,
+            faults: self.faults.clone(),
+            unsynced: Vec::new(),
+            unsynced_bytes: 0,
+        }))
     }
 
     fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
@@ -103,7 +119,7 @@ impl Disk for FaultyDisk {
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        self.faults.before_sync()?;
+        self.faults.before_sync(0)?;
         let mut renames = self.unsynced_renames.lock().expect("no holder panics");
         for (from, to) in renames.extract_if(.., |(_, to)| to.parent() == Some(directory)) {
             RealDisk.rename(&from, &to)?;
@@ -118,6 +134,8 @@ struct FaultyFile {
     faults: Arc<Faults>,
     /// Bytes, their length and their offset.
     unsynced: Vec<(AlignedBuffer, usize, u64)>,
+    /// With those that were written through.
+    unsynced_bytes: usize,
 }
 
 impl DiskFile for FaultyFile {
@@ -125,6 +143,7 @@ impl DiskFile for FaultyFile {
         if self.faults.full.load(Relaxed) {
             return Err(io::Error::from_raw_os_error(libc::ENOSPC));
         }
+        self.unsynced_bytes += bytes.len();
         if self.faults.write_through.load(Relaxed) {
             return self.faults.timed(|| self.file.write_at(bytes, offset));
         }
@@ -136,7 +155,7 @@ impl DiskFile for FaultyFile {
 
     fn sync(&mut self) -> io::Result<()> {
         let unsynced = std::mem::take(&mut self.unsynced);
-        self.faults.before_sync()?;
+        self.faults.before_sync(std::mem::take(&mut self.unsynced_bytes))?;
         self.faults.timed(|| {
             for (mut bytes, length, offset) in unsynced {
                 self.file.write_at(bytes.first(length), offset)?;

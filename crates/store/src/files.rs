@@ -2,54 +2,100 @@
 
 use tidegate_proto::{Entry, Rope, ShardId, Snapshot, StoredShard};
 
-use crate::{DiskError, checkpoint::Checkpoint, disk::Directory};
+use crate::{
+    DiskError,
+    checkpoint::Checkpoint,
+    disk::{DRAFT_SUFFIX, Directory, Draft},
+    reserve::WhenFull,
+    stash::{self, Stashed},
+};
 
 const WRITE_BYTES: usize = 1 << 20;
+/// A larger snapshot does not draw on the reserve...
+pub(crate) const SMALL_BYTES: usize = 1 << 20;
+/// ...and if it only shortens the log, it is not worth the last of the log's space.
+const KEPT_FREE_BYTES: u64 = 16 << 20;
 
 /// A checkpoint, with those of its files that are not on disk yet.
 pub(crate) struct Save {
     pub(crate) checkpoint: Checkpoint,
-    snapshot: Option<Rope>,
+    snapshot: Option<(Rope, Stashed)>,
     stretches: Vec<(String, Vec<Entry>)>,
 }
 
 impl Save {
-    pub(crate) fn of(checkpoint: &mut Checkpoint, snapshot: Option<Rope>) -> Self {
+    pub(crate) fn of(checkpoint: &mut Checkpoint, snapshot: Option<(Rope, Stashed)>) -> Self {
         Self { stretches: checkpoint.file_entries(), checkpoint: checkpoint.clone(), snapshot }
     }
 
     pub(crate) fn is_small(&self) -> bool {
-        self.stretches.is_empty() && self.snapshot.as_ref().is_none_or(|bytes| bytes.len() <= WRITE_BYTES)
+        self.stretches.is_empty()
+            && self.snapshot.as_ref().is_none_or(|(bytes, _)| bytes.len() <= SMALL_BYTES)
     }
 
     /// Durably replaces the shard's checkpoint.
     pub(crate) fn run(self, directory: &Directory) -> Result<(), DiskError> {
         let Self { checkpoint, snapshot, stretches } = self;
-        if let Some((file, bytes)) = checkpoint.snapshot.zip(snapshot) {
-            write_snapshot(directory, &file.name(checkpoint.shard), &bytes, 0)?;
+        if let Some((file, (bytes, stashed))) = checkpoint.snapshot.zip(snapshot) {
+            install_snapshot(directory, checkpoint.shard, &file.name(checkpoint.shard), bytes, stashed)?;
         }
         for (name, entries) in stretches {
             let bytes = entries.iter().map(|entry| entry.bytes.len() + 32).sum();
             let bytes = postcard::to_extend(&entries, Vec::with_capacity(bytes)).expect("plain data");
-            write_sealed(directory, &name, [&bytes[..]])?;
+            write_sealed(directory, &name, &bytes)?;
         }
-        write_sealed(directory, &checkpoint_name(checkpoint.shard), [&checkpoint.encode()[..]])
+        write_sealed(directory, &checkpoint_name(checkpoint.shard), &checkpoint.encode())
     }
 }
 
-/// False, with nothing written, if it would leave less than `kept_free` bytes.
-pub(crate) fn write_snapshot(
-    directory: &Directory,
-    name: &str,
-    bytes: &Rope,
-    kept_free: u64,
-) -> Result<bool, DiskError> {
-    let mut promise = directory.promise(bytes.len());
-    if directory.free_bytes()? < kept_free {
+/// For one that only shortens the log. False, with nothing left of it, if the disk has no room.
+pub(crate) fn write_snapshot(directory: &Directory, name: &str, bytes: Rope) -> Result<bool, DiskError> {
+    let is_small = bytes.len() <= SMALL_BYTES;
+    if !is_small && directory.free_bytes()? < bytes.len() as u64 + KEPT_FREE_BYTES {
         return Ok(false);
     }
-    let pieces = bytes.pieces().flat_map(|piece| piece.chunks(WRITE_BYTES));
-    write_sealed(directory, name, pieces.inspect(|piece| promise.keep(piece.len()))).map(|()| true)
+    let directory = directory.when_full(if is_small { WhenFull::Draws } else { WhenFull::Fails });
+    match directory.draft(name).and_then(|draft| finish_snapshot(&directory, draft, name, bytes, 0)) {
+        Err(error) if error.is_full() => directory.remove(&format!("{name}{DRAFT_SUFFIX}")).map(|()| false),
+        written => written.map(|()| true),
+    }
+}
+
+fn install_snapshot(
+    directory: &Directory,
+    shard: ShardId,
+    name: &str,
+    bytes: Rope,
+    stashed: Stashed,
+) -> Result<(), DiskError> {
+    let when_full = if bytes.len() <= SMALL_BYTES { WhenFull::Draws } else { WhenFull::Waits };
+    let (directory, written) = (directory.when_full(when_full), stashed.part_of(&bytes));
+    let is_own_file = stashed.is_empty() && bytes.len() <= SMALL_BYTES;
+    let draft =
+        if is_own_file { directory.draft(name) } else { directory.resume(&stash::name(shard), written) };
+    finish_snapshot(&directory, draft?, name, bytes, written)
+}
+
+/// Lets go of each piece once it is written, since it may be the last to hold an actor's old bytes.
+fn finish_snapshot(
+    directory: &Directory,
+    mut draft: Draft,
+    name: &str,
+    bytes: Rope,
+    mut skipped: usize,
+) -> Result<(), DiskError> {
+    let (mut promise, mut seal) = (directory.promise(bytes.len() - skipped), seal_of(name));
+    for piece in bytes.into_pieces() {
+        seal.update(&piece);
+        let (old, new) = piece.split_at(skipped.min(piece.len()));
+        skipped -= old.len();
+        for bytes in new.chunks(WRITE_BYTES) {
+            promise.keep(bytes.len());
+            draft.append(bytes)?;
+        }
+    }
+    draft.append(&seal.finalize().to_le_bytes())?;
+    draft.publish(name)
 }
 
 /// `None` if it is damaged or missing.
@@ -86,7 +132,8 @@ impl Unread {
             let bytes = read_sealed(&self.directory, &file.name(self.checkpoint.shard))?;
             Ok(Snapshot { position: file.position, bytes: bytes.into() })
         });
-        Ok(StoredShard { snapshot: snapshot.transpose()?, ..self.outline() })
+        let stash = self.directory.read(&stash::name(self.checkpoint.shard))?.unwrap_or_default();
+        Ok(StoredShard { snapshot: snapshot.transpose()?, stash, ..self.outline() })
     }
 
     /// Its entries, some megabytes at a time.
@@ -112,7 +159,8 @@ impl Unread {
     }
 
     pub(crate) fn bytes(&self) -> u64 {
-        self.checkpoint.files().iter().map(|name| self.directory.size(name)).sum()
+        let names = self.checkpoint.files().into_iter().chain([stash::name(self.checkpoint.shard)]);
+        names.map(|name| self.directory.size(&name)).sum()
     }
 }
 
@@ -127,30 +175,22 @@ pub(crate) fn owner(name: &str) -> Option<ShardId> {
 
 /// Durably removes a shard's checkpoint, after which its other files may go.
 pub(crate) fn erase(directory: &Directory, shard: ShardId) -> Result<(), DiskError> {
-    directory.remove(&checkpoint_name(shard))?;
+    [checkpoint_name(shard), stash::name(shard)].iter().try_for_each(|name| directory.remove(name))?;
     directory.sync()
 }
 
-/// Removes all of a shard's files but its checkpoint and these. Nothing may be writing one.
+/// Removes all of a shard's files but its checkpoint, its stash and these. Nothing may be writing one.
 pub(crate) fn sweep(directory: &Directory, shard: ShardId, kept: &[String]) -> Result<(), DiskError> {
-    let is_litter = |name: &&String| {
-        owner(name) == Some(shard) && **name != checkpoint_name(shard) && !kept.contains(name)
-    };
+    let own = [checkpoint_name(shard), stash::name(shard)];
+    let is_litter =
+        |name: &&String| owner(name) == Some(shard) && !own.contains(name) && !kept.contains(name);
     directory.list()?.iter().filter(is_litter).try_for_each(|name| directory.remove(name))
 }
 
-fn write_sealed<'a>(
-    directory: &Directory,
-    name: &str,
-    pieces: impl IntoIterator<Item = &'a [u8]>,
-) -> Result<(), DiskError> {
-    let (mut draft, mut seal) = (directory.draft(name)?, seal_of(name));
-    for piece in pieces {
-        seal.update(piece);
-        draft.append(piece)?;
-    }
-    draft.append(&seal.finalize().to_le_bytes())?;
-    draft.publish()
+fn write_sealed(directory: &Directory, name: &str, bytes: &[u8]) -> Result<(), DiskError> {
+    let mut seal = seal_of(name);
+    seal.update(bytes);
+    directory.replace(name, bytes, &seal.finalize().to_le_bytes())
 }
 
 fn read_sealed(directory: &Directory, name: &str) -> Result<Vec<u8>, DiskError> {

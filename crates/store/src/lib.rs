@@ -33,8 +33,11 @@ mod pace;
 mod queue;
 mod records;
 mod recovery;
+mod reserve;
 mod room;
 mod segments;
+mod speed;
+mod stash;
 mod store;
 mod tampering;
 #[cfg(test)]

@@ -18,11 +18,14 @@ use crate::{
     queue::{Batch, Queue, Request, Synced},
     recovery::Recovered,
     segments::{Pen, Segments},
+    speed::PIECE_BYTES_MAX,
     store::POOLS,
 };
 
 /// Equipment never shares a frame with more than this.
 pub(crate) const SHARED_BYTES_MAX: usize = 256 << 10;
+/// A stop's frame takes others' writes only up to this share of an ordinary frame.
+const STOP_SHARE: usize = 4;
 /// By pool. A shard's records are carried forward into a checkpoint once they are this many segments old. That
 /// bounds the segments, the entries in memory, and what a start has to write.
 const CARRY_AGE: [u64; 2] = [6, 12];
@@ -38,6 +41,10 @@ pub(crate) struct Frame {
 pub(crate) struct Written(Frame);
 
 impl Frame {
+    pub(crate) fn bytes(&self) -> usize {
+        self.batch.synced.bytes
+    }
+
     /// Waits for the disk, and needs nothing of the log.
     pub(crate) fn write(mut self) -> Result<Written, DiskError> {
         self.pen.write(&self.batch.records)?;
@@ -52,6 +59,7 @@ pub(crate) struct Log {
     arrivals: u64,
     /// Of the requests that are not durable yet.
     waiting_bytes: usize,
+    frame_bytes: usize,
 }
 
 impl Log {
@@ -72,7 +80,18 @@ impl Log {
             segments: [equipment?, planning?],
             arrivals: 0,
             waiting_bytes: 0,
+            frame_bytes: PIECE_BYTES_MAX,
         })
+    }
+
+    /// Bounds the frames that a stop may have to wait for. One record always fits.
+    pub(crate) fn limit_frames(&mut self, bytes: usize) {
+        self.frame_bytes = bytes;
+    }
+
+    /// Whether a stop waits for its frame to begin.
+    pub(crate) fn has_stop(&self) -> bool {
+        self.shards.values().any(Queue::has_stop)
     }
 
     /// A shard must always name the same pool.
@@ -86,6 +105,7 @@ impl Log {
         match done {
             Done::SegmentPrepared(id) => self.segments[pool as usize].handle_prepared(id),
             Done::SegmentRemoved => {}
+            Done::Stashed(shard, stashed) => return self.queue(shard).handle_stashed(stashed),
             Done::SnapshotWritten { shard, file, had_room } => {
                 return self.queue(shard).handle_snapshot(file, had_room);
             }
@@ -122,7 +142,7 @@ impl Log {
     /// Which shards this pool's next frame would take from.
     fn rule_for(&self, pool: Pool) -> impl Fn(&Queue) -> bool + use<> {
         let is_shared = self.waiting_bytes <= SHARED_BYTES_MAX;
-        let has_stop = self.shards.values().any(Queue::has_stop);
+        let has_stop = self.has_stop();
         let shared = if has_stop { Pool::Equipment } else { Pool::Planning };
         // The others do not wait for a stop that is itself waiting, or a stream of stops could starve them.
         let is_stop_waiting = has_stop && !self.segments[Pool::Equipment as usize].is_idle();
@@ -148,8 +168,12 @@ impl Log {
         let full = segments.segment_bytes() - frame::HEADER_BYTES;
         let (any_stop, mut batch) = (ready.first().is_some_and(|queue| queue.has_stop()), Batch::default());
         for queue in ready {
-            let yields = any_stop && !queue.has_stop();
-            queue.fill(&mut batch, if yields { full.min(SHARED_BYTES_MAX) } else { full })?;
+            let limit = match any_stop {
+                true if queue.has_stop() => full,
+                true => self.frame_bytes / STOP_SHARE,
+                false => self.frame_bytes,
+            };
+            queue.fill(&mut batch, limit.min(full))?;
         }
         if batch.records.is_empty() {
             return Ok(None);

@@ -1,140 +1,145 @@
-//! Keeps checkpoints, snapshots and new segments out of the log's way.
+//! Keeps everything else that is synced out of a stop's way.
 //!
-//! They are synced one small piece at a time, and a piece begins when no frame is being written. So whatever the
-//! device's speed, a stop finds at most one piece ahead of it.
+//! A stop's frame never waits here. All other syncs are small: each adds about 2 ms to the time of an empty one. Files
+//! are synced in such *pieces*, one at a time, and a piece begins when no frame is being written. On a slow disk,
+//! ordinary frames also wait until it is idle, and take turns with the pieces. So a stop finds at most one sync of
+//! others ahead of it, even on a device that does one at a time.
+//!
+//! Every wait has a limit, so a stream of stops or a thread that lacks a processor slows the others but halts none.
 
 use std::{
-    sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
-    thread,
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     time::{Duration, Instant},
 };
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tidegate_proto::Pool;
 
-/// 2 ms at 60 MB a second.
-const PIECE_BYTES_MIN: usize = 128 << 10;
-const PIECE_BYTES_MAX: usize = 1 << 20;
-/// What a piece's bytes may add to the time of a sync.
-const PIECE_TIME: Duration = Duration::from_millis(2);
-/// The size is judged by the quickest of this many pieces, since the others may have queued.
-const SAMPLES: u32 = 4;
-/// A log that never rests must not starve the snapshot that frees its space. A piece waits for it at most this
-/// many times as long as the last one took.
-const PATIENCE: u32 = 2;
-const PATIENCE_MAX: Duration = Duration::from_millis(20);
-/// A stop cannot afford to wait for two slower syncs than this.
-const SLOW: Duration = Duration::from_micros(1500);
-const LOOK_EVERY: Duration = Duration::from_micros(200);
+use crate::speed::Speed;
 
-pub(crate) struct Pace {
-    /// That are being written. The log's threads only count, so they never wait for a chore's lock.
-    frames: AtomicUsize,
-    is_syncing_piece: AtomicBool,
-    quickest_sync_ns: AtomicU64,
-    piece_bytes: AtomicUsize,
-    turn: Mutex<Pieces>,
-}
+/// How many syncs of this disk an ordinary frame and a piece let pass, and the longest that they wait.
+const FRAME_PATIENCE: (u32, Duration) = (8, Duration::from_millis(50));
+const PIECE_PATIENCE: (u32, Duration) = (24, Duration::from_millis(150));
+/// On a fast disk frames take no turns, and a log that never rests must not starve the snapshot that frees its space.
+const FAST_PIECE_PATIENCE: (u32, Duration) = (4, Duration::from_millis(2));
 
 #[derive(Default)]
-struct Pieces {
-    last: Duration,
-    quickest: Duration,
-    samples: u32,
+pub(crate) struct Pace {
+    pub(crate) speed: Speed,
+    /// Counts the [`Turn`]s that have not ended.
+    busy: AtomicUsize,
+    has_stop: AtomicBool,
+    /// Frames and pieces.
+    waiting: [AtomicUsize; 2],
+    was_piece_last: AtomicBool,
+    /// Held to take a turn after waiting. A stop needs it only to end its turn, and only if another thread waits.
+    gate: Mutex<()>,
+    changed: Condvar,
+    pieces: Mutex<()>,
 }
 
-impl Default for Pace {
-    fn default() -> Self {
-        Self {
-            frames: 0.into(),
-            is_syncing_piece: false.into(),
-            quickest_sync_ns: u64::MAX.into(),
-            piece_bytes: PIECE_BYTES_MIN.into(),
-            turn: Mutex::default(),
+/// The disk is in use until this is dropped.
+pub(crate) struct Turn<'a>(&'a Pace);
+
+impl Turn<'_> {
+    /// Syncs this many bytes, and says how long that took.
+    pub(crate) fn sync<T>(&self, bytes: usize, sync: impl FnOnce() -> T) -> (T, Duration) {
+        let began = Instant::now();
+        let (result, took) = (sync(), began.elapsed());
+        self.0.speed.observe(bytes, took);
+        (result, took)
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.0.busy.fetch_sub(1, SeqCst);
+        if self.0.waiting.iter().any(|count| count.load(SeqCst) > 0) {
+            // A thread that has just found the disk busy is asleep once this lock is free.
+            drop(self.0.gate.lock());
+            self.0.changed.notify_all();
         }
     }
 }
 
 impl Pace {
-    pub(crate) fn piece_bytes(&self) -> usize {
-        self.piece_bytes.load(Relaxed)
+    /// Whether a stop waits for its frame to begin.
+    pub(crate) fn set_has_stop(&self, has_stop: bool) {
+        if self.has_stop.swap(has_stop, SeqCst) != has_stop {
+            self.changed.notify_all();
+        }
     }
 
-    /// Writes a frame, and says how long that took.
-    pub(crate) fn frame<T>(&self, write: impl FnOnce() -> T) -> (T, Duration) {
-        self.frames.fetch_add(1, Relaxed);
-        let timed = self.timed(write);
-        self.frames.fetch_sub(1, Relaxed);
-        timed
+    pub(crate) fn go_ahead(&self) -> Turn<'_> {
+        self.busy.fetch_add(1, SeqCst);
+        Turn(self)
     }
 
-    /// Syncs this many bytes, when it is their turn.
+    /// For an ordinary frame on a slow disk. A stop that comes meanwhile needs the equipment's thread at once.
+    pub(crate) fn await_frame(&self, pool: Pool) -> Turn<'_> {
+        self.await_turn(false, FRAME_PATIENCE, || pool == Pool::Equipment && self.has_stop.load(SeqCst))
+    }
+
+    /// Syncs this many bytes of a file, when it is their turn.
     pub(crate) fn piece<T>(&self, bytes: usize, sync: impl FnOnce() -> T) -> T {
-        let mut pieces = self.turn.lock();
-        let until = Instant::now() + (pieces.last * PATIENCE).min(PATIENCE_MAX);
-        while self.frames.load(Relaxed) > 0 && Instant::now() < until {
-            thread::sleep(LOOK_EVERY);
-        }
-        let result;
-        self.is_syncing_piece.store(true, Relaxed);
-        (result, pieces.last) = self.timed(sync);
-        self.is_syncing_piece.store(false, Relaxed);
-        if bytes >= self.piece_bytes() {
-            self.resize(&mut pieces);
-        }
+        let alone = self.pieces.lock();
+        let patience = if self.speed.is_slow() { PIECE_PATIENCE } else { FAST_PIECE_PATIENCE };
+        let (result, _) = self.await_turn(true, patience, || false).sync(bytes, sync);
         // A small chore must not wait for the whole of a large one.
-        MutexGuard::unlock_fair(pieces);
+        MutexGuard::unlock_fair(alone);
         result
     }
 
-    /// On a slow disk, an ordinary frame that queued behind a piece would be a second sync ahead of a stop.
-    pub(crate) fn let_piece_end(&self) {
-        let quickest = Duration::from_nanos(self.quickest_sync_ns.load(Relaxed));
-        if quickest > SLOW {
-            let until = Instant::now() + (quickest + PIECE_TIME * 2).min(PATIENCE_MAX);
-            while self.is_syncing_piece.load(Relaxed) && Instant::now() < until {
-                thread::sleep(LOOK_EVERY);
-            }
-        }
-    }
-
-    fn timed<T>(&self, sync: impl FnOnce() -> T) -> (T, Duration) {
-        let began = Instant::now();
-        let (result, took) = (sync(), began.elapsed());
-        self.quickest_sync_ns.fetch_min(took.as_nanos() as u64, Relaxed);
-        (result, took)
-    }
-
-    fn resize(&self, pieces: &mut Pieces) {
-        pieces.quickest = if pieces.samples == 0 { pieces.last } else { pieces.quickest.min(pieces.last) };
-        pieces.samples = (pieces.samples + 1) % SAMPLES;
-        if pieces.samples == 0 {
-            let added =
-                pieces.quickest.saturating_sub(Duration::from_nanos(self.quickest_sync_ns.load(Relaxed)));
-            self.piece_bytes.store(resized(self.piece_bytes(), added), Relaxed);
-        }
-    }
-}
-
-fn resized(bytes: usize, added: Duration) -> usize {
-    match added {
-        _ if added > PIECE_TIME => (bytes / 2).max(PIECE_BYTES_MIN),
-        _ if added < PIECE_TIME / 2 => (bytes * 2).min(PIECE_BYTES_MAX),
-        _ => bytes,
+    fn await_turn(
+        &self,
+        is_piece: bool,
+        (syncs, most): (u32, Duration),
+        must_go: impl Fn() -> bool,
+    ) -> Turn<'_> {
+        let [own, others] = [is_piece, !is_piece].map(|kind| &self.waiting[usize::from(kind)]);
+        let is_blocked = |(): &mut ()| {
+            let is_others_turn = others.load(SeqCst) > 0 && self.was_piece_last.load(SeqCst) == is_piece;
+            (self.busy.load(SeqCst) > 0 || self.has_stop.load(SeqCst) || is_others_turn) && !must_go()
+        };
+        let mut gate = self.gate.lock();
+        own.fetch_add(1, SeqCst);
+        self.changed.wait_while_for(&mut gate, is_blocked, (self.speed.least_sync() * syncs).min(most));
+        own.fetch_sub(1, SeqCst);
+        self.was_piece_last.store(is_piece, SeqCst);
+        self.go_ahead()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::{sync::mpsc, thread};
+
     use super::*;
 
+    const ENDLESS: (u32, Duration) = (u32::MAX, Duration::from_secs(600));
+
     #[test]
-    fn pieces_settle_at_what_the_device_writes_in_two_milliseconds() {
-        for (bytes_per_us, expected) in [(20, 128 << 10), (60, 128 << 10), (200, 256 << 10), (2000, 1 << 20)]
-        {
-            for first in [PIECE_BYTES_MIN, PIECE_BYTES_MAX] {
-                let step = |bytes, _| resized(bytes, Duration::from_micros(bytes as u64 / bytes_per_us));
-                assert_eq!((0..10).fold(first, step), expected, "{bytes_per_us} MB/s");
+    fn frames_and_pieces_alternate_and_neither_begins_before_a_stop() {
+        let (pace, (began, order)) = (&Pace::default(), mpsc::channel());
+        pace.speed.observe(1, Duration::from_millis(4));
+        let piece = pace.await_turn(true, ENDLESS, || false);
+        thread::scope(|scope| {
+            for (is_piece, name) in [(true, "piece"), (false, "frame")] {
+                let began = began.clone();
+                scope.spawn(move || (pace.await_turn(is_piece, ENDLESS, || false), began.send(name)).1);
+                while pace.waiting[usize::from(is_piece)].load(SeqCst) == 0 {
+                    thread::yield_now();
+                }
             }
-        }
+            pace.set_has_stop(true);
+            drop(piece);
+            thread::sleep(Duration::from_millis(50));
+            let stop = pace.go_ahead();
+            pace.set_has_stop(false);
+            thread::sleep(Duration::from_millis(50));
+            began.send("stop").unwrap();
+            drop(stop);
+        });
+        assert_eq!(Vec::from_iter(order.try_iter()), ["stop", "frame", "piece"]);
     }
 }

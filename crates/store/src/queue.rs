@@ -11,11 +11,13 @@ use crate::{
     files::Save,
     frame::{self, Change, Record},
     segments::Serials,
+    stash::Stashed,
 };
 
 pub(crate) enum Request {
     Write { number: u64, lane: Lane, write: Write },
     Compact(Snapshot),
+    Stash { offset: usize, bytes: Vec<u8> },
     Forget,
 }
 
@@ -44,6 +46,8 @@ pub(crate) struct Synced {
     pub(crate) bytes: usize,
     /// A snapshot at this index is now the shard's own, or had no room.
     pub(crate) compacted: Option<(ShardId, u64, bool)>,
+    /// One of this shard's requests to stash is done.
+    pub(crate) stashed: Option<ShardId>,
 }
 
 impl Synced {
@@ -78,6 +82,10 @@ pub(crate) struct Queue {
     /// One that shortens the log, until a chore takes it, and whether a chore has an earlier one.
     compaction: Option<Snapshot>,
     compacting: bool,
+    /// Offsets and bytes. They share a file with an install, so no save runs beside one.
+    to_stash: VecDeque<(usize, Vec<u8>)>,
+    /// `None` while a chore is adding to it.
+    stashed: Option<Stashed>,
     /// The one that the checkpoint on disk names.
     saved_snapshot: Option<SnapshotFile>,
     /// Beside the checkpoint, all that chores have written or are saving, and none has been told to remove.
@@ -105,6 +113,8 @@ impl Queue {
             state,
             compaction: None,
             compacting: false,
+            to_stash: VecDeque::new(),
+            stashed: Some(Stashed::default()),
             unsynced: Vec::new(),
             frames: 0,
             unsaved_snapshot: None,
@@ -116,6 +126,9 @@ impl Queue {
     }
 
     pub(crate) fn push(&mut self, arrival: u64, request: Request) {
+        if let Request::Stash { offset, bytes } = request {
+            return self.to_stash.push_back((offset, bytes));
+        }
         self.stops += usize::from(request.is_stop(self.pool));
         self.requests.push_back((arrival, request));
     }
@@ -136,7 +149,8 @@ impl Queue {
 
     pub(crate) fn is_settled(&self) -> bool {
         let has_chore = self.save_wanted || self.saving || self.compacting || self.compaction.is_some();
-        self.requests.is_empty() && self.frames == 0 && !has_chore
+        let is_stashing = self.stashed.is_none() || !self.to_stash.is_empty();
+        self.requests.is_empty() && self.frames == 0 && !has_chore && !is_stashing
     }
 
     /// Takes requests while the batch stays within `limit` bytes. The first record always fits.
@@ -181,11 +195,20 @@ impl Queue {
             self.compacting = true;
             return Some(Chore::WriteSnapshot { shard: self.id, file: SnapshotFile::new(position), bytes });
         }
-        if !self.save_wanted || self.saving || self.held && self.frames > 0 {
+        let before = self.stashed.filter(|_| !self.saving)?;
+        if let Some((offset, bytes)) = self.to_stash.pop_front() {
+            self.stashed = None;
+            return Some(Chore::Stash { shard: self.id, before, offset, bytes });
+        }
+        if !self.save_wanted || self.held && self.frames > 0 {
             return None;
         }
+        if self.state.is_none() || self.unsaved_snapshot.is_some() {
+            self.stashed = Some(Stashed::default());
+        }
+        let snapshot = self.unsaved_snapshot.take().map(|bytes| (bytes, before));
         (self.save_wanted, self.saving) = (false, true);
-        let save = self.state.as_mut().map(|state| Box::new(Save::of(state, self.unsaved_snapshot.take())));
+        let save = self.state.as_mut().map(|state| Box::new(Save::of(state, snapshot)));
         self.unfiled = [self.state.as_ref().map_or(0, Checkpoint::size), self.unfiled[0]];
         let named = self.state.iter().flat_map(Checkpoint::files).collect();
         let mut obsolete = std::mem::replace(&mut self.files, named);
@@ -209,6 +232,11 @@ impl Queue {
         self.files.push(file.name(self.id));
         self.save_wanted = true;
         Synced::default()
+    }
+
+    pub(crate) fn handle_stashed(&mut self, stashed: Stashed) -> Synced {
+        self.stashed = Some(stashed);
+        Synced { stashed: Some(self.id), ..Synced::default() }
     }
 
     pub(crate) fn handle_saved(&mut self, snapshot: Option<SnapshotFile>) -> Synced {
@@ -246,6 +274,7 @@ impl Queue {
                 self.compact(snapshot);
                 return Ok(());
             }
+            Request::Stash { .. } => unreachable!("it has a queue of its own"),
             Request::Forget => {
                 (self.state, self.unsaved_snapshot, self.compaction) = (None, None, None);
                 self.hold_until_saved();

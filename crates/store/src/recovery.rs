@@ -210,5 +210,7 @@ pub(crate) fn make_durable(directories: &Directories, found: &mut Recovered) -> 
         files::sweep(directories.of(*pool), checkpoint.shard, &checkpoint.files())?;
     }
     found.segments.iter_mut().for_each(|(.., is_needed)| *is_needed = false);
-    found.remove_surplus(directories)
+    found.remove_surplus(directories)?;
+    directories.of(Pool::Planning).reserve.replenish();
+    Ok(())
 }

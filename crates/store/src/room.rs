@@ -8,12 +8,12 @@ use std::{
 use parking_lot::Mutex;
 use tidegate_proto::DiskRoom;
 
-use crate::{disk::Directory, log::Log};
+use crate::{disk::Directory, log::Log, reserve::Reserve};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(100);
 /// Waking a thread is dear, so a disk that is far from every limit is measured this seldom, or after a few writes.
 const RESTS_FOR: Duration = Duration::from_secs(1);
-const AMPLE: DiskRoom = DiskRoom { free: 8 << 30, unsaved: 64 << 20 };
+const AMPLE: DiskRoom = DiskRoom { free: 1 << 30, unsaved: 64 << 20 };
 const UNMEASURED_BYTES_MAX: usize = 4 << 20;
 const STEP: u64 = 1 << 20;
 
@@ -33,7 +33,7 @@ impl Gauge {
 
     pub(crate) fn follow(&self, log: &Log) {
         self.unsaved.store(log.unsaved_bytes(), Relaxed);
-        self.directory.set_owed(log.owed_bytes());
+        self.directory.reserve.set_owed(log.owed_bytes());
     }
 
     /// Whether these further bytes call for a measurement now.
@@ -46,6 +46,10 @@ impl Gauge {
     pub(crate) fn rest(&self) -> Duration {
         let is_ample = |room: DiskRoom| room.free >= AMPLE.free && room.unsaved <= AMPLE.unsaved;
         if self.reported.lock().is_some_and(is_ample) { RESTS_FOR } else { MEASURE_EVERY }
+    }
+
+    pub(crate) fn reserve(&self) -> &Reserve {
+        &self.directory.reserve
     }
 
     /// Reports it if it has changed.
@@ -78,7 +82,7 @@ mod tests {
         };
         assert_eq!(gauge.rest(), MEASURE_EVERY);
         assert_eq!(
-            [rest(1 << 40, 0), rest(1 << 30, 0), rest(1 << 40, 90 << 20)],
+            [rest(1 << 40, 0), rest(1 << 29, 0), rest(1 << 40, 90 << 20)],
             [RESTS_FOR, MEASURE_EVERY, MEASURE_EVERY]
         );
         for _ in 0..2 {

@@ -34,7 +34,9 @@ pub enum Event {
     /// The shard's snapshot at this index has replaced the last one and the entries before it. Or the disk had no
     /// room for it, and nothing has changed.
     Compacted { shard: ShardId, index: u64, had_room: bool },
-    /// Reported when it has changed, within a tenth of a second.
+    /// Answers one call of [`Store::stash`].
+    Stashed(ShardId),
+    /// Reported when it has changed, within a second, or a tenth of that if it is scarce.
     Room(DiskRoom),
     /// Reported once. The store takes no more writes.
     Failed(DiskError),
@@ -77,6 +79,12 @@ impl Store {
     /// Serves [`Output::Compact`](tidegate_proto::Output::Compact).
     pub fn compact(&mut self, shard: ShardId, snapshot: Snapshot) {
         self.gather(shard, Request::Compact(snapshot));
+    }
+
+    /// Serves [`Output::Stash`](tidegate_proto::Output::Stash).
+    pub fn stash(&mut self, shard: ShardId, pool: Pool, offset: usize, bytes: Vec<u8>) {
+        self.homes.entry(shard).or_insert(pool);
+        self.gather(shard, Request::Stash { offset, bytes });
     }
 
     /// Removes a shard, after its earlier writes. A later write starts it empty.

@@ -9,6 +9,7 @@ use crate::{
     files::Save,
     identity,
     recovery::{self, FoundShard},
+    stash::Stashed,
     store::{POOLS, create_directory, name_of},
 };
 
@@ -41,7 +42,7 @@ fn copy_pools(from: &Path, to: &Path) -> Result<(), DiskError> {
         let stored =
             found.stored.iter().find(|stored| stored.shard == checkpoint.shard).expect("all were read");
         (checkpoint.entries, checkpoint.stretches) = (stored.entries.clone(), Vec::new());
-        let snapshot = stored.snapshot.as_ref().map(|snapshot| snapshot.bytes.clone());
+        let snapshot = stored.snapshot.as_ref().map(|snapshot| (snapshot.bytes.clone(), Stashed::default()));
         Save::of(&mut checkpoint, snapshot).run(directories(to).of(pool))?;
     }
     Ok(())

@@ -23,7 +23,7 @@ use crate::{
     chore::{Chore, Done},
     disk::Directories,
     log::{Log, SHARED_BYTES_MAX},
-    pace::Pace,
+    pace::{Pace, Turn},
     queue::{Request, Synced},
     room::Gauge,
     store::{POOLS, name_of},
@@ -92,7 +92,7 @@ impl BriefWrite {
     pub fn run(mut self) -> Option<Event> {
         let desk = self.shared.desk.try_lock()?;
         self.is_taken_up = true;
-        self.shared.write_frame(desk, self.pool).map_err(|error| self.shared.fail(error)).ok()?
+        self.shared.write_frame(desk, self.pool, false).map_err(|error| self.shared.fail(error)).ok()?
     }
 }
 
@@ -149,8 +149,10 @@ impl Writer {
             _lock: lock,
         });
         let ((watch, watched), own) = (mpsc::channel(), shared.clone());
+        shared.gauge.reserve().set_running(true);
         threads.push(spawn("room", Pool::Planning, move || {
             while watched.recv_timeout(own.gauge.rest()) != Err(mpsc::RecvTimeoutError::Disconnected) {
+                own.gauge.reserve().replenish();
                 own.report_room();
             }
         }));
@@ -178,7 +180,12 @@ impl Writer {
             requests.clear();
             return None;
         }
-        shared.requests.lock().append(requests);
+        let mut waiting = shared.requests.lock();
+        waiting.append(requests);
+        if has_stop {
+            shared.pace.set_has_stop(true);
+        }
+        drop(waiting);
         if let Some(watch) = self.watch.as_ref().filter(|_| shared.gauge.add_written(total)) {
             let _ = watch.send(());
         }
@@ -199,6 +206,7 @@ impl Writer {
 impl Drop for Writer {
     fn drop(&mut self) {
         self.shared.stopping.store(true, Ordering::SeqCst);
+        self.shared.gauge.reserve().set_running(false);
         POOLS.into_iter().for_each(|pool| self.shared.wake(pool));
         // The log's threads were started last, and the chores' threads end with the desk.
         let logs = self.threads.split_off(self.threads.len() - POOLS.len());
@@ -232,12 +240,10 @@ impl Shared {
                 self.report_room();
                 (self.report)(Event::Compacted { shard, index, had_room });
             }
+            synced.iter().filter_map(|synced| synced.stashed).map(Event::Stashed).for_each(&self.report);
             synced.and_then(|synced| self.event(synced, None)).into_iter().for_each(&self.report);
         }
-        if pool == Pool::Planning {
-            self.pace.let_piece_end();
-        }
-        self.write_frame(self.desk.lock(), pool)?.into_iter().for_each(&self.report);
+        self.write_frame(self.desk.lock(), pool, true)?.into_iter().for_each(&self.report);
         Ok(())
     }
 
@@ -246,18 +252,23 @@ impl Shared {
         &self,
         mut locked: MutexGuard<'_, Option<Desk>>,
         pool: Pool,
+        may_wait: bool,
     ) -> Result<Option<Event>, DiskError> {
+        let awaited = (may_wait && self.pace.speed.is_slow()).then(|| self.await_turn(&mut locked, pool));
         let Some(desk) = locked.as_mut().filter(|_| !self.has_failed()) else { return Ok(None) };
         self.take_requests(desk);
+        desk.log.limit_frames(self.pace.speed.piece_bytes());
         let frame = desk.log.begin(pool)?;
+        let turn = frame.as_ref().map(|_| awaited.flatten().unwrap_or_else(|| self.pace.go_ahead()));
         self.pass_on(desk);
-        let Some(frame) = frame else { return Ok(None) };
-        let (written, took) = MutexGuard::unlocked(&mut locked, || self.pace.frame(|| frame.write()));
+        let Some((frame, turn)) = frame.zip(turn) else { return Ok(None) };
+        let (written, took) =
+            MutexGuard::unlocked(&mut locked, || turn.sync(frame.bytes(), || frame.write()));
         let Some(desk) = locked.as_mut() else { return Ok(None) };
         let synced = desk.log.finish(written?);
         self.take_requests(desk);
         self.pass_on(desk);
-        drop(locked);
+        drop((locked, turn));
         let took = (synced.bytes <= SMALL_BYTES_MAX).then_some(took);
         if let Some(took) = took {
             let was = self.slowness.load(Ordering::Relaxed);
@@ -266,6 +277,17 @@ impl Shared {
             self.slowness.store(is.min(SLOWNESS_MAX), Ordering::Relaxed);
         }
         Ok(self.event(synced, took))
+    }
+
+    /// If this pool's next frame is an ordinary one. It waits before the frame is made, which then holds more.
+    fn await_turn(&self, locked: &mut MutexGuard<'_, Option<Desk>>, pool: Pool) -> Option<Turn<'_>> {
+        let desk = locked.as_mut()?;
+        self.take_requests(desk);
+        if !desk.log.is_ready(pool) || pool == Pool::Equipment && desk.log.has_stop() {
+            return None;
+        }
+        self.pass_on(desk);
+        Some(MutexGuard::unlocked(locked, || self.pace.await_frame(pool)))
     }
 
     fn take_requests(&self, desk: &mut Desk) {
@@ -277,13 +299,16 @@ impl Shared {
     fn pass_on(&self, desk: &mut Desk) {
         while let Some((pool, chore)) = desk.log.poll_chore() {
             let threads = match chore {
-                Chore::Save { .. } | Chore::Erase { .. } | Chore::WriteSnapshot { .. } => &desk.checkpoints,
                 Chore::PrepareSegment { .. } | Chore::RemoveSegment(_) => &desk.segments,
+                _ => &desk.checkpoints,
             };
             // It has ended only if the store is ending too.
             let _ = threads[pool as usize].send(chore);
         }
         self.gauge.follow(&desk.log);
+        let untaken = self.requests.lock();
+        self.pace.set_has_stop(desk.log.has_stop() || untaken.iter().any(|(_, pool, it)| it.is_stop(*pool)));
+        drop(untaken);
         let ends = self.stopping.load(Ordering::SeqCst) && desk.log.is_settled();
         POOLS.into_iter().filter(|&pool| ends || desk.log.is_ready(pool)).for_each(|pool| self.wake(pool));
     }

@@ -96,14 +96,20 @@ fn shards_come_back_as_written_on_disk_and_on_tmpfs() {
         node.close();
 
         let cranes = StoredShard {
+            stash: vec![],
             shard: CRANES,
             meta: vec![].into(),
             snapshot: Some(snapshot(40)),
             entries: vec![entry(41)],
         };
         let entries = (151..=200).map(entry).collect();
-        let yard =
-            StoredShard { shard: YARD, meta: vec![4, 2].into(), snapshot: Some(snapshot(150)), entries };
+        let yard = StoredShard {
+            shard: YARD,
+            meta: vec![4, 2].into(),
+            snapshot: Some(snapshot(150)),
+            entries,
+            stash: vec![],
+        };
         for _ in 0..2 {
             assert_eq!(Node::open(&path, None).found, [cranes.clone(), yard.clone()]);
         }
@@ -181,23 +187,36 @@ fn beside_stuck_planning(lane: Lane, backlog: u64) -> [Result<ShardId, mpsc::Rec
 }
 
 #[test]
-fn a_disk_error_is_reported_once_and_nothing_more_is_acknowledged_or_kept() {
-    let switches: [fn(&Faults, bool); 2] = [Faults::set_full, Faults::set_syncs_fail];
-    for switch in switches {
-        let (scratch, faults) = (tempfile::tempdir().unwrap(), Arc::default());
-        let mut node = Node::open(scratch.path(), Some(&faults));
-        node.append(YARD, 1);
-        switch(&faults, true);
-        node.submit(YARD, 2);
-        assert!(matches!(node.next_event(), Event::Failed(DiskError::Io { .. })));
-        switch(&faults, false);
-        node.submit(YARD, 3);
-        node.submit(CRANES, 1);
-        assert!(node.close().is_empty());
-        // Entry 2 was written but not synced, which with faults means that it never left the process.
-        let found = Node::open(scratch.path(), None).found;
-        assert_eq!(found, [StoredShard { shard: YARD, entries: vec![entry(1)], ..StoredShard::default() }]);
-    }
+fn a_failed_sync_is_reported_once_and_nothing_more_is_acknowledged_or_kept() {
+    let (scratch, faults) = (tempfile::tempdir().unwrap(), Arc::default());
+    let mut node = Node::open(scratch.path(), Some(&faults));
+    node.append(YARD, 1);
+    faults.set_syncs_fail(true);
+    node.submit(YARD, 2);
+    assert!(matches!(node.next_event(), Event::Failed(DiskError::Io { .. })));
+    faults.set_syncs_fail(false);
+    node.submit(YARD, 3);
+    node.submit(CRANES, 1);
+    assert!(node.close().is_empty());
+    // Entry 2 was written but not synced, which with faults means that it never left the process.
+    let found = Node::open(scratch.path(), None).found;
+    assert_eq!(found, [StoredShard { shard: YARD, entries: vec![entry(1)], ..StoredShard::default() }]);
+}
+
+#[test]
+fn a_write_to_a_full_disk_waits_for_room_or_for_the_stores_end() {
+    let (scratch, faults) = (tempfile::tempdir().unwrap(), Arc::default());
+    let mut node = Node::open(scratch.path(), Some(&faults));
+    node.append(YARD, 1);
+    faults.set_full(true);
+    node.submit(YARD, 2);
+    assert!(node.events.recv_timeout(Duration::from_millis(500)).is_err());
+    faults.set_full(false);
+    assert!(matches!(node.next_event(), Event::Synced { writes, .. } if writes == [(YARD, 2)]));
+    faults.set_full(true);
+    node.submit(YARD, 3);
+    assert!(matches!(node.close()[..], [Event::Failed(DiskError::Io { .. })]));
+    assert_eq!(Node::open(scratch.path(), None).found[0].entries, [entry(1), entry(2)]);
 }
 
 #[test]

@@ -3,10 +3,7 @@
 //! A message's payload has a deadline, and is fetched a fixed amount at a time. What a replica fetches to catch up
 //! has none, so one [`Pacer`] for the whole node keeps it from queueing ahead of anything else.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::Range,
-};
+use std::collections::VecDeque;
 
 use super::{
     Net,
@@ -94,8 +91,6 @@ const PATIENCE_MIN: Span = Span::millis(25);
 const PATIENCE_MAX: Span = Span::secs(1);
 /// Each byte takes this long to earn (100 MB a second), so that a fast link leaves both nodes time for their work.
 const BYTE_TIME: Span = Span(10);
-/// How far a download runs ahead of a chunk that is missing.
-const AHEAD_BYTES_MAX: usize = 2 << 20;
 
 #[derive(Debug)]
 struct Request {
@@ -242,72 +237,5 @@ impl Pacer {
                 self.silences = (self.silences + u32::from(!lost.is_overtaken)).min(5);
             }
         }
-    }
-}
-
-/// A snapshot's bytes as they come. It can rest for any time, and go on where it was.
-#[derive(Debug)]
-pub(crate) struct Assembly {
-    total: usize,
-    bytes: Vec<u8>,
-    /// Chunks that overtook an earlier one, by offset.
-    early: BTreeMap<usize, Blob>,
-    /// What has been asked for and has not come, with its ticket.
-    asked: VecDeque<(u64, Range<usize>)>,
-    unasked: usize,
-}
-
-impl Assembly {
-    /// `None` if there is no memory for it.
-    pub(crate) fn new(total: usize) -> Option<Self> {
-        let mut bytes = Vec::new();
-        bytes.try_reserve_exact(total).ok()?;
-        Some(Self { total, bytes, early: BTreeMap::new(), asked: VecDeque::new(), unasked: 0 })
-    }
-
-    /// The next request, if `ask` allows one: its ticket and its bytes.
-    pub(crate) fn next(
-        &mut self,
-        pacer: &mut Pacer,
-        ask: impl FnOnce(&mut Pacer) -> Option<(u64, usize)>,
-    ) -> Option<(u64, Range<usize>)> {
-        let lost = self.asked.iter().position(|(ticket, _)| !pacer.awaits(*ticket));
-        if lost.is_none() && self.unasked >= self.total.min(self.bytes.len() + AHEAD_BYTES_MAX) {
-            return None;
-        }
-        let (ticket, bytes) = ask(pacer)?;
-        let wanted = lost.map_or(self.unasked..self.total, |at| self.asked[at].1.clone());
-        let range = wanted.start..wanted.end.min(wanted.start + bytes);
-        match lost {
-            Some(at) if range == wanted => drop(self.asked.remove(at)),
-            Some(at) => self.asked[at].1.start = range.end,
-            None => self.unasked = range.end,
-        }
-        self.asked.push_back((ticket, range.clone()));
-        Some((ticket, range))
-    }
-
-    /// Also takes one that had been given up.
-    pub(crate) fn handle_chunk(&mut self, offset: usize, chunk: Blob) {
-        let (before, end) = (self.asked.len(), offset.saturating_add(chunk.len()));
-        self.asked.retain(|(_, range)| range.start < offset || range.end > end);
-        if self.asked.len() == before || end > self.unasked {
-            return;
-        }
-        if self.early.get(&offset).is_none_or(|other| other.len() < chunk.len()) {
-            self.early.insert(offset, chunk);
-        }
-        while let Some(first) = self.early.first_entry().filter(|first| *first.key() <= self.bytes.len()) {
-            let (offset, chunk) = first.remove_entry();
-            self.bytes.extend_from_slice(chunk.get(self.bytes.len() - offset..).unwrap_or_default());
-        }
-    }
-
-    pub(crate) fn is_whole(&self) -> bool {
-        self.bytes.len() == self.total
-    }
-
-    pub(crate) fn into_bytes(self) -> Vec<u8> {
-        self.bytes
     }
 }

@@ -105,7 +105,7 @@ impl Bench {
                     }
                     Output::Write { shard, number, .. } => self.nodes[at].handle_synced(now, shard, number),
                     Output::Job(job) => self.nodes[at].handle_job(now, job.run(&self.clock)),
-                    Output::Transmit(_) | Output::Compact { .. } => {}
+                    Output::Transmit(_) | Output::Compact { .. } | Output::Stash { .. } => {}
                 }
             }
         }

@@ -23,7 +23,10 @@ use self::{
     failover::Failover, feed::Feed, follow::Following, marks::Marks, membership::Membership,
     parting::Parting, programs::Programs, replay::Replay, restoring::Restoring, snapshots::Snapshots,
 };
-pub(crate) use self::{succession::Build, transfer::Transfer};
+pub(crate) use self::{
+    succession::Build,
+    transfer::{Chore, ChoreDone, Transfer},
+};
 use crate::{
     Instant, Lane, NodeId, Output, Peer, Pool, Position, Priority, Role, ShardId, ShardSpec, ShardStatus,
     Span, StoredShard, Timeline,
@@ -82,7 +85,7 @@ impl Shard {
     }
 
     fn restored(now: Instant, me: NodeId, spec: &ShardSpec, restoring: Restoring) -> Self {
-        let (state, sizes, stored) = restoring.finish();
+        let (state, snapshots, stored) = restoring.finish();
         let replica = Replica::new(me, spec.members, &stored);
         let mut shard = Self {
             opened: (now, replica.log().last()),
@@ -100,7 +103,7 @@ impl Shard {
             feed: Feed::default(),
             following: Following::default(),
             failover: Failover::new(now),
-            snapshots: Snapshots::new(sizes),
+            snapshots,
             relay: Relay::new(stored.shard, now),
             courier: Courier::default(),
             answers: Answers::default(),
@@ -190,7 +193,7 @@ impl Shard {
             }
             Done::Turns(_) | Done::Crashed(_) | Done::Keys(..) | Done::Discarded => {}
             Done::Encoded(snapshot) => self.snapshots.encoded(snapshot),
-            Done::Decoded(received, state) => self.handle_decoded(host, received, state),
+            Done::Transfer(done) => self.handle_chore(host, *done),
         }
         self.settle(host, Lane::Prompt);
     }
@@ -444,7 +447,8 @@ impl Shard {
         host.note(Happening::LeftLead { shard: self.id, willingly: tail.is_draining() });
         self.failover.left_office(host.net.now(), tail.is_draining());
         self.pass_to_successor(host);
-        if leader.backlog() > 1000 {
+        // It holds the decoded actors too.
+        if leader.backlog() > 1000 || self.state_bytes() > 1 << 20 {
             self.start_in_background(host, Task::Discard(leader));
         }
     }

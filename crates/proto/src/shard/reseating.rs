@@ -47,7 +47,7 @@ impl Shard {
             self.discard_after(0);
             let old = (
                 std::mem::take(&mut self.state),
-                std::mem::replace(&mut self.snapshots, Snapshots::new(Sizes::default())),
+                std::mem::replace(&mut self.snapshots, Snapshots::new(Sizes::default(), Vec::new())),
             );
             self.state.declare(spec);
             self.discard(host, old);

@@ -6,7 +6,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use super::{
     Shard,
-    snapshots::{Sizes, kept_bytes},
+    snapshots::{Sizes, Snapshots, kept_bytes},
 };
 use crate::{
     Blob, Cluster, Entry, Instant, NodeId, Position, Rope, ShardId, ShardSpec, Snapshot, StartError,
@@ -18,6 +18,7 @@ use crate::{
 pub(super) struct Restoring {
     shard: ShardId,
     meta: Blob,
+    stash: Vec<u8>,
     committed: u64,
     state: State,
     sizes: Sizes,
@@ -36,6 +37,7 @@ impl Restoring {
         let mut restoring = Self {
             shard: stored.shard,
             meta: stored.meta.clone(),
+            stash: stored.stash.clone(),
             committed,
             state,
             sizes: Sizes { state_bytes: bytes.len(), index: base.index, log_bytes: 0 },
@@ -61,14 +63,20 @@ impl Restoring {
     }
 
     /// With what the replica needs to know of the disk.
-    pub(super) fn finish(mut self) -> (State, Sizes, StoredShard) {
+    pub(super) fn finish(mut self) -> (State, Snapshots, StoredShard) {
         let last = self.entries.back().map_or(self.base, |entry| entry.position);
         self.state.commit(self.committed.min(last.index));
         let snapshot = Some(Snapshot { position: self.base, bytes: Rope::default() });
         (
             self.state,
-            self.sizes,
-            StoredShard { shard: self.shard, meta: self.meta, snapshot, entries: self.entries.into() },
+            Snapshots::new(self.sizes, self.stash),
+            StoredShard {
+                shard: self.shard,
+                meta: self.meta,
+                snapshot,
+                entries: self.entries.into(),
+                stash: Vec::new(),
+            },
         )
     }
 }
@@ -87,13 +95,15 @@ impl Restorer {
     /// `more` has the entries after those of `start`.
     pub fn restore<E: From<StartError>>(
         &self,
-        start: StoredShard,
+        mut start: StoredShard,
         more: impl IntoIterator<Item = Result<Vec<Entry>, E>>,
     ) -> Result<Restored, E> {
         let shard = start.shard;
         let unreadable = |why: Unreadable| StartError::Unreadable { shard, why: why.0 };
         let spec = self.cluster.shard(shard).expect("its node held it");
-        let mut restoring = Restoring::new(spec, &start).map_err(unreadable)?;
+        // It may be as large as the state, so it is not copied.
+        let stash = std::mem::take(&mut start.stash);
+        let mut restoring = Restoring { stash, ..Restoring::new(spec, &start).map_err(unreadable)? };
         drop(start);
         for entries in more {
             entries?.into_iter().try_for_each(|entry| restoring.apply(entry)).map_err(unreadable)?;

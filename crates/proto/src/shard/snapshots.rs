@@ -61,7 +61,6 @@ impl Sizes {
     }
 }
 
-#[derive(Debug)]
 pub(super) struct Snapshots {
     sizes: Sizes,
     /// Where the snapshot that is being made was taken, and the log's bytes then if it is for the disk.
@@ -82,7 +81,7 @@ pub(super) struct Snapshots {
 }
 
 impl Snapshots {
-    pub(super) fn new(sizes: Sizes) -> Self {
+    pub(super) fn new(sizes: Sizes, stashed: Vec<u8>) -> Self {
         Self {
             sizes,
             making: None,
@@ -95,7 +94,7 @@ impl Snapshots {
             untrimmed: 0,
             marked_at: Instant::LONG_AGO,
             committed_then: [0; 2],
-            transfers: Transfers::default(),
+            transfers: Transfers::new(stashed),
         }
     }
 
@@ -182,8 +181,9 @@ impl Shard {
 
     /// The disk itself counts a snapshot that it is writing.
     pub(super) fn reserve_room(&self, host: &mut Host) {
-        let Snapshots { sizes, saving, .. } = self.snapshots;
-        host.room.reserve(self.id, self.pool, if saving.is_some() { 0 } else { sizes.state_bytes });
+        let Snapshots { sizes, saving, transfers, .. } = &self.snapshots;
+        let unwritten = sizes.state_bytes.saturating_sub(transfers.stashed_bytes());
+        host.room.reserve(self.id, self.pool, if saving.is_some() { 0 } else { unwritten });
     }
 
     fn make_snapshot(&mut self, host: &mut Host) {
@@ -221,7 +221,7 @@ impl Shard {
             && self.replica.log().holds(snapshot.position)
         {
             snapshots.sizes.state_bytes = snapshot.bytes.len();
-            snapshots.transfers.offer(now, &snapshot);
+            snapshots.transfers.offer(host.id, now, &snapshot);
             if let Some(covered) = covered.filter(|_| index > snapshots.sizes.index) {
                 snapshots.saving = Some((index, covered));
                 return host.writes.hold(now, Output::Compact { shard: self.id, snapshot });

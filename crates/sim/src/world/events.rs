@@ -152,6 +152,7 @@ impl World {
                 node.handle_synced(now, shard, number);
             }
             (Input::Compacted(shard, index), Core::Node(node)) => node.handle_compacted(shard, index, true),
+            (Input::Stashed(shard), Core::Node(node)) => node.handle_stashed(shard),
             (Input::JobDone(result), Core::Node(node)) => node.handle_job(now, *result),
             (_, Core::Client(..)) => unreachable!("a client has no disk and no jobs"),
         }
@@ -261,6 +262,10 @@ impl World {
                 };
                 self.sign(index, sign);
                 self.write(index, shard, Change::Write { number, lane, write });
+            }
+            Output::Stash { shard, offset, bytes, .. } => {
+                self.machines[index].disk.synced.stash(shard, offset, &bytes);
+                self.deliver(index, Lane::Lazy, Input::Stashed(shard));
             }
             Output::Compact { shard, snapshot } => self.write(index, shard, Change::Compact(snapshot)),
             Output::Job(job) => self.start_job(index, job),

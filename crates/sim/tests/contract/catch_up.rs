@@ -117,6 +117,33 @@ fn a_transfer_goes_on_where_it_was_after_a_pause_a_cut_or_a_new_leader() {
 }
 
 #[test]
+fn a_transfer_goes_on_after_either_end_restarts() {
+    for restarted in [&[2][..], &[0], &[0, 1], &[0, 1, 2]] {
+        Lab::new(1, |_| {}).run(|lab| {
+            wipe(lab);
+            let sent = narrow_links(lab, 20);
+            lab.restart(NodeId(2));
+            while sent.get() < 4 * MB {
+                lab.send_note(planner(0, 7), control(1_000));
+                lab.run_for(ms(50));
+            }
+            restarted.iter().for_each(|&number| lab.cut_power(NodeId(number)));
+            lab.run_for(ms(300));
+            restarted.iter().for_each(|&number| lab.restart(NodeId(number)));
+            for _ in 0..200 {
+                if !has_caught_up(lab) {
+                    lab.send_note(planner(0, 7), control(1_000));
+                    lab.run_for(ms(50));
+                }
+            }
+            assert!(has_caught_up(lab) && sent.get() < 9 * MB, "{} bytes with {restarted:?}", sent.get());
+            lab.run_for(Span::secs(1));
+            assert!(lab.copy_disk(NodeId(2)).shards.values().all(|shard| shard.stash.is_empty()));
+        });
+    }
+}
+
+#[test]
 fn writes_that_outrun_a_replica_are_refused_until_it_has_caught_up() {
     Lab::new(1, |_| {}).run(|lab| {
         wipe(lab);

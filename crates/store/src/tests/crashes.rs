@@ -170,6 +170,8 @@ impl World {
         assert!(self.corrupted || damage.is_empty(), "seed {seed}: a crash was reported as {damage:?}");
         for (&shard, history) in &mut self.shards {
             let found = found.iter().find(|found| found.shard == shard).cloned().unwrap_or(empty(shard));
+            // It promises nothing.
+            let found = StoredShard { stash: Vec::new(), ..found };
             if damage.iter().any(|it| matches!(it, Damage::Records { shard: which, .. } if *which == shard)) {
                 history
                     .states
@@ -204,6 +206,7 @@ impl World {
         let lane = [Lane::Safety, Lane::Prompt, Lane::Lazy][rng.usize(..3)];
         let numbered = |write| Request::Write { number: states.len() as u64, lane, write };
         let (committed, last) = (state.committed(), state.last());
+        let pool = if shard.0 == 1 { Pool::Planning } else { Pool::Equipment };
         self.term += 1;
         let request = match rng.u8(..100) {
             0 => {
@@ -212,6 +215,13 @@ impl World {
             }
             1..4 => {
                 let position = Position { term: Term(self.term), index: rng.u64(1..last + 3) };
+                // The stash has a part of it, or other bytes, which may be more.
+                let fetched = if rng.bool() { bytes.clone() } else { [&[7], &bytes[..], &[7; 9]].concat() };
+                let pieces = fetched.chunks(1 + rng.usize(..=fetched.len())).take(rng.usize(..4));
+                pieces.fold(0, |offset, piece| {
+                    log.handle_request(shard, pool, Request::Stash { offset, bytes: piece.into() });
+                    offset + piece.len()
+                });
                 let snapshot = Snapshot { position, bytes: bytes.into() };
                 (state.stored.snapshot, state.stored.entries) = (Some(snapshot.clone()), vec![]);
                 state.compactions.clear();
@@ -238,7 +248,7 @@ impl World {
             }
         };
         states.push(state);
-        log.handle_request(shard, if shard.0 == 1 { Pool::Planning } else { Pool::Equipment }, request);
+        log.handle_request(shard, pool, request);
     }
 
     fn bytes(&mut self) -> Vec<u8> {

@@ -1,6 +1,7 @@
 //! Seeded tests of the log on a disk that can lose power at any call.
 
 mod crashes;
+mod full;
 mod junk;
 mod scheduling;
 mod simulated_disk;

@@ -10,23 +10,23 @@ use crate::{
     store::{POOLS, name_of},
 };
 
-const A: ShardId = ShardId(1);
+pub(super) const A: ShardId = ShardId(1);
 /// The equipment's.
-const B: ShardId = ShardId(2);
+pub(super) const B: ShardId = ShardId(2);
 
-fn request(log: &mut Log, shard: ShardId, request: Request) {
+pub(super) fn request(log: &mut Log, shard: ShardId, request: Request) {
     log.handle_request(shard, if shard == B { Pool::Equipment } else { Pool::Planning }, request);
 }
 
-fn append(index: u64, length: usize, lane: Lane) -> Request {
+pub(super) fn append(index: u64, length: usize, lane: Lane) -> Request {
     Request::Write { number: index, lane, write: Write::Entry(entry(1, index, vec![1; length])) }
 }
 
-fn snapshot(index: u64) -> Snapshot {
+pub(super) fn snapshot(index: u64) -> Snapshot {
     Snapshot { position: entry(1, index, vec![]).position, bytes: vec![9; 10].into() }
 }
 
-fn settle(log: &mut Log, disk: &SimulatedDisk) {
+pub(super) fn settle(log: &mut Log, disk: &SimulatedDisk) {
     while !log.is_settled() {
         POOLS.into_iter().for_each(|pool| _ = commit(log, pool).unwrap());
         while let Some((pool, chore)) = log.poll_chore() {
@@ -36,7 +36,7 @@ fn settle(log: &mut Log, disk: &SimulatedDisk) {
 }
 
 /// Shards A and B with one entry each.
-fn two_shards(segment_bytes: usize) -> (Log, SimulatedDisk) {
+pub(super) fn two_shards(segment_bytes: usize) -> (Log, SimulatedDisk) {
     let disk = SimulatedDisk::default();
     let (mut log, ..) = open(&disk, segment_bytes).unwrap();
     request(&mut log, A, append(1, 10, Lane::Lazy));
@@ -60,6 +60,48 @@ fn a_safety_write_passes_the_backlog_of_another_shard() {
     assert_eq!((synced.lane, synced.numbers.contains(&(B, 2))), (Some(Lane::Safety), true));
     assert!(disk.bytes_written() - before <= 260 << 10);
     assert_eq!(commit(&mut log, Pool::Planning).unwrap().lane, Some(Lane::Lazy));
+}
+
+#[test]
+fn frames_that_a_stop_may_wait_for_keep_to_what_the_disk_writes_quickly() {
+    let (mut log, disk) = two_shards(crate::segments::SEGMENT_BYTES);
+    log.limit_frames(128 << 10);
+    (2..25).for_each(|index| request(&mut log, A, append(index, 10_000, Lane::Lazy)));
+    request(&mut log, B, append(2, 10, Lane::Safety));
+    let written = POOLS.map(|pool| {
+        let before = disk.bytes_written();
+        commit(&mut log, pool).unwrap();
+        disk.bytes_written() - before
+    });
+    assert_eq!(written, [32 << 10, 128 << 10]);
+}
+
+#[test]
+fn a_stash_outlives_a_crash_and_is_not_written_again_by_the_install() {
+    let bytes = Vec::from_iter((0..300_000).map(|at| (at % 251) as u8));
+    let stash = |log: &mut Log, until: usize| {
+        for offset in (0..until).step_by(50_000) {
+            request(log, A, Request::Stash { offset, bytes: bytes[offset..][..50_000].into() });
+        }
+    };
+    let (mut log, disk) = two_shards(SEGMENT_BYTES);
+    stash(&mut log, 200_000);
+    settle(&mut log, &disk);
+    disk.lose_power(&mut fastrand::Rng::with_seed(0));
+    let (mut log, shards, _) = open(&disk, SEGMENT_BYTES).unwrap();
+    assert!(shards[0].stash == bytes[..200_000]);
+
+    let (before, snapshot) = (disk.bytes_written(), Snapshot { bytes: bytes.clone().into(), ..snapshot(5) });
+    stash(&mut log, 250_000);
+    request(
+        &mut log,
+        A,
+        Request::Write { number: 5, lane: Lane::Prompt, write: Write::Install(snapshot.clone()) },
+    );
+    settle(&mut log, &disk);
+    assert!(disk.bytes_written() - before < 301_000);
+    let shard = open(&disk, SEGMENT_BYTES).unwrap().1.remove(0);
+    assert_eq!((shard.snapshot, shard.stash.len()), (Some(snapshot), 0));
 }
 
 #[test]

@@ -26,6 +26,8 @@ struct State {
     unsynced_names: Vec<NameChange>,
     calls_left: Option<usize>,
     bytes_written: usize,
+    capacity: Option<usize>,
+    claims_room: bool,
 }
 
 type NameChange = (Option<String>, Option<(String, usize)>);
@@ -35,6 +37,15 @@ struct Inode {
     cached: Vec<u8>,
     synced: Vec<u8>,
     unsynced: Vec<(usize, Vec<u8>)>,
+    length_unsynced: bool,
+    /// For the reserve, whose bytes are never read.
+    set_aside: usize,
+}
+
+impl Inode {
+    fn size(&self) -> usize {
+        self.cached.len().max(self.set_aside)
+    }
 }
 
 fn write(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
@@ -55,6 +66,19 @@ impl State {
         change_names(&mut self.names, change);
     }
 
+    fn used_bytes(&self) -> usize {
+        self.names.values().map(|&inode| self.inodes[inode].size().next_multiple_of(BLOCK)).sum()
+    }
+
+    fn free_bytes(&self) -> usize {
+        self.capacity.map_or(usize::MAX, |capacity| capacity - self.used_bytes())
+    }
+
+    fn take_room(&self, inode: usize, size: usize) -> io::Result<()> {
+        let growth = size.saturating_sub(self.inodes[inode].size().next_multiple_of(BLOCK));
+        if growth <= self.free_bytes() { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+
     fn inode(&self, path: &Path) -> io::Result<usize> {
         self.names.get(&name(path)).copied().ok_or(io::ErrorKind::NotFound.into())
     }
@@ -68,6 +92,16 @@ impl SimulatedDisk {
     /// After this many more calls every call fails, as if the process had died.
     pub(crate) fn fail_after(&self, calls: Option<usize>) {
         self.state().calls_left = calls;
+    }
+
+    /// Something else takes all the space but this.
+    pub(super) fn leave_free(&self, bytes: usize) {
+        let mut state = self.state();
+        state.capacity = Some(state.used_bytes() + bytes);
+    }
+
+    pub(super) fn claim_endless_room(&self) {
+        self.state().claims_room = true;
     }
 
     pub(super) fn lose_power(&self, rng: &mut Rng) {
@@ -159,8 +193,28 @@ impl Disk for SimulatedDisk {
         Ok(())
     }
 
+    fn resize(&self, path: &Path, bytes: u64) -> io::Result<()> {
+        self.open(path, Mode::Kept)?;
+        let (mut state, bytes) = (self.call()?, bytes as usize);
+        let number = state.inode(path)?;
+        state.take_room(number, bytes)?;
+        let inode = &mut state.inodes[number];
+        inode.length_unsynced = true;
+        match name(path).ends_with(crate::reserve::FILE) {
+            true => inode.set_aside = bytes,
+            false => inode.cached.resize(bytes, 0),
+        }
+        Ok(())
+    }
+
+    fn size(&self, path: &Path) -> io::Result<u64> {
+        let state = self.state();
+        Ok(state.inodes[state.inode(path)?].size() as u64)
+    }
+
     fn free_bytes(&self, _: &Path) -> io::Result<u64> {
-        Ok(u64::MAX)
+        let state = self.state();
+        Ok(if state.claims_room { u64::MAX } else { state.free_bytes() as u64 })
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
@@ -190,6 +244,7 @@ impl DiskFile for SimulatedFile {
             assert!([offset, bytes.len(), bytes.as_ptr().addr()].iter().all(|n| n % BLOCK == 0), "unaligned");
         }
         let mut state = self.disk.call()?;
+        state.take_room(self.inode, offset + bytes.len())?;
         state.bytes_written += bytes.len();
         let inode = &mut state.inodes[self.inode];
         write(&mut inode.cached, offset, bytes);
@@ -201,6 +256,9 @@ impl DiskFile for SimulatedFile {
         let inode = &mut self.disk.call()?.inodes[self.inode];
         for (offset, bytes) in inode.unsynced.drain(..) {
             write(&mut inode.synced, offset, &bytes);
+        }
+        if std::mem::take(&mut inode.length_unsynced) {
+            inode.synced.resize(inode.cached.len(), 0);
         }
         Ok(())
     }

@@ -1,0 +1,283 @@
+//! Brings back a follower that is far behind. It asks for a snapshot, and then for entries, at its own pace.
+//!
+//! It tells both other members where it stands. They keep the log from there on, and the snapshot's source keeps the
+//! snapshot, so a pause, a cut or a new leader costs it nothing that it has fetched. After a restart of either end,
+//! it reuses the [`blocks`] that the new offer shares with its [`stash`]. If the shard's writes outrun it, the leader refuses low priorities before the kept log is full.
+//!
+//! # Why it is safe
+//!
+//! A snapshot holds only committed entries, which every later leader of the same epoch has. So it may be installed
+//! under another leader than the one that made it. Chunks name the one encoding that they are from. Entries that
+//! are asked for come as ordinary appends.
+
+mod assembly;
+mod blocks;
+mod chores;
+mod intake;
+mod source;
+mod stash;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::chores::{Chore, ChoreDone};
+use self::{intake::Intake, source::Offer, stash::Stash};
+use super::Shard;
+use crate::{
+    Blob, Instant, Lane, NodeId, Peer, Position, Priority, Snapshot, Span, Term,
+    host::Host,
+    job::Task,
+    net::frame::{Frame, Stamp},
+};
+
+const TELL_EVERY: Span = Span::millis(40);
+/// What is told again and again holds for this long.
+const FRESH_FOR: Span = Span::millis(500);
+/// A snapshot and the log after it are kept this long for a follower that has fallen silent.
+const RESUMABLE_FOR: Span = Span::secs(60);
+
+/// What replicas say to each other about catching up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Transfer {
+    /// The leader has no entries up to `base`, so the follower should fetch this.
+    Offer {
+        offered: Offered,
+        base: u64,
+        index_bytes: Option<u64>,
+    },
+    WantsIndex(Edition),
+    Fetch {
+        edition: Edition,
+        ticket: u64,
+        offset: u64,
+        bytes: u32,
+    },
+    /// If it `is_pressing`, the log that is kept for the follower grows faster than the fetch goes on.
+    Chunk {
+        edition: Edition,
+        ticket: u64,
+        offset: u64,
+        bytes: Blob,
+        is_pressing: bool,
+    },
+    /// The leader sends entries only when it is asked.
+    Behind,
+    Pull {
+        ticket: u64,
+        bytes: u32,
+    },
+    /// Follows the entries. `largest` is about the least that an answer can hold, and `grown` is what
+    /// has been logged since the last.
+    Pulled {
+        ticket: u64,
+        largest: u32,
+        grown: u32,
+        is_behind: bool,
+    },
+    Standing(Standing),
+}
+
+impl Transfer {
+    pub(crate) fn stamp_mut(&mut self) -> Option<&mut Stamp> {
+        if let Self::Offer { offered, .. } = self { Some(&mut offered.stamp) } else { None }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Offered {
+    edition: Edition,
+    bytes: u64,
+    term: Term,
+    stamp: Stamp,
+}
+
+/// One encoding of a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Edition {
+    source: NodeId,
+    position: Position,
+    /// On its source's clock.
+    made: Instant,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    /// It is catching up, and will need the entries after this one.
+    after: Option<u64>,
+    fetches: Option<Edition>,
+    is_stalled: bool,
+    /// The lowest priority that its disk has room for.
+    affords: Priority,
+}
+
+impl Standing {
+    const WELL: Self = Self { after: None, fetches: None, is_stalled: false, affords: Priority::Bulk };
+}
+
+pub(super) struct Transfers {
+    intake: Intake,
+    stash: Stash,
+    /// Its commit when it last needed a snapshot.
+    fetched_at_commit: Option<u64>,
+    /// When it last told the others how it stands, and last had anything to tell.
+    told_at: Instant,
+    unwell_at: Instant,
+    /// What the others have told, unless all is well with them.
+    heard: Vec<(NodeId, Standing, Instant)>,
+    offer: Option<Offer>,
+    /// When a follower was last seen to need one.
+    wanted_at: Instant,
+    /// The followers that are sent entries only when they ask.
+    behind: Vec<NodeId>,
+    /// By rank, the bytes logged since it last asked.
+    grown: [u32; 3],
+}
+
+impl Transfers {
+    pub(super) fn new(stashed: Vec<u8>) -> Self {
+        let never = Instant::LONG_AGO;
+        let (heard, offer, behind) = Default::default();
+        Self {
+            intake: Intake::Idle,
+            stash: Stash::new(stashed),
+            fetched_at_commit: None,
+            told_at: never,
+            unwell_at: never,
+            heard,
+            offer,
+            wanted_at: never,
+            behind,
+            grown: [0; 3],
+        }
+    }
+
+    /// What it has on disk of its next snapshot.
+    pub(super) fn stashed_bytes(&self) -> usize {
+        self.stash.file_bytes()
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        !matches!(self.intake, Intake::Idle) || self.offer.is_some() || !self.behind.is_empty()
+    }
+
+    pub(super) fn note_logged(&mut self, bytes: usize) {
+        self.grown = self.grown.map(|grown| grown.saturating_add(bytes as u32));
+    }
+
+    pub(super) fn lacks_snapshot(&self, now: Instant) -> bool {
+        self.offer.is_none() && now - self.wanted_at < FRESH_FOR
+    }
+
+    /// Keeps a new snapshot, if a follower needs one.
+    pub(super) fn offer(&mut self, me: NodeId, now: Instant, snapshot: &Snapshot) {
+        if self.lacks_snapshot(now) {
+            self.offer = Some(Offer::new(me, now, snapshot.clone()));
+        }
+    }
+
+    pub(super) fn offered(&self) -> Option<u64> {
+        self.offer.as_ref().map(|offer| offer.edition.position.index)
+    }
+
+    /// Others will need the entries after these.
+    pub(super) fn pins(&self) -> impl Iterator<Item = u64> {
+        self.heard.iter().filter_map(|(_, standing, _)| standing.after).chain(self.offered())
+    }
+
+    fn standing_of(&self, now: Instant, node: NodeId) -> Standing {
+        let fresh = self.heard.iter().find(|&&(other, _, at)| other == node && now - at < FRESH_FOR);
+        fresh.map_or(Standing::WELL, |&(_, standing, _)| standing)
+    }
+}
+
+impl Shard {
+    /// `affords` is the lowest priority that this replica has room for.
+    pub(super) fn tend_transfers(&mut self, host: &mut Host, affords: Priority) {
+        let (now, transfers) = (host.net.now(), &mut self.snapshots.transfers);
+        transfers.heard.retain(|&(.., at)| now - at < RESUMABLE_FOR);
+        transfers.behind.retain(|&node| self.replica.progress(node).is_some());
+        self.advance_intake(host);
+        self.clear_stash(host);
+        self.withdraw_offer(host);
+        if now - self.snapshots.transfers.told_at >= TELL_EVERY {
+            self.snapshots.transfers.told_at = now;
+            self.call_followers(host);
+            self.tell_standing(host, affords);
+        }
+    }
+
+    pub(super) fn handle_transfer(&mut self, host: &mut Host, from: NodeId, what: Transfer) {
+        let (now, transfers) = (host.net.now(), &mut self.snapshots.transfers);
+        let is_leader = self.replica.leader() == Some(from);
+        match what {
+            Transfer::Offer { offered, base, index_bytes }
+                if is_leader && offered.term == self.replica.term() =>
+            {
+                self.consider_offer(host, offered, base, index_bytes);
+            }
+            Transfer::WantsIndex(edition) => {
+                let offer = transfers.offer.as_mut().filter(|offer| offer.edition == edition);
+                offer
+                    .and_then(Offer::start_index)
+                    .into_iter()
+                    .for_each(|chore| self.start_chore(host, chore));
+            }
+            Transfer::Fetch { edition, ticket, offset, bytes } => {
+                self.answer_fetch(host, from, edition, ticket, offset, bytes as usize);
+            }
+            Transfer::Chunk { edition, ticket, offset, bytes, is_pressing } => {
+                host.pacer.refund(&host.net, if is_pressing { bytes.len() as u32 } else { 0 });
+                host.pacer.handle_answer(now, ticket);
+                transfers.intake.handle_chunk(now, edition, offset, &bytes);
+            }
+            Transfer::Behind if is_leader => match transfers.intake {
+                Intake::Pulling(ref mut told, _) => *told = now,
+                Intake::Idle | Intake::Fetching(_) => self.set_intake(host, Intake::Pulling(now, 0)),
+                Intake::Working(_) | Intake::Decoded(_) => {}
+            },
+            Transfer::Pull { ticket, bytes } => self.answer_pull(host, from, ticket, bytes as usize),
+            Transfer::Pulled { ticket, largest, grown, is_behind } => {
+                host.pacer.refund(&host.net, grown);
+                host.pacer.handle_answer(now, ticket);
+                if let Intake::Pulling(told, size) = &mut transfers.intake {
+                    // It goes on telling how it stands for a while, but asks for no more.
+                    (*told, *size) =
+                        (if is_behind { now } else { (*told).min(now - FRESH_FOR / 2) }, largest as usize);
+                }
+            }
+            Transfer::Standing(standing) => {
+                transfers.heard.retain(|(other, ..)| *other != from);
+                transfers.heard.extend((standing != Standing::WELL).then_some((from, standing, now)));
+            }
+            Transfer::Offer { .. } | Transfer::Behind => {}
+        }
+        self.advance_intake(host);
+    }
+
+    pub(super) fn handle_chore(&mut self, host: &mut Host, done: ChoreDone) {
+        match done {
+            ChoreDone::Indexed(edition, index) => {
+                let offer = self.snapshots.transfers.offer.as_mut().filter(|offer| offer.edition == edition);
+                offer.into_iter().for_each(|offer| offer.handle_index(index.clone()));
+            }
+            ChoreDone::Reused(edition, _) | ChoreDone::Decoded(edition, ..) => {
+                let offered =
+                    self.snapshots.transfers.intake.awaiting_chore().filter(|it| it.edition == edition);
+                self.continue_intake(host, offered, done);
+            }
+        }
+        self.advance_intake(host);
+    }
+
+    pub(crate) fn handle_stashed(&mut self) {
+        self.snapshots.transfers.stash.handle_saved();
+    }
+
+    fn start_chore(&self, host: &mut Host, chore: Chore) {
+        self.start_in_background(host, Task::Transfer(Box::new(chore)));
+    }
+
+    fn send_transfer(&self, host: &mut Host, to: NodeId, what: Transfer) {
+        let frame = Frame::Transfer { shard: self.id, what: Box::new(what) };
+        host.net.send(Peer::Node(to), host.net.step.at_once(Lane::Prompt), frame);
+    }
+}

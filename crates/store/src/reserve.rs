@@ -1,0 +1,137 @@
+//! Space that the store holds in a file of its own, so that nothing else can take it.
+//!
+//! It covers what the log still has to file, which is also what a start has to write, and a margin. When something
+//! else fills the disk, writes are given just what they need of it, and what the store frees goes back into it.
+//! A running store leaves the last of it for the next start, and waits for space instead.
+
+use std::{
+    io,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+
+use crate::disk::{BLOCK, Disk};
+
+pub(crate) const FILE: &str = "reserve";
+/// For what is on its way before the node refuses work, and then for stops and their checkpoints.
+const MARGIN_BYTES: u64 = 8 << 20;
+const START_BYTES: u64 = 2 << 20;
+/// It grows by this much more than it must, and shrinks once it has several times that to spare.
+const STEP_BYTES: u64 = 2 << 20;
+const SURPLUS_BYTES_MAX: u64 = 12 * STEP_BYTES;
+/// For the file system's own records of a write.
+const OVERHEAD_BYTES: u64 = 16 * BLOCK as u64;
+const TRY_EVERY: Duration = Duration::from_millis(100);
+
+/// What a write does on a full disk.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum WhenFull {
+    /// On the reserve, and waits once that is spent.
+    Draws,
+    Waits,
+    Fails,
+}
+
+pub(crate) struct Reserve {
+    disk: Arc<dyn Disk>,
+    path: PathBuf,
+    /// Held while the file changes.
+    changing: Mutex<()>,
+    held: AtomicU64,
+    /// What the log has yet to write.
+    owed: AtomicU64,
+    /// A store that is starting or ending does not wait.
+    is_running: AtomicBool,
+    waiting: AtomicUsize,
+}
+
+pub(crate) fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+impl Reserve {
+    pub(crate) fn new(disk: Arc<dyn Disk>, path: PathBuf) -> Self {
+        let held = disk.size(&path).unwrap_or(0).into();
+        let (changing, owed, is_running, waiting) = Default::default();
+        Self { disk, path, changing, held, owed, is_running, waiting }
+    }
+
+    pub(crate) fn set_running(&self, is_running: bool) {
+        self.is_running.store(is_running, Relaxed);
+    }
+
+    pub(crate) fn set_owed(&self, bytes: usize) {
+        self.owed.store(bytes as u64, Relaxed);
+    }
+
+    /// What the file system's free bytes come to, with this and without what is owed.
+    pub(crate) fn net_of(&self, free: u64) -> u64 {
+        let own = free.saturating_add(self.held.load(Relaxed).min(self.wanted()));
+        if self.waiting.load(Relaxed) > 0 { 0 } else { own.saturating_sub(self.owed.load(Relaxed)) }
+    }
+
+    fn wanted(&self) -> u64 {
+        self.owed.load(Relaxed) + MARGIN_BYTES
+    }
+
+    /// Gets as near to its proper size as the disk allows. A file system that cannot set space aside leaves it empty.
+    pub(crate) fn replenish(&self) {
+        let (held, wanted) = (self.held.load(Relaxed), self.wanted());
+        if (wanted..wanted + SURPLUS_BYTES_MAX).contains(&held) || self.waiting.load(Relaxed) > 0 {
+            return;
+        }
+        let _changing = self.changing.lock();
+        let free = self.path.parent().and_then(|parent| self.disk.free_bytes(parent).ok()).unwrap_or(0);
+        self.resize((wanted + STEP_BYTES).min(self.held.load(Relaxed).saturating_add(free)));
+    }
+
+    fn resize(&self, bytes: u64) {
+        // A failure may still have changed it.
+        let _ = self.disk.resize(&self.path, bytes / BLOCK as u64 * BLOCK as u64);
+        self.held.store(self.disk.size(&self.path).unwrap_or(0), Relaxed);
+    }
+
+    /// Repeats a call that needs this many bytes while the disk is full. A sync cannot be repeated like this, since
+    /// one that fails may have dropped what it was to write.
+    pub(crate) fn with_room<T>(
+        &self,
+        when_full: WhenFull,
+        bytes: usize,
+        mut call: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let mut result = call();
+        if when_full == WhenFull::Fails || !result.as_ref().is_err_and(is_full) {
+            return result;
+        }
+        self.waiting.fetch_add(1, Relaxed);
+        while result.as_ref().is_err_and(is_full) {
+            if when_full == WhenFull::Waits || !self.give(bytes as u64 + OVERHEAD_BYTES) {
+                if !self.is_running.load(Relaxed) {
+                    break;
+                }
+                thread::sleep(TRY_EVERY);
+            }
+            result = call();
+        }
+        self.waiting.fetch_sub(1, Relaxed);
+        result
+    }
+
+    /// False if it has nothing more to give.
+    fn give(&self, bytes: u64) -> bool {
+        let _changing = self.changing.lock();
+        let (held, kept) =
+            (self.held.load(Relaxed), if self.is_running.load(Relaxed) { START_BYTES } else { 0 });
+        if held > kept {
+            self.resize(held.saturating_sub(bytes).max(kept));
+        }
+        self.held.load(Relaxed) < held
+    }
+}
