@@ -6,11 +6,14 @@
 //! without one sends to everyone who may join. A join is confirmed once every keeper has committed it and
 //! every older copy has run out. A broadcast therefore never waits for a keeper.
 
+mod canvass;
+
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::canvass::Canvasses;
 use crate::{
-    ActorId, Address, Blob, Kind, Letter, Moment, SetId, ShardId, Span, Terms, Ticket, Turn, brake::Mark,
-    name_hash, net::frame::Stamp, program::Effect, state::Chore,
+    ActorId, Address, Blob, Kind, Letter, Moment, SetId, ShardId, Span, Term, Terms, Ticket, Turn,
+    brake::Mark, name_hash, net::frame::Stamp, program::Effect, state::Chore,
 };
 
 /// The most actors that may join one set. A roll has a bit for each, and must fit a frame.
@@ -40,6 +43,11 @@ impl ChangingSet {
         self.keepers[0]
     }
 
+    /// Where a client sends while the set is empty, since some shard must hear of a stop. The warden's own is best.
+    pub(crate) fn witness(&self) -> Option<ActorId> {
+        self.candidates.iter().copied().min_by_key(|actor| actor.shard != self.warden())
+    }
+
     pub(crate) fn is_founder(&self, actor: ActorId) -> bool {
         self.founders.binary_search(&actor).is_ok()
     }
@@ -55,14 +63,14 @@ pub(crate) enum SetWord {
 /// To and from a set's warden, about its declared stops. Each is said only of what is committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum StopWord {
+    /// All that a shard owes the warden of one set, with when each was sent.
     News {
-        set: SetId,
-        kind: Kind,
-        is_stop: bool,
-        at: Moment,
+        chores: Vec<(Chore, Moment)>,
         from: ShardId,
         stamp: Stamp,
+        answers: Option<CanvassId>,
     },
+    Canvass(CanvassId),
     Ask {
         set: SetId,
         actor: ActorId,
@@ -85,6 +93,15 @@ pub(crate) enum StopWord {
         chore: Chore,
         at: Moment,
     },
+}
+
+/// Names a warden's search for stops on behalf of one joiner.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CanvassId {
+    pub set: SetId,
+    pub actor: ActorId,
+    pub term: Term,
+    pub number: u64,
 }
 
 impl Turn<'_> {

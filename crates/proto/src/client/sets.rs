@@ -41,9 +41,9 @@ impl Roll {
 fn listed_first(spec: &ChangingSet, is_listed: impl Fn(usize) -> bool) -> (Vec<ActorId>, usize) {
     let (listed, others): (Vec<_>, Vec<_>) = (0..spec.candidates.len()).partition(|&at| is_listed(at));
     let mut candidates: Vec<_> = listed.iter().chain(&others).map(|&at| spec.candidates[at]).collect();
-    // Some shard must hear of a stop to an empty set, and the warden's own is best.
     if listed.is_empty() {
-        candidates.sort_by_key(|actor| actor.shard != spec.warden());
+        let witness = spec.witness();
+        candidates.sort_by_key(|&actor| Some(actor) != witness);
     }
     (candidates, listed.len().max(1).min(spec.candidates.len()))
 }

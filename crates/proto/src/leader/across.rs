@@ -9,12 +9,12 @@ use super::{
     members::frame,
 };
 use crate::{
-    Address, Lane, Part, ShardId, Term, UpperTime,
+    Address, Lane, Part, ShardId, Span, Term, UpperTime,
     group::{GroupMembership, GroupMessage},
     net::frame::{Leadership, Stamp},
     rules::{
-        Timing,
-        across::{Action, Claims, Keeper, Present, REPEAT, RuleMessage, Standing},
+        Rules, Timing,
+        across::{Action, Claims, Keeper, Kept, Present, REPEAT, RuleMessage, Standing, ToKeeper},
     },
     state::{Op, State},
     stream::{Message, MessageId, Party, Slot},
@@ -41,6 +41,10 @@ impl Across {
     fn is_idle(&self, state: &State) -> bool {
         self.claims.is_empty() && self.keeper.is_empty() && state.uses.is_empty()
     }
+}
+
+fn kept<'a>(rules: &'a Rules, state: &'a State) -> Kept<'a> {
+    Kept { rules, cells: &state.cells, loans: &state.loans, permitted: &state.added.permitted }
 }
 
 impl Leading<'_> {
@@ -130,15 +134,9 @@ impl Leading<'_> {
             RuleMessage::Poll(poll) => return self.handle_poll((shard, leader), poll),
             RuleMessage::ToClaimant(word) => across.claims.hear(word, &state.uses, present, &mut actions),
             RuleMessage::ToKeeper(word) => {
-                across.keeper.hear(
-                    word,
-                    &self.leader.rules,
-                    &state.cells,
-                    &state.loans,
-                    present,
-                    &mut actions,
-                );
+                across.keeper.hear(word, kept(&self.leader.rules, state), present, &mut actions)
             }
+            RuleMessage::Recall(recall) => recall.answer(self.leader.shard, state, present, &mut actions),
         }
         self.perform_apart(actions, false);
     }
@@ -151,12 +149,12 @@ impl Leading<'_> {
         if across.sweep_at <= self.now.upper {
             across.sweep_at = self.now.upper + REPEAT / 2;
             across.claims.sweep(&self.state.uses, self.now, &mut actions);
-            across.keeper.sweep(&self.state.loans, self.now, &mut actions);
+            across.keeper.sweep(kept(&self.leader.rules, self.state), self.now, &mut actions);
             self.perform_apart(std::mem::take(&mut actions), true);
             self.give_back_idle_passes();
         }
         if self.has_log_room() {
-            self.leader.across.keeper.serve(&self.leader.rules, &self.state.cells, self.now, &mut actions);
+            self.leader.across.keeper.serve(kept(&self.leader.rules, self.state), self.now, &mut actions);
             self.perform_apart(actions, false);
         }
     }
@@ -209,6 +207,13 @@ impl Leading<'_> {
                     self.log_together(ops, 0);
                 }
                 Action::Use(pass, timing) => self.log(Op::Use { pass, timing: timing.map(Box::new) }),
+                Action::Return(pass, used) => {
+                    let lasts = |turn: Timing| self.state.commands_last(turn.ended.upper, self.now.upper);
+                    let commands_last = used.map_or(Span::ZERO, lasts);
+                    let word = ToKeeper::Return { pass, from: from.0, used, commands_last };
+                    self.perform([Action::Vouch(pass.shard, RuleMessage::ToKeeper(word))], to_all);
+                }
+                Action::Record(op) => self.log(op),
                 Action::Held(number, reason) => {
                     if let Some(item) = self.leader.agenda.get_mut(number) {
                         let is_news = item.held_by.as_deref().is_some_and(|known| *known != reason);

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use super::{Leading, agenda::Item};
 use crate::{
     Priority,
-    rules::{Footprint, Touch},
+    rules::{Footprint, Touch, across::lapsed},
     state::{GuardChange, Op},
     stream::Party,
 };
@@ -25,7 +25,7 @@ impl Leading<'_> {
             .filter(|(stream, _)| matches!(stream.party, Party::Client(_)))
             .filter(|(stream, _)| stream.track.priority() != Priority::Safety)
             .peekable();
-        let permitting = |_| self.leader.rules.permitting(footprint, &self.touches_across(item));
+        let permitting = |_| self.leader.rules.all_permitting(footprint, &self.touches_across(item));
         let cells = commands.peek().map_or_else(Vec::new, permitting);
         for (_, outgoing) in commands.filter(|_| !cells.is_empty()) {
             let (command, expires) = (outgoing.guarded(), outgoing.message.expires());
@@ -33,15 +33,10 @@ impl Leading<'_> {
         }
     }
 
-    /// A turn with this footprint has just been remembered, in the open entry.
-    pub(super) fn withdraw_commands(&mut self, item: &Item, footprint: &Footprint) {
-        let mut closed = self.leader.rules.closed_by(&self.state.cells, footprint, self.now);
-        closed.extend(self.leader.rules.closed_across(&self.touches_across(item)));
-        for cell in closed {
-            let resting = self.state.added.guards.iter().filter(|(_, guard)| guard.rests_on(cell));
-            for slot in resting.map(|(command, _)| command.0).collect::<BTreeSet<_>>() {
-                self.log(Op::Guard(GuardChange::Withdraw { slot, cell }));
-            }
+    /// A turn with this footprint has just been remembered, in the open entry. Keepers see to rules across actors.
+    pub(super) fn withdraw_commands(&mut self, footprint: &Footprint) {
+        for cell in self.leader.rules.closed_by(&self.state.cells, footprint, self.now) {
+            self.state.withdrawals(cell).for_each(|op| self.log(op));
         }
     }
 
@@ -66,12 +61,15 @@ impl Leading<'_> {
         }
     }
 
-    /// Forgets the guards of turns that never counted.
+    /// Forgets the guards of turns that never counted, and what a keeper knew of commands that have expired.
     pub(super) fn sweep_guards(&mut self) {
         let unsent = self.state.added.guards.iter().filter(|(_, guard)| guard.posted.is_none());
         let expired = unsent.filter(|(_, guard)| guard.expires < self.now.upper).map(|(&command, _)| command);
         for command in expired.take(FORGOTTEN_MAX).collect::<Vec<_>>() {
             self.record(Op::Guard(GuardChange::Forget(command)));
+        }
+        for op in lapsed(&self.state.added.permitted, self.now).take(FORGOTTEN_MAX).collect::<Vec<_>>() {
+            self.record(op);
         }
     }
 }

@@ -53,7 +53,7 @@ impl Leading<'_> {
         self.review_at_once_if_due(&changes);
         self.compile_changes(changes).into_iter().for_each(|op| self.log(op));
         if !self.state.added.guards.is_empty() {
-            self.withdraw_commands(item, footprint);
+            self.withdraw_commands(footprint);
         }
     }
 

@@ -4,8 +4,11 @@
 //! it to learn that. Each shard that a broadcast reaches or leaves logs the news with it, and repeats it until the
 //! warden has committed it. A client's broadcast always has some recipient, so some shard hears of it.
 //!
-//! A joiner asks once no sender's roll can lack it any more. A later stop reaches it directly, and the warden knows
-//! of an earlier one unless the news was held up. Such news has the warden *recall* those who have asked since.
+//! A joiner asks once no sender's roll can lack it any more, so a later stop reaches it directly. Before it answers,
+//! the warden [canvasses](crate::sets::Canvasses) every shard to which an earlier one had to go. A stop that had reached none
+//! of those by then has the warden *recall* those who have asked since.
+
+use std::collections::BTreeSet;
 
 use super::Leading;
 use crate::{
@@ -13,7 +16,7 @@ use crate::{
     group::GroupMessage,
     leader::commits::AfterCommit,
     net::frame::Stamp,
-    sets::{self, StopWord, sent_before},
+    sets::{self, CanvassId, StopWord, sent_before},
     state::{Alarm, AlarmChange, Chore, Fact, Op, SetChange},
     stream::{Message, MessageId, Party},
 };
@@ -21,6 +24,8 @@ use crate::{
 const REPEAT: Span = Span::millis(50);
 /// How urgent a joiner's default stop is. It is owed until it counts.
 const STOP_WITHIN: Span = Span::millis(20);
+/// A stop can still be on its way to an actor that left this long ago.
+const IN_FLIGHT: Span = Span::secs(10);
 
 impl Leading<'_> {
     /// The change that owes the warden word of a broadcast, if that is a declared stop or resume.
@@ -94,9 +99,8 @@ impl Leading<'_> {
             self.state.added.set_chores.iter().map(|(&chore, &at)| (chore, at)).collect::<Vec<_>>()
         {
             match chore {
-                Chore::Tell { set, kind, is_stop } if self.warden(set).is_some() => {
-                    let (from, stamp) = (self.leader.shard, Stamp { at: now, moment: self.now });
-                    self.say_to_warden(set, StopWord::News { set, kind, is_stop, at, from, stamp });
+                Chore::Tell { set, .. } if self.warden(set).is_some() => {
+                    self.tell_warden(set, vec![(chore, at)], None)
                 }
                 Chore::Recall { set, actor } if let stops @ [_, ..] = &self.stops_for(set, actor)[..] => {
                     self.say_of_stops(actor.shard, StopWord::Recall { set, actor, stops: stops.into(), at });
@@ -108,21 +112,33 @@ impl Leading<'_> {
 
     pub(super) fn handle_stop_word(&mut self, word: StopWord) {
         match word {
-            StopWord::News { set, kind, is_stop, at, from, stamp } => {
+            StopWord::News { chores, from, stamp, answers } => {
                 let theirs = stamp.timeline(self.host.net.drift_ppm()).at(self.host.net.now());
-                let ours = self.now.before(theirs.since(at));
-                if is_stop {
-                    self.hear_of_stop(set, kind, ours)
-                } else {
-                    self.hear_of_resume(set, kind, ours)
+                for (chore, at) in chores {
+                    let ours = self.now.before(theirs.since(at));
+                    match chore {
+                        Chore::Tell { set, kind, is_stop: true } => self.hear_of_stop(set, kind, ours),
+                        Chore::Tell { set, kind, is_stop: false } => self.hear_of_resume(set, kind, ours),
+                        Chore::Recall { .. } => continue,
+                    }
+                    self.say_of_stops(from, StopWord::Done { chore, at });
                 }
-                self.say_of_stops(from, StopWord::Done { chore: Chore::Tell { set, kind, is_stop }, at });
+                answers.into_iter().for_each(|id| self.hear_canvassed(id, from));
             }
             StopWord::Ask { set, actor, version } => {
-                // A deposed leader might not know of a stop, but it cannot commit this.
-                self.note_fact(Fact::Asked(set, actor), Some(self.now));
-                let stops = self.stops_for(set, actor);
-                self.say_of_stops(actor.shard, StopWord::Answer { set, slot: actor.slot, version, stops });
+                let (shards, now) = (self.witnesses(set), (self.leader.leadership.term, self.now));
+                let canvass = self.leader.sets.canvasses.ask((set, actor, version), now, shards);
+                let (id, unheard) = (canvass.id, canvass.unheard.clone());
+                unheard.into_iter().for_each(|shard| self.say_of_stops(shard, StopWord::Canvass(id)));
+            }
+            StopWord::Canvass(id) => {
+                let chores = self.state.added.set_chores.iter().map(|(&chore, &at)| (chore, at));
+                let chores = chores
+                    .filter(|(chore, _)| matches!(*chore, Chore::Tell { set, .. } if set == id.set))
+                    .collect();
+                // A deposed leader might not know of a stop, but it cannot commit even nothing.
+                self.record(Op::Nothing);
+                self.tell_warden(id.set, chores, Some(id));
             }
             StopWord::Answer { set, slot, version, stops } => self.hear_warden((slot, set), version, stops),
             StopWord::Recall { set, actor, stops, at } => {
@@ -140,6 +156,29 @@ impl Leading<'_> {
                 }
             }
         }
+    }
+
+    fn tell_warden(&mut self, set: SetId, chores: Vec<(Chore, Moment)>, answers: Option<CanvassId>) {
+        let (from, stamp) = (self.leader.shard, Stamp { at: self.host.net.now(), moment: self.now });
+        self.say_to_warden(set, StopWord::News { chores, from, stamp, answers });
+    }
+
+    /// Every stop since the last canvass came from or had to go to one of these shards. Only a keeper can find a set
+    /// empty and send nothing, and a client then writes to the set's witness.
+    fn witnesses(&self, set: SetId) -> BTreeSet<ShardId> {
+        let Some(spec) = self.host.net.cluster.changing_sets.get(&set) else { return BTreeSet::new() };
+        let last = self.state.added.set_facts.get(&Fact::Canvassed(set)).copied().unwrap_or_default();
+        let members = self.recipients(set, last + (Span::ZERO - IN_FLIGHT)).into_iter().chain(spec.witness());
+        members.map(|actor| actor.shard).chain(spec.keepers.iter().copied()).collect()
+    }
+
+    fn hear_canvassed(&mut self, id @ CanvassId { set, actor, .. }: CanvassId, from: ShardId) {
+        let Some(canvass) = self.leader.sets.canvasses.hear(id, from) else { return };
+        self.note_fact(Fact::Canvassed(set), Some(canvass.began));
+        // A deposed leader might not know of a stop, but it cannot commit this.
+        self.note_fact(Fact::Asked(set, actor), Some(self.now));
+        let (version, stops) = (canvass.version, self.stops_for(set, actor));
+        self.say_of_stops(actor.shard, StopWord::Answer { set, slot: actor.slot, version, stops });
     }
 
     fn hear_of_stop(&mut self, set: SetId, stop: Kind, at: Moment) {

@@ -9,13 +9,13 @@ use crate::{
     group::GroupMessage,
     net::frame::Frame,
     program::Effect,
-    sets::{self, LEASE, SetWord},
+    sets::{self, Canvasses, LEASE, SetWord},
     state::{Enrolment, Op, Place, SetChange, Standing, Timer},
     stream::{Message, Party},
 };
 
 const REPEAT: Span = Span::millis(100);
-/// What news of a stop is given to reach the warden, with room for a takeover and two repeats.
+/// What a stop that was sent on the last roll without the joiner is given to reach a member.
 const NEWS_WITHIN: Span = Span::millis(150);
 
 #[derive(Debug, Default)]
@@ -23,6 +23,7 @@ pub(super) struct Sets {
     /// Actors whose places are not yet as they want them.
     pub restless: BTreeSet<u32>,
     announcements: BTreeMap<(u32, SetId), Announcement>,
+    pub canvasses: Canvasses,
     pub repeat_chores_at: Instant,
     /// The time of each actor's last recall, by which its copies are known.
     pub recalled: BTreeMap<(u32, SetId), Moment>,
@@ -36,10 +37,8 @@ struct Announcement {
     repeat_at: Instant,
     /// By then every roll that is older than the last keeper's answer has run out.
     leases_end: LowerTime,
-    /// How often the warden has been asked which stops the set is under, and its answer.
-    asked: u32,
+    /// The warden's word on which stops the set is under.
     stops: Option<Vec<Kind>>,
-    has_waited_again: bool,
 }
 
 impl Leading<'_> {
@@ -216,22 +215,15 @@ impl Leading<'_> {
             self.stop_joiner(actor, &stops);
             return true;
         } else if announcement.repeat_at <= now && announcement.leases_end + NEWS_WITHIN <= self.now.lower {
-            (announcement.repeat_at, announcement.asked) = (now + REPEAT, announcement.asked + 1);
+            announcement.repeat_at = now + REPEAT;
             self.ask_warden(set, actor, version);
         }
         false
     }
 
     pub(super) fn hear_warden(&mut self, joiner: (u32, SetId), version: u64, stops: Vec<Kind>) {
-        let is_awaited =
-            |announcement: &&mut Announcement| announcement.version == version && announcement.asked > 0;
-        let Some(announcement) = self.leader.sets.announcements.get_mut(&joiner).filter(is_awaited) else {
-            return;
-        };
-        if announcement.asked > 1 && !std::mem::replace(&mut announcement.has_waited_again, true) {
-            // What held up the answer may have held up news too.
-            (announcement.asked, announcement.leases_end) = (0, self.now.lower);
-        } else {
+        let announcement = self.leader.sets.announcements.get_mut(&joiner);
+        if let Some(announcement) = announcement.filter(|it| it.version == version) {
             announcement.stops = Some(stops);
         }
     }
@@ -250,9 +242,7 @@ impl Leading<'_> {
                 unaware: keepers.clone(),
                 repeat_at: now,
                 leases_end: LowerTime::NEVER,
-                asked: 0,
                 stops: None,
-                has_waited_again: false,
             });
         if announcement.unaware.is_empty() {
             return Some(announcement.leases_end);

@@ -1,6 +1,6 @@
 //! What a leader asks of the rules besides the gate: about a turn's limit, and about turns that are no message.
 
-use super::{Footprint, Form, Match, Role, Rule, Rules, Subject, Touch, cells::Cells};
+use super::{Cell, Change, Footprint, Form, Match, Role, Rule, Rules, Subject, Timing, Touch, cells::Cells};
 use crate::{Kind, Moment, Reason, UpperTime};
 
 impl Rules {
@@ -43,15 +43,19 @@ impl Rules {
     }
 
     /// The cells that permitted a turn, and that a later one can close. A place that it took itself stays its own.
-    pub(crate) fn permitting(&self, footprint: &Footprint, shared: &[Touch]) -> Vec<u64> {
-        let touches = || footprint.binding.iter().chain(shared);
+    pub(crate) fn permitting(&self, touches: &[Touch]) -> Vec<u64> {
         let is_closable = |touch: &&Touch| {
             let Some((rule, closer)) = self.closer(touch) else { return false };
             touch.role == Role::Gated
                 && rule.patterns.iter().any(|(role, _)| *role == closer)
-                && !touches().any(|own| own.cell == touch.cell && own.role == closer)
+                && !touches.iter().any(|own| own.cell == touch.cell && own.role == closer)
         };
-        touches().filter(is_closable).map(|touch| touch.cell.fingerprint()).collect()
+        touches.iter().filter(is_closable).map(|touch| touch.cell.fingerprint()).collect()
+    }
+
+    /// Likewise for all of a turn's rules.
+    pub(crate) fn all_permitting(&self, footprint: &Footprint, shared: &[Touch]) -> Vec<u64> {
+        [self.permitting(&footprint.binding), self.permitting(shared)].concat()
     }
 
     /// For a message that may run now: a rule that held it then, or since.
@@ -64,25 +68,28 @@ impl Rules {
 
     /// The cells that a turn, which they now remember, has closed.
     pub(crate) fn closed_by(&self, cells: &Cells, footprint: &Footprint, now: Moment) -> Vec<u64> {
-        let closes = |touch: &&Touch| {
-            let gated = || Touch { role: Role::Gated, ..(*touch).clone() };
-            self.closer(touch).is_some_and(|(rule, closer)| {
-                touch.role == closer && rule.verdict(cells.get(&touch.cell), &gated(), now).is_err()
-            })
-        };
+        let closes = |touch: &&Touch| self.has_closed(touch, cells.get(&touch.cell), now);
         footprint.binding.iter().filter(closes).map(|touch| touch.cell.fingerprint()).collect()
     }
 
-    /// The cells of rules across actors that a turn closes, whatever their keepers have in them.
-    pub(crate) fn closed_across(&self, shared: &[Touch]) -> Vec<u64> {
-        let closes = |touch: &&Touch| match self.closer(touch).filter(|(_, closer)| touch.role == *closer) {
-            Some((Rule { form: Form::Interlock { at_most, .. }, .. }, _)) => {
-                at_most.is_none_or(|most| most == 1)
-            }
-            Some(_) => !shared.iter().any(|own| own.cell == touch.cell && own.role == Role::Starts),
-            None => false,
+    /// The cells that a turn would close if it ran now.
+    pub(crate) fn would_close(&self, cells: &Cells, touches: &[Touch], now: Moment) -> Vec<u64> {
+        let changes = self.record(cells, touches, &Timing { sent: now, started: now, ended: now }, false);
+        let closes = |touch: &&Touch| {
+            let changed = changes.iter().find_map(|change| match change {
+                Change::Set(key, cell) if *key == touch.cell => Some(cell.as_ref()),
+                _ => None,
+            });
+            self.has_closed(touch, changed.unwrap_or(cells.get(&touch.cell)), now)
         };
-        shared.iter().filter(closes).map(|touch| touch.cell.fingerprint()).collect()
+        touches.iter().filter(closes).map(|touch| touch.cell.fingerprint()).collect()
+    }
+
+    /// Whether this is a role that closes its cell, and has left it closed.
+    fn has_closed(&self, touch: &Touch, after: Option<&Cell>, now: Moment) -> bool {
+        let gated = || Touch { role: Role::Gated, ..touch.clone() };
+        self.closer(touch)
+            .is_some_and(|(rule, closer)| touch.role == closer && rule.verdict(after, &gated(), now).is_err())
     }
 
     /// The rule of a cell, and the role that closes it.

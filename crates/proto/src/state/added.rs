@@ -67,6 +67,7 @@ added! {
     21 => alarms: super::journal::Table<u64, super::alarms::OwedAlarm>,
     22 => guards: super::journal::Table<super::guards::Guarded, super::guards::Guard>,
     23 => timer_lists: super::journal::Table<u32, crate::timer_lists::TimerList>,
+    24 => permitted: super::journal::Table<u64, Vec<(crate::ShardId, crate::LowerTime)>>,
     /// Each with the entry that put it here.
     40 => gateways: super::Table<crate::EndpointId, (u64, super::Gateway)>,
     41 => commands: super::Windows<crate::brake::Line, super::Issued>,

@@ -4,11 +4,13 @@
 //! window or a new leader. If a rule that permitted the turn closes meanwhile, they are *withdrawn*: one that is not
 //! in an outbox yet never gets there, and of one that is, no further copy can be handed over.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use super::{Event, Events, Outgoing, State};
+use super::{Event, Events, Op, Outgoing, State};
 use crate::{
-    Reason, Ticket, UpperTime,
+    LowerTime, Reason, ShardId, Span, Ticket, UpperTime,
     stream::{MessageId, Party, Status},
 };
 
@@ -38,10 +40,15 @@ pub(crate) enum GuardChange {
     },
     /// It has expired without being sent.
     Forget(Guarded),
+    /// A keeper's row of [`Permitted`](crate::rules::across::Permitted).
+    Permitted {
+        cell: u64,
+        shards: Vec<(ShardId, LowerTime)>,
+    },
 }
 
 impl Guard {
-    pub(crate) fn rests_on(&self, cell: u64) -> bool {
+    fn rests_on(&self, cell: u64) -> bool {
         !self.is_withdrawn && self.cells.contains(&cell)
     }
 }
@@ -72,7 +79,29 @@ impl State {
                 }
             }
             GuardChange::Forget(command) => guards.set(index, command, None),
+            GuardChange::Permitted { cell, ref shards } => {
+                self.added.permitted.set(index, cell, (!shards.is_empty()).then(|| shards.clone()));
+            }
         }
+    }
+
+    /// The changes that withdraw what rests on this cell.
+    pub(crate) fn withdrawals(&self, cell: u64) -> impl Iterator<Item = Op> + use<> {
+        let resting = self.added.guards.iter().filter(|(_, guard)| guard.rests_on(cell));
+        let slots: BTreeSet<_> = resting.map(|(command, _)| command.0).collect();
+        slots.into_iter().map(move |slot| Op::Guard(GuardChange::Withdraw { slot, cell }))
+    }
+
+    /// Whether a command that was sent after this time rests on the cell.
+    pub(crate) fn has_permitted_since(&self, cell: u64, time: UpperTime) -> bool {
+        self.added.guards.iter().any(|(command, guard)| command.2 > time && guard.rests_on(cell))
+    }
+
+    /// For how long a command that was sent by then can still leave.
+    pub(crate) fn commands_last(&self, sent_by: UpperTime, now: UpperTime) -> Span {
+        let standing =
+            self.added.guards.iter().filter(|(command, it)| command.2 <= sent_by && !it.is_withdrawn);
+        standing.map(|(_, guard)| guard.expires - now).fold(Span::ZERO, Span::max)
     }
 
     pub(super) fn is_withdrawn(&self, outgoing: &Outgoing) -> bool {

@@ -59,6 +59,8 @@ pub(crate) enum Fact {
     Stopped(SetId, Kind),
     Resumed(SetId, Kind),
     Asked(SetId, ActorId),
+    /// When the last canvass began that every shard answered.
+    Canvassed(SetId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -124,7 +124,8 @@ fn check_trips(books: &Books<'_>, actor: u32, own: &[Order<'_>], tally: &mut Tal
     }
 }
 
-/// A shard's leader does not send a command for the first time once it has itself closed the rule that permitted it.
+/// A shard's leader does not send a command for the first time once the rule that permitted it has closed, unless
+/// it has been deposed without knowing.
 fn check_closing(books: &Books<'_>, spec: &Spec, runs: &[Run], order: &Order<'_>, tally: &mut Tally) {
     let closer = match spec.shape {
         Shape::Interlock { at_most: None, .. } if spec.a != spec.b => spec.a,
@@ -132,23 +133,32 @@ fn check_closing(books: &Books<'_>, spec: &Spec, runs: &[Run], order: &Order<'_>
         _ => return,
     };
     let (left, node) = books.record.left[&order.note];
-    let closes =
-        |run: &&Run| spec.matches(closer, run) && spec.relates(run, order.turn) && run.node == node.0;
+    let is_own = |run: &Run| actor(run.actor).shard == actor(order.turn.actor).shard;
+    let is_current = |run: &Run| {
+        let leads = |other: &&Run| is_own(other) && order.turn.precedes(other) && other.started < left;
+        if is_own(run) {
+            run.node == node.0
+        } else {
+            books.turns.iter().filter(leads).all(|it| it.node == node.0)
+        }
+    };
+    let closes = |run: &&Run| spec.matches(closer, run) && spec.relates(run, order.turn) && is_current(run);
     for run in runs.iter().filter(closes).filter(|run| order.turn.precedes(run) && run.ended < spec.era.end) {
         let is_delivered = |(_, report): &&(_, &tidegate_proto::Report)| {
             report.to == tidegate_proto::Address::Actor(actor(run.actor))
                 && matches!(report.outcome, Outcome::Delivered(_))
         };
-        let is_own = actor(run.actor).shard == actor(order.turn.actor).shard && spec.binds(run) == Some(true);
-        if let Some((known, _)) = books.reports(run.note).iter().find(is_delivered).filter(|_| is_own) {
+        let delivered =
+            books.reports(run.note).iter().find(is_delivered).filter(|_| spec.binds(run) == Some(true));
+        if let Some((reported, _)) = delivered {
+            let known = if spec.shared { &run.started } else { reported };
             let had_left = left <= *known + DOUBT / 10;
-            check!(
-                tally,
-                "a closing withdraws commands",
-                had_left,
-                "r{}: {order:?} left at {left:?}, after {run:?}",
-                spec.number
-            );
+            let evidence = || format!("r{}: {order:?} left at {left:?}, after {run:?}", spec.number);
+            if is_own(run) {
+                check!(tally, "a closing withdraws commands", had_left, "{}", evidence());
+            } else {
+                check!(tally, "so does one in another shard", had_left, "{}", evidence());
+            }
         }
     }
 }

@@ -105,7 +105,7 @@ fn check_watchdog(spec: &Spec, turns: &[Run], tally: &mut Tally) {
     }
 }
 
-/// An actor with a trip that joins a zone after its last stop is stopped too, and before `joined` if all is well.
+/// An actor with a trip that joins a zone after its last stop is stopped too, before `joined`.
 fn check_joiners(spec: &Spec, books: &Books<'_>, tally: &mut Tally) {
     let Shape::Trip = spec.shape else { return };
     let is_joiner = |run: &&Run| spec.matches(JOIN, run) && run.inside[run.key as usize] == Some(false);
@@ -116,12 +116,11 @@ fn check_joiners(spec: &Spec, books: &Books<'_>, tally: &mut Tally) {
         let posts =
             |kind| books.posts().filter(move |(_, it)| it.kind == kind && it.way == Way::Broadcast(join.key));
         let resumed = posts(RESUME).map(|(_, post)| post.sent).max().unwrap_or_default();
-        let has_run = |note| books.turns_of(note).iter().any(|run| run.precedes(joined));
+        let has_run = |note| books.turns_of(note).iter().any(|run| run.precedes(join));
         let stands =
             |(note, post): &(u32, &Post)| resumed < post.sent && post.sent < join.started && has_run(*note);
         let Some((_, stop)) = posts(STOP).find(stands) else { continue };
-        let is_calm = !books.record.is_upset(stop.sent, joined.started);
-        let is_stopped = later().any(|run| run.is(STOP) && (run.precedes(joined) || !is_calm));
+        let is_stopped = later().any(|run| run.is(STOP) && run.precedes(joined));
         check!(tally, "a joiner is stopped", is_stopped, "{join:?}, {joined:?}, {stop:?}");
     }
 }

@@ -95,19 +95,25 @@ fn a_watchdogs_stop_for_an_empty_zone_waits_for_a_joiner() {
 }
 
 #[test]
-fn news_of_a_stop_that_was_held_up_still_stops_the_joiner() {
-    let mut trial = with_trips(0, &[]);
-    // The only member is led from a node that cannot reach the warden.
-    assert_eq!(trial.attempt(2, JOIN, YARD), None);
-    trial.keep_only(&[]);
-    let cut = trial.world.impair_each(|from, to| match (from, to) {
-        (Peer::Node(NodeId(2)), Peer::Node(NodeId(3..))) => tidegate_sim::Conditions::CUT,
-        _ => tidegate_sim::Conditions::PERFECT,
-    });
-    trial.tell_yard(STOP);
-    trial.go(JOIN);
-    trial.world.heal(cut);
-    assert_eq!(trial.rovers_day(), ["joined", "default stop"]);
+fn a_join_waits_for_every_shard_that_may_have_heard_a_stop() {
+    for (leaves, fails) in [(false, 0), (true, 0), (false, 1), (true, 2)] {
+        let mut trial = with_trips(0, &[]);
+        // The only member is led from a node that cannot reach the warden.
+        assert_eq!(trial.attempt(2, JOIN, YARD), None);
+        trial.keep_only(&[]);
+        let cut = trial.world.impair_each(|from, to| match (from, to) {
+            (Peer::Node(NodeId(2)), Peer::Node(NodeId(3..))) => tidegate_sim::Conditions::CUT,
+            _ => tidegate_sim::Conditions::PERFECT,
+        });
+        trial.tell_yard(STOP);
+        if leaves {
+            assert_eq!(trial.attempt(2, LEAVE, YARD), None);
+        }
+        trial.go(JOIN);
+        trial.world.heal(cut);
+        trial.fail(fails);
+        assert_eq!(trial.rovers_day(), ["default stop", "joined"], "{leaves} {fails}");
+    }
 }
 
 #[test]

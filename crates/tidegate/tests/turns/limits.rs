@@ -142,3 +142,29 @@ fn no_command_of_an_earlier_turn_follows_an_alarms_stop_to_the_motor() {
     }
     assert!(superseded > 0, "no pause caught a turn before its verdict");
 }
+
+#[test]
+fn a_lost_command_is_not_repeated_once_another_shard_has_closed_its_rule() {
+    let rules = [
+        "requires = [{ message = 'drive', after = 'permit', revoked_by = 'revoke', shared = true }]",
+        "interlock = [{ message = 'drive', after = 'revoke', until = 'permit', shared = true }]",
+        "interlock = [{ message = 'drive', after = 'revoke', until = 'permit', shared = true, at_most = 2 }]",
+    ];
+    for (rule, killed, closings) in rules.into_iter().flat_map(|rule| {
+        [(None, 2), (Some(0), 2), (Some(1), 2), (Some(2), 2), (None, 1), (None, 0)]
+            .map(|(killed, n)| (rule, killed, n))
+    }) {
+        let mut site = Site::new(rule);
+        assert!(site.passes(0, &Permit::default()));
+        site.run(0, &[later("drive", 100, 0, &[Step::Command])]);
+        (1..=closings).for_each(|machine| site.run(machine, &[later("revoke", 250, 200, &[])]));
+        let cut = site.sim.world().partition((0..3).map(node).collect::<Vec<Peer>>());
+        site.sim.run_for(millis(180));
+        killed.into_iter().for_each(|killed| site.sim.world().kill(node(killed)));
+        site.sim.run_for(millis(400));
+        site.sim.world().heal(cut);
+        let is_closed = closings > usize::from(rule.contains("at_most"));
+        assert_eq!(site.watch(0, 1500).len(), usize::from(!is_closed), "{rule} {killed:?} {closings}");
+        assert_eq!(site.state(0).reports, if is_closed { vec![SUPERSEDED] } else { Vec::new() }, "{rule}");
+    }
+}

@@ -67,12 +67,8 @@ impl Claim {
         if let Some(&(keeper, _)) = self.asking() {
             out.push(Action::Say(keeper, RuleMessage::ToKeeper(ToKeeper::Withdraw { claim: self.id })));
         }
-        out.extend(self.passes.drain(..).map(|pass| give_back(pass, self.id.shard, None)));
+        out.extend(self.passes.drain(..).map(|pass| Action::Return(pass, None)));
     }
-}
-
-fn give_back(pass: Serial, from: ShardId, used: Option<Timing>) -> Action {
-    Action::Vouch(pass.shard, RuleMessage::ToKeeper(ToKeeper::Return { pass, from, used }))
 }
 
 impl Claims {
@@ -149,7 +145,7 @@ impl Claims {
     /// The message's turn is being logged.
     pub(crate) fn spend(&mut self, message: u64, timing: Timing, out: &mut Vec<Action>) {
         for pass in self.take(message).into_iter().flat_map(|claim| claim.passes) {
-            out.extend([Action::Use(pass, Some(timing)), give_back(pass, self.serial.shard, Some(timing))]);
+            out.extend([Action::Use(pass, Some(timing)), Action::Return(pass, Some(timing))]);
         }
     }
 
@@ -190,7 +186,7 @@ impl Claims {
                 }
                 // A later leader may have made the claim, and only that one can answer for it.
                 None if id.term > term => {}
-                None => out.push(give_back(pass, id.shard, uses.get(&pass).map(|timing| **timing))),
+                None => out.push(Action::Return(pass, uses.get(&pass).map(|timing| **timing))),
             },
             ToClaimant::Returned { pass } if uses.contains_key(&pass) => out.push(Action::Use(pass, None)),
             ToClaimant::Returned { .. } => {}
@@ -238,6 +234,6 @@ impl Claims {
             .filter(|claim| claim.repeat_at <= now.upper)
             .for_each(|claim| claim.ask(now.upper, out));
         let unconfirmed = uses.iter().filter(|(_, timing)| timing.ended.upper + REPEAT <= now.upper);
-        out.extend(unconfirmed.map(|(&pass, timing)| give_back(pass, self.serial.shard, Some(**timing))));
+        out.extend(unconfirmed.map(|(&pass, timing)| Action::Return(pass, Some(**timing))));
     }
 }

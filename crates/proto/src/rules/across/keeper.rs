@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Action, GroupPlace, Loan, Present, RENEW, REPEAT, RuleMessage, Serial, ToClaimant, ToKeeper};
+use super::{
+    Action, GroupPlace, Loan, Permitted, Present, RENEW, REPEAT, RuleMessage, Serial, ToClaimant, ToKeeper,
+};
 use crate::{
     ActorId, LowerTime, Moment, Reason, ShardId, Span, Term, UpperTime,
     rules::{CellKey, Cells, Form, Gate, Rule, Rules, Timing, Touch},
@@ -15,6 +17,15 @@ const MARGIN: Span = Span::millis(2);
 
 /// The logged passes that are out.
 pub(crate) type Loans = FxHashMap<Serial, Box<Loan>>;
+
+/// What a keeper has in its log, and the rules that it keeps.
+#[derive(Clone, Copy)]
+pub(crate) struct Kept<'a> {
+    pub rules: &'a Rules,
+    pub cells: &'a Cells,
+    pub loans: &'a Loans,
+    pub permitted: &'a Permitted,
+}
 
 /// One leadership's queues. Claimants renew their places, so none of this is logged.
 pub(crate) struct Keeper {
@@ -51,6 +62,21 @@ impl Loan {
     fn offer(&self, pass: Serial) -> Action {
         let word = ToClaimant::Pass { claim: self.claim, pass, until: self.until };
         Action::Vouch(self.claim.shard, RuleMessage::ToClaimant(word))
+    }
+
+    /// Offers the pass, unless commands have to be withdrawn first.
+    fn advance(
+        &self,
+        pass: Serial,
+        kept: Kept<'_>,
+        now: Moment,
+        say: fn(ShardId, RuleMessage) -> Action,
+    ) -> Vec<Action> {
+        let recalls = self.recalls(pass, kept, now);
+        if recalls.is_empty() {
+            return vec![self.offer(pass)];
+        }
+        recalls.into_iter().map(|(shard, recall)| say(shard, RuleMessage::Recall(recall))).collect()
     }
 
     /// The turn's times on the keeper's timeline. It lay between the loan and now.
@@ -102,15 +128,8 @@ impl Keeper {
         self.waiters.is_empty() && self.borrowers.is_empty()
     }
 
-    pub(crate) fn hear(
-        &mut self,
-        word: ToKeeper,
-        rules: &Rules,
-        cells: &Cells,
-        loans: &Loans,
-        present: Present,
-        out: &mut Vec<Action>,
-    ) {
+    pub(crate) fn hear(&mut self, word: ToKeeper, kept: Kept<'_>, present: Present, out: &mut Vec<Action>) {
+        let Kept { rules, cells, loans, .. } = kept;
         match word {
             ToKeeper::Claim { claim, .. } if self.borrowers.contains(&claim) => {}
             ToKeeper::Claim { claim, actor, touches, deadline } => {
@@ -140,11 +159,22 @@ impl Keeper {
                     },
                 );
             }
+            // Its pass will come back unused, so it need not wait for a recall.
+            ToKeeper::Withdraw { claim } if self.borrowers.contains(&claim) => {
+                out.extend(loans.iter().find(|(_, it)| it.claim == claim).map(|(&pass, it)| it.offer(pass)));
+            }
             ToKeeper::Withdraw { claim } => drop(self.remove(claim)),
+            ToKeeper::Recalled { recall, from } => {
+                let cleared = recall.note_answer(from, kept, present.ours, out);
+                out.extend(cleared.map(|(pass, loan)| loan.offer(pass)));
+            }
             // Only a leader that is as late as the lender is sure to know of the loan.
             ToKeeper::Return { pass, .. } if pass.term > self.serial.term => {}
-            ToKeeper::Return { pass, from, used } => {
+            ToKeeper::Return { pass, from, used, commands_last } => {
                 if let Some(loan) = loans.get(&pass) {
+                    if commands_last > Span::ZERO {
+                        loan.note_commands(commands_last, kept, present.ours, out);
+                    }
                     let (timing, is_old) =
                         (used.map(|it| loan.timing(it, present, cells)), pass.term < self.serial.term);
                     let changes = timing.map(|timing| rules.record(cells, &loan.touches, &timing, is_old));
@@ -175,31 +205,24 @@ impl Keeper {
     }
 
     /// Moves the queues that can move. Every earlier action must have been applied to `cells`.
-    pub(crate) fn serve(&mut self, rules: &Rules, cells: &Cells, now: Moment, out: &mut Vec<Action>) {
+    pub(crate) fn serve(&mut self, kept: Kept<'_>, now: Moment, out: &mut Vec<Action>) {
         while let Some(cell) = self.stirred.pop_first() {
             let queue = self.queues.get(&cell).cloned().unwrap_or_default();
-            match rules.rule(cell.rule) {
+            match kept.rules.rule(cell.rule) {
                 Some(rule) if matches!(rule.form, Form::Atomic { .. }) => {
                     while self.gather(rule, &queue, now, out) {}
                     let reason = rule.reason(&cell.key);
                     queue.iter().for_each(|&claim| self.hold(claim, LowerTime::NEVER, &reason, out));
                 }
-                _ => _ = queue.into_iter().any(|claim| self.lend(claim, rules, cells, now, out)),
+                _ => _ = queue.into_iter().any(|claim| self.lend(claim, kept, now, out)),
             }
         }
     }
 
-    fn lend(
-        &mut self,
-        claim: Serial,
-        rules: &Rules,
-        cells: &Cells,
-        now: Moment,
-        out: &mut Vec<Action>,
-    ) -> bool {
+    fn lend(&mut self, claim: Serial, kept: Kept<'_>, now: Moment, out: &mut Vec<Action>) -> bool {
         let free = |waiter: &&Waiter| !cells_of(&waiter.touches).any(|cell| self.lent.contains(cell));
         let Some(waiter) = self.waiters.get(&claim).filter(free) else { return false };
-        let until = match rules.judge(cells, &waiter.touches, now) {
+        let until = match kept.rules.judge(kept.cells, &waiter.touches, now) {
             Gate::Open { until } => until,
             Gate::Closed { retry, reason } => {
                 self.hold(claim, retry, &reason, out);
@@ -210,8 +233,9 @@ impl Keeper {
             (self.serial.next(), Loan { claim, touches: waiter.touches.clone(), since: now, until });
         self.remove(claim);
         self.note(&loan);
-        let offer = loan.offer(pass);
-        out.extend([Action::Lend(pass, Box::new(loan)), offer]);
+        let next = loan.advance(pass, kept, now, Action::Say);
+        out.push(Action::Lend(pass, Box::new(loan)));
+        out.extend(next);
         true
     }
 
@@ -267,7 +291,7 @@ impl Keeper {
     }
 
     /// Forgets claims that are not renewed, and says again what may have been lost.
-    pub(crate) fn sweep(&mut self, loans: &Loans, now: Moment, out: &mut Vec<Action>) {
+    pub(crate) fn sweep(&mut self, kept: Kept<'_>, now: Moment, out: &mut Vec<Action>) {
         let silent = self.waiters.iter().filter(|(_, waiter)| waiter.heard + RENEW * 3 < now.upper);
         for claim in silent.map(|(&claim, _)| claim).collect::<Vec<_>>() {
             self.remove(claim);
@@ -275,8 +299,8 @@ impl Keeper {
         for waiter in self.waiters.values().filter(|waiter| waiter.retry <= now.lower) {
             self.stirred.extend(cells_of(&waiter.touches).cloned());
         }
-        let overdue = loans.iter().filter(|(_, loan)| loan.since.upper + REPEAT <= now.upper);
-        out.extend(overdue.map(|(&pass, loan)| loan.offer(pass)));
+        let overdue = kept.loans.iter().filter(|(_, loan)| loan.since.upper + REPEAT <= now.upper);
+        out.extend(overdue.flat_map(|(&pass, loan)| loan.advance(pass, kept, now, Action::Insist)));
     }
 }
 

@@ -10,16 +10,18 @@
 
 mod claims;
 mod keeper;
+mod recalls;
 
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
     claims::{Claims, Standing},
-    keeper::Keeper,
+    keeper::{Keeper, Kept},
+    recalls::{Permitted, Recall, lapsed},
 };
 use super::{Change, OVERHEAD, Poll, Timing, Touch};
-use crate::{ActorId, Moment, Reason, ShardId, Span, Term, UpperTime};
+use crate::{ActorId, Moment, Reason, ShardId, Span, Term, UpperTime, state::Op};
 
 /// What has had no answer for this long is said again.
 pub(crate) const REPEAT: Span = Span::millis(10);
@@ -47,13 +49,31 @@ pub(crate) enum RuleMessage {
     ToKeeper(ToKeeper),
     ToClaimant(ToClaimant),
     Poll(Poll),
+    Recall(Recall),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToKeeper {
-    Claim { claim: Serial, actor: ActorId, touches: Vec<Touch>, deadline: UpperTime },
-    Withdraw { claim: Serial },
-    Return { pass: Serial, from: ShardId, used: Option<Timing> },
+    Claim {
+        claim: Serial,
+        actor: ActorId,
+        touches: Vec<Touch>,
+        deadline: UpperTime,
+    },
+    Withdraw {
+        claim: Serial,
+    },
+    /// With how long the commands of its turn can still leave.
+    Return {
+        pass: Serial,
+        from: ShardId,
+        used: Option<Timing>,
+        commands_last: Span,
+    },
+    Recalled {
+        recall: Recall,
+        from: ShardId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,6 +136,9 @@ pub(crate) enum Action {
     /// The end of a loan and what its turn did to the cells, which count together or not at all.
     TakeBack(Serial, Vec<Change>),
     Use(Serial, Option<Timing>),
+    /// Vouch for the return of a pass, with its turn's times if it was used.
+    Return(Serial, Option<Timing>),
+    Record(Op),
     Held(u64, Reason),
     /// The message has its passes.
     Wake(u64),
@@ -128,6 +151,7 @@ impl Action {
         match self {
             Self::Lend(_, loan) => OVERHEAD + serialized_size(loan).unwrap_or(0),
             Self::Use(..) | Self::Join(..) => OVERHEAD,
+            Self::Record(op) => op.bytes(),
             _ => 0,
         }
     }
