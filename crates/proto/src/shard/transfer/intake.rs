@@ -45,6 +45,10 @@ impl Intake {
         if let Self::Working(offered) = self { Some(**offered) } else { None }
     }
 
+    pub(super) fn is_fetching(&self, edition: Edition) -> bool {
+        matches!(self, Self::Fetching(fetching) if fetching.offered.edition == edition)
+    }
+
     fn is_stalled(&self, now: Instant) -> bool {
         matches!(self, Self::Fetching(fetching) if now - fetching.progressed > STALLED_AFTER)
     }
@@ -95,9 +99,7 @@ impl Shard {
             Intake::Idle | Intake::Pulling(..) => true,
             Intake::Fetching(own) => {
                 let own = own.offered.edition;
-                // A source has one offer at a time.
-                own != edition
-                    && (intake.is_stalled(now) || own.position.index < base || own.source == edition.source)
+ own != edition && (intake.is_stalled(now) || own.position.index < base)
             }
             Intake::Working(_) | Intake::Decoded(_) => false,
         };

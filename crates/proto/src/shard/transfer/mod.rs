@@ -59,6 +59,11 @@ pub(crate) enum Transfer {
         bytes: Blob,
         is_pressing: bool,
     },
+    /// Answers a fetch of what is not on offer any more.
+    Withdrawn {
+        edition: Edition,
+        ticket: u64,
+    },
     /// The leader sends entries only when it is asked.
     Behind,
     Pull {
@@ -228,6 +233,12 @@ impl Shard {
                 host.pacer.refund(&host.net, if is_pressing { bytes.len() as u32 } else { 0 });
                 host.pacer.handle_answer(now, ticket);
                 transfers.intake.handle_chunk(now, edition, offset, &bytes);
+            }
+            Transfer::Withdrawn { edition, ticket } => {
+                host.pacer.handle_answer(now, ticket);
+                if transfers.intake.is_fetching(edition) {
+                    self.set_intake(host, Intake::Idle);
+                }
             }
             Transfer::Behind if is_leader => match transfers.intake {
                 Intake::Pulling(ref mut told, _) => *told = now,

@@ -167,7 +167,7 @@ impl Shard {
     ) {
         let offer = self.snapshots.transfers.offer.as_ref().filter(|offer| offer.edition == edition);
         let Some((offer, bytes)) = offer.and_then(|it| Some((it, it.read(offset as usize, bytes)?))) else {
-            return;
+            return self.send_transfer(host, node, Transfer::Withdrawn { edition, ticket });
         };
         // Bulk is refused once the kept log is half full. The fetch should end in time for the rest of the catch-up.
         let filled = self.replica.log().bytes_after(edition.position.index) as f64
