@@ -55,6 +55,8 @@ pub enum Effect {
     },
     SlowDisk {
         delay: Duration,
+        /// With this, it also does one sync at a time.
+        bytes_per_s: Option<u64>,
     },
     FullDisk,
     FailedSync,
@@ -227,6 +229,7 @@ pub(crate) struct FaultTable {
     delay: Option<Length>,
     jitter: Option<Length>,
     loss: Option<Share>,
+    mb_per_s: Option<f64>,
     by: Option<SignedNanos>,
     ppm: Option<f64>,
     factor: Option<f64>,
@@ -339,7 +342,13 @@ impl FaultTable {
                 (Effect::SlowLink { delay, jitter, loss, one_way }, &["delay", "jitter", "loss", "one_way"])
             }
             Action::SlowDisk => {
-                (Effect::SlowDisk { delay: needed(self.delay, "delay", "\"200ms\"")?.0 }, &["delay"])
+                let is_sound = self.mb_per_s.is_none_or(|rate| (0.1..=1e6).contains(&rate));
+                require(is_sound, "mb_per_s", "must be from 0.1 to 1000000")?;
+                let (delay, rate) = (needed(self.delay, "delay", "\"200ms\"")?.0, self.mb_per_s);
+                (
+                    Effect::SlowDisk { delay, bytes_per_s: rate.map(|rate| (rate * 1e6) as u64) },
+                    &["delay", "mb_per_s"],
+                )
             }
             Action::FullDisk => (Effect::FullDisk, &[]),
             Action::FailedSync => (Effect::FailedSync, &[]),
@@ -361,6 +370,7 @@ impl FaultTable {
             ("delay", self.delay.is_some()),
             ("jitter", self.jitter.is_some()),
             ("loss", self.loss.is_some()),
+            ("mb_per_s", self.mb_per_s.is_some()),
             ("by", self.by.is_some()),
             ("ppm", self.ppm.is_some()),
             ("factor", self.factor.is_some()),

@@ -62,7 +62,15 @@ impl InForce {
     }
 
     pub fn sync_delay(&self, node: u32) -> Duration {
-        self.on(node).map(|e| if let Effect::SlowDisk { delay } = e { delay } else { Duration::ZERO }).sum()
+        self.on(node)
+            .map(|e| if let Effect::SlowDisk { delay, .. } = e { delay } else { Duration::ZERO })
+            .sum()
+    }
+
+    pub fn disk_bytes_per_s(&self, node: u32) -> Option<u64> {
+        self.on(node)
+            .filter_map(|e| if let Effect::SlowDisk { bytes_per_s, .. } = e { bytes_per_s } else { None })
+            .min()
     }
 
     pub fn handler_factor(&self, node: u32) -> f64 {

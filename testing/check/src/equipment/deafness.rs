@@ -58,7 +58,7 @@ fn silences(plan: &Plan, run: &Run, zone: u32) -> Vec<Range<Nanos>> {
         Effect::Drain | Effect::Pause | Effect::Partition { .. } | Effect::SlowLink { .. } => {
             Some(fault.until)
         }
-        Effect::SlowDisk { delay } => Some(fault.until.saturating_add(nanos(delay))),
+        Effect::SlowDisk { delay, .. } => Some(fault.until.saturating_add(nanos(delay))),
         Effect::Terminate | Effect::FullDisk | Effect::FailedSync => {
             Some(fault.until.saturating_add(TAKEOVER))
         }

@@ -99,7 +99,7 @@ impl Shard {
             Intake::Idle | Intake::Pulling(..) => true,
             Intake::Fetching(own) => {
                 let own = own.offered.edition;
- own != edition && (intake.is_stalled(now) || own.position.index < base)
+                own != edition && (intake.is_stalled(now) || own.position.index < base)
             }
             Intake::Working(_) | Intake::Decoded(_) => false,
         };

@@ -27,6 +27,7 @@ pub(super) fn inject(faults: &Faults, scenario: &Scenario, me: Party, in_force: 
         drift_ppm += in_force.extra_drift_ppm(node);
         faults.set_handler_factor(in_force.handler_factor(node));
         faults.disk().set_sync_delay(in_force.sync_delay(node));
+        faults.disk().set_bytes_per_s(in_force.disk_bytes_per_s(node).unwrap_or(0));
         faults.disk().set_full(in_force.has(node, Effect::FullDisk));
         faults.disk().set_syncs_fail(in_force.has(node, Effect::FailedSync));
     }

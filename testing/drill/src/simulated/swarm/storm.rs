@@ -421,7 +421,7 @@ impl<'a> Storm<'a> {
                 if self.rng.bool() {
                     nodes = self.zone_around(node).collect();
                 }
-                Effect::SlowDisk { delay: self.length(1.0, 200.0) }
+                Effect::SlowDisk { delay: self.length(1.0, 200.0), bytes_per_s: None }
             }
             // Factors that overlap multiply, and such a handler would still be running in the calm.
             Blow::SlowHandler if self.stage.handler_factor(node) > 1.0 => return,
