@@ -8,6 +8,9 @@ use crate::{
 /// The kind in the report that an actor's first turn has failed.
 pub const START: Kind = Kind(name_hash("tidegate/start"));
 
+/// What a turn is taken to write and send, unless its handler says otherwise.
+pub const BYTE_BUDGET_DEFAULT: usize = 1 << 10;
+
 impl Ticket {
     /// Of a report on what the runtime owed an actor: a timer, a hook or an alarm.
     pub const RUNTIME: Self = Self(u64::MAX);
@@ -32,6 +35,11 @@ pub struct HandlerSpec {
 /// The actors and messages that a node can run.
 pub trait Program: Send + Sync {
     fn handler(&self, actor_type: ActorType, kind: Kind) -> Option<HandlerSpec>;
+
+    /// The bytes that such a turn declares that it writes and sends.
+    fn byte_budget(&self, _actor_type: ActorType, _kind: Kind) -> usize {
+        BYTE_BUDGET_DEFAULT
+    }
 
     /// The kind that a payload has, where it can be sent under another. Asked for every message.
     fn true_kind(&self, kind: Kind, _payload: &[u8]) -> Kind {

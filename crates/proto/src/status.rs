@@ -82,6 +82,8 @@ pub struct Counters {
     pub delivered: [u64; 4],
     pub refused: [u64; 4],
     pub missed: [u64; 4],
+    /// Single messages that were logged without being accepted.
+    pub waitlisted: u64,
     pub takeovers: u64,
     pub hand_overs: u64,
     pub retransmissions: u64,

@@ -46,7 +46,7 @@ fn define<const ROLE: usize>(site: &Arc<Site>) -> ActorDef<Worker<ROLE>> {
     let shared = site.clone();
     let mut def = ActorDef::new(move |birth| Worker::new(&shared, shared.number(birth.id)))
         .handles::<RollCall>()
-        .handles_as::<Wake>(Wake::NAME, wake_budget(site, sender, Part::Body));
+        .handles_as::<Wake>(Wake::NAME, wake_budget(site, sender, Part::Body) + timer_work(site, sender));
     if target != Target::Planner {
         def = def.handles_safety_as::<Raise>(Raise::NAME, wake_budget(site, sender, Part::Latch));
     }
@@ -70,6 +70,11 @@ fn define<const ROLE: usize>(site: &Arc<Site>) -> ActorDef<Worker<ROLE>> {
 
 fn message_cost(traffic: &Traffic) -> Duration {
     MESSAGE_COST + Duration::from_nanos((traffic.bytes.1 / BYTES_PER_NANOSECOND).into())
+}
+
+fn timer_work(site: &Site, sender: Sender) -> Duration {
+    let own = site.plan.scenario.traffic.iter().filter(|it| it.from == sender);
+    own.map(|it| it.timer_work).max().unwrap_or_default()
 }
 
 /// One operation of the costliest traffic, on top of what falls due while an operation is held.
@@ -283,6 +288,10 @@ impl<const ROLE: usize> Handle<Wake> for Worker<ROLE> {
         let outbox = Outbox::new(cx, Part::Body, epoch)?;
         outbox.send_due(cx, &mut self.cursor, &mut self.trail)?;
         outbox.timer(&self.cursor).into_iter().for_each(|timer| cx.set_timer(timer, &Wake));
+        let work = timer_work(outbox.site, ROLES[ROLE].1);
+        if !work.is_zero() {
+            cx.spend(work);
+        }
         Ok(())
     }
 }

@@ -32,6 +32,8 @@ pub struct Traffic {
     /// The least and most payload, drawn log-uniformly.
     pub bytes: (u32, u32),
     pub work: Duration,
+    /// What each timer's turn spends in an actor that sends this traffic.
+    pub timer_work: Duration,
     /// The share sent inside the sender's zone. The rest goes anywhere.
     pub local: f64,
     pub zipf: f64,
@@ -214,6 +216,8 @@ pub(crate) struct TrafficTable {
     #[serde(default)]
     work: Length,
     #[serde(default)]
+    timer_work: Length,
+    #[serde(default)]
     local: Share,
     #[serde(default)]
     zipf: f64,
@@ -264,6 +268,12 @@ impl TrafficTable {
         let to = self.target()?;
         require(terminal.senders(self.from) > 0, "from", "names no actor; add some under [terminal]")?;
         require(terminal.count(to) > 0, "to", "names no actor; add some under [terminal]")?;
+        let has_timer = self.from != Sender::Client && self.priority != Priority::Safety;
+        require(
+            has_timer || self.timer_work.0.is_zero(),
+            "timer_work",
+            "needs an actor as the sender, and a priority below safety",
+        )?;
         require(self.rate > 0.0, "rate", "must be more than 0")?;
         require(!self.deadline.0.is_zero(), "deadline", "must be more than zero")?;
         require((0.0..=100.0).contains(&self.zipf), "zipf", "must be from 0 to 100")?;
@@ -291,6 +301,7 @@ impl TrafficTable {
             deadline: self.deadline.0,
             bytes,
             work: self.work.0,
+            timer_work: self.timer_work.0,
             local: self.local.0,
             zipf: self.zipf,
             target_node: self.target_node,

@@ -6,6 +6,7 @@ use smallvec::smallvec;
 
 use super::{
     Leading, commits::AfterCommit, dispatch::BATCH_TURNS_MAX, log::UNIT_BYTES_MAX, pacing::PILED_UP,
+    schedule::Cost,
 };
 use crate::{
     BYTES_MAX, HORIZON, Part, Priority, Reason, SAFETY_BYTES_MAX, Span, UpperTime,
@@ -84,7 +85,7 @@ impl Leading<'_> {
     }
 
     fn is_piled_up(&self) -> bool {
-        self.leader.agenda.demand[Part::Body as usize].total() > PILED_UP
+        self.leader.agenda.booked(Part::Body) > PILED_UP
     }
 
     fn admit_stream(&mut self, stream: StreamKey, streams: usize, budget: &mut usize) {
@@ -198,15 +199,17 @@ impl Leading<'_> {
             return true;
         }
         self.resume_sender(id.stream.party, message.sender);
-        let vetted = self.vet(id, &mut message).and_then(|priority| self.reserve(id, &message, priority));
-        let priority =
-            match vetted.and_then(|it| self.reserve_fences(id.stream.party, overtaken.len()).map(|()| it)) {
-                Ok(priority) => priority,
-                Err(reason) => {
-                    self.refuse(id, &message, reason);
-                    return true;
-                }
-            };
+        let reserved = self.vet(id, &mut message).and_then(|(priority, cost)| {
+            let place = self.reserve(id, &message, priority, cost)?;
+            self.reserve_fences(id.stream.party, overtaken.len()).map(|()| (priority, cost, place))
+        });
+        let (priority, cost, place) = match reserved {
+            Ok(reserved) => reserved,
+            Err(reason) => {
+                self.refuse(id, &message, reason);
+                return true;
+            }
+        };
         let is_doubtful = match self.book_member(id, &message) {
             Ok(is_doubtful) => is_doubtful,
             Err(reason) => {
@@ -222,6 +225,7 @@ impl Leading<'_> {
         let small = Op::OVERHEAD + message.bytes() <= UNIT_BYTES_MAX;
         let inbound = Arc::new(Inbound { message, priority, waitlisted });
         if small {
+            self.schedule_arrival(id, inbound.clone(), cost, place);
             self.log(Op::Admit { stream: id.stream, messages: smallvec![Some(inbound)] });
         } else {
             self.leader.staging.add_arrival(id, inbound);
@@ -229,15 +233,17 @@ impl Leading<'_> {
         small
     }
 
-    /// For a message that was judged before it was logged in pieces.
-    pub(super) fn reserve_again(&mut self, id: MessageId, inbound: &Inbound) -> Result<(), Reason> {
+    /// Schedules a message that was judged before it was logged in pieces, if it still fits.
+    pub(super) fn reserve_again(&mut self, id: MessageId, inbound: &Arc<Inbound>) -> Result<(), Reason> {
         if !self.state.actors.contains_key(&inbound.message.target) {
             return Err(self.state.absence(inbound.message.target));
         }
-        self.reserve(id, &inbound.message, inbound.priority)?;
+        let cost = self.cost_of(inbound.message.target, inbound.message.kind).1;
+        let place = self.reserve(id, &inbound.message, inbound.priority, cost)?;
         if !inbound.waitlisted && self.is_close_call(&inbound.message) {
             return Err(self.too_short(&inbound.message));
         }
+        self.schedule_arrival(id, inbound.clone(), cost, place);
         Ok(())
     }
 
@@ -266,7 +272,7 @@ impl Leading<'_> {
     }
 
     /// Whether the message may be delivered at all. Gives it the terms that the rules demand.
-    fn vet(&mut self, id: MessageId, message: &mut Message) -> Result<Priority, Reason> {
+    fn vet(&mut self, id: MessageId, message: &mut Message) -> Result<(Priority, Cost), Reason> {
         if id.stream.track.is_safety() {
             self.overhear(id, message);
         }
@@ -280,7 +286,7 @@ impl Leading<'_> {
         if message.group.is_some() {
             self.leader.rules.bars_from_group(&subject).map_or(Ok(()), Err)?;
         }
-        let tightened = self.leader.rules.tighten(&subject);
+        let (tightened, actor_type) = (self.leader.rules.tighten(&subject), subject.actor_type);
         let priority = tightened.priority.map_or(asked, |priority| priority.min(asked));
         if let Party::Client(client) = id.stream.party
             && !is_default_stop
@@ -303,7 +309,8 @@ impl Leading<'_> {
         } else {
             (Part::Body, BYTES_MAX)
         };
-        if self.plan(message.target, message.kind).0 != Some(part) {
+        let (handled_by, cost) = self.leader.costs.plan(&*self.host.program, actor_type, message.kind);
+        if handled_by != Some(part) {
             Err(Reason::NoHandler)
         } else if message.payload.len() > limit {
             Err(Reason::TooLarge { limit: limit as u32 })
@@ -314,13 +321,13 @@ impl Leading<'_> {
         } else if self.is_fenced(id, message) {
             Err(Reason::Superseded)
         } else {
-            self.vet_keys(id, message, part).map(|()| priority)
+            self.vet_keys(id, message, part).map(|()| (priority, cost))
         }
     }
 
     pub(super) fn has_memory_for(&self, from: Party, message: &Message, priority: Priority) -> bool {
         let memory = self.host.net.cluster.settings.shard_memory;
-        self.leader.agenda.room.admits(memory, Share::received(from, priority, message))
+        self.leader.agenda.has_memory_for(memory, Share::received(from, priority, message))
     }
 
     /// The budget for which a message was refused as overloaded.
@@ -328,19 +335,11 @@ impl Leading<'_> {
         if !self.host.room.admits(self.leader.shard, priority) || self.is_lost_on(priority, message.bytes()) {
             Hold::Log
         } else if self.has_memory_for(from, message, priority) {
-            Hold::WorkerShare(self.leader.reserves.share(priority))
+            Hold::WorkerShare(self.leader.agenda.share(message.target, priority))
         } else {
             Hold::MemoryShare(
                 (self.host.net.cluster.settings.shard_memory / 16 * MEMORY_SHARE[priority as usize]) as u64,
             )
-        }
-    }
-
-    /// No less than the work that waits for this actor.
-    pub(super) fn backlog_at_most(&self, slot: u32) -> Span {
-        match self.workers(Part::Body) {
-            1 => self.leader.agenda.demand[Part::Body as usize].total(),
-            _ => self.leader.agenda.plan_of(slot).map_or(Span::ZERO, |own| own.demand.total()),
         }
     }
 }

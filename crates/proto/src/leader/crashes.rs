@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use rustc_hash::FxHashMap;
 
-use super::{Leading, agenda::Work, owed::Again};
+use super::{Leading, owed::Again, schedule::Work};
 use crate::{ActorType, Instant, Kind, Part, Reason, Span, job::Crashed, observe::Trouble, stream::Party};
 
 /// This many crashes of one source cause no pause.
@@ -59,6 +59,7 @@ impl Leading<'_> {
     pub(crate) fn handle_crash(&mut self, Crashed { turns, item, how }: Crashed) {
         let at = self.leader.jobs.iter().position(|job| job.number == turns.number);
         let job = at.map(|at| self.leader.jobs.remove(at));
+        self.leader.agenda.release(turns.number);
         // If its job was written off, the turn may have been run again since, and may count.
         let is_open = |&number: &u64| {
             self.leader.agenda.get(number).is_some_and(|item| job.is_some() || item.ran.is_none())

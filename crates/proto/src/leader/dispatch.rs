@@ -4,15 +4,12 @@ use std::sync::Arc;
 
 use super::{
     Leading,
-    agenda::{Stage, Work},
-    costs::saving,
-    lines::Awaited,
     log::UNIT_BYTES_MAX,
-    reserves::padded,
-    workers::{Class, Running, class_of},
+    schedule::{Awaited, Shift, Stage, Work, WorkerId, saving},
+    workers::{Class, Running},
 };
 use crate::{
-    ActorId, Blob, Instant, Job, Lane, LowerTime, Part, Pool, Priority, Reason, Span, UpperTime,
+    ActorId, Blob, Instant, Job, Lane, LowerTime, Part, Pool, Reason, Span, UpperTime,
     cache::{Prefetch, fetch},
     job::{Batch, BatchActor, Cause, PlannedTurn, Task, TurnEnd},
     rules::Mark,
@@ -44,16 +41,17 @@ struct Draft {
     /// Of its turns, and of saving its actors.
     cost: Span,
     saving: Span,
+    /// For how long its turns were booked.
+    takes: Span,
     /// The earliest deadline of its messages. Their outcomes wait for its end.
     expires: Option<UpperTime>,
     class: Option<Class>,
     first_due: Option<UpperTime>,
     full: bool,
+    /// A stop from a batch that did not come back. Its neighbours cannot wait for it, so it takes no worker.
     isolated: bool,
     /// Items that could run, but not in this batch.
     later: Vec<u64>,
-    /// Actors that are left to another batch.
-    passed: Vec<u32>,
 }
 
 impl Draft {
@@ -78,52 +76,44 @@ struct Cleared {
 
 impl Leading<'_> {
     pub(super) fn dispatch(&mut self) {
-        self.dispatch_safety();
-        if self.has_worker(Class::Long) {
-            self.leader.eager |= self.leader.agenda.open_line(Awaited::LongWorker);
-        }
-        let wanted = self.leader.eager || self.host.net.step.on_tick;
-        self.leader.eager = wanted && self.leader.agenda.first_due(Part::Body).is_some();
-        // A stop is back in microseconds, and meanwhile its actors' whole backlog would only be set aside.
-        while self.leader.eager
-            && self.has_worker(Class::Safety)
-            && self.has_log_room()
-            && !self.leader.upkeep.is_catching_up
-            && (self.has_worker(Class::Short) || self.is_long_turn_next())
-            && self.start_batch(Part::Body)
+        while self.leader.agenda.has_ready(Part::Latch)
+            && self.leader.agenda.is_free(WorkerId::SAFETY)
+            && self.start_batch(Part::Latch, WorkerId::SAFETY)
         {}
-        if !self.leader.eager && self.has_worker(Class::Short) {
-            self.leader.tempo.idle();
-        }
-    }
-
-    /// Whether the most urgent turn is long and has its worker, so that it need not wait for a batch of short ones.
-    fn is_long_turn_next(&mut self) -> bool {
-        !self.leader.agenda.rigid.is_empty()
-            && self.has_worker(Class::Long)
-            && self
-                .leader
-                .agenda
-                .first(Part::Body)
-                .is_some_and(|item| class_of(item.part, item.cost) == Class::Long)
-    }
-
-    fn dispatch_safety(&mut self) {
-        while self.leader.agenda.first_due(Part::Latch).is_some()
-            && self.has_worker(Class::Safety)
-            && self.start_batch(Part::Latch)
-        {}
+        let (schedule, step) = (&self.leader.agenda, self.host.net.step);
+        self.leader.eager = schedule.has_ready(Part::Body)
+            && (self.leader.eager || step.on_tick || schedule.is_pressed(self.now.upper, step.tick));
+        // One worker's batch can wake items of another.
+        while self.dispatch_ordinary() && self.leader.eager {}
     }
 
     /// False if there was nothing to start.
-    fn start_batch(&mut self, part: Part) -> bool {
-        let room = self.leader.agenda.ready(part).min(BATCH_TURNS_MAX);
+    fn dispatch_ordinary(&mut self) -> bool {
+        let mut has_started = false;
+        for worker in self.leader.agenda.workers_of(Part::Body) {
+            if !self.leader.agenda.is_free(worker) {
+            } else if !self.leader.eager || self.leader.agenda.ready(worker) == 0 {
+                self.leader.agenda.rest(worker);
+            // A stop is back in microseconds, and meanwhile its actors' whole backlog would only be set aside.
+            } else if self.leader.agenda.is_free(WorkerId::SAFETY)
+                && self.has_log_room()
+                && !self.leader.upkeep.is_catching_up
+            {
+                has_started |= self.start_batch(Part::Body, worker);
+                self.leader.eager = self.leader.agenda.has_ready(Part::Body);
+            }
+        }
+        has_started
+    }
+
+    /// False if there was nothing to start.
+    fn start_batch(&mut self, part: Part, worker: WorkerId) -> bool {
+        let room = self.leader.agenda.ready(worker).min(BATCH_TURNS_MAX);
         let (mut draft, job) = (Draft::with_room(room), self.leader.jobs_started + 1);
         let mut considered = 0;
-        self.prefetch_turns(part);
-        let takes_short = part == Part::Latch || self.has_worker(Class::Short);
-        while !draft.full && !self.is_long_enough(&draft) && (takes_short || self.is_long_turn_next()) {
-            let Some(number) = self.leader.agenda.take(part) else { break };
+        self.prefetch_turns(worker);
+        while !draft.full && !self.is_long_enough(&draft, worker) {
+            let Some(number) = self.leader.agenda.take(worker) else { break };
             self.consider(number, job, &mut draft);
             considered += 1;
             if considered == CONSIDERED_MAX {
@@ -132,12 +122,11 @@ impl Leading<'_> {
             }
         }
         draft.later.iter().for_each(|&number| self.leader.agenda.wake(number));
-        draft.passed.iter().for_each(|&slot| _ = self.leader.agenda.open_line(Awaited::Actor(slot)));
-        let more = self.leader.agenda.first_due(part).is_some();
-        if part == Part::Body {
-            self.leader.eager = more;
-        }
-        let (Some(class), Some(first_due)) = (draft.class, draft.first_due) else { return false };
+        let more = self.leader.agenda.ready(worker) > 0;
+        let (Some(class), Some(first_due)) = (draft.class, draft.first_due) else {
+            self.leader.agenda.rest(worker);
+            return false;
+        };
         let (now, cancelled) = (self.host.net.now(), Arc::default());
         let patience = match class {
             Class::Safety => Span::millis(2) + Span::micros(30) * draft.turns.len() as i64,
@@ -145,10 +134,14 @@ impl Leading<'_> {
         };
         self.leader.jobs_started = job;
         let redone = self.plan_redos(job, &mut draft);
-
-        if class == Class::Short {
-            let (full, workers) = (more && self.is_long_enough(&draft), self.workers(part) as i64);
-            self.leader.tempo.start_batch(now, draft.cost, full, workers);
+        if !draft.isolated {
+            let long_turn_of = (class == Class::Long).then(|| draft.actors[0].actor.slot);
+            let is_backlog = class == Class::Short && more && self.is_long_enough(&draft, worker);
+            self.leader.agenda.occupy(
+                self.now.upper,
+                worker,
+                Shift { job, takes: draft.takes, long_turn_of, is_backlog },
+            );
         }
         draft.cost += draft.saving;
         self.leader.jobs.push(Running {
@@ -157,7 +150,6 @@ impl Leading<'_> {
             items: draft.turns.iter().map(|turn| turn.item).collect(),
             slots: draft.actors.iter().map(|batch_actor| batch_actor.actor.slot).collect(),
             rounds: draft.rounds,
-            isolated: draft.isolated,
             started: now,
             watched: (now, Span::ZERO),
             cost: draft.cost,
@@ -192,8 +184,8 @@ impl Leading<'_> {
         true
     }
 
-    fn prefetch_turns(&self, part: Part) {
-        for item in self.leader.agenda.upcoming(part, BATCH_TURNS_MAX) {
+    fn prefetch_turns(&self, worker: WorkerId) {
+        for item in self.leader.agenda.upcoming(worker, BATCH_TURNS_MAX) {
             fetch(item);
             self.leader.actors.get(&item.slot).into_iter().for_each(fetch);
             self.state
@@ -224,9 +216,11 @@ impl Leading<'_> {
         std::mem::take(&mut draft.ahead).into_iter().map(plan).collect()
     }
 
-    fn is_long_enough(&self, draft: &Draft) -> bool {
+    fn is_long_enough(&self, draft: &Draft, worker: WorkerId) -> bool {
         let shortest = Span::millis(if self.leader.pool == Pool::Planning { 2 } else { 1 });
-        if draft.turns.len() >= BATCH_TURNS_MAX || self.must_make_way(draft.cost) {
+        if draft.turns.len() >= BATCH_TURNS_MAX
+            || self.leader.agenda.must_make_way(self.now.upper, worker, draft.takes)
+        {
             return true;
         } else if draft.cost.max(draft.saving) < shortest {
             return false;
@@ -241,28 +235,20 @@ impl Leading<'_> {
     fn consider(&mut self, number: u64, job: u64, draft: &mut Draft) {
         let Some(cleared) = self.clear(number, job) else { return };
         let Some(item) = self.leader.agenda.get(number) else { return };
-        let (slot, part, cost, due) = (item.slot, item.part, item.cost, item.due);
+        let (slot, part, cost, takes, due) = (item.slot, item.part, item.cost, item.takes(), item.due);
         let expires = item.message().map(|_| due);
-        // What the runtime owes is never refused, so lower priorities must leave room for it as for control.
-        let priority = item.message().map_or(Priority::Control, |(_, inbound)| inbound.priority);
+        let class = match part {
+            Part::Latch => Class::Safety,
+            Part::Body if item.is_long() => Class::Long,
+            Part::Body => Class::Short,
+        };
         let rule_bytes = if part == Part::Latch { self.rule_bytes(item) } else { 0 };
         let marks = item.footprint.as_ref().map_or_else(Vec::new, |footprint| footprint.marks.clone());
         // A resume is judged on the stops that are logged, so none may be ahead of it in its batch.
         let is_resume = part == Part::Latch
             && item.work.seen().is_some_and(|(_, message)| self.is_resume(slot, message.kind));
-        let class = class_of(part, cost);
-        if class == Class::Long && !self.has_worker(Class::Long) {
-            return self.leader.agenda.wait_in_line(Awaited::LongWorker, number);
-        } else if class == Class::Long && self.yields_to_rigid(number) {
+        if class == Class::Long && self.leader.agenda.yields(self.now.upper, &self.leader.timeline, number) {
             return;
-        }
-        // With several workers, a batch that took every actor would leave the others nothing to do.
-        let workers = self.workers(part);
-        let has_its_share =
-            workers > 1 && draft.cost > Job::BRIEF && draft.actors.len() >= self.state.actors.len() / workers;
-        if has_its_share && self.occupancy(slot).job[part as usize].is_none() {
-            draft.passed.push(slot);
-            return self.leader.agenda.wait_in_line(Awaited::Actor(slot), number);
         }
         let actor = self.occupancy(slot);
         let alone = class == Class::Long || actor.suspect_turns[part as usize] > 0;
@@ -286,7 +272,7 @@ impl Leading<'_> {
             draft.exclusive.push(cleared.round.is_some());
             if let Some((member, item)) = overtaken.and_then(|it| Some((it, self.leader.agenda.get(it)?))) {
                 draft.ahead.push((draft.actors.len() - 1, member));
-                draft.cost += item.cost;
+                (draft.cost, draft.takes) = (draft.cost + item.cost, draft.takes + item.takes());
             }
             draft.rule_bytes.push(0);
             draft.actors.len() - 1
@@ -306,9 +292,7 @@ impl Leading<'_> {
         (draft.cost, draft.class, draft.full) = (draft.cost + cost, Some(class), alone);
         draft.first_due.get_or_insert(due);
         draft.expires = draft.expires.into_iter().chain(expires).min();
-        if part == Part::Body {
-            self.leader.reserves.spend(slot, priority, cost);
-        }
+        draft.takes += takes;
         self.leader.agenda.start(number, Stage::Running);
     }
 
@@ -417,7 +401,7 @@ impl Leading<'_> {
         let wait = at - self.now.lower;
         if let Some(item) = self.leader.agenda.get(number).filter(|_| wait < expires - self.now.upper) {
             let left = item.due
-                - padded(item.cost)
+                - self.leader.agenda.allowance(item)
                 - self.now.upper
                 - wait
                 - parting(wait, self.host.net.drift_ppm());

@@ -1,15 +1,13 @@
-//! Keeps the leader's agenda in step with the shard's state, at a takeover and after each change.
-
-use std::sync::Arc;
+//! Keeps the leader's schedule in step with the shard's state, at a takeover and after each change.
 
 use super::{
     Leading,
-    agenda::{Item, Stage, Work},
     commits::AfterCommit,
     owed::Debt,
+    schedule::{Item, Stage},
 };
 use crate::{
-    ActorId, Address, Kind, Lane, Part, Priority, Reason, Span, UpperTime,
+    ActorId, Address, Lane, Part, Priority, Reason, Span, UpperTime,
     net::SendBy,
     rules::Subject,
     state::{Event, Op},
@@ -20,9 +18,7 @@ impl Leading<'_> {
     /// Opens the term, and takes on all that earlier leaders left unfinished.
     pub(crate) fn begin(&mut self, lane: Lane) {
         self.leader.inherited = self.state.time();
-        if self.workers(Part::Body) > 1 {
-            self.leader.agenda.book_by_actor();
-        }
+        self.begin_schedule();
         self.begin_traces();
         self.record(Op::Begin);
         self.with_log(|leader, log, _| {
@@ -65,8 +61,10 @@ impl Leading<'_> {
                 {
                     self.press();
                 }
-                self.schedule_message(id, inbound, arrival);
-                self.start_unless_lazy(expires);
+                self.on_scheduled(id, &inbound, arrival);
+                if !inbound.waitlisted || !step.strained {
+                    self.start_unless_lazy(expires);
+                }
             }
             Event::Decided { id, arrival, status } => self.on_decided(id, arrival, &status),
             Event::Posted { id } => self.with_log(|leader, log, host| {
@@ -93,17 +91,16 @@ impl Leading<'_> {
         }
     }
 
-    /// A message's time was reserved from now, so a backlog may leave none to wait for a tick.
+    /// A message's time was reserved from now, however short of processor time the node is.
     fn start_unless_lazy(&mut self, due: UpperTime) {
-        let (step, backlog) = (self.host.net.step, self.leader.agenda.demand[Part::Body as usize].total());
-        let backlog = if backlog > step.tick { backlog } else { Span::ZERO };
-        self.leader.eager |= !step.is_lazy(due - self.now.upper - backlog);
+        let (step, slack) = (self.host.net.step, due - self.now.upper);
+        self.leader.eager |= !step.is_lazy(slack) || slack < step.tick * 2;
     }
 
     /// Wakes items whose time has come, and misses those whose time has gone.
     pub(super) fn ring_alarms(&mut self) {
         let step = self.host.net.step;
-        self.leader.agenda.wind_alarms(step);
+        self.leader.agenda.wind_alarms(step, &self.leader.timeline);
         while let Some((number, exact)) = self.leader.agenda.poll_alarm(step) {
             let Some(item) = self.leader.agenda.get(number) else { continue };
             let late_by =
@@ -166,34 +163,23 @@ impl Leading<'_> {
         }
     }
 
-    /// The part that handles this kind, if any does, and the time to plan with.
-    pub(super) fn plan(&mut self, slot: u32, kind: Kind) -> (Option<Part>, Span) {
-        let actor_type = self.state.actor_type(slot);
-        self.leader.costs.plan(&*self.host.program, actor_type, kind)
-    }
-
-    pub(super) fn schedule_message(&mut self, id: MessageId, inbound: Arc<Inbound>, arrival: u64) {
-        let message = &inbound.message;
-        let (slot, kind, expires) = (message.target, message.kind, message.expires());
-        let part = if inbound.priority == Priority::Safety { Part::Latch } else { Part::Body };
-        let cost = self.plan(slot, kind).1;
-        if message.group.is_some() {
-            self.join_group(id, message, arrival);
+    /// For a message that has joined the schedule.
+    pub(super) fn on_scheduled(&mut self, id: MessageId, inbound: &Inbound, arrival: u64) {
+        if inbound.message.group.is_some() {
+            self.join_group(id, &inbound.message, arrival);
+        } else {
+            self.host.counters.waitlisted += u64::from(inbound.waitlisted);
         }
-        let mut item = Item::new(slot, part, Work::Message { id, inbound }, cost, expires);
-        item.rigidity = self.rigidity(&item);
-        self.leader.agenda.insert(self.now.upper, arrival, item, true);
-        self.leader.agenda.set_expiry(arrival, self.leader.timeline.when_upper(expires));
-        if self.leader.rules.is_perishable(kind)
+        if self.leader.rules.is_perishable(inbound.message.kind)
             && let Some(previous) = self.leader.agenda.get(arrival).and_then(|item| item.previous)
         {
             self.expire_promptly(previous);
         }
-        if part == Part::Latch {
+        if inbound.priority == Priority::Safety {
             self.on_safety_admitted(arrival);
         }
         let peak = &mut self.host.counters.peak_backlog;
-        *peak = self.leader.agenda.messages.max(*peak);
+        *peak = self.leader.agenda.messages().max(*peak);
     }
 
     fn on_decided(&mut self, id: MessageId, arrival: u64, status: &Status) {

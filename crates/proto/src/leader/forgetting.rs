@@ -26,7 +26,7 @@ fn with_drift(wait: Span) -> Span {
 
 impl Leader {
     pub(crate) fn add_footprint(&self, to: &mut Footprint) {
-        to.add("accepted", self.agenda.messages as usize);
+        to.add("accepted", self.agenda.messages() as usize);
         to.add("unsettled", self.outbound.messages());
         to.add(
             "client streams",

@@ -6,5 +6,6 @@ use crate::{invariants::Check, state::State};
 impl Leader {
     pub(crate) fn check_invariants(&self, check: Check, state: &State) {
         self.owed.check_invariants(check, state);
+        self.agenda.check_invariants(check);
     }
 }

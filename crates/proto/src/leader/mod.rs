@@ -6,13 +6,10 @@
 
 mod across;
 mod admission;
-mod agenda;
 mod booking;
 mod commits;
-mod costs;
 mod crashes;
 mod decider;
-mod demand;
 mod dispatch;
 mod events;
 mod forgetting;
@@ -21,7 +18,6 @@ mod gateways;
 mod guards;
 mod invariants;
 mod keys;
-mod lines;
 mod link_share;
 mod lives;
 mod log;
@@ -31,19 +27,17 @@ mod pacing;
 mod quotas;
 mod redo;
 mod remember;
-mod reserves;
 mod resume;
-mod rigid;
 mod rivals;
 mod roster;
 mod rounds;
 mod rulebook;
 mod safety;
+mod schedule;
 mod sending;
 mod set_stops;
 mod sets;
 mod staged;
-mod tempo;
 mod timeless;
 mod traces;
 mod turns;
@@ -59,22 +53,21 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::log::{LogTail, LogWriter};
 use self::{
     across::Across,
-    agenda::Agenda,
     commits::{AfterCommit, Receipts},
-    costs::Costs,
     crashes::Crashes,
     decider::Tally,
     lives::Lives,
     members::Members,
     owed::Ledger,
     pacing::Pacing,
-    reserves::Reserves,
     resume::Unresumed,
     rounds::CommitTime,
+    schedule as agenda,
+    schedule::Costs,
+    schedule::Schedule,
     sending::Sender,
     sets::Sets,
     staged::Staging,
-    tempo::Tempo,
     timeless::Timeless,
     traces::Traces,
     upkeep::Upkeep,
@@ -102,15 +95,13 @@ pub(crate) struct Leader {
     pub timeline: Timeline,
     intake: Intake,
     outbound: Outbound,
-    agenda: Agenda,
-    /// The parties whose backlog is not on the agenda yet.
+    agenda: Schedule,
+    /// The parties whose backlog is not on the schedule yet.
     unresumed: BTreeMap<Party, Unresumed>,
     timeless: Timeless,
     pacing: Pacing,
-    reserves: Reserves,
     costs: Costs,
     crashes: Crashes,
-    tempo: Tempo,
     actors: FxHashMap<u32, Occupancy>,
     owed: Ledger,
     /// The time of the last entry of earlier terms.
@@ -172,14 +163,12 @@ impl Leader {
             timeline,
             intake: Intake::new(Party::Shard(shard), Some(leadership), timeline),
             outbound: Outbound::new(Party::Shard(shard), Some(leadership), timeline),
-            agenda: Agenda::default(),
+            agenda: Schedule::new(1),
             unresumed: BTreeMap::new(),
             timeless: Timeless::default(),
             pacing: Pacing::default(),
-            reserves: Reserves::default(),
             costs: Costs::default(),
             crashes: Crashes::default(),
-            tempo: Tempo::new(pool),
             actors: FxHashMap::default(),
             owed: Ledger::default(),
             inherited: Moment::default(),
@@ -222,12 +211,12 @@ impl Leader {
     }
 
     pub(crate) fn backlog(&self) -> u64 {
-        self.agenda.messages
+        self.agenda.messages()
     }
 
     /// Whether any safety message has been accepted and not yet run.
     pub(crate) fn has_safety_work(&self) -> bool {
-        self.agenda.safety_messages > 0
+        self.agenda.has_safety_messages()
     }
 
     pub(crate) fn next_wake(&self) -> Instant {

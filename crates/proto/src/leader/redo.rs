@@ -9,9 +9,9 @@
 
 use super::{
     Leading,
-    agenda::{Item, Queue, Stage, Work},
     members::group_of_item,
-    workers::{Class, Occupancy, class_of},
+    schedule::{Item, Queue, Stage, Work},
+    workers::Occupancy,
 };
 use crate::{Job, Part, state::Actor};
 
@@ -51,7 +51,7 @@ impl Leading<'_> {
         (self.host.net.is_in_era(era) || matches!(item.work, Work::Timer { .. }) && !has_reports())
             && self.now.upper + self.host.net.step.tick / 2 < inbound.message.expires()
             && group_of_item(item).is_none()
-            && class_of(item.part, item.cost) == Class::Short
+            && !item.is_long()
             && actor.suspect_turns[Part::Body as usize] == 0
             && !self.is_fenced(id, &inbound.message)
     }

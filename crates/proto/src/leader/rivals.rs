@@ -9,12 +9,12 @@
 use super::{
     Leading,
     admission::VERDICT_WAIT,
-    agenda::{Item, Stage},
     members::group_of_item,
     roster::Standing,
+    schedule::{Item, Stage},
 };
 use crate::{
-    Part, Reason, Span, UpperTime,
+    Reason, Span, UpperTime,
     stream::{Message, Party},
 };
 
@@ -43,15 +43,14 @@ impl Endangered<'_> {
 impl Leading<'_> {
     /// The accepted messages that would miss if this member's group held their actor to its end.
     fn endangered<'a>(&'a self, member: &'a Message) -> impl Iterator<Item = Endangered<'a>> {
-        let (agenda, over, mut work) = (&self.leader.agenda, member.expires() + VERDICT_WAIT, Span::ZERO);
-        let promised = agenda.promised(member.target).take(LOOKED_AT_MAX).enumerate();
+        let (schedule, over, mut work) = (&self.leader.agenda, member.expires() + VERDICT_WAIT, Span::ZERO);
+        let promised = schedule.promised(member.target).take(LOOKED_AT_MAX).enumerate();
         promised.filter_map(move |(count, (number, item, expires))| {
             work += item.cost;
             let mut free_by = expires - work;
             if count + 1 == LOOKED_AT_MAX {
                 // It stands for all the rest.
-                let backlog = self.backlog_at_most(member.target);
-                free_by = free_by.min(agenda.demand[Part::Body as usize].latest_start(expires, backlog));
+                free_by = free_by.min(schedule.latest_start(member.target, expires));
             }
             let is_backlog = expires - item.cost >= over;
             (free_by < over && group_of_item(item).is_none()).then_some(Endangered {
@@ -68,7 +67,7 @@ impl Leading<'_> {
         let promised = self.leader.agenda.promised(message.target).take(LOOKED_AT_MAX);
         let earlier = promised.take_while(|&(_, _, expires)| expires <= message.expires());
         match earlier.fold((0, Span::ZERO), |(count, work), (_, item, _)| (count + 1, work + item.cost)) {
-            (LOOKED_AT_MAX, _) => self.backlog_at_most(message.target),
+            (LOOKED_AT_MAX, _) => self.leader.agenda.backlog_at_most(message.target),
             (_, work) => work,
         }
     }

@@ -5,7 +5,7 @@
 
 use super::{
     Leading,
-    agenda::{Item, Queue, Stage},
+    schedule::{Item, Queue, Stage},
 };
 use crate::{
     HORIZON, Job, Lane, Part, Reason, Span, UpperTime,
@@ -54,8 +54,10 @@ impl Leading<'_> {
                     inbound.message.opens() <= self.now.lower && inbound.message.group.is_none()
                 })
         };
-        let work =
-            ahead().fold(self.in_the_way(slot, Part::Body, Span::ZERO), |sum, (_, item)| sum + item.cost);
+        let work = ahead().fold(
+            (self.leader.agenda.busy_until(slot) - self.now.upper).max(Span::ZERO),
+            |sum, (_, item)| sum + item.cost,
+        );
         let undecided = self.leader.actors.get(&slot).is_some_and(|actor| actor.provisional.is_some());
         if !undecided && self.now.upper + work < give_up && ahead().all(|(_, item)| is_free(item)) {
             self.leader.agenda.set_alarm(number, self.leader.timeline.when_upper(give_up), true);

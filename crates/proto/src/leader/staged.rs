@@ -11,8 +11,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use super::{
     Leader, Leading,
-    lines::Awaited,
-    reserves::padded,
+    schedule::Awaited,
     waits::{DELAY_USUAL, STAGING_TAKES},
 };
 use crate::{
@@ -131,8 +130,8 @@ impl Leader {
 impl Leading<'_> {
     /// Logs the next pieces of staged changes, as fast as they commit.
     pub(super) fn feed_staged(&mut self) {
-        let agenda = &self.leader.agenda;
-        self.leader.staging.put_off.retain(|&(_, item)| agenda.get(item).is_some());
+        let schedule = &self.leader.agenda;
+        self.leader.staging.put_off.retain(|&(_, item)| schedule.get(item).is_some());
         for _ in 0..PIECES_PER_STEP {
             let Some(queue) = self.leader.staging.next_queue() else { return };
             self.seal_by(self.host.net.step.at_once(Lane::Prompt));
@@ -165,15 +164,15 @@ impl Leading<'_> {
 
     /// Frees the actor of an accepted message from a turn that is being logged, at the last moment for that.
     pub(super) fn make_way_from_staged(&mut self, number: u64) {
-        let (agenda, now) = (&self.leader.agenda, self.now.upper);
-        let Some(item) = agenda.get(number).filter(|item| item.part == Part::Body) else { return };
+        let (schedule, now) = (&self.leader.agenda, self.now.upper);
+        let Some(item) = schedule.get(number).filter(|item| item.part == Part::Body) else { return };
         let Some((_, inbound)) = item.message().filter(|(_, it)| !it.waitlisted) else { return };
         let Some(at) = self.leader.staging.turns.iter().position(|it| it.holds.slot == item.slot) else {
             return;
         };
         let Staged { holds, logged, .. } = &self.leader.staging.turns[at];
         let can_wait = |&turn: &u64| {
-            let deadline = agenda.get(turn).and_then(|turn| Some(turn.work.seen()?.1.expires()));
+            let deadline = schedule.get(turn).and_then(|turn| Some(turn.work.seen()?.1.expires()));
             deadline.is_none_or(|deadline| deadline > item.due + STAGING_TAKES)
         };
         if holds.round.is_some() || item.previous.is_some() || !holds.items.iter().all(can_wait) {
@@ -181,7 +180,7 @@ impl Leading<'_> {
         }
         let window = inbound.message.deadline - inbound.message.release;
         let last_moment =
-            item.due - DELAY_USUAL - padded(self.backlog_at_most(item.slot).min(window / 2).max(item.cost));
+            item.due - DELAY_USUAL - schedule.backlog_at_most(item.slot).min(window / 2).max(item.takes());
         if now < last_moment {
             return self.leader.agenda.set_alarm(number, self.leader.timeline.when_upper(last_moment), true);
         }
@@ -209,8 +208,9 @@ impl Leading<'_> {
             return;
         };
         self.leader.unfinished = true;
+        self.make_room(Op::OVERHEAD);
         match self.reserve_again(id, &inbound) {
-            Ok(()) => self.record(Op::Assemble { queue: FragmentQueue::Arrival, whole: Some(ops) }),
+            Ok(()) => self.log(Op::Assemble { queue: FragmentQueue::Arrival, whole: Some(ops) }),
             Err(reason) => {
                 if logged > 0 {
                     self.drop_pieces();

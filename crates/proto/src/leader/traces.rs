@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 
 use super::{
     Leading,
-    agenda::{Item, Stage},
+    schedule::{Item, Stage},
 };
 use crate::{
     Address, Instant, Kind, Part, Priority, Reason, Span, Terms, UpperTime,
@@ -59,7 +59,7 @@ impl Leading<'_> {
     /// Ends a step.
     pub(super) fn mark_arrivals(&mut self) {
         let (traces, end) = (&mut self.leader.traces, self.state.next_arrival());
-        if self.leader.agenda.messages == 0 {
+        if self.leader.agenda.messages() == 0 {
             traces.marks.clear();
         } else if traces.marks.back().is_none_or(|&(last, _)| last < end) {
             if traces.marks.len() == MARKS_MAX {
@@ -273,7 +273,7 @@ impl Leading<'_> {
     }
 
     fn trace(&self, message: &Message, part: Part, cost: Span) -> Trace {
-        let (age, agenda) = (self.now.since(message.sent), &self.leader.agenda);
+        let (age, schedule) = (self.now.since(message.sent), &self.leader.agenda);
         Trace {
             doubt: age.width(),
             led_from: self.leader.traces.led_from - message.sent.upper,
@@ -283,8 +283,8 @@ impl Leading<'_> {
             committed: age.most,
             hold: None,
             cost,
-            backlog: agenda.messages,
-            booked: agenda.demand[part as usize].total(),
+            backlog: schedule.messages(),
+            booked: schedule.booked(part),
         }
     }
 

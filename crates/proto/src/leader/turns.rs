@@ -4,11 +4,11 @@ use std::{ops::Range, sync::Arc};
 
 use super::{
     Leading,
-    agenda::{Item, Work},
-    costs::Costs,
     gateways::{go_safe, is_safety_command, issue},
     log::UNIT_BYTES_MAX,
     owed::Again,
+    schedule::Costs,
+    schedule::{Item, Work},
     staged::HeldActor,
     workers::Running,
 };
@@ -132,6 +132,8 @@ impl Leading<'_> {
             self.with_log(|_, log, _| log.make_room_deciding(bytes, delivered.iter().map(|(id, _)| *id)));
             ops.into_iter().chain(decisions(delivered)).for_each(|op| self.log(op));
         }
+        staged.iter().flat_map(|unit| &unit.items).for_each(|&item| self.leader.agenda.await_log(item));
+        self.leader.agenda.release(job.number);
         let mut done = job.items;
         done.retain(|item| !staged.iter().any(|unit| unit.items.contains(item)));
         self.put_back_running(&done);

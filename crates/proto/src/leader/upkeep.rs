@@ -57,12 +57,10 @@ impl Leading<'_> {
 
     pub(super) fn upkeep(&mut self) {
         let now = self.host.net.now();
-        self.leader.reserves.fade(self.now.upper, self.workers(crate::Part::Body) as i64);
+        self.tend_schedule();
         if self.leader.upkeep.fade_at <= now {
             self.leader.upkeep.fade_at = now + FADE_EVERY;
             self.leader.costs.fade();
-            self.leader.tempo.fade();
-            self.leader.reserves.tidy(self.now.upper);
         }
         let next = *self.leader.upkeep.sweep_at.get_or_insert(now + SWEEP_SOON);
         if next <= now {
@@ -99,7 +97,7 @@ impl Leading<'_> {
         self.sweep_guards();
         self.leader.upkeep.usage = None;
         self.leader.intake.forget_silent(now - settle_within, |stream| self.state.inbox.contains_key(stream));
-        self.leader.agenda.tidy_lines();
+        self.leader.agenda.tidy(self.now.upper);
         if self.leader.groups.is_empty() {
             self.leader.agenda.drop_index();
         }

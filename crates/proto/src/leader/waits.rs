@@ -8,8 +8,8 @@
 use super::{
     Leading,
     admission::VERDICT_WAIT,
-    agenda::{Item, Queue, Work},
-    booking::WAKE_UP,
+    schedule::WAKE_UP,
+    schedule::{Item, Queue, Work},
 };
 use crate::{
     Reason, Span, UpperTime,

@@ -10,18 +10,17 @@ use std::{
 
 use super::{
     Leader, Leading,
-    agenda::{Stage, Work},
-    lines::Awaited,
     owed::Again,
     roster::Roster,
+    schedule::Awaited,
+    schedule::LONG_TURN,
+    schedule::{Stage, Work},
 };
 use crate::{
-    Instant, Live, Part, Pool, Reason, Span,
+    Instant, Live, Part, Reason, Span,
     job::{Batch, PlannedTurn},
 };
 
-/// A longer turn runs alone, beside the batches of short ones.
-pub(super) const LONG_TURN: Span = Span::millis(2);
 /// By [`Part`], a turn without a deadline is written off once the node has run for this long beside it.
 const HUNG_AFTER: [Span; 2] = [Span::secs(10), Span::millis(100)];
 /// A longer gap between two steps is the node's own pause, and not a handler's hang.
@@ -44,8 +43,6 @@ pub(super) struct Running {
     pub slots: Vec<u32>,
     /// The round of each item that is a member of a group.
     pub rounds: Vec<(u64, u32)>,
-    /// A stop from a batch that did not come back. Its neighbours cannot wait for it, so it takes no worker.
-    pub isolated: bool,
     pub started: Instant,
     /// When it was last looked at, and for how long the node has run since it started.
     pub watched: (Instant, Span),
@@ -129,41 +126,6 @@ impl Leading<'_> {
         self.leader.actors.entry(slot).or_default()
     }
 
-    pub(super) fn workers(&self, part: Part) -> usize {
-        let planning = part == Part::Body && self.leader.pool == Pool::Planning;
-        if planning { self.host.net.cluster.settings.planning_workers.max(1) as usize } else { 1 }
-    }
-
-    pub(super) fn has_worker(&self, class: Class) -> bool {
-        let busy = self
-            .leader
-            .jobs
-            .iter()
-            .filter(|job| job.class == class && !job.is_overdue() && !job.isolated)
-            .count();
-        busy < self.workers(if class == Class::Safety { Part::Latch } else { Part::Body })
-    }
-
-    /// How long the jobs that are out should keep a new turn of this cost from starting.
-    pub(super) fn in_the_way(&self, slot: u32, part: Part, cost: Span) -> Span {
-        if self.leader.jobs.is_empty() {
-            return Span::ZERO;
-        }
-        let (workers, now) = (self.workers(part), self.host.net.now());
-        let left = |job: &Running| (job.started + job.cost - now).max(Span::ZERO);
-        let jobs = || self.leader.jobs.iter().filter(|job| job.part() == part);
-        let wait_for = |class: Class| {
-            let add = |(all, busy), job| (all + left(job), busy + 1);
-            let (all, busy) = jobs().filter(|job| job.class == class).fold((Span::ZERO, 0), add);
-            if class == Class::Long && busy < workers { Span::ZERO } else { all / workers.max(busy) as i64 }
-        };
-        let class = class_of(part, cost);
-        let has_actor = |job: &&Running| (workers > 1 || job.class != class) && job.slots.contains(&slot);
-        // A long turn does not pass short ones that are due sooner and wait for their worker.
-        let batch = if class == Class::Long { wait_for(Class::Short) } else { Span::ZERO };
-        jobs().filter(has_actor).map(left).fold(wait_for(class).max(batch), Span::max)
-    }
-
     /// Work has come that cannot wait for a tick, so long batches end with the turn that they are in.
     pub(super) fn press(&mut self) {
         (self.leader.eager, self.leader.pressed_at) = (true, self.host.net.now());
@@ -186,6 +148,7 @@ impl Leading<'_> {
             job.watched = (now, job.watched.1 + gap);
             if job.overdue_at <= now {
                 job.overdue_at = Instant::NEVER;
+                self.leader.agenda.release(job.number);
                 self.leader.eager = true;
             }
             // Of several turns, any may be the one that hangs. A lone one may take until its deadline.
@@ -242,8 +205,7 @@ impl Leading<'_> {
     /// Those of these items whose turns were not logged may be tried again.
     pub(super) fn put_back_running(&mut self, items: &[u64]) {
         for &number in items {
-            if let Some(item) = self.leader.agenda.get(number).filter(|item| item.stage == Stage::Running) {
-                self.leader.tempo.undo(item.cost);
+            if self.leader.agenda.get(number).is_some_and(|item| item.stage == Stage::Running) {
                 self.leader.agenda.put_back(self.now.upper, number);
                 self.leader.eager = true;
             }
@@ -268,13 +230,5 @@ impl Leading<'_> {
             self.leader.agenda.wake(number);
             self.leader.eager = true;
         }
-    }
-}
-
-pub(super) fn class_of(part: Part, cost: Span) -> Class {
-    match part {
-        Part::Latch => Class::Safety,
-        Part::Body if cost > LONG_TURN => Class::Long,
-        Part::Body => Class::Short,
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::{
     super::{
         Leading,
-        agenda::{Carried, Item, Work},
+        schedule::{Carried, Item, Work},
     },
     Debt,
 };
@@ -102,13 +102,13 @@ impl Leading<'_> {
             message.deadline = tightened.deadline.unwrap_or(HORIZON);
             message.release = tightened.release.unwrap_or_default();
         }
-        let cost = own.map_or(Span::ZERO, |slot| self.plan(slot, alarm.kind).1);
+        let cost = own.map(|slot| self.cost_of(slot, alarm.kind).1).unwrap_or_default();
         let due = self.now.upper + alarm.deadline.min(message.deadline);
         let carried = Arc::new(Carried { from, message, gives_up: [UpperTime::NEVER; 2] });
         Item::new(slot, part, Work::Alarm { key, carried }, cost, due)
     }
 
-    /// Puts an alarm on the agenda, unless it is there, is all out or is no longer owed.
+    /// Puts an alarm on the schedule, unless it is there, is all out or is no longer owed.
     pub(super) fn schedule_alarm(&mut self, key: u64) {
         let debt = Debt::Alarm { key };
         let Some(owed) = self.state.added.alarms.get(&key).cloned() else { return };

@@ -1,8 +1,8 @@
-//! What a leader knows of the work that its shard owes, beyond what is logged: which of it is on the agenda, how
+//! What a leader knows of the work that its shard owes, beyond what is logged: which of it is on the schedule, how
 //! often it has failed, and when the other timers ring.
 //!
 //! Nothing here can lose work, since a new leader starts from the log alone. Its job is to keep every step short:
-//! a timer reaches the agenda only just before it rings, and only while few others wait there unseen.
+//! a timer reaches the schedule only just before it rings, and only while few others wait there unseen.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +14,7 @@ use crate::{
     state::{State, TimerId, Timers},
 };
 
-/// By [`Part`], the most timers that may be on the agenda before dispatch has looked at them. A stop can wait
+/// By [`Part`], the most timers that may be on the schedule before dispatch has looked at them. A stop can wait
 /// behind those of the latch.
 const FRESH_MAX: [usize; 2] = [2048, 32];
 const FIRST_RETRY: Span = Span::millis(10);
@@ -44,8 +44,8 @@ struct Entry {
     /// Its item. An alarm that is out has none.
     number: Option<u64>,
     failures: u32,
-    /// What it counts for among the timers that dispatch has not looked at.
-    fresh: Option<(Part, Span)>,
+    /// Its part, if it is a timer that dispatch has not looked at.
+    fresh: Option<Part>,
     /// The actor whose ordinary turns wait for it.
     holds: Option<u32>,
 }
@@ -53,12 +53,12 @@ struct Entry {
 #[derive(Debug, Default)]
 pub(in crate::leader) struct Ledger {
     entries: FxHashMap<Debt, Entry>,
-    /// By [`Part`], the timers that are not on the agenda, by when they ring.
+    /// By [`Part`], the timers that are not on the schedule, by when they ring.
     calendar: [BTreeSet<(LowerTime, TimerId)>; 2],
     /// By [`Part`], when the first of those rings. Every step asks.
     first: [Option<LowerTime>; 2],
-    /// By [`Part`], the number and cost of the fresh ones.
-    fresh: [(usize, Span); 2],
+    /// By [`Part`], the number of the fresh ones.
+    fresh: [usize; 2],
     /// How many safety alarms each actor is owed.
     holds: FxHashMap<u32, u32>,
     /// The next bucket of the log's timers to read. A new leader reads them all at once, in slices.
@@ -73,29 +73,25 @@ impl Ledger {
         self.entries.get(&debt)?.number
     }
 
-    /// It is on the agenda under this number, or with none it has left it for now.
+    /// It is on the schedule under this number, or with none it has left it for now.
     pub(super) fn place(&mut self, debt: Debt, number: Option<u64>) {
         self.entries.entry(debt).or_default().number = number;
     }
 
-    pub(super) fn place_timer(&mut self, id: TimerId, number: u64, part: Part, cost: Span) {
-        let (count, sum) = &mut self.fresh[part as usize];
-        (*count, *sum) = (*count + 1, *sum + cost);
-        let entry = Entry { number: Some(number), fresh: Some((part, cost)), ..Entry::default() };
+    pub(super) fn place_timer(&mut self, id: TimerId, number: u64, part: Part) {
+        self.fresh[part as usize] += 1;
+        let entry = Entry { number: Some(number), fresh: Some(part), ..Entry::default() };
         self.entries.insert(Debt::Timer(id), entry);
     }
 
-    /// Dispatch has looked at it. Whatever it waits for now must not keep other timers off the agenda.
+    /// Dispatch has looked at it. Whatever it waits for now must not keep other timers off the schedule.
     pub(super) fn seen(&mut self, debt: Debt) {
         let fresh = self.entries.get_mut(&debt).and_then(|entry| entry.fresh.take());
         self.uncount(fresh);
     }
 
-    fn uncount(&mut self, fresh: Option<(Part, Span)>) {
-        if let Some((part, cost)) = fresh {
-            let (count, sum) = &mut self.fresh[part as usize];
-            (*count, *sum) = (*count - 1, *sum - cost);
-        }
+    fn uncount(&mut self, fresh: Option<Part>) {
+        fresh.into_iter().for_each(|part| self.fresh[part as usize] -= 1);
     }
 
     /// The log no longer has it. Gives its item.
@@ -146,28 +142,23 @@ impl Ledger {
         self.first[part as usize] = self.calendar[part as usize].first().map(|&(rings, _)| rings);
     }
 
-    /// Whether the agenda has room for a timer that rings then. Half of the room is kept for those that are due.
+    /// Whether the schedule has room for a timer that rings then. Half of the room is kept for those that are due.
     pub(super) fn has_room(&self, part: Part, rings: LowerTime, now: LowerTime) -> bool {
-        self.fresh[part as usize].0 < FRESH_MAX[part as usize] / if rings <= now { 1 } else { 2 }
+        self.fresh[part as usize] < FRESH_MAX[part as usize] / if rings <= now { 1 } else { 2 }
     }
 
-    /// The work of the fresh timers.
-    pub(super) fn backlog(&self, part: Part) -> Span {
-        self.fresh[part as usize].1
-    }
-
-    /// When the first timer that is not on the agenda rings.
+    /// When the first timer that is not on the schedule rings.
     pub(super) fn first(&self, part: Part) -> Option<LowerTime> {
         self.first[part as usize]
     }
 
-    /// Timers usually reach the agenda at a tick, well before this.
+    /// Timers usually reach the schedule at a tick, well before this.
     pub(in crate::leader) fn next_wake(&self) -> Option<LowerTime> {
         let next = |part| self.first(part).filter(|&rings| self.has_room(part, rings, rings));
         [Part::Body, Part::Latch].into_iter().filter_map(next).min()
     }
 
-    /// The next timer for the agenda, if one rings by `horizon` and there is room.
+    /// The next timer for the schedule, if one rings by `horizon` and there is room.
     pub(super) fn poll(&mut self, part: Part, now: LowerTime, horizon: LowerTime) -> Option<TimerId> {
         self.first(part).filter(|&rings| rings <= horizon && self.has_room(part, rings, now))?;
         let (_, id) = self.calendar[part as usize].pop_first()?;
@@ -179,7 +170,7 @@ impl Ledger {
         self.wants_rereading = true;
     }
 
-    /// Whether some timer may be neither here nor on the agenda.
+    /// Whether some timer may be neither here nor on the schedule.
     pub(super) fn is_resuming(&self) -> bool {
         !self.is_rereading && self.unread < Timers::BUCKETS
     }
@@ -192,7 +183,7 @@ impl Ledger {
         if !check.scans(self.entries.len()) {
             return;
         }
-        let (mut fresh, mut holds) = ([(0, Span::ZERO); 2], 0);
+        let (mut fresh, mut holds) = ([0; 2], 0);
         for (debt, entry) in &self.entries {
             let is_logged = match *debt {
                 Debt::Timer(id) => state.timers.get(&id).is_some(),
@@ -201,9 +192,7 @@ impl Ledger {
                 Debt::Start { .. } | Debt::PendingReport { .. } => true,
             };
             assert!(is_logged, "{debt:?} is not owed in the log");
-            if let Some((part, cost)) = entry.fresh {
-                fresh[part as usize] = (fresh[part as usize].0 + 1, fresh[part as usize].1 + cost);
-            }
+            entry.fresh.into_iter().for_each(|part| fresh[part as usize] += 1);
             holds += u32::from(entry.holds.is_some());
         }
         assert_eq!((fresh, holds), (self.fresh, self.holds.values().sum()), "the ledger's sums are right");

@@ -19,8 +19,8 @@ pub(super) use self::ledger::{Debt, Ledger};
 use super::{
     Leading,
     across::A_PASS,
-    agenda::{Item, Stage, Work},
-    costs::Costs,
+    schedule::Costs,
+    schedule::{Item, Stage, Work},
 };
 use crate::{
     ActorId, Address, Blob, Part, Reason, Report, START, Span, Ticket, UpperTime,
@@ -88,13 +88,13 @@ impl Leading<'_> {
         });
         let within = if is_last_resort { Span::secs(-1) } else { NOTICE_WITHIN };
         let work = notice.map_or(Work::Start, |seq| Work::PendingReport { seq, logged, is_queued: true });
-        let cost = self.plan(slot, Costs::OTHER).1;
+        let cost = self.cost_of(slot, Costs::OTHER).1;
         self.schedule_owed(Item::new(slot, Part::Body, work, cost, self.now.upper + within), true);
     }
 
     fn schedule_owed(&mut self, item: Item, ready: bool) -> u64 {
-        let (number, debt) = (self.leader.agenda.internal_number(), item.debt().expect("it is no message"));
-        self.leader.agenda.insert(self.now.upper, number, item, ready);
+        let debt = item.debt().expect("it is no message");
+        let number = self.leader.agenda.insert_owed(self.now.upper, item, ready, None);
         self.leader.owed.place(debt, Some(number));
         number
     }
@@ -144,7 +144,7 @@ impl Leading<'_> {
         }
     }
 
-    /// The state no longer has this debt. False if the agenda did not have it either.
+    /// The state no longer has this debt. False if the schedule did not have it either.
     pub(super) fn on_settled(&mut self, debt: Debt) -> bool {
         let Some(number) = self.leader.owed.settle(debt) else { return false };
         let Some(item) = self.leader.agenda.remove(number) else { return true };
@@ -160,7 +160,7 @@ impl Leading<'_> {
     /// A turn has failed, whatever caused it. A message is missed, and what is owed stays so.
     pub(super) fn fail_turn(&mut self, number: u64, reason: Reason, again: Again) {
         let Some(item) = self.leader.agenda.get(number) else { return };
-        let (slot, part, Some(debt)) = (item.slot, item.part, item.debt()) else {
+        let (part, Some(debt)) = (item.part, item.debt()) else {
             return self.miss(number, reason);
         };
         let (failures, wait) = self.leader.owed.fail(debt, part);
@@ -190,7 +190,7 @@ impl Leading<'_> {
         if let Work::PendingReport { is_queued, .. } = &mut item.work {
             *is_queued = false;
         }
-        self.retry_after(Item::new(slot, part, item.work, item.cost, self.now.upper), wait);
+        self.retry_after(item.again(self.now.upper), wait);
     }
 
     fn retry_after(&mut self, mut item: Item, wait: Span) {

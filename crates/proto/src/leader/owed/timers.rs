@@ -1,11 +1,11 @@
-//! How a timer gets from the log to the agenda, and what rules see of it.
+//! How a timer gets from the log to the schedule, and what rules see of it.
 
 use std::sync::Arc;
 
 use super::{
     super::{
         Leading,
-        agenda::{Carried, Item, Work},
+        schedule::{Carried, Item, Work},
     },
     Debt,
 };
@@ -18,11 +18,11 @@ use crate::{
     timer_lists::{TIMERS_AT_ONCE, TimerList},
 };
 
-/// Timers that one step reads from the state, or puts on the agenda.
+/// Timers that one step reads from the state, or puts on the schedule.
 const SLICE: usize = TIMERS_AT_ONCE;
 /// Of a list, one step sets no more timers once it has read this much.
 const LISTED_BYTES: usize = 16 << 10;
-/// A timer reaches the agenda this many ticks before it rings at the latest.
+/// A timer reaches the schedule this many ticks before it rings at the latest.
 const LEAD_TICKS: i64 = 4;
 /// What a timer is given to get an answer from the keeper of a rule across actors, however little slack it has.
 const ANSWER_WITHIN: Span = Span::millis(250);
@@ -63,7 +63,7 @@ impl Leading<'_> {
         self.enter_timer(id);
     }
 
-    /// Puts the timers that ring soon on the agenda, and goes on reading those that this leader has not seen.
+    /// Puts the timers that ring soon on the schedule, and goes on reading those that this leader has not seen.
     pub(in crate::leader) fn tend_timers(&mut self) {
         self.set_listed_timers();
         let mut left = SLICE;
@@ -144,7 +144,7 @@ impl Leading<'_> {
     fn schedule_timer(&mut self, id @ (slot, key): TimerId) {
         let Some(timer) = self.state.timers.get(&id).cloned() else { return };
         let (terms, step) = (self.state.added.timer_terms.get(&id).copied(), self.host.net.step);
-        let (part, cost) = self.plan(slot, timer.kind);
+        let (part, cost) = self.cost_of(slot, timer.kind);
         let part = part.unwrap_or(Part::Body);
         let is_ruled =
             terms.is_some() || self.leader.rules.sees(timer.kind) || self.is_resume(slot, timer.kind);
@@ -160,16 +160,13 @@ impl Leading<'_> {
         let tick = step.tick.0;
         let grid = if exact { 1 << spare.0.max(1).ilog2() } else { (tick * (spare.0 / tick).min(2)).max(1) };
         let at = Instant((due + spare).0 - (due + spare).0.rem_euclid(grid));
-        // However many timers are overdue, they leave accepted messages their time.
-        let earliest = self.now.upper + self.leader.owed.backlog(part) * 2;
         let ends = self.now.upper + (timer.due - self.now.lower) + left;
         let (is_due, work) = (at <= step.now, Work::Timer { key, carried });
-        let mut item = Item::new(slot, part, work, cost, if is_due { ends.max(earliest) } else { ends });
-        self.book_timer(&mut item, self.now.upper + (at - step.now));
-        let number = self.leader.agenda.internal_number();
-        self.leader.agenda.insert(self.now.upper, number, item, false);
+        let item = Item::new(slot, part, work, cost, ends.max(self.now.upper));
+        let rings = Some((self.now.upper + (at - step.now), step));
+        let number = self.leader.agenda.insert_owed(self.now.upper, item, false, rings);
         self.leader.agenda.set_alarm(number, at, exact || is_due && timer.due + left < self.now.lower);
-        self.leader.owed.place_timer(id, number, part, cost);
+        self.leader.owed.place_timer(id, number, part);
     }
 
     /// To rules, a timer is a message from its actor to itself, which was sent as it fell due.

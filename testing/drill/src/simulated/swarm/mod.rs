@@ -23,11 +23,14 @@ use tidegate_proto::Span;
 use tidegate_scenario::Scenario;
 use tidegate_sim::Rng;
 
-pub use self::{loads::LOADS_FROM, wide::WIDE_FROM};
 use self::{
     loads::Load,
     storm::{Blow, Storm},
     wide::Wide,
+};
+pub use self::{
+    loads::{LOADS_FROM, MIXED_FROM},
+    wide::WIDE_FROM,
 };
 use super::stage::Stage;
 use crate::report::Report;
@@ -140,8 +143,11 @@ pub fn search(seeds: impl Iterator<Item = u64> + Send, watch: impl Fn(&Trial) + 
 }
 
 fn bear(scenario: &str, load: &Load) -> Ran {
-    let (report, records) = Stage::new(&Scenario::parse("load", scenario)?, |_| {})?.finish();
-    let problems = problems(&report, false).into_iter().chain(load.needless_refusals(&report)).collect();
+    let mut stage = Stage::new(&Scenario::parse("load", scenario)?, |setup| setup.compares_replicas = false)?;
+    let (report, records) = stage.finish();
+    let waitlisted =
+        stage.world.nodes().filter_map(|node| stage.world.status(node)).map(|it| it.counters.waitlisted);
+    let problems = [problems(&report, false), load.problems(&report, &records, waitlisted.sum())].concat();
     Ok((problems, report, records))
 }
 

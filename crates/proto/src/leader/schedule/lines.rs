@@ -10,11 +10,10 @@ use rustc_hash::FxHashMap;
 use crate::UpperTime;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Awaited {
+pub(in crate::leader) enum Awaited {
     /// The body of the actor in this slot.
     Actor(u32),
-    LongWorker,
-    /// A rigid booking that a long turn may not pass.
+    /// A rigid booking or a guest that a long turn may not pass.
     Rigid,
 }
 

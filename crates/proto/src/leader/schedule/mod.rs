@@ -1,0 +1,463 @@
+//! Everything that waits for a turn, and the workers' time that it has been promised.
+//!
+//! A message joins only if [`Schedule::place`] finds it a worker on which it, and all that was accepted before, ends
+//! in time. [`plan`] has that test and its argument, and [`homes`] why each worker can be tested alone. Each worker
+//! takes its items by earliest deadline, and those of one queue in order: an item lends its deadline to those ahead.
+//!
+//! Waking an item is always harmless, since whether it may run is decided when it is taken.
+
+mod alarms;
+mod bars;
+mod costs;
+mod demand;
+mod homes;
+mod item;
+mod lines;
+mod placing;
+mod plan;
+mod rigid;
+mod running;
+mod shares;
+mod slab;
+mod speed;
+mod worker;
+
+use std::collections::{BTreeSet, hash_map::Entry};
+
+use rustc_hash::FxHashMap;
+
+use self::{
+    alarms::Alarms, bars::ActorBars, homes::Homes, lines::Lines, slab::Slab, speed::Speed, worker::Worker,
+};
+pub(super) use self::{
+    costs::{Cost, Costs, saving},
+    item::{Carried, Item, Place, Queue, Stage, Work},
+    lines::Awaited,
+    placing::{Claim, Unfit},
+    speed::LogSpeed,
+    worker::{Shift, WorkerId},
+};
+use crate::{
+    Instant, Part, Priority, Span, Timeline, UpperTime,
+    invariants::Check,
+    net::Step,
+    state::shrink,
+    stream::{Room, Share},
+};
+
+/// A longer turn runs alone, beside the batches of short ones.
+pub(super) const LONG_TURN: Span = Span::millis(2);
+/// From admission to the start of a turn, with nothing in the way.
+const START_UP: Span = Span::micros(300);
+/// A batch this brief goes on even if a held message is about to need its worker.
+const BATCH_MIN: Span = Span::micros(500);
+/// From an exact alarm to the start of a turn, behind the longest batch that may have begun before it.
+pub(super) const WAKE_UP: Span = Span(BATCH_MIN.0 + LONG_TURN.0);
+/// Messages are numbered by arrival; the schedule numbers other work from here.
+const INTERNAL: u64 = 1 << 63;
+/// Shares and speeds are brought up to date this often.
+const FADE_EVERY: Span = Span::millis(20);
+
+/// A queue's first and last items.
+#[derive(Debug)]
+struct Ends {
+    first: u64,
+    last: u64,
+    length: usize,
+}
+
+#[derive(Debug)]
+pub(super) struct Schedule {
+    items: Slab<Item>,
+    queues: FxHashMap<Queue, Ends>,
+    /// By [`WorkerId`].
+    workers: Vec<Worker>,
+    homes: Option<Homes>,
+    /// When a long turn was last offered.
+    long_turn_at: UpperTime,
+    bars: ActorBars,
+    speed: Speed,
+    faded_at: UpperTime,
+    alarms: Alarms,
+    lines: Lines,
+    /// Accepted messages by actor and deadline. Only groups need it, so a shard without any does not pay for it.
+    promises: Option<BTreeSet<(u32, UpperTime, u64)>>,
+    internal: u64,
+    /// By [`Part`].
+    messages: [u64; 2],
+    room: Room,
+}
+
+impl Schedule {
+    /// There are `workers` for short turns, as many for long ones, and one for safety.
+    pub(super) fn new(workers: usize) -> Self {
+        let (items, queues, bars, alarms, lines, promises, internal, messages, room) = Default::default();
+        Self {
+            items,
+            queues,
+            workers: (0..=2 * workers).map(|_| Worker::new()).collect(),
+            homes: (workers > 1).then(Homes::default),
+            long_turn_at: UpperTime::LONG_AGO,
+            bars,
+            speed: Speed::new(workers),
+            faded_at: UpperTime::LONG_AGO,
+            alarms,
+            lines,
+            promises,
+            internal,
+            messages,
+            room,
+        }
+    }
+
+    #[inline]
+    pub(super) fn get(&self, number: u64) -> Option<&Item> {
+        self.items.get(number)
+    }
+
+    #[inline]
+    pub(super) fn get_mut(&mut self, number: u64) -> Option<&mut Item> {
+        self.items.get_mut(number)
+    }
+
+    /// How many have been accepted, and not yet decided.
+    pub(super) fn messages(&self) -> u64 {
+        self.messages[0] + self.messages[1]
+    }
+
+    pub(super) fn has_safety_messages(&self) -> bool {
+        self.messages[Part::Latch as usize] > 0
+    }
+
+    /// Whether a message fits its share of this much memory.
+    #[inline]
+    pub(super) fn has_memory_for(&self, memory: usize, share: Share) -> bool {
+        self.room.admits(memory, share)
+    }
+
+    /// The time that one part's workers have promised.
+    pub(super) fn booked(&self, part: Part) -> Span {
+        self.workers_of(part).fold(Span::ZERO, |sum, id| sum + self.workers[id.at()].plan.total())
+    }
+
+    /// No less than the work that waits for this actor.
+    pub(super) fn backlog_at_most(&self, slot: u32) -> Span {
+        let plan = &self.worker_of(slot).plan;
+        plan.stretched(plan.total())
+    }
+
+    /// When this actor's worker must begin for all to end in time, if nothing were due before then.
+    pub(super) fn latest_start(&self, slot: u32, due: UpperTime) -> UpperTime {
+        self.worker_of(slot).plan.latest_start(due).min(due) - self.work_due_by(slot, due)
+    }
+
+    /// What this actor's worker has promised to do by then.
+    pub(super) fn work_due_by(&self, slot: u32, due: UpperTime) -> Span {
+        self.worker_of(slot).plan.due_by(due)
+    }
+
+    /// Until when the batch that is running should keep this actor's next turn from starting.
+    pub(super) fn busy_until(&self, slot: u32) -> UpperTime {
+        self.worker_of(slot).busy_until
+    }
+
+    /// In thousandths, what a priority may fill of this actor's worker.
+    pub(super) fn share(&self, slot: u32, priority: Priority) -> i64 {
+        self.worker_of(slot).plan.shares.share(priority)
+    }
+
+    /// The items of some actors, oldest first.
+    pub(super) fn of_actors(&self, wanted: impl Fn(u32) -> bool) -> Vec<u64> {
+        let mut found: Vec<_> =
+            self.items.iter().filter(|(_, item)| wanted(item.slot)).map(|(number, _)| number).collect();
+        found.sort_unstable();
+        found
+    }
+
+    pub(super) fn index_promises(&mut self) {
+        let all = || self.items.iter().filter_map(|(number, item)| item.promise(number)).collect();
+        self.promises.get_or_insert_with(all);
+    }
+
+    pub(super) fn drop_index(&mut self) {
+        self.promises = None;
+    }
+
+    /// An actor's accepted messages with their own deadlines, the earliest first. They must have been indexed.
+    pub(super) fn promised(&self, slot: u32) -> impl Iterator<Item = (u64, &Item, UpperTime)> {
+        let of_actor = (slot, UpperTime::LONG_AGO, 0)..=(slot, UpperTime::NEVER, u64::MAX);
+        let promises = self.promises.iter().flat_map(move |promises| promises.range(of_actor.clone()));
+        promises.filter_map(|&(_, expires, number)| Some((number, self.get(number)?, expires)))
+    }
+
+    /// A waiting message has new terms.
+    pub(super) fn amend(&mut self, number: u64, work: Work) {
+        let Some(item) = self.items.get_mut(number) else { return };
+        let before = item.promise(number);
+        item.work = work;
+        if let (Some(promises), Some(before)) = (&mut self.promises, before) {
+            promises.remove(&before);
+            promises.extend(item.promise(number));
+        }
+    }
+
+    pub(super) fn length(&self, queue: Queue) -> usize {
+        self.queues.get(&queue).map_or(0, |ends| ends.length)
+    }
+
+    pub(super) fn first_of(&self, queue: Queue) -> Option<&Item> {
+        self.get(self.queues.get(&queue)?.first)
+    }
+
+    /// A queue's items, the latest first.
+    pub(super) fn backwards(&self, queue: Queue) -> impl Iterator<Item = (u64, &Item)> {
+        let at = |number: Option<u64>| number.and_then(|number| Some((number, self.get(number)?)));
+        std::iter::successors(at(self.queues.get(&queue).map(|ends| ends.last)), move |(_, item)| {
+            at(item.previous)
+        })
+    }
+
+    /// Adds a message at the end of its queue, and watches its deadline.
+    #[inline]
+    pub(super) fn insert(&mut self, now: UpperTime, number: u64, mut item: Item, place: Place) {
+        let (id, inbound) = item.message().expect("what is owed has a way in of its own");
+        item.charged = self.room.take(Share::received(id.stream.party, inbound.priority, &inbound.message));
+        item.due = place.guest_until.map_or(item.due, |until| until.min(item.due));
+        item.place = place;
+        self.messages[item.part as usize] += 1;
+        self.alarms.watch_deadline(number, self.messages() == 1);
+        if let Some(promises) = &mut self.promises {
+            promises.extend(item.promise(number));
+        }
+        self.enter(now, number, item, true);
+    }
+
+    /// Adds a turn that the runtime owes, and gives its number. Unless it is `ready`, it waits to be woken, which
+    /// for a timer is when it `rings`.
+    pub(super) fn insert_owed(
+        &mut self,
+        now: UpperTime,
+        mut item: Item,
+        ready: bool,
+        rings: Option<(UpperTime, Step)>,
+    ) -> u64 {
+        self.place_owed(now, &mut item, rings);
+        self.internal += 1;
+        self.enter(now, INTERNAL + self.internal, item, ready);
+        INTERNAL + self.internal
+    }
+
+    #[inline(always)]
+    fn enter(&mut self, now: UpperTime, number: u64, item: Item, ready: bool) {
+        let item = self.items.insert(number, item);
+        item.previous = item.queue().and_then(|queue| {
+            let ends = self.queues.entry(queue).or_insert(Ends { first: number, last: number, length: 0 });
+            ends.length += 1;
+            Some(std::mem::replace(&mut ends.last, number)).filter(|_| ends.length > 1)
+        });
+        let (worker, previous, due, part) =
+            (&mut self.workers[item.place.worker.at()], item.previous, item.due, item.part);
+        if item.is_booked() {
+            worker.book(now, number, item);
+        }
+        if ready && previous.is_none() {
+            worker.list(number, item);
+        }
+        if self.homes.is_some() && part == Part::Body {
+            self.enter_home(number);
+        }
+        if let Some(before) = previous.and_then(|previous| self.items.get_mut(previous)) {
+            before.next = Some(number);
+            if before.due > due {
+                self.lend(now, previous, due);
+            }
+        }
+    }
+
+    /// Makes an item, and those before it, due no later than this.
+    pub(super) fn lend(&mut self, now: UpperTime, mut from: Option<u64>, due: UpperTime) {
+        while let Some(number) = from {
+            let Some(item) = self.items.get_mut(number).filter(|item| item.due > due) else { return };
+            let worker = &mut self.workers[item.place.worker.at()];
+            let was_booked = worker.cancel(number, item);
+            item.due = due;
+            if was_booked {
+                worker.book(now, number, item);
+            }
+            // Its release may need a more exact alarm, or it may be far back in a line.
+            let may_be_overlooked = item.place.rigidity.is_some() || !self.lines.is_empty();
+            if item.stage == Stage::Ready || item.stage == Stage::Blocked && may_be_overlooked {
+                worker.list(number, item);
+            }
+            from = item.previous;
+        }
+    }
+
+    #[inline]
+    pub(super) fn remove(&mut self, number: u64) -> Option<Item> {
+        let mut item = self.items.remove(number)?;
+        if self.workers[item.place.worker.at()].cancel(number, &mut item) && item.place.rigidity.is_some() {
+            self.open_line(Awaited::Rigid);
+        }
+        if self.homes.is_some() && item.part == Part::Body {
+            self.leave_home(&item);
+        }
+        if let Some(promises) = &mut self.promises
+            && let Some(promise) = item.promise(number)
+        {
+            promises.remove(&promise);
+        }
+        if let Some((id, inbound)) = item.message() {
+            self.messages[item.part as usize] -= 1;
+            self.room.give_back(
+                Share::received(id.stream.party, inbound.priority, &inbound.message),
+                item.charged,
+            );
+        }
+        if let Some(previous) = item.previous.and_then(|previous| self.items.get_mut(previous)) {
+            previous.next = item.next;
+        }
+        if let Some(line) = item.line {
+            self.advance_line(line);
+        }
+        if let Some((number, next)) = item.next.and_then(|next| Some((next, self.items.get_mut(next)?))) {
+            next.previous = item.previous;
+            if next.stage == Stage::Blocked {
+                self.workers[next.place.worker.at()].list(number, next);
+            }
+        }
+        if let Some(Entry::Occupied(mut ends)) = item.queue().map(|queue| self.queues.entry(queue)) {
+            ends.get_mut().length -= 1;
+            match (item.previous, item.next) {
+                (None, None) => _ = ends.remove(),
+                (None, Some(next)) => ends.get_mut().first = next,
+                (Some(previous), None) => ends.get_mut().last = previous,
+                (Some(_), Some(_)) => {}
+            }
+        }
+        Some(item)
+    }
+
+    #[inline]
+    pub(super) fn wake(&mut self, number: u64) {
+        if let Some(item) = self.items.get_mut(number).filter(|item| item.stage == Stage::Blocked) {
+            self.workers[item.place.worker.at()].list(number, item);
+        }
+    }
+
+    /// For an item that was just taken.
+    pub(super) fn wait_in_line(&mut self, awaited: Awaited, number: u64) {
+        if let Some(item) = self.items.get(number) {
+            self.lines.join(awaited, item.due, number);
+        }
+    }
+
+    /// True if anything waited.
+    #[inline]
+    pub(super) fn open_line(&mut self, awaited: Awaited) -> bool {
+        let opened = !self.lines.is_empty() && self.lines.open(awaited);
+        if opened {
+            self.advance_line(awaited);
+        }
+        opened
+    }
+
+    fn advance_line(&mut self, awaited: Awaited) {
+        while let Some(number) = self.lines.next(awaited) {
+            if let Some(item) = self.items.get_mut(number).filter(|item| item.stage == Stage::Blocked) {
+                item.line = Some(awaited);
+                return self.wake(number);
+            }
+        }
+    }
+
+    pub(super) fn set_alarm(&mut self, number: u64, at: Instant, exact: bool) {
+        self.alarms.set(number, at, exact, self.items.len(), |number| self.items.contains(number));
+    }
+
+    /// Call it once in each step, before polling.
+    pub(super) fn wind_alarms(&mut self, step: Step, timeline: &Timeline) {
+        let expires =
+            |number| Some(timeline.when_upper(self.items.get(number)?.message()?.1.message.expires()));
+        self.alarms.wind(step, (self.messages[0] + self.messages[1]) as usize, expires);
+    }
+
+    /// An item whose alarm has rung, and whether that was an exact one.
+    pub(super) fn poll_alarm(&mut self, step: Step) -> Option<(u64, bool)> {
+        self.alarms.poll(step)
+    }
+
+    pub(super) fn next_alarm(&self) -> Instant {
+        self.alarms.next()
+    }
+
+    /// Call it on each tick, and before the first item.
+    pub(super) fn fade(&mut self, now: UpperTime, log: impl FnOnce() -> LogSpeed) {
+        let elapsed = now - self.faded_at;
+        if elapsed >= FADE_EVERY {
+            (self.faded_at, self.speed.log) = (now, log());
+            self.speed.fade(elapsed);
+            // Safety's batches do not wait for the others'.
+            for worker in &mut self.workers[WorkerId::FIRST.at()..] {
+                worker.plan.shares.fade(elapsed, self.speed.stretch());
+            }
+        }
+    }
+
+    /// Forgets what can no longer matter, and gives back memory.
+    pub(super) fn tidy(&mut self, now: UpperTime) {
+        self.lines.retain(|number| self.items.contains(number));
+        self.items.tidy();
+        shrink(&mut self.queues);
+        self.bars.tidy(now);
+        self.tidy_homes(now);
+    }
+
+    pub(super) fn check_invariants(&self, check: Check) {
+        if !check.scans(self.items.len() + self.workers.len()) {
+            return;
+        }
+        let (mut booked, mut messages) = (vec![Span::ZERO; self.workers.len()], [0; 2]);
+        for (number, item) in self.items.iter() {
+            assert!(
+                item.booking.is_none() || item.is_waiting(),
+                "item {number} has begun, and is still booked"
+            );
+            assert_eq!(
+                item.part == Part::Latch,
+                item.place.worker == WorkerId::SAFETY,
+                "item {number}'s worker"
+            );
+            booked[item.place.worker.at()] += item.booking.map_or(Span::ZERO, |_| item.place.takes);
+            messages[item.part as usize] += u64::from(item.message().is_some());
+            if let Some(previous) = item.previous {
+                assert_eq!(self.get(previous).and_then(|it| it.next), Some(number), "a queue is broken");
+            }
+        }
+        assert!(self.workers.iter().map(|it| it.plan.total()).eq(booked), "a plan differs from its bookings");
+        assert_eq!(self.messages, messages);
+        self.check_homes();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_line_lets_all_its_items_go_by_deadline_even_if_one_stands_in_it_twice() {
+        let (mut schedule, awaited) = (Schedule::new(1), Awaited::Actor(0));
+        let [third, first, second] = [3, 1, 2].map(|due| {
+            let item = Item::new(0, Part::Body, Work::Start, Cost::default(), UpperTime(0) + Span::secs(due));
+            let number = schedule.insert_owed(UpperTime(0), item, false, None);
+            schedule.wait_in_line(awaited, number);
+            number
+        });
+        schedule.wait_in_line(awaited, first);
+        assert_eq!(schedule.take(WorkerId::FIRST), None);
+        assert!(schedule.open_line(awaited));
+        let start =
+            || schedule.take(WorkerId::FIRST).inspect(|&number| schedule.start(number, Stage::Running));
+        assert_eq!(std::iter::from_fn(start).collect::<Vec<_>>(), [first, second, third]);
+    }
+}

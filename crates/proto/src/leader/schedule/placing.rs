@@ -1,0 +1,259 @@
+//! Finds a new item its worker: a message only if it passes the test there, and what is owed in any case.
+
+use super::{
+    LONG_TURN, START_UP, Schedule,
+    bars::is_barred,
+    costs::Cost,
+    item::{Item, Place, Queue, Rigidity},
+    plan::Need,
+    shares::OWED,
+    speed::STRETCH_MIN,
+    worker::{Worker, WorkerId},
+};
+use crate::{Part, Priority, Span, UpperTime, net::Step};
+
+/// What is owed waits up to about this many doublings of a millisecond.
+const POSTPONEMENTS_MAX: u32 = 24;
+
+/// The time that a message asks for.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::leader) struct Claim {
+    pub queue: Queue,
+    pub priority: Priority,
+    /// The latest that its release can come.
+    pub opens: UpperTime,
+    pub due: UpperTime,
+    /// From its release to its deadline, as it was sent.
+    pub window: Span,
+    pub cost: Cost,
+    /// False if it has so little time that it will be promised nothing.
+    pub is_promised: bool,
+    /// For how long a member of a group that is ahead of it may keep it waiting.
+    pub group_wait: Span,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::leader) enum Unfit {
+    /// It would miss by this much on an idle worker.
+    TooShort(Span),
+    /// It was promised nothing, and other work is in the way. That puts no pressure on lower priorities.
+    Hurried,
+    Overloaded,
+}
+
+/// What a new item's queue asks of it.
+#[derive(Debug, Default)]
+struct Behind {
+    /// Predecessors that are due later, and the rigid ones among them.
+    ahead: Span,
+    rigid_ahead: Span,
+    /// When those will all have been released.
+    cleared: Option<UpperTime>,
+    rigidity: Option<Rigidity>,
+    /// The last is waiting on its actor's own worker.
+    is_at_home: bool,
+}
+
+impl Schedule {
+    /// The one test. If it gives a place, [`insert`](Self::insert) must follow before any other change.
+    #[inline]
+    pub(in crate::leader) fn place(
+        &mut self,
+        now: UpperTime,
+        step: Step,
+        claim: &Claim,
+    ) -> Result<Place, Unfit> {
+        let (takes, is_safety) = (self.speed.takes(claim.cost), claim.priority == Priority::Safety);
+        let id = if is_safety { WorkerId::SAFETY } else { WorkerId::FIRST };
+        let worker = &self.workers[id.at()];
+        // If it would be in time behind all else, neither its queue nor the others' deadlines matter.
+        let is_plain = (is_safety || self.homes.is_none() && takes <= LONG_TURN)
+            && claim.opens <= now
+            && !worker.plan.has_rigid()
+            && worker.plan.shares.is_open_to(now, claim.priority)
+            && worker.plan.ends_by(worker.free_at(now), claim.priority, takes) + claim.group_wait
+                <= claim.due;
+        if is_plain {
+            return Ok(Place { worker: id, takes, ..Place::default() });
+        }
+        self.place_among_others(now, step, claim, takes)
+    }
+
+    #[inline(never)]
+    fn place_among_others(
+        &mut self,
+        now: UpperTime,
+        step: Step,
+        claim: &Claim,
+        takes: Span,
+    ) -> Result<Place, Unfit> {
+        let &Claim { queue, priority: rank, due, window, .. } = claim;
+        let (slot, is_safety) = (queue.slot(), rank == Priority::Safety);
+        let (is_long, behind) = (!is_safety && takes > LONG_TURN, self.behind(now, claim));
+        let rigidity = rigidity(now, step, claim, is_long, &behind);
+        let alone = STRETCH_MIN.of(takes);
+        let opens =
+            rigidity.map_or(now, |it| it.surely_starts(due - alone)).max(behind.cleared.unwrap_or(now));
+        let short_by = opens.max(now + START_UP) + alone - due;
+        if short_by > Span::ZERO {
+            return Err(Unfit::TooShort(short_by));
+        }
+        let need = Need {
+            rank,
+            due,
+            takes,
+            ahead: behind.ahead,
+            rigid: rigidity.map(|_| (opens, behind.rigid_ahead)),
+        };
+        let admits = |worker: &Worker, need: &Need| {
+            worker.plan.shares.is_open_to(now, rank)
+                && !(is_long && is_barred(&worker.narrowest, now, rank, takes))
+                && worker.fits(now, need)
+        };
+        let choices = match is_safety {
+            true => smallvec::smallvec![(WorkerId::SAFETY, None)],
+            false if self.is_barred_by_actor(now, claim, takes) => return Err(Unfit::Overloaded),
+            false => self.choices(now, slot, (is_long, !behind.is_at_home), |worker| admits(worker, &need)),
+        };
+        let chosen = choices.iter().copied().find(|&(id, until)| {
+            admits(&self.workers[id.at()], &Need { due: until.map_or(due, |until| until.min(due)), ..need })
+        });
+        let asked = chosen.as_ref().map_or(&choices[..], std::slice::from_ref);
+        for &(id, _) in asked.iter().filter(|_| claim.is_promised) {
+            // Short turns get round the long ones of other actors, as guests.
+            let notes_window = is_long || !self.takes_long_turns(id);
+            let worker = &mut self.workers[id.at()];
+            if notes_window && !is_safety {
+                worker.narrowest[rank as usize].note(now, window);
+            }
+            match chosen {
+                Some(_) => worker.plan.shares.ask(rank, behind.ahead),
+                None if id != choices[choices.len() - 1].0 && choices[0].1.is_some() => {}
+                None => worker.plan.shares.refuse(now, rank, takes / asked.len() as i64),
+            }
+        }
+        let (worker, guest_until) =
+            chosen.ok_or(if claim.is_promised { Unfit::Overloaded } else { Unfit::Hurried })?;
+        Ok(Place { worker, takes, is_long, guest_until, rigidity: rigidity.map(Box::new) })
+    }
+
+    fn is_barred_by_actor(&mut self, now: UpperTime, claim: &Claim, takes: Span) -> bool {
+        let is_long = takes > LONG_TURN;
+        if !is_long && (self.long_turn_at == UpperTime::LONG_AGO || self.homes.is_none()) {
+            return false;
+        }
+        let narrowest = self.bars.note(now, claim.queue.slot(), claim.priority, claim.window);
+        is_long && is_barred(narrowest, now, claim.priority, takes)
+    }
+
+    fn behind(&self, now: UpperTime, claim: &Claim) -> Behind {
+        let mut behind = Behind::default();
+        for (count, (_, item)) in self.backwards(claim.queue).enumerate() {
+            let rigidity = item.place.rigidity.as_deref().copied();
+            if count == 0 && item.is_waiting() {
+                behind.rigidity = rigidity.filter(|it| it.has_long || it.opens > now);
+                behind.is_at_home = item.place.guest_until.is_none();
+            }
+            if item.due <= claim.due || now + behind.ahead > claim.due {
+                break;
+            }
+            let is_member = item.message().is_some_and(|(_, inbound)| inbound.message.group.is_some());
+            let cleared = rigidity.map_or(now, |it| it.opens.max(now))
+                + if is_member { claim.group_wait } else { Span::ZERO };
+            behind.cleared = behind.cleared.max(Some(cleared));
+            if item.booking.is_some() {
+                behind.ahead += item.place.takes;
+                behind.rigid_ahead += rigidity.map_or(Span::ZERO, |_| item.place.takes);
+            }
+        }
+        behind
+    }
+
+    /// For a message that was accepted already, by an earlier leader.
+    pub(in crate::leader) fn place_anyway(&mut self, now: UpperTime, step: Step, claim: &Claim) -> Place {
+        let takes = self.speed.takes(claim.cost);
+        if claim.priority == Priority::Safety {
+            return Place { worker: WorkerId::SAFETY, takes, ..Place::default() };
+        }
+        // Only the last of its queue matters.
+        let (is_long, behind) =
+            (takes > LONG_TURN, self.behind(now, &Claim { due: UpperTime::NEVER, ..*claim }));
+        let rigidity = rigidity(now, step, claim, is_long, &behind).map(Box::new);
+        let worker = self.choices(now, claim.queue.slot(), (is_long, false), |_| true)[0].0;
+        Place { worker, takes, is_long, guest_until: None, rigidity }
+    }
+
+    /// About the first deadline by which this actor's worker can do one more turn, and make nothing late.
+    #[allow(dead_code)]
+    pub(in crate::leader) fn first_room(&self, now: UpperTime, slot: u32, takes: Span) -> UpperTime {
+        first_fit(
+            self.worker_of(slot),
+            now,
+            Need { rank: OWED, due: now, takes, ahead: Span::ZERO, rigid: None },
+        )
+    }
+
+    /// What is owed cannot be refused, so it is due at the first time from its own on that breaks no promise.
+    pub(super) fn place_owed(&mut self, now: UpperTime, item: &mut Item, opens: Option<(UpperTime, Step)>) {
+        let takes = self.speed.takes(item.full_cost());
+        if item.part == Part::Latch {
+            return item.place = Place { worker: WorkerId::SAFETY, takes, ..Place::default() };
+        }
+        let last = item.queue().and_then(|queue| self.backwards(queue).next()).map(|(_, last)| last);
+        let is_long = takes > LONG_TURN;
+        let may_visit = last.is_none_or(|last| last.place.guest_until.is_some());
+        // It must not lend an earlier time to one that has had to wait.
+        let is_overdue = item.due < now;
+        let wanted = last.filter(|_| !is_overdue).map_or(item.due, |last| last.due.max(item.due));
+        let opens = opens.filter(|&(at, _)| at > now);
+        for (id, until) in self.choices(now, item.slot, (is_long, may_visit), |_| true) {
+            let worker = &self.workers[id.at()];
+            let is_rigid = is_long || opens.is_some() && !worker.plan.has_room_at_once(takes);
+            let rigidity = is_rigid.then(|| Rigidity {
+                opens: opens.map_or(now, |(at, _)| at),
+                // Its alarm is not set by its deadline, and is never put off to a later tick.
+                alarm: opens.map(|(_, step)| Step { strained: true, ..step }),
+                has_long: is_long,
+            });
+            // However much is owed, it leaves others every second moment.
+            let wanted = if is_overdue { wanted } else { wanted.max(now + worker.plan.owed * 2) };
+            let rigid = rigidity.map(|it| (it.surely_starts(wanted), Span::ZERO));
+            let need = Need { rank: OWED, due: wanted, takes, ahead: Span::ZERO, rigid };
+            let due =
+                if is_overdue || self.speed.is_failing() { wanted } else { first_fit(worker, now, need) };
+            if until.is_none_or(|until| due <= until) {
+                item.due = due;
+                item.place = Place {
+                    worker: id,
+                    takes,
+                    is_long,
+                    guest_until: until,
+                    rigidity: rigidity.map(Box::new),
+                };
+                return self.workers[id.at()].plan.shares.ask(OWED, takes);
+            }
+        }
+    }
+}
+
+fn rigidity(now: UpperTime, step: Step, claim: &Claim, is_long: bool, behind: &Behind) -> Option<Rigidity> {
+    if claim.priority == Priority::Safety || claim.opens <= now && !is_long && behind.rigidity.is_none() {
+        return None;
+    }
+    let opens = behind.rigidity.map_or(now, |it| it.opens).max(claim.opens);
+    Some(Rigidity {
+        opens,
+        // One that is promised nothing needs no allowance for a late start.
+        alarm: (opens > now && claim.is_promised).then_some(step),
+        has_long: is_long || behind.rigidity.is_some_and(|it| it.has_long),
+    })
+}
+
+/// At most about twice as far off as it need be.
+fn first_fit(worker: &Worker, now: UpperTime, need: Need) -> UpperTime {
+    let starts = need.rigid.map_or(now, |(opens, _)| opens).max(worker.free_at(now));
+    let first = need.due.max(starts + worker.plan.stretched(need.takes));
+    let stride = need.takes.max(Span::millis(1));
+    let mut dues = (0..POSTPONEMENTS_MAX).map(|tries| first + stride * ((1 << tries) - 1));
+    dues.find(|&due| worker.fits(now, &Need { due, ..need })).unwrap_or(first)
+}

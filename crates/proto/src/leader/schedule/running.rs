@@ -1,0 +1,198 @@
+//! How items leave for a worker and come back, and what keeps dispatch to the plan.
+
+use std::cmp::Reverse;
+
+use super::{
+    BATCH_MIN, LONG_TURN, START_UP, Schedule,
+    item::{Item, Stage},
+    lines::Awaited,
+    plan::Plan,
+    shares::OWED,
+    worker::{Shift, WorkerId},
+};
+use crate::{Instant, Part, Span, Timeline, UpperTime};
+
+/// A long turn does not pass more rigid bookings than this, whatever they are.
+const PASSED_MAX: usize = 256;
+
+impl Schedule {
+    pub(in crate::leader) fn workers_of(&self, part: Part) -> impl Iterator<Item = WorkerId> + use<> {
+        match (part, &self.homes) {
+            (Part::Latch, _) => 0..1,
+            (Part::Body, None) => 1..2,
+            (Part::Body, Some(_)) => 1..self.workers.len() as u32,
+        }
+        .map(WorkerId)
+    }
+
+    #[inline]
+    pub(in crate::leader) fn is_free(&self, id: WorkerId) -> bool {
+        let is_running = |number| self.get(number).is_some_and(|item| item.stage == Stage::Running);
+        self.workers[id.at()].job.is_none() && !self.workers[id.at()].logging.is_some_and(is_running)
+    }
+
+    /// About how many items could start there.
+    #[inline]
+    pub(in crate::leader) fn ready(&self, id: WorkerId) -> usize {
+        self.workers[id.at()].ready.len()
+    }
+
+    #[inline]
+    pub(in crate::leader) fn has_ready(&self, part: Part) -> bool {
+        self.workers_of(part).any(|id| self.ready(id) > 0)
+    }
+
+    /// Whether some worker has so much to do that it must not rest until the next tick. With less, whatever can
+    /// itself wait for a tick still ends in time.
+    #[inline]
+    pub(in crate::leader) fn is_pressed(&self, now: UpperTime, tick: Span) -> bool {
+        let is_pressed = |plan: &Plan| {
+            plan.total() > tick / 2
+                && (plan.loose() > tick / 2 || plan.rigid_must_start() < now + tick * 3 / 2)
+        };
+        self.workers_of(Part::Body).any(|id| is_pressed(&self.workers[id.at()].plan))
+    }
+
+    /// This many of those, and mostly urgent ones.
+    pub(in crate::leader) fn upcoming(&self, id: WorkerId, count: usize) -> impl Iterator<Item = &Item> {
+        self.workers[id.at()].ready.iter().take(count).filter_map(|ready| self.get(ready.0.1))
+    }
+
+    /// Takes a worker's most urgent ready item, which is blocked until it is started or woken again.
+    #[inline]
+    pub(in crate::leader) fn take(&mut self, id: WorkerId) -> Option<u64> {
+        while let Some(Reverse((due, number))) = self.workers[id.at()].ready.pop() {
+            let is_current =
+                |item: &&mut Item| (item.stage, item.due, item.place.worker) == (Stage::Ready, due, id);
+            let Some(item) = self.items.get_mut(number).filter(is_current) else { continue };
+            let Some(line) = item.line.take() else {
+                item.stage = Stage::Blocked;
+                return Some(number);
+            };
+            // It may stand in the line twice, and must not be let go again.
+            self.advance_line(line);
+            self.items.get_mut(number)?.stage = Stage::Blocked;
+            return Some(number);
+        }
+        None
+    }
+
+    /// Ends its booking. Its successor may join it in the same batch.
+    #[inline]
+    pub(in crate::leader) fn start(&mut self, number: u64, stage: Stage) {
+        let Some(item) = self.items.get_mut(number) else { return };
+        let worker = &mut self.workers[item.place.worker.at()];
+        item.stage = stage;
+        let (was_booked, next, is_rigid) =
+            (worker.cancel(number, item), item.next, item.place.rigidity.is_some());
+        if stage != Stage::Running {
+            self.send_home(number);
+        } else if let Some((_, inbound)) = item.message() {
+            worker.plan.shares.ask(inbound.priority, item.place.takes);
+        }
+        if was_booked && is_rigid {
+            self.open_line(Awaited::Rigid);
+        }
+        if let Some(next) = next {
+            self.wake(next);
+        }
+    }
+
+    /// Its turn did not count, and may be tried again.
+    pub(in crate::leader) fn put_back(&mut self, now: UpperTime, number: u64) {
+        let Some(item) = self.items.get(number).filter(|item| !item.is_waiting()) else { return };
+        if let Some((_, planned)) = &mut self.workers[item.place.worker.at()].backlog {
+            *planned = (*planned - item.place.takes).max(Span::ZERO);
+        }
+        let item = self.items.get_mut(number).expect("it was just there");
+        let worker = &mut self.workers[item.place.worker.at()];
+        item.ran = None;
+        if item.is_booked() {
+            worker.book(now, number, item);
+        }
+        worker.list(number, item);
+    }
+
+    /// Likewise, but it stays blocked until then.
+    pub(in crate::leader) fn put_off(&mut self, now: UpperTime, number: u64, until: Instant) {
+        self.put_back(now, number);
+        if let Some(item) = self.items.get_mut(number).filter(|item| item.is_waiting()) {
+            item.stage = Stage::Blocked;
+            self.set_alarm(number, until, true);
+        }
+    }
+
+    /// A free worker starts a batch.
+    pub(in crate::leader) fn occupy(&mut self, now: UpperTime, id: WorkerId, shift: Shift) {
+        let worker = &mut self.workers[id.at()];
+        let backlog = (shift.is_backlog && id != WorkerId::SAFETY).then_some((now, shift.takes));
+        if let Some((began, planned)) = std::mem::replace(&mut worker.backlog, backlog) {
+            self.speed.observe(planned, now - began);
+        }
+        (worker.job, worker.logging, worker.long_turn_of) = (Some(shift.job), None, shift.long_turn_of);
+        worker.busy_until = now + worker.plan.stretched(shift.takes);
+    }
+
+    /// A free worker has found nothing to start, so the time until its next batch says nothing of its speed.
+    #[inline]
+    pub(in crate::leader) fn rest(&mut self, id: WorkerId) {
+        self.workers[id.at()].backlog = None;
+    }
+
+    /// A job has come back, or is so late that another thread takes its worker's place.
+    pub(in crate::leader) fn release(&mut self, job: u64) {
+        if let Some(worker) = self.workers.iter_mut().find(|worker| worker.job == Some(job)) {
+            worker.job = None;
+            if worker.logging.is_none() {
+                (worker.long_turn_of, worker.busy_until) = (None, UpperTime::LONG_AGO);
+            }
+        }
+    }
+
+    /// Call it before its job is released, for a turn that is to be logged in pieces. If that was planned, its worker
+    /// waits for it, and so takes no more of the log than its share.
+    pub(in crate::leader) fn await_log(&mut self, number: u64) {
+        if let Some(item) = self.items.get(number).filter(|item| item.bytes > self.speed.log.unit_bytes) {
+            self.workers[item.place.worker.at()].logging = Some(number);
+        }
+    }
+
+    /// What the plan allows for an item's turn.
+    pub(in crate::leader) fn allowance(&self, item: &Item) -> Span {
+        self.workers[item.place.worker.at()].plan.stretched(item.place.takes)
+    }
+
+    /// Whether one more turn in a batch that takes this long could keep a rigid booking from its worker for too long.
+    #[inline]
+    pub(in crate::leader) fn must_make_way(&self, now: UpperTime, id: WorkerId, takes: Span) -> bool {
+        let plan = &self.workers[id.at()].plan;
+        takes >= BATCH_MIN && now + plan.stretched(takes + LONG_TURN) > plan.rigid_must_start()
+    }
+
+    /// Leaves a long turn that was just taken waiting, if it would make a guest of its actor's late, or a rigid booking
+    /// that is due sooner. That one may be stuck, so the wait ends when the long turn must start.
+    pub(in crate::leader) fn yields(&mut self, now: UpperTime, timeline: &Timeline, number: u64) -> bool {
+        let Some(item) = self.get(number) else { return false };
+        let (worker, key, mut passed) = (&self.workers[item.place.worker.at()], (item.due, number), 0);
+        let mut is_in_the_way = |other| {
+            passed += 1;
+            let is_promised =
+                |it: &Item| it.held_by.is_none() && it.message().is_none_or(|(_, it)| !it.waitlisted);
+            passed > PASSED_MAX || self.get(other).is_some_and(is_promised)
+        };
+        let ends = now + START_UP + worker.plan.shares.pad(OWED).of(item.place.takes);
+        let until =
+            if self.home_of(item.slot).is_some_and(|home| home.guests > 0) && now < worker.guests_until {
+                worker.guests_until
+            } else if worker.plan.would_delay(key, ends, &mut is_in_the_way) {
+                worker.plan.latest_start(item.due)
+            } else {
+                return false;
+            };
+        if now < until {
+            self.set_alarm(number, timeline.when_upper(until), true);
+            self.wait_in_line(Awaited::Rigid, number);
+        }
+        now < until
+    }
+}

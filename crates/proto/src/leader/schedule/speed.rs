@@ -1,0 +1,106 @@
+//! What a turn takes of a worker, of the node's own thread and of the log, and how far that has lately been out.
+
+use super::{
+    costs::Cost,
+    shares::{Pad, WHOLE, faded},
+};
+use crate::Span;
+
+/// What the node's own thread spends on a turn, while the worker waits for its next batch.
+const THREAD_PER_TURN: Span = Span::micros(2);
+/// A batch of a millisecond is handed over twice, and then its states are saved.
+pub(super) const STRETCH_MIN: Pad = Pad(WHOLE * 9 / 8);
+/// Half of that allowance is for chance, so it grows once the other half is used up.
+const OVERRUN_USUAL: i64 = WHOLE * 17 / 16;
+/// This much work is taken to have gone to plan, so that one batch says little.
+const ASSUMED: Span = Span::millis(20);
+/// A batch that is later than this has met a stall, which says little of what is to come.
+const STALL: Span = Span::millis(10);
+
+/// How long the log takes over a kibibyte.
+#[derive(Clone, Copy, Debug, Default)]
+pub(in crate::leader) struct LogSpeed {
+    /// While other turns go on.
+    pub streamed: Span,
+    /// For a turn of over `unit_bytes`, which keeps its actor until its last piece is logged.
+    pub in_pieces: Span,
+    pub unit_bytes: u32,
+}
+
+#[derive(Debug)]
+pub(super) struct Speed {
+    /// They share the node's own thread and the log equally.
+    workers: i64,
+    pub log: LogSpeed,
+    /// Of recent batches that had more work waiting behind them: their cost, and the time until the next began.
+    planned: Span,
+    took: Span,
+    stretch: Pad,
+}
+
+impl Speed {
+    pub(super) fn new(workers: usize) -> Self {
+        let (log, planned, took) = Default::default();
+        Self { workers: workers as i64, log, planned, took, stretch: STRETCH_MIN }
+    }
+
+    /// For how long a turn keeps its worker from the next.
+    #[inline(always)]
+    pub(super) fn takes(&self, cost: Cost) -> Span {
+        let share = |per_kib: Span| Span(per_kib.0 * self.workers * i64::from(cost.bytes) / 1024);
+        if cost.bytes > self.log.unit_bytes {
+            return cost.time + share(self.log.in_pieces);
+        }
+        (cost.time + Span(THREAD_PER_TURN.0 * self.workers)).max(share(self.log.streamed))
+    }
+
+    pub(super) fn stretch(&self) -> Pad {
+        self.stretch
+    }
+
+    /// Whether the workers are so far behind their plan that accepted work may be lost anyway.
+    pub(super) fn is_failing(&self) -> bool {
+        self.stretch.0 > WHOLE * 2
+    }
+
+    pub(super) fn observe(&mut self, planned: Span, took: Span) {
+        self.planned += planned;
+        self.took += took.min(planned * 2 + STALL);
+    }
+
+    pub(super) fn fade(&mut self, elapsed: Span) {
+        let overrun = (self.took + ASSUMED).0 * WHOLE / (self.planned + ASSUMED).0;
+        // Lost time counts twice, since a pace that has begun to fall may go on falling.
+        self.stretch = Pad(STRETCH_MIN.0 + 2 * (overrun - OVERRUN_USUAL).max(0));
+        (self.planned, self.took) = (faded(self.planned, elapsed), faded(self.took, elapsed));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After a batch that was planned at 1 ms for each of these times.
+    fn after(took_ms: impl IntoIterator<Item = i64>) -> Speed {
+        let mut speed = Speed::new(1);
+        for took in took_ms.into_iter().map(Span::millis) {
+            speed.observe(Span::millis(1), took);
+            speed.fade(took.min(STALL));
+        }
+        speed
+    }
+
+    #[test]
+    fn it_learns_how_far_batches_fall_behind_their_plan_and_forgets_it() {
+        assert_eq!(after([1; 20]).stretch(), STRETCH_MIN);
+        let mut speed = after([4; 60]);
+        assert!(speed.stretch().0 > WHOLE * 4);
+        (0..150).for_each(|_| speed.fade(Span::millis(10)));
+        assert_eq!(speed.stretch(), STRETCH_MIN);
+    }
+
+    #[test]
+    fn one_stall_teaches_it_little() {
+        assert!(!after([1, 1, 1, 1, 1, 5_000]).is_failing());
+    }
+}
