@@ -1,10 +1,12 @@
 //! Encoding without needless copies.
 
+mod reader;
 mod writer;
 
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 
+pub(crate) use self::reader::Reader;
 use crate::Blob;
 
 pub(crate) trait Buffer {

@@ -35,6 +35,12 @@ impl<B: Buffer> Writer<'_, B> {
         Ok(self)
     }
 
+    /// For a number that nearly always fits a byte.
+    #[inline]
+    fn small(self, number: u64) -> Result<Self> {
+        if number < 0x80 { self.byte(number as u8) } else { self.number(number) }
+    }
+
     #[inline]
     fn byte(self, byte: u8) -> Result<Self> {
         self.0.push_byte(byte);
@@ -43,7 +49,7 @@ impl<B: Buffer> Writer<'_, B> {
 
     #[inline]
     fn length(self, length: Option<usize>) -> Result<Self> {
-        self.number(length.ok_or(Error::SerializeSeqLengthUnknown)? as u64)
+        self.small(length.ok_or(Error::SerializeSeqLengthUnknown)? as u64)
     }
 }
 
@@ -84,7 +90,7 @@ impl<B: Buffer> Serializer for Writer<'_, B> {
         serialize_u8(value: u8) => self.byte(value).map(drop);
         serialize_i8(value: i8) => self.byte(value as u8).map(drop);
         serialize_u16(value: u16) => self.number(value.into()).map(drop);
-        serialize_u32(value: u32) => self.number(value.into()).map(drop);
+        serialize_u32(value: u32) => self.small(value.into()).map(drop);
         serialize_u64(value: u64) => self.number(value).map(drop);
         serialize_i16(value: i16) => self.serialize_i64(value.into());
         serialize_i32(value: i32) => self.serialize_i64(value.into());
@@ -95,7 +101,7 @@ impl<B: Buffer> Serializer for Writer<'_, B> {
         serialize_f64(value: f64) => push_otherwise(self.0, &value);
         serialize_char(value: char) => push_otherwise(self.0, &value);
         serialize_str(text: &str) => self.serialize_bytes(text.as_bytes());
-        serialize_bytes(bytes: &[u8]) => self.number(bytes.len() as u64).map(|it| it.0.push_bytes(bytes));
+        serialize_bytes(bytes: &[u8]) => self.small(bytes.len() as u64).map(|it| it.0.push_bytes(bytes));
         serialize_none() => self.serialize_bool(false);
         serialize_unit() => Ok(());
         serialize_unit_struct(_: Name) => Ok(());
@@ -109,8 +115,8 @@ impl<B: Buffer> Serializer for Writer<'_, B> {
         serialize_tuple(_: usize) => Ok(self);
         serialize_tuple_struct(_: Name, _: usize) => Ok(self);
         serialize_struct(_: Name, _: usize) => Ok(self);
-        serialize_tuple_variant(_: Name, variant: u32, _: Name, _: usize) => self.number(variant.into());
-        serialize_struct_variant(_: Name, variant: u32, _: Name, _: usize) => self.number(variant.into());
+        serialize_tuple_variant(_: Name, variant: u32, _: Name, _: usize) => self.small(variant.into());
+        serialize_struct_variant(_: Name, variant: u32, _: Name, _: usize) => self.small(variant.into());
     }
 
     #[inline]
@@ -131,7 +137,7 @@ impl<B: Buffer> Serializer for Writer<'_, B> {
         _: Name,
         inner: &T,
     ) -> Result<()> {
-        inner.serialize(self.number(variant.into())?)
+        inner.serialize(self.small(variant.into())?)
     }
 }
 
@@ -165,35 +171,39 @@ parts! {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::collections::BTreeMap;
 
     use proptest::prelude::*;
 
     use super::*;
 
-    #[derive(Serialize)]
-    enum Every {
+    #[derive(Serialize, serde::Deserialize)]
+    pub(crate) enum Every {
         Unit,
         Newtype(Option<String>),
         Tuple(i8, u8, bool, char, f32, f64),
         Struct { unsigned: (u16, u32, u64, u128), signed: (i16, i32, i64, i128), map: BTreeMap<u64, ()> },
     }
 
+    pub(crate) fn every(n: u64, bits: u64, text: &Option<String>, letter: char) -> Vec<Every> {
+        vec![
+            Every::Unit,
+            Every::Newtype(text.clone()),
+            Every::Tuple(n as i8, n as u8, n.is_multiple_of(2), letter, n as f32, n as f64),
+            Every::Struct {
+                unsigned: (n as u16, n as u32, n, n.into()),
+                signed: (n as i16, n as i32, n as i64, (n as i64).into()),
+                map: [(n, ()), (bits, ())].into(),
+            },
+        ]
+    }
+
     proptest! {
         #[test]
         fn it_writes_what_postcard_writes(bits: u64, text: Option<String>, letter: char, room in 0usize..200) {
             for n in (0..64).flat_map(|shift| [bits >> shift, !(bits >> shift), 1 << shift, (1 << shift) - 1]) {
-                let value = vec![
-                    Every::Unit,
-                    Every::Newtype(text.clone()),
-                    Every::Tuple(n as i8, n as u8, n % 2 == 0, letter, n as f32, n as f64),
-                    Every::Struct {
-                        unsigned: (n as u16, n as u32, n, n.into()),
-                        signed: (n as i16, n as i32, n as i64, (n as i64).into()),
-                        map: [(n, ()), (bits, ())].into(),
-                    },
-                ];
+                let value = every(n, bits, &text, letter);
                 let (mut large, mut small) = (Vec::with_capacity(room), smallvec::SmallVec::<[u8; 64]>::new());
                 value.serialize(Writer(&mut large)).unwrap();
                 value.serialize(Writer(&mut small)).unwrap();

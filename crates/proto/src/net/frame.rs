@@ -301,6 +301,17 @@ impl Stamp {
 }
 
 impl Frame {
+    /// About what its entries or messages take.
+    pub(crate) fn bulk_bytes(&self) -> usize {
+        match self {
+            Self::Replicate(Replicate { message: replication::Message::Append { entries, .. }, .. }) => {
+                entries.iter().map(|entry| entry.bytes.len() + 16).sum()
+            }
+            Self::Submit(submit) => submit.items.iter().map(|item| item.message.inline_bytes() + 16).sum(),
+            _ => 0,
+        }
+    }
+
     pub(crate) fn stamp_mut(&mut self) -> Option<&mut Stamp> {
         match self {
             Self::Replicate(Replicate { note: Note::Log { stamp, .. }, .. }) => stamp.as_mut(),

@@ -1,5 +1,7 @@
 //! One peer: its clock, and the frames that wait to go there.
 
+use smallvec::SmallVec;
+
 use super::{
     SendBy, Step,
     clock_bound::ClockBound,
@@ -15,6 +17,7 @@ const RIDE_BYTES_MAX: usize = 1200;
 const FULL_BYTES: usize = 24 << 10;
 const HURRY_BYTES_MAX: usize = 8 << 10;
 const HEADER_BYTES_MAX: usize = 32;
+const FRAME_BYTES_USUAL: usize = 192;
 const FRAME_BYTES_MAX: usize = ENVELOPE_BYTES_MAX - HEADER_BYTES_MAX;
 
 #[derive(Debug)]
@@ -102,17 +105,15 @@ impl Link {
         let lane = send_by.lane as usize;
         let bytes = &mut self.queues[lane].bytes;
         let before = bytes.len();
-        if before == 0 {
-            bytes.reserve(RIDE_BYTES_MAX);
-        }
+        // With room for a header and those that ride along, so that the queue can become the envelope.
+        bytes.reserve((frame.bulk_bytes() + FRAME_BYTES_USUAL).max(RIDE_BYTES_MAX.saturating_sub(before)));
         crate::codec::append(frame, bytes);
         debug_assert!(bytes.len() - before <= FRAME_BYTES_MAX, "oversized: {frame:?}");
         let mut full = None;
         if before > FULL_BYTES || before > 0 && bytes.len() > FRAME_BYTES_MAX {
             let last = bytes.split_off(before);
             full = self.is_open().then(|| self.seal(step.now, drift_ppm, lane));
-            self.queues[lane].bytes.clear();
-            self.queues[lane].bytes.extend_from_slice(&last);
+            self.queues[lane].bytes = last;
         }
         let queue = &mut self.queues[lane];
         queue.by = queue.by.min(if queue.bytes.len() > FULL_BYTES / 2 { step.now } else { send_by.at });
@@ -156,10 +157,10 @@ impl Link {
     /// An envelope with no frames, which is all that can go before the peer has been heard.
     pub(super) fn greeting(&mut self, now: Instant, drift_ppm: u32) -> Vec<u8> {
         self.wants_reply = true;
-        self.header(now, drift_ppm, Lane::Prompt, 0)
+        self.header(now, drift_ppm, Lane::Prompt).to_vec()
     }
 
-    fn header(&mut self, now: Instant, drift_ppm: u32, lane: Lane, room: usize) -> Vec<u8> {
+    fn header(&mut self, now: Instant, drift_ppm: u32, lane: Lane) -> SmallVec<[u8; 64]> {
         if lane != Lane::Lazy {
             self.offered = now;
         }
@@ -171,21 +172,28 @@ impl Link {
             lane,
             era: self.era,
         };
-        let mut envelope = Vec::with_capacity(HEADER_BYTES_MAX + room);
-        crate::codec::append(&header, &mut envelope);
-        envelope
+        let mut bytes = SmallVec::new();
+        crate::codec::append(&header, &mut bytes);
+        bytes
     }
 
     fn seal(&mut self, now: Instant, drift_ppm: u32, lane: usize) -> Vec<u8> {
-        let own = self.queues[lane].bytes.len();
         let all: usize = self.queues[lane..].iter().map(|queue| queue.bytes.len()).sum();
-        let (end, room) = if all <= RIDE_BYTES_MAX { (LANES.len(), all) } else { (lane + 1, own) };
-        let mut envelope = self.header(now, drift_ppm, LANES[lane], room);
+        let (end, mut envelope) = (if all <= RIDE_BYTES_MAX { LANES.len() } else { lane + 1 }, Vec::new());
         for queue in &mut self.queues[lane..end] {
-            envelope.extend_from_slice(&queue.bytes);
-            queue.bytes.clear();
+            let bytes = std::mem::take(&mut queue.bytes);
+            if envelope.is_empty() {
+                envelope = bytes;
+            } else {
+                envelope.extend_from_slice(&bytes);
+            }
             queue.by = Instant::NEVER;
         }
+        // Moving the frames up touches no memory that they have not, as a copy would.
+        let (header, frames) = (self.header(now, drift_ppm, LANES[lane]), envelope.len());
+        envelope.extend_from_slice(&header);
+        envelope.copy_within(..frames, header.len());
+        envelope[..header.len()].copy_from_slice(&header);
         envelope
     }
 }

@@ -19,7 +19,6 @@ mod window;
 
 use std::{collections::VecDeque, sync::Arc};
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::{
@@ -41,7 +40,7 @@ pub(crate) use self::{
 };
 use crate::{
     Cluster, Instant, Lane, NodeId, Peer, Priority, ShardId, Span, Term, Transmit, cache::fetch,
-    replication::Seats, stream::Party,
+    replication::Seats, state::DirectMap, stream::Party,
 };
 
 const CONNECT_EVERY: Span = Span::millis(50);
@@ -76,7 +75,7 @@ pub(crate) struct Net {
     hiccups: Hiccups,
     lossy: Lossy,
     retries_left: u32,
-    links: FxHashMap<Peer, Link>,
+    links: DirectMap<Peer, Link>,
     waiting: Vec<Peer>,
     /// Those whose links hold what the window has let through.
     passed: Vec<Peer>,
@@ -110,7 +109,7 @@ impl Net {
             hiccups: Hiccups::default(),
             lossy: Lossy::default(),
             retries_left: RETRIES_SAVED_MAX,
-            links: FxHashMap::default(),
+            links: DirectMap::default(),
             waiting: Vec::new(),
             passed: Vec::new(),
             flush_at: Instant::NEVER,
@@ -189,7 +188,7 @@ impl Net {
     /// True if this is a run of the peer that was not in session before.
     pub(crate) fn handle_session(&mut self, peer: Peer, run: u64) -> bool {
         let (now, drift_ppm) = (self.now(), self.drift_ppm());
-        let link = self.links.entry(peer).or_insert_with(Link::new);
+        let link = self.links.get_or_insert_with(peer, Link::new);
         let new_run = link.run != Some(run);
         if new_run && link.run.is_some() {
             // What was said to the old run must not reach the new one, whose clock is another too.
@@ -225,7 +224,8 @@ impl Net {
 
     fn open(&mut self, from: Peer, bytes: &[u8], frames: &mut Vec<Frame>) -> Result<(), Malformed> {
         let (now, drift_ppm) = (self.now(), self.drift_ppm());
-        let (header, mut rest) = postcard::take_from_bytes::<Header>(bytes).map_err(|_| Malformed)?;
+        let mut reader = crate::codec::Reader::new(bytes);
+        let header: Header = reader.read().map_err(|_| Malformed)?;
         let link = self.links.get_mut(&from).filter(|link| link.run.is_some()).ok_or(Malformed)?;
         self.era = self.era.max(header.era);
         if header.contradicted {
@@ -267,8 +267,8 @@ impl Net {
             self.schedule(from, self.step.at_once(Lane::Prompt));
         }
         let Ok(Some(age)) = observed else { return Ok(()) };
-        while !rest.is_empty() {
-            let (mut frame, next) = postcard::take_from_bytes::<Frame>(rest).map_err(|_| Malformed)?;
+        while !reader.rest().is_empty() {
+            let mut frame: Frame = reader.read().map_err(|_| Malformed)?;
             if let Some(stamp) = frame.stamp_mut() {
                 stamp.arrive(now, header.sent, age, drift_ppm);
             }
@@ -279,7 +279,6 @@ impl Net {
                 }
                 (frame, _) => frames.push(frame),
             }
-            rest = next;
         }
         Ok(())
     }
@@ -408,7 +407,7 @@ impl Net {
     /// The link, put on the list of those to flush. Clients are never called; they call.
     fn listed(&mut self, to: Peer, send_by: SendBy) -> Option<&mut Link> {
         let link = match to {
-            Peer::Node(_) => self.links.entry(to).or_insert_with(Link::new),
+            Peer::Node(_) => self.links.get_or_insert_with(to, Link::new),
             Peer::Client(_) => self.links.get_mut(&to)?,
         };
         link.era = self.era;

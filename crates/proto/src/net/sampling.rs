@@ -25,7 +25,7 @@ impl Net {
 
     fn sample(&mut self, node: NodeId, every: Span) {
         let (now, peer) = (self.now(), Peer::Node(node));
-        let link = self.links.entry(peer).or_insert_with(Link::new);
+        let link = self.links.get_or_insert_with(peer, Link::new);
         let expected = link.asked.is_some_and(|asked| now - asked > CONNECT_EVERY);
         let unanswered = link.pinged > link.heard || !link.is_open();
         let is_sound = !unanswered && !expected;

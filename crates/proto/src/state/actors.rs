@@ -98,15 +98,16 @@ impl Actors {
         &mut self,
         index: u64,
         (slot, part): (u32, Part),
-        delta: &Delta,
+        delta: Delta<&[u8]>,
         whole: Option<&Blob>,
         tickets: u64,
     ) -> Option<()> {
         let (actor, side) = (self.rows.get_mut(&slot)?, part as usize);
         if self.journal.needs(index) {
             // The journal must stay in proportion to the log, so an old state is kept only if much of it goes.
-            let dropped = delta.dropped()?;
-            let undo = if whole.is_none() && delta.is_patch() || dropped < actor.saved[side].len() / 4 {
+            let undo = if whole.is_none() && delta.is_patch()
+                || delta.dropped()? < actor.saved[side].len() / 4
+            {
                 Undo::Patch { part, tickets: actor.tickets[side], back: delta.reverse(&actor.saved[side])? }
             } else {
                 Undo::Row(Some(actor.clone()))
@@ -161,7 +162,7 @@ mod tests {
             bytes.push(index as u8);
             let delta = Delta::between(&actors[&7].saved[0], &bytes);
             let whole = (index % 2 == 0).then(|| Blob::from(&bytes[..]));
-            actors.save(index, (7, Part::Body), &delta, whole.as_ref(), index).unwrap();
+            actors.save(index, (7, Part::Body), delta.borrowed(), whole.as_ref(), index).unwrap();
         }
         let undos = Vec::from_iter(std::iter::from_fn(|| actors.journal.pop_after(0)));
         assert_eq!(undos.len(), 20);
@@ -180,7 +181,7 @@ mod tests {
                 let part = if is_latch { Part::Latch } else { Part::Body };
                 let delta = Delta::between(&actors[&7].saved[part as usize], &bytes);
                 let whole = is_whole.then(|| Blob::from(&bytes[..]));
-                actors.save(index, (7, part), &delta, whole.as_ref(), index).unwrap();
+                actors.save(index, (7, part), delta.borrowed(), whole.as_ref(), index).unwrap();
                 prop_assert_eq!(&actors[&7].saved[part as usize][..], &bytes[..]);
             }
             let (copy, last) = (actors.clone(), postcard::to_stdvec(&actors).unwrap());

@@ -18,7 +18,7 @@ impl State {
             Op::State { slot, part, delta, .. } => {
                 if let Some(actor) = self.actors.get(slot) {
                     fetch(actor);
-                    delta.prefetch(&actor.saved[*part as usize]);
+                    delta.borrowed().prefetch(&actor.saved[*part as usize]);
                 }
             }
             Op::Timer { slot, key, .. } => {
@@ -33,7 +33,7 @@ impl<T: Prefetch> Windows<StreamKey, T> {
     fn prefetch_items(&self, stream: StreamKey, first: u64, count: u32) {
         let range = first..first.saturating_add(u64::from(count).min(AHEAD_MAX as u64));
         if let Some(window) = self.get(&stream) {
-            window.range(range).for_each(|(_, item)| item.prefetch());
+            window.visit(range, |_, item| item.prefetch());
         }
     }
 }

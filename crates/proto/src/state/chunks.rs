@@ -42,8 +42,13 @@ impl<T> Chunks<T> {
         self.head.front()
     }
 
+    #[inline]
     pub(crate) fn get(&self, at: usize) -> Option<&T> {
-        let Some(at) = at.checked_sub(self.head.len()) else { return self.head.get(at) };
+        self.head.get(at).or_else(|| self.get_in_rest(at - self.head.len()))
+    }
+
+    #[inline(never)]
+    fn get_in_rest(&self, at: usize) -> Option<&T> {
         let rest = self.rest.as_ref()?;
         match rest.middle.get(at / CHUNK) {
             Some(chunk) => chunk.get(at % CHUNK),
@@ -63,10 +68,16 @@ impl<T> Chunks<T> {
         self.head.push_front(item);
     }
 
+    #[inline]
     pub(crate) fn push_back(&mut self, item: T) {
         if self.rest.is_none() && self.head.len() < 2 * CHUNK {
             return self.head.push_back(item);
         }
+        self.push_to_rest(item);
+    }
+
+    #[inline(never)]
+    fn push_to_rest(&mut self, item: T) {
         let new = || Box::new(Rest { middle: VecDeque::new(), tail: Vec::with_capacity(CHUNK) });
         let rest = self.rest.get_or_insert_with(new);
         rest.tail.push(item);
@@ -77,8 +88,16 @@ impl<T> Chunks<T> {
 }
 
 impl<T: Clone> Chunks<T> {
+    #[inline]
     pub(crate) fn get_mut(&mut self, at: usize) -> Option<&mut T> {
-        let Some(at) = at.checked_sub(self.head.len()) else { return self.head.get_mut(at) };
+        match at.checked_sub(self.head.len()) {
+            None => self.head.get_mut(at),
+            Some(at) => self.get_mut_in_rest(at),
+        }
+    }
+
+    #[inline(never)]
+    fn get_mut_in_rest(&mut self, at: usize) -> Option<&mut T> {
         let rest = self.rest.as_mut()?;
         let in_middle = rest.middle.len() * CHUNK;
         match rest.middle.get_mut(at / CHUNK) {
@@ -87,20 +106,25 @@ impl<T: Clone> Chunks<T> {
         }
     }
 
+    #[inline]
     pub(crate) fn pop_front_if(&mut self, wanted: impl FnOnce(&mut T) -> bool) -> Option<T> {
         let item = self.head.pop_front_if(wanted)?;
-        if self.head.is_empty()
-            && let Some(rest) = &mut self.rest
-        {
-            match rest.middle.pop_front() {
-                Some(chunk) => self.head = Arc::unwrap_or_clone(chunk).into(),
-                None => {
-                    self.head = std::mem::take(&mut rest.tail).into();
-                    self.rest = None;
-                }
-            }
+        if self.head.is_empty() && self.rest.is_some() {
+            self.refill_head();
         }
         Some(item)
+    }
+
+    #[inline(never)]
+    fn refill_head(&mut self) {
+        let Some(rest) = &mut self.rest else { return };
+        match rest.middle.pop_front() {
+            Some(chunk) => self.head = Arc::unwrap_or_clone(chunk).into(),
+            None => {
+                self.head = std::mem::take(&mut rest.tail).into();
+                self.rest = None;
+            }
+        }
     }
 
     pub(crate) fn pop_back(&mut self) -> Option<T> {

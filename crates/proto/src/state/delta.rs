@@ -7,7 +7,7 @@ use super::realign;
 use crate::{
     Blob,
     cache::{Prefetch, fetch},
-    codec,
+    codec::{self, Reader},
 };
 
 /// Equal stretches shorter than this cost more to describe than to repeat.
@@ -20,8 +20,8 @@ const PATCH_BYTES_MAX: usize = 2 << 10;
 const ALIGNED_BYTES_MAX: usize = 256;
 
 /// The usual one needs no allocation.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Delta(SmallVec<[u8; 64]>);
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Delta<Bytes = SmallVec<[u8; 64]>>(Bytes);
 
 impl Serialize for Delta {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -37,10 +37,25 @@ impl<'de> Deserialize<'de> for Delta {
 
 #[derive(Serialize, Deserialize)]
 struct Edit<'a> {
+    #[serde(with = "small")]
     keep: usize,
+    #[serde(with = "small")]
     drop: usize,
     #[serde(serialize_with = "as_bytes")]
     insert: &'a [u8],
+}
+
+/// No state has 4 GiB, and the codec is quicker with a short number.
+mod small {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub(super) fn serialize<S: Serializer>(bytes: &usize, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_u32(*bytes as u32)
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<usize, D::Error> {
+        u32::deserialize(deserializer).map(|bytes| bytes as usize)
+    }
 }
 
 fn as_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
@@ -108,19 +123,38 @@ impl Delta {
         codec::append(edit, &mut self.0);
     }
 
+    pub(crate) fn borrowed(&self) -> Delta<&[u8]> {
+        Delta(&self.0)
+    }
+
+    pub(crate) fn is_patch(&self) -> bool {
+        self.borrowed().is_patch()
+    }
+
+    pub(crate) fn apply(&self, state: &mut Blob) -> Option<()> {
+        self.borrowed().apply(state)
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.0.len()
+    }
+}
+
+impl<'a> Delta<&'a [u8]> {
+    pub(super) fn lying_in(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
     /// `None` stands for the rest, if that is malformed.
-    fn edits(&self) -> impl Iterator<Item = Option<Edit<'_>>> {
-        let mut rest = &self.0[..];
-        std::iter::from_fn(move || {
-            let taken = (!rest.is_empty()).then(|| postcard::take_from_bytes(rest).ok())?;
-            rest = taken.as_ref().map_or(&[], |(_, rest)| rest);
-            Some(taken.map(|(edit, _)| edit))
-        })
+    #[inline]
+    fn edits(&self) -> impl Iterator<Item = Option<Edit<'a>>> {
+        let mut reader = Reader::new(self.0);
+        std::iter::from_fn(move || (!reader.rest().is_empty()).then(|| reader.read().ok()))
     }
 
     /// Whether it is small, and touches only its own bytes.
     pub(crate) fn is_patch(&self) -> bool {
-        self.bytes() <= PATCH_BYTES_MAX && self.keeps_length()
+        self.0.len() <= PATCH_BYTES_MAX && self.keeps_length()
     }
 
     /// The bytes of the old state that go.
@@ -143,8 +177,8 @@ impl Delta {
     }
 
     /// The change that leads back to `old`.
-    pub(crate) fn reverse(&self, mut old: &[u8]) -> Option<Self> {
-        let mut back = Self::default();
+    pub(crate) fn reverse(&self, mut old: &[u8]) -> Option<Delta> {
+        let mut back = Delta::default();
         for edit in self.edits() {
             let edit = edit?;
             let (insert, rest) = old.get(edit.keep..)?.split_at_checked(edit.drop)?;
@@ -182,10 +216,6 @@ impl Delta {
         rest.copy_from_slice(old);
         Some(new)
     }
-
-    pub(crate) fn bytes(&self) -> usize {
-        self.0.len()
-    }
 }
 
 #[cfg(test)]
@@ -210,7 +240,7 @@ mod tests {
             for mut state in [shared.clone(), Blob::from(&old[..])] {
                 delta.apply(&mut state).unwrap();
                 prop_assert_eq!(&state[..], &new[..]);
-                delta.reverse(&old).unwrap().apply(&mut state).unwrap();
+                delta.borrowed().reverse(&old).unwrap().apply(&mut state).unwrap();
                 prop_assert_eq!(&state[..], &old[..]);
             }
             prop_assert_eq!(&shared[..], &old[..]);

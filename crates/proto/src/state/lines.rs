@@ -99,10 +99,8 @@ impl State {
         window.range(window.end().saturating_sub(1)..window.end()).next()
     }
 
-    /// An ordinary command, marked with what its turn has seen. `None` if its gateway has gone since it was made.
-    pub(super) fn marked(&self, stream: StreamKey, outgoing: &Outgoing) -> Option<Outgoing> {
-        let mut outgoing = outgoing.clone();
-        let message = &mut outgoing.message;
+    /// Marks an ordinary command with what its turn has seen. `None` if its gateway has gone since it was made.
+    pub(super) fn mark(&self, stream: StreamKey, Outgoing { message, .. }: &mut Outgoing) -> Option<()> {
         // Entries of earlier releases have no such gateway, and must mean what they did.
         if let Address::Endpoint(endpoint) = stream.party.address(message.target)
             && self.gateway(endpoint).is_some()
@@ -112,7 +110,7 @@ impl State {
             let number = last.filter(|(_, last)| last.epoch == Some(epoch)).map_or(0, |(number, _)| number);
             (message.kind, message.payload) = Mark { epoch, number }.put(message.kind, &message.payload);
         }
-        Some(outgoing)
+        Some(())
     }
 
     pub(super) fn apply_line_change(

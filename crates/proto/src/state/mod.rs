@@ -9,6 +9,7 @@ mod commits;
 mod delta;
 mod digest;
 mod direct;
+mod entries;
 mod event;
 mod guards;
 mod journal;
@@ -64,7 +65,7 @@ use self::{
 };
 pub use self::{digest::Digest, witness::Sample};
 use crate::{
-    ActorId, ActorType, Blob, ClientId, EndpointId, Moment, SetId, ShardSpec,
+    ActorId, ActorType, Blob, ClientId, EndpointId, Moment, Part, SetId, ShardSpec,
     group::{GroupId, GroupMembership},
     operations::Wishes,
     replication::Seats,
@@ -72,10 +73,8 @@ use crate::{
         Timing,
         across::{Loan, Serial},
     },
-    stream::{Inbound, MessageId, REJECTED_MAX, SEQ_MAX, Slot, Status, StreamKey},
+    stream::{Inbound, MessageId, REJECTED_MAX, Slot, Status, StreamKey},
 };
-
-const DECODED_AT_ONCE: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -239,27 +238,6 @@ impl State {
         ]
     }
 
-    /// Gives about how many messages that touched.
-    pub(crate) fn apply_entry(&mut self, index: u64, bytes: &[u8]) -> Result<usize, Unreadable> {
-        let mut reader = postcard::Deserializer::from_bytes(bytes);
-        let Record { now, ops: count, .. } = Record::<usize>::deserialize(&mut reader)?;
-        self.set_time(index, now);
-        self.changed_at = now.upper;
-        // A few changes at a time, so that they reuse the memory of the last few.
-        let (mut ops, mut messages) = (Vec::with_capacity(count.min(DECODED_AT_ONCE)), 0);
-        for left in (0..count).rev() {
-            ops.push(Op::deserialize(&mut reader)?);
-            if left % DECODED_AT_ONCE == 0 {
-                ops.iter().for_each(|op| self.prefetch(op));
-                ops.iter().try_for_each(|op| self.apply(index, op, &mut Events(None)))?;
-                messages += ops.iter().map(Op::messages).sum::<usize>();
-                ops.clear();
-            }
-        }
-        self.witness(index, bytes);
-        Ok(messages)
-    }
-
     pub(crate) fn apply(&mut self, index: u64, op: &Op, events: &mut Events<'_>) -> Result<(), Unreadable> {
         if let Some(committed) = self.commits.prepare(index, op) {
             self.commit_all(committed);
@@ -269,46 +247,22 @@ impl State {
                 .into_iter()
                 .for_each(|queue| self.pieces.remove(index, queue)),
             Op::Nothing => {}
-            Op::Floor { floor, .. } if floor >= SEQ_MAX => return Err(Unreadable::out_of_range()),
             Op::Reject { count, .. } if count > REJECTED_MAX => return Err(Unreadable::out_of_range()),
-            Op::Floor { stream, floor } => self.raise_floor(index, stream, floor),
+            Op::Floor { stream, floor } => self.raise_floor(index, stream, floor)?,
             Op::Admit { stream, ref messages } => {
-                let mut inbox = self.inbox.edit(index, stream);
-                for inbound in messages {
-                    let Some(inbound) = inbound else {
-                        inbox.push(Slot::Done { status: Status::Accepted, index });
-                        continue;
-                    };
-                    self.counter += 1;
-                    let arrival = self.counter;
-                    let seq = inbox.push(Slot::Pending { inbound: inbound.clone(), arrival, index });
-                    let id = MessageId { stream, seq };
-                    events.emit(|| Event::Admitted { id, inbound: inbound.clone(), arrival });
-                }
+                self.admit(index, stream, messages.iter().cloned().map(Ok), events)?
             }
             Op::Reject { stream, count, ref status } => {
                 let mut inbox = self.inbox.edit(index, stream);
                 (0..count).for_each(|_| _ = inbox.push(Slot::Done { status: status.clone(), index }));
             }
-            Op::Decide { first, count, ref status } => {
-                let range = first.seq..first.seq.saturating_add(count.into());
-                self.inbox.edit(index, first.stream).replace(range, |seq, slot| {
-                    if let Slot::Pending { arrival, .. } = *slot {
-                        let id = MessageId { seq, ..first };
-                        events.emit(|| Event::Decided { id, arrival, status: status.clone() });
-                    }
-                    Some(Slot::Done { status: status.clone(), index })
-                });
-            }
+            Op::Decide { first, count, ref status } => self.decide(index, first, count, status, events),
             Op::Forget { stream } => self.forget_inbox(index, stream),
             Op::Stream(ref change) => self.apply_stream_change(index, change, events)?,
             Op::ForgetOutbox { stream } => self.forget_outbox(index, stream),
             Op::Fence { channel, fence } => self.fences.set(index, channel, fence),
             Op::State { slot, part, ref delta, tickets, ref whole } => {
-                if self.actors.save(index, (slot, part), delta, whole.as_ref(), tickets).is_none() {
-                    self.actor(index, slot)?;
-                    return Err(Unreadable(format!("a change does not fit actor {slot}'s state")));
-                }
+                self.save(index, (slot, part), delta.borrowed(), whole.as_ref(), tickets)?
             }
             Op::Started { slot } => {
                 self.actor(index, slot)?.started = true;
@@ -375,6 +329,54 @@ impl State {
                 self.pieces.remove(index, queue);
                 ops.iter().try_for_each(|op| self.apply(index, op, events))?;
             }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn admit(
+        &mut self,
+        index: u64,
+        stream: StreamKey,
+        messages: impl Iterator<Item = postcard::Result<Option<Arc<Inbound>>>>,
+        events: &mut Events<'_>,
+    ) -> Result<(), Unreadable> {
+        let mut inbox = self.inbox.edit(index, stream);
+        for inbound in messages {
+            let Some(inbound) = inbound? else {
+                inbox.push(Slot::Done { status: Status::Accepted, index });
+                continue;
+            };
+            self.counter += 1;
+            let (id, arrival) = (MessageId { stream, seq: inbox.end() }, self.counter);
+            events.emit(|| Event::Admitted { id, inbound: inbound.clone(), arrival });
+            inbox.push(Slot::Pending { inbound, arrival, index });
+        }
+        Ok(())
+    }
+
+    fn decide(&mut self, index: u64, first: MessageId, count: u32, status: &Status, events: &mut Events<'_>) {
+        let range = first.seq..first.seq.saturating_add(count.into());
+        self.inbox.edit(index, first.stream).replace(range, |seq, slot| {
+            if let Slot::Pending { arrival, .. } = *slot {
+                let id = MessageId { seq, ..first };
+                events.emit(|| Event::Decided { id, arrival, status: status.clone() });
+            }
+            Some(Slot::Done { status: status.clone(), index })
+        });
+    }
+
+    fn save(
+        &mut self,
+        index: u64,
+        (slot, part): (u32, Part),
+        delta: Delta<&[u8]>,
+        whole: Option<&Blob>,
+        tickets: u64,
+    ) -> Result<(), Unreadable> {
+        if self.actors.save(index, (slot, part), delta, whole, tickets).is_none() {
+            self.actor(index, slot)?;
+            return Err(Unreadable(format!("a change does not fit actor {slot}'s state")));
         }
         Ok(())
     }

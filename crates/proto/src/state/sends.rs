@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Alarm, Author, Event, Events, Outgoing, PendingReport, Reports, State, Unreadable};
 use crate::{
     Address, Reason, Span,
+    cache::Prefetch,
     sets::as_written,
     stream::{MessageId, Party, Status, StreamKey},
 };
@@ -45,35 +46,44 @@ impl State {
         let to = |(stream, outgoing): &(StreamKey, Outgoing)| stream.party.address(outgoing.message.target);
         self.note_latch_sends(index, slot, author, posts.iter().map(to))?;
         let all_overtaken = whole && posts.iter().any(|post| self.is_overtaken(slot, author, to(post)));
-        for post @ (stream, outgoing) in posts {
-            let is_command = matches!(stream.party, Party::Client(_));
-            let leaving = if all_overtaken
-                || self.is_overtaken(slot, author, to(post))
-                || is_command && self.is_withdrawn(outgoing)
-            {
-                Err(Reason::Superseded)
-            } else {
-                self.marked(*stream, outgoing).ok_or(Reason::NotAttached)
-            };
-            let outgoing = match leaving {
-                Ok(outgoing) => outgoing,
-                Err(_) if outgoing.reports == Reports::None => continue,
-                Err(reason) => {
-                    self.notify(index, slot, outgoing.notice(*stream, Status::missed(reason)), events);
-                    continue;
-                }
-            };
-            self.counter += 1;
-            let guarded = outgoing.guarded();
-            let unsettled = Unsettled { outgoing, order: self.counter, unconfirmed: false };
-            self.open_outbox(index, *stream, events);
-            let seq = self.outbox.edit(index, *stream).push(Some(unsettled));
-            if is_command {
-                self.follow_guard(index, guarded, Some(MessageId { stream: *stream, seq }));
-            }
-            events.emit(|| Event::Posted { id: MessageId { stream: *stream, seq } });
+        for (stream, outgoing) in posts {
+            self.post(index, author, all_overtaken, *stream, outgoing.clone(), events);
         }
         Ok(())
+    }
+
+    /// Puts one message in its outbox, unless it may no longer leave.
+    pub(super) fn post(
+        &mut self,
+        index: u64,
+        author: Author,
+        is_overtaken: bool,
+        stream: StreamKey,
+        mut outgoing: Outgoing,
+        events: &mut Events<'_>,
+    ) {
+        let (slot, is_command) = (outgoing.message.sender, matches!(stream.party, Party::Client(_)));
+        let is_superseded = is_overtaken
+            || self.is_overtaken(slot, author, stream.party.address(outgoing.message.target))
+            || is_command && self.is_withdrawn(&outgoing);
+        if is_superseded || is_command && self.mark(stream, &mut outgoing).is_none() {
+            if outgoing.reports != Reports::None {
+                let reason = if is_superseded { Reason::Superseded } else { Reason::NotAttached };
+                self.notify(index, slot, outgoing.notice(stream, Status::missed(reason)), events);
+            }
+            return;
+        }
+        self.counter += 1;
+        let guarded = outgoing.guarded();
+        if is_command {
+            self.open_outbox(index, stream, events);
+        }
+        let unsettled = Unsettled { outgoing, order: self.counter, unconfirmed: false };
+        let id = MessageId { stream, seq: self.outbox.edit(index, stream).push(Some(unsettled)) };
+        if is_command {
+            self.follow_guard(index, guarded, Some(id));
+        }
+        events.emit(|| Event::Posted { id });
     }
 
     pub(super) fn note_latch_sends(
@@ -107,28 +117,34 @@ impl State {
     ) {
         self.settle_withdrawn(index, first, count, status, events);
         let (stream, mut notices) = (first.stream, Vec::new());
-        let mut outbox = self.outbox.edit(index, stream);
-        outbox.replace(first.seq..first.seq.saturating_add(count.into()), |_, unsettled| {
-            let unsettled = unsettled.as_ref()?;
-            let outgoing = &unsettled.outgoing;
+        let (mut outbox, range) =
+            (self.outbox.edit(index, stream), first.seq..first.seq.saturating_add(count.into()));
+        // A candidate that is not in the set was never among the recipients that the actor meant.
+        let bystander = matches!(status, Status::Refused(why) if **why == Reason::NotAMember);
+        outbox.visit(range.clone(), |_, unsettled| {
+            let Some(Unsettled { outgoing, unconfirmed, .. }) = unsettled else { return };
+            outgoing.message.payload.prefetch();
             // After a takeover, a new leader hears again what the old one had already logged.
-            let repeated = unsettled.unconfirmed && !status.is_final();
-            let expected = matches!(status, Status::Delivered { .. }) && !unsettled.unconfirmed;
-            // A candidate that is not in the set was never among the recipients that the actor meant.
-            let bystander = matches!(status, Status::Refused(why) if **why == Reason::NotAMember);
+            let repeated = *unconfirmed && !status.is_final();
+            let expected = matches!(status, Status::Delivered { .. }) && !unconfirmed;
             if !repeated
-                && (!bystander || unsettled.unconfirmed)
+                && (!bystander || *unconfirmed)
                 && outgoing.reports != Reports::None
                 && (!expected || outgoing.reports == Reports::All)
             {
                 notices.push((outgoing.message.sender, outgoing.notice(stream, status.clone())));
             }
-            Some((!status.is_final()).then(|| Unsettled { unconfirmed: true, ..unsettled.clone() }))
         });
-        outbox.drop_aside(first.seq..first.seq.saturating_add(count.into()), |_, unsettled| {
-            unsettled.is_none()
-        });
-        outbox.pop_while(|_, unsettled| unsettled.is_none());
+        // Messages mostly settle in order, and then the outbox only moves on.
+        let passed = if status.is_final() && range.start == outbox.base { range.end } else { 0 };
+        if passed == 0 {
+            outbox.replace(range.clone(), |_, unsettled| {
+                let unsettled = unsettled.as_ref()?;
+                Some((!status.is_final()).then(|| Unsettled { unconfirmed: true, ..unsettled.clone() }))
+            });
+            outbox.drop_aside(range, |_, unsettled| unsettled.is_none());
+        }
+        outbox.pop_while(|seq, unsettled| seq < passed || unsettled.is_none());
         events.emit(|| Event::OutboxFloor { stream, floor: outbox.first() });
         notices.into_iter().for_each(|(slot, notice)| self.notify(index, slot, notice, events));
     }

@@ -78,7 +78,15 @@ impl State {
         Ok(())
     }
 
-    pub(super) fn raise_floor(&mut self, index: u64, stream: StreamKey, floor: u64) {
+    pub(super) fn raise_floor(
+        &mut self,
+        index: u64,
+        stream: StreamKey,
+        floor: u64,
+    ) -> Result<(), Unreadable> {
+        if floor >= SEQ_MAX {
+            return Err(Unreadable::out_of_range());
+        }
         let mut inbox = self.inbox.edit(index, stream);
         inbox.drop_aside(0..floor, |_, slot| slot.is_done());
         inbox.pop_while(|seq, slot| seq < floor && slot.is_done());
@@ -89,6 +97,7 @@ impl State {
         if stream.track.is_long() && inbox.is_empty() && floor >= inbox.end() {
             self.added.horizons.set(index, stream, None);
         }
+        Ok(())
     }
 
     pub(super) fn forget_inbox(&mut self, index: u64, stream: StreamKey) {

@@ -88,6 +88,28 @@ impl<T> Window<T> {
         self.aside(range).chain((start..).zip(items))
     }
 
+    /// The same, in less code than the iterator takes.
+    #[inline]
+    pub(crate) fn visit(&self, range: Range<u64>, mut visit: impl FnMut(u64, &T)) {
+        let mut from = range.start;
+        while let Some(seq) = self.next_from(from).filter(|&seq| seq < range.end) {
+            visit(seq, self.get(seq).expect("it has that number"));
+            from = seq + 1;
+        }
+    }
+
+    /// The lowest number that it has from this one on.
+    #[inline]
+    fn next_from(&self, from: u64) -> Option<u64> {
+        let seq = if from < self.base { self.next_aside(from) } else { from };
+        (seq < self.end()).then_some(seq)
+    }
+
+    #[cold]
+    fn next_aside(&self, from: u64) -> u64 {
+        self.aside.range(from..).next().map_or(self.base, |(&seq, _)| seq)
+    }
+
     pub(crate) fn iter(&self) -> impl Iterator<Item = (u64, &T)> {
         self.range(0..u64::MAX)
     }
@@ -137,6 +159,7 @@ impl<K: Numbered, T: Clone> Windows<K, T> {
         self.windows.get(&key)?.get(seq)
     }
 
+    #[inline]
     pub(super) fn edit(&mut self, index: u64, key: K) -> Editor<'_, K, T> {
         let Self { windows, journal, displaced } = self;
         Editor { window: windows.get_or_insert_with(key, Window::default), journal, displaced, index, key }
@@ -220,6 +243,7 @@ impl<K, T> std::ops::Deref for Editor<'_, K, T> {
 
 impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
     /// Gives the new item's number.
+    #[inline]
     pub(super) fn push(&mut self, item: T) -> u64 {
         self.window.items.push_back(item);
         self.note(Change::Pushed { count: 1 });
@@ -228,11 +252,9 @@ impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
 
     /// Replaces the items in this range, but for those that `new` leaves alone.
     pub(super) fn replace(&mut self, range: Range<u64>, mut new: impl FnMut(u64, &T) -> Option<T>) {
-        let mut aside = Vec::new();
-        if range.start < self.window.base {
-            aside.extend(self.window.aside(range.clone()).map(|(seq, _)| seq));
-        }
-        for seq in aside.into_iter().chain(self.window.clamp(range)) {
+        let mut from = range.start;
+        while let Some(seq) = self.window.next_from(from).filter(|&seq| seq < range.end) {
+            from = seq + 1;
             let item = self.window.get_mut(seq).expect("it is in the window");
             if let Some(new) = new(seq, item) {
                 let old = std::mem::replace(item, new);

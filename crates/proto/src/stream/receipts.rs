@@ -64,8 +64,9 @@ impl Slot {
 
 /// Appends the statuses in `range` that rest on no entry after `index`.
 pub(crate) fn runs(window: &Window<Slot>, range: Range<u64>, index: u64, out: &mut Vec<Run>) {
-    for (seq, slot) in window.range(range).filter(|(_, slot)| slot.index() <= index) {
+    window.visit(range, |seq, slot| {
         let status = match slot {
+            _ if slot.index() > index => return,
             Slot::Pending { inbound, .. } if inbound.waitlisted => &Status::Waitlisted,
             Slot::Pending { .. } => &Status::Accepted,
             Slot::Done { status, .. } => status,
@@ -78,7 +79,7 @@ pub(crate) fn runs(window: &Window<Slot>, range: Range<u64>, index: u64, out: &m
         if !extended {
             out.push(Run { first: seq, count: 1, status: status.clone() });
         }
-    }
+    });
 }
 
 /// Appends the numbers in `range` that have come and gone. Nothing more can be said of them, or happen to them.
