@@ -9,12 +9,14 @@
 
 use rustc_hash::FxHashSet;
 
-use crate::{EndpointId, Span};
+use crate::{EndpointId, Instant, Span};
 
 const SOON: Span = Span::millis(3);
 /// Leaves a stop of 20 ms room for a repeat.
 pub(super) const WAIT_MAX: Span = Span::millis(9);
 pub(super) const SLOWLY: Span = Span::millis(100);
+/// A link that has lost a packet is called lossy for this long.
+const LOSSY_FOR: Span = Span::secs(60);
 /// A gateway that has ignored this many copies is probably gone.
 const QUICK_REPEATS_MAX: u32 = 16;
 
@@ -64,9 +66,47 @@ impl Answers {
     }
 }
 
+/// What a gateway knows of its link's losses.
+#[derive(Debug, Default)]
+pub(crate) struct Losses {
+    /// When a repeat came whose first copy has not. Through another replica it may only have overtaken that.
+    suspected: Option<Instant>,
+    lost: Option<Instant>,
+}
+
+impl Losses {
+    pub(crate) fn observe(&mut self, now: Instant, is_new: bool, is_repeat: bool) {
+        self.lost = self.last_loss(now);
+        match (is_new, is_repeat) {
+            (true, true) => self.suspected = Some(now),
+            (false, false) => self.suspected = None,
+            _ => {}
+        }
+    }
+
+    pub(crate) fn are_recent(&self, now: Instant) -> bool {
+        self.last_loss(now).is_some_and(|at| now - at < LOSSY_FOR)
+    }
+
+    fn last_loss(&self, now: Instant) -> Option<Instant> {
+        self.suspected.filter(|&at| now - at > SLOWLY).or(self.lost)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_repeat_shows_a_loss_only_if_the_first_copy_never_comes() {
+        let (mut losses, at) = (Losses::default(), |millis| Instant(0) + Span::millis(millis));
+        losses.observe(at(0), true, true);
+        losses.observe(at(2), false, false);
+        assert!(!losses.are_recent(at(500)));
+        losses.observe(at(1000), true, true);
+        losses.observe(at(1500), false, false);
+        assert!(losses.are_recent(at(2000)) && !losses.are_recent(at(62_000)));
+    }
 
     #[test]
     fn slow_answers_delay_a_repeat_except_on_a_link_that_loses() {

@@ -31,6 +31,27 @@ const SEEN_FOR: Span = Span::millis(500);
 /// How long answers gather before they are read, and how long a later receipt waits for those of the same stop.
 const GATHER_FOR: Span = Span::micros(2500);
 
+/// Which of a gateway's three copies of a trip a replica sends.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Place {
+    /// It leaves before any handler runs.
+    First,
+    /// It leaves in the next step, behind the entries for the shards that this node leads.
+    Second,
+    /// It leaves only as a repeat would.
+    Spare,
+}
+
+impl Place {
+    fn delay(self) -> Span {
+        match self {
+            Self::First => Span::ZERO,
+            Self::Second => Span::micros(1),
+            Self::Spare => WAIT_MAX,
+        }
+    }
+}
+
 #[derive(Debug)]
 struct Pending {
     trips: Vec<TripWord>,
@@ -93,11 +114,10 @@ impl Relay {
     }
 
     /// A stop has come from a sender with the right. Each endpoint is given with its gateway in this replica's log.
-    /// If it `can_wait`, its trip leaves only as a last repeat would.
     pub(crate) fn handle_stop(
         &mut self,
         now: Instant,
-        can_wait: bool,
+        place: Place,
         trip: TripWord,
         endpoints: impl Iterator<Item = (EndpointId, Option<ClientId>)>,
     ) {
@@ -109,7 +129,7 @@ impl Relay {
         let awaited = self.seen[0].entry(trip.id).or_default();
         for (endpoint, attached) in endpoints {
             *awaited += 1;
-            let due = if can_wait { now + WAIT_MAX } else { now };
+            let due = now + place.delay();
             let listeners = self.listeners.entry(endpoint).or_default();
             if let Some(client) = attached.filter(|client| !listeners.contains(client)) {
                 listeners.insert(0, client);

@@ -9,6 +9,7 @@ use crate::{
     Priority, ShardId, Span, Timeline,
     brake::{
         Addressed, CommandWord, Epoch, FromGateway, GO_SAFE, GoSafe, Mark, Signal, Stop, ToGateway, Trip,
+        answers::Losses,
         gate::{Gate, Handed, Outcomes, Passage, TRIP_AGE_MAX, Waiting},
     },
     net::{
@@ -30,8 +31,6 @@ const LEAVES_MAX: u32 = 10;
 const TAKEN_WITHIN: Span = Span::millis(1);
 /// Outcomes are kept past a replica's floor, since that may rest on an entry that is then overruled.
 const OUTCOMES_KEPT_MIN: usize = 16;
-/// A link that has lost a packet is called lossy for this long.
-const LOSSY_FOR: Span = Span::secs(60);
 /// A repeat that comes sooner after its answer has probably crossed that.
 const CROSSES_WITHIN: Span = Span::millis(10);
 const OUTCOMES_SENT_MAX: usize = 128;
@@ -88,7 +87,7 @@ pub(super) struct Endpoints {
     attachments: BTreeMap<EndpointId, Attachment>,
     bonds: BTreeMap<(EndpointId, ShardId), Bond>,
     attempts: u32,
-    lossy_until: Instant,
+    losses: Losses,
     wake: Instant,
 }
 
@@ -100,7 +99,7 @@ impl Endpoints {
             attachments: BTreeMap::new(),
             bonds: BTreeMap::new(),
             attempts: 0,
-            lossy_until: Instant::LONG_AGO,
+            losses: Losses::default(),
             wake: Instant::NEVER,
         }
     }
@@ -213,14 +212,13 @@ impl Endpoints {
                 attachment.is_awaited |= is_repeat;
                 for trip in trips {
                     attachment.gate.handle_trip(shard, trip, shift);
-                    if attachment.ask(now, (shard, node, trip.id)) && is_repeat {
-                        self.lossy_until = now + LOSSY_FOR;
-                    }
+                    self.losses.observe(now, attachment.ask(now, (shard, node, trip.id)), is_repeat);
                 }
             }
             (ToGateway::Commands(commands), Stage::Attached(epoch)) if commands.epoch == epoch => {
                 let attachment = self.attachments.get_mut(&endpoint)?;
                 let from = ActorId { shard, slot: commands.slot };
+                let is_voucher = commands.vouched.is_some();
                 let are_tripped = commands.commands.iter().all(|it| it.stop.is_some_and(Stop::is_tripped));
                 attachment.is_awaited |= is_repeat || !are_tripped;
                 let (receipt, before) =
@@ -243,11 +241,12 @@ impl Endpoints {
                     attachment.ask(now, (shard, node, id));
                 }
                 attachment.change(now, |gate, it| gate.handle_commands((shard, node), commands, shift, it));
-                if attachment.gate.received(from) > before {
+                let is_new = attachment.gate.received(from) > before;
+                if is_new {
                     attachment.receipts.entry(from).or_default().received_at = Some(shift.ours);
-                    if is_repeat {
-                        self.lossy_until = now + LOSSY_FOR;
-                    }
+                }
+                if !is_voucher {
+                    self.losses.observe(now, is_new, is_repeat);
                 }
             }
             _ => {}
@@ -315,7 +314,7 @@ impl Endpoints {
         if now < self.wake {
             return;
         }
-        let (client, is_repeat, mut wake) = (self.me, now < self.lossy_until, Instant::NEVER);
+        let (client, is_repeat, mut wake) = (self.me, self.losses.are_recent(now), Instant::NEVER);
         let frame = |(endpoint, shard), moment, word: FromGateway| {
             let stamp = Stamp { at: now, moment };
             Frame::FromGateway(Box::new(Addressed { shard, client, endpoint, stamp, is_repeat, word }))

@@ -231,7 +231,8 @@ impl Shard {
         }
         self.feed.followers[rank].reassured_at = now;
         let small = self.replica.log().bytes_after(self.replica.committed()) < EARLY_BYTES;
-        if safety && small {
+        // The follower's question has probably crossed an entry that is this young.
+        if safety && small && now - self.feed.sealed_at >= self.round_trip(host) {
             self.replica.rewind(node);
         }
         if !(safety && self.send_entries(host, node, Lane::Safety)) {

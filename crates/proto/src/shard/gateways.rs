@@ -6,7 +6,7 @@ use crate::{
     brake::{
         Addressed, FromGateway, Line, Shift, ToGateway, TripWord,
         courier::{Standing, View},
-        relay::Relay,
+        relay::{Place, Relay},
     },
     host::Host,
     net::frame::{Frame, Submit},
@@ -22,8 +22,19 @@ impl Shard {
         let shift = Shift { theirs, ours: Relay::moment(&host.net) };
         let listens = |node| self.replica.rank(node).is_some_and(|rank| self.feed.is_listening(now, rank));
         // A leader has the turn to run, and its command follows. With both followers there, its trip is a repeat.
-        let can_wait =
-            self.leader.is_some() && self.replica.others().filter(|&node| listens(node)).count() == 2;
+        let place = match self.replica.leader() {
+            Some(_) if self.leader.is_some() => {
+                if self.replica.others().filter(|&node| listens(node)).count() == 2 {
+                    Place::Spare
+                } else {
+                    Place::First
+                }
+            }
+            Some(leader) if self.replica.seats().seated().find(|&node| node != leader) != Some(host.id) => {
+                Place::Second
+            }
+            _ => Place::First,
+        };
         for ((seq, item), &ticket) in submit.range().zip(&submit.items).zip(&submit.tickets) {
             let (id, message) = (MessageId { stream, seq }, &item.message);
             let unwrapped = sets::unwrap(message.kind, &message.payload);
@@ -53,7 +64,7 @@ impl Shard {
                 let gateway = |endpoint| self.state.attached(endpoint).map(|(client, _)| client);
                 self.relay.handle_stop(
                     now,
-                    can_wait,
+                    place,
                     trip,
                     specs.map(|spec| (spec.endpoint, gateway(spec.endpoint))),
                 );

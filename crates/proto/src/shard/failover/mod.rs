@@ -14,12 +14,13 @@
 //! the log and the state, and changes neither. A receipt reports what is committed, or says that it is only a voucher
 //! for what this disk has synced in this term. So a wrong guess here costs time, and never a right answer.
 
+mod pickup;
 mod view;
 
 use std::{collections::VecDeque, ops::Range};
 
-use self::view::LogProgress;
 pub(super) use self::view::View;
+use self::{pickup::Pickup, view::LogProgress};
 use super::feed::IDLE_HEARTBEAT;
 use crate::{
     Instant, NodeId, Position, Role, Span,
@@ -54,11 +55,20 @@ struct Watch {
     /// The longest delay after which a takeover still has time to save it.
     affords: Span,
     forwarded: bool,
+    /// It is a first copy, whose entry has not come yet.
+    is_timed: bool,
     /// Its entry was last seen waiting for this follower's disk.
     syncing: bool,
     vouched: bool,
     /// In any term.
     first_vouched: Option<Instant>,
+}
+
+impl Watch {
+    /// After this a takeover can only just be in time.
+    fn longest_wait(&self) -> Span {
+        self.affords * 9 / 5
+    }
 }
 
 /// What the shard is to do.
@@ -78,6 +88,7 @@ pub(super) enum Action {
 pub(super) struct Failover {
     actions: VecDeque<Action>,
     watches: Vec<Watch>,
+    pickup: Pickup,
     /// Why this replica last bid.
     cause: Note,
     bid_at: Instant,
@@ -105,6 +116,7 @@ impl Failover {
         Self {
             actions: VecDeque::new(),
             watches: Vec::new(),
+            pickup: Pickup::new(now),
             cause: Note::Silence,
             bid_at: Instant::LONG_AGO,
             bidding_since: Instant::LONG_AGO,
@@ -168,9 +180,12 @@ impl Failover {
         self.cool_at = (self.cool_at.max(now) + COOLING).min(now + COOLING * 8);
         // An election of all three needs a sync on each, and a probe would start another.
         self.probe_at = now + PROBE_EVERY * (1 << self.fruitless.min(4));
-        self.watches
-            .iter_mut()
-            .for_each(|watch| (watch.since, watch.forwarded, watch.vouched) = (now, false, false));
+        for watch in &mut self.watches {
+            if std::mem::take(&mut watch.is_timed) {
+                self.pickup.observe(now, (now - watch.since).min(watch.longest_wait()));
+            }
+            (watch.since, watch.forwarded, watch.vouched) = (now, false, false);
+        }
     }
 
     pub(super) fn left_office(&mut self, now: Instant, willingly: bool) {
@@ -252,6 +267,7 @@ impl Failover {
             }
         }
         self.watches.push(Watch {
+            is_timed: submit.path == Path::All,
             submit,
             since: now,
             expires,
@@ -383,6 +399,9 @@ impl Failover {
     fn tend(&mut self, view: &View, watch: &mut Watch) -> bool {
         let (now, stream, range) = (view.now(), watch.submit.stream.at_receiver(), watch.submit.range());
         let (log_progress, safety) = (view.log_progress(stream, range.clone()), view.is_safety(stream));
+        if log_progress != LogProgress::Unseen && std::mem::take(&mut watch.is_timed) {
+            self.pickup.observe(now, (now - watch.since).min(watch.longest_wait()));
+        }
         if log_progress == LogProgress::Decided || log_progress == LogProgress::Accepted && !safety {
             if watch.submit.path == Path::Again || !watch.vouched {
                 self.answer(view, &watch.submit, range, None);
@@ -411,10 +430,12 @@ impl Failover {
         // A node that is short of processor time waits longer, but never so long that the stop is lost.
         let delay = view.takeover_delay().min(view.least_delay().max(watch.affords));
         let in_line = self.backed_off(delay) * 6 / 10 * self.place_in_line(view);
-        // Where packets often queue, it waits until a takeover can only just be in time.
-        let delay = self.backed_off(delay.max(view.net.hiccups().min(watch.affords * 9 / 5)));
+        // Where entries are often slow, it waits until a takeover can only just be in time.
+        let usual = self.pickup.longest(now).min(watch.longest_wait());
+        let forward_after = (self.backed_off(delay) / 2).max(usual * 2 / 3);
+        let delay = self.backed_off(delay.max(usual));
         let (forward_at, bid_at) = match log_progress {
-            LogProgress::Unseen => (watch.since + delay / 2, watch.since + delay),
+            LogProgress::Unseen => (watch.since + forward_after, watch.since + delay),
             // Any two vouchers suffice, so the sender is probably content.
             LogProgress::Uncommitted => (watch.since + delay * 2, watch.since + delay * 4),
             _ => (Instant::NEVER, watch.since.max(self.heard) + delay * 2),
