@@ -8,18 +8,19 @@
 use std::{
     io,
     net::{SocketAddr, UdpSocket},
-    sync::{Arc, Mutex, Weak},
+    sync::{Arc, Mutex, Weak, mpsc},
     thread,
     time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
 
+use super::pulse::{self, Baseline, Pulses};
 use crate::real::host_now;
 
 /// Two oscillators of 100 ppm each.
-const DRIFT_PPM: i64 = 200;
-const VERSION: u8 = 1;
+pub(super) const DRIFT_PPM: i64 = 200;
+const VERSION: u8 = 2;
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// The first answers come quickly, so that the bound is narrow before the traffic starts.
 const EAGER_ASK_EVERY: Duration = Duration::from_millis(50);
@@ -68,6 +69,8 @@ struct Probe {
     /// Drawn by the asker when it starts, so that nobody else's answer passes for its own.
     asker: u64,
     asked_at: i64,
+    /// A [pulse](super::pulse) is not answered.
+    is_pulse: bool,
     /// The earliest and the latest that it may be on the drill's clock.
     answer: Option<(i64, i64)>,
 }
@@ -75,6 +78,7 @@ struct Probe {
 /// Asks and answers on a thread of its own, until it is dropped.
 pub(super) struct ClockLink {
     offset: Arc<Mutex<Option<Offset>>>,
+    pulses: mpsc::Sender<Pulses>,
 }
 
 impl ClockLink {
@@ -87,9 +91,15 @@ impl ClockLink {
     ) -> Self {
         let offset = Arc::new(Mutex::new(known));
         let shared = Arc::downgrade(&offset);
-        let prober = Prober { socket, hosts, key, id: fastrand::u64(..), answers: 0, unanswered: 0 };
-        thread::spawn(move || prober.run(&shared));
-        Self { offset }
+        let (id, baseline, (pulses, wanted)) = (fastrand::u64(..), Baseline::default(), mpsc::channel());
+        let prober = Prober { socket, hosts, key, id, answers: 0, unanswered: 0, pulses: None, baseline };
+        thread::spawn(move || prober.run(&shared, &wanted));
+        Self { offset, pulses }
+    }
+
+    /// The same socket carries these from now on.
+    pub(super) fn carry(&self, pulses: Pulses) {
+        self.pulses.send(pulses).expect("the prober does not panic");
     }
 
     pub(super) fn offset(&self) -> Option<Offset> {
@@ -104,18 +114,25 @@ struct Prober {
     id: u64,
     answers: u32,
     unanswered: u32,
+    pulses: Option<Pulses>,
+    baseline: Baseline,
 }
 
 impl Prober {
-    fn run(mut self, shared: &Weak<Mutex<Option<Offset>>>) {
-        let mut next_question = host_now();
+    fn run(mut self, shared: &Weak<Mutex<Option<Offset>>>, wanted: &mpsc::Receiver<Pulses>) {
+        let (mut next_question, mut next_pulse) = (host_now(), host_now());
         while let Some(offset) = shared.upgrade() {
+            self.pulses = wanted.try_recv().ok().or(self.pulses);
+            if host_now() >= next_pulse {
+                next_pulse = host_now() + pulse::EVERY;
+                self.pulses.iter().flat_map(|it| it.to).for_each(|to| self.send(&self.probe(true), to));
+            }
             if host_now() >= next_question {
                 let every = if self.answers < EAGER_ANSWERS { EAGER_ASK_EVERY } else { ASK_EVERY };
                 next_question = host_now() + every.mul_f64(0.5 + fastrand::f64()).as_nanos() as i64;
                 self.ask();
             }
-            let wait = Duration::from_nanos((next_question - host_now()).max(1_000) as u64);
+            let wait = Duration::from_nanos((next_question.min(next_pulse) - host_now()).max(1_000) as u64);
             // Silence, junk and network errors all just leave the bound to widen.
             if let Ok((probe, from)) = self.receive(wait) {
                 self.handle(probe, from, &mut offset.lock().expect("readers do not panic"));
@@ -123,11 +140,15 @@ impl Prober {
         }
     }
 
+    fn probe(&self, is_pulse: bool) -> Probe {
+        Probe { version: VERSION, asker: self.id, asked_at: host_now(), is_pulse, answer: None }
+    }
+
     fn ask(&mut self) {
         let is_patient = self.unanswered < PATIENCE || self.unanswered.is_multiple_of(2);
         let host = if is_patient { self.hosts.first() } else { fastrand::choice(&self.hosts) };
         if let Some(&host) = host {
-            self.send(&Probe { version: VERSION, asker: self.id, asked_at: host_now(), answer: None }, host);
+            self.send(&self.probe(false), host);
         }
         self.unanswered += 1;
     }
@@ -135,6 +156,13 @@ impl Prober {
     fn handle(&mut self, probe: Probe, from: SocketAddr, known: &mut Option<Offset>) {
         let now = host_now();
         match (probe.answer, known.map(|offset| offset.aged(now))) {
+            (_, Some(offset)) if probe.is_pulse => {
+                if let (Some(held), Some(pulses)) =
+                    (self.baseline.observe(probe.asker, probe.asked_at, now), &mut self.pulses)
+                {
+                    (pulses.note_stall)(now + offset.middle() - held..now + offset.middle());
+                }
+            }
             (None, Some(offset)) => {
                 self.send(&Probe { answer: Some((now + offset.least, now + offset.most)), ..probe }, from);
             }

@@ -43,6 +43,14 @@ impl Hosts {
         self.addresses.iter().map(|&ip| (ip, self.port).into()).collect()
     }
 
+    /// Where the next host of this one's zone answers, if the zone has another.
+    pub(super) fn next_in_zone(&self, host: u32, scenario: &Scenario) -> Option<SocketAddr> {
+        let nodes = |host| nodes_of(host, self.count(), self.nodes);
+        let zone = |host| scenario.zone_of(nodes(host).start);
+        let mut others = (1..self.count()).map(|step| (host + step) % self.count());
+        others.find(|&other| zone(other) == zone(host)).map(|other| self.clock_addresses()[other as usize])
+    }
+
     pub(super) fn node_addresses(&self) -> Vec<SocketAddr> {
         let on_host = |(host, &ip): (u32, &IpAddr)| {
             let places = 0..nodes_of(host, self.count(), self.nodes).len() as u16;

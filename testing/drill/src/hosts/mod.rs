@@ -2,18 +2,20 @@
 //!
 //! Nobody is in charge. Each host works out its own part from the scenario, the host list and the
 //! start time, and leaves a small result for [`merge`]. Besides the runtime's own traffic, hosts only
-//! ask each other the time.
+//! ask each other the time and send pulses.
 
 mod audit;
 mod clock;
 mod journal;
 mod list;
 mod merge;
+mod pulse;
 
 use std::{
     cell::RefCell,
     fs,
-    net::UdpSocket,
+    net::{SocketAddr, UdpSocket},
+    ops::Range,
     path::{Path, PathBuf},
     thread,
     time::{Duration, SystemTime},
@@ -22,14 +24,17 @@ use std::{
 use anyhow::{Context, Result, ensure};
 pub use merge::merge;
 use serde::{Deserialize, Serialize};
-use tidegate_check::{Digest, FaultEvent, MILLISECOND, Plan, Run, nanos};
+use tidegate_check::{
+    Author, Chain, Digest, Event, FaultEvent, FileSink, MILLISECOND, Plan, Run, Sink, nanos,
+};
 use tidegate_node::link::NodeKeys;
-use tidegate_scenario::{Incident, Scenario};
+use tidegate_scenario::{Incident, Party, Scenario};
 
 use self::{
     clock::{ClockLink, Offset},
     journal::Journal,
     list::{Hosts, parties_of},
+    pulse::Pulses,
 };
 use crate::real::{
     IDLE, Places, SECOND, conductor::Conductor, fleet::Fleet, host_now, listen_on, orders::Stage, scratch,
@@ -114,6 +119,7 @@ pub fn run(scenario: &Scenario, seat: Seat, places: Places, result: &Path) -> Re
         records: records.clone(),
     };
     let parties = parties_of(seat.index, hosts.count(), scenario);
+    link.carry(pulses(&stage, &parties, hosts.next_in_zone(seat.index, scenario))?);
     let mut fleet = Fleet::new(stage.clone(), &parties);
     (fleet.usage, fleet.crashes) = (journal.usage.clone(), journal.crashes.clone());
     fleet.set_true_offset(link.offset().map_or(wall_offset, Offset::middle));
@@ -127,6 +133,8 @@ pub fn run(scenario: &Scenario, seat: Seat, places: Places, result: &Path) -> Re
     let auditor = audit::start(&stage, &parties, conductor.fleet.true_offset())?;
     conductor.wait(over)?;
     drop(auditor);
+    // The records are about to be read and removed.
+    keeper.borrow().link.carry(Pulses { to: None, note_stall: Box::new(drop) });
     conductor.fleet.stop();
     keeper.borrow_mut().save(&conductor.fleet)?;
 
@@ -160,6 +168,19 @@ fn link_clocks(hosts: &Hosts, seat: Seat, keys: &NodeKeys, known: Option<Offset>
         thread::sleep(Duration::from_millis(10));
     }
     Ok(link)
+}
+
+/// A stall of this host's link is one of each of its nodes.
+fn pulses(stage: &Stage, parties: &[Party], to: Option<SocketAddr>) -> Result<Pulses> {
+    let (sink, parties, mut chain) = (FileSink::create(&stage.records)?, parties.to_vec(), Chain::default());
+    let note_stall = Box::new(move |stall: Range<i64>| {
+        for party in &parties {
+            if let &Party::Node(node) = party {
+                sink.append(chain.append(Author::Node(node), stall.end, Event::Stall { since: stall.start }));
+            }
+        }
+    });
+    Ok(Pulses { to, note_stall })
 }
 
 fn play(conductor: &mut Conductor, plan: &Plan, epoch: i64) -> Result<Vec<String>> {
