@@ -15,7 +15,7 @@ use tidegate_link::{ClientKey, LANES, Link, Network, Received, Refusal};
 use tidegate_proto::{Client, ClientId, Clock, Cluster, Instant, Lane, Peer, Transmit};
 
 use crate::{
-    Error, Faults, IoCounters,
+    Error, FaultHooks, IoCounters,
     alarm::Alarm,
     clock::LocalClock,
     light::LightThread,
@@ -43,7 +43,7 @@ pub struct ClientSetup {
     pub cluster: Arc<Cluster>,
     pub network: Network,
     pub key: ClientKey,
-    pub faults: Option<Faults>,
+    pub faults: Option<Arc<dyn FaultHooks>>,
 }
 
 /// A running client. Dropping this [stops](Self::stop) it.

@@ -1,11 +1,14 @@
 //! The one clock that a node or client reads.
 
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{
+    Arc,
+    atomic::{AtomicI64, Ordering},
+};
 
 use rustix::time::{ClockId, Timespec, clock_gettime};
 use tidegate_proto::{Clock, Instant, Span};
 
-use crate::Faults;
+use crate::FaultHooks;
 
 /// A longer gap between two readings of a spinning thread means that it had lost the CPU.
 const SPIN_GAP_MAX: Span = Span::micros(20);
@@ -51,12 +54,12 @@ pub(crate) fn timespec(span: Span) -> Timespec {
 }
 
 #[derive(Clone)]
-pub(crate) struct LocalClock(pub(crate) Option<Faults>);
+pub(crate) struct LocalClock(pub(crate) Option<Arc<dyn FaultHooks>>);
 
 impl LocalClock {
     /// One reading, on the host's clock and on this one.
     pub(crate) fn host_and_now(&self) -> (Instant, Instant) {
-        self.0.as_ref().map_or_else(|| [host_now(); 2].into(), Faults::host_and_now)
+        self.0.as_ref().map_or_else(|| [host_now(); 2].into(), |faults| faults.host_and_now())
     }
 }
 
@@ -99,10 +102,8 @@ mod tests {
 
     #[test]
     fn a_slowed_handler_spends_a_multiple_of_its_work() {
-        let faults = Faults::new(1, Span::ZERO);
-        faults.set_handler_factor(10.0);
         let began = host_now();
-        LocalClock(Some(faults)).spend(Span::millis(2));
+        LocalClock(Some(Arc::new(crate::hooks::slow::Slow::default()))).spend(Span::millis(2));
         assert!(host_now() - began >= Span::millis(20));
     }
 }

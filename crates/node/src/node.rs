@@ -16,7 +16,7 @@ use tidegate_proto::{
 use tidegate_store::{Identity, Opening, Record, Unread};
 
 use crate::{
-    Error, Faults, IoCounters, JobCounters,
+    Error, FaultHooks, IoCounters, JobCounters,
     engine::{Engine, Outcome},
     host,
     inbox::{Inbox, Notice},
@@ -36,7 +36,7 @@ pub struct NodeSetup {
     pub rules: Arc<Rules>,
     pub program: Arc<dyn Program>,
     pub data_dir: PathBuf,
-    pub faults: Option<Faults>,
+    pub faults: Option<Arc<dyn FaultHooks>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -85,7 +85,7 @@ impl Starting {
         let link = Link::node(id, network, keys).map_err(Error::setup)?;
         let mut address = link.network().nodes[id.0 as usize];
         address.set_ip(listen.unwrap_or(address.ip()));
-        let disk_faults = faults.as_ref().map(|faults| faults.disk().clone());
+        let disk_faults = faults.as_ref().map(|faults| faults.open_disk());
         let mut wire = Wire::bind(link, |lane| lane_address(address, lane), &cluster, faults)?;
         if crate::device::syncs_need_threads(&data_dir) {
             tracing::info!("the disk syncs through other threads, so none is raised to real time for a stop");

@@ -13,12 +13,12 @@ use tidegate_link::{LANES, Link, Received, claimed_session};
 use tidegate_proto::{Cluster, Instant, Lane, Span};
 
 use crate::{
-    Error, Faults,
+    Error, FaultHooks,
     alarm::Alarm,
     boost::{Boost, EMPTY_BYTES_MAX},
     clock::{LocalClock, timespec},
+    hooks::{Direction, Shaper},
     host_now,
-    shaper::{Direction, Shaper},
     sys::{Inbound, Socket},
     watchdog::Watchdog,
 };
@@ -73,7 +73,7 @@ pub(crate) struct Wire {
     watchdog: Watchdog,
     ports: [Port; 3],
     safety_socket: Arc<OwnedFd>,
-    shaper: Option<Shaper>,
+    shaper: Option<Box<dyn Shaper>>,
     tick: Span,
     lazy_bytes_read: usize,
     lazy_bytes_max: usize,
@@ -90,7 +90,7 @@ impl Wire {
         link: Link,
         address_of: impl Fn(Lane) -> SocketAddr,
         cluster: &Cluster,
-        faults: Option<Faults>,
+        faults: Option<Arc<dyn FaultHooks>>,
     ) -> Result<Self, Error> {
         let (nodes, addresses) = (cluster.nodes.len(), link.network().nodes.len());
         if nodes != addresses {
@@ -113,7 +113,7 @@ impl Wire {
         let safety_socket = Arc::new(safety_socket.map_err(Error::system("share a socket"))?);
         let watchdog = Watchdog::new(cluster.settings.tick)?;
         Ok(Self {
-            shaper: faults.clone().map(|faults| Shaper::new(faults, &link.network().nodes)),
+            shaper: faults.as_ref().map(|faults| faults.shaper(&link.network().nodes)),
             link,
             clock: LocalClock(faults),
             alarm: Arc::new(Alarm::new()?),
@@ -214,9 +214,9 @@ impl Wire {
                     open(now, from, datagram);
                 }
             } else if let Some(shaper) = &mut self.shaper
-                && let Some(mut held) = shaper.release(Direction::Incoming, lane, host)
+                && let Some((remote, mut datagram)) = shaper.release(Direction::Incoming, lane, host)
             {
-                open(now, held.remote, &mut held.datagram);
+                open(now, remote, &mut datagram);
             } else if port.may_have_more {
                 self.counters.system_calls += 1;
                 port.may_have_more = port.socket.receive();
@@ -248,8 +248,8 @@ impl Wire {
                     .datagrams()
                     .any(|datagram| !shaper.takes(Direction::Outgoing, lane, burst.to, datagram, now))
             });
-            while let Some(held) = shaper.release(Direction::Outgoing, lane, now) {
-                outbox.push(held.remote, &held.datagram);
+            while let Some((remote, datagram)) = shaper.release(Direction::Outgoing, lane, now) {
+                outbox.push(remote, &datagram);
             }
         }
         self.ports[lane as usize].socket.send(outbox, &mut self.counters);
@@ -267,10 +267,7 @@ impl Wire {
             || timeout > self.tick * TICKS_ASLEEP_MAX
             || self.lazy_bytes_read > self.lazy_bytes_max;
         if let Some(shaper) = &self.shaper {
-            let read = LANES.into_iter().filter(|&lane| lane != Lane::Lazy || wake_for_lazy);
-            let sent = LANES.into_iter().map(|lane| (Direction::Outgoing, lane));
-            timeout = timeout
-                .min(shaper.next_wake(sent.chain(read.map(|lane| (Direction::Incoming, lane)))) - began);
+            timeout = timeout.min(shaper.next_wake(wake_for_lazy) - began);
         }
         let is_behind = self.ports.iter().any(|port| port.is_behind);
         let may_sleep = !is_behind && timeout > Span::ZERO && self.alarm.may_sleep(wake_for_lazy);

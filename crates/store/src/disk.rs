@@ -27,7 +27,7 @@ pub(crate) const BLOCK: usize = 4096;
 const GATHERED_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Mode {
+pub enum Mode {
     /// Starts the file empty.
     Fresh,
     /// Keeps what is there.
@@ -36,7 +36,7 @@ pub(crate) enum Mode {
     Segment,
 }
 
-pub(crate) trait Disk: Send + Sync {
+pub trait Disk: Send + Sync {
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn DiskFile>>;
     fn read(&self, path: &Path) -> io::Result<Vec<u8>>;
     fn list(&self, directory: &Path) -> io::Result<Vec<String>>;
@@ -64,12 +64,12 @@ pub(crate) trait Disk: Send + Sync {
     }
 }
 
-pub(crate) trait DiskFile: Send {
+pub trait DiskFile: Send {
     fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn sync(&mut self) -> io::Result<()>;
 }
 
-pub(crate) struct RealDisk;
+pub struct RealDisk;
 
 impl Disk for RealDisk {
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn DiskFile>> {
@@ -344,11 +344,11 @@ impl File {
 
 /// Memory that direct writes accept.
 #[derive(Default)]
-pub(crate) struct AlignedBuffer(Vec<u8>);
+pub struct AlignedBuffer(Vec<u8>);
 
 impl AlignedBuffer {
     /// The first `length` bytes. They keep their contents unless the buffer has to grow.
-    pub(crate) fn first(&mut self, length: usize) -> &mut [u8] {
+    pub fn first(&mut self, length: usize) -> &mut [u8] {
         if self.0.len() < length + BLOCK {
             self.0 = vec![0; length + BLOCK];
         }

@@ -23,7 +23,6 @@ mod checkpoint;
 mod chore;
 mod disk;
 mod error;
-mod faults;
 mod files;
 mod frame;
 mod identity;
@@ -39,17 +38,19 @@ mod segments;
 mod speed;
 mod stash;
 mod store;
+#[cfg(feature = "tampering")]
 mod tampering;
 #[cfg(test)]
 mod tests;
 mod writer;
 
+pub use disk::{AlignedBuffer, Disk, DiskFile, Mode, RealDisk};
 pub use error::{DiskError, OpenError};
-pub use faults::Faults;
 pub use files::Unread;
 pub use identity::{FORMAT_VERSION, Identity};
 pub use opening::Opening;
 pub use records::Record;
 pub use store::{BACKLOG_BYTES_MAX, Event, Store};
+#[cfg(feature = "tampering")]
 pub use tampering::{copy_live, damage};
 pub use writer::BriefWrite;

@@ -10,10 +10,9 @@ use std::{
 use tidegate_proto::{Pool, StoredShard};
 
 use crate::{
-    Event, Faults, Identity, OpenError, Record, Store, Unread,
+    Event, Identity, OpenError, Record, Store, Unread,
     disk::{Directories, Directory, Disk, RealDisk},
     error::Context,
-    faults::FaultyDisk,
     identity::{self, Vintage},
     log::Log,
     recovery::{self, Recovered},
@@ -37,11 +36,8 @@ pub struct Opening {
 
 impl Opening {
     /// Creates the directory if there is none. Damaged data leaves its shard in an older state or absent.
-    pub fn read(path: &Path, identity: &Identity, faults: Option<Arc<Faults>>) -> Result<Self, OpenError> {
-        let disk: Arc<dyn Disk> = match faults {
-            Some(faults) => Arc::new(FaultyDisk::new(faults)),
-            None => Arc::new(RealDisk),
-        };
+    pub fn read(path: &Path, identity: &Identity, disk: Option<Arc<dyn Disk>>) -> Result<Self, OpenError> {
+        let disk = disk.unwrap_or_else(|| Arc::new(RealDisk));
         create_directory(path)?;
         let lock = lock(path)?;
         let vintage = identity::check(&Directory::new(disk.clone(), path.into()), path, identity)?;

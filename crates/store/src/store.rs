@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc, time::Duration};
 use tidegate_proto::{DiskRoom, Lane, Pool, ShardId, Snapshot, StoredShard, Write};
 
 use crate::{
-    DiskError, Faults, Identity, OpenError, Opening,
+    DiskError, Identity, OpenError, Opening,
     disk::{Disk, RealDisk},
     error::Context,
     queue::Request,
@@ -57,10 +57,10 @@ impl Store {
     pub fn open(
         path: &Path,
         identity: &Identity,
-        faults: Option<Arc<Faults>>,
+        disk: Option<Arc<dyn Disk>>,
         report: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<(Self, Vec<StoredShard>), OpenError> {
-        let mut opening = Opening::read(path, identity, faults)?;
+        let mut opening = Opening::read(path, identity, disk)?;
         opening.read_all()?;
         let stored = opening.take_stored();
         Ok((opening.open(&[], report)?, stored))

@@ -7,10 +7,9 @@ use std::{
     time::Duration,
 };
 
+use tidegate_faults::DiskFaults;
 use tidegate_proto::{Entry, Lane, Pool, Position, ShardId, Snapshot, StoredShard, Term, Write};
-use tidegate_store::{
-    BACKLOG_BYTES_MAX, DiskError, Event, Faults, Identity, OpenError, Store, copy_live, damage,
-};
+use tidegate_store::{BACKLOG_BYTES_MAX, DiskError, Event, Identity, OpenError, Store, copy_live, damage};
 
 const CRANES: ShardId = ShardId(0);
 const YARD: ShardId = ShardId(1);
@@ -38,14 +37,15 @@ fn snapshot(index: u64) -> Snapshot {
 }
 
 impl Node {
-    fn open(path: &Path, faults: Option<&Arc<Faults>>) -> Self {
+    fn open(path: &Path, faults: Option<&Arc<DiskFaults>>) -> Self {
         let (sender, events) = mpsc::channel();
         let report = move |event| {
             if matches!(event, Event::Synced { .. } | Event::Failed(_)) {
                 drop(sender.send(event));
             }
         };
-        let (store, found) = Store::open(path, &identity("port", "a"), faults.cloned(), report).unwrap();
+        let (store, found) =
+            Store::open(path, &identity("port", "a"), faults.map(DiskFaults::open), report).unwrap();
         Self { store, found, events }
     }
 
@@ -319,7 +319,7 @@ fn a_damaged_directory_opens_with_an_older_log() {
 
 #[test]
 fn with_write_through_a_write_leaves_the_process_before_its_sync() {
-    let (scratch, faults) = (tempfile::tempdir().unwrap(), Arc::<Faults>::default());
+    let (scratch, faults) = (tempfile::tempdir().unwrap(), Arc::<DiskFaults>::default());
     faults.set_write_through(true);
     let mut node = Node::open(scratch.path(), Some(&faults));
     node.append(YARD, 1);

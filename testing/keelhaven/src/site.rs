@@ -59,7 +59,8 @@ impl Site {
             endpoints: (0..scenario.terminal.gateway_count())
                 .map(|it| directory.endpoint(&cluster::endpoint(it)))
                 .collect::<Result<_, _>>()?,
-            process: clock() as u64 ^ u64::from(std::process::id()) << 32,
+            // Virtual time begins at zero, in one process. Its packets must not differ from run to run.
+            process: if clock() == 0 { 1 } else { clock() as u64 ^ u64::from(std::process::id()) << 32 },
             plan,
             clock,
             sink,

@@ -6,14 +6,14 @@ use tidegate_link::{Digest, Network, NodeKeys, lane_address};
 use tidegate_proto::{Clock, ENVELOPE_BYTES_MAX, NodeId, NodeSpec, Peer, Settings, Transmit};
 
 use super::*;
-use crate::{Impairment, LinkFaults};
+use crate::hooks::slow::Slow;
 
 const PATIENCE: Span = Span::secs(30);
 
 struct Pair {
     sender: Wire,
     receiver: Wire,
-    faults: [Faults; 2],
+    faults: [Arc<Slow>; 2],
 }
 
 impl Pair {
@@ -27,7 +27,7 @@ impl Pair {
         let nodes: Vec<SocketAddr> = vec![(ip, 7300).into(), (ip, 7303).into()];
         let network =
             Network { nodes: nodes.clone(), mtu, cluster: Digest::default(), rules: Default::default() };
-        let faults = [1, 2].map(|seed| Faults::new(seed, Span::ZERO));
+        let faults = [(); 2].map(|()| Arc::<Slow>::default());
         let [mut sender, mut receiver] = [0, 1].map(|at| {
             let link = Link::node(NodeId(at as u32), network.clone(), keys.clone()).unwrap();
             Wire::bind(link, |lane| lane_address(nodes[at], lane), &cluster, Some(faults[at].clone()))
@@ -125,10 +125,9 @@ fn lazy_traffic_wakes_only_a_thread_that_would_sleep_longer_than_two_ticks() {
 
 #[test]
 fn an_injected_delay_is_never_cut_short_in_either_direction() {
-    let delayed = Impairment { delay: Span::millis(20), ..Impairment::default() };
     let mut pair = Pair::new(1500, Span::millis(5));
-    pair.faults[0].set_links(move |_, _| LinkFaults { outgoing: delayed, ..LinkFaults::default() });
-    pair.faults[1].set_links(move |_, _| LinkFaults { incoming: delayed, ..LinkFaults::default() });
+    *pair.faults[0].0.lock() = Span::millis(20);
+    *pair.faults[1].0.lock() = Span::millis(20);
     for lane in LANES {
         let began = host_now();
         pair.send(lane, &[7; 5000]);
@@ -140,10 +139,9 @@ fn an_injected_delay_is_never_cut_short_in_either_direction() {
 #[test]
 fn a_partition_loses_what_is_sent_while_it_lasts() {
     let mut pair = Pair::new(1500, Span::millis(5));
-    let outgoing = Impairment { loss: 1.0, ..Impairment::default() };
-    pair.faults[0].set_links(move |_, _| LinkFaults { outgoing, ..LinkFaults::default() });
+    *pair.faults[0].0.lock() = Span::secs(3600);
     pair.send(Lane::Safety, b"lost");
-    pair.faults[0].set_links(|_, _| LinkFaults::default());
+    *pair.faults[0].0.lock() = Span::ZERO;
     pair.send(Lane::Safety, b"healed");
     assert_eq!(pair.receive(1), [b"healed"]);
 }

@@ -7,6 +7,7 @@ use std::{
 };
 
 use tempfile::TempDir;
+use tidegate_faults::Faults;
 use tidegate_node::{link::*, *};
 use tidegate_proto::*;
 
@@ -158,7 +159,7 @@ impl Site {
             rules: Arc::default(),
             program: self.program.clone(),
             data_dir: self.dir.path().join(at.to_string()),
-            faults: Some(self.faults[at].clone()),
+            faults: Some(self.faults[at].hooks()),
         }
     }
 

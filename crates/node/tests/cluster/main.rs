@@ -5,6 +5,7 @@ mod fixture;
 mod restoring;
 
 use fixture::*;
+use tidegate_faults::{Impairment, LinkFaults};
 use tidegate_node::{link::Refusal, *};
 use tidegate_proto::{Role, Span};
 

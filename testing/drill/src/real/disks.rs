@@ -25,7 +25,7 @@ impl Disks {
         let copy = move || {
             remove(&to)?;
             // Another fault may have wiped it, and then the old disk is an empty one.
-            if from.exists() { tidegate_store::copy_live(&from, &to) } else { fs::create_dir_all(&to) }?;
+            if from.exists() { tidegate_faults::copy_live(&from, &to) } else { fs::create_dir_all(&to) }?;
             Ok(to)
         };
         self.copies.insert((incident, node), thread::spawn(copy));
@@ -35,7 +35,7 @@ impl Disks {
         let data = stage.data_of(node);
         let done = match effect {
             Effect::Wipe => remove(&data),
-            Effect::CorruptLog if data.exists() => tidegate_store::damage(&data, stage.scenario.seed),
+            Effect::CorruptLog if data.exists() => tidegate_faults::damage(&data, stage.scenario.seed),
             Effect::StaleDisk { .. } => {
                 let copy = self.copies.remove(&(incident, node)).expect("the copy is cued before the strike");
                 let copy = copy.join().expect("copying does not panic");

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use keelhaven::{ClientLoad, Phase, Terminal};
 use tidegate::{Directory, Session};
-use tidegate_node::{ClientHandle, ClientSetup, ClientTask, Faults, link::ClientKey, run_client};
+use tidegate_faults::Faults;
+use tidegate_node::{ClientHandle, ClientSetup, ClientTask, link::ClientKey, run_client};
 use tidegate_proto::{self as proto, Grant, Instant, Lane};
 use tidegate_scenario::Party;
 
@@ -57,7 +58,12 @@ pub(super) fn setup(
     faults: Option<Faults>,
 ) -> ClientSetup {
     let layout = terminal.layout();
-    let mut setup = ClientSetup { cluster: layout.cluster().clone(), network: layout.network(), key, faults };
+    let mut setup = ClientSetup {
+        cluster: layout.cluster().clone(),
+        network: layout.network(),
+        key,
+        faults: faults.map(|faults| faults.hooks()),
+    };
     keep_nodes(stage.scenario.founders(), &mut setup.cluster, &mut setup.network);
     setup
 }

@@ -1,6 +1,7 @@
 //! Injects the faults that act inside a process.
 
-use tidegate_node::{Faults, Impairment, LinkFaults, Remote, link::LANES};
+use tidegate_faults::{Faults, Impairment, LinkFaults, Remote};
+use tidegate_node::link::LANES;
 use tidegate_proto::{Lane, Span};
 use tidegate_scenario::{Effect, InForce, Link, Party, Reception, Scenario, Victims};
 

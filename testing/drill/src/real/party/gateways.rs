@@ -5,7 +5,8 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use keelhaven::{Gateway, Terminal};
 use tidegate::{Directory, Session};
-use tidegate_node::{ClientHandle, ClientTask, Faults, IoCounters, run_client};
+use tidegate_faults::Faults;
+use tidegate_node::{ClientHandle, ClientTask, IoCounters, run_client};
 use tidegate_proto::{self as proto, Instant, Lane, Span};
 use tidegate_scenario::{InForce, Party, Scenario};
 

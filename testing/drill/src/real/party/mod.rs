@@ -22,7 +22,8 @@ use anyhow::{Context, Result, bail};
 use keelhaven::Terminal;
 use rustix::time::{ClockId, clock_gettime};
 use tidegate_check::FileSink;
-use tidegate_node::{Faults, IoCounters, link::Network};
+use tidegate_faults::Faults;
+use tidegate_node::{IoCounters, link::Network};
 use tidegate_proto::{Cluster, Span};
 use tidegate_scenario::{InForce, Party};
 

@@ -9,7 +9,8 @@ use tidegate::{
     Deployment, Layout,
     observe::{Server, serve_metrics},
 };
-use tidegate_node::{Error, Faults, NodeHandle, NodeSetup, run_node};
+use tidegate_faults::Faults;
+use tidegate_node::{Error, NodeHandle, NodeSetup, run_node};
 use tidegate_proto::{NodeId, Role, ShardStatus};
 use tidegate_scenario::Effect;
 
@@ -38,7 +39,7 @@ pub(super) fn start(
 ) -> Result<Node> {
     let deployment = Deployment::new(terminal.layout().clone(), &terminal.app(), &terminal.rules())?;
     let mut setup = NodeSetup {
-        faults: Some(faults),
+        faults: Some(faults.hooks()),
         listen: Some(listen_on(stage.addresses[id as usize].ip())),
         ..deployment.node_setup(NodeId(id), stage.keys.clone(), stage.data_of(id))
     };

@@ -13,7 +13,7 @@ use std::{
 
 use keelhaven::TrueClock;
 use tidegate_check::{Author, Chain, Event, MILLISECOND, Nanos, STALL, Sink};
-use tidegate_node::Faults;
+use tidegate_faults::Faults;
 use tidegate_proto::Span;
 
 const PERIOD: Nanos = 20 * MILLISECOND;

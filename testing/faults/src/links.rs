@@ -3,30 +3,27 @@
 use std::{cmp::Reverse, collections::BinaryHeap, net::SocketAddr};
 
 use rustc_hash::FxHashMap;
-use tidegate_link::{LANES, lane_address};
+use tidegate_node::{
+    Direction, Shaper,
+    link::{LANES, lane_address},
+};
 use tidegate_proto::{Instant, Lane, NodeId, Span};
 
-use crate::{Faults, Impairment, Remote, faults::SendQueue};
+use crate::{Faults, Impairment, Remote, SendQueue};
 
 /// A datagram may be held this much longer than was drawn, to share a wake-up with the next.
 const GATHER: Span = Span::micros(250);
 
-#[derive(Clone, Copy)]
-pub(crate) enum Direction {
-    Incoming,
-    Outgoing,
-}
-
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Held {
+struct Held {
     due: Instant,
     /// Keeps datagrams that are due together in their order.
     number: u64,
-    pub(crate) remote: SocketAddr,
-    pub(crate) datagram: Vec<u8>,
+    remote: SocketAddr,
+    datagram: Vec<u8>,
 }
 
-pub(crate) struct Shaper {
+pub(crate) struct FaultyLinks {
     faults: Faults,
     nodes: FxHashMap<SocketAddr, NodeId>,
     send_queue: Option<SendQueue>,
@@ -35,7 +32,7 @@ pub(crate) struct Shaper {
     numbers: u64,
 }
 
-impl Shaper {
+impl FaultyLinks {
     pub(crate) fn new(faults: Faults, nodes: &[SocketAddr]) -> Self {
         let (random, send_queue) = (fastrand::Rng::with_seed(faults.seed()), faults.take_send_queue());
         let mut shaper = Self {
@@ -49,14 +46,16 @@ impl Shaper {
         nodes.iter().for_each(|&address| shaper.add_node(address));
         shaper
     }
+}
 
-    pub(crate) fn add_node(&mut self, address: SocketAddr) {
+impl Shaper for FaultyLinks {
+    fn add_node(&mut self, address: SocketAddr) {
         let id = NodeId((self.nodes.len() / LANES.len()) as u32);
         self.nodes.extend(LANES.map(|lane| (lane_address(address, lane), id)));
     }
 
     /// Takes the datagram, unless its link has no fault in that direction.
-    pub(crate) fn takes(
+    fn takes(
         &mut self,
         direction: Direction,
         lane: Lane,
@@ -89,12 +88,15 @@ impl Shaper {
         true
     }
 
-    pub(crate) fn next_due(&self, direction: Direction, lane: Lane) -> Instant {
+    fn next_due(&self, direction: Direction, lane: Lane) -> Instant {
         self.held[direction as usize][lane as usize].peek().map_or(Instant::NEVER, |held| held.0.due)
     }
 
-    /// When to wake for these lanes: the last time that is due within [`GATHER`] of the first.
-    pub(crate) fn next_wake(&self, lanes: impl Iterator<Item = (Direction, Lane)> + Clone) -> Instant {
+    /// The last time that is due within [`GATHER`] of the first.
+    fn next_wake(&self, with_lazy: bool) -> Instant {
+        let read = LANES.into_iter().filter(move |&lane| lane != Lane::Lazy || with_lazy);
+        let sent = LANES.into_iter().map(|lane| (Direction::Outgoing, lane));
+        let lanes = sent.chain(read.map(|lane| (Direction::Incoming, lane)));
         let first = lanes.clone().map(|(direction, lane)| self.next_due(direction, lane)).min();
         let Some(first) = first.filter(|&first| first != Instant::NEVER) else { return Instant::NEVER };
         let held =
@@ -102,9 +104,11 @@ impl Shaper {
         held.map(|held| held.0.due).filter(|&due| due <= first + GATHER).fold(first, Instant::max)
     }
 
-    pub(crate) fn release(&mut self, direction: Direction, lane: Lane, now: Instant) -> Option<Held> {
+    fn release(&mut self, direction: Direction, lane: Lane, now: Instant) -> Option<(SocketAddr, Vec<u8>)> {
         let is_due = self.next_due(direction, lane) <= now;
-        is_due.then(|| self.held[direction as usize][lane as usize].pop())?.map(|held| held.0)
+        is_due
+            .then(|| self.held[direction as usize][lane as usize].pop())?
+            .map(|Reverse(held)| (held.remote, held.datagram))
     }
 }
 
@@ -117,13 +121,13 @@ mod tests {
     fn a_send_queue_holds_or_drops_what_leaves_on_any_lane_and_nothing_that_arrives() {
         let (nodes, faults) = ([([127, 0, 0, 1], 10).into()], Faults::new(7, Span::ZERO));
         faults.set_send_queue(|_, bytes| (bytes < 3).then_some(Span(100)));
-        let mut shaper = Shaper::new(faults, &nodes);
+        let mut shaper = FaultyLinks::new(faults, &nodes);
         assert!(!shaper.takes(Direction::Incoming, Lane::Safety, nodes[0], b"in", Instant(0)));
         for datagram in [&b"ok"[..], b"lost"] {
             assert!(shaper.takes(Direction::Outgoing, Lane::Safety, nodes[0], datagram, Instant(0)));
         }
         let mut release =
-            |now| shaper.release(Direction::Outgoing, Lane::Safety, Instant(now)).map(|it| it.datagram);
+            |now| shaper.release(Direction::Outgoing, Lane::Safety, Instant(now)).map(|it| it.1);
         assert_eq!([release(99), release(100), release(1000)], [None, Some(b"ok".into()), None]);
     }
 
@@ -132,11 +136,11 @@ mod tests {
         let (nodes, faults) = ([([127, 0, 0, 1], 10).into()], Faults::new(7, Span::ZERO));
         let outgoing = Impairment { delay: GATHER, jitter: GATHER, ..Impairment::default() };
         faults.set_links(move |_, _| LinkFaults { outgoing, ..LinkFaults::default() });
-        let mut shaper = Shaper::new(faults, &nodes);
+        let mut shaper = FaultyLinks::new(faults, &nodes);
         for since in [Instant(0); 20].into_iter().chain([Instant(0) + GATHER * 2]) {
             shaper.takes(Direction::Outgoing, Lane::Safety, nodes[0], b"", since);
         }
-        let wake = shaper.next_wake([(Direction::Outgoing, Lane::Safety)].into_iter());
+        let wake = shaper.next_wake(false);
         assert!(wake <= Instant(0) + GATHER * 2);
         assert_eq!(
             std::iter::from_fn(|| shaper.release(Direction::Outgoing, Lane::Safety, wake)).count(),
@@ -153,7 +157,7 @@ mod tests {
             Remote::Node(NodeId(1)) => LinkFaults { incoming, ..LinkFaults::default() },
             _ => LinkFaults::default(),
         });
-        let (mut shaper, faulty) = (Shaper::new(faults, &nodes), lane_address(nodes[1], Lane::Lazy));
+        let (mut shaper, faulty) = (FaultyLinks::new(faults, &nodes), lane_address(nodes[1], Lane::Lazy));
         assert!(!shaper.takes(Direction::Incoming, Lane::Lazy, nodes[0], b"", Instant(0)));
         assert!(!shaper.takes(Direction::Outgoing, Lane::Lazy, faulty, b"", Instant(0)));
         assert!((0..10_000).all(|_| shaper.takes(Direction::Incoming, Lane::Lazy, faulty, b"", Instant(0))));

@@ -11,15 +11,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use crate::disk::{AlignedBuffer, Disk, DiskFile, Mode, RealDisk};
+use tidegate_store::{AlignedBuffer, Disk, DiskFile, Mode, RealDisk};
 
 /// Switches that may be changed while a store runs.
 ///
 /// A store that is given these also keeps each write and rename in its own memory until the sync that
-/// covers it, so killing the process loses what a power cut may lose. [`Faults::set_write_through`]
+/// covers it, so killing the process loses what a power cut may lose. [`DiskFaults::set_write_through`]
 /// turns that off.
 #[derive(Debug, Default)]
-pub struct Faults {
+pub struct DiskFaults {
     sync_delay_ns: AtomicU64,
     bytes_per_s: AtomicU64,
     /// Held during a sync, while there is such a rate.
@@ -30,7 +30,12 @@ pub struct Faults {
     slowest_call_ns: AtomicU64,
 }
 
-impl Faults {
+impl DiskFaults {
+    /// The real disk under these faults, for one run of a store.
+    pub fn open(self: &Arc<Self>) -> Arc<dyn Disk> {
+        Arc::new(FaultyDisk { faults: self.clone(), unsynced_renames: Mutex::default() })
+    }
+
     /// Each sync takes this much longer.
     pub fn set_sync_delay(&self, delay: Duration) {
         self.sync_delay_ns.store(delay.as_nanos().try_into().unwrap_or(u64::MAX), Relaxed);
@@ -76,15 +81,9 @@ impl Faults {
     }
 }
 
-pub(crate) struct FaultyDisk {
-    faults: Arc<Faults>,
+struct FaultyDisk {
+    faults: Arc<DiskFaults>,
     unsynced_renames: Mutex<Vec<(PathBuf, PathBuf)>>,
-}
-
-impl FaultyDisk {
-    pub(crate) fn new(faults: Arc<Faults>) -> Self {
-        Self { faults, unsynced_renames: Mutex::default() }
-    }
 }
 
 impl Disk for FaultyDisk {
@@ -131,7 +130,7 @@ impl Disk for FaultyDisk {
 
 struct FaultyFile {
     file: Box<dyn DiskFile>,
-    faults: Arc<Faults>,
+    faults: Arc<DiskFaults>,
     /// Bytes, their length and their offset.
     unsynced: Vec<(AlignedBuffer, usize, u64)>,
     /// With those that were written through.

@@ -1,11 +1,17 @@
-//! Faults for drills and tests. They exist only where a program passes a [`Faults`] in code.
+//! Faulty clocks, links and disks, for drills and tests. They go behind a node's [`FaultHooks`].
+
+mod disk;
+mod links;
 
 use std::{net::SocketAddr, sync::Arc};
 
 use parking_lot::{Mutex, RwLock};
+use tidegate_node::{FaultHooks, Shaper, host_now};
 use tidegate_proto::{Instant, Lane, NodeId, Span};
+use tidegate_store::Disk;
+pub use tidegate_store::{copy_live, damage};
 
-use crate::host_now;
+pub use self::disk::DiskFaults;
 
 /// The other end of a datagram, as its address shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +54,7 @@ struct Controls {
     handler_factor: RwLock<f64>,
     links: RwLock<Box<Links>>,
     send_queue: Mutex<Option<SendQueue>>,
-    disk: Arc<tidegate_store::Faults>,
+    disk: Arc<DiskFaults>,
 }
 
 struct Oscillator {
@@ -83,8 +89,9 @@ impl Faults {
         }))
     }
 
-    pub(crate) fn clock_offset(&self) -> Span {
-        self.0.clock_offset
+    /// For a node's or a client's setup.
+    pub fn hooks(&self) -> Arc<dyn FaultHooks> {
+        Arc::new(self.clone())
     }
 
     /// From now on the clock runs this much fast. It never jumps or runs backwards.
@@ -114,7 +121,7 @@ impl Faults {
         self.0.send_queue.lock().take()
     }
 
-    pub fn disk(&self) -> &Arc<tidegate_store::Faults> {
+    pub fn disk(&self) -> &Arc<DiskFaults> {
         &self.0.disk
     }
 
@@ -123,23 +130,37 @@ impl Faults {
         self.host_and_now().1
     }
 
+    pub(crate) fn seed(&self) -> u64 {
+        self.0.seed
+    }
+
+    pub(crate) fn link(&self, remote: Remote, lane: Lane) -> LinkFaults {
+        self.0.links.read()(remote, lane)
+    }
+}
+
+impl FaultHooks for Faults {
     /// The host's clock is read under the lock, so that a change of rate cannot turn time back.
-    pub(crate) fn host_and_now(&self) -> (Instant, Instant) {
+    fn host_and_now(&self) -> (Instant, Instant) {
         let oscillator = self.0.oscillator.read();
         let host = host_now();
         (host, oscillator.at(host))
     }
 
-    pub(crate) fn seed(&self) -> u64 {
-        self.0.seed
+    fn clock_offset(&self) -> Span {
+        self.0.clock_offset
     }
 
-    pub(crate) fn slowed(&self, work: Span) -> Span {
+    fn slowed(&self, work: Span) -> Span {
         Span((work.0 as f64 * *self.0.handler_factor.read()) as i64)
     }
 
-    pub(crate) fn link(&self, remote: Remote, lane: Lane) -> LinkFaults {
-        self.0.links.read()(remote, lane)
+    fn shaper(&self, nodes: &[SocketAddr]) -> Box<dyn Shaper> {
+        Box::new(links::FaultyLinks::new(self.clone(), nodes))
+    }
+
+    fn open_disk(&self) -> Arc<dyn Disk> {
+        self.0.disk.open()
     }
 }
 
