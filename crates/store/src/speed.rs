@@ -82,6 +82,11 @@ impl Speed {
         let Some(mut samples) = self.samples.try_lock().filter(|_| bytes > 0) else { return };
         samples.any.add(took);
         let least = samples.any.get().unwrap_or(took);
+        if least > SLOW && !self.is_slow() {
+            // The next piece may be minutes away, and a stop cannot afford to learn from it.
+            samples.of_pieces = Quickest::default();
+            self.piece_bytes.store(PIECE_BYTES_MIN, Relaxed);
+        }
         self.least_sync_ns.store(least.as_nanos() as u64, Relaxed);
         let piece_bytes = self.piece_bytes();
         if bytes <= FEW_BYTES {
@@ -100,7 +105,10 @@ impl Speed {
 
 fn resized(bytes: usize, added: Duration) -> usize {
     match added {
-        _ if added > PIECE_TIME => (bytes / 2).max(PIECE_BYTES_MIN),
+        _ if added > PIECE_TIME => {
+            let times = (added.div_duration_f64(PIECE_TIME).ceil() as usize).next_power_of_two();
+            (bytes / times).max(PIECE_BYTES_MIN)
+        }
         _ if added < PIECE_TIME / 2 => (bytes * 2).min(PIECE_BYTES_MAX),
         _ => bytes,
     }
@@ -123,6 +131,8 @@ mod tests {
     fn it_follows_a_disk_that_changes() {
         let speed = Speed::default();
         assert_eq!(learn(&speed, 100, 2000), (false, 1024));
+        (0..16).for_each(|_| speed.observe(4096, Duration::from_millis(4)));
+        assert_eq!(speed.piece_bytes(), PIECE_BYTES_MIN);
         assert_eq!(learn(&speed, 4000, 60), (true, 128));
         assert_eq!(learn(&speed, 4000, 2000), (true, 1024));
         assert_eq!(learn(&speed, 100, 20), (true, 128));
