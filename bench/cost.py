@@ -32,7 +32,7 @@ WORKLOADS: dict[str, tuple[str, Table]] = {
 }
 CALLGRIND = ["valgrind", "-q", "--tool=callgrind", "--cache-sim=yes", "--I1=32768,8,64", "--D1=49152,12,64"]
 CALLGRIND += ["--LL=1048576,16,64", "--compress-pos=no"]
-CALLGRIND += [f"--{option}=*simulated::counted*" for option in ("toggle-collect", "dump-before")]
+CALLGRIND += [f"--{option}=tidegate_drill::simulated::counted" for option in ("toggle-collect", "zero-before")]
 COLUMNS = ["instructions", "fetches", "misses", "hashing", "allocations"]
 LEGEND = """fetches: lines of code that were not in the first cache; misses: lines of data that were in no cache;
 hashing: instructions inside hash tables, of which a look-up takes about 25"""

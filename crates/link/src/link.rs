@@ -195,6 +195,11 @@ impl Link {
     /// Likewise for several, which share one system call for their salt. Leaves the list empty.
     pub fn transmit_all(&mut self, now: Instant, transmits: &mut Vec<Transmit>) {
         if !transmits.is_empty() {
+            for transmit in transmits.iter() {
+                if let Transmit::Envelope { to, lane, .. } = *transmit {
+                    self.peers.prefetch(to, lane);
+                }
+            }
             let salt = draw_salt();
             transmits.drain(..).for_each(|transmit| self.seal(now, transmit, salt));
         }
@@ -390,6 +395,7 @@ impl Link {
             self.answer_stranger(now, from, &unknown);
             return Err(Dropped::NoSession);
         };
+        slot.agreed.session.prefetch_opening(lane);
         let (peer, serial, is_offer) = (slot.peer, slot.serial, slot.offer.is_some());
         let content = match slot.agreed.session.open(prefix, datagram) {
             Ok(content) => content,

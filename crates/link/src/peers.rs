@@ -8,7 +8,8 @@
 use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
-use tidegate_proto::{Instant, NodeId, Peer, Span};
+use smallvec::SmallVec;
+use tidegate_proto::{Instant, Lane, NodeId, Peer, Span, cache::fetch};
 
 use crate::{
     NewSession,
@@ -52,8 +53,8 @@ pub(crate) struct Slot {
 struct Contact {
     run: Option<u64>,
     /// All with `run`. The last is the one to send in.
-    sessions: Vec<SessionId>,
-    offers: Vec<SessionId>,
+    sessions: SmallVec<[SessionId; SESSIONS_PER_PEER]>,
+    offers: SmallVec<[SessionId; OFFERS_PER_PEER]>,
     attempt: Option<(SessionId, Instant)>,
     last_hello: Option<Instant>,
     hello_gap: Span,
@@ -87,6 +88,15 @@ impl Peers {
     /// The session to send in.
     pub(crate) fn current(&self, peer: Peer) -> Option<SessionId> {
         self.contacts.get(&peer)?.sessions.last().copied()
+    }
+
+    /// Fetches what sealing for this peer takes.
+    pub(crate) fn prefetch(&self, peer: Peer, lane: Lane) {
+        if let Some(slot) = self.current(peer).and_then(|id| self.slots.get(&id)) {
+            slot.agreed.session.prefetch_sealing(lane);
+            fetch(&slot.addresses[lane as usize]);
+            fetch(&slot.path);
+        }
     }
 
     pub(crate) fn make_current(&mut self, peer: Peer, id: SessionId) {
@@ -157,7 +167,7 @@ impl Peers {
         let name = slot.agreed.peer.key_name().map(String::from);
         let contact = self.contacts.get_mut(&peer).expect("every slot has a contact");
         let new_run = contact.run.replace(run) != Some(run);
-        contact.offers.retain(|&offer| offer != id);
+        contact.offers.retain(|offer| *offer != id);
         contact.sessions.push(id);
         contact.hello_gap = HELLO_GAP_MIN;
         if contact.sessions.len() > SESSIONS_PER_PEER {

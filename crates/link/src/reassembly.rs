@@ -26,6 +26,7 @@ type Name = (u64, u32);
 
 struct Partial {
     bytes: Vec<u8>,
+    total: usize,
     missing: usize,
     began: Instant,
 }
@@ -53,12 +54,23 @@ impl Reassembly {
         let partial = self.partial.entry(name).or_insert_with(|| {
             self.by_age.insert((now, name));
             self.charged_bytes += piece.total + BOOKKEEPING_BYTES;
-            Partial { bytes: vec![0; piece.total], missing: piece.total, began: now }
+            Partial {
+                bytes: Vec::with_capacity(piece.total),
+                total: piece.total,
+                missing: piece.total,
+                began: now,
+            }
         });
-        let place = partial.bytes.get_mut(piece.offset..piece.offset + piece.bytes.len());
-        let outcome = match (place, partial.missing.checked_sub(piece.bytes.len())) {
-            (Some(place), Some(missing)) => {
-                place.copy_from_slice(piece.bytes);
+        let end = piece.offset + piece.bytes.len();
+        let outcome = match partial.missing.checked_sub(piece.bytes.len()) {
+            Some(missing) if end <= partial.total => {
+                // Pieces mostly come in order, and then nothing need be zeroed first.
+                if piece.offset == partial.bytes.len() {
+                    partial.bytes.extend_from_slice(piece.bytes);
+                } else {
+                    partial.bytes.resize(partial.total, 0);
+                    partial.bytes[piece.offset..end].copy_from_slice(piece.bytes);
+                }
                 partial.missing = missing;
                 Ok((missing == 0).then(|| self.remove(name)))
             }
@@ -80,7 +92,7 @@ impl Reassembly {
     fn remove(&mut self, name: Name) -> Vec<u8> {
         let partial = self.partial.remove(&name).expect("both maps hold the same names");
         self.by_age.remove(&(partial.began, name));
-        self.charged_bytes -= partial.bytes.len() + BOOKKEEPING_BYTES;
+        self.charged_bytes -= partial.total + BOOKKEEPING_BYTES;
         partial.bytes
     }
 }

@@ -4,14 +4,17 @@ const WORDS: u32 = 64;
 /// A datagram that this many others have overtaken is dropped.
 const REACH: u32 = (WORDS - 1) * 64;
 
+#[repr(C)]
 pub(crate) struct ReplayWindow {
     highest: u32,
-    seen: [u64; WORDS as usize],
+    /// The word that has `highest`. Nearly every datagram needs no other, and so no other line of the cache.
+    latest: u64,
+    earlier: [u64; WORDS as usize],
 }
 
 impl Default for ReplayWindow {
     fn default() -> Self {
-        Self { highest: 0, seen: [0; WORDS as usize] }
+        Self { highest: 0, latest: 0, earlier: [0; WORDS as usize] }
     }
 }
 
@@ -19,17 +22,24 @@ impl ReplayWindow {
     /// Notes an authentic datagram. False if it may have been seen before.
     pub(crate) fn insert(&mut self, counter: u32) -> bool {
         if counter > self.highest {
-            for word in (self.highest / 64 + 1..=counter / 64).take(WORDS as usize) {
-                self.seen[(word % WORDS) as usize] = 0;
+            for word in (self.highest / 64..counter / 64).take(WORDS as usize + 1) {
+                self.earlier[(word % WORDS) as usize] = std::mem::take(&mut self.latest);
             }
             self.highest = counter;
         } else if self.highest - counter >= REACH {
             return false;
         }
-        let (word, bit) = (&mut self.seen[(counter / 64 % WORDS) as usize], 1 << (counter % 64));
+        let is_latest = counter / 64 == self.highest / 64;
+        let word =
+            if is_latest { &mut self.latest } else { &mut self.earlier[(counter / 64 % WORDS) as usize] };
+        let bit = 1 << (counter % 64);
         let fresh = *word & bit == 0;
         *word |= bit;
         fresh
+    }
+
+    pub(crate) fn prefetch(&self) {
+        tidegate_proto::cache::fetch(&self.latest);
     }
 
     pub(crate) fn highest(&self) -> u32 {

@@ -11,7 +11,7 @@
 use std::{net::SocketAddr, time::UNIX_EPOCH};
 
 use ring::aead::{Aad, LessSafeKey, Nonce};
-use tidegate_proto::Lane;
+use tidegate_proto::{Lane, cache::fetch};
 
 use crate::{
     Outbox,
@@ -53,6 +53,19 @@ impl Session {
     pub(crate) fn new(id: SessionId, sealing: &Key, opening: &Key) -> Self {
         let (sealing, opening) = (sealing.cipher(), opening.cipher());
         Self { id, sealing, opening, sent: [0; 3], received: Default::default() }
+    }
+
+    /// The cipher reads its tables one line after another, and would wait for each.
+    pub(crate) fn prefetch_sealing(&self, lane: Lane) {
+        fetch(&self.sealing);
+        fetch(&self.sent);
+        self.received[lane as usize].prefetch();
+    }
+
+    pub(crate) fn prefetch_opening(&self, lane: Lane) {
+        fetch(&self.opening);
+        fetch(&self.sent);
+        self.received[lane as usize].prefetch();
     }
 
     pub(crate) fn is_worn(&self, lane: Lane) -> bool {

@@ -1,53 +1,98 @@
 //! Immutable bytes that are cheap to share between the log, the queues and the workers.
 
-use std::{fmt, ops::Deref, sync::Arc};
+use std::{cmp::Ordering, fmt, hash::Hash, ops::Deref};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Visitor};
+use triomphe::Arc;
 
 use crate::cache::{Prefetch, fetch_counts};
 
 /// Shared immutable bytes.
-#[derive(Clone, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub struct Blob(Arc<[u8]>);
+// The standard `Arc` takes a locked instruction to learn that it is not shared, which waits for every earlier miss.
+#[derive(Clone, Default)]
+pub struct Blob(Option<Arc<[u8]>>);
 
 impl Blob {
     pub(crate) fn zeroed(length: usize) -> Self {
-        Self(std::iter::repeat_n(0, length).collect())
+        Self(Some(std::iter::repeat_n(0, length).collect()))
     }
 
-    /// Whether both are the very same allocation.
+    /// The parts must have this length in all.
+    pub(crate) fn joining<'a>(length: usize, parts: impl Iterator<Item = &'a [u8]>) -> Self {
+        let mut whole = Self::zeroed(length);
+        let mut rest = whole.make_mut();
+        for part in parts.filter(|part| !part.is_empty()) {
+            rest.split_off_mut(..part.len()).expect("the parts fit").copy_from_slice(part);
+        }
+        assert!(rest.is_empty());
+        whole
+    }
+
+    /// Whether both are the very same bytes.
     pub(crate) fn is(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
+        self.is_empty() && other.is_empty() || std::ptr::eq(&**self, &**other)
     }
 
     /// Copies the bytes first if they are shared.
+    #[inline]
     pub(crate) fn make_mut(&mut self) -> &mut [u8] {
-        Arc::make_mut(&mut self.0)
+        if self.0.as_ref().is_some_and(|bytes| !bytes.is_unique()) {
+            *self = Self::from(&**self);
+        }
+        self.0.as_mut().and_then(Arc::get_mut).unwrap_or_default()
     }
 }
 
 impl Prefetch for Blob {
+    #[inline]
     fn prefetch(&self) {
-        fetch_counts(&self.0);
+        fetch_counts(&**self);
     }
 }
 
 impl Deref for Blob {
     type Target = [u8];
+    #[inline]
     fn deref(&self) -> &[u8] {
-        &self.0
+        self.0.as_deref().unwrap_or_default()
+    }
+}
+
+impl PartialEq for Blob {
+    fn eq(&self, other: &Self) -> bool {
+        self.is(other) || **self == **other
+    }
+}
+
+impl Eq for Blob {}
+
+impl PartialOrd for Blob {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Ord for Blob {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (**self).cmp(other)
+    }
+}
+
+impl Hash for Blob {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        (**self).hash(state);
     }
 }
 
 impl From<&[u8]> for Blob {
     fn from(bytes: &[u8]) -> Self {
-        Self(bytes.into())
+        Self((!bytes.is_empty()).then(|| bytes.into()))
     }
 }
 
 impl From<Vec<u8>> for Blob {
     fn from(bytes: Vec<u8>) -> Self {
-        Self(bytes.into())
+        Self::from(&bytes[..])
     }
 }
 

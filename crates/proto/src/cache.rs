@@ -3,7 +3,7 @@
 //! A node's memory is cold after every sleep, and code that handles one thing after another waits for each
 //! miss in turn. A short loop that first fetches what all of them need has its misses overlap.
 
-use std::{ptr, sync::Arc};
+use std::ptr;
 
 const LINE_BYTES: usize = 64;
 /// The processor fetches the rest of anything longer by itself.
@@ -24,16 +24,16 @@ impl<T: Prefetch> Prefetch for Option<T> {
 }
 
 #[inline]
-pub(crate) fn fetch<T: ?Sized>(value: &T) {
+pub fn fetch<T: ?Sized>(value: &T) {
     let (start, bytes) = (ptr::from_ref(value).cast::<u8>(), size_of_val(value).min(FETCHED_BYTES_MAX));
     let lines = (start.addr() % LINE_BYTES + bytes).div_ceil(LINE_BYTES);
     (0..lines).for_each(|line| fetch_line(start.wrapping_add(line * LINE_BYTES)));
 }
 
-/// The counts of references, which lie just before the value.
+/// The counts of references, which lie just before a shared value.
 #[inline]
-pub(crate) fn fetch_counts<T: ?Sized>(shared: &Arc<T>) {
-    fetch_line(Arc::as_ptr(shared).cast::<u8>().wrapping_sub(2 * size_of::<usize>()));
+pub(crate) fn fetch_counts<T: ?Sized>(shared: &T) {
+    fetch_line(ptr::from_ref(shared).cast::<u8>().wrapping_sub(size_of::<usize>()));
 }
 
 #[inline]

@@ -7,7 +7,8 @@
 mod blob;
 #[doc(hidden)]
 pub mod brake;
-mod cache;
+#[doc(hidden)]
+pub mod cache;
 mod client;
 mod cluster;
 mod codec;

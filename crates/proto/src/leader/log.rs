@@ -11,16 +11,19 @@
 //! What rules remember of a turn must count together with it. So whoever appends a delivered turn has the events
 //! handled before the entry can be sealed.
 
+mod open_entry;
+
 use std::{collections::VecDeque, ops::Range};
 
+use self::open_entry::OpenEntry;
 use super::{commits::AfterCommit, link_share::FOLLOWERS, staged::PIECE_BYTES};
 use crate::{
     Job, Lane, Moment, Pool, UpperTime, codec,
     invariants::Check,
     net::{SendBy, Step, frame::Frame},
     replication::Replica,
-    state::{Event, Events, FragmentQueue, Op, Record, State, StreamChange, pack_cells},
-    stream::{Epoch, MessageId, Party, REJECTED_MAX, Slot, StreamKey},
+    state::{Event, Events, FragmentQueue, Op, State, StreamChange},
+    stream::{Epoch, MessageId, Party, Slot, StreamKey},
 };
 
 /// An entry is sealed before it would pass this size.
@@ -34,10 +37,7 @@ const LINGER_TICKS_MAX: i64 = 3;
 #[derive(Debug)]
 pub(crate) struct LogTail {
     pool: Pool,
-    ops: Vec<Op>,
-    /// Each [`Op::Admit`]'s place, and the number of its first message.
-    admits: Vec<(usize, u64)>,
-    bytes: usize,
+    open: OpenEntry,
     seal_by: SendBy,
     events: Vec<Event>,
     /// With the entry that each waits for, in order.
@@ -63,9 +63,7 @@ impl LogTail {
     pub(crate) fn new(pool: Pool) -> Self {
         Self {
             pool,
-            ops: Vec::new(),
-            admits: Vec::new(),
-            bytes: 0,
+            open: OpenEntry::default(),
             seal_by: SendBy::NONE,
             events: Vec::new(),
             after_commit: VecDeque::new(),
@@ -88,11 +86,11 @@ impl LogTail {
 
     /// Whether the state has changes that are not in the log yet.
     pub(crate) fn has_open_entry(&self) -> bool {
-        !self.ops.is_empty()
+        !self.open.is_empty()
     }
 
     pub(super) fn open_bytes(&self) -> usize {
-        self.bytes
+        self.open.bytes()
     }
 
     /// How many things wait for a commit.
@@ -218,7 +216,7 @@ impl LogWriter<'_> {
     }
 
     pub(super) fn open_bytes(&self) -> usize {
-        self.tail.bytes
+        self.tail.open.bytes()
     }
 
     pub(super) fn uncommitted_bytes(&self) -> usize {
@@ -262,7 +260,7 @@ impl LogWriter<'_> {
 
     /// Call this before changes that must be in one entry.
     pub(super) fn make_room(&mut self, bytes: usize) {
-        if self.tail.bytes + bytes > ENTRY_BYTES_MAX {
+        if self.tail.open.bytes() + bytes > ENTRY_BYTES_MAX {
             self.seal_early();
         }
     }
@@ -279,8 +277,8 @@ impl LogWriter<'_> {
         };
         // One byte stands in for each.
         let saved: usize = decided.filter_map(carried).map(|bytes| bytes - 1).sum();
-        if self.tail.bytes + bytes <= ENTRY_BYTES_MAX + saved {
-            self.tail.bytes -= saved;
+        if self.tail.open.bytes() + bytes <= ENTRY_BYTES_MAX + saved {
+            self.tail.open.save_bytes(saved);
         } else {
             self.make_room(bytes);
         }
@@ -290,31 +288,11 @@ impl LogWriter<'_> {
     pub(super) fn append(&mut self, op: Op) {
         let (index, step, tail) = (self.index(), self.step, &mut *self.tail);
         self.state.changed_at = self.now.upper;
-        if let Err(error) = self.state.apply(index, &op, &mut Events(Some(&mut tail.events))) {
+        tail.open.push(&op, self.state);
+        if let Err(error) = self.state.consume(index, op, &mut Events(Some(&mut tail.events))) {
             panic!("a leader's own change does not apply: {error}");
         }
         tail.seal_by = tail.seal_by.sooner(step.within(step.tick * LINGER_TICKS_MAX));
-        match (tail.ops.last_mut(), op) {
-            (Some(Op::Admit { stream: last, messages }), Op::Admit { stream, messages: more })
-                if *last == stream =>
-            {
-                tail.bytes += more.iter().flatten().map(|inbound| inbound.message.bytes()).sum::<usize>();
-                messages.extend(more);
-            }
-            (
-                Some(Op::Reject { stream: last, count, status: same }),
-                Op::Reject { stream, count: more, status },
-            ) if *last == stream && *same == status && *count + more <= REJECTED_MAX => {
-                *count += more;
-            }
-            (_, op) => {
-                if let Op::Admit { stream, messages } = &op {
-                    tail.admits.push((tail.ops.len(), self.state.inbox.end(*stream) - messages.len() as u64));
-                }
-                tail.bytes += op.bytes();
-                tail.ops.push(op);
-            }
-        }
     }
 
     /// Logs changes of any size at once, to count together with up to `to_follow` bytes that they cause.
@@ -350,7 +328,9 @@ impl LogWriter<'_> {
 
     /// An entry that fills or falls due while the next batch is out would have to carry that batch's messages.
     pub(super) fn seal_before_next_batch(&mut self) {
-        if self.tail.bytes > ENTRY_BYTES_MAX / 4 || self.tail.seal_by.wake() <= self.step.now + Job::BRIEF {
+        if self.tail.open.bytes() > ENTRY_BYTES_MAX / 4
+            || self.tail.seal_by.wake() <= self.step.now + Job::BRIEF
+        {
             self.seal();
         }
     }
@@ -366,29 +346,15 @@ impl LogWriter<'_> {
     pub(crate) fn seal(&mut self) {
         let (index, tail) = (self.index(), &mut *self.tail);
         let lane = std::mem::replace(&mut tail.seal_by, SendBy::NONE).lane;
-        if tail.ops.is_empty() {
+        if tail.open.is_empty() {
             return;
         }
         debug_assert!(!tail.events.iter().any(Event::is_delivery), "rules have yet to hear of a turn");
-        // In the usual case one entry both accepts and delivers a message, and need not carry it.
-        for (at, first) in tail.admits.drain(..) {
-            let Op::Admit { stream, messages } = &mut tail.ops[at] else { continue };
-            let Some(inbox) = self.state.inbox.get(stream) else { continue };
-            for (seq, message) in (first..).zip(messages) {
-                message.take_if(|_| inbox.get(seq).is_none_or(Slot::is_done));
-            }
-        }
-        pack_cells(&mut tail.ops);
-        let changes_seats = tail.ops.iter().any(|op| matches!(op, Op::Seats(_)));
-        let mut record = Record { changes_seats, now: self.now, ops: std::mem::take(&mut tail.ops) };
-        let mut bytes = Vec::with_capacity(std::mem::take(&mut tail.bytes));
-        codec::append(&record, &mut bytes);
-        record.ops.clear();
-        tail.ops = record.ops;
+        let bytes = tail.open.seal(self.now, self.state);
         self.state.set_time(index, self.now);
         self.state.witness(index, &bytes);
         tail.sealed_bytes += bytes.len() * FOLLOWERS;
-        self.replica.propose(bytes.into());
+        self.replica.propose(bytes);
         tail.sealed_until = index;
         let lane = if tail.has_share(self.replica, 50) { lane } else { lane.min(Lane::Prompt) };
         tail.sealed = Some(tail.sealed.map_or(lane, |sealed| sealed.min(lane)));

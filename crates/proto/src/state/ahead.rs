@@ -50,7 +50,7 @@ impl<K: Numbered, T> Windows<K, T> {
 impl Prefetch for Slot {
     fn prefetch(&self) {
         if let Self::Pending { inbound, .. } = self {
-            fetch_counts(inbound);
+            fetch_counts(&**inbound);
             inbound.message.payload.prefetch();
         }
     }

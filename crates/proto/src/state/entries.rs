@@ -4,8 +4,11 @@
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
+
 use super::{Author, Delta, Events, Op, Record, State, Unreadable};
 use crate::{
+    Part,
     codec::Reader,
     stream::{Inbound, MessageId, Status},
 };
@@ -19,6 +22,15 @@ const SEND: u8 = 10;
 const SETTLE: u8 = 11;
 /// What follows [`SEND`] for an ordinary turn.
 const BODY: u8 = 0;
+/// A state is fetched into the cache up to this many changes before it is patched.
+const PATCHES_AHEAD: usize = 16;
+
+impl Op {
+    pub(crate) const ADMIT: u8 = ADMIT;
+}
+
+/// Changes to bodies that have been read. No other plain change looks at a body, so they can wait.
+type Patches<'a> = SmallVec<[(u32, Delta<&'a [u8]>, u64); PATCHES_AHEAD]>;
 
 impl State {
     /// Gives about how many messages that touched.
@@ -27,16 +39,22 @@ impl State {
         let Record { now, ops: count, .. } = reader.read::<Record<usize>>()?;
         self.set_time(index, now);
         self.changed_at = now.upper;
-        let mut messages = 0;
+        let (mut messages, mut patches) = (0, Patches::new());
         for _ in 0..count {
-            messages += self.apply_next(index, &mut reader)?;
+            messages += self.apply_next(index, &mut reader, &mut patches)?;
         }
+        self.patch(index, &mut patches)?;
         self.witness(index, bytes);
         Ok(messages)
     }
 
     #[inline]
-    fn apply_next(&mut self, index: u64, reader: &mut Reader<'_>) -> Result<usize, Unreadable> {
+    fn apply_next<'a>(
+        &mut self,
+        index: u64,
+        reader: &mut Reader<'a>,
+        patches: &mut Patches<'a>,
+    ) -> Result<usize, Unreadable> {
         let events = &mut Events(None);
         match *reader.rest() {
             [FLOOR, ..] => {
@@ -59,12 +77,24 @@ impl State {
             }
             [STATE, ..] => {
                 let (_, slot, part, delta, tickets): (u8, _, _, _, _) = reader.read()?;
-                self.save(index, (slot, part), Delta::lying_in(delta), None, tickets)?;
+                let delta = Delta::lying_in(delta);
+                if part == Part::Latch {
+                    self.save(index, (slot, part), delta, None, tickets)?;
+                    return Ok(0);
+                }
+                if patches.len() == PATCHES_AHEAD {
+                    self.patch(index, patches)?;
+                }
+                self.actors
+                    .get(&slot)
+                    .into_iter()
+                    .for_each(|actor| delta.prefetch(&actor.saved[part as usize]));
+                patches.push((slot, delta, tickets));
             }
             [SEND, BODY, ..] => {
                 let (_, author, whole): (u8, Author, bool) = reader.read()?;
                 if whole {
-                    self.send(index, author, whole, &reader.read::<Vec<_>>()?, events)?;
+                    self.send(index, author, whole, reader.read()?, events)?;
                 } else {
                     for _ in 0..reader.read::<usize>()? {
                         let (stream, outgoing) = reader.read()?;
@@ -74,11 +104,20 @@ impl State {
             }
             _ => {
                 let op: Op = reader.read()?;
+                if !matches!(op, Op::Timer { .. }) {
+                    self.patch(index, patches)?;
+                }
                 self.apply(index, &op, events)?;
                 return Ok(op.messages());
             }
         }
         Ok(0)
+    }
+
+    fn patch(&mut self, index: u64, patches: &mut Patches<'_>) -> Result<(), Unreadable> {
+        patches
+            .drain(..)
+            .try_for_each(|(slot, delta, tickets)| self.save(index, (slot, Part::Body), delta, None, tickets))
     }
 }
 
@@ -88,7 +127,7 @@ mod tests {
 
     use super::*;
     use crate::{
-        Blob, LowerTime, Moment, Part, Priority, Reason, ShardId, Span, Ticket, UpperTime, codec,
+        Blob, LowerTime, Moment, Priority, Reason, ShardId, Span, Ticket, UpperTime, codec,
         state::{Actor, Outgoing, Reports},
         stream::{Message, Party, StreamKey, Track},
     };

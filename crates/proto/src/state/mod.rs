@@ -46,7 +46,7 @@ pub(crate) use self::{
     lives::Life,
     op::*,
     outages::Outages,
-    packed::{PackedCells, pack_cells},
+    packed::{PACKED_FROM, PackedCells, pack_cells},
     rulebook::RulebookChange,
     sends::Unsettled,
     sets::{Chore, Enrolment, Fact, Place, SetChange, Standing},
@@ -238,6 +238,16 @@ impl State {
         ]
     }
 
+    /// Like [`apply`](Self::apply), but keeps the messages in the change instead of copies.
+    #[inline]
+    pub(crate) fn consume(&mut self, index: u64, op: Op, events: &mut Events<'_>) -> Result<(), Unreadable> {
+        match op {
+            Op::Admit { stream, messages } => self.admit(index, stream, messages.into_iter().map(Ok), events),
+            Op::Send { author, whole, posts } => self.send(index, author, whole, posts, events),
+            _ => self.apply(index, &op, events),
+        }
+    }
+
     pub(crate) fn apply(&mut self, index: u64, op: &Op, events: &mut Events<'_>) -> Result<(), Unreadable> {
         if let Some(committed) = self.commits.prepare(index, op) {
             self.commit_all(committed);
@@ -268,7 +278,9 @@ impl State {
                 self.actor(index, slot)?.started = true;
                 events.emit(|| Event::Finished { slot, notice: None });
             }
-            Op::Send { author, whole, ref posts } => self.send(index, author, whole, posts, events)?,
+            Op::Send { author, whole, ref posts } => {
+                self.send(index, author, whole, posts.clone(), events)?
+            }
             Op::Settle { first, count, ref status } => self.settle(index, first, count, status, events),
             Op::Notify { slot, ref notice } => self.notify(index, slot, notice.clone(), events),
             Op::Told { slot, seq } => {

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Fewer changes than this leave room in a datagram anyway.
-const PACKED_FROM: usize = 8;
+pub(crate) const PACKED_FROM: usize = 8;
 
 /// Of one rule.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,17 +47,9 @@ impl Stride {
     }
 }
 
-/// Rewrites an entry's changes to the same effect.
-pub(crate) fn pack_cells(ops: &mut Vec<Op>) {
-    let is_cell = |op: &Op| matches!(op, Op::Cell { .. });
-    // Pieces can change cells too, and then the order matters.
-    if ops.iter().filter(|op| is_cell(op)).count() < PACKED_FROM
-        || ops.iter().any(|op| matches!(op, Op::Assemble { .. }))
-    {
-        return;
-    }
-    let parts = |op| if let Op::Cell { key, cell } = op { Some((key, cell)) } else { None };
-    let mut changes: Vec<_> = ops.extract_if(.., |op| is_cell(op)).filter_map(parts).collect();
+/// Changes that have the same effect as these, in this order.
+pub(crate) fn pack_cells(mut changes: Vec<(CellKey, Option<Cell>)>) -> Vec<Op> {
+    let mut ops = Vec::new();
     changes.reverse();
     changes
         .sort_by(|(a, _), (b, _)| (a.shard, a.rule, &a.key, a.slot).cmp(&(b.shard, b.rule, &b.key, b.slot)));
@@ -76,6 +68,7 @@ pub(crate) fn pack_cells(ops: &mut Vec<Op>) {
         }
         ops.push(Op::Cells(Box::new(PackedCells { shard, rule, rows })));
     }
+    ops
 }
 
 impl PackedCells {
@@ -123,13 +116,13 @@ mod tests {
         fn packed_changes_have_the_same_effect(
             changes in prop::collection::vec((0u32..2, 0u64..2, "[aéè]{0,3}", any::<Option<i64>>()), PACKED_FROM..60),
         ) {
-            let change = |(slot, rule, key, due): (u32, u64, String, Option<i64>)| Op::Cell {
-                key: CellKey { shard: ShardId(3), slot, rule: RuleId(rule), key: key.into() },
-                cell: due.map(|due| Cell::due_at(UpperTime(due))),
+            let change = |(slot, rule, key, due): (u32, u64, String, Option<i64>)| {
+                let key = CellKey { shard: ShardId(3), slot, rule: RuleId(rule), key: key.into() };
+                (key, due.map(|due| Cell::due_at(UpperTime(due))))
             };
-            let ops: Vec<_> = changes.into_iter().map(change).collect();
-            let mut packed = ops.clone();
-            pack_cells(&mut packed);
+            let changes: Vec<_> = changes.into_iter().map(change).collect();
+            let ops: Vec<_> = changes.iter().cloned().map(|(key, cell)| Op::Cell { key, cell }).collect();
+            let packed = pack_cells(changes);
             prop_assert!(packed.len() <= 2);
             prop_assert_eq!(after(&packed), after(&ops));
         }

@@ -39,7 +39,7 @@ impl State {
         index: u64,
         author: Author,
         whole: bool,
-        posts: &[(StreamKey, Outgoing)],
+        posts: Vec<(StreamKey, Outgoing)>,
         events: &mut Events<'_>,
     ) -> Result<(), Unreadable> {
         let Some(slot) = posts.first().map(|(_, outgoing)| outgoing.message.sender) else { return Ok(()) };
@@ -47,7 +47,7 @@ impl State {
         self.note_latch_sends(index, slot, author, posts.iter().map(to))?;
         let all_overtaken = whole && posts.iter().any(|post| self.is_overtaken(slot, author, to(post)));
         for (stream, outgoing) in posts {
-            self.post(index, author, all_overtaken, *stream, outgoing.clone(), events);
+            self.post(index, author, all_overtaken, stream, outgoing, events);
         }
         Ok(())
     }

@@ -27,11 +27,14 @@ pub(crate) struct Window<T> {
     /// All are below `base`. A snapshot has them among its added tables.
     #[serde(skip, default = "BTreeMap::new")]
     aside: BTreeMap<u64, T>,
+    /// The last entry that pushed items, and the first of those.
+    #[serde(skip)]
+    pushed: (u64, u64),
 }
 
 impl<T> Default for Window<T> {
     fn default() -> Self {
-        Self { base: 0, items: Chunks::default(), aside: BTreeMap::new() }
+        Self { base: 0, items: Chunks::default(), aside: BTreeMap::new(), pushed: (0, 0) }
     }
 }
 
@@ -190,6 +193,7 @@ impl<K: Numbered, T: Clone + Prefetch> Journaled for Windows<K, T> {
     fn undo(&mut self, index: u64) {
         while let Some((key, change)) = self.journal.pop_after(index) {
             let window = self.windows.get_or_insert_with(key, Window::default);
+            window.pushed = (0, 0);
             let mut old = || self.displaced.pop_back().expect("it was displaced");
             match change {
                 Change::Pushed { count } => (0..count).for_each(|_| drop(window.items.pop_back())),
@@ -245,6 +249,9 @@ impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
     /// Gives the new item's number.
     #[inline]
     pub(super) fn push(&mut self, item: T) -> u64 {
+        if self.window.pushed.0 != self.index {
+            self.window.pushed = (self.index, self.window.end());
+        }
         self.window.items.push_back(item);
         self.note(Change::Pushed { count: 1 });
         self.window.end() - 1
@@ -258,8 +265,11 @@ impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
             let item = self.window.get_mut(seq).expect("it is in the window");
             if let Some(new) = new(seq, item) {
                 let old = std::mem::replace(item, new);
-                self.displace(old);
-                self.note(Change::Replaced { first: seq, count: 1 });
+                // Undoing its entry removes it, whatever it has become.
+                if self.window.pushed.0 != self.index || seq < self.window.pushed.1 {
+                    self.displace(old);
+                    self.note(Change::Replaced { first: seq, count: 1 });
+                }
             }
         }
     }
@@ -348,20 +358,23 @@ mod tests {
 
     proptest! {
         #[test]
-        fn it_acts_as_a_map_and_undoes_each_step(steps in prop::collection::vec((0u8..5, 0u64..60, 1u64..5), 1..60)) {
+        fn it_acts_as_a_map_and_undoes_each_step(steps in prop::collection::vec((0u8..5, 0u64..60, 1u64..5, any::<bool>()), 1..60)) {
             let (mut windows, mut map, mut earlier) = (Windows::<(), u64>::default(), BTreeMap::new(), Vec::new());
             let items = |windows: &Windows<(), u64>| -> BTreeMap<u64, u64> {
                 windows.values().flat_map(Window::iter).map(|(seq, item)| (seq, *item)).collect()
             };
-            for (index, (step, seq, every)) in (1..).zip(steps) {
-                earlier.push((map.clone(), windows.end(())));
+            for (value, (step, seq, every, begins_entry)) in (1..).zip(steps) {
+                if begins_entry || earlier.is_empty() {
+                    earlier.push((map.clone(), windows.end(())));
+                }
+                let index = earlier.len() as u64;
                 let mut window = windows.edit(index, ());
                 let base = window.base;
                 match step {
-                    0 | 1 => (0..every * 2).for_each(|_| _ = map.insert(window.push(index), index)),
+                    0 | 1 => (0..every * 2).for_each(|_| _ = map.insert(window.push(value), value)),
                     2 => {
-                        window.replace(seq..seq + every, |_, _| Some(index));
-                        map.range_mut(seq..seq + every).for_each(|(_, item)| *item = index);
+                        window.replace(seq..seq + every, |_, _| Some(value));
+                        map.range_mut(seq..seq + every).for_each(|(_, item)| *item = value);
                     }
                     3 => {
                         window.move_to(seq, |seq, _| seq % every == 0);
