@@ -140,7 +140,7 @@ pub(crate) enum Effect {
     Spawn { slot: u32, actor_type: ActorType, saved: Blob },
     Retire,
     Broadcast { ticket: Ticket, set: SetId, payload: Blob, terms: Terms },
-    GroupMembership { set: SetId, wanted: bool },
+    Membership { set: SetId, wanted: bool },
     // A send that was refused, and reported, in the job.
     Shed { to: Address, kind: Kind, terms: Terms, retry_after: Span },
     // What follows was done by the turn that took such a report.

@@ -116,7 +116,7 @@ impl Turn<'_> {
     /// A join ends with the timer [`JOINED`]. Leaving waits for the actor's joins.
     pub fn set_membership(&mut self, set: SetId, wanted: bool) {
         self.cancel_timer(joined_key(set));
-        self.effects.push(Effect::GroupMembership { set, wanted });
+        self.effects.push(Effect::Membership { set, wanted });
     }
 }
 

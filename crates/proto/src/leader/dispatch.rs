@@ -97,7 +97,7 @@ impl Leading<'_> {
             // A stop is back in microseconds, and meanwhile its actors' whole backlog would only be set aside.
             } else if self.leader.agenda.is_free(WorkerId::SAFETY)
                 && self.has_log_room()
-                && !self.leader.upkeep.is_catching_up
+                && !self.leader.rules.is_catching_up()
             {
                 has_started |= self.start_batch(Part::Body, worker);
                 self.leader.eager = self.leader.agenda.has_ready(Part::Body);

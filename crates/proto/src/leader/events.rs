@@ -3,21 +3,20 @@
 use super::{
     Leading,
     commits::AfterCommit,
-    owed::Debt,
+    owed::{Debt, Owed},
     schedule::{Item, Stage},
 };
 use crate::{
-    ActorId, Address, Lane, Part, Priority, Reason, Span, UpperTime,
+    Lane, Part, Priority, Reason, Span, UpperTime,
     net::SendBy,
-    rules::Subject,
     state::{Event, Op},
-    stream::{Inbound, Message, MessageId, Status},
+    stream::{Inbound, MessageId, Status},
 };
 
 impl Leading<'_> {
     /// Opens the term, and takes on all that earlier leaders left unfinished.
     pub(crate) fn begin(&mut self, lane: Lane) {
-        self.leader.inherited = self.state.time();
+        self.leader.owed = Owed::new(self.state.time());
         self.begin_schedule();
         self.begin_traces();
         self.record(Op::Begin);
@@ -83,7 +82,7 @@ impl Leading<'_> {
             Event::AlarmOwed { key, failed } => self.on_alarm_owed(key, failed),
             Event::AlarmDone { key } => self.on_alarm_done(key),
             Event::Withdrawn { id } => self.leader.outbound.withdraw(id),
-            Event::Restless { slot } => _ = self.leader.sets.restless.insert(slot),
+            Event::Restless { slot } => self.leader.sets.stir(slot),
             Event::Spawned { slot } => self.schedule_soon(slot, None),
             Event::Joined { id } => self.on_joined(id),
             Event::Cell { slot, fingerprint } => self.wake_gated(slot, fingerprint..=fingerprint),
@@ -142,24 +141,6 @@ impl Leading<'_> {
     pub(super) fn end(&mut self, number: u64, status: Status) {
         if let Some((first, _)) = self.leader.agenda.get(number).and_then(Item::message) {
             self.record(Op::Decide { first, count: 1, status });
-        }
-    }
-
-    pub(super) fn subject<'a>(&'a self, id: MessageId, message: &'a Message) -> Subject<'a> {
-        self.subject_from(id.stream.party.address(message.sender), message)
-    }
-
-    pub(super) fn subject_from<'a>(&'a self, from: Address, message: &'a Message) -> Subject<'a> {
-        Subject {
-            from,
-            to: ActorId { shard: self.leader.shard, slot: message.target },
-            actor_type: self.state.actor_type(message.target),
-            kind: message.kind,
-            payload: &message.payload,
-            sent: message.sent,
-            deadline: message.deadline,
-            ties: self.state,
-            fields: self.leader.readings.of(message),
         }
     }
 

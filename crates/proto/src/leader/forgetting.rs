@@ -6,11 +6,11 @@
 
 use std::cmp::Reverse;
 
-use super::{Leader, Leading};
+use super::{Leader, context::Context};
 use crate::{
     Footprint, HORIZON, Span,
     state::{Horizon, Op, StreamChange},
-    stream::{OUTCOMES_LEFT_MAX, Party, SHORT_DEADLINE_MAX, Sieve, Slot, StreamKey},
+    stream::{Intake, OUTCOMES_LEFT_MAX, Party, SHORT_DEADLINE_MAX, Sieve, Slot, StreamKey},
 };
 
 /// A client that runs and can be heard is never silent for this long.
@@ -40,109 +40,96 @@ fn is_a_client_s(stream: &StreamKey) -> bool {
     matches!(stream.party, Party::Client(_))
 }
 
-impl Leading<'_> {
-    /// Drops outcomes above the floor.
-    pub(super) fn sift(&mut self, stream: StreamKey, mut sieve: Box<Sieve>) {
-        let Some(inbox) = self.state.inbox.get(&stream) else { return };
-        // What has never come is still to be refused.
-        sieve.range.end = sieve.range.end.min(inbox.end());
-        if inbox.range(sieve.range.clone()).any(|(seq, slot)| slot.is_done() && sieve.drops(seq)) {
-            self.record(Op::Stream(StreamChange::Sift { stream, sieve }));
-        }
+/// Drops outcomes above the floor.
+pub(super) fn sift(cx: &mut Context, stream: StreamKey, mut sieve: Box<Sieve>) {
+    let Some(inbox) = cx.state().inbox.get(&stream) else { return };
+    // What has never come is still to be refused.
+    sieve.range.end = sieve.range.end.min(inbox.end());
+    if inbox.range(sieve.range.clone()).any(|(seq, slot)| slot.is_done() && sieve.drops(seq)) {
+        cx.log.record(Op::Stream(StreamChange::Sift { stream, sieve }));
     }
+}
 
-    /// Call it before a message with this deadline is logged or turned away.
-    pub(super) fn extend_horizon(&mut self, stream: StreamKey, deadline: Span) {
-        if !stream.track.is_long() || !matches!(stream.party, Party::Client(_)) {
-            return;
-        }
-        let known = self.state.added.horizons.get(&stream).filter(|known| known.end == u64::MAX);
-        let unknown = known.is_none() && self.state.inbox.get(&stream).is_some_and(|inbox| !inbox.is_empty());
-        let wait = with_drift(if unknown { HORIZON } else { deadline.min(HORIZON) });
-        if known.is_none_or(|known| known.until < self.now.lower + wait) {
-            // Further than needed, so that the next messages need no change of their own.
-            let horizon = Horizon { end: u64::MAX, until: self.now.lower + with_drift(wait) };
-            self.record(Op::Stream(StreamChange::Horizon { stream, horizon }));
-        }
+/// Call it before a message with this deadline is logged or turned away.
+pub(super) fn extend_horizon(cx: &mut Context, stream: StreamKey, deadline: Span) {
+    if !stream.track.is_long() || !matches!(stream.party, Party::Client(_)) {
+        return;
     }
+    let known = cx.state().added.horizons.get(&stream).filter(|known| known.end == u64::MAX);
+    let unknown = known.is_none() && cx.state().inbox.get(&stream).is_some_and(|inbox| !inbox.is_empty());
+    let wait = with_drift(if unknown { HORIZON } else { deadline.min(HORIZON) });
+    if known.is_none_or(|known| known.until < cx.now.lower + wait) {
+        // Further than needed, so that the next messages need no change of their own.
+        let horizon = Horizon { end: u64::MAX, until: cx.now.lower + with_drift(wait) };
+        cx.log.record(Op::Stream(StreamChange::Horizon { stream, horizon }));
+    }
+}
 
-    /// A shard tells its floor once when a stream falls idle. If that was lost, this asks again.
-    pub(super) fn ask_for_floors(&mut self) {
-        let net = &mut self.host.net;
-        for (&stream, inbox) in
-            self.state.inbox.iter().filter(|(_, it)| it.items.len() as u64 >= OUTCOMES_LEFT_MAX)
-        {
-            let is_idle =
-                self.leader.intake.flow(stream).is_none_or(|flow| net.now() - flow.heard > SILENT_FOR);
-            if is_idle && !is_a_client_s(&stream) && inbox.items.front().is_some_and(Slot::is_done) {
-                self.leader.intake.ask_for(
-                    net,
-                    stream,
-                    inbox.end()..inbox.end(),
-                    net.step.within(Span::ZERO),
-                );
-            }
+/// A shard tells its floor once when a stream falls idle. If that was lost, this asks again.
+pub(super) fn ask_for_floors(cx: &mut Context, intake: &mut Intake) {
+    let net = &mut cx.host.net;
+    for (&stream, inbox) in
+        cx.log.state().inbox.iter().filter(|(_, it)| it.items.len() as u64 >= OUTCOMES_LEFT_MAX)
+    {
+        let is_idle = intake.flow(stream).is_none_or(|flow| net.now() - flow.heard > SILENT_FOR);
+        if is_idle && !is_a_client_s(&stream) && inbox.items.front().is_some_and(Slot::is_done) {
+            intake.ask_for(net, stream, inbox.end()..inbox.end(), net.step.within(Span::ZERO));
         }
     }
+}
 
-    /// False if it has left some for the next look.
-    pub(super) fn forget_clients(&mut self) -> bool {
-        let (now, net) = (self.now.lower, &self.host.net);
-        let is_silent = |stream: StreamKey| {
-            matches!(stream.party, Party::Client(_))
-                && self.leader.intake.flow(stream).is_none_or(|flow| net.now() - flow.heard > SILENT_FOR)
-        };
-        let (mut ops, mut gone, mut outcomes) = (Vec::new(), Vec::new(), 0);
-        let is_full = |ops: &[Op], outcomes| ops.len() >= CHANGES_SLICE || outcomes >= OUTCOMES_SLICE;
-        for (&stream, inbox) in self.state.inbox.iter().filter(|(stream, _)| is_silent(**stream)) {
-            match self.state.added.horizons.get(&stream).filter(|horizon| inbox.end() <= horizon.end) {
-                _ if is_full(&ops, outcomes) => break,
-                None => {
-                    let is_far = stream.track.is_long() && !inbox.is_empty();
-                    let (end, wait) =
-                        if is_far { (u64::MAX, HORIZON) } else { (inbox.end(), SHORT_DEADLINE_MAX) };
-                    let horizon = Horizon { end, until: now + with_drift(wait) };
-                    ops.push(Op::Stream(StreamChange::Horizon { stream, horizon }));
-                }
-                Some(horizon) if horizon.until + with_drift(net.cluster.settings.settle_within) <= now => {
-                    outcomes += inbox.len();
-                    if inbox.iter().all(|(_, slot)| slot.is_done()) {
-                        ops.push(Op::Forget { stream });
-                    }
-                }
-                Some(_) if !inbox.items.is_empty() && !net.has_heard(stream.party, SILENT_FOR) => {
-                    gone.push((Reverse(inbox.len()), stream, inbox.end()));
-                }
-                Some(_) => {}
+/// Frees up to `excess` outcomes early. False if it has left some for the next look.
+pub(super) fn forget_clients(cx: &mut Context, intake: &mut Intake, mut excess: u64) -> bool {
+    let (now, net) = (cx.now.lower, &cx.host.net);
+    let is_silent = |stream: StreamKey| {
+        matches!(stream.party, Party::Client(_))
+            && intake.flow(stream).is_none_or(|flow| net.now() - flow.heard > SILENT_FOR)
+    };
+    let (mut ops, mut gone, mut outcomes) = (Vec::new(), Vec::new(), 0);
+    let is_full = |ops: &[Op], outcomes| ops.len() >= CHANGES_SLICE || outcomes >= OUTCOMES_SLICE;
+    for (&stream, inbox) in cx.state().inbox.iter().filter(|(stream, _)| is_silent(**stream)) {
+        match cx.state().added.horizons.get(&stream).filter(|horizon| inbox.end() <= horizon.end) {
+            _ if is_full(&ops, outcomes) => break,
+            None => {
+                let is_far = stream.track.is_long() && !inbox.is_empty();
+                let (end, wait) =
+                    if is_far { (u64::MAX, HORIZON) } else { (inbox.end(), SHORT_DEADLINE_MAX) };
+                let horizon = Horizon { end, until: now + with_drift(wait) };
+                ops.push(Op::Stream(StreamChange::Horizon { stream, horizon }));
             }
-        }
-        // A leader may have ended between a horizon and the message that it was for.
-        let unused = self
-            .state
-            .added
-            .horizons
-            .keys()
-            .filter(|it| !self.state.inbox.contains_key(it) && is_silent(**it));
-        ops.extend(unused.take(CHANGES_SLICE).map(|&stream| Op::Forget { stream }));
-        let mut excess = self.excess_outcomes();
-        if excess > 0 {
-            gone.sort_unstable();
-        }
-        for (Reverse(count), stream, end) in gone {
-            if excess == 0 || is_full(&ops, outcomes) {
-                break;
+            Some(horizon) if horizon.until + with_drift(net.cluster.settings.settle_within) <= now => {
+                outcomes += inbox.len();
+                if inbox.iter().all(|(_, slot)| slot.is_done()) {
+                    ops.push(Op::Forget { stream });
+                }
             }
-            (excess, outcomes) = (excess.saturating_sub(count as u64), outcomes + count);
-            let sieve = Box::new(Sieve { range: 0..end, kept: Vec::new() });
-            ops.push(Op::Stream(StreamChange::Sift { stream, sieve }));
-        }
-        let is_done = !is_full(&ops, outcomes);
-        for op in ops {
-            if let Op::Forget { stream } = op {
-                self.leader.intake.forget(stream);
+            Some(_) if !inbox.items.is_empty() && !net.has_heard(stream.party, SILENT_FOR) => {
+                gone.push((Reverse(inbox.len()), stream, inbox.end()));
             }
-            self.record(op);
+            Some(_) => {}
         }
-        is_done
     }
+    // A leader may have ended between a horizon and the message that it was for.
+    let unused =
+        cx.state().added.horizons.keys().filter(|it| !cx.state().inbox.contains_key(it) && is_silent(**it));
+    ops.extend(unused.take(CHANGES_SLICE).map(|&stream| Op::Forget { stream }));
+    if excess > 0 {
+        gone.sort_unstable();
+    }
+    for (Reverse(count), stream, end) in gone {
+        if excess == 0 || is_full(&ops, outcomes) {
+            break;
+        }
+        (excess, outcomes) = (excess.saturating_sub(count as u64), outcomes + count);
+        let sieve = Box::new(Sieve { range: 0..end, kept: Vec::new() });
+        ops.push(Op::Stream(StreamChange::Sift { stream, sieve }));
+    }
+    let is_done = !is_full(&ops, outcomes);
+    for op in ops {
+        if let Op::Forget { stream } = op {
+            intake.forget(stream);
+        }
+        cx.log.record(op);
+    }
+    is_done
 }

@@ -1,8 +1,19 @@
 //! A leader's part in [the brake](crate::brake): it attaches gateways, logs safety commands, and reports on them.
+//!
+//! # Why it is safe
+//!
+//! Attachments and commands are in the log, and a gateway hears of either only once it is committed. Each attachment
+//! has a new epoch, and a gateway's word counts only for the commands of its own. All that is kept here is when to look
+//! at a line again, and a new leader looks at all of them.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use super::{Leading, agenda::Work, commits::AfterCommit};
+use super::{
+    agenda::Work,
+    commits::AfterCommit,
+    context::{Context, View},
+    schedule::Item,
+};
 use crate::{
     ActorId, Address, Blob, ClientId, EndpointId, Kind, Lane, Letter, LowerTime, Moment, Priority, Reason,
     SAFETY_BYTES_MAX, Span, Terms, Ticket,
@@ -10,10 +21,11 @@ use crate::{
         Addressed, COMMAND_LIFE_MAX, DEFAULT_STOP, Epoch, FromGateway, GO_SAFE, Line, Stop, ToGateway,
         Welcome,
     },
+    invariants::Check,
     net::frame::{Run, Stamp},
     observe::Trouble,
     sets::sent_before,
-    state::{Author, Gateway, LineChange, Op, Outgoing, Reports, SafetyCommand, Told},
+    state::{Author, Gateway, LineChange, Op, Outgoing, Reports, SafetyCommand, State, Told},
     stream::{Message, MessageId, Party, Status, local_part},
 };
 
@@ -27,8 +39,24 @@ const LATE_AT_GATEWAY: Trouble = Trouble::event(
     "a gateway was not handed a safety command in time, or did not say so; check it and its link",
 );
 
-/// When each line next has a report due.
-pub(super) type Reviews = BTreeMap<Line, LowerTime>;
+#[derive(Debug, Default)]
+pub(super) struct Gateways {
+    /// When each line next has a report due.
+    reviews: BTreeMap<Line, LowerTime>,
+}
+
+impl Gateways {
+    pub(super) fn check_invariants(&self, check: Check, state: &State) {
+        let open = &state.added.open_lines;
+        for line in open.keys().filter(|_| check.scans(open.len() * 4)) {
+            let mut commands = state.added.commands.get(line).into_iter().flat_map(|window| window.iter());
+            assert!(
+                self.reviews.contains_key(line) || commands.all(|(_, it)| it.told == Told::Final),
+                "{line:?} would get no report"
+            );
+        }
+    }
+}
 
 /// Whether a letter to an endpoint travels on its line. What a safety turn sends does, unless it is held or too large.
 pub(super) fn is_safety_command(author: Author, letter: &Letter, terms: &Terms) -> bool {
@@ -55,253 +83,28 @@ pub(super) fn go_safe(line: Line, author: Author, now: Moment) -> Op {
     issue(line, author, Outgoing { message, ticket: Ticket(0), reports: Reports::None }, now)
 }
 
-impl Leading<'_> {
-    /// The line on which this actor may send to an endpoint.
-    pub(super) fn line(&self, slot: u32, endpoint: EndpointId) -> Result<Line, Reason> {
-        let spec = self.host.net.cluster.endpoints.get(endpoint.0 as usize).ok_or(Reason::NoSuchTarget)?;
-        // Another actor's commands would not heed the latch that a trip sets.
-        let is_anothers = spec.actor.is_some_and(|owner| {
-            owner != ActorId { shard: self.leader.shard, slot }
-                && self.host.rules.trips().of(owner).any(|trip| trip.endpoint == endpoint)
-        });
-        if !spec.shards.contains(&self.leader.shard) {
-            Err(Reason::NotAttached)
-        } else if is_anothers {
-            Err(Reason::Forbidden)
-        } else {
-            Ok(Line { endpoint, slot })
-        }
+impl Gateways {
+    pub(super) fn on_issued(&mut self, cx: &mut Context, line: Line, expired: LowerTime) {
+        cx.log.seal_by(cx.host.net.step.at_once(Lane::Safety));
+        let due = expired + cx.host.net.cluster.settings.give_up_after();
+        self.reviews.entry(line).and_modify(|at| *at = due.min(*at)).or_insert(due);
     }
 
-    /// Brakes the machines of an actor: its own endpoints, and those that it has sent a safety command.
-    pub(super) fn go_safe(&mut self, slot: u32) {
-        let actor = Some(ActorId { shard: self.leader.shard, slot });
-        let specs = (0..).map(EndpointId).zip(&self.host.net.cluster.endpoints);
-        let lines = specs.map(|(endpoint, spec)| (Line { endpoint, slot }, spec.actor == actor));
-        let lines = lines.filter(|(line, is_own)| *is_own || self.state.last_issued(*line).is_some());
-        for (line, _) in lines.collect::<Vec<_>>() {
-            self.record(go_safe(line, Author::Rule, self.now));
-        }
-    }
-
-    /// Completes the safety commands of one turn, whose changes start at `first`. A trip's turn always sends one.
-    pub(super) fn finish_commands(&self, number: u64, author: Author, ops: &mut Vec<Op>, first: usize) {
-        let Some((item, (_, ended))) = self.leader.agenda.get(number).and_then(|it| Some((it, it.ran?)))
-        else {
-            return;
-        };
-        let (actor, trips) = (ActorId { shard: self.leader.shard, slot: item.slot }, self.host.rules.trips());
-        let cause = match &item.work {
-            _ if !matches!(author, Author::Latch) => None,
-            Work::Timer { key, .. } => {
-                self.state.timers.get(&(item.slot, *key)).map(|timer| (timer.kind, None))
-            }
-            work => work.seen().map(|(_, message)| (message.kind, item.message().map(|(id, _)| id))),
-        };
-        let tripped = cause.into_iter().flat_map(|(kind, _)| trips.tripped_by(actor, kind));
-        let tripped: Vec<_> = tripped.map(|spec| Line { endpoint: spec.endpoint, slot: item.slot }).collect();
-        for &line in &tripped {
-            if !ops[first..].iter_mut().filter_map(issued).any(|(on, _)| on == line) {
-                ops.push(go_safe(line, author, ended));
-            }
-        }
-        for (line, command) in ops[first..].iter_mut().filter_map(issued) {
-            command.ended = ended;
-            command.stop = cause.filter(|_| tripped.contains(&line)).map(|(_, id)| Stop { id });
-        }
-    }
-
-    pub(super) fn is_resume(&self, slot: u32, kind: Kind) -> bool {
-        self.host.rules.trips().is_resume(ActorId { shard: self.leader.shard, slot }, kind)
-    }
-
-    /// Whether this is a resume whose sender may not have known of its actor's latest stop.
-    pub(super) fn crosses_stop(&self, message: &Message) -> bool {
-        let stopped = self.state.added.stopped.get(&message.target);
-        stopped.is_some_and(|&ended| {
-            self.is_resume(message.target, message.kind) && sent_before(message.sent, ended, self.now)
-        })
-    }
-
-    /// Makes the declared stop of a gateway's request for one. True if it was such a request, which needs no grant.
-    pub(super) fn unwrap_default_stop(&self, id: MessageId, message: &mut Message) -> Result<bool, Reason> {
-        if message.kind != DEFAULT_STOP {
-            return Ok(false);
-        }
-        let (endpoint, kind) = postcard::from_bytes(&message.payload).map_err(|_| Reason::NoHandler)?;
-        let actor = ActorId { shard: self.leader.shard, slot: message.target };
-        let spec = self.host.rules.trips().tripped_by(actor, kind).find(|spec| spec.endpoint == endpoint);
-        if self.state.attached(endpoint).is_none_or(|(client, _)| id.stream.party != Party::Client(client)) {
-            return Err(Reason::Forbidden);
-        }
-        (message.kind, message.payload) = (kind, spec.ok_or(Reason::NoHandler)?.default.clone());
-        Ok(true)
-    }
-
-    pub(crate) fn handle_gateway(&mut self, said: Addressed<FromGateway>) {
-        let Addressed { client, endpoint, .. } = said;
-        let (shift, known) = (said.shift(&self.host.net, self.now), self.state.gateway(endpoint));
-        let current = known.map_or(0, |(_, gateway)| gateway.epoch);
-        let is_attached = |epoch| self.state.attached(endpoint) == Some((client, epoch));
-        match said.word {
-            FromGateway::Attach { attempt, .. }
-                if known.is_some_and(|(_, it)| it.client == Some(client) && it.attempt >= attempt) =>
-            {
-                self.welcome(client, endpoint)
-            }
-            FromGateway::Attach { attempt, replaces: Some(old) }
-                if old == current && shift.theirs.since(Moment::default()).most < ATTACH_AGE_MAX =>
-            {
-                self.attach((client, attempt), endpoint, known.map(|(_, gateway)| gateway))
-            }
-            FromGateway::Attach { .. } => {
-                let word = said.answer(&self.host.net, ToGateway::Occupied { epoch: current });
-                word.send_by_all(&mut self.host.net, Lane::Prompt);
-            }
-            FromGateway::Leave { epoch, clean } if is_attached(epoch) => {
-                let Some((_, left)) = known else { return };
-                let gateway = Gateway { client: None, epoch: epoch + 1, may_owe: !clean, ..left };
-                self.record(Op::Line(Box::new(LineChange::Gateway { endpoint, gateway })));
-                self.tell_gateway(client, endpoint, ToGateway::Detached { epoch: Some(epoch) });
-            }
-            FromGateway::Here { epoch } | FromGateway::Leave { epoch, .. } if !is_attached(epoch) => {
-                // A deposed leader might not know of the attachment, but it cannot commit even nothing.
-                self.record(Op::Nothing);
-                self.tell_gateway(client, endpoint, ToGateway::Detached { epoch: Some(epoch) });
-            }
-            FromGateway::Received { slot, epoch, number, outcomes } if is_attached(epoch) => {
-                let line = Line { endpoint, slot };
-                for Run { first, count, mut status } in outcomes {
-                    status.convert(shift.theirs, shift.ours);
-                    self.settle_commands(line, epoch, first..first.saturating_add(count.into()), status);
-                }
-                let is_news = self.state.added.open_lines.get(&line).is_some_and(|&logged| logged < number);
-                if is_news {
-                    self.record(Op::Line(Box::new(LineChange::Received { line, number })));
-                }
-            }
-            _ => {}
-        }
-    }
-
-    fn attach(&mut self, (client, attempt): (ClientId, u32), endpoint: EndpointId, before: Option<Gateway>) {
-        let clear_at = before.map_or(LowerTime::LONG_AGO, |before| self.clear_at(endpoint, before));
-        let gateway = Gateway {
-            client: Some(client),
-            attempt,
-            epoch: before.map_or(0, |before| before.epoch) + 1,
-            clear_at,
-            may_owe: before.is_some_and(|before| before.client.is_some() || before.may_owe),
-        };
-        self.record(Op::Line(Box::new(LineChange::Gateway { endpoint, gateway })));
-        self.welcome(client, endpoint);
-        if let Some(Gateway { client: Some(replaced), epoch, .. }) = before {
-            self.tell_gateway(replaced, endpoint, ToGateway::Detached { epoch: Some(epoch) });
-        }
-    }
-
-    /// When all that this gateway and those before it were sent, and may not have dealt with, has expired.
-    fn clear_at(&self, endpoint: EndpointId, gateway: Gateway) -> LowerTime {
-        let Some(client) = gateway.client else { return gateway.clear_at };
-        let outboxes = self.state.outbox.iter().filter(|(stream, _)| stream.party == Party::Client(client));
-        let ordinary = outboxes
-            .flat_map(|(_, outbox)| outbox.iter().filter_map(|(_, it)| it.as_ref()))
-            .map(|it| &it.outgoing);
-        let lines = self.state.added.open_lines.keys().filter_map(|line| self.state.added.commands.get(line));
-        let unsettled = lines.flat_map(|line| line.items.iter()).filter(|issued| issued.told != Told::Final);
-        let messages = ordinary.chain(unsettled.map(|issued| &issued.command.outgoing)).map(|it| &it.message);
-        let own = messages.filter(|message| message.target == local_part(Address::Endpoint(endpoint)));
-        own.map(Message::expired)
-            .fold(gateway.clear_at, LowerTime::max)
-            .min(self.now.lower + COMMAND_LIFE_MAX)
-    }
-
-    fn welcome(&mut self, client: ClientId, endpoint: EndpointId) {
-        let Some((_, Gateway { attempt, epoch, clear_at, may_owe, .. })) = self.state.gateway(endpoint)
-        else {
-            return;
-        };
-        let lines = self.state.added.commands.keys().filter(|line| line.endpoint == endpoint);
-        let last = lines.filter_map(|&line| self.state.last_issued(line).map(|(_, issued)| (line, issued)));
-        let latest = last.max_by_key(|(line, issued)| (issued.index, line.slot)).map(|(line, issued)| {
-            let message = &issued.command.outgoing.message;
-            // A repeated welcome must not name a command that is still to come, behind earlier ones.
-            match issued.epoch == Some(epoch) {
-                true => (line.slot, GO_SAFE, Blob::default()),
-                false => (line.slot, message.kind, Blob::clone(&message.payload)),
-            }
-        });
-        let owner = self.host.net.cluster.endpoints.get(endpoint.0 as usize).and_then(|spec| spec.actor);
-        let trips = owner.filter(|_| may_owe).into_iter().flat_map(|actor| self.host.rules.trips().of(actor));
-        let owed = trips.filter(|spec| spec.endpoint == endpoint).map(|spec| (spec.actor.slot, spec.stop));
-        let welcome = Welcome { epoch, clear_at, latest, owed: owed.collect() };
-        // A deposed leader must not welcome a gateway that has since been replaced.
-        self.record(Op::Nothing);
-        self.tell_gateway(client, endpoint, ToGateway::Attached { attempt, welcome });
-    }
-
-    fn tell_gateway(&mut self, client: ClientId, endpoint: EndpointId, word: ToGateway) {
-        let stamp = Stamp { at: self.host.net.now(), moment: self.now };
-        self.seal_by(self.host.net.step.at_once(Lane::Prompt));
-        let word = Addressed { shard: self.leader.shard, client, endpoint, stamp, is_repeat: false, word };
-        self.after_commit(AfterCommit::Gateway(Box::new(word)));
-    }
-
-    /// Takes a gateway's word on the commands that were sent to it, and on no others.
-    fn settle_commands(&mut self, line: Line, epoch: Epoch, numbers: std::ops::Range<u64>, status: Status) {
-        let Some(window) = self.state.added.commands.get(&line) else { return };
-        let mut open =
-            window.range(numbers).filter(|(_, it)| it.epoch == Some(epoch) && it.told != Told::Final);
-        let Some((first, _)) = open.next() else { return };
-        let numbers = first..open.last().map_or(first, |(last, _)| last) + 1;
-        self.record_report(line, numbers, status);
-    }
-
-    fn record_report(&mut self, line: Line, numbers: std::ops::Range<u64>, status: Status) {
-        if !matches!(status, Status::Delivered { .. }) {
-            if status != (Status::Unconfirmed { last: true }) && status != Status::missed(Reason::Superseded)
-            {
-                self.host.counters.late_brakes += 1;
-                let cluster = self.host.net.cluster.clone();
-                let name = cluster.endpoints.get(line.endpoint.0 as usize).map_or("", |spec| &spec.name);
-                self.host.report_trouble(LATE_AT_GATEWAY, format_args!("{name}"));
-                let commands =
-                    self.state.added.commands.get(&line).into_iter().flat_map(|it| it.range(numbers.clone()));
-                // One that was unconfirmed has been counted already.
-                let news =
-                    commands.filter(|(_, it)| it.told == Told::Nothing).map(|(_, it)| it.command.clone());
-                for command in news.collect::<Vec<_>>() {
-                    self.note_unbraked(line, &command.outgoing.message, &status);
-                }
-            }
-            (self.leader.eager, self.leader.unfinished) = (true, true);
-            self.seal_by(self.host.net.step.send_by(Priority::Control, Span::ZERO));
-        }
-        self.record(Op::Line(Box::new(LineChange::Settle { line, numbers, status })));
-    }
-
-    pub(super) fn on_issued(&mut self, line: Line, expired: LowerTime) {
-        self.seal_by(self.host.net.step.at_once(Lane::Safety));
-        let due = expired + self.host.net.cluster.settings.give_up_after();
-        self.leader.reviews.entry(line).and_modify(|at| *at = due.min(*at)).or_insert(due);
-    }
-
-    pub(super) fn resume_lines(&mut self) {
-        self.leader.reviews =
-            self.state.added.open_lines.keys().map(|&line| (line, LowerTime::LONG_AGO)).collect();
+    pub(super) fn resume_lines(&mut self, view: View) {
+        self.reviews = view.state.added.open_lines.keys().map(|&line| (line, LowerTime::LONG_AGO)).collect();
     }
 
     /// Reports the safety commands of which no gateway has said anything in time.
-    pub(super) fn review_lines(&mut self) {
-        let (now, settings) = (self.now.lower, &self.host.net.cluster.settings);
+    pub(super) fn review_lines(&mut self, cx: &mut Context) {
+        let (now, settings) = (cx.now.lower, &cx.host.net.cluster.settings);
         let waits =
             |told| if told == Told::Nothing { settings.give_up_after() } else { settings.settle_within };
         let mut overdue = Vec::new();
-        self.leader.reviews.retain(|&line, at| {
+        self.reviews.retain(|&line, at| {
             if *at <= now {
                 *at = LowerTime::NEVER;
                 let commands =
-                    self.state.added.commands.get(&line).into_iter().flat_map(|window| window.iter());
+                    cx.state().added.commands.get(&line).into_iter().flat_map(|window| window.iter());
                 for (number, issued) in commands.filter(|(_, issued)| issued.told != Told::Final) {
                     let expired = issued.command.outgoing.message.expired();
                     if expired + waits(issued.told) > now {
@@ -315,9 +118,234 @@ impl Leading<'_> {
             *at != LowerTime::NEVER
         });
         for (line, number, last) in overdue {
-            self.record_report(line, number..number + 1, Status::Unconfirmed { last });
+            record_report(cx, line, number..number + 1, Status::Unconfirmed { last });
         }
     }
+}
+
+/// The line on which this actor may send to an endpoint.
+pub(super) fn line(view: View, slot: u32, endpoint: EndpointId) -> Result<Line, Reason> {
+    let spec = view.host.net.cluster.endpoints.get(endpoint.0 as usize).ok_or(Reason::NoSuchTarget)?;
+    // Another actor's commands would not heed the latch that a trip sets.
+    let is_anothers = spec.actor.is_some_and(|owner| {
+        owner != ActorId { shard: view.shard, slot }
+            && view.host.rules.trips().of(owner).any(|trip| trip.endpoint == endpoint)
+    });
+    if !spec.shards.contains(&view.shard) {
+        Err(Reason::NotAttached)
+    } else if is_anothers {
+        Err(Reason::Forbidden)
+    } else {
+        Ok(Line { endpoint, slot })
+    }
+}
+
+/// Brakes the machines of an actor: its own endpoints, and those that it has sent a safety command.
+pub(super) fn brake_all(cx: &mut Context, slot: u32) {
+    let actor = Some(ActorId { shard: cx.shard, slot });
+    let specs = (0..).map(EndpointId).zip(&cx.host.net.cluster.endpoints);
+    let lines = specs.map(|(endpoint, spec)| (Line { endpoint, slot }, spec.actor == actor));
+    let lines = lines.filter(|(line, is_own)| *is_own || cx.state().last_issued(*line).is_some());
+    for (line, _) in lines.collect::<Vec<_>>() {
+        cx.log.record(go_safe(line, Author::Rule, cx.now));
+    }
+}
+
+/// Completes the safety commands of one turn, whose changes start at `first`. A trip's turn always sends one.
+pub(super) fn finish_commands(view: View, item: &Item, author: Author, ops: &mut Vec<Op>, first: usize) {
+    let Some((_, ended)) = item.ran else { return };
+    let (actor, trips) = (ActorId { shard: view.shard, slot: item.slot }, view.host.rules.trips());
+    let cause = match &item.work {
+        _ if !matches!(author, Author::Latch) => None,
+        Work::Timer { key, .. } => view.state.timers.get(&(item.slot, *key)).map(|timer| (timer.kind, None)),
+        work => work.seen().map(|(_, message)| (message.kind, item.message().map(|(id, _)| id))),
+    };
+    let tripped = cause.into_iter().flat_map(|(kind, _)| trips.tripped_by(actor, kind));
+    let tripped: Vec<_> = tripped.map(|spec| Line { endpoint: spec.endpoint, slot: item.slot }).collect();
+    for &line in &tripped {
+        if !ops[first..].iter_mut().filter_map(issued).any(|(on, _)| on == line) {
+            ops.push(go_safe(line, author, ended));
+        }
+    }
+    for (line, command) in ops[first..].iter_mut().filter_map(issued) {
+        command.ended = ended;
+        command.stop = cause.filter(|_| tripped.contains(&line)).map(|(_, id)| Stop { id });
+    }
+}
+
+pub(super) fn is_resume(view: View, slot: u32, kind: Kind) -> bool {
+    view.host.rules.trips().is_resume(ActorId { shard: view.shard, slot }, kind)
+}
+
+/// Whether this is a resume whose sender may not have known of its actor's latest stop.
+pub(super) fn crosses_stop(view: View, message: &Message) -> bool {
+    let stopped = view.state.added.stopped.get(&message.target);
+    stopped.is_some_and(|&ended| {
+        is_resume(view, message.target, message.kind) && sent_before(message.sent, ended, view.now)
+    })
+}
+
+/// Makes the declared stop of a gateway's request for one. True if it was such a request, which needs no grant.
+pub(super) fn unwrap_default_stop(view: View, id: MessageId, message: &mut Message) -> Result<bool, Reason> {
+    if message.kind != DEFAULT_STOP {
+        return Ok(false);
+    }
+    let (endpoint, kind) = postcard::from_bytes(&message.payload).map_err(|_| Reason::NoHandler)?;
+    let actor = ActorId { shard: view.shard, slot: message.target };
+    let spec = view.host.rules.trips().tripped_by(actor, kind).find(|spec| spec.endpoint == endpoint);
+    if view.state.attached(endpoint).is_none_or(|(client, _)| id.stream.party != Party::Client(client)) {
+        return Err(Reason::Forbidden);
+    }
+    (message.kind, message.payload) = (kind, spec.ok_or(Reason::NoHandler)?.default.clone());
+    Ok(true)
+}
+
+pub(super) fn handle_gateway(cx: &mut Context, said: Addressed<FromGateway>) {
+    let Addressed { client, endpoint, .. } = said;
+    let (shift, known) = (said.shift(&cx.host.net, cx.now), cx.state().gateway(endpoint));
+    let current = known.map_or(0, |(_, gateway)| gateway.epoch);
+    let is_attached = |epoch| cx.state().attached(endpoint) == Some((client, epoch));
+    match said.word {
+        FromGateway::Attach { attempt, .. }
+            if known.is_some_and(|(_, it)| it.client == Some(client) && it.attempt >= attempt) =>
+        {
+            welcome(cx, client, endpoint)
+        }
+        FromGateway::Attach { attempt, replaces: Some(old) }
+            if old == current && shift.theirs.since(Moment::default()).most < ATTACH_AGE_MAX =>
+        {
+            attach(cx, (client, attempt), endpoint, known.map(|(_, gateway)| gateway))
+        }
+        FromGateway::Attach { .. } => {
+            let word = said.answer(&cx.host.net, ToGateway::Occupied { epoch: current });
+            word.send_by_all(&mut cx.host.net, Lane::Prompt);
+        }
+        FromGateway::Leave { epoch, clean } if is_attached(epoch) => {
+            let Some((_, left)) = known else { return };
+            let gateway = Gateway { client: None, epoch: epoch + 1, may_owe: !clean, ..left };
+            cx.log.record(Op::Line(Box::new(LineChange::Gateway { endpoint, gateway })));
+            tell_gateway(cx, client, endpoint, ToGateway::Detached { epoch: Some(epoch) });
+        }
+        FromGateway::Here { epoch } | FromGateway::Leave { epoch, .. } if !is_attached(epoch) => {
+            // A deposed leader might not know of the attachment, but it cannot commit even nothing.
+            cx.log.record(Op::Nothing);
+            tell_gateway(cx, client, endpoint, ToGateway::Detached { epoch: Some(epoch) });
+        }
+        FromGateway::Received { slot, epoch, number, outcomes } if is_attached(epoch) => {
+            let line = Line { endpoint, slot };
+            for Run { first, count, mut status } in outcomes {
+                status.convert(shift.theirs, shift.ours);
+                settle_commands(cx, line, epoch, first..first.saturating_add(count.into()), status);
+            }
+            let is_news = cx.state().added.open_lines.get(&line).is_some_and(|&logged| logged < number);
+            if is_news {
+                cx.log.record(Op::Line(Box::new(LineChange::Received { line, number })));
+            }
+        }
+        _ => {}
+    }
+}
+
+fn attach(
+    cx: &mut Context,
+    (client, attempt): (ClientId, u32),
+    endpoint: EndpointId,
+    before: Option<Gateway>,
+) {
+    let clear_at = before.map_or(LowerTime::LONG_AGO, |before| clear_at(cx.view(), endpoint, before));
+    let gateway = Gateway {
+        client: Some(client),
+        attempt,
+        epoch: before.map_or(0, |before| before.epoch) + 1,
+        clear_at,
+        may_owe: before.is_some_and(|before| before.client.is_some() || before.may_owe),
+    };
+    cx.log.record(Op::Line(Box::new(LineChange::Gateway { endpoint, gateway })));
+    welcome(cx, client, endpoint);
+    if let Some(Gateway { client: Some(replaced), epoch, .. }) = before {
+        tell_gateway(cx, replaced, endpoint, ToGateway::Detached { epoch: Some(epoch) });
+    }
+}
+
+/// When all that this gateway and those before it were sent, and may not have dealt with, has expired.
+fn clear_at(view: View, endpoint: EndpointId, gateway: Gateway) -> LowerTime {
+    let Some(client) = gateway.client else { return gateway.clear_at };
+    let outboxes = view.state.outbox.iter().filter(|(stream, _)| stream.party == Party::Client(client));
+    let ordinary = outboxes
+        .flat_map(|(_, outbox)| outbox.iter().filter_map(|(_, it)| it.as_ref()))
+        .map(|it| &it.outgoing);
+    let lines = view.state.added.open_lines.keys().filter_map(|line| view.state.added.commands.get(line));
+    let unsettled = lines.flat_map(|line| line.items.iter()).filter(|issued| issued.told != Told::Final);
+    let messages = ordinary.chain(unsettled.map(|issued| &issued.command.outgoing)).map(|it| &it.message);
+    let own = messages.filter(|message| message.target == local_part(Address::Endpoint(endpoint)));
+    own.map(Message::expired).fold(gateway.clear_at, LowerTime::max).min(view.now.lower + COMMAND_LIFE_MAX)
+}
+
+fn welcome(cx: &mut Context, client: ClientId, endpoint: EndpointId) {
+    let Some((_, Gateway { attempt, epoch, clear_at, may_owe, .. })) = cx.state().gateway(endpoint) else {
+        return;
+    };
+    let lines = cx.state().added.commands.keys().filter(|line| line.endpoint == endpoint);
+    let last = lines.filter_map(|&line| cx.state().last_issued(line).map(|(_, issued)| (line, issued)));
+    let latest = last.max_by_key(|(line, issued)| (issued.index, line.slot)).map(|(line, issued)| {
+        let message = &issued.command.outgoing.message;
+        // A repeated welcome must not name a command that is still to come, behind earlier ones.
+        match issued.epoch == Some(epoch) {
+            true => (line.slot, GO_SAFE, Blob::default()),
+            false => (line.slot, message.kind, Blob::clone(&message.payload)),
+        }
+    });
+    let owner = cx.host.net.cluster.endpoints.get(endpoint.0 as usize).and_then(|spec| spec.actor);
+    let trips = owner.filter(|_| may_owe).into_iter().flat_map(|actor| cx.host.rules.trips().of(actor));
+    let owed = trips.filter(|spec| spec.endpoint == endpoint).map(|spec| (spec.actor.slot, spec.stop));
+    let welcome = Welcome { epoch, clear_at, latest, owed: owed.collect() };
+    // A deposed leader must not welcome a gateway that has since been replaced.
+    cx.log.record(Op::Nothing);
+    tell_gateway(cx, client, endpoint, ToGateway::Attached { attempt, welcome });
+}
+
+fn tell_gateway(cx: &mut Context, client: ClientId, endpoint: EndpointId, word: ToGateway) {
+    let stamp = Stamp { at: cx.host.net.now(), moment: cx.now };
+    cx.log.seal_by(cx.host.net.step.at_once(Lane::Prompt));
+    let word = Addressed { shard: cx.shard, client, endpoint, stamp, is_repeat: false, word };
+    cx.log.after_commit(AfterCommit::Gateway(Box::new(word)));
+}
+
+/// Takes a gateway's word on the commands that were sent to it, and on no others.
+fn settle_commands(
+    cx: &mut Context,
+    line: Line,
+    epoch: Epoch,
+    numbers: std::ops::Range<u64>,
+    status: Status,
+) {
+    let Some(window) = cx.state().added.commands.get(&line) else { return };
+    let mut open = window.range(numbers).filter(|(_, it)| it.epoch == Some(epoch) && it.told != Told::Final);
+    let Some((first, _)) = open.next() else { return };
+    let numbers = first..open.last().map_or(first, |(last, _)| last) + 1;
+    record_report(cx, line, numbers, status);
+}
+
+fn record_report(cx: &mut Context, line: Line, numbers: std::ops::Range<u64>, status: Status) {
+    if !matches!(status, Status::Delivered { .. }) {
+        if status != (Status::Unconfirmed { last: true }) && status != Status::missed(Reason::Superseded) {
+            cx.host.counters.late_brakes += 1;
+            let cluster = cx.host.net.cluster.clone();
+            let name = cluster.endpoints.get(line.endpoint.0 as usize).map_or("", |spec| &spec.name);
+            cx.host.report_trouble(LATE_AT_GATEWAY, format_args!("{name}"));
+            let commands =
+                cx.state().added.commands.get(&line).into_iter().flat_map(|it| it.range(numbers.clone()));
+            // One that was unconfirmed has been counted already.
+            let news = commands.filter(|(_, it)| it.told == Told::Nothing).map(|(_, it)| it.command.clone());
+            for command in news.collect::<Vec<_>>() {
+                cx.traces.note_unbraked(&cx.log, line, &command.outgoing.message, &status);
+            }
+        }
+        cx.urgency.hurry();
+        cx.urgency.again();
+        cx.log.seal_by(cx.host.net.step.send_by(Priority::Control, Span::ZERO));
+    }
+    cx.log.record(Op::Line(Box::new(LineChange::Settle { line, numbers, status })));
 }
 
 fn issued(op: &mut Op) -> Option<(Line, &mut SafetyCommand)> {

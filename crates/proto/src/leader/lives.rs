@@ -4,8 +4,7 @@ use std::sync::{Arc, atomic::AtomicU32};
 
 use super::Leading;
 use crate::{
-    Instant, Reason, SHARD_ACTORS_MAX, Span,
-    rules::CellKey,
+    Instant, SHARD_ACTORS_MAX, Span,
     spawning::SlotAllocator,
     state::{Life, Op},
 };
@@ -27,17 +26,6 @@ impl Leading<'_> {
     pub(super) fn slot_allocator(&self) -> SlotAllocator {
         let room = SHARD_ACTORS_MAX.saturating_sub(self.state.actors.len());
         SlotAllocator { next: self.leader.lives.next_slot.clone(), room }
-    }
-
-    /// Ends an item whose actor has retired.
-    pub(super) fn dismiss(&mut self, number: u64) {
-        self.miss(number, Reason::Retired);
-        self.forgo(number);
-    }
-
-    /// A cell of a rule across actors outlives the actor under whose name it is kept.
-    pub(super) fn is_orphan(&self, cell: &CellKey) -> bool {
-        self.state.leaving.contains_key(&cell.slot) && !self.leader.rules.is_shared(cell.rule)
     }
 
     pub(super) fn clear_retired(&mut self) {

@@ -4,20 +4,59 @@
 //! vote) except through [`commits`], once the entry behind it is committed. All that is here can be
 //! rebuilt from the shard's [`State`], and is dropped when the term ends.
 
-mod across;
+macro_rules! view {
+    ($leading:ident) => {
+        $crate::leader::context::View {
+            shard: $leading.leader.shard,
+            now: $leading.now,
+            timeline: &$leading.leader.timeline,
+            state: $leading.state,
+            host: $leading.host,
+        }
+    };
+}
+
+/// Calls a component, and then routes the events and wishes that it has left.
+macro_rules! routed {
+    ($leading:ident, $cx:ident => $call:expr) => {{
+        let $cx = &mut $crate::leader::context::Context {
+            shard: $leading.leader.shard,
+            leadership: $leading.leader.leadership,
+            now: $leading.now,
+            timeline: &$leading.leader.timeline,
+            log: $leading.tail.writer($leading.state, $leading.replica, $leading.host.net.step, $leading.now),
+            host: $leading.host,
+            traces: &mut $leading.leader.traces,
+            urgency: Default::default(),
+        };
+        let result = $call;
+        let urgency = $cx.urgency;
+        $leading.leader.eager |= urgency.eager;
+        $leading.leader.unfinished |= urgency.unfinished;
+        if urgency.pressed {
+            $leading.press();
+        }
+        if $leading.tail.has_news() {
+            $leading.route_news();
+        }
+        result
+    }};
+}
+
 mod admission;
+mod backlog;
 mod booking;
 mod commits;
+mod context;
 mod crashes;
 mod decider;
 mod dispatch;
+mod effects;
 mod events;
 mod forgetting;
-mod gates;
 mod gateways;
-mod guards;
+mod glue;
 mod invariants;
-mod keys;
 mod link_share;
 mod lives;
 mod log;
@@ -26,19 +65,15 @@ mod owed;
 mod pacing;
 mod quotas;
 mod redo;
-mod remember;
-mod resume;
 mod rivals;
 mod roster;
 mod rounds;
-mod rulebook;
+mod rules;
 mod safety;
 mod schedule;
 mod sending;
-mod set_stops;
 mod sets;
 mod staged;
-mod timeless;
 mod traces;
 mod turns;
 mod upkeep;
@@ -46,29 +81,27 @@ mod waits;
 mod wide_sends;
 mod workers;
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::log::{LogTail, LogWriter};
 use self::{
-    across::Across,
+    backlog::Backlog,
     commits::{AfterCommit, Receipts},
     crashes::Crashes,
     decider::Tally,
+    gateways::Gateways,
     lives::Lives,
     members::Members,
-    owed::Ledger,
+    owed::Owed,
     pacing::Pacing,
-    resume::Unresumed,
     rounds::CommitTime,
+    rules::RuleGate,
     schedule as agenda,
-    schedule::Costs,
-    schedule::Schedule,
+    schedule::{Costs, Schedule},
     sending::Sender,
     sets::Sets,
     staged::Staging,
-    timeless::Timeless,
     traces::Traces,
     upkeep::Upkeep,
     wide_sends::Settled,
@@ -83,10 +116,11 @@ use crate::{
         frame::{Download, Frame, Leadership},
     },
     replication::Replica,
-    rules::Rules,
     state::{Op, State},
     stream::{Epoch, Intake, MessageId, Outbound, Party, Status, StreamKey},
 };
+
+pub(crate) use self::log::{LogTail, LogWriter};
 
 pub(crate) struct Leader {
     shard: ShardId,
@@ -96,16 +130,12 @@ pub(crate) struct Leader {
     intake: Intake,
     outbound: Outbound,
     agenda: Schedule,
-    /// The parties whose backlog is not on the schedule yet.
-    unresumed: BTreeMap<Party, Unresumed>,
-    timeless: Timeless,
+    unresumed: Backlog,
     pacing: Pacing,
     costs: Costs,
     crashes: Crashes,
     actors: FxHashMap<u32, Occupancy>,
-    owed: Ledger,
-    /// The time of the last entry of earlier terms.
-    inherited: Moment,
+    owed: Owed,
     jobs: Vec<Running>,
     jobs_started: u64,
 
@@ -131,15 +161,11 @@ pub(crate) struct Leader {
     commit_time: CommitTime,
     tallies: FxHashMap<GroupId, Tally>,
     sender: Sender,
-    /// Those in force in this shard.
-    rules: Arc<Rules>,
-    edits: rulebook::Edits,
-    readings: keys::Readings,
-    across: Across,
+    rules: RuleGate,
     upkeep: Upkeep,
     lives: Lives,
     sets: Sets,
-    reviews: gateways::Reviews,
+    gateways: Gateways,
     traces: Traces,
 }
 
@@ -164,14 +190,12 @@ impl Leader {
             intake: Intake::new(Party::Shard(shard), Some(leadership), timeline),
             outbound: Outbound::new(Party::Shard(shard), Some(leadership), timeline),
             agenda: Schedule::new(1),
-            unresumed: BTreeMap::new(),
-            timeless: Timeless::default(),
+            unresumed: Backlog::default(),
             pacing: Pacing::default(),
             costs: Costs::default(),
             crashes: Crashes::default(),
             actors: FxHashMap::default(),
-            owed: Ledger::default(),
-            inherited: Moment::default(),
+            owed: Owed::default(),
             jobs: Vec::new(),
             jobs_started: 0,
 
@@ -189,15 +213,12 @@ impl Leader {
             commit_time: CommitTime::default(),
             tallies: FxHashMap::default(),
             sender: Sender::default(),
-            rules: Arc::default(),
-            edits: rulebook::Edits::default(),
-            readings: keys::Readings::default(),
-            across: Across::new(shard, leadership.term),
+            rules: RuleGate::new(shard, leadership.term),
             upkeep: Upkeep::default(),
             lives: Lives::default(),
             sets: Sets::default(),
-            reviews: Default::default(),
-            traces: Traces::default(),
+            gateways: Gateways::default(),
+            traces: Traces::new(shard),
         }
     }
 
@@ -411,14 +432,6 @@ impl Leading<'_> {
         self.tail.writer(self.state, self.replica, self.host.net.step, self.now)
     }
 
-    fn index(&self) -> u64 {
-        self.replica.log().last().index + 1
-    }
-
-    fn last_change(&self) -> u64 {
-        self.tail.last_change(self.replica)
-    }
-
     pub(crate) fn record(&mut self, op: Op) {
         self.with_log(|_, log, _| log.record(op));
     }
@@ -436,10 +449,6 @@ impl Leading<'_> {
 
     fn log(&mut self, op: Op) {
         self.with_log(|_, log, _| log.append(op));
-    }
-
-    fn log_together(&mut self, ops: Vec<Op>, to_follow: usize) {
-        self.with_log(|_, log, _| log.fit_together(ops, to_follow)).into_iter().for_each(|op| self.log(op));
     }
 
     fn seal_by(&mut self, send_by: SendBy) {

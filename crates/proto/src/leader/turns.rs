@@ -4,23 +4,20 @@ use std::{ops::Range, sync::Arc};
 
 use super::{
     Leading,
-    gateways::{go_safe, is_safety_command, issue},
     log::UNIT_BYTES_MAX,
     owed::Again,
-    schedule::Costs,
-    schedule::{Item, Work},
+    schedule::{Costs, Item, Work},
     staged::HeldActor,
     workers::Running,
 };
 use crate::{
-    Address, Instant, Letter, Moment, Part, Reason, Terms, Ticket,
+    Address, Instant, Part, Reason,
     cache::{Prefetch, fetch},
     job::{Batch, BatchActor, PlannedTurn, TurnEnd},
     program::Effect,
     rules::Gate,
-    sets,
-    state::{Author, Life, Op, Outgoing, PendingReport, Provisional, Reports},
-    stream::{MessageId, Party, Poster, Posting, Status, StreamKey},
+    state::{Author, Life, Op, Provisional},
+    stream::{MessageId, Status, StreamKey},
 };
 
 /// One actor's turns in a batch, as changes.
@@ -312,7 +309,7 @@ impl Leading<'_> {
                 self.guard_commands(turn.item, &unit.ops[first_op..]);
             }
             if part == Part::Latch || batch_actor.sends_stop {
-                self.finish_commands(turn.item, author, &mut unit.ops, first_op);
+                self.finish_commands(self.leader.agenda.get(turn.item)?, author, &mut unit.ops, first_op);
             }
             if batch_actor.retires && effects.iter().any(|effect| matches!(effect, Effect::Retire)) {
                 unit.ops.push(Op::Life { slot, life: Life::Retire });
@@ -326,102 +323,6 @@ impl Leading<'_> {
             }
         }
         Some(())
-    }
-
-    pub(super) fn compile_effect(
-        &mut self,
-        effect: &Effect,
-        slot: u32,
-        author: Author,
-        at: Moment,
-        ops: &mut Vec<Op>,
-    ) {
-        let line = match effect {
-            Effect::Send { letter: Letter { to: Address::Endpoint(to), .. }, .. } => {
-                Some(self.line(slot, *to))
-            }
-            _ => None,
-        };
-        let state = &*self.state;
-        let mut poster = Poster {
-            from: Party::Shard(self.leader.shard).address(slot),
-            at,
-            cluster: &self.host.net.cluster,
-            outbound: &mut self.leader.outbound,
-            attached: &|endpoint| state.attached(endpoint).map(|(client, _)| client),
-        };
-        let reports = |terms: &Terms| if terms.report_success { Reports::All } else { Reports::Failures };
-        match effect {
-            Effect::Send { ticket, letter, terms }
-                if let Some(Ok(line)) = line
-                    && is_safety_command(author, letter, terms) =>
-            {
-                match poster.message(letter, terms) {
-                    Ok(message) => {
-                        let outgoing = Outgoing { message, ticket: *ticket, reports: reports(terms) };
-                        ops.push(issue(line, author, outgoing, at));
-                    }
-                    Err(reason) => {
-                        self.note_unsent(slot, (letter.to, letter.kind), terms, &reason);
-                        ops.extend([refusal(slot, *ticket, letter, reason), go_safe(line, author, at)]);
-                    }
-                }
-            }
-            Effect::Send { ticket, letter, terms } => {
-                match line.transpose().and_then(|_| poster.letter(letter, terms)) {
-                    Ok(posting) => {
-                        let post = post(posting, *ticket, reports(terms));
-                        match ops.last_mut() {
-                            Some(Op::Send { whole: false, posts, .. }) => posts.push(post),
-                            _ => ops.push(Op::Send { author, whole: false, posts: vec![post] }),
-                        }
-                    }
-                    Err(reason) => {
-                        self.note_unsent(slot, (letter.to, letter.kind), terms, &reason);
-                        ops.push(refusal(slot, *ticket, letter, reason));
-                    }
-                }
-            }
-            Effect::Group { ticket, letters, terms, ordered } => {
-                match poster.group(*ticket, letters, *ordered, terms) {
-                    Ok(postings) => {
-                        // The group is whole or nothing, so its first member's outcome speaks for all.
-                        let reports = std::iter::once(reports(terms)).chain(std::iter::repeat(Reports::None));
-                        let posts = postings
-                            .into_iter()
-                            .zip(reports)
-                            .map(|(posting, reports)| post(posting, *ticket, reports));
-                        ops.push(Op::Send { author, whole: true, posts: posts.collect() });
-                    }
-                    Err(reason) => {
-                        letters.iter().for_each(|letter| {
-                            self.note_unsent(slot, (letter.to, letter.kind), terms, &reason)
-                        });
-                        ops.extend(letters.first().map(|letter| refusal(slot, *ticket, letter, reason)))
-                    }
-                }
-            }
-            Effect::SetTimer { .. } | Effect::TimerList(_) => self.compile_timer(slot, effect, at, ops),
-            Effect::CancelTimer { key } => ops.push(Op::Timer { slot, key: *key, timer: None }),
-            Effect::Spawn { slot, actor_type, saved } => ops.push(Op::Life {
-                slot: *slot,
-                life: Life::Spawn { actor_type: *actor_type, saved: saved.clone() },
-            }),
-            Effect::Broadcast { ticket, set, payload, terms } => {
-                ops.extend(self.broadcast_news(payload, terms, at));
-                for to in self.recipients(*set, at) {
-                    let send =
-                        Effect::Send { ticket: *ticket, letter: sets::letter(to, payload), terms: *terms };
-                    self.compile_effect(&send, slot, author, at, ops);
-                }
-            }
-            Effect::GroupMembership { set, wanted } => ops.push(self.want(slot, *set, *wanted)),
-            &Effect::Shed { to, kind, ref terms, retry_after } => {
-                self.note_unsent(slot, (to, kind), terms, &Reason::Overloaded { retry_after })
-            }
-            // Retiring is logged after all else that the turn did.
-            Effect::Retire | Effect::NextTurn { .. } => {}
-        }
     }
 }
 
@@ -441,21 +342,4 @@ fn decisions(mut delivered: Vec<(MessageId, Status)>) -> Vec<Op> {
         }
     }
     ops
-}
-
-fn post(Posting { stream, message }: Posting, ticket: Ticket, reports: Reports) -> (StreamKey, Outgoing) {
-    (stream, Outgoing { message, ticket, reports })
-}
-
-fn refusal(slot: u32, ticket: Ticket, letter: &Letter, reason: Reason) -> Op {
-    let (kind, payload) = sets::as_written(letter.kind, &letter.payload, true);
-    let notice = PendingReport {
-        ticket,
-        to: letter.to,
-        kind,
-        status: Status::refused(reason),
-        payload: payload.unwrap_or_default(),
-        logged: None,
-    };
-    Op::Notify { slot, notice }
 }

@@ -1,9 +1,8 @@
-//! The rules' cells, and forgetting what can no longer matter.
+//! Forgets what can no longer matter.
 
 use super::{Leading, quotas::Usage};
 use crate::{
     Instant, Span,
-    rules::{Cells, Change},
     state::{Op, Window},
     stream::Party,
 };
@@ -19,42 +18,10 @@ const OUTBOXES_SLICE: usize = 4096;
 pub(super) struct Upkeep {
     sweep_at: Option<Instant>,
     fade_at: Instant,
-    reviewed_at: Option<Instant>,
-    /// An outage has left more cells due than one step can review, and any of them may raise an alarm.
-    pub is_catching_up: bool,
     pub usage: Option<Usage>,
 }
 
 impl Leading<'_> {
-    /// Call it before dispatch, so that after a pause or a takeover no turn gets ahead of an alarm that is overdue.
-    pub(super) fn review_cells(&mut self) {
-        let step = self.host.net.step;
-        let is_overdue = self.leader.upkeep.is_catching_up
-            || self.leader.upkeep.reviewed_at.is_none_or(|at| step.now - at >= step.tick * 2);
-        if !step.on_tick && !is_overdue || self.leader.upkeep.is_catching_up && !self.has_log_room() {
-            return;
-        }
-        let due = self.state.cells.take_due(self.now.upper);
-        self.leader.upkeep.reviewed_at = Some(step.now);
-        self.leader.upkeep.is_catching_up = is_overdue && due.len() >= Cells::DUE_SLICE;
-        self.leader.unfinished |= self.leader.upkeep.is_catching_up;
-        for key in due {
-            let changes = match self.state.cells.get(&key) {
-                Some(cell) if !self.is_orphan(&key) => self.leader.rules.due(&key, cell, self.now),
-                _ => vec![Change::Set(key, None)],
-            };
-            let ops = self.compile_changes(changes);
-            self.log_together(ops, 0);
-        }
-    }
-
-    /// A turn that counts late, as after its group's verdict, can open a demand whose time is already up.
-    pub(super) fn review_at_once_if_due(&mut self, changes: &[Change]) {
-        if changes.iter().any(|change| self.leader.rules.is_lapsed(change, self.now.upper)) {
-            (self.leader.upkeep.is_catching_up, self.leader.unfinished) = (true, true);
-        }
-    }
-
     pub(super) fn upkeep(&mut self) {
         let now = self.host.net.now();
         self.tend_schedule();
@@ -64,7 +31,8 @@ impl Leading<'_> {
         }
         let next = *self.leader.upkeep.sweep_at.get_or_insert(now + SWEEP_SOON);
         if next <= now {
-            let is_done = self.forget_clients();
+            let excess = self.excess_outcomes();
+            let is_done = self.forget_clients(excess);
             self.ask_for_floors();
             self.sweep();
             let is_pressed = self.excess_outcomes() > 0;
@@ -95,6 +63,7 @@ impl Leading<'_> {
         }
         ops.into_iter().for_each(|op| self.record(op));
         self.sweep_guards();
+        self.leader.rules.forget_ended(&self.leader.agenda);
         self.leader.upkeep.usage = None;
         self.leader.intake.forget_silent(now - settle_within, |stream| self.state.inbox.contains_key(stream));
         self.leader.agenda.tidy(self.now.upper);
@@ -103,7 +72,6 @@ impl Leading<'_> {
         }
         for actor in self.leader.actors.values_mut() {
             actor.parked.retain(|&number| self.leader.agenda.get(number).is_some());
-            actor.gated.retain(|&(_, number)| self.leader.agenda.get(number).is_some());
         }
     }
 }

@@ -1,20 +1,15 @@
 //! The jobs that are out, and what to do about one that does not come back.
 
-use std::{
-    collections::BTreeSet,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
 };
 
 use super::{
     Leader, Leading,
     owed::Again,
     roster::Roster,
-    schedule::Awaited,
-    schedule::LONG_TURN,
-    schedule::{Stage, Work},
+    schedule::{Awaited, LONG_TURN, Stage, Work},
 };
 use crate::{
     Instant, Live, Part, Reason, Span,
@@ -77,8 +72,6 @@ pub(super) struct Occupancy {
     pub live: [Option<(u64, Box<dyn Live>)>; 2],
     /// Items to wake when anything about it changes.
     pub parked: Vec<u64>,
-    /// Items to wake when it joins or leaves a set, or when the cell with that fingerprint changes.
-    pub gated: BTreeSet<(u64, u64)>,
     /// Its safety messages.
     pub stops: Vec<u64>,
     /// When a safety turn was first dispatched beside the ordinary job that has it.
@@ -192,10 +185,10 @@ impl Leading<'_> {
     /// A job that was written off has come back after all.
     pub(super) fn forgive(&mut self, batch: &Batch) {
         for (at, batch_actor) in batch.actors.iter().enumerate() {
-            let lower = |turn: &PlannedTurn| turn.batch_actor == at && turn.end.took() > LONG_TURN;
+            let is_slow = |turn: &PlannedTurn| turn.batch_actor == at && turn.end.took() > LONG_TURN;
             let actor = self.occupancy(batch_actor.actor.slot);
             actor.hung.retain(|(hung, _)| *hung != batch.number);
-            if !batch.turns.iter().any(lower) {
+            if !batch.turns.iter().any(is_slow) {
                 actor.suspect_turns[batch.part as usize] = 0;
             }
             self.unpark(batch_actor.actor.slot);

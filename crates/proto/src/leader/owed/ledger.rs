@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     LowerTime, Part, Span,
     invariants::Check,
+    leader::schedule::{Item, Schedule},
     state::{State, TimerId, Timers},
 };
 
@@ -51,7 +52,7 @@ struct Entry {
 }
 
 #[derive(Debug, Default)]
-pub(in crate::leader) struct Ledger {
+pub(super) struct Ledger {
     entries: FxHashMap<Debt, Entry>,
     /// By [`Part`], the timers that are not on the schedule, by when they ring.
     calendar: [BTreeSet<(LowerTime, TimerId)>; 2],
@@ -124,7 +125,7 @@ impl Ledger {
         }
     }
 
-    pub(in crate::leader) fn holds(&self, slot: u32) -> bool {
+    pub(super) fn holds(&self, slot: u32) -> bool {
         self.holds.contains_key(&slot)
     }
 
@@ -153,7 +154,7 @@ impl Ledger {
     }
 
     /// Timers usually reach the schedule at a tick, well before this.
-    pub(in crate::leader) fn next_wake(&self) -> Option<LowerTime> {
+    pub(super) fn next_wake(&self) -> Option<LowerTime> {
         let next = |part| self.first(part).filter(|&rings| self.has_room(part, rings, rings));
         [Part::Body, Part::Latch].into_iter().filter_map(next).min()
     }
@@ -166,7 +167,7 @@ impl Ledger {
         Some(id)
     }
 
-    pub(in crate::leader) fn reread(&mut self) {
+    pub(super) fn reread(&mut self) {
         self.wants_rereading = true;
     }
 
@@ -175,7 +176,7 @@ impl Ledger {
         !self.is_rereading && self.unread < Timers::BUCKETS
     }
 
-    pub(in crate::leader) fn check_invariants(&self, check: Check, state: &State) {
+    pub(super) fn check_invariants(&self, check: Check, state: &State, schedule: &Schedule) {
         for part in [Part::Body, Part::Latch] {
             let first = self.calendar[part as usize].first().map(|&(rings, _)| rings);
             assert_eq!(self.first(part), first, "the first timer to ring is known");
@@ -192,6 +193,8 @@ impl Ledger {
                 Debt::Start { .. } | Debt::PendingReport { .. } => true,
             };
             assert!(is_logged, "{debt:?} is not owed in the log");
+            let is_scheduled = |number| schedule.get(number).and_then(Item::debt) == Some(*debt);
+            assert!(entry.number.is_none_or(is_scheduled), "{debt:?} has lost its item");
             entry.fresh.into_iter().for_each(|part| fresh[part as usize] += 1);
             holds += u32::from(entry.holds.is_some());
         }

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
-use super::Leading;
+use super::RuleGate;
 use crate::{
     Address, Job, Kind, Lane, Span,
     job::Task,
+    leader::{context::Context, schedule::Schedule},
     rules::{Fields, READ_AT_ONCE_MAX},
     stream::Message,
 };
@@ -36,31 +37,31 @@ impl Readings {
     }
 }
 
-impl Leading<'_> {
+impl RuleGate {
     /// Whether the rules can be asked about this item's message now. Otherwise it is woken when they can.
-    pub(super) fn has_keys(&mut self, number: u64, from: Address, message: &Message) -> bool {
+    pub(super) fn has_keys(
+        &mut self,
+        cx: &mut Context,
+        schedule: &Schedule,
+        number: u64,
+        from: Address,
+        message: &Message,
+    ) -> bool {
         if message.payload.len() <= READ_AT_ONCE_MAX {
             return true;
         }
-        let names = self.leader.rules.keys_of(message.kind).map_or(&[][..], |keys| &keys.fields);
+        let names = self.in_force.keys_of(message.kind).map_or(&[][..], |keys| &keys.fields);
         if names.is_empty() {
             return true;
         }
         let start = || {
             let fields = Box::new(Fields::unread(message.kind, message.payload.clone(), names));
-            let task = Task::ReadKeys(self.leader.leadership.term, Arc::clone(&self.host.program), fields);
+            let task = Task::ReadKeys(cx.leadership.term, Arc::clone(&cx.host.program), fields);
             let cost = Span(message.payload.len() as i64 * NANOS_PER_BYTE);
-            self.host.jobs.push_back(Job {
-                shard: self.leader.shard,
-                lane: Lane::Prompt,
-                cost,
-                background: true,
-                task,
-            });
+            cx.host.jobs.push_back(Job { shard: cx.shard, lane: Lane::Prompt, cost, background: true, task });
             Reading { fields: None, items: Vec::new() }
         };
-        let reading =
-            self.leader.readings.0.entry(place(&message.payload, message.kind)).or_insert_with(start);
+        let reading = self.readings.0.entry(place(&message.payload, message.kind)).or_insert_with(start);
         if !reading.items.contains(&number) {
             reading.items.push(number);
         }
@@ -68,32 +69,34 @@ impl Leading<'_> {
             return false;
         }
         let Some(reason) =
-            self.leader.rules.lacks_key(&*self.host.program, &self.subject_from(from, message))
+            self.in_force.lacks_key(&*cx.host.program, &self.subject_from(cx.view(), from, message))
         else {
             return true;
         };
         // A timer or an alarm is left to the gate, which holds it.
-        let is_message = self.leader.agenda.get(number).is_some_and(|item| item.message().is_some());
+        let is_message = schedule.get(number).is_some_and(|item| item.message().is_some());
         if is_message {
-            self.miss(number, reason);
+            cx.miss(schedule, number, reason);
         }
         !is_message
     }
 
-    pub(crate) fn handle_keys(&mut self, fields: Box<Fields>) {
-        let Some(reading) = self.leader.readings.0.get_mut(&place(&fields.payload, fields.kind)) else {
+    pub(in crate::leader) fn handle_keys(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        fields: Box<Fields>,
+    ) {
+        let Some(reading) = self.readings.0.get_mut(&place(&fields.payload, fields.kind)) else {
             return;
         };
         reading.fields = Some(fields);
-        reading.items.iter().for_each(|&number| self.leader.agenda.wake(number));
-        self.leader.eager = true;
+        reading.items.iter().for_each(|&number| schedule.wake(number));
+        cx.urgency.hurry();
     }
 
-    pub(super) fn forget_keys(&mut self) {
-        let is_waiting = |&number: &u64| self.leader.agenda.get(number).is_some();
-        self.leader
-            .readings
-            .0
-            .retain(|_, reading| reading.fields.is_none() || reading.items.iter().any(is_waiting));
+    pub(super) fn forget_keys(&mut self, schedule: &Schedule) {
+        let is_waiting = |&number: &u64| schedule.get(number).is_some();
+        self.readings.0.retain(|_, reading| reading.fields.is_none() || reading.items.iter().any(is_waiting));
     }
 }

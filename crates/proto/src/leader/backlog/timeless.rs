@@ -9,11 +9,12 @@
 //! further messages are not taken meanwhile, except for its safety messages, and those first end the waiting
 //! messages that they could overtake.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
-use super::{Leading, resume::Backlog};
+use super::{Backlog, Streams};
 use crate::{
     HORIZON, Instant, Lane, LowerTime, Moment, Reason, Span,
+    leader::context::{Context, View},
     net::frame::{Frame, SendTimes, Stamp, StreamId, Submit},
     state::{Op, State},
     stream::{Message, MessageId, Party, Slot, Status, StreamKey},
@@ -21,14 +22,11 @@ use crate::{
 
 const ASK_EVERY: Span = Span::millis(40);
 
-#[derive(Debug, Default)]
-pub(super) struct Timeless(BTreeMap<Party, Inquiry>);
-
 #[derive(Debug)]
-struct Inquiry {
-    backlog: Backlog,
+pub(super) struct Inquiry {
+    backlog: Streams,
     /// What is still to be asked. It goes from the back, so a next leader can tell by the front whether it ended.
-    unasked: Backlog,
+    unasked: Streams,
     ask_at: Instant,
     /// By then all have expired, however short the blackout was.
     until: LowerTime,
@@ -46,31 +44,26 @@ fn waiting<'a>(
     })
 }
 
-impl Leading<'_> {
-    /// Whether it may only seem to have expired.
-    pub(super) fn is_timeless(&self, message: &Message) -> bool {
-        self.state.outages().lost_time_since(message.sent.upper) && self.now.lower < message.expired()
-    }
-
+impl Backlog {
     /// Takes a party's ordinary streams out of a new leader's backlog, if its sender should be asked first.
-    pub(super) fn set_timeless_aside(&mut self, party: Party, backlog: &mut Backlog) {
-        let (state, outages) = (&*self.state, self.state.outages());
+    pub(super) fn set_timeless_aside(&mut self, view: View, party: Party, backlog: &mut Streams) {
+        let (state, outages) = (view.state, view.state.outages());
         let begins_timeless = |part: &(StreamKey, Range<u64>)| {
             let first = waiting(state, part).next().filter(|_| !part.0.track.is_safety());
             first.is_some_and(|(_, message)| outages.lost_time_since(message.sent.upper))
         };
-        if outages.time_lost.is_none_or(|last| self.now.lower - last.lower > HORIZON)
-            || party == Party::Shard(self.leader.shard)
+        if outages.time_lost.is_none_or(|last| view.now.lower - last.lower > HORIZON)
+            || party == Party::Shard(view.shard)
             || !backlog.iter().any(begins_timeless)
             // Provisional turns hold their actors, so their messages cannot wait.
             || state.provisionals.keys().any(|id| id.stream.party == party)
         {
             return;
         }
-        let backlog: Backlog = backlog.extract_if(.., |(stream, _)| !stream.track.is_safety()).collect();
-        let (mut until, mut unasked) = (LowerTime::LONG_AGO, Backlog::new());
+        let backlog: Streams = backlog.extract_if(.., |(stream, _)| !stream.track.is_safety()).collect();
+        let (mut until, mut unasked) = (LowerTime::LONG_AGO, Streams::new());
         let all = backlog.iter().flat_map(|part| waiting(state, part));
-        for (MessageId { stream, seq }, message) in all.filter(|(_, message)| self.is_timeless(message)) {
+        for (MessageId { stream, seq }, message) in all.filter(|(_, message)| is_timeless(view, message)) {
             until = until.max(message.expired());
             match unasked.last_mut() {
                 Some((same, range)) if *same == stream && seq - range.start < SendTimes::COUNT_MAX => {
@@ -79,13 +72,13 @@ impl Leading<'_> {
                 _ => unasked.push((stream, seq..seq + 1)),
             }
         }
-        self.leader.timeless.0.insert(party, Inquiry { backlog, unasked, ask_at: Instant::LONG_AGO, until });
+        self.timeless.insert(party, Inquiry { backlog, unasked, ask_at: Instant::LONG_AGO, until });
     }
 
     /// False if the frame must be dropped, so that its sender repeats it after the answer.
-    pub(super) fn may_pass_timeless(&mut self, submit: &Submit) -> bool {
+    pub(in crate::leader) fn may_pass_timeless(&mut self, cx: &mut Context, submit: &Submit) -> bool {
         let party = submit.stream.from;
-        let Some(inquiry) = self.leader.timeless.0.get(&party) else { return true };
+        let Some(inquiry) = self.timeless.get(&party) else { return true };
         if !submit.stream.track.is_safety() {
             return false;
         }
@@ -93,26 +86,26 @@ impl Leading<'_> {
             let mut later = submit.items.iter().map(|item| &item.message);
             later.any(|later| (later.sender, later.target) == (earlier.sender, earlier.target))
         };
-        let all = inquiry.backlog.iter().flat_map(|part| waiting(self.state, part));
+        let all = inquiry.backlog.iter().flat_map(|part| waiting(cx.state(), part));
         let overtaken: Vec<_> = all.filter(|(_, message)| is_overtaken(message)).map(|(id, _)| id).collect();
         for first in overtaken {
-            self.record(Op::Decide { first, count: 1, status: Status::missed(Reason::TimeLost) });
-            self.report(first.stream, first.seq..first.seq + 1, self.now.upper);
+            cx.log.record(Op::Decide { first, count: 1, status: Status::missed(Reason::TimeLost) });
+            cx.log.report(first.stream, first.seq..first.seq + 1, cx.now.upper);
         }
         true
     }
 
-    pub(super) fn ask_for_send_times(&mut self) {
-        if self.leader.timeless.0.is_empty() {
+    pub(in crate::leader) fn ask_for_send_times(&mut self, cx: &mut Context) {
+        if self.timeless.is_empty() {
             return;
         }
-        let (now, lower, me) = (self.host.net.now(), self.now.lower, Party::Shard(self.leader.shard));
+        let (now, lower, me) = (cx.host.net.now(), cx.now.lower, Party::Shard(cx.shard));
         let is_over = |_: &Party, inquiry: &mut Inquiry| inquiry.unasked.is_empty() || inquiry.until <= lower;
-        for (party, inquiry) in self.leader.timeless.0.extract_if(.., is_over).collect::<Vec<_>>() {
+        for (party, inquiry) in self.timeless.extract_if(.., is_over).collect::<Vec<_>>() {
             self.take_backlog(party, inquiry.backlog);
         }
-        for (&party, inquiry) in self.leader.timeless.0.iter_mut().filter(|(_, it)| it.ask_at <= now) {
-            let (Some((stream, range)), net) = (inquiry.unasked.last().cloned(), &mut self.host.net) else {
+        for (&party, inquiry) in self.timeless.iter_mut().filter(|(_, it)| it.ask_at <= now) {
+            let (Some((stream, range)), net) = (inquiry.unasked.last().cloned(), &mut cx.host.net) else {
                 continue;
             };
             inquiry.ask_at = now + ASK_EVERY + net.round_trip(party);
@@ -129,8 +122,12 @@ impl Leading<'_> {
         }
     }
 
-    pub(super) fn handle_send_times(&mut self, SendTimes { stream, first, stamp, times }: SendTimes) {
-        let Some(inquiry) = self.leader.timeless.0.get_mut(&stream.from) else { return };
+    pub(in crate::leader) fn handle_send_times(
+        &mut self,
+        cx: &mut Context,
+        SendTimes { stream, first, stamp, times }: SendTimes,
+    ) {
+        let Some(inquiry) = self.timeless.get_mut(&stream.from) else { return };
         let asked = (stream.at_receiver(), first..first.saturating_add(times.len() as u64));
         if inquiry.unasked.last() != Some(&asked) {
             return;
@@ -138,22 +135,29 @@ impl Leading<'_> {
         inquiry.ask_at = Instant::LONG_AGO;
         inquiry.unasked.pop();
         let mut ours = vec![None; times.len()];
-        for (id, message) in waiting(self.state, &asked).filter(|(_, message)| self.is_timeless(message)) {
+        for (id, message) in
+            waiting(cx.state(), &asked).filter(|(_, message)| is_timeless(cx.view(), message))
+        {
             let at = (id.seq - first) as usize;
-            ours[at] = times[at].and_then(|sent| self.convert_send_time(message, sent, stamp));
+            ours[at] = times[at].and_then(|sent| convert_send_time(cx.view(), message, sent, stamp));
         }
         if ours.iter().any(Option::is_some) {
-            self.record(Op::Retime { first: MessageId { stream: asked.0, seq: first }, times: ours });
+            cx.log.record(Op::Retime { first: MessageId { stream: asked.0, seq: first }, times: ours });
         }
-        self.ask_for_send_times();
+        self.ask_for_send_times(cx);
     }
+}
 
-    /// `None` if the sender has lost the time too, or says less than this shard knows to have passed.
-    fn convert_send_time(&self, message: &Message, sent: Moment, stamp: Stamp) -> Option<Moment> {
-        let net = &self.host.net;
-        let age = stamp.timeline(net.drift_ppm()).at(net.now()).since(sent);
-        let Moment { upper, lower } = self.now.before(age);
-        let is_sound = age.width() < HORIZON && age.most >= self.now.since(message.sent).least;
-        is_sound.then_some(Moment { upper, lower: lower.min(message.sent.lower) })
-    }
+/// Whether it may only seem to have expired.
+pub(in crate::leader) fn is_timeless(view: View, message: &Message) -> bool {
+    view.state.outages().lost_time_since(message.sent.upper) && view.now.lower < message.expired()
+}
+
+/// `None` if the sender has lost the time too, or says less than this shard knows to have passed.
+fn convert_send_time(view: View, message: &Message, sent: Moment, stamp: Stamp) -> Option<Moment> {
+    let net = &view.host.net;
+    let age = stamp.timeline(net.drift_ppm()).at(net.now()).since(sent);
+    let Moment { upper, lower } = view.now.before(age);
+    let is_sound = age.width() < HORIZON && age.most >= view.now.since(message.sent).least;
+    is_sound.then_some(Moment { upper, lower: lower.min(message.sent.lower) })
 }

@@ -1,0 +1,255 @@
+//! A leader's part in rules across actors: it carries out what its claims and its keeper ask for.
+
+use super::{RuleGate, raise};
+use crate::{
+    Address, Lane, ShardId, Span, Term, UpperTime,
+    group::{GroupMembership, GroupMessage},
+    leader::{agenda::Stage, commits::AfterCommit, context::Context, rules, schedule::Schedule},
+    net::frame::{Frame, Leadership, Stamp},
+    rules::{
+        Rules, Timing,
+        across::{Action, Claims, Keeper, Kept, Present, REPEAT, RuleMessage, Standing, ToKeeper},
+    },
+    state::{Op, State},
+    stream::{Message, Party},
+};
+
+/// What a message waits for until its keeper has answered.
+pub(in crate::leader) const A_PASS: &str = "a pass for its key";
+
+pub(super) struct Across {
+    claims: Claims,
+    keeper: Keeper,
+    sweep_at: UpperTime,
+}
+
+impl Across {
+    pub(super) fn new(shard: ShardId, term: Term) -> Self {
+        Self {
+            claims: Claims::new(shard, term),
+            keeper: Keeper::new(shard, term),
+            sweep_at: UpperTime::LONG_AGO,
+        }
+    }
+
+    fn is_idle(&self, state: &State) -> bool {
+        self.claims.is_empty() && self.keeper.is_empty() && state.uses.is_empty()
+    }
+}
+
+fn kept<'a>(rules: &'a Rules, state: &'a State) -> Kept<'a> {
+    Kept { rules, cells: &state.cells, loans: &state.loans, permitted: &state.added.permitted }
+}
+
+impl RuleGate {
+    /// Takes over the passes that are out, and the shard's rules.
+    pub(in crate::leader) fn resume_rules(&mut self, cx: &mut Context) {
+        self.across.keeper.resume(&cx.state().loans);
+        self.take_up_rules(cx);
+    }
+
+    pub(super) fn stir_keeper(&mut self) {
+        self.across.keeper.stir();
+    }
+
+    /// Until when the message's passes let it run. Otherwise it is woken when it has them.
+    pub(super) fn claim(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        number: u64,
+        from: Address,
+        message: &Message,
+    ) -> Option<UpperTime> {
+        let (subject, now) = (self.subject_from(cx.view(), from, message), cx.now.upper);
+        let (rules, claims, actor) = (&self.in_force, &self.across.claims, subject.to);
+        match message.group.as_deref() {
+            None => {}
+            // A member of a gathered group has had its claim.
+            Some(GroupMembership { formed: Some(_), .. }) => return Some(UpperTime::NEVER),
+            Some(_) => {
+                // It would have been refused, had its actor been in the rule's scope by then.
+                let Some(reason) = rules.bars_from_group(&subject) else { return Some(UpperTime::NEVER) };
+                cx.miss(schedule, number, reason);
+                return None;
+            }
+        }
+        let Some(reason) = rules.shared_rule(&subject, A_PASS) else {
+            self.end_claim(cx, schedule, number, None);
+            return Some(UpperTime::NEVER);
+        };
+        let (roams, needed) =
+            (rules.follow_sets(message.kind), || rules.shared_touches(&*cx.host.program, &subject));
+        let outdated = roams && !needed().is_ok_and(|touches| claims.is_for(number, &touches));
+        match if outdated { Standing::Unclaimed } else { claims.standing(number, now) } {
+            Standing::Passed { until } => return Some(until),
+            Standing::Waiting => {}
+            Standing::Unclaimed => {
+                let touches = needed();
+                self.end_claim(cx, schedule, number, None);
+                let mut actions =
+                    vec![Action::Held(number, touches.as_ref().err().cloned().unwrap_or(reason))];
+                if let Ok(touches) = touches {
+                    self.across.claims.open(number, actor, message.expires(), &touches, now, &mut actions);
+                }
+                perform(cx, schedule, actions, false);
+            }
+        }
+        if roams {
+            self.gated.insert((actor.slot, 0, number));
+        }
+        None
+    }
+
+    /// Gives the message's passes back: with its turn, in the entry of that turn, or else unused.
+    pub(in crate::leader) fn end_claim(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        number: u64,
+        turn: Option<Timing>,
+    ) {
+        let (claims, mut actions) = (&mut self.across.claims, Vec::new());
+        if claims.is_empty() {
+            return;
+        }
+        match turn {
+            Some(timing) => claims.spend(number, timing, &mut actions),
+            None => claims.close(number, &mut actions),
+        }
+        perform(cx, schedule, actions, false);
+    }
+
+    pub(in crate::leader) fn handle_word(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        (shard, leader): (ShardId, Leadership),
+        stamp: Stamp,
+        word: RuleMessage,
+    ) {
+        cx.host.net.learn_leader(Party::Shard(shard), Some(leader));
+        let net = &cx.host.net;
+        let present = Present { ours: cx.now, theirs: stamp.timeline(net.drift_ppm()).at(net.now()) };
+        let (across, state, mut actions) = (&mut self.across, cx.state(), Vec::new());
+        match word {
+            RuleMessage::Poll(poll) => return self.handle_poll(cx, schedule, (shard, leader), poll),
+            RuleMessage::ToClaimant(word) => across.claims.hear(word, &state.uses, present, &mut actions),
+            RuleMessage::ToKeeper(word) => {
+                across.keeper.hear(word, kept(&self.in_force, state), present, &mut actions)
+            }
+            RuleMessage::Recall(recall) => recall.answer(cx.shard, state, present, &mut actions),
+        }
+        perform_apart(cx, schedule, actions, false);
+    }
+
+    /// `is_held` says whether an actor can take no turn for now.
+    pub(in crate::leader) fn advance_across(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        is_held: &dyn Fn(u32) -> bool,
+    ) {
+        if self.across.is_idle(cx.state()) {
+            return;
+        }
+        let (across, mut actions) = (&mut self.across, Vec::new());
+        if across.sweep_at <= cx.now.upper {
+            across.sweep_at = cx.now.upper + REPEAT / 2;
+            across.claims.sweep(&cx.state().uses, cx.now, &mut actions);
+            across.keeper.sweep(kept(&self.in_force, cx.state()), cx.now, &mut actions);
+            perform_apart(cx, schedule, std::mem::take(&mut actions), true);
+            self.give_back_idle_passes(cx, schedule, is_held);
+        }
+        if cx.has_log_room() {
+            self.across.keeper.serve(kept(&self.in_force, cx.state()), cx.now, &mut actions);
+            perform_apart(cx, schedule, actions, false);
+        }
+    }
+
+    /// A message that has its passes but waits for more than a worker could be waiting for their keys.
+    fn give_back_idle_passes(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        is_held: &dyn Fn(u32) -> bool,
+    ) {
+        for number in self.across.claims.idle(cx.now.upper) {
+            let Some(item) = schedule.get(number).filter(|item| item.stage == Stage::Blocked) else {
+                continue;
+            };
+            if item.previous.is_some() || is_held(item.slot) {
+                self.end_claim(cx, schedule, number, None);
+            }
+        }
+    }
+}
+
+fn perform_apart(cx: &mut Context, schedule: &mut Schedule, actions: Vec<Action>, to_all: bool) {
+    for action in actions {
+        cx.log.make_room(action.bytes());
+        perform(cx, schedule, [action], to_all);
+    }
+}
+
+/// All in one entry. With `to_all`, what waits for a commit goes to every replica of its shard.
+pub(super) fn perform(
+    cx: &mut Context,
+    schedule: &mut Schedule,
+    actions: impl IntoIterator<Item = Action>,
+    to_all: bool,
+) {
+    let (stamp, prompt) =
+        (Stamp { at: cx.host.net.now(), moment: cx.now }, cx.host.net.step.at_once(Lane::Prompt));
+    let from = (cx.shard, cx.leadership);
+    let message = |word| GroupMessage::Rule { from, stamp, word };
+    for action in actions {
+        match action {
+            Action::Say(shard, word) => cx.tell(shard, message(word), false),
+            Action::Insist(shard, word) => cx.tell(shard, message(word), true),
+            Action::Vouch(shard, word) => {
+                cx.log.seal_by(prompt);
+                if to_all {
+                    cx.log.after_commit(AfterCommit::Repeat { shard, message: Box::new(message(word)) });
+                } else {
+                    cx.log.send_after_commit(
+                        Party::Shard(shard),
+                        Frame::Group { to: shard, forwarded: false, message: message(word) },
+                    );
+                }
+            }
+            Action::Lend(pass, loan) => cx.log.append(Op::Loan { pass, loan: Some(loan) }),
+            Action::TakeBack(pass, changes) => {
+                let mut ops = raise::compile_changes(cx.view(), changes);
+                ops.push(Op::Loan { pass, loan: None });
+                cx.log.append_together(ops, 0);
+            }
+            Action::Use(pass, timing) => cx.log.append(Op::Use { pass, timing: timing.map(Box::new) }),
+            Action::Return(pass, used) => {
+                let lasts = |turn: Timing| cx.state().commands_last(turn.ended.upper, cx.now.upper);
+                let commands_last = used.map_or(Span::ZERO, lasts);
+                let word = ToKeeper::Return { pass, from: from.0, used, commands_last };
+                perform(cx, schedule, [Action::Vouch(pass.shard, RuleMessage::ToKeeper(word))], to_all);
+            }
+            Action::Record(op) => cx.log.append(op),
+            Action::Held(number, reason) => {
+                if let Some(item) = schedule.get_mut(number) {
+                    let is_news = item.held_by.as_deref().is_some_and(|known| *known != reason);
+                    item.held_by = Some(Box::new(reason));
+                    if is_news && item.message().is_none() {
+                        // A timer's slack may have run out.
+                        schedule.wake(number);
+                        cx.urgency.hurry();
+                    }
+                }
+            }
+            Action::Wake(number) => rules::wake_now(cx, schedule, number),
+            Action::Join(number, place) => {
+                if let Some((id, _)) = schedule.get(number).and_then(|item| item.message()) {
+                    cx.log.seal_by(prompt);
+                    cx.log.append(Op::Join { id, membership: Box::new(GroupMembership::gathered(place)) });
+                }
+            }
+        }
+    }
+}

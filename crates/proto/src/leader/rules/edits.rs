@@ -1,0 +1,287 @@
+//! Brings a shard's rules into line with its leader's file. [`Book`](crate::rules::Book) says how, and why.
+
+use std::{borrow::Cow, sync::Arc};
+
+use super::{RuleGate, across, guards};
+use crate::{
+    ClientId, Instant, Part, Reason, ShardId, Span,
+    leader::{
+        context::{Context, View},
+        schedule::Schedule,
+    },
+    net::frame::Leadership,
+    observe::Trouble,
+    rules::{
+        Page, Poll, Polls, Question, READ_AT_ONCE_MAX, RuleId, Tightened,
+        across::{Action, RuleMessage},
+    },
+    state::{Op, RulebookChange, State},
+    stream::{Inbound, Message, MessageId, Party, StreamKey, Track},
+};
+
+const TEND_EVERY: Span = Span::millis(50);
+/// Clients' names that are looked at each time.
+const NAMES_SLICE: usize = 16;
+
+const INTERLOCK_OUTLIVES_FILE: Trouble = Trouble::condition(
+    "interlock_outlives_file",
+    "it has left the rules file but is still closed; send its `until`, or name it in the file's `forget`",
+);
+
+#[derive(Default)]
+pub(super) struct Edits {
+    /// The pages that say more than the file.
+    unsettled: Vec<RuleId>,
+    polls: Polls,
+    tend_at: Instant,
+    /// Clients whose names may no longer be needed.
+    named: Vec<ClientId>,
+}
+
+impl Edits {
+    pub(super) fn check_invariants(&self, state: &State) {
+        let pages = state.added.rulebook.pages();
+        assert!(self.unsettled.iter().all(|id| pages.contains_key(id)), "each edit under way has its page");
+    }
+}
+
+impl RuleGate {
+    pub(super) fn take_up_rules(&mut self, cx: &mut Context) {
+        let (shard, file) = (cx.shard, cx.host.rules.clone());
+        let is_opened = cx.state().added.rulebook.is_opened();
+        cx.log.doubt_cells();
+        let seal = cx.state().with_book(shard, |book| book.seal(&file));
+        if !is_opened || cx.state().rules.get(&()) != Some(&seal) {
+            let revision = cx.state().with_book(shard, |book| book.revise(&file));
+            // If this leader falls halfway, the next must revise too, whichever file it has.
+            if is_opened {
+                cx.log.record(Op::Rules { digest: !seal });
+            }
+            if cx.state().added.rulebook.pages().keys().any(|&id| !file.has(id)) {
+                guards::withdraw_all_commands(cx);
+            }
+            revision.cells.into_iter().for_each(|(key, cell)| cx.log.record(Op::Cell { key, cell }));
+            revision.pages.into_iter().for_each(|(id, page)| log_page(cx, id, page));
+            log_rulebook(cx, RulebookChange::Opened);
+            cx.log.record(Op::Rules { digest: seal });
+        }
+        self.edits.unsettled = cx.state().added.rulebook.pages().keys().copied().collect();
+        self.compose_rules(cx.view());
+    }
+
+    /// Refuses an ordinary message whose keys cannot be read. Those of a large one are read later.
+    pub(in crate::leader) fn vet_keys(
+        &self,
+        cx: &mut Context,
+        id: MessageId,
+        message: &Message,
+        part: Part,
+    ) -> Result<(), Reason> {
+        let Some(keys) = self.in_force.keys_of(message.kind) else { return Ok(()) };
+        let is_read_now =
+            part == Part::Body && (keys.fields.is_empty() || message.payload.len() <= READ_AT_ONCE_MAX);
+        if let (Party::Client(client), true) = (id.stream.party, keys.sender) {
+            log_name(cx, client);
+        }
+        let lack = || self.in_force.lacks_key(&*cx.host.program, &self.subject(cx.view(), id, message));
+        is_read_now.then(lack).flatten().map_or(Ok(()), Err)
+    }
+
+    /// A message that waited while the rules were edited gets the terms that it would get now.
+    pub(in crate::leader) fn with_present_terms(
+        &self,
+        view: View,
+        id: MessageId,
+        inbound: &Arc<Inbound>,
+    ) -> Arc<Inbound> {
+        let mut message = Cow::Borrowed(&inbound.message);
+        // The gate does this for kinds whose rules follow a set.
+        if self.in_force.has_terms(message.kind) && !self.in_force.follow_sets(message.kind) {
+            let Tightened { deadline, release, .. } =
+                self.in_force.tighten(&self.subject(view, id, &message));
+            if let Some(deadline) = deadline.filter(|&deadline| deadline < message.deadline) {
+                message.to_mut().deadline = deadline;
+            }
+            if let Some(release) = release.filter(|&release| release > message.release) {
+                message.to_mut().release = release;
+            }
+        }
+        match message {
+            Cow::Borrowed(_) => inbound.clone(),
+            Cow::Owned(message) => Arc::new(Inbound { message, ..**inbound }),
+        }
+    }
+
+    pub(in crate::leader) fn tend_rules(&mut self, cx: &mut Context, schedule: &mut Schedule) {
+        let now = cx.host.net.now();
+        if now < self.edits.tend_at {
+            return;
+        }
+        self.edits.tend_at = now + TEND_EVERY;
+        self.forget_names(cx);
+        self.forget_keys(schedule);
+        let mut changed = false;
+        for id in self.edits.unsettled.clone() {
+            changed |= self.tend_page(cx, schedule, id);
+        }
+        if changed {
+            self.compose_rules(cx.view());
+        }
+    }
+
+    pub(super) fn handle_poll(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        (from, leader): (ShardId, Leadership),
+        poll: Poll,
+    ) {
+        match poll {
+            Poll::Ask(question) if can_affirm(cx, question) => {
+                cx.log.record(Op::Nothing);
+                across::perform(
+                    cx,
+                    schedule,
+                    [Action::Vouch(from, RuleMessage::Poll(Poll::Yes(question, leader.term)))],
+                    false,
+                );
+            }
+            Poll::Yes(question, term) if term == cx.leadership.term => {
+                let next = self.edits.polls.hear_yes(question, from);
+                across::perform(
+                    cx,
+                    schedule,
+                    next.map(|shard| Action::Say(shard, RuleMessage::Poll(Poll::Ask(question)))),
+                    false,
+                );
+                if next.is_none() && self.edits.polls.is_answered(question) {
+                    self.edits.tend_at = Instant::LONG_AGO;
+                    self.compose_rules(cx.view());
+                }
+            }
+            Poll::Ask(_) | Poll::Yes(..) => {}
+        }
+    }
+
+    /// Takes the page's next step, if it can. Gives whether it did.
+    fn tend_page(&mut self, cx: &mut Context, schedule: &mut Schedule, id: RuleId) -> bool {
+        let (page, file) = (cx.state().added.rulebook.pages()[&id].clone(), cx.host.rules.clone());
+        let next = if page.is_starting(cx.shard, &file) {
+            // A turn on an earlier pass might have been undone by one that nobody reported.
+            let is_lent = cx.state().loans.values().any(|loan| loan.cells().any(|cell| cell.rule == id));
+            if !self.poll(cx, schedule, Question::WillReport(id), &page) || is_lent {
+                return false;
+            }
+            if page.rule.is_interlock() {
+                drop_closed_cells(cx, id);
+            }
+            Some(Page { live: true, ..Page::clone(&page) })
+        } else if file.has(id) {
+            if page.lingering.is_empty() || !self.poll(cx, schedule, Question::IsOpen(id), &page) {
+                return false;
+            }
+            Some(Page { lingering: Vec::new(), ..Page::clone(&page) })
+        } else if page.live {
+            if cx.state().cells.binds(id) {
+                if page.rule.is_interlock() {
+                    cx.host.report_trouble(INTERLOCK_OUTLIVES_FILE, format_args!("{}", page.rule.name));
+                }
+                return false;
+            } else if awaits_old_pass(cx, id) {
+                return false;
+            }
+            page.rule.is_shared().then(|| Page { live: false, ..Page::clone(&page) })
+        } else if self.poll(cx, schedule, Question::IsOver(id), &page) {
+            None
+        } else {
+            return false;
+        };
+        log_page(cx, id, next);
+        true
+    }
+
+    /// Whether all whom it concerns have said yes. Otherwise it asks some of them.
+    fn poll(&mut self, cx: &mut Context, schedule: &mut Schedule, question: Question, page: &Page) -> bool {
+        if !page.rule.is_shared() {
+            return can_affirm(cx, question);
+        }
+        let shards = || match question {
+            Question::WillReport(id) => cx.host.rules.shards_under(id, &cx.host.net.cluster),
+            _ => page.rule.keepers.iter().map(|keeper| keeper.shard).collect(),
+        };
+        let pending = self.edits.polls.pending(question, shards);
+        across::perform(
+            cx,
+            schedule,
+            pending.iter().map(|&shard| Action::Insist(shard, RuleMessage::Poll(Poll::Ask(question)))),
+            false,
+        );
+        pending.is_empty()
+    }
+
+    fn compose_rules(&mut self, view: View) {
+        let (shard, file, pages) = (view.shard, &view.host.rules, view.state.added.rulebook.pages());
+        let Edits { unsettled, polls, .. } = &mut self.edits;
+        unsettled.retain(|id| pages.get(id).is_some_and(|page| !page.is_settled(shard, file)));
+        let is_promised = |id| polls.is_answered(Question::WillReport(id));
+        self.in_force = match &unsettled[..] {
+            [] => file.clone(),
+            ids => Arc::new(file.in_shard(shard, ids.iter().map(|id| &*pages[id]), is_promised)),
+        };
+        self.stir_keeper();
+    }
+
+    fn forget_names(&mut self, cx: &mut Context) {
+        let named = &mut self.edits.named;
+        if named.is_empty() {
+            named.extend(cx.state().added.rulebook.names.keys());
+        }
+        for client in named.split_off(named.len().saturating_sub(NAMES_SLICE)) {
+            let has_stream =
+                |track| cx.state().inbox.contains_key(&StreamKey { party: Party::Client(client), track });
+            if cx.host.permit(client).is_none() && !Track::all().any(has_stream) {
+                log_rulebook(cx, RulebookChange::Name(client, None));
+            }
+        }
+    }
+}
+
+fn log_name(cx: &mut Context, client: ClientId) {
+    let permit = cx.host.permit(client).filter(|_| !cx.state().added.rulebook.names.contains_key(&client));
+    if let Some(name) = permit.map(|permit| permit.name.clone()) {
+        log_rulebook(cx, RulebookChange::Name(client, Some(name)));
+    }
+}
+
+fn can_affirm(cx: &mut Context, question: Question) -> bool {
+    let (pages, file) = (cx.state().added.rulebook.pages(), &cx.host.rules);
+    match question {
+        Question::WillReport(id) => pages.contains_key(&id) && file.has(id),
+        Question::IsOver(id) => {
+            pages.get(&id).is_none_or(|page| !page.live && !page.is_starting(cx.shard, file))
+        }
+        Question::IsOpen(id) => !cx.state().cells.binds(id) && !awaits_old_pass(cx, id),
+    }
+}
+
+/// Whether an earlier leader has lent a pass of this rule, whose turn may have closed it before the edit.
+fn awaits_old_pass(cx: &mut Context, id: RuleId) -> bool {
+    let mut old = cx.state().loans.iter().filter(|(pass, _)| pass.term < cx.leadership.term);
+    old.any(|(_, loan)| loan.cells().any(|cell| cell.rule == id))
+}
+
+/// A shared interlock has no other cells.
+fn drop_closed_cells(cx: &mut Context, id: RuleId) {
+    if cx.state().cells.binds(id) {
+        let keys = cx.state().cells.keys().filter(|key| key.rule == id).cloned().collect::<Vec<_>>();
+        keys.into_iter().for_each(|key| cx.log.record(Op::Cell { key, cell: None }));
+    }
+}
+
+fn log_page(cx: &mut Context, id: RuleId, page: Option<Page>) {
+    log_rulebook(cx, RulebookChange::Page(id, page.map(Arc::new)));
+}
+
+fn log_rulebook(cx: &mut Context, change: RulebookChange) {
+    cx.log.append_together(vec![Op::Rulebook(change)], 0);
+}

@@ -1,0 +1,86 @@
+//! A leader's part in [guards](crate::state::Guard): it notes which rules permitted each command, and withdraws
+//! the command when one of them closes.
+
+use std::collections::BTreeSet;
+
+use super::RuleGate;
+use crate::{
+    Priority,
+    leader::{
+        agenda::Item,
+        context::{Context, View},
+        schedule::Schedule,
+    },
+    rules::{Footprint, Touch, across::lapsed},
+    state::{GuardChange, Op},
+    stream::{Outbound, Party},
+};
+
+/// Guards that one sweep forgets.
+const FORGOTTEN_MAX: usize = 1024;
+
+impl RuleGate {
+    /// Guards the commands and replies among `ops`, which this item's turn sent. That is logged at once, since the
+    /// turn may count much later.
+    pub(in crate::leader) fn guard_commands(
+        &self,
+        cx: &mut Context,
+        schedule: &Schedule,
+        number: u64,
+        ops: &[Op],
+    ) {
+        let Some(item) = schedule.get(number) else { return };
+        let Some(footprint) = &item.footprint else { return };
+        let posts = ops.iter().flat_map(|op| if let Op::Send { posts, .. } = op { &posts[..] } else { &[] });
+        let mut commands = posts
+            .filter(|(stream, _)| matches!(stream.party, Party::Client(_)))
+            .filter(|(stream, _)| stream.track.priority() != Priority::Safety)
+            .peekable();
+        let permitting = |_| self.in_force.all_permitting(footprint, &self.touches_across(cx.view(), item));
+        let cells = commands.peek().map_or_else(Vec::new, permitting);
+        for (_, outgoing) in commands.filter(|_| !cells.is_empty()) {
+            let (command, expires) = (outgoing.guarded(), outgoing.message.expires());
+            cx.log.record(Op::Guard(GuardChange::Set { command, cells: cells.clone(), expires }));
+        }
+    }
+
+    /// A turn with this footprint has just been remembered, in the open entry. Keepers see to rules across actors.
+    pub(super) fn withdraw_commands(&self, cx: &mut Context, footprint: &Footprint) {
+        for cell in self.in_force.closed_by(&cx.state().cells, footprint, cx.now) {
+            cx.state().withdrawals(cell).for_each(|op| cx.log.append(op));
+        }
+    }
+
+    fn touches_across(&self, view: View, item: &Item) -> Vec<Touch> {
+        let Some((from, message)) = item.work.seen() else { return Vec::new() };
+        let subject = self.subject_from(view, from, message);
+        self.in_force.shared_touches(&*view.host.program, &subject).unwrap_or_default()
+    }
+}
+
+/// A rule has left the file. Its successor has other cells, so closing those would withdraw nothing.
+pub(super) fn withdraw_all_commands(cx: &mut Context) {
+    let standing = cx.state().added.guards.iter().filter(|(_, guard)| !guard.is_withdrawn);
+    let cells = standing.filter_map(|(command, guard)| Some((command.0, *guard.cells.first()?)));
+    for (slot, cell) in cells.collect::<BTreeSet<_>>() {
+        cx.log.record(Op::Guard(GuardChange::Withdraw { slot, cell }));
+    }
+}
+
+pub(in crate::leader) fn resume_guards(view: View, outbound: &mut Outbound) {
+    for id in view.state.added.guards.values().filter(|it| it.is_withdrawn).filter_map(|it| it.posted) {
+        outbound.withdraw(id);
+    }
+}
+
+/// Forgets the guards of turns that never counted, and what a keeper knew of commands that have expired.
+pub(in crate::leader) fn sweep_guards(cx: &mut Context) {
+    let unsent = cx.state().added.guards.iter().filter(|(_, guard)| guard.posted.is_none());
+    let expired = unsent.filter(|(_, guard)| guard.expires < cx.now.upper).map(|(&command, _)| command);
+    for command in expired.take(FORGOTTEN_MAX).collect::<Vec<_>>() {
+        cx.log.record(Op::Guard(GuardChange::Forget(command)));
+    }
+    for op in lapsed(&cx.state().added.permitted, cx.now).take(FORGOTTEN_MAX).collect::<Vec<_>>() {
+        cx.log.record(op);
+    }
+}

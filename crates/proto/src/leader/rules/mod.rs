@@ -1,0 +1,269 @@
+//! The one gate through which every turn goes, whatever caused it. It gives the turn its limit, or holds it and
+//! wakes it when the rules may have changed their mind.
+//!
+//! # Why it is safe
+//!
+//! A turn starts only on the cells as they are now, and counts only if it ends within the limit that they gave. What
+//! rules remember of it is logged in its entry, so no replica has one without the other. Cells, loans and pages are
+//! in the log. What is kept here is read from them afresh by each leader, or only says whom to wake.
+
+mod across;
+mod edits;
+mod guards;
+mod keys;
+mod raise;
+mod remember;
+mod review;
+
+pub(super) use self::{
+    across::A_PASS,
+    guards::{resume_guards, sweep_guards},
+    raise::{message_of, own_recipient},
+};
+
+use std::{
+    collections::BTreeSet,
+    ops::{Deref, RangeInclusive},
+    sync::Arc,
+};
+
+use super::{
+    agenda::Work,
+    context::{Context, View},
+    gateways,
+    schedule::{Item, Schedule},
+};
+use crate::{
+    ActorId, Address, Instant, LowerTime, Part, Reason, ShardId, Span, Term, UpperTime,
+    invariants::Check,
+    rules::{CellKey, Gate, Rules, Subject},
+    state::State,
+    stream::{Message, MessageId},
+};
+
+pub(super) struct RuleGate {
+    in_force: Arc<Rules>,
+    edits: edits::Edits,
+    readings: keys::Readings,
+    across: across::Across,
+    /// Items to wake, each after its actor and the fingerprint of a cell. With 0, when the actor joins or leaves a set.
+    gated: BTreeSet<(u32, u64, u64)>,
+    reviewed_at: Option<Instant>,
+    is_catching_up: bool,
+}
+
+pub(super) enum Passage {
+    /// The turn must end by then.
+    Open { until: UpperTime },
+    /// It is woken if its cells change, and may be worth another try then.
+    Closed { retry: LowerTime },
+    /// It has been missed, or is woken when it has its keys or its passes.
+    Waiting,
+}
+
+impl Passage {
+    const FREE: Self = Self::Open { until: UpperTime::NEVER };
+}
+
+/// The rules in force in this shard.
+impl Deref for RuleGate {
+    type Target = Rules;
+
+    fn deref(&self) -> &Rules {
+        &self.in_force
+    }
+}
+
+impl RuleGate {
+    pub(super) fn new(shard: ShardId, term: Term) -> Self {
+        let (in_force, edits, readings, gated, reviewed_at, is_catching_up) = Default::default();
+        Self {
+            in_force,
+            edits,
+            readings,
+            across: across::Across::new(shard, term),
+            gated,
+            reviewed_at,
+            is_catching_up,
+        }
+    }
+
+    /// An outage has left more cells due than one step can review, and any of them may raise an alarm.
+    pub(super) fn is_catching_up(&self) -> bool {
+        self.is_catching_up
+    }
+
+    pub(super) fn forget_ended(&mut self, schedule: &Schedule) {
+        self.gated.retain(|&(.., number)| schedule.get(number).is_some());
+    }
+
+    pub(super) fn check_invariants(&self, check: Check, state: &State, schedule: &Schedule) {
+        self.edits.check_invariants(state);
+        for &(slot, _, number) in self.gated.iter().filter(|_| check.scans(self.gated.len())) {
+            let is_gated =
+                |item: &Item| item.slot == slot && item.part == Part::Body && item.work.seen().is_some();
+            assert!(
+                schedule.get(number).is_none_or(is_gated),
+                "rules hold only what they see, and never a stop"
+            );
+        }
+    }
+}
+
+impl RuleGate {
+    /// Asks the rules about an item that dispatch has taken.
+    pub(super) fn pass(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        number: u64,
+        part: Part,
+        work: &Work,
+    ) -> Passage {
+        let Some((from, message)) = work.seen().filter(|_| part == Part::Body) else { return Passage::FREE };
+        if work.carried().is_some() && message.opens() > cx.now.lower {
+            let reason = self.in_force.release_rule(&self.subject_from(cx.view(), from, message));
+            if let Some(item) = schedule.get_mut(number) {
+                item.held_by = reason.map(Box::new);
+            }
+            Passage::Closed { retry: message.opens() }
+        } else if self.in_force.watches(message.kind) {
+            self.ask_rules(cx, schedule, number, from, message).unwrap_or(Passage::Waiting)
+        } else {
+            Passage::FREE
+        }
+    }
+
+    /// The part of a turn's limit that no history changes: its `deadline` rules, and its group's window.
+    pub(super) fn standing_limit(&self, view: View, from: Address, message: &Message) -> UpperTime {
+        let window = message
+            .group
+            .as_ref()
+            .map_or(UpperTime::NEVER, |group| group.began(message.sent).upper + group.deadline);
+        match self.in_force.has_terms(message.kind) {
+            true => window.min(self.in_force.deadline_limit(&self.subject_from(view, from, message))),
+            false => window,
+        }
+    }
+
+    /// Whether it would open an interlock that a safety alarm is about to close. A stop never waits behind it.
+    pub(super) fn must_follow_alarm(&self, cx: &mut Context, schedule: &Schedule, number: u64) -> bool {
+        let Some(item) = schedule.get(number) else {
+            return false;
+        };
+        let resumes = |(from, message): (_, &Message)| {
+            gateways::is_resume(cx.view(), item.slot, message.kind)
+                || self.in_force.resumes(&self.subject_from(cx.view(), from, message))
+        };
+        let waits = !matches!(item.work, Work::Alarm { .. }) && item.work.seen().is_some_and(resumes);
+        if waits && item.next.is_some() {
+            cx.miss(schedule, number, Reason::Superseded);
+        }
+        waits
+    }
+
+    /// What the rules that remember say. `None` while it waits for its keys or its passes.
+    fn ask_rules(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        number: u64,
+        from: Address,
+        message: &Message,
+    ) -> Option<Passage> {
+        if !self.has_keys(cx, schedule, number, from, message) {
+            return None;
+        }
+        let known = schedule.get_mut(number)?.footprint.take();
+        let (subject, rules) = (self.subject_from(cx.view(), from, message), &self.in_force);
+        let footprint = known
+            .filter(|_| !rules.follow_sets(message.kind))
+            .unwrap_or_else(|| Box::new(rules.footprint(&*cx.host.program, &subject)));
+        let mut gate = rules.gate(&cx.state().cells, &subject, &footprint, cx.now);
+        // Nobody may have looked at a timer when its slack ended, and a resume can have run first since.
+        if let (Gate::Open { .. }, Some(carried)) = (&gate, schedule.get(number)?.work.carried())
+            && carried.gives_up[0] <= cx.now.upper
+            && let Some(reason) = rules.held_since(&cx.state().cells, &footprint, carried.gives_up[0])
+        {
+            gate = Gate::Closed { retry: LowerTime::NEVER, reason };
+        }
+        if let Gate::Closed { .. } = gate {
+            let cells = footprint.marks.iter().map(|mark| mark.cell).chain([0]);
+            self.gated.extend(cells.map(|cell| (message.target, cell, number)));
+        }
+        let item = schedule.get_mut(number)?;
+        item.footprint = Some(footprint);
+        match gate {
+            Gate::Open { until } => {
+                Some(Passage::Open { until: until.min(self.claim(cx, schedule, number, from, message)?) })
+            }
+            Gate::Closed { retry, reason } => {
+                item.held_by = Some(Box::new(reason));
+                self.end_claim(cx, schedule, number, None);
+                expire_promptly(cx.view(), schedule, number);
+                Some(Passage::Closed { retry })
+            }
+        }
+    }
+
+    /// Wakes an actor's messages that wait for a cell with one of these fingerprints.
+    pub(super) fn wake_gated(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        slot: u32,
+        cells: RangeInclusive<u64>,
+    ) {
+        for (.., number) in
+            self.gated.extract_if((slot, *cells.start(), 0)..=(slot, *cells.end(), u64::MAX), |_| true)
+        {
+            schedule.wake(number);
+            cx.urgency.hurry();
+        }
+    }
+
+    pub(super) fn subject<'a>(&'a self, view: View<'a>, id: MessageId, message: &'a Message) -> Subject<'a> {
+        self.subject_from(view, id.stream.party.address(message.sender), message)
+    }
+
+    pub(super) fn subject_from<'a>(
+        &'a self,
+        view: View<'a>,
+        from: Address,
+        message: &'a Message,
+    ) -> Subject<'a> {
+        Subject {
+            from,
+            to: ActorId { shard: view.shard, slot: message.target },
+            actor_type: view.state.actor_type(message.target),
+            kind: message.kind,
+            payload: &message.payload,
+            sent: message.sent,
+            deadline: message.deadline,
+            ties: view.state,
+            fields: self.readings.of(message),
+        }
+    }
+
+    /// A cell of a rule across actors outlives the actor under whose name it is kept.
+    pub(super) fn is_orphan(&self, view: View, cell: &CellKey) -> bool {
+        view.state.leaving.contains_key(&cell.slot) && !self.in_force.is_shared(cell.rule)
+    }
+}
+
+/// A message that a rule holds also holds up its sender's next, which should not wait for a tick besides.
+pub(super) fn expire_promptly(view: View, schedule: &mut Schedule, number: u64) {
+    let item = schedule.get(number).filter(|item| item.held_by.is_some() && item.next.is_some());
+    if let Some((_, inbound)) = item.and_then(|item| item.message()) {
+        let at = view.timeline.when_upper(inbound.message.expires() + Span::micros(1));
+        schedule.set_alarm(number, at, true);
+    }
+}
+
+pub(super) fn wake_now(cx: &mut Context, schedule: &mut Schedule, number: u64) {
+    if let Some(item) = schedule.get_mut(number) {
+        item.held_by = None;
+    }
+    schedule.wake(number);
+    cx.urgency.hurry();
+}

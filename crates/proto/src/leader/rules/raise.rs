@@ -1,0 +1,76 @@
+//! Turns what rules have decided into changes: of cells, and the alarms that they raise.
+
+use crate::{
+    ActorId, Address, HORIZON, Priority, Span,
+    leader::{self, context::View},
+    rules::{Change, Recipient},
+    state::{Alarm, AlarmChange, Op},
+    stream::Message,
+};
+
+pub(super) fn compile_changes(view: View, changes: Vec<Change>) -> Vec<Op> {
+    let mut ops = Vec::new();
+    for change in changes {
+        match change {
+            Change::Set(key, cell) => ops.push(Op::Cell { key, cell }),
+            Change::Send { .. } => compile_alarm(view, change, &mut ops),
+        }
+    }
+    ops
+}
+
+/// The changes that raise a rule's alarm, for each of its recipients.
+pub(in crate::leader) fn compile_alarm(view: View, change: Change, ops: &mut Vec<Op>) {
+    let Change::Send { slot, to, kind, payload, priority, deadline } = change else { return };
+    let from = ActorId { shard: view.shard, slot };
+    let alarm = |to, member_of| Alarm {
+        from,
+        to,
+        member_of,
+        kind,
+        payload: payload.clone(),
+        priority,
+        deadline,
+        is_default_stop: false,
+    };
+    let alarms = match to {
+        Recipient::One(to) => vec![alarm(to, None)],
+        Recipient::Members(set) => {
+            let candidates = leader::sets::recipients(view, set, view.now).into_iter();
+            candidates.map(|to| alarm(Address::Actor(to), Some(set))).collect()
+        }
+    };
+    let wanted = alarms.into_iter().filter(|alarm| !is_void(view, alarm));
+    if let (Recipient::Members(set), Priority::Safety) = (to, priority) {
+        ops.extend(leader::sets::set_news(view, set, kind, view.now));
+    }
+    ops.extend(wanted.map(|alarm| Op::Alarm(AlarmChange::Raise(Box::new(alarm)))));
+}
+
+/// Whether it is for a member of a set, and this shard knows that its recipient is none.
+fn is_void(view: View, alarm: &Alarm) -> bool {
+    let is_outside = |(set, slot)| !leader::sets::is_member(view, set, &message_of(view, alarm, slot));
+    alarm.member_of.zip(own_recipient(view, alarm)).is_some_and(is_outside)
+}
+
+pub(in crate::leader) fn own_recipient(view: View, alarm: &Alarm) -> Option<u32> {
+    match alarm.to {
+        Address::Actor(to) if to.shard == view.shard => Some(to.slot),
+        _ => None,
+    }
+}
+
+/// To rules, each try is a message that has just been sent.
+pub(in crate::leader) fn message_of(view: View, alarm: &Alarm, target: u32) -> Message {
+    let (sender, kind, payload) = (alarm.from.slot, alarm.kind, alarm.payload.clone());
+    Message {
+        sender,
+        target,
+        kind,
+        payload,
+        sent: view.now,
+        deadline: HORIZON,
+        release: Span::ZERO,
+        group: None,
+    }
+}

@@ -1,0 +1,292 @@
+//! A leader's part in [changing sets](crate::sets): for its own actors, and as a keeper.
+//!
+//! # Why it is safe
+//!
+//! A place moves only by a logged change, and all that is said of it waits for the commit. An actor is in a set only
+//! once every keeper has committed that, and the rolls that lack it have run out. What is kept here only says whom to
+//! tell again, so a new leader starts from the log.
+
+mod stops;
+
+pub(super) use self::stops::{broadcast_news, overhear, set_news};
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    commits::AfterCommit,
+    context::{Context, View},
+};
+use crate::{
+    ActorId, Blob, ChangingSet, HORIZON, Instant, JOINED, Kind, LowerTime, Moment, Peer, Reason, SetId,
+    ShardId, Span,
+    group::GroupMessage,
+    invariants::Check,
+    net::frame::Frame,
+    program::Effect,
+    sets::{self, Canvasses, LEASE, SetWord},
+    state::{Enrolment, Op, Place, SetChange, Standing, State, Timer},
+    stream::{Message, Party},
+};
+
+const REPEAT: Span = Span::millis(100);
+/// What a stop that was sent on the last roll without the joiner is given to reach a member.
+const NEWS_WITHIN: Span = Span::millis(150);
+
+#[derive(Debug, Default)]
+pub(super) struct Sets {
+    /// Actors whose places are not yet as they want them.
+    restless: BTreeSet<u32>,
+    announcements: BTreeMap<(u32, SetId), Announcement>,
+    canvasses: Canvasses,
+    repeat_chores_at: Instant,
+    /// The time of each actor's last recall, by which its copies are known.
+    recalled: BTreeMap<(u32, SetId), Moment>,
+}
+
+/// Tells the keepers of one version of a place. A new leader starts it afresh.
+#[derive(Debug)]
+struct Announcement {
+    version: u64,
+    unaware: Vec<ShardId>,
+    repeat_at: Instant,
+    /// By then every roll that is older than the last keeper's answer has run out.
+    leases_end: LowerTime,
+    /// The warden's word on which stops the set is under.
+    stops: Option<Vec<Kind>>,
+}
+
+impl Sets {
+    /// This actor wants a place that it does not have.
+    pub(super) fn stir(&mut self, slot: u32) {
+        self.restless.insert(slot);
+    }
+
+    pub(super) fn check_invariants(&self, check: Check, state: &State) {
+        for (&(slot, set), announcement) in
+            self.announcements.iter().filter(|_| check.scans(self.announcements.len()))
+        {
+            let version = state.place(slot, set).map(|place| place.version);
+            assert!(
+                version.is_none_or(|it| it == announcement.version),
+                "keepers are told of the logged place"
+            );
+            assert!(
+                announcement.stops.is_none() || announcement.unaware.is_empty(),
+                "the warden is asked last"
+            );
+        }
+    }
+}
+
+impl Sets {
+    pub(super) fn resume_sets(&mut self, view: View) {
+        self.restless = view.state.places.keys().copied().collect();
+    }
+
+    pub(super) fn handle_set_word(&mut self, cx: &mut Context, word: SetWord) {
+        match word {
+            SetWord::Enrol { set, actor, version, member } => {
+                if cx.state().rolls.get(&(set, actor)).is_none_or(|known| known.version < version) {
+                    let enrolment = Enrolment { version, left: (!member).then_some(cx.now) };
+                    cx.log.record(Op::Set(SetChange::Enrol { set, actor, enrolment }));
+                }
+                let keeper = cx.shard;
+                say(cx, actor.shard, SetWord::Enrolled { set, slot: actor.slot, version, keeper });
+            }
+            SetWord::Enrolled { set, slot, version, keeper } => {
+                let announcement = self.announcements.get_mut(&(slot, set));
+                let awaited = |announcement: &&mut Announcement| {
+                    announcement.version == version && announcement.unaware.contains(&keeper)
+                };
+                if let Some(announcement) = announcement.filter(awaited) {
+                    announcement.unaware.retain(|&shard| shard != keeper);
+                    // A client's clock may run slow.
+                    let drift = LEASE * i64::from(2 * cx.host.net.drift_ppm()) / 1_000_000;
+                    announcement.leases_end = cx.now.lower + LEASE + drift;
+                }
+            }
+        }
+    }
+
+    /// Takes the next step for each place that is not at rest. Gives the actors whose places have changed.
+    pub(super) fn advance(&mut self, cx: &mut Context) -> Vec<u32> {
+        let mut moved = Vec::new();
+        if self.restless.is_empty() || !cx.has_log_room() {
+            return moved;
+        }
+        for slot in std::mem::take(&mut self.restless) {
+            let places = cx.state().places.get(&slot).cloned().unwrap_or_default();
+            let joining = places.iter().any(|place| cx.state().is_joining(slot, place));
+            for place in places {
+                let Some(next) = self.next_step(cx, slot, place, joining) else { continue };
+                self.restless.insert(slot);
+                if next != place {
+                    self.announcements.remove(&(slot, place.set));
+                    cx.log.record(Op::Set(SetChange::Place { slot, place: next }));
+                    moved.push(slot);
+                }
+            }
+        }
+        moved
+    }
+
+    /// `None` for a place that is at rest. With `joining`, the actor may not leave any set yet.
+    fn next_step(&mut self, cx: &mut Context, slot: u32, place: Place, joining: bool) -> Option<Place> {
+        let announced = |standing| Place { standing, version: place.version + 1, ..place };
+        Some(match (place.wanted, place.standing) {
+            (true, Standing::Never | Standing::Left { .. }) => announced(Standing::Entering),
+            (true, Standing::Entering) => match self.run_announcement(cx, slot, place) {
+                Some(leases_end) if leases_end <= cx.now.lower && self.catch_up_on_stops(cx, slot, place) => {
+                    Place { standing: Standing::In, ..place }
+                }
+                _ => place,
+            },
+            (true, Standing::In) if place.owed_word => {
+                let payload = Blob::from(&place.set.0.to_le_bytes()[..]);
+                let timer = Timer { due: cx.now.lower, slack: cx.host.net.step.tick, kind: JOINED, payload };
+                cx.log.make_room(2 * Op::SET_CHANGE_BYTES);
+                cx.log.append(Op::Timer { slot, key: sets::joined_key(place.set), timer: Some(timer) });
+                Place { owed_word: false, ..place }
+            }
+            (false, Standing::Entering | Standing::In) if joining => place,
+            (false, Standing::Entering | Standing::In) => {
+                announced(Standing::Left { at: cx.now, keepers_know: false })
+            }
+            (false, Standing::Left { at, keepers_know: false }) => {
+                let keepers_know = self.run_announcement(cx, slot, place).is_some();
+                Place { standing: Standing::Left { at, keepers_know }, ..place }
+            }
+            (true, Standing::In) | (false, Standing::Never | Standing::Left { .. }) => return None,
+        })
+    }
+
+    /// Whether a joiner whom every roll lists is owed each stop that it has missed. Otherwise the warden is asked.
+    fn catch_up_on_stops(&mut self, cx: &mut Context, slot: u32, Place { set, version, .. }: Place) -> bool {
+        let (now, actor) = (cx.host.net.now(), cx.view().actor(slot));
+        let Some(announcement) = self.announcements.get_mut(&(slot, set)) else { return false };
+        if cx.host.rules.trips().of(actor).next().is_none() || !cx.state().actors.contains_key(&slot) {
+            return true;
+        } else if let Some(stops) = announcement.stops.take() {
+            stops::stop_joiner(cx, actor, &stops);
+            return true;
+        } else if announcement.repeat_at <= now && announcement.leases_end + NEWS_WITHIN <= cx.now.lower {
+            announcement.repeat_at = now + REPEAT;
+            stops::ask_warden(cx, set, actor, version);
+        }
+        false
+    }
+
+    fn hear_warden(&mut self, joiner: (u32, SetId), version: u64, stops: Vec<Kind>) {
+        let announcement = self.announcements.get_mut(&joiner);
+        if let Some(announcement) = announcement.filter(|it| it.version == version) {
+            announcement.stops = Some(stops);
+        }
+    }
+
+    /// Once every keeper has committed this version: when the rolls that lack it will have run out.
+    fn run_announcement(
+        &mut self,
+        cx: &mut Context,
+        slot: u32,
+        Place { set, version, standing, .. }: Place,
+    ) -> Option<LowerTime> {
+        let (now, actor) = (cx.host.net.now(), cx.view().actor(slot));
+        let keepers = &cx.host.net.cluster.changing_sets.get(&set)?.keepers;
+        let announcement = self.announcements.entry((slot, set)).or_insert_with(|| Announcement {
+            version,
+            unaware: keepers.clone(),
+            repeat_at: now,
+            leases_end: LowerTime::NEVER,
+            stops: None,
+        });
+        if announcement.unaware.is_empty() {
+            return Some(announcement.leases_end);
+        }
+        if announcement.repeat_at <= now {
+            announcement.repeat_at = now + REPEAT;
+            let word = SetWord::Enrol { set, actor, version, member: standing == Standing::Entering };
+            announcement.unaware.clone().into_iter().for_each(|keeper| say(cx, keeper, word));
+        }
+        None
+    }
+}
+
+fn spec<'a>(view: View<'a>, set: SetId) -> Option<&'a ChangingSet> {
+    view.host.net.cluster.changing_sets.get(&set)
+}
+
+/// The change for a turn's wish.
+pub(super) fn want(view: View, slot: u32, set: SetId, wanted: bool) -> Op {
+    let founder = spec(view, set).is_some_and(|spec| spec.is_founder(view.actor(slot)));
+    Op::Set(SetChange::Want { slot, set, wanted, founder })
+}
+
+/// The change that comes first in a turn that leaves sets and joins none.
+pub(super) fn call_off(slot: u32, effects: &[Effect]) -> Option<Op> {
+    let mut sets = Vec::new();
+    for effect in effects {
+        match *effect {
+            Effect::Membership { wanted: true, .. } => return None,
+            Effect::Membership { set, .. } => sets.push(set),
+            _ => {}
+        }
+    }
+    (!sets.is_empty()).then_some(Op::Set(SetChange::CallOff { slot, sets }))
+}
+
+/// Whether the message's target counts as a member for it.
+pub(super) fn is_member(view: View, set: SetId, message: &Message) -> bool {
+    view.state.is_member(view.actor(message.target), set, spec(view, set), Some((message.sent, view.now)))
+}
+
+/// Makes an ordinary message of one that is for a member of a set, or turns it away.
+pub(super) fn unwrap_for_member(view: View, message: &mut Message) -> Result<(), Reason> {
+    let Some((set, kind, payload)) = sets::unwrap(message.kind, &message.payload) else { return Ok(()) };
+    if !is_member(view, set, message) {
+        return Err(Reason::NotAMember);
+    }
+    // After a blackout, a leave can seem recent however long ago it was.
+    if let Some(Place { standing: Standing::Left { at, .. }, .. }) = view.state.place(message.target, set)
+        && view.now.since(at).width() > HORIZON
+    {
+        return Err(Reason::ClockTooUncertain { width: view.now.since(at).width() });
+    }
+    (message.kind, message.payload) = (kind, payload.into());
+    Ok(())
+}
+
+/// Whether each candidate may be a member, for a broadcast that was sent then. Only a keeper can say no.
+fn roll<'s>(
+    view: View<'s>,
+    set: SetId,
+    spec: &'s ChangingSet,
+    sent: Moment,
+) -> impl Iterator<Item = bool> + 's {
+    let keeps = spec.keepers.contains(&view.shard);
+    spec.candidates.iter().map(move |&actor| match view.state.rolls.get(&(set, actor)) {
+        Some(known) => known.left.is_none_or(|left| sets::sent_before(sent, left, view.now)),
+        None => !keeps || spec.is_founder(actor),
+    })
+}
+
+/// Where a broadcast from a turn that started then has to go.
+pub(super) fn recipients(view: View, set: SetId, sent: Moment) -> Vec<ActorId> {
+    let Some(spec) = spec(view, set) else { return Vec::new() };
+    let listed = spec.candidates.iter().zip(roll(view, set, spec, sent));
+    listed.filter_map(|(&actor, listed)| listed.then_some(actor)).collect()
+}
+
+pub(super) fn answer_roll_call(cx: &mut Context, from: Peer, set: SetId, asked: Instant) {
+    let (Peer::Client(client), Some(spec)) = (from, spec(cx.view(), set)) else { return };
+    let mut bits = vec![0; spec.candidates.len().div_ceil(8)];
+    for (at, listed) in roll(cx.view(), set, spec, cx.now).enumerate() {
+        bits[at / 8] |= u8::from(listed) << (at % 8);
+    }
+    // A deposed leader might not know of a join, but it cannot commit even nothing.
+    cx.log.record(Op::Nothing);
+    cx.log.send_after_commit(Party::Client(client), Frame::Roll { set, asked, bits: bits.into() });
+}
+
+fn say(cx: &mut Context, shard: ShardId, word: SetWord) {
+    cx.log.after_commit(AfterCommit::Repeat { shard, message: Box::new(GroupMessage::Set(word)) });
+}
