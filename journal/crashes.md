@@ -46,6 +46,26 @@ and fails it once it has taken half of what was free. A fixed limit would be wro
 solver. The thread's own page faults say whether the growth is its doing. This was tried against a made-up figure
 of free memory, not against the kernel's killer.
 
+## Exits, and threads that a handler starts
+
+`exit` has a hook and `_exit` has none, so at first `_exit` took down one node after another.
+
+| option | why not |
+|---|---|
+| A seccomp filter that traps `exit_group` | Child processes inherit it and could never exit. It also taxes every system call of the I/O thread. |
+| A sibling process that sends last words | It has no session keys, and races a takeover of 4 ms. |
+| A `no_mangle` function named `_exit` | The Python and C libraries would export it, and a static C library would clash with it. |
+| **A weak symbol in assembly that jumps to the hook** | Chosen. It binds in an executable, also for libraries that are loaded later, and stays private in a shared library. |
+
+A thread that a handler started is not known to belong to it. Its crash or exit blames the turns that go on running, as
+one that waits for it does. We first held such a thread only while some turn ran. That missed the turn which returns at
+once: its entry waits up to three ticks for company, dies with the process, and the next leader runs it again. So the
+thread is now held for half a second whenever a node runs.
+
+Memory that such threads take was held against nobody. It is now held against every long turn, once it is more than
+is left, unless the runtime's other threads had most of the page faults. That can fail an innocent turn beside the guilty
+one. The other course loses the next node too.
+
 ## Result
 
 Three nodes on one busy machine took 14 poisoned messages, a poisoned timer and a turn that ate memory, beside a stop

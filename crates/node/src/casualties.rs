@@ -16,7 +16,7 @@ use tidegate_proto::{Instant, JobResult, Span, Turns};
 use crate::{
     host_now,
     memory::{self, Usage},
-    sys::{Crash, LastWords, Pulse, contain, stray_halt},
+    sys::{Crash, LastWords, Pulse, contain, own_threads, stray_halt},
 };
 
 /// Each halted thread keeps its stack and what its job had allocated. With this many, the node starts afresh.
@@ -25,7 +25,7 @@ const HALTED_MAX: u32 = 512;
 const OVERFLOW_WEIGHT: u32 = 8;
 /// A job's memory is watched once it has run this long, and then this often.
 const WEIGHED_EVERY: Span = Span::millis(5);
-/// A job that is still running this long after some other thread crashed is taken to be waiting for it.
+/// A job that is still running this long after some other thread crashed or called exit is taken to be waiting for it.
 const STRAY_PATIENCE: Span = Span::millis(20);
 /// Less than this is never held against a turn.
 const GROWTH_MIN_BYTES: u64 = 8 << 20;
@@ -51,6 +51,14 @@ struct Scale {
     thread: Pid,
     process: Usage,
     own: Usage,
+    /// From when the process had first grown by much.
+    census: Option<Census>,
+}
+
+/// The page faults of the process, and of each of the runtime's threads but one.
+struct Census {
+    process: u64,
+    others: Vec<(Pid, u64)>,
 }
 
 #[derive(Default)]
@@ -99,11 +107,11 @@ impl Casualties {
         self.pulse.beat();
         let (Watch { jobs, halted, leaked_bytes, is_worn, weighed_at }, mut findings) =
             (&mut *self.watch.lock(), Findings::default());
-        jobs.retain(|job| {
+        jobs.retain_mut(|job| {
             let Some(crash) = job.post.words.read() else { return true };
             *halted += if crash == Crash::Overflow { OVERFLOW_WEIGHT } else { 1 };
             findings.failed.push(job.turns.crashed(job.post.turn.load(Relaxed), describe(crash)));
-            let weight = job.scale.as_ref().and_then(|scale| scale.read(memory::available_bytes));
+            let weight = job.scale.as_mut().and_then(|scale| scale.read(memory::available_bytes));
             *leaked_bytes += weight.map_or(0, |(taken, _)| taken);
             *is_worn |= *halted >= HALTED_MAX || weight.is_some_and(|(_, left)| *leaked_bytes > left);
             findings.fatal = findings.fatal.or((!crash.is_survivable()).then(|| describe(crash)));
@@ -118,7 +126,7 @@ impl Casualties {
             for job in
                 jobs.extract_if(.., |job| job.began <= stray_halt() && now - stray_halt() > STRAY_PATIENCE)
             {
-                const STRAY: &str = "was running when another thread crashed";
+                const STRAY: &str = "was running when another thread crashed or called exit";
                 findings.failed.push(job.turns.crashed(job.post.turn.load(Relaxed), STRAY));
                 findings.fatal = Some(STRAY);
             }
@@ -139,7 +147,7 @@ impl Watched {
     fn weigh(&mut self, findings: &mut Findings) {
         const GREEDY: &str = "was using up the node's memory";
         let turn = self.post.turn.load(Relaxed);
-        let Some(scale) = self.scale.as_ref().filter(|scale| scale.turn == turn) else {
+        let Some(scale) = self.scale.as_mut().filter(|scale| scale.turn == turn) else {
             (self.scale, self.is_blamed) = (Scale::new(turn, self.post.thread), false);
             return;
         };
@@ -156,17 +164,40 @@ impl Watched {
 
 impl Scale {
     fn new(turn: u64, thread: Pid) -> Option<Self> {
-        Some(Self { turn, thread, process: memory::usage(None)?, own: memory::usage(Some(thread))? })
+        Some(Self { turn, thread, process: memory::usage(None)?, own: memory::usage(Some(thread))?, census: None })
     }
 
-    /// The bytes that the turn has taken and those that are left, if it has taken many.
-    fn read(&self, available_bytes: impl FnOnce() -> Option<u64>) -> Option<(u64, u64)> {
+    /// The bytes that the turn has taken and those that are left, if it has taken many. The program's own threads
+    /// may be working for any turn, so what they take is held against it too, once that is more than is left.
+    fn read(&mut self, available_bytes: impl FnOnce() -> Option<u64>) -> Option<(u64, u64)> {
         let process = memory::usage(None)?;
-        let grown = process.resident_bytes.checked_sub(self.process.resident_bytes + GROWTH_MIN_BYTES)?;
+        let taken = process.resident_bytes.checked_sub(self.process.resident_bytes);
+        let (taken, left) = (taken.filter(|&taken| taken >= GROWTH_MIN_BYTES)?, available_bytes()?);
         // Threads share their memory, but each has its own count of pages that it touched first.
         let own_faults = memory::usage(Some(self.thread))?.faults - self.own.faults;
-        let is_its_doing = own_faults * 2 > process.faults - self.process.faults;
-        Some((grown + GROWTH_MIN_BYTES, is_its_doing.then(available_bytes)??))
+        if own_faults * 2 > process.faults - self.process.faults {
+            return Some((taken, left));
+        }
+        if self.census.is_none() {
+            self.census = Census::take(self.thread);
+        }
+        let before = self.census.as_ref().filter(|_| taken > left)?;
+        Census::take(self.thread)?.clears_the_runtime(before).then_some((taken, left))
+    }
+}
+
+impl Census {
+    fn take(except: Pid) -> Option<Self> {
+        let others = own_threads().into_iter().filter(|&thread| thread != except);
+        let others = others.filter_map(|thread| Some((thread, memory::usage(Some(thread))?.faults))).collect();
+        Some(Self { process: memory::usage(None)?.faults, others })
+    }
+
+    /// Whether the runtime's other threads have had under half of the faults since then.
+    fn clears_the_runtime(&self, before: &Self) -> bool {
+        let earlier = |thread| before.others.iter().find(|it| it.0 == thread).map_or(0, |it| it.1);
+        let others: u64 = self.others.iter().map(|&(thread, faults)| faults.saturating_sub(earlier(thread))).sum();
+        others * 2 < self.process - before.process
     }
 }
 
@@ -182,19 +213,32 @@ fn describe(crash: Crash) -> &'static str {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::sys::{Rank, spawn};
+
+    /// What a turn on this thread is blamed for while another takes memory, if 5 bytes are left or plenty.
+    fn weighed_beside(start: impl FnOnce(Box<dyn FnOnce() + Send>)) -> [bool; 2] {
+        let _alone = memory::MEASURING.lock();
+        let (mut bystander, (said, heard)) = (Scale::new(0, gettid()).unwrap(), std::sync::mpsc::channel());
+        start(Box::new(move || {
+            let mut own = Scale::new(0, gettid()).unwrap();
+            let first = std::hint::black_box(vec![1_u8; 64 << 20]);
+            bystander.read(|| Some(u64::MAX));
+            let second = std::hint::black_box(vec![1_u8; 128 << 20]);
+            let (taken, left) = own.read(|| Some(5)).unwrap();
+            assert!(taken > (first.len() + second.len()) as u64 / 2 && left == 5, "{taken}");
+            said.send([5, u64::MAX].map(|left| bystander.read(|| Some(left)).is_some())).unwrap();
+        }));
+        heard.recv().unwrap()
+    }
 
     #[test]
-    fn memory_is_held_only_against_the_thread_that_took_it() {
-        let _alone = memory::MEASURING.lock();
-        let bystander = Scale::new(0, gettid()).unwrap();
-        let greedy = move || {
-            let own = Scale::new(0, gettid()).unwrap();
-            let held = std::hint::black_box(vec![1_u8; 128 << 20]);
-            let (taken, left) = own.read(|| Some(5)).unwrap();
-            assert!(taken > held.len() as u64 / 2 && left == 5, "{taken}");
-            assert_eq!(bystander.read(|| Some(5)), None);
-        };
-        std::thread::spawn(greedy).join().unwrap();
+    fn memory_that_another_thread_of_the_runtime_took_is_not_held_against_a_turn() {
+        assert_eq!(weighed_beside(|body| drop(spawn("greedy", Rank::Background, body))), [false, false]);
         assert!(memory::available_bytes().is_some_and(|bytes| bytes > 0));
+    }
+
+    #[test]
+    fn memory_that_the_programs_own_threads_took_is_held_against_a_turn_once_little_is_left() {
+        assert_eq!(weighed_beside(|body| drop(std::thread::spawn(body))), [true, false]);
     }
 }

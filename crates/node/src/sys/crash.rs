@@ -5,6 +5,8 @@
 //! ones that the node needs, so a stack that overflows in that library is lent a reserve until the thread is out
 //! of it. Should the node stand still all the same, the halted thread ends the process.
 //!
+//! Any other thread that would end the process first gives the node time to log the turn that it may work for.
+//!
 //! Everything that a signal reaches here is safe in a signal handler: atomics and plain system calls.
 
 use std::{
@@ -63,8 +65,23 @@ impl Crash {
 }
 
 /// Rises while a node runs.
-#[derive(Default)]
 pub(crate) struct Pulse(AtomicU64);
+
+/// The nodes of this process that have not ended.
+static NODES: AtomicU64 = AtomicU64::new(0);
+
+impl Default for Pulse {
+    fn default() -> Self {
+        NODES.fetch_add(1, SeqCst);
+        Self(AtomicU64::new(0))
+    }
+}
+
+impl Drop for Pulse {
+    fn drop(&mut self) {
+        self.end();
+    }
+}
 
 impl Pulse {
     const ENDED: u64 = u64::MAX;
@@ -74,7 +91,9 @@ impl Pulse {
     }
 
     pub(crate) fn end(&self) {
-        self.0.store(Self::ENDED, SeqCst);
+        if self.0.swap(Self::ENDED, SeqCst) != Self::ENDED {
+            NODES.fetch_sub(1, SeqCst);
+        }
     }
 }
 
@@ -100,8 +119,8 @@ static STRAY_HALT: AtomicI64 = AtomicI64::new(i64::MAX);
 /// The jobs that are running.
 static JOBS: AtomicU64 = AtomicU64::new(0);
 
-/// When a thread that runs no jobs crashed beside one. It may have been working for a handler. It ends the
-/// process a few seconds later.
+/// When a thread that runs no jobs crashed or called exit. It may have been working for a handler. It ends the
+/// process within a few seconds.
 pub(crate) fn stray_halt() -> Instant {
     Instant(STRAY_HALT.load(SeqCst))
 }
@@ -191,6 +210,8 @@ fn protect_reserve(access: c_int) -> bool {
 
 /// What the signal handler needs to know of the process.
 struct Process {
+    /// A forked child has all of this too, but no node.
+    id: libc::pid_t,
     before: [libc::sigaction; SIGNALS.len()],
     /// Where the allocator's code is, unless it is part of the program.
     library: Range<usize>,
@@ -213,11 +234,16 @@ impl Process {
                 before
             });
             libc::atexit(on_exit);
+            at_quick_exit(on_exit);
             let abort_message = libc::dlsym(libc::RTLD_DEFAULT, c"__abort_msg".as_ptr()).expose_provenance();
             let allocator = libc::dlsym(libc::RTLD_DEFAULT, c"malloc".as_ptr()).addr();
             let library = mapping_of(allocator).filter(|code| !code.contains(&action.sa_sigaction));
-            Self { before, library: library.unwrap_or_default(), abort_message }
+            Self { id: libc::getpid(), before, library: library.unwrap_or_default(), abort_message }
         }
+    }
+
+    fn is_this_one(&self) -> bool {
+        rustix::process::getpid().as_raw_pid() == self.id
     }
 
     fn library_aborted(&self) -> bool {
@@ -239,12 +265,59 @@ fn mapping_of(address: usize) -> Option<Range<usize>> {
         .find(|it| it.contains(&address))
 }
 
+unsafe extern "C" {
+    fn at_quick_exit(hook: extern "C" fn()) -> c_int;
+}
+
 extern "C" fn on_exit() {
-    halt(Crash::Exit);
+    match PROCESS.get().filter(|process| process.is_this_one()) {
+        Some(_) if CONTAINED.get().is_some() => halt(Crash::Exit),
+        Some(_) => linger(),
+        None => {}
+    }
+}
+
+/// Stands in for `_exit` and `_Exit`, which have no hook.
+extern "C" fn exit_at_once(code: c_int) -> ! {
+    on_exit();
+    loop {
+        // SAFETY: it touches no memory.
+        unsafe { libc::syscall(libc::SYS_exit_group, code) };
+    }
+}
+
+// Unlike `no_mangle` functions, these give way to a static C library, and no shared library exports them.
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+std::arch::global_asm!(
+    ".pushsection .text.tidegate_exit, \"ax\"",
+    ".p2align 2",
+    ".weak _exit, _Exit",
+    ".type _exit, %function",
+    ".type _Exit, %function",
+    "_exit:",
+    "_Exit:",
+    concat!(cfg_select! { target_arch = "x86_64" => "jmp", _ => "b", }, " {}"),
+    ".popsection",
+    sym exit_at_once,
+);
+
+/// Holds up a thread of the program's own that is about to end the process. One nap commits a turn that has
+/// returned, and the others are for one that waits for this thread.
+fn linger() {
+    if RESERVE.get().1 > 0 || HAS_STRAYED.replace(true) || NODES.load(SeqCst) == 0 {
+        return;
+    }
+    STRAY_HALT.fetch_min(host_now().0, SeqCst);
+    for _ in 0..NAPS_MAX {
+        thread::sleep(NAP);
+        if JOBS.load(SeqCst) == 0 {
+            break;
+        }
+    }
 }
 
 extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
-    let Some(process) = PROCESS.get() else { return die(signal) };
+    let Some(process) = PROCESS.get().filter(|process| process.is_this_one()) else { return die(signal) };
     // SAFETY: the kernel passes both, and each field is read only for the codes that have it.
     let (code, address, is_own, place) = unsafe {
         let code = (*info).si_code;
@@ -261,9 +334,8 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut
         return;
     }
     if CONTAINED.get().is_none() || !is_own && !is_reminder {
-        if is_own && reserved == 0 && JOBS.load(SeqCst) > 0 && !HAS_STRAYED.replace(true) {
-            STRAY_HALT.fetch_min(host_now().0, SeqCst);
-            thread::sleep(NAP * NAPS_MAX);
+        if is_own {
+            linger();
         }
         if !is_reminder && (code > 0 && !overflows || !is_handled_elsewhere(process, signal, info, context)) {
             die(signal);

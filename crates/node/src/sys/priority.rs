@@ -2,6 +2,7 @@
 
 use std::{io, sync::Once, thread};
 
+use parking_lot::Mutex;
 use rustix::process::{Pid, getpid, getpriority_process};
 
 use crate::Error;
@@ -137,14 +138,24 @@ pub(crate) fn spawn_for_jobs(
     start(thread::Builder::new().name(name.into()).stack_size(super::crash::stack_bytes()), rank, body)
 }
 
+static OWN_THREADS: Mutex<Vec<Pid>> = Mutex::new(Vec::new());
+
+/// Those that the runtime has started here, and not the program.
+pub(crate) fn own_threads() -> Vec<Pid> {
+    OWN_THREADS.lock().clone()
+}
+
 fn start(
     builder: thread::Builder,
     rank: Rank,
     body: impl FnOnce() + Send + 'static,
 ) -> Result<thread::JoinHandle<()>, Error> {
     let ranked = move || {
-        rank.apply(rustix::thread::gettid());
+        let thread = rustix::thread::gettid();
+        rank.apply(thread);
+        OWN_THREADS.lock().push(thread);
         body();
+        OWN_THREADS.lock().retain(|&other| other != thread);
     };
     builder.spawn(ranked).map_err(Error::system("start a thread"))
 }

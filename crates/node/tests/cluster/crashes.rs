@@ -1,6 +1,6 @@
 //! Handlers that would end the process. All three nodes share this one, so a death fails the test.
 
-use std::{hint::black_box, process::Command};
+use std::{ffi::c_int, hint::black_box, process::Command};
 
 use tidegate_node::{Error, NodeHandle};
 use tidegate_proto::{Outcome, Reason};
@@ -15,6 +15,19 @@ fn recurse(depth: u64, each: fn()) -> u64 {
     if black_box(depth) == u64::MAX { 0 } else { black_box(recurse(depth + 1, each)) + 1 }
 }
 
+#[allow(unsafe_code)]
+unsafe extern "C" {
+    safe fn _exit(code: c_int) -> !;
+    safe fn quick_exit(code: c_int) -> !;
+}
+
+#[allow(unsafe_code)]
+fn exit_as_a_library_would() {
+    // SAFETY: that is the function's signature.
+    let exit: extern "C" fn(c_int) = unsafe { std::mem::transmute(libc::dlsym(libc::RTLD_DEFAULT, c"_Exit".as_ptr())) };
+    exit(3)
+}
+
 pub(crate) fn misbehave(how: &[u8]) {
     match how {
         b"overflow" => _ = recurse(0, || ()),
@@ -24,6 +37,13 @@ pub(crate) fn misbehave(how: &[u8]) {
         b"allocate" => drop(black_box(Vec::<u8>::with_capacity(1 << 60))),
         b"another thread" => _ = std::thread::spawn(|| recurse(0, || ())).join(),
         b"exit" => std::process::exit(3),
+        b"exit at once" => _exit(3),
+        b"exit quickly" => quick_exit(3),
+        b"exit from a library" => exit_as_a_library_would(),
+        b"exit on another thread" => _ = std::thread::spawn(|| std::process::exit(3)).join(),
+        b"exit at once on another thread" => _ = std::thread::spawn(|| _exit(3)).join(),
+        b"exit behind its back" => drop(std::thread::spawn(|| _exit(3))),
+        b"abort behind its back" => drop(std::thread::spawn(|| std::process::abort())),
         #[allow(unsafe_code)]
         // SAFETY: none. It is what a faulty C library does.
         b"fault" => unsafe { std::ptr::without_provenance_mut::<u8>(black_box(16)).write_volatile(1) },
@@ -111,7 +131,7 @@ fn after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops() {
     if let Ok(how) = std::env::var(AS_CHILD) {
         let site = Site::new();
         let (nodes, client) = (site.start_all(), site.client());
-        assert_fails(&client, &how, &how);
+        assert_fails(&client, &how, if how.starts_with("exit") { "called exit" } else { &how });
         eventually("a node stops", || nodes.iter().any(|node| node.status().is_none()));
         let stopped: Vec<_> = nodes.iter().filter(|node| node.status().is_none()).collect();
         assert!(matches!(stopped[..], [node] if matches!(node.wait(), Err(Error::Crashed(_)))));
@@ -121,10 +141,41 @@ fn after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops() {
             std::thread::park();
         }
     }
-    for how in ["fault", "exit", "another thread"] {
-        let name = "crashes::after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops";
+    let ways = [
+        "fault",
+        "another thread",
+        "exit",
+        "exit at once",
+        "exit quickly",
+        "exit from a library",
+        "exit on another thread",
+        "exit at once on another thread",
+    ];
+    pass_in_children("after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops", &ways);
+}
+
+/// Otherwise the next leader would run it again.
+#[test]
+fn a_turn_counts_before_a_thread_that_it_left_behind_ends_the_process() {
+    if let Ok(how) = std::env::var(AS_CHILD) {
+        let site = Site::new();
+        let (_nodes, client) = (site.start_all(), site.client());
+        let outcome = client.outcome(client.send_payload(1, CRASH, how.as_bytes()));
+        assert!(matches!(outcome, Outcome::Delivered(_) | Outcome::Missed(Reason::HandlerFailed(_))));
+        println!("{PASSED}");
+        loop {
+            std::thread::park();
+        }
+    }
+    let ways = ["exit behind its back", "abort behind its back"];
+    pass_in_children("a_turn_counts_before_a_thread_that_it_left_behind_ends_the_process", &ways);
+}
+
+fn pass_in_children(test: &str, ways: &[&str]) {
+    for how in ways {
         let mut child = Command::new(std::env::current_exe().unwrap());
-        let output = child.args([name, "--exact", "--nocapture"]).env(AS_CHILD, how).output().unwrap();
+        child.args([&format!("crashes::{test}"), "--exact", "--nocapture"]);
+        let output = child.env(AS_CHILD, how).output().unwrap();
         assert!(String::from_utf8_lossy(&output.stdout).contains(PASSED), "{how}: {output:?}");
         assert!(!output.status.success());
     }
