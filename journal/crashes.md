@@ -32,6 +32,10 @@ overflow in the C library opens it, and a timer interrupts the thread every few 
 outside. As a last resort the halted thread watches the node's cycles, and ends a process that stands still. With the reserve
 taken out, the test that overflows in `malloc` does end that way.
 
+The waits between those interruptions were at first 1 to 50 µs. On a crowded virtual machine the test then ended the
+process in 8 of 16 runs, and under `strace` it always hung: leaving the signal handler took longer than the longest
+wait, so the thread never moved, and kept the lock. The wait now grows while the thread is found in the same place.
+
 **Memory.** We first counted only threads. Then a recursion with a 3 KB string in each frame kept about 200 MB each
 time, so the bytes are counted too. A sender that retries would still wear out one node after another, which is why
 repeats are paused.

@@ -164,7 +164,13 @@ impl Watched {
 
 impl Scale {
     fn new(turn: u64, thread: Pid) -> Option<Self> {
-        Some(Self { turn, thread, process: memory::usage(None)?, own: memory::usage(Some(thread))?, census: None })
+        Some(Self {
+            turn,
+            thread,
+            process: memory::usage(None)?,
+            own: memory::usage(Some(thread))?,
+            census: None,
+        })
     }
 
     /// The bytes that the turn has taken and those that are left, if it has taken many. The program's own threads
@@ -189,14 +195,16 @@ impl Scale {
 impl Census {
     fn take(except: Pid) -> Option<Self> {
         let others = own_threads().into_iter().filter(|&thread| thread != except);
-        let others = others.filter_map(|thread| Some((thread, memory::usage(Some(thread))?.faults))).collect();
+        let others =
+            others.filter_map(|thread| Some((thread, memory::usage(Some(thread))?.faults))).collect();
         Some(Self { process: memory::usage(None)?.faults, others })
     }
 
     /// Whether the runtime's other threads have had under half of the faults since then.
     fn clears_the_runtime(&self, before: &Self) -> bool {
         let earlier = |thread| before.others.iter().find(|it| it.0 == thread).map_or(0, |it| it.1);
-        let others: u64 = self.others.iter().map(|&(thread, faults)| faults.saturating_sub(earlier(thread))).sum();
+        let others: u64 =
+            self.others.iter().map(|&(thread, faults)| faults.saturating_sub(earlier(thread))).sum();
         others * 2 < self.process - before.process
     }
 }
@@ -226,7 +234,9 @@ mod tests {
             let second = std::hint::black_box(vec![1_u8; 128 << 20]);
             let (taken, left) = own.read(|| Some(5)).unwrap();
             assert!(taken > (first.len() + second.len()) as u64 / 2 && left == 5, "{taken}");
-            said.send([5, u64::MAX].map(|left| bystander.read(|| Some(left)).is_some())).unwrap();
+            let blamed = [5, u64::MAX].map(|left| bystander.read(|| Some(left)).is_some());
+            drop((first, second));
+            said.send(blamed).unwrap();
         }));
         heard.recv().unwrap()
     }

@@ -35,7 +35,7 @@ const SIGNAL_STACK_BYTES: usize = 64 << 10;
 const PAGE_BYTES_MAX: usize = 64 << 10;
 const SIGNALS: [c_int; 6] =
     [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP, libc::SIGABRT];
-/// How much longer, each time, a thread in its reserve runs before it is interrupted again.
+/// The least that a thread in its reserve runs before it is interrupted again.
 const LOOK_AGAIN_NANOSECONDS: i64 = 1_000;
 const NAP: Duration = Duration::from_millis(500);
 /// For this many naps in a row the node may stand still, or take to stop after a crash that it cannot outlive.
@@ -136,8 +136,8 @@ thread_local! {
     static CONTAINED: Cell<Option<(*const LastWords, *const Pulse)>> = const { Cell::new(None) };
     static HAS_STRAYED: Cell<bool> = const { Cell::new(false) };
     static RESERVE: Cell<(usize, usize)> = const { Cell::new((0, 0)) };
-    /// While the reserve is open: the timer that interrupts the thread, and how often it has.
-    static LENT: Cell<Option<(c_int, i64)>> = const { Cell::new(None) };
+    /// While the reserve is open: the timer that interrupts the thread, its last setting, and where the thread then was.
+    static LENT: Cell<Option<(c_int, i64, Option<Place>)>> = const { Cell::new(None) };
 }
 
 /// Runs `job`, which must not unwind. If it crashes, this fills `words` and never returns.
@@ -149,7 +149,7 @@ pub(crate) fn contain<R>(words: &LastWords, pulse: &Pulse, job: impl FnOnce() ->
     let result = job();
     JOBS.fetch_sub(1, SeqCst);
     CONTAINED.set(None);
-    if let Some((timer, _)) = LENT.take() {
+    if let Some((timer, ..)) = LENT.take() {
         // SAFETY: the timer is this thread's own.
         unsafe { libc::syscall(libc::SYS_timer_delete, timer) };
         protect_reserve(libc::PROT_NONE);
@@ -346,7 +346,7 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut
         if signal == libc::SIGABRT && !process.library_aborted() { Crash::Abort } else { Crash::Fault }
     } else if place.is_some_and(|(at, _)| !process.library.contains(&at)) {
         Crash::Overflow
-    } else if (is_reminder || LENT.get().is_none()) && run_a_little_longer().is_some() {
+    } else if (is_reminder || LENT.get().is_none()) && run_a_little_longer(place).is_some() {
         return;
     } else {
         Crash::OverflowInLibrary
@@ -356,29 +356,34 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut
 }
 
 /// Opens the reserve, and has the thread interrupted again in a moment.
-fn run_a_little_longer() -> Option<()> {
+fn run_a_little_longer(place: Option<Place>) -> Option<()> {
     // SAFETY: the kernel reads and fills plain structs. The timer is made without the C library, which may allocate.
     unsafe {
-        let (timer, looks) = LENT.get().or_else(|| {
+        let (timer, wait, before) = LENT.get().or_else(|| {
             let (mut event, mut timer): (libc::sigevent, c_int) = (mem::zeroed(), 0);
             (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, libc::SIGABRT);
             event.sigev_notify_thread_id = libc::gettid();
             let made =
                 libc::syscall(libc::SYS_timer_create, libc::CLOCK_MONOTONIC, &raw mut event, &raw mut timer);
-            (made == 0 && protect_reserve(libc::PROT_READ | libc::PROT_WRITE)).then_some((timer, 0))
+            (made == 0 && protect_reserve(libc::PROT_READ | libc::PROT_WRITE)).then_some((timer, 0, None))
         })?;
-        LENT.set(Some((timer, looks + 1)));
+        // Leaving this handler can take longer than the wait, and the thread would then never move.
+        let wait = if place == before { wait * 5 / 4 } else { wait * 7 / 8 } + LOOK_AGAIN_NANOSECONDS;
+        LENT.set(Some((timer, wait, place)));
         let mut setting: libc::itimerspec = mem::zeroed();
-        setting.it_value.tv_nsec = LOOK_AGAIN_NANOSECONDS * (1 + looks % 50);
+        setting.it_value.tv_nsec = wait;
         (libc::syscall(libc::SYS_timer_settime, timer, 0, &raw const setting, 0) == 0).then_some(())
     }
 }
 
-/// Where the thread was interrupted: its instruction and its stack pointer.
+/// A thread's instruction and its stack pointer.
+type Place = (usize, usize);
+
+/// Where the thread was interrupted.
 ///
 /// # Safety
 /// `context` is a signal handler's.
-unsafe fn place(context: *mut c_void) -> Option<(usize, usize)> {
+unsafe fn place(context: *mut c_void) -> Option<Place> {
     // SAFETY: as the caller promises.
     let _registers = unsafe { &(*context.cast::<libc::ucontext_t>()).uc_mcontext };
     cfg_select! {

@@ -24,7 +24,8 @@ unsafe extern "C" {
 #[allow(unsafe_code)]
 fn exit_as_a_library_would() {
     // SAFETY: that is the function's signature.
-    let exit: extern "C" fn(c_int) = unsafe { std::mem::transmute(libc::dlsym(libc::RTLD_DEFAULT, c"_Exit".as_ptr())) };
+    let exit: extern "C" fn(c_int) =
+        unsafe { std::mem::transmute(libc::dlsym(libc::RTLD_DEFAULT, c"_Exit".as_ptr())) };
     exit(3)
 }
 
