@@ -1,6 +1,6 @@
 //! A leader keeps its followers fed, and gives the shard back to its home.
 
-use super::Shard;
+use super::{Shard, failover::PATIENCE_MIN};
 use crate::{
     Instant, Lane, NodeId, Peer, Pool, Span,
     host::Host,
@@ -337,7 +337,8 @@ impl Shard {
         let (now, tick, last) = (host.net.now(), host.net.step.tick, self.replica.log().last().index);
         let home = self.home();
         let mut ranks = self.replica.others().filter_map(|node| self.replica.rank(node));
-        let alone_since = now - (tick * ALONE_TICKS + self.round_trip(host) * 2 + host.net.unease());
+        let alone_since =
+            now - (tick.max(PATIENCE_MIN) * ALONE_TICKS + self.round_trip(host) * 2 + host.net.unease());
         if self.feed.settled_at < alone_since
             && ranks.all(|rank| self.feed.followers[rank].acknowledged_at < alone_since)
         {
@@ -351,7 +352,12 @@ impl Shard {
                 .filter(|_| self.feed.is_listening(now, rank) && !self.feed.followers[rank].unwilling)
         };
         let is_keen = |node| self.replica.rank(node).is_some_and(|rank| !self.feed.followers[rank].reluctant);
-        let ranked = self.replica.others().filter_map(|node| Some((is_keen(node), synced(node)?, node)));
+        // A leader admits nothing while it waits for its successor, so that must not be far behind.
+        let ranked = self
+            .replica
+            .others()
+            .filter(|&node| !self.sets_own_pace(now, node))
+            .filter_map(|node| Some((is_keen(node), synced(node)?, node)));
         let best = ranked.max().filter(|&(keen, ..)| keen || !host.can_lead()).map(|(.., node)| node);
         // When all would rather not lead, shards go home instead of piling up on the last to say so.
         let home_will_do = is_keen(home) || !host.is_fit_to_lead() && best.is_none();

@@ -331,3 +331,21 @@ fn a_client_that_reaches_only_followers_has_its_stops_on_time_without_a_takeover
         assert_eq!((takeovers(lab), lab.leaders(carrier(0, 0).shard)), (0, vec![HOME]));
     });
 }
+
+#[test]
+fn a_tick_far_shorter_than_a_round_trip_starts_no_duel() {
+    let adjust = |setup: &mut tidegate_sim::Setup| {
+        std::sync::Arc::make_mut(&mut setup.cluster).settings.tick = Span::micros(100);
+        (setup.network.delay, setup.network.jitter) = (Span::micros(480), Span::micros(10));
+    };
+    Lab::new(1, adjust).run(|lab| {
+        // Rates that are far apart make the round trip hard to measure.
+        [(0, 1000.0), (1, -1000.0), (2, 0.0)]
+            .into_iter()
+            .for_each(|(at, ppm)| lab.set_drift(node(at), Some(ppm)));
+        lab.resign(NodeId(2));
+        lab.keep_stopping(0, Span::secs(2));
+        let takeovers = (0..3).map(|at| lab.status(NodeId(at)).unwrap().counters.takeovers);
+        assert_eq!(takeovers.sum::<u64>(), 0);
+    });
+}

@@ -32,6 +32,8 @@ use crate::{
     stream::{Party, StreamKey},
 };
 
+/// Waits for silence are counted in ticks of at least this, since a packet can take longer than a short one.
+pub(super) const PATIENCE_MIN: Span = Span::millis(2);
 const WATCHES_MAX: usize = 256;
 const COOLING: Span = Span::millis(200);
 /// A longer `takeover_delay` is patience with a leader, and must not keep a shard that has none from voting.
@@ -305,9 +307,11 @@ impl Failover {
             if view.is_syncing(view.replica.committed() + 1) {
                 self.progressed = step.now;
             }
-            let rested = self.bid_at + self.backed_off(step.tick) + view.round_trip;
-            let bid_at =
-                rested.max(self.leader_is_gone_at(view) + step.tick / 2 * (1 + 2 * self.place_in_line(view)));
+            let rested = self.bid_at + self.backed_off(step.tick.max(PATIENCE_MIN)) + view.round_trip;
+            let bid_at = rested.max(
+                self.leader_is_gone_at(view)
+                    + step.tick.max(PATIENCE_MIN) / 2 * (1 + 2 * self.place_in_line(view)),
+            );
             if bid_at <= step.now {
                 self.bid(view, Note::Silence);
             } else {
@@ -352,8 +356,11 @@ impl Failover {
             },
             // A node that can send but not hear would take every vote and use none.
             _ => {
-                !self.has_unused_vote(view, candidate, self.backed_off(view.net.step.tick * 6))
-                    && self.leader_is_gone_at(view) < view.now()
+                !self.has_unused_vote(
+                    view,
+                    candidate,
+                    self.backed_off(view.net.step.tick.max(PATIENCE_MIN) * 6),
+                ) && self.leader_is_gone_at(view) < view.now()
             }
         }
     }
@@ -376,9 +383,9 @@ impl Failover {
             IDLE_HEARTBEAT * 2
         } else if view.is_syncing(view.replica.committed() + 1) {
             // Hurry would gain nothing, and the next heartbeat may be lying unread.
-            view.net.step.tick * 5 / 2
+            view.net.step.tick.max(PATIENCE_MIN) * 5 / 2
         } else {
-            view.net.step.tick * 3 / 2
+            view.net.step.tick.max(PATIENCE_MIN) * 3 / 2
         };
         (self.heard + self.backed_off(heartbeat + view.round_trip) + view.net.unease() + view.net.hiccups())
             .min(self.progressed + self.backed_off(STALLED_AFTER))
