@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidegate_scenario::Kind;
 
 use crate::{
-    MILLISECOND, Nanos, Operation, Plan, Run, Violation, Why,
+    MILLISECOND, MessageId, Nanos, Operation, Plan, Run, STALL, Violation, Why,
     excuses::{in_zone, join_overlaps},
     ledger::Message,
     tally::Tally,
@@ -50,7 +50,11 @@ impl Misses {
             it.missed.is_some_and(|why| !matches!(why, Why::Constraint | Why::Superseded))
                 && self.held_until.get(&it.target).is_none_or(|&until| until < due)
         };
+        let is_group = matches!(kind, Kind::Group { .. } | Kind::Sequence { .. });
         let missed = messages.iter().find(is_unaccounted);
+        // What accounts for one member accounts for its group.
+        let is_accounted = |it: &Message| it.missed.is_some() && !is_unaccounted(&it);
+        let missed = missed.filter(|_| !is_group || !messages.iter().any(is_accounted));
         if matches!(kind, Kind::Lift { .. } | Kind::Group { gathered: true, .. }) && !id.is_confirmation() {
             for message in messages.iter().filter(|it| it.refused.is_none()) {
                 let until = self.held_until.entry(message.target).or_insert(due);
@@ -63,17 +67,19 @@ impl Misses {
         }
         let missed = missed?;
         // A group is accepted only when every member is.
-        if matches!(kind, Kind::Group { .. } | Kind::Sequence { .. })
-            && messages.iter().any(|it| it.refused.is_some())
-        {
+        if is_group && messages.iter().any(|it| it.refused.is_some()) {
             return None;
         }
-        let parties = messages.iter().map(|it| it.target).chain(plan.sender(id));
-        let mut zones: Vec<_> = parties.map(|it| plan.zone_of(it)).collect();
-        zones.sort_unstable();
-        zones.dedup();
+        let zones = zones_of(plan, id, messages.iter().map(|it| it.target));
         Some(Miss { operation, target: missed.target, why: missed.missed?, zones })
     }
+}
+
+fn zones_of(plan: &Plan, id: MessageId, targets: impl Iterator<Item = u32>) -> Vec<u32> {
+    let mut zones: Vec<_> = targets.chain(plan.sender(id)).map(|it| plan.zone_of(it)).collect();
+    zones.sort_unstable();
+    zones.dedup();
+    zones
 }
 
 /// When each zone had a fault, and when one of its nodes was stalled. Each list is sorted and apart.
@@ -101,6 +107,22 @@ impl Upsets {
         miss.meets(plan, run, &self.faults)
     }
 
+    /// Whether a fault in another zone kept a group from its verdict until this deadline. Its member had run here,
+    /// and the actor then stood still for that long.
+    pub(crate) fn explains(
+        &self,
+        plan: &Plan,
+        (hold, group): &(Range<Nanos>, MessageId),
+        deadline: Nanos,
+    ) -> bool {
+        if !(hold.start..hold.end.saturating_add(STALL)).contains(&deadline) {
+            return false;
+        }
+        let mut members = Vec::new();
+        plan.targets(*group, &mut members);
+        meets(&zones_of(plan, *group, members.into_iter()), &self.faults, hold.start..deadline)
+    }
+
     pub(crate) fn judge(&self, plan: &Plan, run: &Run, miss: &Miss, tally: &mut Tally) {
         if self.had_fault(plan, run, miss) {
         } else if miss.meets(plan, run, &self.stalls) {
@@ -120,10 +142,14 @@ impl Upsets {
 impl Miss {
     fn meets(&self, plan: &Plan, run: &Run, by_zone: &[Vec<Range<Nanos>>]) -> bool {
         let due = run.epoch + self.operation.due;
-        self.zones.iter().any(|&zone| {
-            let periods = &by_zone[zone as usize];
-            let next = periods.get(periods.partition_point(|period| period.end < due));
-            next.is_some_and(|period| period.start <= due + plan.deadline(self.operation.id))
-        })
+        meets(&self.zones, by_zone, due..due + plan.deadline(self.operation.id))
     }
+}
+
+fn meets(zones: &[u32], by_zone: &[Vec<Range<Nanos>>], during: Range<Nanos>) -> bool {
+    zones.iter().any(|&zone| {
+        let periods = &by_zone[zone as usize];
+        let next = periods.get(periods.partition_point(|period| period.end < during.start));
+        next.is_some_and(|period| period.start <= during.end)
+    })
 }

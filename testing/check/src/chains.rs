@@ -40,6 +40,8 @@ pub(crate) struct Evidence {
     pub(crate) by_sender: Vec<Dossier>,
     /// When each twistlock confirmation's turn ran.
     pub(crate) confirmations: FxHashMap<MessageId, Range<Nanos>>,
+    /// By actor, its [`Dossier::holds`] with the group of each.
+    pub(crate) holds: FxHashMap<u32, Vec<(Range<Nanos>, MessageId)>>,
     pub(crate) stalls: Vec<(Host, Range<Nanos>)>,
     pub(crate) node_stalls: Vec<(u32, Range<Nanos>)>,
     pub(crate) traces: Traces,
@@ -55,9 +57,9 @@ struct Sorted {
     /// A client's own records all count, so they need no copying.
     of_clients: Vec<(u32, Vec<Packed>)>,
     undone: Vec<(u32, Packed)>,
-    holds: Vec<(u32, Range<Nanos>)>,
+    holds: Vec<(u32, Range<Nanos>, MessageId)>,
     /// Of the chain in hand: when its turns in groups ended, and when its turns that count began.
-    group_turns: Vec<Nanos>,
+    group_turns: Vec<(Nanos, MessageId)>,
     turns: Vec<Nanos>,
     confirmations: Vec<(MessageId, Range<Nanos>)>,
     stalls: Vec<(Host, Range<Nanos>)>,
@@ -130,7 +132,8 @@ impl Evidence {
             for (sender, record) in sorted.undone {
                 self.by_sender[sender as usize].undone.push(record);
             }
-            for (actor, hold) in sorted.holds {
+            for (actor, hold, group) in sorted.holds {
+                self.holds.entry(actor).or_default().push((hold.clone(), group));
                 self.by_sender[actor as usize].holds.push(hold);
             }
             self.confirmations.extend(sorted.confirmations);
@@ -241,9 +244,9 @@ impl Sorted {
 
     fn note_holds(&mut self, actor: u32) {
         self.turns.sort_unstable();
-        for ended in self.group_turns.drain(..) {
+        for (ended, group) in self.group_turns.drain(..) {
             let next = self.turns.get(self.turns.partition_point(|&began| began <= ended));
-            self.holds.push((actor, ended..next.copied().unwrap_or(ended)));
+            self.holds.push((actor, ended..next.copied().unwrap_or(Nanos::MAX), group));
         }
         self.turns.clear();
     }
@@ -270,7 +273,7 @@ impl Sorted {
                     return self.findings.add(Violation::FalseOutcome, example);
                 };
                 if matches!(plan.traffic(message).kind, Kind::Group { .. } | Kind::Sequence { .. }) {
-                    self.group_turns.push(at + took);
+                    self.group_turns.push((at + took, message));
                 }
                 if !counts {
                     return self.undone.push((sender, *packed));
@@ -293,7 +296,6 @@ impl Sorted {
     }
 
     fn gateway(&mut self, plan: &Plan, machine: u32, records: &[Packed]) {
-        let beside = std::cell::LazyCell::new(|| plan.scenario.machines_beside(machine));
         // Each run is a chain. Times cannot order its records, since a host's clock may be stepped.
         let mut firsts: Vec<_> = records.iter().filter(|record| record.after().length == 0).collect();
         firsts.sort_by_key(|record| record.at());
@@ -303,11 +305,7 @@ impl Sorted {
             let mut heard = Vec::new();
             for record @ Record { at, event, .. } in run.filter_map(Packed::unpack) {
                 match event {
-                    Event::Stall { since } => {
-                        for &machine in &*beside {
-                            self.traces.of(machine).stalls.push(since..at);
-                        }
-                    }
+                    Event::Stall { since } => self.traces.of(machine).stalls.push(since..at),
                     Event::Signal { signal, doubt_us } => heard.push(Heard { signal, at, doubt_us }),
                     _ => {}
                 }

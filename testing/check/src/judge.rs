@@ -42,11 +42,17 @@ impl Judge<'_> {
         }
         for entry in &ledger.entries {
             let (operation, messages) = (entry.operation, &ledger.messages[entry.messages.clone()]);
-            if let Some(miss) = misses.find(self.plan, self.run, operation, messages) {
-                self.upsets.judge(self.plan, self.run, &miss, tally);
-            }
             let due = self.run.epoch + operation.due;
             let deadline = due + self.plan.deadline(operation.id);
+            let was_held = |message: &Message| {
+                let mut holds = self.evidence.holds.get(&message.target).into_iter().flatten();
+                holds.any(|hold| self.upsets.explains(self.plan, hold, deadline))
+            };
+            if let Some(miss) = misses.find(self.plan, self.run, operation, messages)
+                && !messages.iter().filter(|it| it.missed.is_some()).any(was_held)
+            {
+                self.upsets.judge(self.plan, self.run, &miss, tally);
+            }
             let mut case =
                 Case { judge: self, excuse, sender, operation, due, deadline, sent: entry.sent, tally };
             for message in messages {

@@ -41,6 +41,9 @@ pub const MILLISECOND: Nanos = 1_000_000;
 /// A sender that is this much later than it asked to be woken was not running.
 pub const STALL: Nanos = 10 * MILLISECOND;
 
+/// One gateway of each process asks to run this often, so that a longer gap shows that it could not hear.
+pub const WATCH_EVERY: Nanos = 50 * MILLISECOND;
+
 /// Scenario files limit their durations to a year, so this cannot overflow.
 pub fn nanos(duration: std::time::Duration) -> Nanos {
     duration.as_nanos() as Nanos

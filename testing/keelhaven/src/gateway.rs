@@ -3,16 +3,13 @@
 use std::sync::Arc;
 
 use tidegate::{Command, Endpoint, Grant, Priority, Session, Span, proto::Instant};
-use tidegate_check::{Author, Chain, Event, MILLISECOND, Nanos, STALL, Signal};
+use tidegate_check::{Author, Chain, Event, Nanos, STALL, Signal, WATCH_EVERY};
 
 use crate::{
     bracket::Bracket,
     messages::Relayed,
     site::{Site, micros, trip_name},
 };
-
-/// One gateway of each process asks to run this often, so that a longer gap shows that they could not hear.
-const HEARTBEAT: Nanos = 50 * MILLISECOND;
 
 /// One run of a gateway. Call [`poll`](Self::poll) whenever its client has had input, and at the time
 /// that it last returned.
@@ -60,7 +57,7 @@ impl Gateway {
     /// after the last call returned.
     pub fn poll(&mut self, session: &mut Session<'_>) -> Instant {
         let (now, last_poll) = (self.site.now(), self.bracket.latest());
-        if self.keeps_watch && now - last_poll > HEARTBEAT + STALL {
+        if self.keeps_watch && now - last_poll > WATCH_EVERY + STALL {
             self.record(now, Event::Stall { since: last_poll });
         }
         let earliest = self.bracket.update(session.now(), now);
@@ -78,7 +75,7 @@ impl Gateway {
                 tidegate::Event::Report(_) => {}
             }
         }
-        if self.keeps_watch { session.now() + Span(HEARTBEAT) } else { Instant::NEVER }
+        if self.keeps_watch { session.now() + Span(WATCH_EVERY) } else { Instant::NEVER }
     }
 
     fn take_signal(&self, session: &mut Session<'_>) -> Option<Signal> {

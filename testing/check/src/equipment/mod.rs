@@ -19,7 +19,7 @@ use self::{
     machine::{Fates, Machine},
 };
 use crate::{
-    BrakeFigures, MessageId, Nanos, Operation, Plan, Run, Signal,
+    BrakeFigures, MessageId, Nanos, Operation, Plan, Run, STALL, Signal, WATCH_EVERY,
     tally::{Findings, Stop, micros, percentiles},
 };
 
@@ -73,6 +73,25 @@ impl Traces {
         }
         self.names.extend(other.names);
     }
+
+    /// One gateway keeps watch for its process. Its stall is the others' too, unless one of them ran meanwhile.
+    fn share_stalls(&mut self, plan: &Plan) {
+        let watchers = self.machines.iter().filter(|(_, trace)| !trace.stalls.is_empty());
+        for (watcher, mut stalls) in
+            watchers.map(|(&it, trace)| (it, trace.stalls.clone())).collect::<Vec<_>>()
+        {
+            let mut others = plan.scenario.machines_beside(watcher);
+            others.retain(|&other| other != watcher);
+            let runs = others.iter().filter_map(|it| self.machines.get(it)).flat_map(|trace| &trace.runs);
+            let mut ran: Vec<_> = runs.flatten().map(|heard| heard.at).collect();
+            ran.sort_unstable();
+            stalls.retain(|stall| {
+                let overdue = ran.partition_point(|&at| at <= stall.start + WATCH_EVERY);
+                ran.get(overdue).is_none_or(|&at| at >= stall.end - STALL)
+            });
+            others.into_iter().for_each(|other| self.of(other).stalls.extend(stalls.clone()));
+        }
+    }
 }
 
 /// What became of the command of a lift whose turn counts.
@@ -105,6 +124,7 @@ impl Equipment {
         clock_error: Nanos,
         known_until: impl Fn(u32) -> Option<Nanos> + Sync,
     ) -> Self {
+        traces.share_stalls(plan);
         let names = traces.names.iter().copied().collect();
         let is_stop = |&traffic: &usize| matches!(plan.scenario.traffic[traffic].kind, Kind::Stop { .. });
         let traffics =

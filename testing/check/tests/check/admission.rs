@@ -61,3 +61,44 @@ fn a_group_that_one_member_refused_was_never_accepted() {
     }
     assert_counts(&drill, 0, 0);
 }
+
+#[test]
+fn what_accounts_for_one_member_accounts_for_its_group() {
+    let (mut drill, id, ..) = missing("sequence", Why::VotesMissing);
+    if let Event::Report { outcome, .. } = &mut drill.find(is_report(id)).event {
+        *outcome = Outcome::Missed(Why::Superseded);
+    }
+    assert_counts(&drill, 0, 0);
+}
+
+#[test]
+fn a_fault_in_another_zone_accounts_for_a_miss_only_while_its_group_holds_the_actor() {
+    for (has_fault, is_held, broken) in [(true, true, 0), (true, false, 1), (false, true, 1)] {
+        let (mut drill, id, due, home) = missing("order", Why::Expired);
+        let mut targets = Vec::new();
+        drill.plan.targets(id, &mut targets);
+        let (target, other_zone) = (targets[0], (home + 3) % 6);
+        let author = Author::Actor(target, tidegate_check::Part::Body);
+        // It has one turn in a group of that zone, and then none until after the deadline, or soon.
+        let is_foreign = |group: &&Operation| {
+            drill.plan.roster.home(drill.plan.sender(group.id).unwrap()) / 3 == other_zone / 3
+        };
+        let message = operations(&drill.plan, "group").iter().find(is_foreign).unwrap().id;
+        let ran = due - if is_held { 5 * MS } else { 2000 * MS };
+        for (draft, order) in drill
+            .drafts
+            .iter_mut()
+            .filter(|it| it.author == author && it.at > ran)
+            .zip(0..)
+            .filter(|_| is_held)
+        {
+            draft.at = draft.at.max(due + 95 * MS + order);
+        }
+        let event = Event::Delivery { message, stamp: 0, took: 0, latch_turns: 0 };
+        drill.drafts.push(Draft { author, at: ran, event, counts: false });
+        if has_fault {
+            drill.fault(Effect::Pause, &[other_zone], due - 10 * MS, due + 200 * MS);
+        }
+        assert_eq!(drill.verdict().violations[&BrokenAdmission], broken, "{has_fault} {is_held}");
+    }
+}

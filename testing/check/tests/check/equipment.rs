@@ -258,3 +258,24 @@ fn a_lift_that_is_not_handed_over_fails_unless_a_stop_superseded_it() {
     scene.hand_at(MessageId(scene.stop.0 + 1), 990);
     assert_eq!(scene.lifts_lost(), (1, 2));
 }
+
+#[test]
+fn a_stall_of_the_gateway_that_keeps_watch_is_its_neighbours_only_if_none_of_them_ran() {
+    // The crane's gateway hears of a lift 9 ms before the stop.
+    for (since, lost) in [(-55, 0), (-100, 1)] {
+        let mut scene = Scene::new();
+        let beside = scene.drill.plan.scenario.machines_beside(CRANE);
+        assert_ne!(beside[0], CRANE);
+        let silence = scene.due..scene.due + 400 * MS;
+        for &machine in &beside {
+            scene.drill.remove(|it| it.author == Author::Gateway(machine) && silence.contains(&it.at));
+            scene.push(
+                Author::Gateway(machine),
+                400,
+                Event::Signal { signal: Signal::GoSafe(None), doubt_us: 0 },
+            );
+        }
+        scene.push(Author::Gateway(beside[0]), 400, Event::Stall { since: scene.due + since * MS });
+        scene.finds(&[(LostBrake, 2)][..lost]);
+    }
+}
