@@ -60,7 +60,17 @@ A stop reaches the members of the moment, so a carrier that crossed into a stopp
 | Each member's shard tells every keeper | Up to 200 times 200 messages for one stop. |
 | **Each shard that the stop reaches tells the first keeper** | Chosen. A join needs every keeper already, so one is enough. An empty set's stop goes to one candidate, and the ordinary outcome covers it. |
 
-The joiner asks after the rolls' leases have run out, not when it enrols: a client with an older roll can send a stop in that second. News that is cut off for the whole join cannot come first without making joins wait for every member's shard. The keeper then recalls the joiner.
+The joiner asks after the rolls' leases have run out, not when it enrols: a client with an older roll can send a stop in that second.
+
+At first the keeper answered from what it had been told, and recalled the joiner if news came later. A partition between the members and the keeper then let a carrier into a stopped zone. One of three things must give there: the stop, the join, or the joiner's knowledge. The keeper now canvasses the shards of all who have been members since the last canvass, and each answer carries the news that its shard still owes.
+
+| Option | Why not |
+|---|---|
+| Ask every candidate's shard | Any dead zone would block joins everywhere, and a join would cost 200 commits. |
+| Stop the joiner when a shard does not answer | It needs a time-out, and then a resume that nobody expects to owe. |
+| Answer only when nothing is owed | Frequent stops could starve a join. |
+
+So the first objection in the table stands, and is accepted: a shard without a quorum now blocks joins of its zone, for actors with trips. One dead node does not.
 
 A resume is compared with the stop when it arrives, and the result is logged. Comparing the two stored times at each join would find every zone stopped after a blackout, which widens old times by two days.
 

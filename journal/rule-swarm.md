@@ -30,8 +30,19 @@ The drill's swarm was the alternative. Its program and rules are fixed by a scen
 
 With those fixed, seeds 0 to 9,999 show nothing, in 301 s on six threads of a busy machine.
 
-A closing in another shard still withdraws nothing. To be exact it would have to wait for the permitted turn's shard, and
-holding the pass until the command has left would let a dead gateway delay the closing. The judge does not ask for it.
+## A closing in another shard
+
+At first only the permitted turn's own shard withdrew commands. The rest were ruled out on paper.
+
+| Option | Why not |
+|---|---|
+| Hold the pass until the command has left | A dead gateway delays the closing, and all other permitted turns too. |
+| Tell the other shards after the closing | Its sender hears `Delivered` while a command can still leave. |
+| Ask every shard in scope before each closing | Each closing costs a commit in all of them, and one dead shard blocks it for good. |
+| **The keeper logs which shards may hold a command, and until when** | Chosen. Only those are asked, and only until then. |
+
+The keeper also knows whether a turn takes the last of several places, which the turn's own shard did not. So it now does
+this for the same shard too. The price is a needless withdrawal when the closing turn then fails.
 
 The scripted test of the late verdict passes without its fix too, so only the swarm guards that one.
 

@@ -69,6 +69,8 @@ pub struct World {
     pub(crate) network: Network,
     /// The nodes, by number, and then the clients.
     pub(crate) machines: Vec<Machine>,
+    /// Whether a node may go without sleep for as long as it deals with many messages.
+    pub expects_floods: bool,
     pub(crate) tampering: Option<Tampering>,
     now: Span,
     queue: Queue<Event>,
@@ -107,6 +109,7 @@ impl World {
             network: Network::new(setup.network),
             setup,
             machines: Vec::new(),
+            expects_floods: false,
             tampering: None,
             now: Span::ZERO,
             queue: Queue::new(),

@@ -183,9 +183,11 @@ impl World {
     fn forbid_spins(&mut self, index: usize, next: Span) {
         let (time, machine) = (self.now, &self.machines[index]);
         let (peer, now) = (machine.peer, machine.oscillator.read(time));
-        let process = self.process(index);
+        let (expects_floods, process) = (self.expects_floods, self.process(index));
         process.spins = if next <= time + Span(1) { process.spins + 1 } else { 0 };
-        process.excuse_busy_spins(now);
+        if expects_floods {
+            process.excuse_busy_spins(now);
+        }
         assert!(
             process.spins < SPINS_MAX,
             "{peer:?} spins at {time:?}: it wants to wake {:?} ago",

@@ -22,7 +22,7 @@ use std::{
 
 use books::Books;
 use judge::{History, whereabouts};
-use record::{Run, Tally, check};
+use record::{Run, Tally, Way, check};
 use spec::{Shape, Spec};
 use stage::*;
 use tidegate_proto::{rules::Rules, *};
@@ -46,6 +46,8 @@ fn probed(seed: u64, roaming: bool, tally: &mut Tally) {
     trial.traffic(&specs, if roaming { STORM * 2 } else { STORM }, true);
     trial.recover();
     trial.world.run_for(Span::secs(4));
+    let roll_calls = [0, 1].map(|zone| trial.post_as(0, Way::Broadcast(zone), vec![(0, ALARM, 0)], (0, 100)));
+    trial.world.run_for(Span::millis(200));
     let calm = trial.world.now();
     let probe = |_| {
         let probe = trial.send_any(&specs, Span::millis(40));
@@ -55,7 +57,20 @@ fn probed(seed: u64, roaming: bool, tally: &mut Tally) {
     let probes: Vec<_> = (0..PROBES).map(probe).collect();
     let record = trial.finish();
     let runs = record.turns();
-    let runs = located(&runs, &runs, calm);
+    // Where a call-off may have come too late for a leave, the contract allows either, and the roll call says which.
+    let answered =
+        |actor, zone: usize| runs.iter().any(|run| (run.actor, run.note) == (actor, roll_calls[zone] as u32));
+    let locate = |some: &[Run]| {
+        let mut some = located(some, &runs, calm);
+        for run in some.iter_mut().filter(|run| run.started >= calm) {
+            for (zone, inside) in run.inside.iter_mut().enumerate() {
+                let is_member = answered(run.actor, zone);
+                assert_eq!(*inside.get_or_insert(is_member), is_member, "a{} and zone {zone}", run.actor);
+            }
+        }
+        some
+    };
+    let runs = locate(&runs);
     Books::new(&record, &runs).check(tally);
     for spec in &specs {
         assert_eq!(History { runs: &runs }.violation(spec), None, "r{} was broken", spec.number);
@@ -66,7 +81,7 @@ fn probed(seed: u64, roaming: bool, tally: &mut Tally) {
                 .or_default() += 1;
         }
     }
-    for probe in probes.iter().map(|probe| located(probe, &runs, calm)) {
+    for probe in probes.iter().map(|probe| locate(probe)) {
         let before: Vec<Run> = runs.iter().filter(|run| run.started < probe[0].started).copied().collect();
         let history = History { runs: &before };
         let whole = |spec: &Spec| {

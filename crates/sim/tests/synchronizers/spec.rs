@@ -142,6 +142,7 @@ impl Spec {
             Shape::Requires { least, most, sent, once, revocable } => {
                 Shape::Requires { least, most: most.map(&mut other), sent: sent.map(other), once, revocable }
             }
+            Shape::Gathered { within, ordered } => Shape::Gathered { within: other(within), ordered },
             _ => return None,
         };
         Some(Self { shape, ..self.clone() })

@@ -31,9 +31,7 @@ enum Edit {
 impl Edit {
     fn draw(rng: &mut Rng, spec: &Spec) -> Self {
         match (rng.u8(..6), spec.retimed(rng)) {
-            _ if matches!(spec.shape, Shape::Gathered { .. } | Shape::Trip | Shape::Raise) => {
-                Self::Kept(spec.clone())
-            }
+            _ if matches!(spec.shape, Shape::Trip | Shape::Raise) => Self::Kept(spec.clone()),
             (0 | 1, _) => Self::Renamed(Spec { is_renamed: true, ..spec.clone() }),
             (2, Some(new)) => Self::Retimed(spec.clone(), new),
             (3, _) => Self::Removed(spec.clone()),
@@ -65,8 +63,9 @@ fn draw_edits(rng: &mut Rng, specs: &[Spec], roaming: bool) -> (Vec<Edit>, Rules
     loop {
         let mut edits: Vec<_> = specs.iter().map(|spec| Edit::draw(rng, spec)).collect();
         let added = (10..rng.u32(10..13)).map(|number| spec::draw_one(rng, number, roaming));
-        // The judge takes all members with one key for one group.
-        edits.extend(added.filter(|spec| !matches!(spec.shape, Shape::Gathered { .. })).map(Edit::Added));
+        // The judge takes all members with one key for one group, so only one file may gather them.
+        let gathers = |spec: &Spec| matches!(spec.shape, Shape::Gathered { .. });
+        edits.extend(added.filter(|spec| !gathers(spec) || !specs.iter().any(gathers)).map(Edit::Added));
         let next: Vec<_> = edits.iter().filter_map(Edit::next).collect();
         let alarms: Vec<_> = specs.iter().chain(&next).filter_map(Spec::alarm).collect();
         let loops = specs.iter().chain(&next).any(|spec| spec.alarm().is_some() && alarms.contains(&spec.a));
@@ -144,6 +143,11 @@ fn trial(seed: u64, tally: &mut Tally) {
     }
     if let Some((edits, new)) = edits {
         let times = replace(&mut trial, &rules, new, &all);
+        let regathers = |edit: &Edit| {
+            !matches!(edit, Edit::Kept(_))
+                && edit.clone().eras(times).iter().any(|it| matches!(it.shape, Shape::Gathered { .. }))
+        };
+        *tally.entry("edits of groups").or_default() += edits.iter().filter(|edit| regathers(edit)).count();
         specs = edits.into_iter().flat_map(|edit| edit.eras(times)).collect();
         *tally.entry("edits").or_default() += 1;
     }
@@ -180,6 +184,6 @@ fn every_rule_holds_for_every_source_of_turns() {
     // Fewer seeds, chosen to look into a failure, need not reach every check.
     if crate::seeds().count() >= 40 {
         assert!(tally.values().all(|&count| count > 0));
-        assert!(tally.len() >= 22, "some check was never made");
+        assert_eq!(tally.len(), 25, "some check was never made, or is not counted here");
     }
 }

@@ -31,7 +31,9 @@ fn acknowledged_writes_survive_crashes_at_any_call() {
 
 #[test]
 fn corruption_leaves_only_states_that_a_shard_really_had() {
-    let rolled_back: usize = seeds().map(|seed| World::new(seed, true).run().rolled_back).sum();
+    let totals: Vec<_> = seeds().map(|seed| World::new(seed, true).run()).collect();
+    let rolled_back: usize = totals.iter().map(|it| it.rolled_back).sum();
+    assert!(totals.iter().any(|it| it.marked > 0), "no meta ever had to be marked");
     assert!(rolled_back > seeds().count() / 2, "the corruption hardly ever hit anything");
 }
 
@@ -77,6 +79,7 @@ struct History {
 struct Totals {
     acknowledged: usize,
     rolled_back: usize,
+    marked: usize,
 }
 
 struct World {
@@ -84,6 +87,8 @@ struct World {
     rng: Rng,
     corrupting: bool,
     corrupted: bool,
+    /// A start has crashed since the corruption, perhaps after it had marked a shard.
+    was_interrupted: bool,
     disk: SimulatedDisk,
     shards: BTreeMap<ShardId, History>,
     term: u64,
@@ -107,6 +112,7 @@ impl World {
             rng: Rng::with_seed(seed),
             corrupting,
             corrupted: false,
+            was_interrupted: false,
             disk: SimulatedDisk::default(),
             shards: (0..3).map(ShardId).map(|shard| (shard, History::from(empty(shard)))).collect(),
             term: 0,
@@ -165,7 +171,8 @@ impl World {
     }
 
     fn recover(&mut self) -> Result<Log, DiskError> {
-        let (log, found, damage) = open(&self.disk, SEGMENT_BYTES)?;
+        let (log, found, damage) =
+            open(&self.disk, SEGMENT_BYTES).inspect_err(|_| self.was_interrupted = self.corrupted)?;
         let seed = self.seed;
         assert!(self.corrupted || damage.is_empty(), "seed {seed}: a crash was reported as {damage:?}");
         for (&shard, history) in &mut self.shards {
@@ -173,6 +180,7 @@ impl World {
             // It promises nothing.
             let found = StoredShard { stash: Vec::new(), ..found };
             if damage.iter().any(|it| matches!(it, Damage::Records { shard: which, .. } if *which == shard)) {
+                self.totals.marked += usize::from(history.states.iter().all(|it| !it.stored.meta.is_empty()));
                 history
                     .states
                     .iter_mut()
@@ -180,9 +188,8 @@ impl World {
             }
             let current = &history.states[history.acknowledged..];
             if !current.iter().any(|state| state.explains(&found)) {
-                // Some random bytes pass for a replica's meta, and are marked.
                 let had = |state: &State| {
-                    let is_marked = found.meta == mark_damaged(&state.stored.meta);
+                    let is_marked = self.was_interrupted && found.meta == mark_damaged(&state.stored.meta);
                     let meta = if is_marked { &state.stored.meta } else { &found.meta };
                     state.explains(&StoredShard { meta: meta.clone(), ..found.clone() })
                 };
@@ -193,7 +200,7 @@ impl World {
             }
             *history = History::from(found);
         }
-        self.corrupted = false;
+        (self.corrupted, self.was_interrupted) = (false, false);
         Ok(log)
     }
 
@@ -236,7 +243,10 @@ impl World {
                 Request::Compact(snapshot)
             }
             12..20 => {
-                state.stored.meta = bytes.into();
+                // A replica's own begins with its epoch. Other bytes could not take the mark of damage.
+                let epoch = [self.term as u8 | 0x80, (self.term >> 7) as u8 & 0x7f];
+                state.stored.meta = [&epoch[..], &[0; 32], &bytes].concat().into();
+                assert_ne!(mark_damaged(&state.stored.meta), state.stored.meta);
                 numbered(Write::Meta(state.stored.meta.clone()))
             }
             kind => {

@@ -156,8 +156,15 @@ fn a_lost_command_is_not_repeated_once_another_shard_has_closed_its_rule() {
     }) {
         let mut site = Site::new(rule);
         assert!(site.passes(0, &Permit::default()));
-        site.run(0, &[later("drive", 100, 0, &[Step::Command])]);
-        (1..=closings).for_each(|machine| site.run(machine, &[later("revoke", 250, 200, &[])]));
+        for machine in 0..=closings {
+            let step = if machine == 0 {
+                later("drive", 100, 0, &[Step::Command])
+            } else {
+                later("revoke", 250, 200, &[])
+            };
+            site.sim.send(site.at[machine], &Chat { steps: vec![step] }, control(20));
+        }
+        site.sim.run_for(millis(20));
         let cut = site.sim.world().partition((0..3).map(node).collect::<Vec<Peer>>());
         site.sim.run_for(millis(180));
         killed.into_iter().for_each(|killed| site.sim.world().kill(node(killed)));

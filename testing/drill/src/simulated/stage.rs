@@ -31,6 +31,8 @@ const PATIENCE: Span = Span::secs(30);
 /// From when all are ready to the start of the warm-up.
 const LEAD: Span = Span::millis(300);
 const IDLE: Span = Span::secs(2);
+/// Only traffic at this rate excuses a node that never sleeps.
+const FLOOD_PER_S: f64 = 1e5;
 /// A corrupt log loses up to this many entries.
 const CORRUPT_ENTRIES_MAX: usize = 50;
 
@@ -166,6 +168,7 @@ impl Stage {
             meters: Meters::default(),
             rng: Rng::with_seed(scenario.seed),
         };
+        stage.world.expects_floods = scenario.traffic.iter().any(|traffic| traffic.rate >= FLOOD_PER_S);
         let (weather, copy, clock) = (stage.weather.clone(), scenario.clone(), true_clock.clone());
         stage
             .world
