@@ -7,7 +7,7 @@
 //!
 //! Raised threads can starve the kernel's own, which finish syncs, and stops that wait for those would keep them
 //! raised. So while a stop's sync is overdue, only the [watchdog](crate::watchdog) raises the thread. Where
-//! [every sync needs them](crate::device), no thread is raised at all.
+//! [every sync needs them](crate::device), only a node that has its host to itself raises any.
 //!
 //! The watcher has no keys. It raises for a datagram that names a session in which the I/O thread has lately
 //! opened one, and a forgery makes it forget that session.
@@ -91,10 +91,6 @@ impl Boost {
         let _ = self.watcher.take().map(thread::JoinHandle::join);
         // So that nobody rings for it.
         self.shared.raised.store(true, Relaxed);
-    }
-
-    pub(crate) fn is_on(&self) -> bool {
-        self.watcher.is_some()
     }
 
     /// The I/O thread has opened a datagram of this session, or has failed to.

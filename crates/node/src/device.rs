@@ -1,8 +1,9 @@
-//! What kind of disk a directory is on.
+//! What kind of disk a directory is on, and who else uses the host.
 
-use std::{fs, os::unix::fs::MetadataExt, path::Path};
+use std::{fs, net::SocketAddr, os::unix::fs::MetadataExt, path::Path};
 
 use rustix::fs::{major, minor, statfs};
+use tidegate_proto::NodeId;
 
 /// The magic numbers of NFS, FUSE, Btrfs, ZFS, Ceph, CIFS, SMB2, 9P and bcachefs.
 const THREADED_FILE_SYSTEMS: [u32; 9] = [
@@ -35,9 +36,22 @@ fn is_threaded(device: &Path, file_system: u32) -> bool {
     device.to_string_lossy().contains("/virtual/block/") || THREADED_FILE_SYSTEMS.contains(&file_system)
 }
 
+/// Whether another node has this one's host, as far as their addresses show.
+pub(crate) fn shares_host(id: NodeId, nodes: &[SocketAddr]) -> bool {
+    let own = nodes[id.0 as usize].ip();
+    nodes.iter().filter(|node| node.ip() == own || node.ip().is_loopback() && own.is_loopback()).count() > 1
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn nodes_share_a_host_by_address_or_by_loopback() {
+        let nodes = ["10.0.0.1:1", "10.0.0.1:4", "10.0.0.2:1", "127.0.0.1:1", "127.0.0.2:1"];
+        let nodes = nodes.map(|address| address.parse().unwrap());
+        assert_eq!([0, 2, 3].map(|id| shares_host(NodeId(id), &nodes)), [true, false, true]);
+    }
 
     #[test]
     fn stacked_devices_and_network_file_systems_need_threads_and_plain_disks_do_not() {

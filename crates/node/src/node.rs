@@ -87,8 +87,12 @@ impl Starting {
         address.set_ip(listen.unwrap_or(address.ip()));
         let disk_faults = faults.as_ref().map(|faults| faults.open_disk());
         let mut wire = Wire::bind(link, |lane| lane_address(address, lane), &cluster, faults)?;
-        if crate::device::syncs_need_threads(&data_dir) {
-            tracing::info!("the disk syncs through other threads, so none is raised to real time for a stop");
+        if crate::device::syncs_need_threads(&data_dir)
+            && crate::device::shares_host(id, &wire.link.network().nodes)
+        {
+            tracing::info!(
+                "the disk syncs through other threads, and several nodes here would starve them, so none is raised to real time for a stop"
+            );
             wire.boost.switch_off();
         }
 
@@ -128,7 +132,7 @@ impl Starting {
         let Self { id, node, wire, opening, readings, damaged, data_dir } = self;
         let (sender, notices) = mpsc::channel();
         let inbox = Inbox { notices: sender, alarm: wire.alarm.clone() };
-        let (disk_inbox, may_raise) = (inbox.clone(), wire.boost.is_on());
+        let (disk_inbox, may_raise) = (inbox.clone(), !crate::device::syncs_need_threads(&data_dir));
         let report = move |event| {
             let (lane, notice) = Notice::of_disk(event);
             if matches!(notice, Notice::Synced(..)) {

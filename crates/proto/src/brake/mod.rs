@@ -32,6 +32,9 @@ pub const COMMAND_LIFE_MAX: Span = Span::secs(10);
 pub(crate) const GO_SAFE: Kind = Kind(name_hash("tidegate/go-safe"));
 /// A gateway's request for a default stop. Its payload is the endpoint and the stop's kind.
 pub(crate) const DEFAULT_STOP: Kind = Kind(name_hash("tidegate/default-stop"));
+/// A default stop's machine has braked already. One late stop brings one from each of its machines, so they wait this
+/// long for a repeat or a takeover, or they would keep a slow cluster slow.
+pub(crate) const DEFAULT_STOP_PATIENCE: Span = Span::millis(100);
 /// Default stops have a sender of their own, so that they wait behind nothing. To rules it is nobody.
 pub(crate) const DEFAULT_STOP_SENDER: u32 = u32::MAX >> 1;
 /// An ordinary command. Its payload starts with a [`Mark`] and the true kind.

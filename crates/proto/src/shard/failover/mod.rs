@@ -24,6 +24,7 @@ use self::{pickup::Pickup, view::LogProgress};
 use super::feed::IDLE_HEARTBEAT;
 use crate::{
     Instant, NodeId, Position, Role, Span,
+    brake::{DEFAULT_STOP, DEFAULT_STOP_PATIENCE},
     net::{
         Step,
         frame::{Note, Path, Receipt, Submit},
@@ -269,7 +270,7 @@ impl Failover {
             }
         }
         self.watches.push(Watch {
-            is_timed: submit.path == Path::All,
+            is_timed: submit.path == Path::All && !is_default_stop(&submit),
             submit,
             since: now,
             expires,
@@ -435,7 +436,10 @@ impl Failover {
             self.answer(view, &watch.submit, range.clone(), Some(synced));
         }
         // A node that is short of processor time waits longer, but never so long that the stop is lost.
-        let delay = view.takeover_delay().min(view.least_delay().max(watch.affords));
+        let mut delay = view.takeover_delay().min(view.least_delay().max(watch.affords));
+        if is_default_stop(&watch.submit) {
+            delay = delay.max(DEFAULT_STOP_PATIENCE);
+        }
         let in_line = self.backed_off(delay) * 6 / 10 * self.place_in_line(view);
         // Where entries are often slow, it waits until a takeover can only just be in time.
         let usual = self.pickup.longest(now).min(watch.longest_wait());
@@ -480,4 +484,8 @@ impl Failover {
     fn place_in_line(&self, view: &View) -> i64 {
         if view.is_sound && self.is_rested(view.now()) { i64::from(view.is_second) } else { 2 }
     }
+}
+
+fn is_default_stop(submit: &Submit) -> bool {
+    submit.items.iter().all(|item| item.message.kind == DEFAULT_STOP)
 }

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use super::Outbound;
 use crate::{
     Lane, Priority, Span, UpperTime,
+    brake::{DEFAULT_STOP, DEFAULT_STOP_PATIENCE},
     cache::AHEAD_MAX,
     net::{
         Net, Rank, SendBy, Step,
@@ -211,8 +212,11 @@ impl Outbound {
                 item.large = std::mem::take(&mut item.message.payload).len() as u32;
             }
             let slack = flight.message.expires() - stamp.moment.upper;
-            flight.resend_at =
-                net.now() + self.queueing + patience(net.step, stream.track.priority(), slack, round_trip);
+            let mut patience = patience(net.step, stream.track.priority(), slack, round_trip);
+            if flight.message.kind == DEFAULT_STOP {
+                patience = patience.max(DEFAULT_STOP_PATIENCE);
+            }
+            flight.resend_at = net.now() + self.queueing + patience;
             resend_at = resend_at.min(flight.resend_at);
             bytes += item.message.payload.len() + MESSAGE_OVERHEAD / 2 * (1 + item.after.len());
             items.push(item);

@@ -19,6 +19,8 @@ use tidegate_proto::Span;
 const PERIOD: Nanos = 20 * MILLISECOND;
 /// Reading every thread's statistics is dearer than waking.
 const PERIODS_PER_CENSUS: u32 = 5;
+/// No message waits for threads whose names start so, and their queueing excuses nothing.
+const BYSTANDERS: [&str; 6] = ["save-", "prep-", "room-", "tidegate-dirs", "tidegate-heap", "tidegate-boost"];
 const THREADS: &str = "/proc/self/task";
 
 pub(super) fn watch(node: u32, clock: TrueClock, sink: Arc<dyn Sink>, faults: Faults) -> io::Result<()> {
@@ -46,7 +48,7 @@ pub(super) fn watch(node: u32, clock: TrueClock, sink: Arc<dyn Sink>, faults: Fa
 /// Each thread's statistics, and how long it had waited for a processor in all when they were last read. They stay
 /// open, since finding and opening them costs several times as much as reading.
 #[derive(Default)]
-struct Queueing(BTreeMap<PathBuf, (File, Nanos)>);
+struct Queueing(BTreeMap<PathBuf, Option<(File, Nanos)>>);
 
 impl Queueing {
     /// The most that any one thread has waited since the last call.
@@ -56,9 +58,12 @@ impl Queueing {
         if fs::metadata(THREADS).is_ok_and(|threads| threads.nlink() == self.0.len() as u64 + 2) {
             return known;
         }
+        self.0.retain(|_, watched| watched.is_some());
         for thread in fs::read_dir(THREADS).into_iter().flatten().flatten() {
+            let name = fs::read_to_string(thread.path().join("comm")).unwrap_or_default();
             if let Ok(statistics) = File::open(thread.path().join("schedstat")) {
-                self.0.entry(thread.path()).or_insert((statistics, 0));
+                let matters = !BYSTANDERS.iter().any(|start| name.starts_with(start));
+                self.0.entry(thread.path()).or_insert(matters.then_some((statistics, 0)));
             }
         }
         known.max(self.read())
@@ -67,7 +72,8 @@ impl Queueing {
     /// Forgets the threads that have ended.
     fn read(&mut self) -> Nanos {
         let mut longest = 0;
-        self.0.retain(|_, (statistics, before)| {
+        self.0.retain(|_, watched| {
+            let Some((statistics, before)) = watched else { return true };
             let Some(waited) = waited(statistics) else { return false };
             longest = longest.max(waited - std::mem::replace(before, waited));
             true
