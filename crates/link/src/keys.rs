@@ -15,6 +15,7 @@ use crate::crypto::{Key, Purpose};
 
 const FILE_VERSION: u32 = 1;
 const GRANT_VERSION: u8 = 2;
+const READS: u8 = 3;
 /// A client's name and grant travel in its first datagram.
 const CLAIM_BYTES_MAX: usize = 1024;
 
@@ -64,15 +65,17 @@ pub(crate) struct Claim {
 
 impl Claim {
     /// What the key is derived from. The first version of a grant ended before `kinds`. A later part is
-    /// there only if it limits the key, so old keys stay valid, and no part can be taken off a new one.
+    /// there only if it is not the default, so old keys stay valid, and no part can be put on or taken off.
     fn encode(&self) -> Vec<u8> {
-        let Grant { priority, targets, endpoints, operator, kinds } = &self.grant;
+        let Grant { priority, targets, endpoints, operator, kinds, reads } = &self.grant;
         let first = (&self.name, priority, targets, endpoints, operator);
-        match kinds {
+        let mut bytes = match kinds {
             Kinds::All => postcard::to_stdvec(&first),
             _ => postcard::to_stdvec(&(first, GRANT_VERSION, kinds)),
         }
-        .expect("a claim is plain data")
+        .expect("a claim is plain data");
+        bytes.extend(reads.then_some(READS));
+        bytes
     }
 }
 

@@ -89,6 +89,7 @@ pub(crate) struct Engine {
     stop_written_at: Option<Instant>,
     /// The protocol's next timer, until the lazy lane has been read for it.
     unread_wake: Instant,
+    wall_clock: crate::host::WallClock,
     stop_by: Option<Instant>,
     /// What a handler did that the node cannot outlive.
     crash: Option<&'static str>,
@@ -156,6 +157,7 @@ impl Engine {
             jobs: JobCounters::default(),
             memory: MemoryWatch::start()?,
             stop_written_at: None,
+            wall_clock: Default::default(),
             unread_wake: Instant::NEVER,
             stop_by: None,
             crash: None,
@@ -225,6 +227,7 @@ impl Engine {
                 self.read(self.unread_wake);
                 now = self.wire.clock.now();
             }
+            self.wall_clock.tell(&mut self.node, now);
             self.fail_casualties(now);
             self.node.advance(now);
             self.carry_out(now)?;

@@ -1,14 +1,14 @@
-//! What a node needs to know of its host: which boot this is, and that its data directory is still there.
+//! What a node needs to know of its host: which boot this is, its wall clock, and that its data directory is still there.
 
 use std::{
     fs, io,
     os::unix::fs::MetadataExt,
     path::Path,
     sync::{LazyLock, mpsc},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
-use tidegate_proto::{Boot, Node};
+use tidegate_proto::{Boot, Instant, Node, Span};
 
 use crate::{
     Error,
@@ -31,6 +31,22 @@ pub(crate) fn tell_boot(node: &mut Node, clock: &LocalClock) {
     if let Some(id) = *HOST {
         let injected = clock.0.as_ref().map_or(0, |faults| faults.clock_offset().0);
         node.handle_boot(now, Boot { id: id ^ injected as u128, ahead: now - host });
+    }
+}
+
+/// Tells the node the time of day about once a second, in a cycle that runs anyway.
+#[derive(Default)]
+pub(crate) struct WallClock {
+    told: Option<Instant>,
+}
+
+impl WallClock {
+    pub(crate) fn tell(&mut self, node: &mut Node, now: Instant) {
+        if self.told.is_none_or(|told| now - told >= Span::secs(1)) {
+            self.told = Some(now);
+            let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+            node.handle_wall_clock(now, Span(since_1970.try_into().unwrap_or(i64::MAX)));
+        }
     }
 }
 

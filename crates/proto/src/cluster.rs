@@ -143,6 +143,9 @@ pub struct Grant {
     /// The kinds of message that it may send.
     #[serde(default)]
     pub kinds: Kinds,
+    /// Whether it may read every actor's state and the history, as an operator may.
+    #[serde(default)]
+    pub reads: bool,
 }
 
 /// Kinds of message, by name.
@@ -172,6 +175,17 @@ impl Kinds {
 
 impl Grant {
     pub fn everything() -> Self {
-        Self { priority: Priority::Safety, targets: None, endpoints: None, operator: true, kinds: Kinds::All }
+        Self {
+            priority: Priority::Safety,
+            targets: None,
+            endpoints: None,
+            operator: true,
+            kinds: Kinds::All,
+            reads: false,
+        }
+    }
+
+    pub fn may_read(&self) -> bool {
+        self.operator || self.reads
     }
 }

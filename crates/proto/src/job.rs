@@ -83,6 +83,8 @@ pub(crate) enum Task {
     ReadKeys(Term, Arc<dyn Program>, Box<Fields>),
     /// Freeing a long backlog takes longer than a stop can wait.
     Discard(Box<dyn Send>),
+    /// Makes the reply to an inquiry.
+    Read(crate::inquiry::Case, Box<dyn FnOnce() -> Blob + Send>),
 }
 
 pub(crate) enum Done {
@@ -92,6 +94,7 @@ pub(crate) enum Done {
     Discarded,
     Keys(Term, Box<Fields>),
     Transfer(Box<ChoreDone>),
+    Read(crate::inquiry::Case, Blob),
 }
 
 pub(crate) struct Batch {
@@ -251,6 +254,7 @@ impl Job {
                 fields.read(&*program);
                 Done::Keys(term, fields)
             }
+            Task::Read(case, read) => Done::Read(case, read()),
             Task::Discard(garbage) => {
                 drop(garbage);
                 Done::Discarded

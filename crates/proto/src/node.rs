@@ -157,6 +157,11 @@ impl Node {
         }
     }
 
+    /// The wall clock only dates the history. Until it is told, a node dates by its own.
+    pub fn handle_wall_clock(&mut self, now: Instant, since_1970: Span) {
+        self.host.observer.set_wall_clock(now, since_1970);
+    }
+
     /// Tries the program on the stored data, before the node runs. Gives the first reason for which it should not.
     pub fn examine(&mut self) -> Option<Misfit> {
         let held = self.shards.iter_mut().filter(|shard| shard.is_member(&self.host));

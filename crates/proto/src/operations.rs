@@ -101,6 +101,11 @@ pub(crate) enum Operation {
         build: crate::shard::Build,
         asks: bool,
     },
+    Inquiry(crate::inquiry::Inquiry),
+    Response {
+        attempt: u64,
+        response: crate::inquiry::Response,
+    },
 }
 
 /// A node that is not in a client's cluster file.

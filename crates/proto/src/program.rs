@@ -58,6 +58,16 @@ pub trait Program: Send + Sync {
         saved: &[u8],
     ) -> Result<Box<dyn Live>, String>;
 
+    /// What people call a kind.
+    fn kind_name(&self, _kind: Kind) -> Option<&str> {
+        None
+    }
+
+    /// A message as people read it. It is never asked on the node's own thread.
+    fn show(&self, _kind: Kind, _payload: &[u8]) -> Option<crate::inquiry::Shown> {
+        None
+    }
+
     /// The types that it stores. Nodes that differ in this do not all run turns.
     fn manifest(&self) -> &Manifest {
         Manifest::NONE
@@ -85,6 +95,11 @@ pub trait Live: Send {
     /// Likewise, given what it was loaded from or last saved as. The same bytes need no second check.
     fn save_after(&self, _saved: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
         self.save(out)
+    }
+
+    /// The state as JSON.
+    fn show(&self) -> Result<String, String> {
+        Err("this program cannot show its states".into())
     }
 }
 

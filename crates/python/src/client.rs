@@ -16,7 +16,9 @@ use tidegate::{
 
 use crate::{
     encode::encode,
-    errors, value_error,
+    errors,
+    history::{History, read_error},
+    value_error,
     values::{Command, Report, Terms},
     wait::Wait,
 };
@@ -35,7 +37,7 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    fn check_open(&self) -> PyResult<()> {
+    pub(crate) fn check_open(&self) -> PyResult<()> {
         if self.open.0.is_closed() { Err(closed()) } else { Ok(()) }
     }
 
@@ -44,7 +46,7 @@ impl Shared {
     }
 
     /// A wait that ends with the connection at the latest.
-    fn wait<T, F>(self: &Arc<Self>, work: impl FnOnce(Arc<Self>) -> F) -> Wait
+    pub(crate) fn wait<T, F>(self: &Arc<Self>, work: impl FnOnce(Arc<Self>) -> F) -> Wait
     where
         T: for<'py> IntoPyObject<'py> + Send + 'static,
         F: Future<Output = PyResult<T>> + Send + 'static,
@@ -113,6 +115,24 @@ impl Connection {
             attachment.attached().await.map_err(|why| shared.detached(why))?;
             Ok(Endpoint { shared, attachment: Arc::new(attachment.into()) })
         }))
+    }
+
+    fn inspect(&self, actor: String) -> PyResult<Wait> {
+        self.0.check_open()?;
+        Ok(self.0.wait(|shared| async move {
+            serde_json::to_string(&shared.client.inspect(&actor).await.map_err(read_error)?)
+                .map_err(value_error)
+        }))
+    }
+
+    fn history(
+        &self,
+        filter: (Option<String>, Option<f64>, Option<f64>),
+        cursor: &str,
+        follow: bool,
+    ) -> PyResult<History> {
+        self.0.check_open()?;
+        History::new(&self.0, filter, cursor, follow)
     }
 
     fn flush(&self) -> Wait {

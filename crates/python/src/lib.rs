@@ -6,6 +6,7 @@
 
 mod client;
 mod encode;
+mod history;
 mod values;
 mod wait;
 
@@ -16,6 +17,7 @@ mod errors {
     pyo3::import_exception!(tidegate._errors, Closed);
     pyo3::import_exception!(tidegate._errors, ConnectError);
     pyo3::import_exception!(tidegate._errors, Detached);
+    pyo3::import_exception!(tidegate._errors, Forbidden);
     pyo3::import_exception!(tidegate._errors, NotDelivered);
     pyo3::import_exception!(tidegate._errors, Unanswered);
     pyo3::import_exception!(tidegate._errors, UnknownName);
@@ -31,6 +33,7 @@ mod _native {
     use crate::{
         client::{Connection, Endpoint, Sender, Ticket, connect},
         encode::encode,
+        history::History,
         values::{Command, Report, Terms},
         wait::{Bell, Wait},
     };

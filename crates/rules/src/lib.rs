@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 
 pub use catalogue::{ActorTypeInfo, Catalogue, KeyType, KindInfo};
 use tidegate_proto::{
-    Cluster,
+    Cluster, Kind, name_hash,
     rules::{Form, Role, Rule, RuleId, Rules},
 };
 
@@ -73,9 +73,22 @@ pub fn compile(text: &str, cluster: &Cluster, catalogue: &Catalogue) -> Result<C
     };
     let mut plain_words: Vec<_> =
         drafts.iter().map(say).chain(trips.iter().map(|it| it.words.clone())).collect();
+    let recorded = recorded(&source, &names)?;
+    plain_words.extend(recorded.iter().map(|(_, words)| words.clone()));
     plain_words.sort_by_key(|words| words.line);
     let rules = Rules::from(drafts.into_iter().map(finish).collect::<Vec<_>>()).forgetting(forgotten);
+    let rules = rules.recording(recorded.into_iter().map(|(kind, _)| kind).collect());
     Ok(Compiled { rules: rules.with_trips(trips.into_iter().flat_map(|it| it.specs).collect()), plain_words })
+}
+
+/// The kinds that `history` names.
+fn recorded(source: &Source<'_>, names: &Names<'_>) -> Result<Vec<(Kind, PlainWords)>, Error> {
+    let read = |item: Value<'_>| {
+        let name = &names.kind(item)?.name;
+        let text = format!("The history has every {name}, with its outcome.");
+        Ok((Kind(name_hash(name)), PlainWords { rule: "history".into(), line: item.line(), text }))
+    };
+    source.root().items("history")?.into_iter().map(read).collect()
 }
 
 /// Such a name cannot be a rule's too, or an old `forget` would take the protection from a later edit.
@@ -95,7 +108,7 @@ fn forgotten(source: &Source<'_>, drafts: &[Draft<'_>]) -> Result<Vec<String>, E
 
 fn read<'a>(source: &Source<'_>, names: &Names<'a>) -> Result<(Vec<Draft<'a>>, Vec<trips::Declared>), Error> {
     let root = source.root();
-    root.allow(&[&["synchronizer", "forget"]])?;
+    root.allow(&[&["synchronizer", "forget", "history"]])?;
     let (mut drafts, mut trips) = (Vec::new(), Vec::new());
     for value in root.items("synchronizer")? {
         let table = value.table("a synchronizer")?;

@@ -5,14 +5,14 @@ use std::{any::Any, sync::Arc};
 use rustc_hash::FxHashMap;
 use tidegate_proto::{
     ActorId, ActorType, FOR_MEMBER, HandlerSpec, JOINED, Kind, Live, Manifest, Part, Pool, Program, Purpose,
-    SAFETY_BYTES_MAX, name_hash,
+    SAFETY_BYTES_MAX, inquiry::Shown, name_hash,
 };
 
 use crate::{
     Actor, ActorDef, Catalogue, Directory, KindInfo, Layout, Message,
     actor::{AnyDef, UNANSWERED, World},
     directory::{actors_of, type_in, type_of},
-    payload::Format,
+    payload::{self, Format},
 };
 
 /// The runtime's own kinds.
@@ -189,6 +189,20 @@ struct Bound {
 impl Program for Bound {
     fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    fn kind_name(&self, kind: Kind) -> Option<&str> {
+        let reserved =
+            RESERVED.iter().position(|&own| own == kind).map(|at| ["unanswered", "joined", "broadcast"][at]);
+        self.kinds.get(&kind).map(|info| &*info.name).or(reserved)
+    }
+
+    fn show(&self, kind: Kind, payload: &[u8]) -> Option<Shown> {
+        let typed =
+            self.kinds.get(&kind).and_then(|info| Some((info.name.clone(), info.to_json(payload).ok()?)));
+        let (kind, json) =
+            typed.or_else(|| payload::json(payload).map(|(kind, json)| (kind, json.get().into())))?;
+        Some(Shown { kind, json: Some(json) })
     }
 
     fn was_readable(&self, part: Part, saved: &[u8]) -> bool {

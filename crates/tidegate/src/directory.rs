@@ -83,6 +83,16 @@ impl Directory {
         self.actors.get(name).copied().ok_or_else(|| Unknown::new("actor", name))
     }
 
+    /// Likewise, or a spawned one by its shard and slot: `@3.17`, or `job@3.17` as an [`Addr`] prints.
+    pub(crate) fn any_actor(&self, name: &str) -> Result<ActorId, Unknown> {
+        let numbered = || {
+            let (shard, slot) = name.split_once('@')?.1.split_once('.')?;
+            let id = ActorId { shard: ShardId(shard.parse().ok()?), slot: slot.parse().ok()? };
+            self.cluster.shard(id.shard).map(|_| id)
+        };
+        self.actor(name).or_else(|unknown| numbered().ok_or(unknown))
+    }
+
     /// The actor's typed address, if the cluster file lists it as an `A`.
     pub fn typed<A: Actor>(&self, id: ActorId) -> Option<Addr<A>> {
         (self.spec(id)?.actor_type == type_of::<A>()).then_some(Addr::assume(id))

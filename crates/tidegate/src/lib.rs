@@ -5,7 +5,7 @@
 //! | write actors | [`Actor`], [`Handle`], [`HandleSafety`], [`Context`], [`Turn`] |
 //! | make them a node binary | [`App`], [`main`] |
 //! | send from outside, or stand for equipment | [`Client`], [`Attachment`] |
-//! | see into a running cluster | [`observe`] |
+//! | see into a running cluster | [`observe`], [`Client::inspect`], [`history`] |
 //! | test on virtual time | [`testing`] |
 //! | describe a cluster in code, or embed a node | [`layout`], [`Deployment`] |
 //!
@@ -46,6 +46,7 @@ mod directory;
 mod file_error;
 #[cfg(feature = "cli")]
 mod heap;
+pub mod history;
 mod keys;
 pub mod layout;
 mod message;
@@ -68,7 +69,7 @@ pub use actor::{
 pub use address::{Addr, Endpoint, Group, Recipient, Set, via};
 pub use app::{App, AppError};
 pub use catalogue::{ActorInfo, Catalogue, HandlerInfo, KindInfo};
-pub use client::{AskError, Attachment, Broadcast, Client, Detached, Disconnected, Sender, Sent};
+pub use client::{AskError, Attachment, Broadcast, Client, Detached, Disconnected, ReadError, Sender, Sent};
 #[cfg(feature = "cli")]
 pub use commands::main;
 pub use deployment::{Deployment, Error};

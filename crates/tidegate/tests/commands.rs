@@ -2,6 +2,8 @@
 
 #[path = "commands/guarding.rs"]
 mod guarding;
+#[path = "commands/looking_back.rs"]
+mod looking_back;
 #[path = "api/ports.rs"]
 mod ports;
 #[path = "api/releases.rs"]
@@ -26,6 +28,7 @@ use std::{
 
 use guarding::*;
 use libtest_mimic::{Arguments, Trial};
+use looking_back::*;
 use rustix::process::{Pid, Signal, kill_process};
 use seeing::*;
 use terminal::{Crane, Note, Notes, Query, lift, locked};
@@ -38,7 +41,10 @@ fn main() -> ExitCode {
     if let Ok(name) = env::var(AS_BINARY) {
         let usual = || terminal::app().starter(terminal::ENTRIES, terminal::RULES);
         return tidegate::main(
-            guarding::app(&name).or_else(|| releases::release(&name)).unwrap_or_else(usual),
+            guarding::app(&name)
+                .or_else(|| looking_back::app(&name))
+                .or_else(|| releases::release(&name))
+                .unwrap_or_else(usual),
         );
     }
     macro_rules! trials {
@@ -68,6 +74,10 @@ fn main() -> ExitCode {
         a_shard_goes_on_without_a_lost_node_only_when_told_what_that_risks,
         two_empty_directories_wait_for_their_data_or_for_an_operator,
         a_drain_sees_the_shards_that_another_zone_has_moved_to_the_node,
+        inspect_shows_all_that_a_shard_has_of_an_actor,
+        reading_needs_the_right_and_bad_input_changes_nothing,
+        a_stop_a_withheld_lift_and_a_resume_are_told_after_a_rolling_restart,
+        a_follower_that_is_killed_three_times_has_every_event_once_and_in_order,
         rules_are_replaced_while_running,
         a_program_is_upgraded_under_load_while_nodes_are_killed,
         a_refused_start_changes_no_file,
@@ -80,14 +90,20 @@ fn main() -> ExitCode {
 /// A directory in which `init` has run.
 struct Site {
     directory: tempfile::TempDir,
+    /// Which of its programs this binary is there.
+    program: &'static str,
     port: u16,
     _ports: fs::File,
 }
 
 impl Site {
     fn new() -> Self {
+        Self::of("terminal")
+    }
+
+    fn of(program: &'static str) -> Self {
         let (port, _ports) = ports::reserve(12);
-        let site = Self { directory: tempfile::tempdir().unwrap(), port, _ports };
+        let site = Self { directory: tempfile::tempdir().unwrap(), program, port, _ports };
         site.run(&format!("init --port {port}")).unwrap();
         site
     }
@@ -98,7 +114,7 @@ impl Site {
 
     fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env::current_exe().unwrap());
-        command.env(AS_BINARY, "1").current_dir(&self.directory).args(line.split(' '));
+        command.env(AS_BINARY, self.program).current_dir(&self.directory).args(line.split(' '));
         command
     }
 

@@ -7,8 +7,9 @@
 This module blocks. `tidegate.aio` has the same classes for asyncio.
 """
 
-from ._blocking import Broadcast, Client, Endpoint, Sender, Sent, connect
-from ._errors import Closed, ConnectError, Detached, Error, NotDelivered, Unanswered, UnknownName
+from ._blocking import Broadcast, Client, Endpoint, History, Sender, Sent, connect
+from ._errors import Closed, ConnectError, Detached, Error, Forbidden, NotDelivered, Unanswered, UnknownName
+from ._history import Event
 from ._native import Command, Report, Terms
 from ._sending import Member
 from ._signals import GoSafe, Silence, Trip
@@ -22,7 +23,10 @@ __all__ = [
     "Detached",
     "Endpoint",
     "Error",
+    "Event",
+    "Forbidden",
     "GoSafe",
+    "History",
     "Member",
     "NotDelivered",
     "Report",

@@ -2,7 +2,12 @@
 
 from __future__ import annotations
 
+import json
+from datetime import datetime
+from typing import Any
+
 from . import _native
+from ._history import Event, HistoryBase
 from ._native import Command, Report, Terms
 from ._process import FilePath, start_connecting
 from ._sending import ClientBase, SenderBase
@@ -79,6 +84,23 @@ class Endpoint:
         return self.next()
 
 
+class History(HistoryBase):
+    """Events, in order for each actor. Iterating ends at the present, unless it follows."""
+
+    def next(self, *, timeout_ms: float | None = None) -> Event | None:
+        """`None` at the end. Raises `Forbidden` or `TimeoutError`."""
+        event: Event | None = json.loads(self._history.next().block(timeout_ms))
+        return event
+
+    def __iter__(self) -> History:
+        return self
+
+    def __next__(self) -> Event:
+        if (event := self.next()) is None:
+            raise StopIteration
+        return event
+
+
 class Sender(SenderBase[Sent, Broadcast]):
     """Its messages to any one actor are delivered in the order of sending."""
 
@@ -112,6 +134,23 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         Returns when every actor that may send to it sends here. Raises `Detached` or `TimeoutError`.
         """
         return Endpoint(self._connection.attach(endpoint, silence_after_ms).block(timeout_ms))
+
+    def history(
+        self,
+        *,
+        actor: str | None = None,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        cursor: str = "",
+        follow: bool = False,
+    ) -> History:
+        """The events after a cursor. The key must be an operator's, or have been issued with `--read`."""
+        return History(self._connection, actor=actor, since=since, until=until, cursor=cursor, follow=follow)
+
+    def inspect(self, actor: str) -> dict[str, Any]:
+        """What `tidegate inspect --json` prints. Raises `Forbidden` or `Unanswered`."""
+        found: dict[str, Any] = json.loads(self._connection.inspect(actor).block())
+        return found
 
     def close(self) -> None:
         """Waits until every send is accepted or has an outcome. Then whatever still waits raises `Closed`."""

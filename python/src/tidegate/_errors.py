@@ -23,6 +23,10 @@ class Detached(Error):
     """Another client has attached as this endpoint, or the key does not allow it."""
 
 
+class Forbidden(Error):
+    """The key may not read states or the history."""
+
+
 class NotDelivered(Error):
     """A question was refused or missed."""
 
@@ -36,4 +40,4 @@ class NotDelivered(Error):
 
 
 class Unanswered(Error):
-    """A question may have been handled, but no answer came by the deadline."""
+    """A question may have been handled, but no answer came by the deadline. Or no replica answered `inspect`."""

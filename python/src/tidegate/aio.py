@@ -9,14 +9,19 @@ Sending is a plain call. Cancelling a wait neither cancels a message nor loses a
 
 from __future__ import annotations
 
+import json
+from datetime import datetime
+from typing import Any
+
 from . import _native
+from ._history import Event, HistoryBase
 from ._loop import finish
 from ._native import Command, Report, Terms
 from ._process import FilePath, start_connecting
 from ._sending import ClientBase, SenderBase
 from ._signals import Silence, signal_of
 
-__all__ = ["Broadcast", "Client", "Endpoint", "Sender", "Sent", "connect"]
+__all__ = ["Broadcast", "Client", "Endpoint", "History", "Sender", "Sent", "connect"]
 
 
 class Sent:
@@ -71,6 +76,20 @@ class Endpoint:
         return await self.next()
 
 
+class History(HistoryBase):
+    async def next(self) -> Event | None:
+        event: Event | None = json.loads(await finish(self._history.next()))
+        return event
+
+    def __aiter__(self) -> History:
+        return self
+
+    async def __anext__(self) -> Event:
+        if (event := await self.next()) is None:
+            raise StopAsyncIteration
+        return event
+
+
 class Sender(SenderBase[Sent, Broadcast]):
     _sent = Sent
     _broadcast = Broadcast
@@ -88,6 +107,21 @@ class Client(ClientBase[Sent, Broadcast], Sender):
 
     async def attach(self, endpoint: str, *, silence_after_ms: float | None = None) -> Endpoint:
         return Endpoint(await finish(self._connection.attach(endpoint, silence_after_ms)))
+
+    def history(
+        self,
+        *,
+        actor: str | None = None,
+        since: datetime | None = None,
+        until: datetime | None = None,
+        cursor: str = "",
+        follow: bool = False,
+    ) -> History:
+        return History(self._connection, actor=actor, since=since, until=until, cursor=cursor, follow=follow)
+
+    async def inspect(self, actor: str) -> dict[str, Any]:
+        found: dict[str, Any] = json.loads(await finish(self._connection.inspect(actor)))
+        return found
 
     async def close(self) -> None:
         try:

@@ -22,6 +22,7 @@ use crate::{
     Outcome, Peer, Priority, Reason, Report, Seating, SetId, ShardId, Signal, Span, Terms, Ticket, Timeline,
     Together, Transmit,
     brake::{DEFAULT_STOP, DEFAULT_STOP_SENDER, gate::DEFAULT_STOP_DEADLINE},
+    inquiry::{Asker, Freshness, NoReply, Reply, Topic},
     net::{
         Net, Step, download,
         frame::{Download, Frame},
@@ -52,6 +53,7 @@ pub struct Client {
     rolls: BTreeMap<SetId, Roll>,
     seatings: VecDeque<(NodeId, Seating)>,
     answers: VecDeque<(NodeId, Answer)>,
+    asker: Asker,
     census: Census,
     is_closed: bool,
 }
@@ -77,6 +79,7 @@ impl Client {
             events: Events::default(),
             seatings: VecDeque::new(),
             answers: VecDeque::new(),
+            asker: Asker::default(),
             census: Census::new(),
             is_closed: false,
         }
@@ -185,6 +188,16 @@ impl Client {
         self.answers.pop_front()
     }
 
+    /// Asks a shard about its committed state until it has answered, or a few seconds have passed.
+    pub fn inquire(&mut self, shard: ShardId, topic: Topic, freshness: Freshness) -> u64 {
+        self.asker.open(shard, topic, freshness)
+    }
+
+    /// The result of an [inquiry](Self::inquire), with its number.
+    pub fn poll_reply(&mut self) -> Option<(u64, Result<Reply, NoReply>)> {
+        self.asker.poll()
+    }
+
     /// Hands over what is next for `to`; only this makes a command `Delivered`. A sender gets only commands.
     pub fn take_signal(&mut self, now: Instant, to: Address) -> Option<Signal> {
         self.net.set_now(now);
@@ -257,6 +270,7 @@ impl Client {
             self.contacts.tick(&mut self.net, self.endpoints.shards());
             self.renew_rolls();
             self.take_census();
+            self.asker.tick(&mut self.net);
             self.events.failed_stops.tell(&mut self.net);
         }
         self.net.flush(self.net.step.on_tick);
@@ -293,6 +307,7 @@ impl Client {
         let rests = !self.contacts.needs_ticks()
             && !self.endpoints.needs_ticks()
             && self.commands.is_idle()
+            && self.asker.is_idle()
             && self.net.is_idle()
             && self.has_reached_all()
             && self.outbound.unsettled().next().is_none();
@@ -355,11 +370,13 @@ impl Client {
                     self.answers.push_back((node, answer));
                 }
             }
-            Frame::Operation { what, .. } => {
-                if let (Peer::Node(node), Operation::Seating(seating)) = (from, *what) {
-                    self.seatings.push_back((node, seating));
+            Frame::Operation { shard, what } => match (from, *what) {
+                (Peer::Node(node), Operation::Seating(seating)) => self.seatings.push_back((node, seating)),
+                (Peer::Node(node), Operation::Response { attempt, response }) => {
+                    self.asker.handle(self.net.now(), node, shard, attempt, response)
                 }
-            }
+                _ => {}
+            },
             Frame::Fetch { what: what @ Download::Payload { stream, seq }, offset } => {
                 if let Some(flight) = self.outbound.flight(MessageId { stream: stream.at_sender(), seq }) {
                     download::serve(&mut self.net, from, what, offset, &flight.message.payload);

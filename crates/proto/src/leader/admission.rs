@@ -268,6 +268,9 @@ impl Leading<'_> {
         self.host.counters.refused[id.stream.track.priority() as usize] += u64::from(count);
         self.record(Op::Reject { stream: id.stream, count, status: status.clone() });
         self.note_rejected(id, count, message, &status);
+        let (run, sent) =
+            ((id.stream.track.priority(), count), message.map(|it| (id.stream.party.address(it.sender), it)));
+        self.with_log(|leader, log, host| leader.recorder.handle_failed(log, host, run, sent, &status));
         self.report(id.stream, id.seq..id.seq + u64::from(count), needed);
     }
 

@@ -34,6 +34,7 @@ pub(crate) struct Context<'a> {
     pub(super) log: LogWriter<'a>,
     pub(super) host: &'a mut Host,
     pub(super) traces: &'a mut Traces,
+    pub(super) recorder: &'a mut crate::history::Recorder,
     pub(super) urgency: Urgency,
 }
 

@@ -71,7 +71,12 @@ impl Leading<'_> {
             }),
             Event::Issued { line, expired } => self.on_issued(line, expired),
             Event::Unattached { line, command } => {
-                self.note_unbraked(line, &command.outgoing.message, &Status::refused(Reason::NotAttached))
+                let (command, status) = (&command.outgoing.message, &Status::refused(Reason::NotAttached));
+                self.note_unbraked(line, command, status);
+                let to = (line.endpoint, Priority::Safety);
+                self.with_log(|leader, log, host| {
+                    leader.recorder.handle_command(log, host, to, command, status)
+                });
             }
             Event::OutboxFloor { stream, floor } => self.after_commit(AfterCommit::Floor { stream, floor }),
             Event::Noticed { slot, seq } => self.schedule_soon(slot, Some(seq)),
@@ -173,6 +178,12 @@ impl Leading<'_> {
             _ => &mut self.host.counters.missed,
         };
         counts[inbound.priority as usize] += 1;
+        if !delivered {
+            let sent = Some((id.stream.party.address(message.sender), message));
+            self.with_log(|it, log, host| {
+                it.recorder.handle_failed(log, host, (inbound.priority, 1), sent, status)
+            });
+        }
         if !delivered || item.part == Part::Latch {
             self.note_decided(arrival, &item, status);
         }

@@ -224,6 +224,7 @@ pub(super) fn handle_gateway(cx: &mut Context, said: Addressed<FromGateway>) {
             let Some((_, left)) = known else { return };
             let gateway = Gateway { client: None, epoch: epoch + 1, may_owe: !clean, ..left };
             cx.log.record(Op::Line(Box::new(LineChange::Gateway { endpoint, gateway })));
+            cx.recorder.handle_gateway(&mut cx.log, cx.host, (endpoint, client), Some(clean));
             tell_gateway(cx, client, endpoint, ToGateway::Detached { epoch: Some(epoch) });
         }
         FromGateway::Here { epoch } | FromGateway::Leave { epoch, .. } if !is_attached(epoch) => {
@@ -261,6 +262,7 @@ fn attach(
         may_owe: before.is_some_and(|before| before.client.is_some() || before.may_owe),
     };
     cx.log.record(Op::Line(Box::new(LineChange::Gateway { endpoint, gateway })));
+    cx.recorder.handle_gateway(&mut cx.log, cx.host, (endpoint, client), None);
     welcome(cx, client, endpoint);
     if let Some(Gateway { client: Some(replaced), epoch, .. }) = before {
         tell_gateway(cx, replaced, endpoint, ToGateway::Detached { epoch: Some(epoch) });
@@ -345,7 +347,9 @@ fn record_report(cx: &mut Context, line: Line, numbers: std::ops::Range<u64>, st
         cx.urgency.again();
         cx.log.seal_by(cx.host.net.step.send_by(Priority::Control, Span::ZERO));
     }
-    cx.log.record(Op::Line(Box::new(LineChange::Settle { line, numbers, status })));
+    cx.log.make_room(2 * Op::OVERHEAD);
+    cx.recorder.handle_line(&mut cx.log, cx.host, (line, numbers.clone()), &status);
+    cx.log.append(Op::Line(Box::new(LineChange::Settle { line, numbers, status })));
 }
 
 fn issued(op: &mut Op) -> Option<(Line, &mut SafetyCommand)> {

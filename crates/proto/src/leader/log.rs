@@ -215,7 +215,7 @@ impl LogWriter<'_> {
         self.replica.committed()
     }
 
-    pub(super) fn open_bytes(&self) -> usize {
+    pub(crate) fn open_bytes(&self) -> usize {
         self.tail.open.bytes()
     }
 
@@ -285,7 +285,7 @@ impl LogWriter<'_> {
     }
 
     /// Applies a change and adds it to the open entry.
-    pub(super) fn append(&mut self, op: Op) {
+    pub(crate) fn append(&mut self, op: Op) {
         let (index, step, tail) = (self.index(), self.step, &mut *self.tail);
         self.state.changed_at = self.now.upper;
         tail.open.push(&op, self.state);

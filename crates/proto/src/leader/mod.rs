@@ -27,6 +27,7 @@ macro_rules! routed {
             log: $leading.tail.writer($leading.state, $leading.replica, $leading.host.net.step, $leading.now),
             host: $leading.host,
             traces: &mut $leading.leader.traces,
+            recorder: &mut $leading.leader.recorder,
             urgency: Default::default(),
         };
         let result = $call;
@@ -167,6 +168,7 @@ pub(crate) struct Leader {
     sets: Sets,
     gateways: Gateways,
     traces: Traces,
+    recorder: crate::history::Recorder,
 }
 
 /// A leader with all that it works on, at one moment.
@@ -219,6 +221,7 @@ impl Leader {
             sets: Sets::default(),
             gateways: Gateways::default(),
             traces: Traces::new(shard),
+            recorder: Default::default(),
         }
     }
 
@@ -333,6 +336,9 @@ impl Leading<'_> {
             self.tend_rules();
             self.upkeep();
         }
+        if !self.leader.recorder.is_idle() {
+            self.with_log(|leader, log, host| leader.recorder.tend(log, host));
+        }
         self.mark_arrivals();
     }
 
@@ -400,7 +406,12 @@ impl Leading<'_> {
                 self.press();
                 self.leader.unfinished = true;
             }
-            self.record(Op::Settle { first, count, status });
+            let settle = Op::Settle { first, count, status: status.clone() };
+            self.with_log(|leader, log, host| {
+                log.make_room(settle.bytes());
+                leader.recorder.handle_settled(log, host, (first, count), &status);
+                log.append(settle);
+            });
         }
     }
 }

@@ -13,11 +13,12 @@ use super::{
 use crate::{
     Address, Instant, Part, Reason,
     cache::{Prefetch, fetch},
+    history,
     job::{Batch, BatchActor, PlannedTurn, TurnEnd},
     program::Effect,
     rules::Gate,
     state::{Author, Life, Op, Provisional},
-    stream::{MessageId, Status, StreamKey},
+    stream::{Message, MessageId, Status, StreamKey},
 };
 
 /// One actor's turns in a batch, as changes.
@@ -310,6 +311,11 @@ impl Leading<'_> {
             }
             if part == Part::Latch || batch_actor.sends_stop {
                 self.finish_commands(self.leader.agenda.get(turn.item)?, author, &mut unit.ops, first_op);
+            }
+            if part == Part::Latch || history::is_recorded(&self.host.rules, &turn.cause) {
+                let (whose, age) =
+                    ((batch_actor.actor, part == Part::Latch), |it: &Message| ended.since(it.sent).most);
+                unit.ops.extend(history::note_turn(self.host, self.state, whose, &turn.cause, age));
             }
             if batch_actor.retires && effects.iter().any(|effect| matches!(effect, Effect::Retire)) {
                 unit.ops.push(Op::Life { slot, life: Life::Retire });

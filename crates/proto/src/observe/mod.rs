@@ -65,6 +65,8 @@ pub struct Observation {
 
 pub(crate) struct Observer {
     started: Instant,
+    /// How far the wall clock is ahead of the node's own.
+    wall_ahead: Span,
     pub failures: Failures,
     pub stops: StopTimes,
     pub events: Events,
@@ -75,7 +77,23 @@ pub(crate) struct Observer {
 impl Observer {
     pub(crate) fn new(started: Instant) -> Self {
         let (failures, stops, troubles, questions) = Default::default();
-        Self { started, failures, stops, events: Events::default(), troubles, questions }
+        Self {
+            started,
+            wall_ahead: Span::ZERO,
+            failures,
+            stops,
+            events: Events::default(),
+            troubles,
+            questions,
+        }
+    }
+
+    pub(crate) fn set_wall_clock(&mut self, now: Instant, since_1970: Span) {
+        self.wall_ahead = Span(since_1970.0.saturating_sub(now.0));
+    }
+
+    pub(crate) fn wall_time(&self, now: Instant) -> crate::history::WallTime {
+        now.0.saturating_add(self.wall_ahead.0) / 1000
     }
 
     /// A client has one question open at a time.

@@ -69,6 +69,11 @@ impl Cell {
         }
     }
 
+    /// In whose names an interlock is closed.
+    pub(super) fn holder_names(&self) -> impl Iterator<Item = &str> {
+        self.holders().into_iter().flat_map(Holders::names)
+    }
+
     fn holders(&self) -> Option<&Holders> {
         if let Memory::Holders(holders) = &*self.memory { Some(holders) } else { None }
     }

@@ -30,6 +30,10 @@ impl Holders {
         self.0.values().map(|hold| hold.places).sum()
     }
 
+    pub(super) fn names(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().filter(|(_, hold)| hold.places > 0).map(|(name, _)| &**name)
+    }
+
     /// The interlock may have begun to count. Each holder keeps it closed until its next `until`, as it would have.
     pub(super) fn mark_uncounted(&mut self) {
         let held = self.0.values_mut().filter(|hold| (1..UNCOUNTED).contains(&hold.places));

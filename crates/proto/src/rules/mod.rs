@@ -16,6 +16,7 @@ mod questions;
 mod replace;
 mod rule;
 mod scope;
+mod view;
 
 use std::borrow::Cow;
 
@@ -34,6 +35,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use scope::{Everywhere, Reach};
 pub use scope::{Tie, Ties};
 use serde::{Deserialize, Serialize};
+pub use view::{KeyView, RuleView};
 
 use crate::{
     ActorId, ActorType, Address, Blob, Kind, LowerTime, Moment, Priority, Program, Reason, SetId, Span,
@@ -73,6 +75,8 @@ pub struct Rules {
     /// Of the rules that are coming or going in one shard.
     phases: FxHashMap<RuleId, Phase>,
     trips: Trips,
+    /// The history has every message of these.
+    recorded: Vec<Kind>,
 }
 
 /// Leads to places in [`Rules::rules`] and [`Rule::patterns`], and to the target that is named there.
@@ -244,6 +248,16 @@ impl Mark {
 impl Rules {
     pub fn with_trips(self, trips: Trips) -> Self {
         Self { trips, ..self }
+    }
+
+    pub fn recording(self, recorded: Vec<Kind>) -> Self {
+        Self { recorded, ..self }
+    }
+
+    /// Whether the history has every message of this kind. Asked for every turn.
+    #[inline]
+    pub(crate) fn records(&self, kind: Kind) -> bool {
+        self.recorded.contains(&kind)
     }
 
     pub fn trips(&self) -> &Trips {

@@ -51,6 +51,7 @@ impl Rules {
         let trips = self.trips.iter().chain(next.trips.iter()).cloned().collect();
         let mut both: Self =
             Self::from(leaving().chain(&next.rules).cloned().collect::<Vec<_>>()).with_trips(trips);
+        both.recorded = [&self.recorded[..], &next.recorded].concat();
         both.edit.outgoing = leaving().map(|old| old.id).collect();
         both.edit.incoming = next.rules.iter().map(|new| new.id).filter(|&id| !self.has(id)).collect();
         Ok(both.forgetting([&self.edit.forgotten[..], &next.edit.forgotten].concat()))

@@ -37,7 +37,7 @@ pub(crate) fn allows(from: Peer, frame: &Frame, cluster: &Cluster) -> bool {
                 && outcomes.iter().all(|run| run.status.is_final() && is_hand_over(run))
         }
         Frame::Where(_) | Frame::RollCall { .. } | Frame::Question(_) | Frame::Census { .. } => true,
-        Frame::Operation { what, .. } => matches!(**what, Operation::Order(_)),
+        Frame::Operation { what, .. } => matches!(**what, Operation::Order(_) | Operation::Inquiry(_)),
         _ => false,
     }
 }

@@ -5,6 +5,7 @@ mod failover;
 mod feed;
 mod follow;
 mod gateways;
+mod inquiries;
 mod marks;
 mod membership;
 mod orders;
@@ -69,6 +70,9 @@ pub(crate) struct Shard {
     courier: Courier,
     answers: Answers,
     programs: Programs,
+    desk: crate::inquiry::Desk,
+    /// The record of an order that came while nobody led.
+    unlogged_order: Option<Op>,
     chores_at: Instant,
     /// When it was read from the disk, and where its log ended then.
     opened: (Instant, Position),
@@ -108,6 +112,8 @@ impl Shard {
             courier: Courier::default(),
             answers: Answers::default(),
             programs: Programs::default(),
+            desk: Default::default(),
+            unlogged_order: None,
             chores_at: now,
         };
         shard.note_logged_seats();
@@ -192,6 +198,7 @@ impl Shard {
                 }
             }
             Done::Turns(_) | Done::Crashed(_) | Done::Keys(..) | Done::Discarded => {}
+            Done::Read(case, reply) => self.handle_reply(host, case, reply),
             Done::Encoded(snapshot) => self.snapshots.encoded(snapshot),
             Done::Transfer(done) => self.handle_chore(host, *done),
         }
@@ -222,6 +229,8 @@ impl Shard {
             self.tend_snapshots(host);
             self.tend_seats(host);
             self.report_program(host);
+            self.desk.tend(host.net.now());
+            self.log_order(host);
             self.replica.others().for_each(|node| host.net.keep_fresh(node));
         }
         self.settle(host, Lane::Prompt);

@@ -1,7 +1,13 @@
 //! A replica takes an operator's orders, and answers with how its shard stands.
 
 use super::{Shard, absence::OUT_AFTER};
-use crate::{NodeId, Order, Peer, Seating, Wait, host::Host, operations::Operation, state::Op};
+use crate::{
+    NodeId, Order, Peer, Seating, Wait,
+    history::{self, Happened},
+    host::Host,
+    operations::Operation,
+    state::Op,
+};
 
 impl Shard {
     pub(super) fn handle_operation(&mut self, host: &mut Host, from: Peer, operation: Operation) {
@@ -14,10 +20,12 @@ impl Shard {
             (Peer::Node(leader), Operation::Missing(node)) => self.handle_missing(host, leader, node),
             (Peer::Node(witness), Operation::Gone(node)) => self.handle_gone(host, witness, node),
             (Peer::Node(node), Operation::Build { build, asks }) => self.hear_build(host, node, build, asks),
+            (Peer::Client(client), Operation::Inquiry(inquiry)) => self.handle_inquiry(host, client, inquiry),
             (Peer::Client(client), Operation::Order(order)) => {
-                let operator = host.permits.get(&client).is_some_and(|permit| permit.grant.operator);
-                if operator {
-                    self.obey(host, order);
+                let operator = host.permits.get(&client).filter(|permit| permit.grant.operator);
+                let (key, operator) = (operator.map(|permit| (*permit.name).into()), operator.is_some());
+                if let Some(key) = key {
+                    self.obey(host, order, history::of_shard(host, &Happened::Order { key, order }));
                 }
                 let (wait, waiting_for) = self.waiting_for(host);
                 let seating = Seating {
@@ -47,7 +55,18 @@ impl Shard {
         lost_half.map_or_else(|| self.replica.waiting_for(), |node| (Wait::Replicas, vec![node]))
     }
 
-    fn obey(&mut self, host: &mut Host, order: Order) {
+    /// The replica that comes to lead had the order too.
+    pub(super) fn log_order(&mut self, host: &mut Host) {
+        if let Some(record) = self.unlogged_order.take_if(|_| self.replica.leader().is_some()) {
+            self.record(host, record);
+        }
+    }
+
+    fn obey(&mut self, host: &mut Host, order: Order, record: Op) {
+        if matches!(order, Order::GoOnWithout { missing, .. } if self.waiting_for(host).1.contains(&missing))
+        {
+            self.unlogged_order.get_or_insert(record.clone());
+        }
         // A roll call would not find the shard anywhere else.
         let is_near = |node| host.net.cluster.nodes_near(self.id).contains(&node);
         match order {
@@ -64,6 +83,7 @@ impl Shard {
                 let mut wishes = self.wishes();
                 wishes.obey(order);
                 if wishes != self.wishes() {
+                    self.leading(host).into_iter().for_each(|mut leading| leading.record(record.clone()));
                     self.record(host, Op::Wishes(wishes));
                 }
             }

@@ -6,6 +6,7 @@ use super::{
 };
 use crate::{
     ActorId, Blob, Instant, Kind, Misfit, NodeId, Part, Peer, ProgramStanding, Purpose, Span,
+    history::{self, Happened},
     host::Host,
     job::{Batch, Cause, TurnEnd, guarded},
     manifest::Adopted,
@@ -138,6 +139,8 @@ impl Shard {
                 self.adopted().is_none() && self.state.actors.values().any(|it| it.started);
             let earlier = self.adopted().cloned().unwrap_or_default();
             let adopted = earlier.succeeded_by(host.program.manifest(), has_unrecorded_data);
+            let record = history::of_shard(host, &Happened::Program { digest: adopted.digest });
+            self.leading(host).expect("it leads").record(record);
             return self.record(host, Op::Adopt(adopted.into()));
         }
         self.programs.is_caretaker = true;

@@ -85,6 +85,7 @@ added! {
     90 => set_chores: super::Table<super::Chore, crate::Moment>,
     91 => set_facts: super::Table<super::Fact, crate::Moment>,
     77 => rulebook: super::rulebook::Rulebook,
+    110 => history: super::History,
 }
 
 impl State {

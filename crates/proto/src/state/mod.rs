@@ -12,6 +12,7 @@ mod direct;
 mod entries;
 mod event;
 mod guards;
+mod history;
 mod journal;
 mod lines;
 mod lives;
@@ -41,6 +42,7 @@ pub(crate) use self::{
     direct::{DirectMap, Numbered},
     event::{Event, Events},
     guards::GuardChange,
+    history::{History, Latching, Note, Records},
     journal::{shrink, shrink_queue},
     lines::{Gateway, Issued, LineChange, SafetyCommand, Told},
     lives::Life,
@@ -327,6 +329,7 @@ impl State {
                 self.doubt_cells();
             }
             Op::Retime { first, ref times } => self.retime(index, first, times),
+            Op::History(ref note) => self.added.history.push(index, note),
             Op::Adopt(ref adopted) => self.added.adopted.set(index, (**adopted).clone()),
             Op::Wishes(ref wishes) => self.wishes.set(index, (), Some(wishes.clone())),
             Op::Set(ref change) => self.apply_set_change(index, change, events),

@@ -197,6 +197,7 @@ pub(crate) enum Op {
         slot: u32,
         read: usize,
     },
+    History(Box<super::Note>),
 }
 
 impl Record {
@@ -254,6 +255,7 @@ impl Op {
                 }
                 Self::Set(SetChange::CallOff { sets, .. }) => 5 * sets.len(),
                 Self::Line(change) => change.bytes(),
+                Self::History(note) => note.what.len(),
                 Self::Stream(super::StreamChange::Sift { sieve, .. }) => 10 * sieve.kept.len(),
                 Self::Set(_) => Self::SET_CHANGE_BYTES - Self::OVERHEAD,
                 Self::Cell { .. }

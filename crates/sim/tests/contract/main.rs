@@ -10,6 +10,7 @@ mod endpoints;
 mod fuzz;
 mod groups;
 mod handlers;
+mod history;
 mod lab;
 mod lossy;
 mod mayhem;

@@ -89,6 +89,10 @@ impl<A: Actor> Live for Body<A> {
     fn save_after(&self, saved: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
         save_body(&self.def.body, self.questions_asked, &self.state, saved, out)
     }
+
+    fn show(&self) -> Result<String, String> {
+        show(&self.state)
+    }
 }
 
 pub(super) struct Latch<A: Actor> {
@@ -120,6 +124,16 @@ impl<A: Actor> Live for Latch<A> {
     fn save_after(&self, saved: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
         self.def.latch.save(&self.state, saved, out)
     }
+
+    fn show(&self) -> Result<String, String> {
+        show(&self.state)
+    }
+}
+
+/// What JSON cannot hold, or would turn into `null`, is given as a string in Rusty Object Notation.
+fn show(state: &impl serde::Serialize) -> Result<String, String> {
+    crate::shape::to_json(state)
+        .or_else(|_| crate::shape::to_json(&ron::to_string(state).map_err(|why| why.to_string())?))
 }
 
 pub(super) fn save_body<A: Actor>(

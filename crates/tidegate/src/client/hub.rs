@@ -8,9 +8,13 @@ use std::{
 
 use rustc_hash::FxHashMap;
 use tidegate_node::ClientTask;
-use tidegate_proto::{self as proto, Address, Instant, Ticket};
+use tidegate_proto::{self as proto, Address, Instant, ShardId, Ticket};
 
-use super::{attachment::Post, sent::Progress};
+use super::{
+    attachment::Post,
+    inquiries::{Answered, ReadError, result_of},
+    sent::Progress,
+};
 use crate::{Command, Directory, Endpoint, Event, QuestionId, Session};
 
 pub(super) struct Hub {
@@ -23,6 +27,7 @@ pub(super) struct Hub {
     /// Each sender's queue of replies.
     pub(super) replies: FxHashMap<u32, async_channel::Sender<Command>>,
     pub(super) questions: FxHashMap<QuestionId, async_channel::Sender<Command>>,
+    pub(super) inquiries: FxHashMap<u64, (ShardId, Answered)>,
     pub(super) next_sender: u32,
     pub(super) next_question: u32,
     /// Closed when the I/O thread has ended, so that nothing more will arrive.
@@ -38,6 +43,7 @@ impl Hub {
             endpoints: FxHashMap::default(),
             replies: FxHashMap::default(),
             questions: FxHashMap::default(),
+            inquiries: FxHashMap::default(),
             next_sender: 0,
             next_question: 0,
             open,
@@ -97,6 +103,12 @@ impl Hub {
 
 impl ClientTask for Hub {
     fn step(&mut self, client: &mut proto::Client, now: Instant) -> Instant {
+        while let Some((number, result)) = client.poll_reply() {
+            if let Some((shard, answered)) = self.inquiries.remove(&number) {
+                // Nobody may be waiting any more.
+                _ = answered.try_send((shard, result_of(shard, result)));
+            }
+        }
         let directory = self.directory.clone();
         let mut session = Session::new(client, &directory, now);
         self.pass_on_events(&mut session);
@@ -125,5 +137,8 @@ impl ClientTask for Hub {
         self.tickets.drain().for_each(|(_, progress)| progress.wake());
         self.endpoints.drain().for_each(|(_, post)| post.end());
         self.replies.clear();
+        for (_, (shard, answered)) in self.inquiries.drain() {
+            _ = answered.try_send((shard, Err(ReadError::Disconnected)));
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod attachment;
 mod hub;
+mod inquiries;
 mod orders;
 mod quiet;
 mod sender;
@@ -17,10 +18,15 @@ use std::{
 
 pub use attachment::{Attachment, Detached};
 use futures_lite::{FutureExt, future::block_on};
+pub(crate) use inquiries::Inquiries;
+pub use inquiries::ReadError;
 pub use sender::{AskError, Disconnected, Sender};
 pub use sent::{Broadcast, Sent};
-use tidegate_node::{ClientHandle, ClientSetup, link::ClientKey};
-use tidegate_proto::Lane;
+use tidegate_node::{
+    ClientHandle, ClientSetup,
+    link::{ClientKey, Refusal},
+};
+use tidegate_proto::{self as proto, Lane};
 
 use self::hub::Hub;
 use crate::{ClusterFile, Command, Directory, Endpoint, Error, Layout, Session, millis, secs};
@@ -80,12 +86,7 @@ impl Client {
     /// Returns when every node that answers is connected, and fails if none does within five seconds, or all refuse.
     /// Nodes that come up later are connected then.
     pub async fn connect(layout: &Layout, key: ClientKey) -> Result<Self, Error> {
-        let setup =
-            ClientSetup { cluster: layout.cluster().clone(), network: layout.network(), key, faults: None };
-        let (closer, open) = async_channel::bounded(1);
-        let handle = tidegate_node::run_client(setup, Hub::new(layout.directory().clone(), closer))?;
-        let client =
-            Self { first: Sender::new(Arc::new(Connection { handle, layout: layout.clone(), open })) };
+        let client = Self::start(layout, key)?;
         let (mut connected, mut give_up) = (0, Instant::now() + FIRST_NODE);
         let is_settled = || client.connection().with(Lane::Lazy, |_, session| session.is_settled());
         while (connected == 0 || !is_settled()) && Instant::now() < give_up {
@@ -101,6 +102,33 @@ impl Client {
             return Err(Error::unreachable(client.connection().handle.refusal()));
         }
         Ok(client)
+    }
+
+    /// Starts connecting, and does not wait.
+    pub(crate) fn start(layout: &Layout, key: ClientKey) -> Result<Self, Error> {
+        let setup =
+            ClientSetup { cluster: layout.cluster().clone(), network: layout.network(), key, faults: None };
+        let (closer, open) = async_channel::bounded(1);
+        let handle = tidegate_node::run_client(setup, Hub::new(layout.directory().clone(), closer))?;
+        Ok(Self { first: Sender::new(Arc::new(Connection { handle, layout: layout.clone(), open })) })
+    }
+
+    /// Why a node last turned it away.
+    pub(crate) fn refusal(&self) -> Option<Refusal> {
+        self.connection().handle.refusal()
+    }
+
+    pub(crate) fn cluster_name(&self) -> &str {
+        self.connection().layout.name()
+    }
+
+    /// Runs on the caller's thread under the client's lock, so `act` must be brief.
+    pub(crate) fn with_protocol<R>(
+        &self,
+        lane: Lane,
+        act: impl FnOnce(&mut proto::Client, proto::Instant) -> R,
+    ) -> R {
+        self.connection().handle.with(lane, |_, client, now| act(client, now))
     }
 
     /// Blocks for [`connect`](Self::connect).

@@ -57,7 +57,10 @@ struct Issue {
     /// An endpoint that it may attach as; repeat for more [default: none]
     #[arg(long = "endpoint", value_name = "NAME")]
     endpoints: Vec<String>,
-    /// Let it change the cluster
+    /// Let it read every actor's state and the history
+    #[arg(long)]
+    read: bool,
+    /// Let it change the cluster, and read
     #[arg(long)]
     operator: bool,
     /// Where to write it [default: NAME.key, beside the cluster's key]
@@ -139,8 +142,12 @@ impl Issue {
     fn run(self, file: &ClusterFile, keys: &NodeKeys, app: &App) -> miette::Result<()> {
         crate::layout::check_plain_name("name", &self.name).map_err(Error::from)?;
         ensure!(
-            self.any_target || self.operator || !self.targets.is_empty() || !self.endpoints.is_empty(),
-            help = "add --target, --any-target or --endpoint",
+            self.any_target
+                || self.operator
+                || self.read
+                || !self.targets.is_empty()
+                || !self.endpoints.is_empty(),
+            help = "add --target, --any-target, --endpoint or --read",
             "this key would allow nothing"
         );
         let path = self.out.clone().unwrap_or_else(|| default_path(file, &self.name));
@@ -202,6 +209,7 @@ impl Issue {
             endpoints: Some(endpoints.collect::<Result<_, _>>()?),
             operator: self.operator,
             kinds,
+            reads: self.read,
         })
     }
 }

@@ -2,6 +2,7 @@
 
 mod check;
 mod code;
+mod history;
 mod init;
 mod key;
 mod node;
@@ -60,6 +61,10 @@ pub enum Standard {
     Status(observe::Status),
     /// Say where the time of failed messages went, and which rule or budget decided
     Explain(observe::Explain),
+    /// Show an actor's state, latch, timers and sets, and the rules that hold it
+    Inspect(history::Inspect),
+    /// Print who stopped what, what was withheld and why, and what operators did
+    History(history::History),
     /// Serve a page that shows the cluster as it runs, until Ctrl-C
     Live(observe::Live),
     /// The commands that move shards
@@ -82,6 +87,8 @@ impl Standard {
             Self::Key(command) => command.run(app),
             Self::Status(command) => command.run(),
             Self::Explain(command) => command.run(app),
+            Self::Inspect(command) => command.run(),
+            Self::History(command) => command.run(),
             Self::Live(command) => command.run(),
             Self::Operate(command) => command.run(),
             Self::Send(command) => command.run(),

@@ -11,7 +11,7 @@ use tidegate_proto::{
 use super::{
     JSON_VERSION,
     table::table,
-    words::{ms, node_name, node_names, printable, seconds, span, time},
+    words::{ms, node_name, node_names, printable, rule_in, seconds, span, time},
 };
 use crate::{Catalogue, Layout, plain::priority_name};
 
@@ -107,7 +107,7 @@ impl Explanation {
             priority: failure.priority,
             outcome: failure.fate.into(),
             reason: failure.reason_name(),
-            rule: failure.reason.as_ref().and_then(rule),
+            rule: failure.reason.as_ref().and_then(rule_in),
             why: why(layout, failure),
             stages: failure.trace.zip(failure.route).map(|it| stages(failure.fate, it)).unwrap_or_default(),
             clock_doubt_ms: failure.trace.map(|trace| ms(trace.doubt)),
@@ -122,14 +122,6 @@ fn name(layout: &Layout, address: Address) -> String {
         (None, Address::Client { client, .. }) => format!("client {:016x}", client.0),
         (None, Address::Actor(actor)) => format!("actor {} of shard {}", actor.slot, actor.shard.0),
         (None, Address::Endpoint(endpoint)) => format!("endpoint {}", endpoint.0),
-    }
-}
-
-fn rule(reason: &Reason) -> Option<String> {
-    match reason {
-        Reason::Constraint { rule, .. } => Some(rule.to_string()),
-        Reason::GroupAborted { why, .. } => rule(why),
-        _ => None,
     }
 }
 

@@ -16,6 +16,7 @@ mod explain;
 mod health;
 #[cfg(feature = "http")]
 mod http;
+mod inspect;
 #[cfg(feature = "http")]
 mod live;
 #[cfg(feature = "http")]
@@ -24,12 +25,13 @@ mod overview;
 mod table;
 mod totals;
 mod watcher;
-mod words;
+pub(crate) mod words;
 
 pub use explain::{Explanation, Findings, Stage};
 pub use health::TroubleView;
 #[cfg(feature = "http")]
 pub use http::Server;
+pub use inspect::{Inspection, KeyView, PartView, RuleView, TimerView, WaitingView};
 #[cfg(feature = "cli")]
 pub use live::LiveOptions;
 #[cfg(feature = "http")]
@@ -42,5 +44,5 @@ pub use totals::{OutcomeCount, StopFigures};
 pub use watcher::Watcher;
 pub(crate) use words::{hindrances, printable_json};
 
-/// Version of the JSON of [`Overview`] and [`Findings`].
+/// Version of the JSON of [`Overview`], [`Findings`] and [`Inspection`].
 const JSON_VERSION: u32 = 1;

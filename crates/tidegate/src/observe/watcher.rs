@@ -5,14 +5,14 @@ use std::{
     time::{self, Duration},
 };
 
-use tidegate_node::{ClientHandle, ClientSetup, link::ClientKey};
+use tidegate_node::link::ClientKey;
 use tidegate_proto::{
-    Client, Instant, Lane, NodeId, NodeStatus,
+    Lane, NodeId, NodeStatus,
     observe::{Answer, Filter, Observation, Question},
 };
 
 use super::{Findings, Overview};
-use crate::{Catalogue, Error, Layout, millis, secs};
+use crate::{Catalogue, Client, Error, Layout, millis, secs};
 
 /// A node that has not answered by then is called silent.
 const PATIENCE: Duration = secs(2);
@@ -22,17 +22,14 @@ pub(crate) type Reading = (NodeStatus, Observation);
 
 /// Asks a cluster's nodes about themselves. Any client key will do.
 pub struct Watcher {
-    handle: ClientHandle<fn(&mut Client, Instant) -> Instant>,
+    pub(crate) client: Client,
     pub(crate) layout: Layout,
 }
 
 impl Watcher {
     /// Starts connecting to every node, and does not wait for them.
     pub fn start(layout: &Layout, key: ClientKey) -> Result<Self, Error> {
-        let setup =
-            ClientSetup { cluster: layout.cluster().clone(), network: layout.network(), key, faults: None };
-        let idle: fn(&mut Client, Instant) -> Instant = |_, _| Instant::NEVER;
-        Ok(Self { handle: tidegate_node::run_client(setup, idle)?, layout: layout.clone() })
+        Ok(Self { client: Client::start(layout, key)?, layout: layout.clone() })
     }
 
     /// The cluster as it is now. Blocks for two seconds if a node is silent, and fails if all are.
@@ -49,13 +46,14 @@ impl Watcher {
     }
 
     pub(super) fn ask(&self, question: &Question, wanted: impl Iterator<Item = NodeId>) {
-        self.handle.with(Lane::Prompt, |_, client, now| {
+        self.client.with_protocol(Lane::Prompt, |client, now| {
             wanted.for_each(|node| client.ask(now, node, question.clone()));
         });
     }
 
     pub(super) fn answers(&self) -> Vec<(NodeId, Answer)> {
-        self.handle.with(Lane::Lazy, |_, client, _| std::iter::from_fn(|| client.poll_answer()).collect())
+        self.client
+            .with_protocol(Lane::Lazy, |client, _| std::iter::from_fn(|| client.poll_answer()).collect())
     }
 
     pub(super) fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
@@ -64,7 +62,7 @@ impl Watcher {
 
     /// Why no node may be answering.
     pub(super) fn silence(&self) -> Error {
-        Error::unreachable(self.handle.refusal())
+        Error::unreachable(self.client.refusal())
     }
 
     /// Each node's answer, by node number.

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use tidegate_node::is_steering;
-pub(super) use tidegate_node::printable;
+pub(crate) use tidegate_node::printable;
 use tidegate_proto::{
-    Cluster, NodeId, Role, ShardId, ShardStatus, Span, Wait,
+    Cluster, NodeId, Reason, Role, ShardId, ShardStatus, Span, Wait,
     observe::{Happening, Observation, TakeoverCause},
 };
 
 use super::watcher::Reading;
 
-pub(super) fn ms(span: Span) -> f64 {
+pub(crate) fn ms(span: Span) -> f64 {
     (span.0 as f64 / 1e3).round() / 1e3
 }
 
@@ -31,11 +31,11 @@ pub(super) fn time(ms: f64) -> String {
     }
 }
 
-pub(super) fn span(span: Span) -> String {
+pub(crate) fn span(span: Span) -> String {
     time(ms(span))
 }
 
-pub(super) fn node_name(cluster: &Cluster, node: NodeId) -> String {
+pub(crate) fn node_name(cluster: &Cluster, node: NodeId) -> String {
     cluster
         .nodes
         .get(node.0 as usize)
@@ -44,6 +44,15 @@ pub(super) fn node_name(cluster: &Cluster, node: NodeId) -> String {
 
 pub(super) fn node_names(cluster: &Cluster, nodes: impl IntoIterator<Item = NodeId>) -> Vec<String> {
     nodes.into_iter().map(|node| node_name(cluster, node)).collect()
+}
+
+/// The rule that decided a failure.
+pub(crate) fn rule_in(reason: &Reason) -> Option<String> {
+    match reason {
+        Reason::Constraint { rule, .. } => Some(rule.to_string()),
+        Reason::GroupAborted { why, .. } => rule_in(why),
+        _ => None,
+    }
 }
 
 /// The same JSON, in a form that cannot steer a terminal. Below U+007F, `serde_json` has seen to that.

@@ -53,6 +53,14 @@ impl Program for Probe {
         (kind == Inspect.kind()).then_some(inspect).or_else(|| self.program.handler(actor_type, kind))
     }
 
+    fn kind_name(&self, kind: Kind) -> Option<&str> {
+        self.program.kind_name(kind)
+    }
+
+    fn show(&self, kind: Kind, payload: &[u8]) -> Option<tidegate_proto::inquiry::Shown> {
+        self.program.show(kind, payload)
+    }
+
     fn true_kind(&self, kind: Kind, payload: &[u8]) -> Kind {
         self.program.true_kind(kind, payload)
     }
@@ -93,5 +101,9 @@ impl Live for Probed {
 
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
         self.live.save(out)
+    }
+
+    fn show(&self) -> Result<String, String> {
+        self.live.show()
     }
 }

@@ -12,7 +12,7 @@ use crate::releases::{CARELESS, FIRST_BAY, Read, Seen, Stop, first, second};
 impl Site {
     fn of_cranes() -> Self {
         let (port, _ports) = ports::reserve(12);
-        let site = Self { directory: tempfile::tempdir().unwrap(), port, _ports };
+        let site = Self { directory: tempfile::tempdir().unwrap(), program: "terminal", port, _ports };
         assert!(site.as_release("first", &format!("init --port {port}")).output().unwrap().status.success());
         site
     }

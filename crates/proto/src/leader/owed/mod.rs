@@ -298,7 +298,11 @@ fn telling(view: View, debt: Debt, reason: Reason) -> Option<Op> {
 
 fn note_owed_failure(cx: &mut Context, schedule: &Schedule, number: u64, reason: &Reason) {
     let Some(item) = schedule.get(number) else { return };
-    let (from, kind) = match cause_of(cx.view(), schedule, number, item.slot, item.work.clone()) {
+    let cause = cause_of(cx.view(), schedule, number, item.slot, item.work.clone());
+    if let Some(cause) = &cause {
+        cx.recorder.handle_failed_try(&mut cx.log, cx.host, (item.slot, item.part), cause, reason);
+    }
+    let (from, kind) = match cause {
         Some(Cause::Start) => (None, START),
         Some(Cause::Report(report)) => (None, report.kind),
         Some(Cause::Alarm { from, kind, .. }) => (Some(from), kind),

@@ -1,0 +1,345 @@
+//! Decides what a leader adds to its shard's history.
+//!
+//! # Why it is safe
+//!
+//! A record changes nothing that the protocol reads, and never makes an entry wait or leave early. That of a delivered
+//! turn is one of the turn's changes. Any other follows its event into the open entry, which has room beyond its usual
+//! size for that. Only if an entry is full of them does a record go into the next.
+//!
+//! A flood of failures must stay cheap. So those that nobody asked for are only counted, and the rest are rationed.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use super::{Contents, Ending, Happened, Ring, Source};
+use crate::{
+    ActorId, Address, Blob, ClientId, EndpointId, FIRST_SPAWNED_SLOT, Instant, Kind, Part, Priority, Reason,
+    Span,
+    brake::{DEFAULT_STOP_SENDER, GO_SAFE, Line},
+    codec,
+    host::Host,
+    job::Cause,
+    leader::LogWriter,
+    name_hash,
+    rules::{Rules, Ties},
+    sets::as_written,
+    state::{Latching, Note, Op, State, Told},
+    stream::{Message, MessageId, Party, Status},
+};
+
+const PAYLOAD_BYTES_MAX: usize = 256;
+/// With records, an entry may grow to this size. An envelope still holds it.
+const ENTRY_BYTES_MAX: usize = 96 << 10;
+/// Over time, one failure in this long has a record of its own...
+const RATION: Span = Span::millis(20);
+/// ...and this many at once.
+const BURST: i64 = 200;
+const COUNT_FOR: Span = Span::secs(10);
+
+/// What stops and resumes an actor that has no trips.
+const STOP: Kind = Kind(name_hash("stop"));
+const RESUME: Kind = Kind(name_hash("resume"));
+
+#[derive(Debug, Default)]
+pub(crate) struct Recorder {
+    /// For refused safety messages, and for other failures: when the ration will be whole again.
+    whole_at: [Instant; 2],
+    counts: BTreeMap<(Priority, &'static str), u64>,
+    counting_since: Instant,
+    /// They did not fit their events' entries.
+    overflow: Vec<Op>,
+}
+
+/// Whether an ordinary turn for this cause has a record. Asked for every turn.
+#[inline]
+pub(crate) fn is_recorded(rules: &Rules, cause: &Cause) -> bool {
+    matches!(cause, Cause::Alarm { .. }) || cause.kind().is_some_and(|kind| rules.records(kind))
+}
+
+/// The record of a turn that counts, if it is to have one. `age` is the most since its message was sent.
+pub(crate) fn note_turn(
+    host: &Host,
+    state: &State,
+    (actor, is_safety): (ActorId, bool),
+    cause: &Cause,
+    age: impl FnOnce(&Message) -> Span,
+) -> Option<Op> {
+    let unless_safety = if is_safety { Priority::Safety } else { Priority::Control };
+    let (from, letter, took) = match cause {
+        Cause::Message { from, inbound } => {
+            let Message { kind, payload, .. } = &inbound.message;
+            (source(host, state, *from), contents(*kind, inbound.priority, payload), age(&inbound.message))
+        }
+        Cause::Timer { kind, payload, .. } => {
+            (Source::Timer, contents(*kind, unless_safety, payload), Span::ZERO)
+        }
+        Cause::Alarm { from: Address::Actor(from), kind, payload } => {
+            (Source::Alarm(*from), contents(*kind, unless_safety, payload), Span::ZERO)
+        }
+        Cause::Alarm { .. } | Cause::Start | Cause::Report(_) => return None,
+    };
+    let latch = latching(host, actor, letter.kind).filter(|_| is_safety);
+    let what = Happened::Message { from, letter, ending: Ending::Delivered, took };
+    Some(note(host, if is_safety { Ring::Safety } else { Ring::Other }, Some(actor.slot), &what, latch))
+}
+
+/// The record of something that concerns the whole shard.
+pub(crate) fn of_shard(host: &Host, what: &Happened) -> Op {
+    note(host, Ring::Safety, None, what, None)
+}
+
+impl Recorder {
+    /// Messages were refused or missed, by a change in the open entry. There is none to show if they never arrived.
+    pub(crate) fn handle_failed(
+        &mut self,
+        log: &mut LogWriter<'_>,
+        host: &Host,
+        (priority, count): (Priority, u32),
+        message: Option<(Address, &Message)>,
+        status: &Status,
+    ) {
+        let (Status::Refused(reason) | Status::Missed(reason)) = status else { return };
+        let ring = match message {
+            _ if **reason == Reason::NotAMember => return,
+            Some(_) if priority == Priority::Safety && matches!(status, Status::Missed(_)) => {
+                Some(Ring::Safety)
+            }
+            Some((_, message)) => {
+                self.admits(host, priority, message.kind, Some(reason)).then_some(Ring::Other)
+            }
+            None => None,
+        };
+        let Some((ring, (from, message))) = ring.zip(message) else {
+            return self.count(host, priority, (&**reason).into(), count);
+        };
+        let what = Happened::Message {
+            from: source(host, log.state(), from),
+            letter: contents(message.kind, priority, &message.payload),
+            ending: ending(status),
+            took: log.now().since(message.sent).most,
+        };
+        self.write(log, note(host, ring, Some(message.target), &what, None));
+    }
+
+    /// A try at a timer or an alarm has failed. It may be made again, and so is always rationed.
+    pub(crate) fn handle_failed_try(
+        &mut self,
+        log: &mut LogWriter<'_>,
+        host: &Host,
+        (slot, part): (u32, Part),
+        cause: &Cause,
+        reason: &Reason,
+    ) {
+        let priority = if part == Part::Latch { Priority::Safety } else { Priority::Control };
+        let (from, kind, payload) = match cause {
+            Cause::Timer { kind, payload, .. } => (Source::Timer, kind, payload),
+            Cause::Alarm { from: Address::Actor(from), kind, payload } => {
+                (Source::Alarm(*from), kind, payload)
+            }
+            _ => return,
+        };
+        if !self.take_ration(host, priority) {
+            return self.count(host, priority, reason.into(), 1);
+        }
+        let (letter, ending) = (contents(*kind, priority, payload), Ending::Missed(reason.clone()));
+        let what = Happened::Message { from, letter, ending, took: Span::ZERO };
+        self.write(log, note(host, Ring::Other, Some(slot), &what, None));
+    }
+
+    /// An actor's sends are about to be settled. Only those that failed at an endpoint have no record elsewhere.
+    #[inline]
+    pub(crate) fn handle_settled(
+        &mut self,
+        log: &mut LogWriter<'_>,
+        host: &Host,
+        (MessageId { stream, seq }, count): (MessageId, u32),
+        status: &Status,
+    ) {
+        if matches!(stream.party, Party::Shard(_)) || matches!(status, Status::Delivered { .. }) {
+            return;
+        }
+        for seq in seq..seq + u64::from(count) {
+            let Some(Some(unsettled)) = log.state().outbox.item(stream, seq) else { continue };
+            let command = unsettled.outgoing.message.clone();
+            if let Address::Endpoint(to) = stream.party.address(command.target) {
+                self.handle_command(log, host, (to, stream.track.priority()), &command, status);
+            }
+        }
+    }
+
+    /// Safety commands are about to be settled.
+    pub(crate) fn handle_line(
+        &mut self,
+        log: &mut LogWriter<'_>,
+        host: &Host,
+        (line, numbers): (Line, Range<u64>),
+        status: &Status,
+    ) {
+        let is_news = |told| {
+            told == Told::Nothing || told == Told::Unconfirmed && ending(status) != Ending::Unconfirmed
+        };
+        let issued =
+            log.state().added.commands.get(&line).into_iter().flat_map(|all| all.range(numbers.clone()));
+        let news: Vec<_> =
+            issued.filter(|(_, it)| is_news(it.told)).map(|(_, it)| it.command.clone()).collect();
+        for command in news {
+            self.handle_command(
+                log,
+                host,
+                (line.endpoint, Priority::Safety),
+                &command.outgoing.message,
+                status,
+            );
+        }
+    }
+
+    /// What an actor sent to an endpoint has this outcome, by a change in the open entry.
+    pub(crate) fn handle_command(
+        &mut self,
+        log: &mut LogWriter<'_>,
+        host: &Host,
+        (to, priority): (EndpointId, Priority),
+        command: &Message,
+        status: &Status,
+    ) {
+        let (mut letter, ending) = (contents(command.kind, priority, &command.payload), ending(status));
+        let reason = if let Ending::Refused(why) | Ending::Missed(why) = &ending { Some(why) } else { None };
+        if priority != Priority::Safety && !self.admits(host, priority, letter.kind, reason) {
+            return self.count(host, priority, reason.map_or("unconfirmed", Into::into), 1);
+        }
+        if letter.kind == GO_SAFE
+            || priority == Priority::Safety && host.program.kind_name(letter.kind).is_some()
+        {
+            letter.payload = None;
+        }
+        let took = match *status {
+            Status::Delivered { until, .. } => until - command.sent.lower,
+            _ => log.now().since(command.sent).most,
+        };
+        let ring = if priority == Priority::Safety { Ring::Safety } else { Ring::Other };
+        let what = Happened::Command { to, letter, ending, took };
+        self.write(log, note(host, ring, Some(command.sender), &what, None));
+    }
+
+    /// A gateway has attached, or with `left_clean` has left, by a change in the open entry.
+    pub(crate) fn handle_gateway(
+        &mut self,
+        log: &mut LogWriter<'_>,
+        host: &Host,
+        (endpoint, client): (EndpointId, ClientId),
+        left_clean: Option<bool>,
+    ) {
+        let key = key_name(host, log.state(), client);
+        let what = match left_clean {
+            Some(clean) => Happened::Left { endpoint, key, clean },
+            None => Happened::Attached { endpoint, key },
+        };
+        let owner = host.net.cluster.endpoints.get(endpoint.0 as usize).and_then(|spec| spec.actor);
+        self.write(log, note(host, Ring::Safety, owner.map(|actor| actor.slot), &what, None));
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.overflow.is_empty() && self.counts.is_empty()
+    }
+
+    /// Call it at the end of a step, unless it is idle.
+    pub(crate) fn tend(&mut self, log: &mut LogWriter<'_>, host: &Host) {
+        self.overflow.drain(..).for_each(|op| log.record(op));
+        let over = host.net.now() - self.counting_since;
+        if !self.counts.is_empty() && over >= COUNT_FOR {
+            let counts = std::mem::take(&mut self.counts).into_iter();
+            let counts = counts.map(|((priority, reason), count)| (priority, reason.into(), count)).collect();
+            log.record(note(host, Ring::Other, None, &Happened::Failures { over, counts }, None));
+        }
+    }
+
+    /// Whether a failure outside the safety ring has a record of its own.
+    fn admits(&mut self, host: &Host, priority: Priority, kind: Kind, reason: Option<&Reason>) -> bool {
+        let is_of_note =
+            priority == Priority::Safety || reason.is_some_and(is_decision) || host.rules.watches(kind);
+        host.rules.records(kind) || is_of_note && self.take_ration(host, priority)
+    }
+
+    fn take_ration(&mut self, host: &Host, priority: Priority) -> bool {
+        let (whole_at, now) = (&mut self.whole_at[usize::from(priority != Priority::Safety)], host.net.now());
+        let is_left = *whole_at < now + RATION * BURST;
+        if is_left {
+            *whole_at = now.max(*whole_at) + RATION;
+        }
+        is_left
+    }
+
+    fn count(&mut self, host: &Host, priority: Priority, reason: &'static str, count: u32) {
+        if self.counts.is_empty() {
+            self.counting_since = host.net.now();
+        }
+        *self.counts.entry((priority, reason)).or_default() += u64::from(count);
+    }
+
+    fn write(&mut self, log: &mut LogWriter<'_>, op: Op) {
+        if self.overflow.is_empty() && log.open_bytes() + op.bytes() <= ENTRY_BYTES_MAX {
+            log.append(op);
+        } else {
+            self.overflow.push(op);
+        }
+    }
+}
+
+/// Whether a rule, a handler, a stop or a key decided it, and not load or time.
+fn is_decision(reason: &Reason) -> bool {
+    match reason {
+        Reason::GroupAborted { why, .. } => is_decision(why),
+        Reason::Constraint { .. } | Reason::HandlerFailed(_) | Reason::Superseded | Reason::Forbidden => true,
+        _ => false,
+    }
+}
+
+fn latching(host: &Host, actor: ActorId, kind: Kind) -> Option<Latching> {
+    let pairs = || host.rules.trips().of(actor).map(|trip| (trip.stop, trip.resume));
+    // A spawned actor's stop would outlive it.
+    let usual = (pairs().next().is_none() && actor.slot < FIRST_SPAWNED_SLOT).then_some((STOP, RESUME));
+    pairs().chain(usual).find_map(|(stop, resume)| match kind {
+        _ if kind == stop => Some(Latching::Stop(resume)),
+        _ => (kind == resume).then_some(Latching::Resume(resume)),
+    })
+}
+
+fn note(host: &Host, ring: Ring, slot: Option<u32>, what: &Happened, latch: Option<Latching>) -> Op {
+    let at = host.observer.wall_time(host.net.now());
+    Op::History(Box::new(Note { ring, at, slot, what: codec::exactly(what), latch }))
+}
+
+fn contents(kind: Kind, priority: Priority, payload: &Blob) -> Contents {
+    // It may still be wrapped in a few bytes, for a member of a set or for a gateway.
+    let (kind, payload) = as_written(kind, payload, payload.len() <= PAYLOAD_BYTES_MAX + 32);
+    Contents { kind, priority, payload: payload.filter(|payload| payload.len() <= PAYLOAD_BYTES_MAX) }
+}
+
+fn ending(status: &Status) -> Ending {
+    match status {
+        Status::Delivered { .. } => Ending::Delivered,
+        Status::Refused(reason) => Ending::Refused(Reason::clone(reason)),
+        Status::Missed(reason) => Ending::Missed(Reason::clone(reason)),
+        _ => Ending::Unconfirmed,
+    }
+}
+
+fn source(host: &Host, state: &State, from: Address) -> Source {
+    match from {
+        Address::Actor(actor) => Source::Actor(actor),
+        Address::Client { client, sender: DEFAULT_STOP_SENDER } => {
+            Source::DefaultStop(key_name(host, state, client))
+        }
+        Address::Client { client, .. } => Source::Key(key_name(host, state, client)),
+        Address::Endpoint(endpoint) => Source::Key(format!("endpoint {}", endpoint.0).into()),
+    }
+}
+
+/// A leader may never have met the sender of a message that it inherited.
+fn key_name(host: &Host, state: &State, client: ClientId) -> Box<str> {
+    let name = host
+        .permits
+        .of_sender(host.net.now(), client)
+        .map(|permit| &*permit.name)
+        .or_else(|| state.key_name(client));
+    name.map_or_else(|| format!("{:x}", client.0).into(), Into::into)
+}

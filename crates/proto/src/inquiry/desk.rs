@@ -1,0 +1,97 @@
+//! A replica's open inquiries.
+//!
+//! # Why it is safe
+//!
+//! A leader that is asked for the present logs an entry, and reads only once that is committed in the same term. No
+//! other leader can have committed anything before the inquiry came that this one lacks.
+//!
+//! A client has one case, and a replica a few. So no number of readers takes more than a few threads and replies.
+
+use super::{Freshness, Inquiry, PART_BYTES, Response};
+use crate::{Blob, ClientId, Instant, Span, Term};
+
+const CASES_MAX: usize = 4;
+/// A case of which its client has said nothing for this long is dropped.
+const FORGET_AFTER: Span = Span::secs(2);
+
+/// A client, and its attempt.
+pub(crate) type Case = (ClientId, u64);
+
+#[derive(Debug)]
+enum Stage {
+    Confirming { term: Term, index: u64 },
+    Working,
+    Ready(Blob),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Desk {
+    cases: Vec<(Case, Instant, Stage)>,
+}
+
+pub(crate) enum Next {
+    Ignore,
+    Respond(Response),
+    /// Log an entry, and tell [`Desk::confirm_by`].
+    Confirm,
+    /// Give the reply to [`Desk::handle_reply`].
+    Read,
+}
+
+impl Desk {
+    /// `leads` has a leader's term and its last committed entry.
+    pub(crate) fn handle(
+        &mut self,
+        now: Instant,
+        client: ClientId,
+        inquiry: &Inquiry,
+        leads: Option<(Term, u64)>,
+    ) -> Next {
+        let case = (client, inquiry.attempt);
+        if let Some((_, heard, stage)) = self.cases.iter_mut().find(|(open, ..)| *open == case) {
+            *heard = now;
+            return match *stage {
+                Stage::Ready(ref reply) => Next::Respond(Response::part(reply, inquiry.offset)),
+                Stage::Working => Next::Respond(Response::Working),
+                Stage::Confirming { term, index }
+                    if leads.is_some_and(|it| it.0 == term && it.1 >= index) =>
+                {
+                    *stage = Stage::Working;
+                    Next::Read
+                }
+                Stage::Confirming { .. } => Next::Ignore,
+            };
+        }
+        self.tend(now);
+        let is_superseded = |(asker, attempt): Case| asker == client && attempt < inquiry.attempt;
+        self.cases.retain(|(open, _, stage)| !is_superseded(*open) || matches!(stage, Stage::Working));
+        let may_answer = leads.is_some() || inquiry.freshness == Freshness::Any;
+        if !may_answer || inquiry.offset > 0 || self.cases.iter().any(|(open, ..)| open.0 == client) {
+            return Next::Ignore;
+        }
+        if self.cases.len() == CASES_MAX {
+            return Next::Respond(Response::Working);
+        }
+        self.cases.push((case, now, Stage::Working));
+        if inquiry.freshness == Freshness::Current { Next::Confirm } else { Next::Read }
+    }
+
+    /// For the case that was just opened.
+    pub(crate) fn confirm_by(&mut self, term: Term, index: u64) {
+        self.cases.last_mut().expect("a case was opened").2 = Stage::Confirming { term, index };
+    }
+
+    /// Gives its first part.
+    pub(crate) fn handle_reply(&mut self, now: Instant, case: Case, reply: Blob) -> Response {
+        let first = Response::part(&reply, 0);
+        self.cases.retain(|(open, ..)| *open != case);
+        if reply.len() > PART_BYTES {
+            self.cases.push((case, now, Stage::Ready(reply)));
+        }
+        first
+    }
+
+    pub(crate) fn tend(&mut self, now: Instant) {
+        self.cases.retain(|(_, heard, stage)| now - *heard < FORGET_AFTER || matches!(stage, Stage::Working));
+    }
+}

@@ -1,0 +1,99 @@
+//! What a client may ask of a shard's committed state, and how it gets the answer.
+//!
+//! A client repeats its [`Inquiry`] until it has every part of the reply, so a replica never repeats anything and
+//! needs no timer. Replies are made from a copy of the state, on a background thread, since that runs the program's
+//! own code and can take long.
+
+mod asker;
+mod desk;
+mod inspection;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::inspection::{Inspection, Membership, Pending, Shown, TimerView};
+pub(crate) use self::{
+    asker::Asker,
+    desk::{Case, Desk, Next},
+    inspection::{Inspector, Names},
+};
+use crate::{
+    ActorId, Blob, NodeId,
+    history::{Filter, Mark, Page, Told},
+    rules::{RuleId, RuleView},
+};
+
+/// A reply travels in parts of this size, one at a time.
+const PART_BYTES: usize = 16 << 10;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Topic {
+    Actor(u32),
+    /// What this shard keeps of rules that hold an actor of another.
+    Rules(ActorId, Vec<RuleId>),
+    History {
+        from: [Mark; 2],
+        filter: Filter,
+    },
+    /// The stops that have had no resume.
+    Stops,
+}
+
+/// Who may answer. All give only what is committed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Freshness {
+    /// A leader that has committed an entry since it was asked.
+    Current,
+    /// Whoever believes that it leads.
+    Leader,
+    Any,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Finding {
+    /// `None` if it has retired or never was.
+    Actor(Option<Box<Inspection>>),
+    Rules(Vec<RuleView>),
+    History(Page),
+    /// As of that place in the history.
+    Stops(Vec<Told>, [Mark; 2]),
+}
+
+#[derive(Clone, Debug)]
+pub struct Reply {
+    pub from: NodeId,
+    /// Less than was asked for, if no leader answered.
+    pub freshness: Freshness,
+    pub finding: Finding,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum NoReply {
+    #[error("the key may not read; issue one with `--read`")]
+    Forbidden,
+    #[error("no replica answered")]
+    Silent,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Inquiry {
+    /// A replica makes one reply for each.
+    pub attempt: u64,
+    pub topic: Topic,
+    pub freshness: Freshness,
+    /// How much of that reply the client has.
+    pub offset: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Response {
+    Forbidden,
+    Working,
+    Part { offset: usize, total: usize, bytes: Blob },
+}
+
+impl Response {
+    pub(crate) fn part(reply: &[u8], offset: usize) -> Self {
+        let rest = reply.get(offset..).unwrap_or_default();
+        Self::Part { offset, total: reply.len(), bytes: rest[..rest.len().min(PART_BYTES)].into() }
+    }
+}

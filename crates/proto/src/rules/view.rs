@@ -1,0 +1,127 @@
+//! How rules stand towards one actor, for people to read.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Cell, CellKey, Cells, Form, Key, Pages, Role, Rule, RuleId, Rules, Target, Tie, Ties, Touch};
+use crate::{ActorId, ActorType, LowerTime, Moment, Program, ShardId, Span, UpperTime, inquiry::Shown};
+
+/// Those that hold something back come first.
+const KEYS_MAX: usize = 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RuleView {
+    pub id: RuleId,
+    pub name: String,
+    pub waits_for: String,
+    /// The kinds that it can hold back at this actor.
+    pub gates: Vec<String>,
+    /// Whether it holds back a message of whose key it remembers nothing.
+    pub holds_unknown_keys: bool,
+    /// For a rule across actors, the shards that keep the keys that concern this one.
+    pub kept_by: Vec<ShardId>,
+    /// The first few that this shard keeps, and how many there are.
+    pub keys: (Vec<KeyView>, usize),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyView {
+    pub key: String,
+    pub holds: bool,
+    /// When time alone changes that. For a demand, when its alarm is due.
+    pub changes_in: Option<Span>,
+    /// In whose names an interlock is closed.
+    pub holders: Vec<String>,
+}
+
+impl Rules {
+    /// These, and those that have left the file while they held something.
+    pub(crate) fn in_book<'a>(&'a self, pages: &'a Pages) -> impl Iterator<Item = &'a Rule> {
+        let lingering = pages.values().filter(|page| page.live && self.rule(page.rule.id).is_none());
+        self.rules.iter().chain(lingering.map(|page| &page.rule))
+    }
+
+    /// Those that can hold back a message to this actor, or raise an alarm for it.
+    pub(crate) fn concerning<'a>(
+        &'a self,
+        pages: &'a Pages,
+        actor: ActorId,
+        actor_type: ActorType,
+        ties: &'a dyn Ties,
+    ) -> impl Iterator<Item = Rule> + 'a {
+        let is_meant = move |target: &Target| match *target {
+            Target::Type(named) => named == actor_type,
+            Target::Actor(named) => named == actor,
+            Target::While { actor: named, set, founder } => {
+                named == actor && ties.tie(actor.slot, set).map_or(founder, |tie| tie == Tie::Member)
+            }
+        };
+        self.in_book(pages).filter_map(move |rule| {
+            let binds = |role| match rule.form {
+                Form::Terms(_) => false,
+                Form::Demand { .. } => role == Role::Starts,
+                _ => matches!(role, Role::Gated | Role::Member(_)),
+            };
+            let mut own = rule.clone();
+            own.patterns.retain(|(role, pattern)| binds(*role) && pattern.to.iter().any(is_meant));
+            (!own.patterns.is_empty()).then_some(own)
+        })
+    }
+}
+
+impl Rule {
+    pub(crate) fn view(&self, program: &dyn Program, cells: &Cells, actor: ActorId, now: Moment) -> RuleView {
+        let gated = || self.patterns.iter().filter(|(role, _)| matches!(role, Role::Gated | Role::Member(_)));
+        // Unless it depends on the message.
+        let only_key = match gated().chain(&self.patterns).next().map(|(_, pattern)| &pattern.key) {
+            Some(Key::Constant) => Some(String::new()),
+            Some(Key::Target) => Some(format!("actor {}.{}", actor.shard.0, actor.slot)),
+            _ => None,
+        };
+        let is_own = |key: &CellKey| match &only_key {
+            Some(only) if self.is_shared() => *key.key == **only,
+            _ => self.is_shared() || key.slot == actor.slot,
+        };
+        let own = cells.iter().filter(|(key, _)| key.rule == self.id && is_own(key));
+        let mut keys: Vec<_> = own.filter_map(|(key, cell)| self.view_key(cells, key, cell, now)).collect();
+        keys.sort_by(|a, b| (!a.holds, &a.key).cmp(&(!b.holds, &b.key)));
+        let count = keys.len();
+        keys.truncate(KEYS_MAX);
+        let mut gates: Vec<_> =
+            gated().map(|(_, pattern)| Shown::of(program, pattern.kind, None).kind).collect();
+        gates.sort();
+        gates.dedup();
+        let mut kept_by: Vec<_> = match &only_key {
+            Some(key) if self.is_shared() => vec![self.keeper(key, actor).shard],
+            _ => self.keepers.iter().map(|keeper| keeper.shard).collect(),
+        };
+        kept_by.dedup();
+        RuleView {
+            id: self.id,
+            name: self.name.clone(),
+            waits_for: self.waits_for.clone(),
+            gates,
+            holds_unknown_keys: matches!(
+                self.form,
+                Form::Requires(_) | Form::Recurring(_) | Form::Atomic { .. }
+            ),
+            kept_by,
+            keys: (keys, count),
+        }
+    }
+
+    /// `None` if it is as good as unknown.
+    fn view_key(&self, cells: &Cells, key: &CellKey, cell: &Cell, now: Moment) -> Option<KeyView> {
+        let touch = Touch { cell: key.clone(), role: Role::Gated, holder: Box::default() };
+        let (holds, changes_in) = match self.verdict(self.trusted(cells, key).as_deref(), &touch, now) {
+            _ if matches!(self.form, Form::Demand { .. }) => {
+                (false, Some(cell.binds().then(|| cell.due() - now.upper)?))
+            }
+            Ok(_) if matches!(self.form, Form::Separation { .. }) => return None,
+            Ok(_) if matches!(self.form, Form::Interlock { .. }) && !cell.is_closed() => return None,
+            Ok(until) => (false, (until != UpperTime::NEVER).then(|| until - now.upper)),
+            Err(retry) => (true, (retry != LowerTime::NEVER).then(|| retry - now.lower)),
+        };
+        let holders = cell.holder_names().take(KEYS_MAX).map(Into::into).collect();
+        Some(KeyView { key: key.key.trim_start_matches('\0').into(), holds, changes_in, holders })
+    }
+}

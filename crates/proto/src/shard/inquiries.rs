@@ -1,0 +1,104 @@
+//! A replica answers [inquiries](crate::inquiry).
+
+use super::Shard;
+use crate::{
+    ActorId, ClientId, Peer, Role, codec,
+    history::{self, Page, Ring},
+    host::Host,
+    inquiry::{Case, Finding, Freshness, Inquiry, Inspector, Names, Next, Response, Topic},
+    job::{Task, guarded},
+    operations::Operation,
+    state::{History, Op},
+};
+
+type Reading = Box<dyn FnOnce() -> Finding + Send>;
+
+impl Shard {
+    pub(super) fn handle_inquiry(&mut self, host: &mut Host, client: ClientId, inquiry: Inquiry) {
+        let case = (client, inquiry.attempt);
+        if !host.permits.get(&client).is_some_and(|permit| permit.grant.may_read()) {
+            return self.respond(host, case, Response::Forbidden);
+        }
+        let leads = (self.role() == Role::Leader).then(|| (self.replica.term(), self.replica.committed()));
+        if leads.is_none() {
+            self.redirect(host, Peer::Client(client));
+        }
+        match self.desk.handle(host.net.now(), client, &inquiry, leads) {
+            Next::Ignore => {}
+            Next::Respond(response) => self.respond(host, case, response),
+            Next::Confirm => {
+                self.leading(host).into_iter().for_each(|mut leading| leading.record_now(Op::Nothing));
+                self.desk.confirm_by(self.replica.term(), self.replica.log().last().index);
+            }
+            Next::Read => match inquiry.topic {
+                // Those who follow the history mostly find nothing new.
+                Topic::History { from, .. } if from == ends(&self.state.added.history) => {
+                    let nothing = Finding::History(Page { end: from, ..Page::default() });
+                    self.handle_reply(host, case, codec::exactly(&nothing));
+                }
+                topic => {
+                    let read = self.reading(host, topic, inquiry.freshness == Freshness::Current);
+                    // An empty reply cannot be decoded, which its asker takes for none.
+                    let read = move || guarded(|| Ok(codec::exactly(&read()))).unwrap_or_default();
+                    self.start_in_background(host, Task::Read(case, Box::new(read)));
+                }
+            },
+        }
+    }
+
+    pub(super) fn handle_reply(&mut self, host: &mut Host, case: Case, reply: crate::Blob) {
+        let first = self.desk.handle_reply(host.net.now(), case, reply);
+        self.respond(host, case, first);
+    }
+
+    fn respond(&self, host: &mut Host, (client, attempt): Case, response: Response) {
+        host.send_operation(Peer::Client(client), self.id, Operation::Response { attempt, response });
+    }
+
+    fn reading(&self, host: &Host, topic: Topic, is_current: bool) -> Reading {
+        let (committed, program, shard) = (self.replica.committed(), host.program.clone(), self.id);
+        let history = || self.state.added.history.as_of(committed);
+        match topic {
+            Topic::History { from, filter } => {
+                let history = history();
+                Box::new(move || {
+                    Finding::History(history::turn_page(&history, &*program, is_current, from, filter))
+                })
+            }
+            Topic::Stops => {
+                let history = history();
+                Box::new(move || Finding::Stops(history::stops(&history, &*program, None), ends(&history)))
+            }
+            Topic::Actor(slot) => self.inspecting(host, move |it| {
+                Finding::Actor(it.inspect(ActorId { shard, slot }).map(Box::new))
+            }),
+            Topic::Rules(actor, rules) => {
+                self.inspecting(host, move |it| Finding::Rules(it.shared_rules(actor, &rules)))
+            }
+        }
+    }
+
+    /// The state is copied as for a snapshot, and stepped back on the other thread.
+    fn inspecting(&self, host: &Host, read: impl FnOnce(&Inspector) -> Finding + Send + 'static) -> Reading {
+        let names: Names =
+            host.permits.clients().filter_map(|id| Some((id, host.permits.get(&id)?.name.clone()))).collect();
+        let mut inspector = Inspector {
+            state: self.state.clone(),
+            now: self.timeline.map_or(self.state.time(), |timeline| timeline.at(host.net.now())),
+            program: host.program.clone(),
+            rules: host.rules.clone(),
+            cluster: host.net.cluster.clone(),
+            names,
+        };
+        let committed = self.replica.committed();
+        Box::new(move || {
+            inspector.state.undo(committed);
+            inspector.state.doubt_cells();
+            read(&inspector)
+        })
+    }
+}
+
+fn ends(history: &History) -> [history::Mark; 2] {
+    Ring::ALL.map(|ring| history.ring(ring).end())
+}

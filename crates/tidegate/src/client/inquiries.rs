@@ -1,0 +1,77 @@
+//! Asks shards about their committed state.
+
+use tidegate_proto::{
+    Lane, ShardId,
+    inquiry::{Freshness, NoReply, Reply, Topic},
+};
+
+use super::Client;
+use crate::Unknown;
+
+/// Why an actor or the history could not be read.
+#[derive(Clone, Debug, PartialEq, thiserror::Error, miette::Diagnostic)]
+#[non_exhaustive]
+pub enum ReadError {
+    /// The cluster has no such actor, or no longer.
+    #[error(transparent)]
+    Unknown(#[from] Unknown),
+    /// The key is neither an operator's, nor was it issued with `--read`.
+    #[error("this key may not read states or the history")]
+    #[diagnostic(help("use an operator's key, or one from `key issue NAME --read`"))]
+    Forbidden,
+    /// None of its replicas answered for three seconds.
+    #[error("no replica of shard {0} answered")]
+    #[diagnostic(help("`status` says what the shard is waiting for"))]
+    Silent(u32),
+    /// The text is not a cursor of this cluster.
+    #[error("{0}")]
+    Cursor(String),
+    /// The client was disconnected.
+    #[error("the connection has ended")]
+    Disconnected,
+}
+
+pub(super) type Answered = async_channel::Sender<(ShardId, Result<Reply, ReadError>)>;
+
+pub(super) fn result_of(shard: ShardId, result: Result<Reply, NoReply>) -> Result<Reply, ReadError> {
+    result.map_err(|why| match why {
+        NoReply::Forbidden => ReadError::Forbidden,
+        NoReply::Silent => ReadError::Silent(shard.0),
+    })
+}
+
+/// Inquiries that are under way together. Each has one result, within seconds.
+pub(crate) struct Inquiries {
+    client: Client,
+    answered: Answered,
+    answers: async_channel::Receiver<(ShardId, Result<Reply, ReadError>)>,
+}
+
+impl Inquiries {
+    pub(crate) fn new(client: &Client) -> Self {
+        let (answered, answers) = async_channel::unbounded();
+        Self { client: client.clone(), answered, answers }
+    }
+
+    pub(crate) fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub(crate) fn ask(&self, shard: ShardId, topic: Topic, freshness: Freshness) {
+        self.client.connection().handle.with(Lane::Lazy, |hub, client, _| {
+            if hub.has_ended() {
+                _ = self.answered.try_send((shard, Err(ReadError::Disconnected)));
+            } else {
+                hub.inquiries.insert(client.inquire(shard, topic, freshness), (shard, self.answered.clone()));
+            }
+        });
+    }
+
+    pub(crate) async fn next(&self) -> (ShardId, Result<Reply, ReadError>) {
+        self.answers.recv().await.expect("it holds a sender")
+    }
+
+    pub(crate) fn try_next(&self) -> Option<(ShardId, Result<Reply, ReadError>)> {
+        self.answers.try_recv().ok()
+    }
+}

@@ -1,0 +1,108 @@
+//! A reader's place in the history of every shard.
+
+use std::{collections::BTreeMap, fmt, str::FromStr};
+
+use tidegate_proto::{
+    ShardId,
+    history::{Mark, Ring},
+};
+
+use crate::ReadError;
+
+const PREFIX: &str = "tidegate-1";
+
+/// How far a reader has come. As text it is one line, with up to 60 bytes for each shard. The default, like an
+/// empty text, is before everything.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Cursor {
+    /// A hash of its name.
+    cluster: Option<u32>,
+    marks: BTreeMap<(ShardId, Ring), Mark>,
+}
+
+impl Cursor {
+    /// Moves it to just after the event with this [`id`](super::Event::id). So a reader that stores events can make
+    /// its cursor from the latest of them.
+    pub fn pass(&mut self, id: &str) -> Result<(), ReadError> {
+        let read = || {
+            let [shard, ring, next, at] = *id.split('.').collect::<Vec<_>>() else { return None };
+            let place = (ShardId(shard.parse().ok()?), *Ring::ALL.get(ring.parse::<usize>().ok()?)?);
+            Some((place, Mark { next: next.parse().ok()?, at: at.parse().ok()? }))
+        };
+        let (place, mark) =
+            read().ok_or_else(|| ReadError::Cursor(format!("{id:.60?} is not an event's id")))?;
+        self.marks.insert(place, mark);
+        Ok(())
+    }
+
+    pub(super) fn bind(mut self, cluster: u32) -> Result<Self, ReadError> {
+        match self.cluster.replace(cluster) {
+            Some(other) if other != cluster => {
+                Err(ReadError::Cursor("the cursor is another cluster's".into()))
+            }
+            _ => Ok(self),
+        }
+    }
+
+    pub(super) fn marks(&self, shard: ShardId) -> [Mark; 2] {
+        Ring::ALL.map(|ring| self.marks.get(&(shard, ring)).copied().unwrap_or_default())
+    }
+
+    pub(super) fn set(&mut self, shard: ShardId, ring: Ring, mark: Mark) {
+        if mark == Mark::default() {
+            self.marks.remove(&(shard, ring));
+        } else {
+            self.marks.insert((shard, ring), mark);
+        }
+    }
+}
+
+pub(super) fn id(shard: ShardId, ring: Ring, mark: Mark) -> String {
+    format!("{}.{}.{}.{}", shard.0, ring as usize, mark.next, mark.at)
+}
+
+/// It ends in a word, so that one which is cut short cannot be read.
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{PREFIX},{}", self.cluster.map(|it| format!("{it:x}")).unwrap_or_default())?;
+        self.marks.iter().try_for_each(|(&(shard, ring), &mark)| write!(f, ",{}", id(shard, ring, mark)))?;
+        f.write_str(",end")
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = ReadError;
+
+    fn from_str(text: &str) -> Result<Self, ReadError> {
+        let invalid = || ReadError::Cursor("that is not a cursor, or it is cut short".into());
+        let (cluster, ids) =
+            match &text.trim_start_matches('\u{feff}').trim().split(',').collect::<Vec<_>>()[..] {
+                [""] => return Ok(Self::default()),
+                [PREFIX, "", ids @ .., "end"] => (None, ids.to_vec()),
+                [PREFIX, cluster, ids @ .., "end"] => {
+                    (Some(u32::from_str_radix(cluster, 16).map_err(|_| invalid())?), ids.to_vec())
+                }
+                _ => return Err(invalid()),
+            };
+        let mut cursor = Self { cluster, ..Self::default() };
+        ids.into_iter().try_for_each(|id| cursor.pass(id)).map(|()| cursor)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cursor_reads_back_whole_or_not_at_all() {
+        let mut cursor = Cursor::default().bind(0xabc).unwrap();
+        ["3.0.17.1700000000000000", "3.1.2.-5", "3.0.18.1700000000000001"]
+            .into_iter()
+            .for_each(|id| cursor.pass(id).unwrap());
+        assert_eq!(cursor.marks(ShardId(3)).map(|mark| mark.next), [18, 2]);
+        let text = cursor.to_string();
+        assert_eq!(format!("{text}\r\n").parse(), Ok(cursor.clone()));
+        assert!((1..text.len()).all(|length| text[..length].parse::<Cursor>().is_err()));
+        assert!(cursor.bind(0xabd).is_err());
+    }
+}
