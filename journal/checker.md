@@ -125,3 +125,16 @@ The load adds 34 to 71 ns a message for planning, and 48 to 64 ns a record on a 
 ## Reports that a group holds
 
 An actor's report is promised in its mailbox, but the records show only when the actor took it. The runtime says how long a group held it. At first the checker believed that figure back to the actor's last turn in a group, however long ago, and the runtime overstated it by up to a second for `Unconfirmed` reports. Together they could hide a late report. The figure now counts only as far as the actor's own records show it standing still after that turn. Within that time it is still the runtime's word, which a contract test pins.
+
+## Misses that looked like broken promises
+
+Three of six wide seeds with `broken_admission` were the checker's error, and each got the narrowest excuse that covers it.
+
+| What happened | What now accounts for it |
+|---|---|
+| One member of a group waited behind its sender's lift, which a rule held. The others missed as `votes_missing`. | A rule or a stop that accounts for one member accounts for its group. |
+| A group held an actor of a healthy zone while a fault in another kept it from its verdict. Other messages to that actor missed. | That fault, if the records show the member's turn there and then none until the deadline. Digests have no undone turns, so across hosts it still counts. |
+
+Excusing every zone that shares a group with a faulty one would have been simpler, and would have hidden most real misses in a storm.
+
+One gateway keeps watch for its process, since 1,260 heartbeats cost too much. Its stall used to excuse them all. It now does so only if none of the others took a signal meanwhile.

@@ -30,6 +30,8 @@ The design came from an abstract model that compared rivals. We built its winner
 
 **A blank newcomer.** The first swarm run halted at seed 97: one disk was wiped just as a move began, which made two blanks within the faults that are assumed. A survivor that has been healthy since before the change, and has welcomed only this run of the newcomer, knows that the newcomer has lost nothing. Where the survivor has restarted too, the shard still waits for an operator.
 
+That wait cannot be removed. Take members A and B, and newcomer C. In one history B is wiped before C has caught up, and A restarts. In another, C catches up, B and C commit an entry that A lacks, both lose their disks, and A restarts. All three then hold the same bytes. The first history has lost nothing, and the second has lost a committed entry to two bad disks, which only `--accept-loss` may do. A mark on A that C has caught up does not help, since A's disk may be an old copy, and to wait for it before C counts would halt the shard whenever A fails during a move.
+
 **Absence** is judged by a question and its answer, not by packets heard. A deaf node and one with a hung disk both go on sending. A first version let a node with a hung disk accept invitations, so it went out and in for ever and was never replaced.
 
 The price: from the vote until the seat is filled again, losing one of the pair halts the shard, even if the third node comes back. No design avoids both halts.
