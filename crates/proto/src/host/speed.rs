@@ -12,12 +12,14 @@ const COLD: Span = Span::micros(100);
 const LEAD: u32 = 4;
 /// ...and have lost this much time, beyond a tenth of what has passed.
 const LOST_MAX: Span = Span::millis(10);
+const STOP_LOSS_MAX: Span = Span::millis(1);
 const REST: Span = Span::secs(10);
 const REST_MAX: Span = Span::secs(640);
 
 #[derive(Debug)]
 pub(crate) struct HandlerSpeed {
     lead: u32,
+    was_stop_slow: bool,
     lost: Span,
     slow_at: Instant,
     rest: Span,
@@ -27,7 +29,14 @@ pub(crate) struct HandlerSpeed {
 impl Default for HandlerSpeed {
     fn default() -> Self {
         let never = Instant::LONG_AGO;
-        Self { lead: 0, lost: Span::ZERO, slow_at: never, rest: Span::ZERO, rested_at: never }
+        Self {
+            lead: 0,
+            was_stop_slow: false,
+            lost: Span::ZERO,
+            slow_at: never,
+            rest: Span::ZERO,
+            rested_at: never,
+        }
     }
 }
 
@@ -44,7 +53,28 @@ impl HandlerSpeed {
         self.lost = ((self.lost - (now - self.slow_at - took).max(Span::ZERO) / 10).max(Span::ZERO) + lost)
             .min(LOST_MAX);
         self.slow_at = now;
-        if self.lead >= LEAD && self.lost == LOST_MAX && !self.is_slow(now) {
+        if self.lead >= LEAD && self.lost == LOST_MAX {
+            self.stand_aside(now);
+        }
+    }
+
+    /// Whether a stop's turn took far too long. Stops are too rare and too urgent to wait for a third such.
+    pub(crate) fn observe_stop(
+        &mut self,
+        now: Instant,
+        budget: impl FnOnce() -> Option<Span>,
+        took: Span,
+    ) -> bool {
+        let is_slow =
+            took > STOP_LOSS_MAX && budget().is_some_and(|it| took > it * SLOW_BUDGETS + STOP_LOSS_MAX);
+        if std::mem::replace(&mut self.was_stop_slow, is_slow) && is_slow {
+            self.stand_aside(now);
+        }
+        is_slow
+    }
+
+    fn stand_aside(&mut self, now: Instant) {
+        if !self.is_slow(now) {
             let is_relapse = now - self.rested_at < self.rest;
             self.rest = if is_relapse { (self.rest * 2).min(REST_MAX) } else { REST };
             self.rested_at = now + self.rest;

@@ -102,6 +102,11 @@ impl Leader {
         safety.map(|job| job.overdue_at).min().unwrap_or(Instant::NEVER)
     }
 
+    /// A job of one stop that should have returned by now.
+    pub(crate) fn overdue_stop(&self) -> Option<u64> {
+        self.jobs.iter().find(|job| job.class == Class::Safety && job.is_overdue()).map(|job| job.number)
+    }
+
     pub(crate) fn has_jobs(&self) -> bool {
         !self.jobs.is_empty()
     }

@@ -57,6 +57,7 @@ pub(super) struct Feed {
     followers: [Follower; 3],
     /// Where the log ended when this term began.
     first_index: u64,
+    began: Instant,
     sealed_at: Instant,
     announced: u64,
     /// Where the log ended at the last tick.
@@ -86,6 +87,7 @@ impl Feed {
         Self {
             followers,
             first_index: last,
+            began: now,
             sealed_at: now,
             settled_at: now,
             checked_at: now,
@@ -331,6 +333,17 @@ impl Shard {
             message,
             self.log_note(host, if with_entries { lane } else { Lane::Lazy }, idle),
         );
+    }
+
+    /// The follower that has synced most, among those that would gladly lead. None in the first `tenure` of a term.
+    pub(super) fn keen_successor(&self, now: Instant, tenure: Span) -> Option<NodeId> {
+        let keen = self.replica.others().filter_map(|node| {
+            let rank = self.replica.rank(node)?;
+            let Follower { unwilling, reluctant, .. } = self.feed.followers[rank];
+            let is_keen = self.feed.is_listening(now, rank) && !unwilling && !reluctant;
+            Some((self.replica.progress(node)?.synced.filter(|_| is_keen)?, node))
+        });
+        keen.max().filter(|_| now - self.feed.began >= tenure).map(|(_, node)| node)
     }
 
     fn consider_leaving(&mut self, host: &mut Host) {

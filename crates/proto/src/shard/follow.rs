@@ -145,7 +145,11 @@ impl Shard {
         let now = host.net.now();
         (self.following.news, self.following.asked, self.following.acknowledged_at) = (false, false, now);
         if let Some((leader, ack)) = self.replica.ack(gap) {
-            let consent = if host.stands_aside() { Note::Reluctant } else { Note::None };
+            let consent = if host.stands_aside() || self.stuck.is_reluctant(now) {
+                Note::Reluctant
+            } else {
+                Note::None
+            };
             let willing = host.can_lead() && self.failover.is_rested(now) && self.is_fit(host);
             self.send(host, leader, lane, ack, if willing { consent } else { Note::Unwilling });
         }

@@ -15,6 +15,7 @@ mod replay;
 mod reseating;
 mod restoring;
 mod snapshots;
+mod stuck;
 mod succession;
 mod transfer;
 mod watching;
@@ -23,6 +24,7 @@ pub use self::restoring::{Restored, Restorer};
 use self::{
     failover::Failover, feed::Feed, follow::Following, marks::Marks, membership::Membership,
     parting::Parting, programs::Programs, replay::Replay, restoring::Restoring, snapshots::Snapshots,
+    stuck::StuckStops,
 };
 pub(crate) use self::{
     succession::Build,
@@ -65,6 +67,7 @@ pub(crate) struct Shard {
     following: Following,
     failover: Failover,
     snapshots: Snapshots,
+    stuck: StuckStops,
     membership: Membership,
     relay: Relay,
     courier: Courier,
@@ -108,6 +111,7 @@ impl Shard {
             following: Following::default(),
             failover: Failover::new(now),
             snapshots,
+            stuck: StuckStops::default(),
             relay: Relay::new(stored.shard, now),
             courier: Courier::default(),
             answers: Answers::default(),
@@ -180,6 +184,9 @@ impl Shard {
     }
 
     pub(crate) fn handle_job(&mut self, host: &mut Host, done: Done) {
+        if let Done::Turns(batch) = &done {
+            self.time_stops(host, batch);
+        }
         match done {
             Done::Turns(batch) if batch.term == self.replica.term() => {
                 self.review_batch(host, &batch);
@@ -243,6 +250,7 @@ impl Shard {
             self.mark_time(host);
             self.settle(host, Lane::Prompt);
             self.feed_followers(host);
+            self.leave_if_stuck(host);
             self.settle(host, Lane::Prompt);
         }
     }

@@ -165,7 +165,6 @@ fn stop_three(lab: &mut Lab) -> Sent {
 fn a_node_whose_handlers_are_far_too_slow_hands_over_and_later_leads_again() {
     in_lab(|lab| {
         lab.slow_handlers(NodeId(0), 1000.0);
-        (0..3).for_each(|_| drop(stop_three(lab)));
         for _ in 0..200 {
             let stop = stop_three(lab);
             lab.expect_on_time(&stop);
@@ -175,6 +174,22 @@ fn a_node_whose_handlers_are_far_too_slow_hands_over_and_later_leads_again() {
         lab.slow_handlers(NodeId(0), 1.0);
         lab.await_settled(Span::secs(10));
     });
+}
+
+#[test]
+fn no_stop_is_late_however_slow_its_leaders_handlers_turn() {
+    for factor in [100.0, 300.0, 3e3, 3e4, 3e6] {
+        in_lab(|lab| {
+            lab.slow_handlers(NodeId(0), factor);
+            for _ in 0..10 {
+                let stop = stop_three(lab);
+                lab.expect_on_time(&stop);
+                lab.run_for(ms(400));
+            }
+            lab.slow_handlers(NodeId(0), 1.0);
+            lab.await_settled(Span::secs(60));
+        });
+    }
 }
 
 #[test]
