@@ -15,7 +15,7 @@ use std::{
 };
 
 use clap::Parser;
-use tidegate::{Client, Sent, prelude::*};
+use tidegate::{Client, Command, Sent, Signal, prelude::*};
 
 use super::{Grow, Look, Planner, Seen, Stop, Write, random_bytes};
 
@@ -43,6 +43,7 @@ struct Options {
 
 struct Load {
     options: Options,
+    began: Instant,
     client: Client,
     planners: Vec<Addr<Planner>>,
     tally: Mutex<BTreeMap<String, u64>>,
@@ -76,16 +77,15 @@ impl Load {
         }
     }
 
-    /// A stop is braked if the button has heard so in time from every gateway.
     fn press_stops(&self) {
         let (button, quay) = (self.client.new_sender(), self.client.directory().set("quay").expect("a set"));
         self.at_random(self.options.stops / BUTTONS as f64, || {
             let pressed = Instant::now();
-            let stop = button.broadcast(quay, &Stop, Terms::safety(STOP_DEADLINE)).expect("it encodes");
+            let stop = Stop { pressed_us: (pressed - self.began).as_micros() as u64 };
+            let stop = button.broadcast(quay, &stop, Terms::safety(STOP_DEADLINE)).expect("it encodes");
             let is_confirmed = stop.blocking_outcomes().iter().all(Report::is_delivered)
                 && pressed.elapsed() <= STOP_DEADLINE;
             self.count(if is_confirmed { "stop confirmed" } else { "stop not confirmed" });
-            self.count(if stop.blocking_not_braked().is_empty() { "stop braked" } else { "stop not braked" });
         });
     }
 
@@ -130,29 +130,45 @@ impl Load {
     fn look(&self) -> Vec<Seen> {
         self.ask_all(|sender, to| sender.blocking_ask(to, &Look, Terms::normal(secs(2))).ok())
     }
-}
 
-fn start_gateway(crane: usize) {
-    let client = connect();
-    let mut hoist = client.attach(client.directory().endpoint(&format!("hoist/{crane}")).expect("a hoist"));
-    hoist.blocking_attached().expect("it is the only one");
-    thread::spawn(move || {
-        let _client = client;
-        while hoist.blocking_next().is_ok() {}
-    });
+    /// Each gateway counts each stop once, by what first tells it to brake.
+    fn start_gateway(&'static self, crane: usize) {
+        let client = connect();
+        let mut hoist = client.attach(client.directory().endpoint(&format!("hoist/{crane}")).expect("a hoist"));
+        hoist.blocking_attached().expect("it is the only one");
+        let untripped_age = move |command: &Command| {
+            let stop = command.message::<Stop>().filter(|stop| stop.pressed_us > 0 && command.trip.is_none())?;
+            Some(self.began.elapsed() - micros(stop.pressed_us))
+        };
+        thread::spawn(move || {
+            let _client = client;
+            while let Ok(signal) = hoist.blocking_next() {
+                let age = match &signal {
+                    Signal::Trip(trip) => Some(trip.age.unwrap_or(Duration::MAX)),
+                    Signal::Command(command) => untripped_age(command),
+                    Signal::GoSafe(go_safe) => go_safe.stands_for().and_then(untripped_age),
+                    _ => None,
+                };
+                if let Some(age) = age {
+                    self.count(if age <= STOP_DEADLINE { "brake in time" } else { "brake not in time" });
+                }
+            }
+        });
+    }
 }
 
 pub(super) fn main() -> ExitCode {
     let (options, client) = (Options::parse_from(std::env::args().skip(1)), connect());
     let planners = client.directory().all().collect();
-    let load = Load { options, client, planners, tally: Mutex::default(), is_over: false.into() };
+    let load = Load { options, began: Instant::now(), client, planners, tally: Mutex::default(), is_over: false.into() };
     if let Some(bytes) = load.options.grow {
         load.ask_all(|sender, to| {
             let sent = sender.send(to, &Grow(bytes), Terms::normal(secs(20))).ok()?;
             sent.blocking_outcome().is_delivered().then_some(())
         });
     }
-    (0..load.client.directory().all::<super::Crane>().len()).for_each(start_gateway);
+    let load: &'static Load = Box::leak(Box::new(load));
+    (0..load.client.directory().all::<super::Crane>().len()).for_each(|crane| load.start_gateway(crane));
     let (before, (sent, awaited)) = (load.look(), mpsc::channel());
     let counts = thread::scope(|scope| {
         (0..BUTTONS).for_each(|_| _ = scope.spawn(|| load.press_stops()));

@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 use tidegate::prelude::*;
 
 #[derive(Serialize, Deserialize)]
-struct Stop;
+struct Stop {
+    /// On the load's own clock. Zero for one that a gateway asked for.
+    pressed_us: u64,
+}
 #[derive(Serialize, Deserialize)]
 struct Resume;
 /// Gives a planner this many bytes.

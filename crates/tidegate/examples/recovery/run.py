@@ -22,6 +22,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -48,7 +49,7 @@ RULES = """
 [[synchronizer]]
 name = "brake"
 scope = ["crane"]
-trips = [{ message = "stop", resume = "resume" }]
+trips = [{ message = "stop", default = { pressed_us = 0 }, resume = "resume" }]
 """
 
 Figures = dict[str, object]
@@ -99,6 +100,10 @@ class Cluster:
         actors = ACTORS.format(planners=options.state * MB // PLANNER_BYTES)
         (self.home / "cluster.toml").write_text(f'name = "recovery"\nrules = "rules.toml"\n{"".join(nodes)}{actors}')
         (self.home / "rules.toml").write_text(RULES)
+        for node in NODES if options.trial == "full-disk" else []:
+            self.data(node).mkdir(parents=True)
+            run(f"mount -t tmpfs -o size={3 * options.state + 500}m tmpfs {self.data(node)}")
+            undo.callback(run, f"umount {self.data(node)}")
 
     def spawn(self, port: int, words: list[str], **pipes: object) -> subprocess.Popen[bytes]:
         command = ["ip", "netns", "exec", self.network.hosts[port], self.program, *words]
@@ -158,7 +163,7 @@ class Cluster:
 class Load:
     def __init__(self, cluster: Cluster, options: argparse.Namespace) -> None:
         words = f"load --grow {PLANNER_BYTES} --writes {options.writes} --bytes {options.bytes}".split()
-        words += ["--resize"] * options.resize
+        words += ["--stops", str(options.stops)] + ["--resize"] * options.resize
         self.process = cluster.spawn(CLIENT, words, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.process.stdout.readline()
         self.outcomes, self.is_verbose = Counter[str](), options.verbose
@@ -185,7 +190,7 @@ class Load:
 
 def catch_up(cluster: Cluster, options: argparse.Namespace) -> Figures:
     """Wipes each node in turn. With --break, it or both others restart once it has half of the state."""
-    seconds, crossings = [], []
+    seconds, crossings, usual = [], [], []
     for node in [n % len(NODES) for n in range(options.times)]:
         cluster.kill(node)
         shutil.rmtree(cluster.data(node))
@@ -201,8 +206,10 @@ def catch_up(cluster: Cluster, options: argparse.Namespace) -> Figures:
         cluster.await_ready(*NODES)
         seconds.append(round(time.monotonic() - began, 1))
         crossings.append(round((cluster.network.received(node) - before) / options.state / MB, 2))
+        before = cluster.network.received(node)
         cluster.wait(3)
-    return {"ready after s": seconds, "states received": crossings}
+        usual.append(round((cluster.network.received(node) - before) / 3 * seconds[-1] / options.state / MB, 2))
+    return {"ready after s": seconds, "states received": crossings, "usual traffic in that time": usual}
 
 
 def heavy(cluster: Cluster, options: argparse.Namespace) -> Figures:
@@ -239,6 +246,34 @@ def blackout(cluster: Cluster, options: argparse.Namespace, load: Load) -> Figur
     return {"first stop after s": first, "ready after s": ready}
 
 
+def full_disk(cluster: Cluster, options: argparse.Namespace) -> Figures:
+    """Another program keeps all three disks full for a while, and each node is killed and started meanwhile."""
+    is_over = threading.Event()
+
+    def fill(file: Path) -> None:
+        with file.open("wb", buffering=0) as junk:
+            while not is_over.is_set():
+                try:
+                    junk.write(bytes(1 << 16))
+                except OSError:
+                    time.sleep(0.01)
+        file.unlink()
+
+    with ThreadPoolExecutor() as fillers:
+        fillers.map(fill, [cluster.data(node) / "junk" for node in NODES])
+        try:
+            for node in NODES:
+                cluster.wait(options.seconds / len(NODES))
+                cluster.kill(node)
+                cluster.start(node)
+            cluster.wait(3)
+        finally:
+            is_over.set()
+    seconds = cluster.await_ready(*NODES)
+    cluster.wait(3)
+    return {"ready s after the space was freed": seconds}
+
+
 def logged(cluster: Cluster, options: argparse.Namespace) -> Figures:
     """Measures what reaches node 0 and its disk, with no fault."""
     cluster.wait(5)
@@ -251,8 +286,9 @@ def logged(cluster: Cluster, options: argparse.Namespace) -> Figures:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("program", type=Path)
-    parser.add_argument("trial", choices=["catch-up", "heavy", "blackout", "logged"])
+    parser.add_argument("trial", choices=["catch-up", "heavy", "blackout", "full-disk", "logged"])
     parser.add_argument("--state", type=int, default=30, help="the planners' MB, all of which each node holds")
+    parser.add_argument("--stops", type=float, default=50, help="a second, each to all six cranes")
     parser.add_argument("--writes", type=float, default=100, help="a second, each to a random planner")
     parser.add_argument("--bytes", type=int, default=200, help="that a write changes")
     parser.add_argument("--resize", action="store_true", help="each write also changes its planner's length")
@@ -273,7 +309,7 @@ def main() -> None:
         cluster.wait(2)
         if options.mbit:
             cluster.network.narrow(options.mbit)
-        trials = {"catch-up": catch_up, "heavy": heavy, "logged": logged}
+        trials = {"catch-up": catch_up, "heavy": heavy, "full-disk": full_disk, "logged": logged}
         trials["blackout"] = lambda *given: blackout(*given, load)
         figures: Figures = {}
         with load.counting(figures):
