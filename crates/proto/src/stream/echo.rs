@@ -1,4 +1,7 @@
 //! On a network that loses packets, sends a message twice if a timeout would come too late for it.
+//!
+//! A control command to a gateway is always sent twice, unless it is answered first. It may have little of its rule's
+//! limit left, the next stop would supersede it, and a radio's round trip is too long to wait for.
 
 use std::{collections::VecDeque, ops::Range};
 
@@ -13,7 +16,8 @@ const LEVEL_MAX: u32 = 8 * LOSS;
 #[derive(Debug, Default)]
 pub(super) struct Echoes {
     level: u32,
-    waiting: VecDeque<(Instant, StreamKey, Range<u64>)>,
+    /// Each with whether it is worth a wake-up. The others wait for a tick.
+    waiting: VecDeque<(Instant, bool, StreamKey, Range<u64>)>,
 }
 
 impl Echoes {
@@ -27,11 +31,15 @@ impl Echoes {
         self.level > LOSSY
     }
 
-    pub(super) fn add(&mut self, at: Instant, stream: StreamKey, range: Range<u64>) {
-        self.waiting.push_back((at, stream, range));
+    pub(super) fn add(&mut self, at: Instant, wakes: bool, stream: StreamKey, range: Range<u64>) {
+        self.waiting.push_back((at, wakes, stream, range));
+    }
+
+    pub(super) fn next_wake(&self) -> Instant {
+        self.waiting.iter().find(|(_, wakes, ..)| *wakes).map_or(Instant::NEVER, |(at, ..)| *at)
     }
 
     pub(super) fn poll(&mut self, now: Instant) -> Option<(StreamKey, Range<u64>)> {
-        self.waiting.pop_front_if(|(at, ..)| *at <= now).map(|(_, stream, range)| (stream, range))
+        self.waiting.pop_front_if(|(at, ..)| *at <= now).map(|(.., stream, range)| (stream, range))
     }
 }

@@ -134,10 +134,12 @@ impl Load {
     /// Each gateway counts each stop once, by what first tells it to brake.
     fn start_gateway(&'static self, crane: usize) {
         let client = connect();
-        let mut hoist = client.attach(client.directory().endpoint(&format!("hoist/{crane}")).expect("a hoist"));
+        let mut hoist =
+            client.attach(client.directory().endpoint(&format!("hoist/{crane}")).expect("a hoist"));
         hoist.blocking_attached().expect("it is the only one");
         let untripped_age = move |command: &Command| {
-            let stop = command.message::<Stop>().filter(|stop| stop.pressed_us > 0 && command.trip.is_none())?;
+            let stop =
+                command.message::<Stop>().filter(|stop| stop.pressed_us > 0 && command.trip.is_none())?;
             Some(self.began.elapsed() - micros(stop.pressed_us))
         };
         thread::spawn(move || {
@@ -160,7 +162,14 @@ impl Load {
 pub(super) fn main() -> ExitCode {
     let (options, client) = (Options::parse_from(std::env::args().skip(1)), connect());
     let planners = client.directory().all().collect();
-    let load = Load { options, began: Instant::now(), client, planners, tally: Mutex::default(), is_over: false.into() };
+    let load = Load {
+        options,
+        began: Instant::now(),
+        client,
+        planners,
+        tally: Mutex::default(),
+        is_over: false.into(),
+    };
     if let Some(bytes) = load.options.grow {
         load.ask_all(|sender, to| {
             let sent = sender.send(to, &Grow(bytes), Terms::normal(secs(20))).ok()?;

@@ -25,6 +25,8 @@ const TAKEN_ALONG_BYTES_MAX: usize = 1 << 10;
 const SAFETY_REPEATS_MAX: u64 = 512;
 /// With more time left than this, a lost message can wait for its timeout.
 const ECHO_SLACK_MAX: Span = Span::millis(100);
+/// Copies that leave closer together share a radio's fade.
+const ECHO_AFTER: Span = Span::micros(2500);
 const ECHO_BYTES_MAX: usize = 4 << 10;
 /// So many unsent messages have a say in whether a silent link is sampled first.
 const SLACKS_MAX: usize = 256;
@@ -147,15 +149,19 @@ impl Outbound {
             send_by = send_by.no_later_than(net.now());
         }
         // Where time is short the losses may be the load's own doing, and more packets would add to them.
+        let is_command =
+            matches!(stream.party, Party::Client(_)) && stream.track.priority() == Priority::Control;
         if first < end
             && !stream.track.is_safety()
-            && self.echoes.note_frame()
-            && expires - self.timeline.at(net.now()).upper < ECHO_SLACK_MAX
+            && (self.echoes.note_frame() && expires - self.timeline.at(net.now()).upper < ECHO_SLACK_MAX
+                || is_command)
             && bytes - before <= ECHO_BYTES_MAX
             && net.lag() == Span::ZERO
         {
             send_by = send_by.no_later_than(net.now());
-            self.echoes.add(net.now() + net.step.tick / 4, stream, first..end);
+            // On a short link the answer comes first, and nothing need wake up for it.
+            let wakes = is_command && net.round_trip(stream.party) > ECHO_AFTER;
+            self.echoes.add(net.now() + ECHO_AFTER, wakes, stream, first..end);
         }
         // A safety frame brings its predecessors, so that one lost packet cannot hold it up.
         let (mut next, path) =

@@ -324,7 +324,7 @@ impl Outbound {
         self.head_start = (net.lag() * 3)
             .max(net.unease() / 4 - net.step.tick / 2)
             .min(net.cluster.settings.give_up_after() * 5 / 6);
-        while net.step.on_tick
+        while (net.step.on_tick || self.echoes.next_wake() <= net.now())
             && let Some((stream, range)) = self.echoes.poll(net.now())
         {
             if self.flows.get(&stream).is_some_and(|flow| flow.unanswered < range.end) {
@@ -357,7 +357,11 @@ impl Outbound {
     }
 
     pub(crate) fn next_wake(&self) -> Instant {
-        self.checks[1].peek().map_or(Instant::NEVER, |check| check.0.0).min(self.send_at)
+        self.checks[1]
+            .peek()
+            .map_or(Instant::NEVER, |check| check.0.0)
+            .min(self.send_at)
+            .min(self.echoes.next_wake())
     }
 
     fn check(
