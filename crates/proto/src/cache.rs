@@ -30,6 +30,14 @@ pub fn fetch<T: ?Sized>(value: &T) {
     (0..lines).for_each(|line| fetch_line(start.wrapping_add(line * LINE_BYTES)));
 }
 
+/// What lies this many places after an item of a list, whether or not the list goes that far.
+#[inline]
+pub(crate) fn fetch_after<T>(item: &T, places: usize) {
+    let start = ptr::from_ref(item).wrapping_add(places).cast::<u8>();
+    (0..size_of::<T>().div_ceil(LINE_BYTES))
+        .for_each(|line| fetch_line(start.wrapping_add(line * LINE_BYTES)));
+}
+
 /// The counts of references, which lie just before a shared value.
 #[inline]
 pub(crate) fn fetch_counts<T: ?Sized>(shared: &T) {

@@ -140,7 +140,9 @@ impl Receipts {
         for (gathered, _) in self.gathered.iter_mut().zip(is_due).filter(|(_, is_due)| *is_due) {
             self.due.append(gathered);
         }
-        self.send(log, net, None);
+        if !self.due.is_empty() {
+            self.send(log, net, None);
+        }
     }
 
     /// Vouches for the safety outcomes that have reached this disk since entry `index` did. That promises
@@ -162,9 +164,10 @@ impl Receipts {
     fn send(&mut self, log: &LogWriter<'_>, net: &mut Net, vouched: Option<u64>) {
         self.due.sort_unstable_by_key(|owed| (owed.stream, owed.range.start));
         for receipts in self.due.chunk_by(|a, b| a.stream == b.stream) {
-            log.state().inbox.prefetch_end(receipts[0].stream);
+            log.state().prefetch_inbox(receipts[0].stream);
             net.prefetch(receipts[0].stream.party);
         }
+        self.due.iter().for_each(|owed| log.state().inbox.prefetch_places(owed.stream, owed.range.clone()));
         for receipts in self.due.chunk_by(|a, b| a.stream == b.stream) {
             self.send_stream(log, net, receipts, vouched);
         }

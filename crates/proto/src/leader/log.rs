@@ -18,7 +18,9 @@ use std::{collections::VecDeque, ops::Range};
 use self::open_entry::OpenEntry;
 use super::{commits::AfterCommit, link_share::FOLLOWERS, staged::PIECE_BYTES};
 use crate::{
-    Job, Lane, Moment, Pool, UpperTime, codec,
+    Job, Lane, Moment, Pool, UpperTime,
+    cache::fetch_after,
+    codec,
     invariants::Check,
     net::{SendBy, Step, frame::Frame},
     replication::Replica,
@@ -364,7 +366,7 @@ impl LogWriter<'_> {
     pub(super) fn after_commit(&mut self, action: AfterCommit) {
         let (index, waiting) = (self.last_change(), &mut self.tail.after_commit);
         if !waiting.back_mut().is_some_and(|(at, last)| *at == index && last.absorb(&action)) {
-            waiting.push_back((index, action));
+            fetch_after(waiting.push_back_mut((index, action)), 4);
         }
     }
 
@@ -376,6 +378,12 @@ impl LogWriter<'_> {
     pub(super) fn report(&mut self, stream: StreamKey, range: Range<u64>, needed: UpperTime) {
         self.seal_by(self.step.send_by(stream.track.priority(), needed - self.now.upper));
         self.after_commit(AfterCommit::Receipt { stream, range, needed });
+    }
+
+    /// What need wait no longer.
+    pub(super) fn committed_actions(&self) -> impl Iterator<Item = &AfterCommit> {
+        let committed = self.committed();
+        self.tail.after_commit.iter().take_while(move |(at, _)| *at <= committed).map(|(_, action)| action)
     }
 
     /// What waits for the entries after `after`, up to `until`.

@@ -259,6 +259,10 @@ impl Leader {
 impl Leading<'_> {
     /// Takes a frame that is for this shard's leader.
     pub(crate) fn handle(&mut self, from: Peer, frame: Frame) {
+        if let Frame::Submit(submit) = &frame {
+            self.state.prefetch_inbox(submit.stream.at_receiver());
+            self.leader.intake.prefetch(submit.stream.at_receiver());
+        }
         match frame {
             Frame::Submit(submit) if self.may_pass_timeless(&submit) => self.handle_submit(submit),
             Frame::WhenSent { stream, range } => self.leader.outbound.tell_send_times(
@@ -351,6 +355,7 @@ impl Leading<'_> {
     /// Passes on what has waited for a commit.
     fn release_committed(&mut self) {
         let step = self.host.net.step;
+        self.with_log(|leader, log, _| leader.sender.prefetch_committed(log, &leader.outbound));
         while let Some(action) = self.tail.poll_committed(self.replica.committed()) {
             let (outbound, net) = (&mut self.leader.outbound, &mut self.host.net);
             match action {

@@ -121,8 +121,15 @@ impl Sender {
         from: Peer,
         receipt: Receipt,
     ) -> Vec<Settled> {
+        let stream = receipt.stream.at_sender();
+        outbound.prefetch_stream(stream);
+        log.state().outbox.prefetch(stream);
+        if let Some((first, last)) = receipt.runs.first().zip(receipt.runs.last()) {
+            outbound.prefetch_flights(stream, first.first..last.range().end);
+            log.state().outbox.prefetch_places(stream, first.first..last.range().end);
+        }
         if receipt.wanted.is_some() {
-            self.reopen(log, outbound, receipt.stream.at_sender());
+            self.reopen(log, outbound, stream);
         }
         let mut settled = Vec::new();
         outbound.handle_receipt(net, from, receipt, &mut collect(log.state(), &mut settled));
@@ -134,6 +141,20 @@ impl Sender {
         let mut settled = Vec::new();
         outbound.advance(net, &mut collect(state, &mut settled));
         self.wide_sends.filter(state, settled)
+    }
+
+    /// Fetches what the commit is about to touch: all the streams at once, and then their messages.
+    pub(super) fn prefetch_committed(&self, log: &LogWriter<'_>, outbound: &Outbound) {
+        for action in log.committed_actions() {
+            if let AfterCommit::Publish { stream, .. } | AfterCommit::Floor { stream, .. } = *action {
+                outbound.prefetch_stream(stream);
+            }
+        }
+        for action in log.committed_actions() {
+            if let AfterCommit::Publish { stream, end } = *action {
+                outbound.prefetch_flights(stream, end.saturating_sub(1)..end);
+            }
+        }
     }
 
     /// A shard asks about a stream that may have been idle since an earlier term. It is then told the floor.

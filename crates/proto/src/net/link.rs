@@ -17,7 +17,7 @@ const RIDE_BYTES_MAX: usize = 1200;
 const FULL_BYTES: usize = 24 << 10;
 const HURRY_BYTES_MAX: usize = 8 << 10;
 const HEADER_BYTES_MAX: usize = 32;
-const FRAME_BYTES_USUAL: usize = 192;
+const FRAME_BYTES_USUAL: usize = 112;
 const FRAME_BYTES_MAX: usize = ENVELOPE_BYTES_MAX - HEADER_BYTES_MAX;
 
 #[derive(Debug)]
@@ -50,6 +50,8 @@ pub(super) struct Link {
     pub era: u32,
     /// Whether the owner has it on its list of links to flush.
     pub listed: bool,
+    /// When the owner will look at it again in any case.
+    pub lingers_until: Instant,
     queues: [Queue; 3],
 }
 
@@ -71,6 +73,7 @@ impl Link {
             contradicted: false,
             era: 0,
             listed: false,
+            lingers_until: Instant::NEVER,
             queues: LANES.map(|_| Queue { bytes: Vec::new(), by: Instant::NEVER }),
         }
     }
@@ -86,6 +89,12 @@ impl Link {
 
     pub(super) fn is_idle(&self) -> bool {
         self.queues.iter().all(|queue| queue.by == Instant::NEVER)
+    }
+
+    /// When its lazy frames must leave, if nothing else needs looking after.
+    pub(super) fn only_lingers(&self) -> Option<Instant> {
+        let [safety, prompt, lazy] = self.queues.each_ref().map(|queue| queue.by);
+        (self.is_open() && safety.min(prompt) == Instant::NEVER).then_some(lazy)
     }
 
     /// Asks for an envelope, even an empty one.
@@ -105,8 +114,11 @@ impl Link {
         let lane = send_by.lane as usize;
         let bytes = &mut self.queues[lane].bytes;
         let before = bytes.len();
-        // With room for a header and those that ride along, so that the queue can become the envelope.
-        bytes.reserve((frame.bulk_bytes() + FRAME_BYTES_USUAL).max(RIDE_BYTES_MAX.saturating_sub(before)));
+        // With room for a header and a few more frames, so that the queue can become the envelope.
+        let needed = frame.bulk_bytes() + FRAME_BYTES_USUAL;
+        if bytes.capacity() - before < needed {
+            bytes.reserve(needed + 2 * FRAME_BYTES_USUAL);
+        }
         crate::codec::append(frame, bytes);
         debug_assert!(bytes.len() - before <= FRAME_BYTES_MAX, "oversized: {frame:?}");
         let mut full = None;

@@ -77,6 +77,8 @@ pub(crate) struct Net {
     retries_left: u32,
     links: DirectMap<Peer, Link>,
     waiting: Vec<Peer>,
+    /// Links that have only lazy frames, and need no look until then. Some have left sooner.
+    lingering: Vec<(Instant, Peer)>,
     /// Those whose links hold what the window has let through.
     passed: Vec<Peer>,
     /// The earliest that a waiting link needs a wake-up of its own.
@@ -111,6 +113,7 @@ impl Net {
             retries_left: RETRIES_SAVED_MAX,
             links: DirectMap::default(),
             waiting: Vec::new(),
+            lingering: Vec::new(),
             passed: Vec::new(),
             flush_at: Instant::NEVER,
             routes: cluster.shards.iter().map(|shard| route(shard.members)).collect(),
@@ -169,7 +172,10 @@ impl Net {
 
     /// Whether nothing waits for a tick.
     pub(crate) fn is_idle(&self) -> bool {
+        let lingers =
+            |(_, to): &(_, Peer)| self.links.get(to).is_some_and(|link| link.is_open() && !link.is_idle());
         self.waiting.iter().all(|to| self.links.get(to).is_none_or(|link| !link.is_open()))
+            && !self.lingering.iter().any(lingers)
     }
 
     /// The owner slept through its ticks by choice, so they were not late.
@@ -448,6 +454,13 @@ impl Net {
         }
         if lazy {
             self.flushed_at = step.now;
+            for (_, to) in
+                self.lingering.extract_if(.., |&mut (at, _)| step.is_due(SendBy { lane: Lane::Lazy, at }))
+            {
+                let Some(link) = self.links.get_mut(&to) else { continue };
+                link.lingers_until = Instant::NEVER;
+                self.waiting.extend((!std::mem::replace(&mut link.listed, true)).then_some(to));
+            }
         }
         let (first, busy_until) = (self.transmits.len(), self.window.busy_until().filter(|_| !lazy));
         self.flush_at = Instant::NEVER;
@@ -472,7 +485,12 @@ impl Net {
                 self.transmits.push_back(Transmit::Connect(node));
             }
             self.flush_at = self.flush_at.min(link.next_wake());
-            link.listed = !link.is_idle();
+            let lingers_until = link.only_lingers();
+            if let Some(at) = lingers_until.filter(|&at| at < link.lingers_until) {
+                link.lingers_until = at;
+                self.lingering.push((at, to));
+            }
+            link.listed = !link.is_idle() && lingers_until.is_none();
             link.listed
         });
     }

@@ -11,6 +11,8 @@ const ENTRY_OVERHEAD: u64 = 24;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Log {
     base: Position,
+    /// Nearly every step asks for it, and the entry itself would be one more cache miss.
+    last: Position,
     /// Each entry, with the running total of bytes before it.
     entries: VecDeque<(Entry, u64)>,
     total_bytes: u64,
@@ -18,7 +20,7 @@ pub struct Log {
 
 impl Log {
     pub(super) fn starting_after(base: Position) -> Self {
-        Self { base, entries: VecDeque::new(), total_bytes: 0 }
+        Self { base, last: base, entries: VecDeque::new(), total_bytes: 0 }
     }
 
     /// Everything up to here is committed, and no longer in memory.
@@ -27,7 +29,7 @@ impl Log {
     }
 
     pub fn last(&self) -> Position {
-        self.entries.back().map_or(self.base, |(entry, _)| entry.position)
+        self.last
     }
 
     pub fn entry(&self, index: u64) -> Option<&Entry> {
@@ -35,7 +37,15 @@ impl Log {
     }
 
     pub fn position(&self, index: u64) -> Option<Position> {
-        if index == self.base.index { Some(self.base) } else { self.entry(index).map(|entry| entry.position) }
+        match index {
+            _ if index == self.last.index => Some(self.last),
+            _ if index == self.base.index => Some(self.base),
+            // Terms never fall, so all between have the same.
+            _ if self.base.term == self.last.term => {
+                (self.base.index..self.last.index).contains(&index).then_some(Position { index, ..self.last })
+            }
+            _ => self.entry(index).map(|entry| entry.position),
+        }
     }
 
     pub fn term_at(&self, index: u64) -> Option<Term> {
@@ -77,6 +87,7 @@ impl Log {
     pub(super) fn push(&mut self, entry: Entry) {
         assert_eq!(entry.position.index, self.last().index + 1, "a log has no holes");
         let before = self.total_bytes;
+        self.last = entry.position;
         self.total_bytes += entry.bytes.len() as u64 + ENTRY_OVERHEAD;
         self.entries.push_back((entry, before));
     }
@@ -85,6 +96,7 @@ impl Log {
         while let Some((_, before)) = self.entries.pop_back_if(|(entry, _)| entry.position.index > kept) {
             self.total_bytes = before;
         }
+        self.last = self.entries.back().map_or(self.base, |(entry, _)| entry.position);
     }
 
     pub(super) fn trim(&mut self, dropped: u64) {

@@ -315,6 +315,11 @@ impl Replica {
         index.filter(|&index| self.log.term_at(index) == Some(self.term))
     }
 
+    #[inline]
+    pub fn has_actions(&self) -> bool {
+        !self.actions.is_empty()
+    }
+
     pub fn poll(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }

@@ -363,7 +363,15 @@ impl Shard {
     }
 
     /// Carries out what the replica asks. Entries from others are written with the urgency of `lane`.
+    #[inline]
     fn settle(&mut self, host: &mut Host, lane: Lane) {
+        if self.replica.has_actions() {
+            self.carry_out(host, lane);
+        }
+    }
+
+    #[inline(never)]
+    fn carry_out(&mut self, host: &mut Host, lane: Lane) {
         while let Some(action) = self.replica.poll() {
             match action {
                 Action::Send(to, message) => self.send_own(host, to, message),

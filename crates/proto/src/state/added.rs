@@ -79,7 +79,7 @@ added! {
     60 => epoch: super::Table<(), Epoch>,
     /// For the outboxes that had messages when it began.
     61 => sent_epochs: super::Table<StreamKey, Epochs>,
-    62 => heard_epochs: super::Table<StreamKey, Epochs>,
+    62 => heard_epochs: super::journal::DirectTable<StreamKey, Epochs>,
     63 => horizons: super::Table<StreamKey, super::Horizon>,
     50 => adopted: super::Single<crate::manifest::Adopted>,
     90 => set_chores: super::Table<super::Chore, crate::Moment>,

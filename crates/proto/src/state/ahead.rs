@@ -1,12 +1,21 @@
 //! What applying a change will touch, for the [cache](crate::cache).
 
+use std::ops::Range;
+
 use super::{Numbered, Op, PendingReport, State, Unsettled, window::Windows};
 use crate::{
-    cache::{AHEAD_MAX, Prefetch, fetch, fetch_counts},
+    cache::{AHEAD_MAX, Prefetch, fetch, fetch_after, fetch_counts},
     stream::{Slot, StreamKey},
 };
 
 impl State {
+    /// What a stream's arrivals or receipts will look at first.
+    #[inline]
+    pub(crate) fn prefetch_inbox(&self, stream: StreamKey) {
+        self.inbox.prefetch(stream);
+        self.added.heard_epochs.prefetch(stream);
+    }
+
     pub(crate) fn prefetch(&self, op: &Op) {
         match op {
             Op::Floor { stream, .. } | Op::Admit { stream, .. } => self.inbox.prefetch_end(*stream),
@@ -30,6 +39,13 @@ impl State {
 }
 
 impl<T: Prefetch> Windows<StreamKey, T> {
+    /// The items themselves, without waiting for any.
+    pub(crate) fn prefetch_places(&self, stream: StreamKey, range: Range<u64>) {
+        if let Some(window) = self.get(&stream) {
+            window.clamp(range).take(AHEAD_MAX).filter_map(|seq| window.get(seq)).for_each(fetch);
+        }
+    }
+
     fn prefetch_items(&self, stream: StreamKey, first: u64, count: u32) {
         let range = first..first.saturating_add(u64::from(count).min(AHEAD_MAX as u64));
         if let Some(window) = self.get(&stream) {
@@ -40,10 +56,10 @@ impl<T: Prefetch> Windows<StreamKey, T> {
 
 impl<K: Numbered, T> Windows<K, T> {
     pub(crate) fn prefetch_end(&self, key: K) {
-        self.get(&key)
-            .and_then(|window| window.get(window.end().wrapping_sub(1)))
-            .into_iter()
-            .for_each(fetch);
+        if let Some(last) = self.get(&key).and_then(|window| window.get(window.end().wrapping_sub(1))) {
+            fetch(last);
+            fetch_after(last, 1);
+        }
     }
 }
 

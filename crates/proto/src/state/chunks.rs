@@ -7,7 +7,11 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
 
+use crate::cache::fetch_after;
+
 const CHUNK: usize = 64;
+/// Both ends move through memory that has long gone cold, so it is fetched this many items early.
+const AHEAD: usize = 2;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Chunks<T> {
@@ -71,7 +75,7 @@ impl<T> Chunks<T> {
     #[inline]
     pub(crate) fn push_back(&mut self, item: T) {
         if self.rest.is_none() && self.head.len() < 2 * CHUNK {
-            return self.head.push_back(item);
+            return fetch_after(self.head.push_back_mut(item), AHEAD);
         }
         self.push_to_rest(item);
     }
@@ -108,6 +112,7 @@ impl<T: Clone> Chunks<T> {
 
     #[inline]
     pub(crate) fn pop_front_if(&mut self, wanted: impl FnOnce(&mut T) -> bool) -> Option<T> {
+        fetch_after(self.head.front()?, AHEAD);
         let item = self.head.pop_front_if(wanted)?;
         if self.head.is_empty() && self.rest.is_some() {
             self.refill_head();

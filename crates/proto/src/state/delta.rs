@@ -190,15 +190,16 @@ impl<'a> Delta<&'a [u8]> {
 
     /// `None` if this is not a change to `state`, which may then be half changed.
     pub(crate) fn apply(&self, state: &mut Blob) -> Option<()> {
-        if !self.keeps_length() {
-            *state = self.spliced(state)?;
-        } else if !self.0.is_empty() {
-            let mut rest = state.make_mut();
-            for Edit { keep, drop, insert } in self.edits().flatten() {
-                let (changed, after) = rest.get_mut(keep..)?.split_at_mut_checked(drop)?;
-                changed.copy_from_slice(insert);
-                rest = after;
+        let mut end = 0;
+        for edit in self.edits() {
+            let Edit { keep, drop, insert } = edit?;
+            if drop != insert.len() {
+                // What has been patched so far is only replaced again.
+                *state = self.spliced(state)?;
+                break;
             }
+            end += keep + drop;
+            state.make_mut().get_mut(end - drop..end)?.copy_from_slice(insert);
         }
         Some(())
     }

@@ -12,6 +12,7 @@ use super::{FragmentQueue, shrink};
 use crate::{
     Peer,
     brake::Line,
+    cache::fetch,
     stream::{Party, StreamKey},
 };
 
@@ -95,6 +96,12 @@ impl<K: Numbered, V> DirectMap<K, V> {
         }
         let place = self.place(*key);
         Some(&mut self.rows.get_mut(place)?.1)
+    }
+
+    /// Fetches a row into the cache, without waiting for it.
+    #[inline]
+    pub(crate) fn prefetch(&self, key: K) {
+        self.rows.get(self.place(key)).into_iter().for_each(fetch);
     }
 
     #[inline(never)]

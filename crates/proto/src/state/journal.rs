@@ -8,9 +8,10 @@ use std::{collections::VecDeque, hash::Hash};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::Unreadable;
+use super::{DirectMap, Numbered, Unreadable};
 use crate::{
     UpperTime,
+    cache::fetch_after,
     rules::{Cell, CellKey, Cells},
     stream::SEQ_MAX,
 };
@@ -37,7 +38,7 @@ impl<U> Journal<U> {
 
     pub(super) fn note(&mut self, index: u64, change: impl FnOnce() -> U) {
         if self.needs(index) {
-            self.changes.push_back((index, change()));
+            fetch_after(self.changes.push_back_mut((index, change())), 2);
         }
     }
 
@@ -53,6 +54,7 @@ impl<U> Journal<U> {
 
     pub(super) fn commit(&mut self, index: u64, mut forget: impl FnMut(U)) {
         self.committed = index;
+        self.changes.front().into_iter().for_each(|first| (1..4).for_each(|at| fetch_after(first, at)));
         while let Some((_, change)) = self.changes.pop_front_if(|(at, _)| *at <= index) {
             forget(change);
         }
@@ -87,44 +89,77 @@ impl<U> Default for Journal<U> {
     }
 }
 
+/// Where a [`Table`] keeps its rows.
+pub(crate) trait Map<K, V>: Default {
+    /// Gives the row that was there.
+    fn put(&mut self, key: K, value: Option<V>) -> Option<V>;
+    fn shrink(&mut self);
+}
+
+impl<K: Hash + Eq, V> Map<K, V> for FxHashMap<K, V> {
+    fn put(&mut self, key: K, value: Option<V>) -> Option<V> {
+        put(self, key, value)
+    }
+
+    fn shrink(&mut self) {
+        shrink(self);
+    }
+}
+
+impl<K: Numbered, V> Map<K, V> for DirectMap<K, V> {
+    fn put(&mut self, key: K, value: Option<V>) -> Option<V> {
+        match value {
+            Some(value) => self.insert(key, value),
+            None => self.remove(&key),
+        }
+    }
+
+    fn shrink(&mut self) {
+        DirectMap::shrink(self);
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(bound = "K: Serialize + DeserializeOwned + Hash + Eq, V: Serialize + DeserializeOwned")]
-pub(crate) struct Table<K, V> {
-    rows: FxHashMap<K, V>,
+#[serde(bound = "M: Serialize + DeserializeOwned")]
+pub(crate) struct Table<K, V, M = FxHashMap<K, V>> {
+    rows: M,
     #[serde(skip)]
     journal: Journal<(K, Option<V>)>,
 }
 
-impl<K, V> Default for Table<K, V> {
+/// For one that plain messages look at.
+pub(crate) type DirectTable<K, V> = Table<K, V, DirectMap<K, V>>;
+
+impl<K, V, M: Default> Default for Table<K, V, M> {
     fn default() -> Self {
-        Self { rows: FxHashMap::default(), journal: Journal::default() }
+        Self { rows: M::default(), journal: Journal::default() }
     }
 }
 
-impl<K, V> std::ops::Deref for Table<K, V> {
-    type Target = FxHashMap<K, V>;
-    fn deref(&self) -> &Self::Target {
+impl<K, V, M> std::ops::Deref for Table<K, V, M> {
+    type Target = M;
+    fn deref(&self) -> &M {
         &self.rows
     }
 }
 
-impl<K: Hash + Eq + Clone, V: Clone> Table<K, V> {
+impl<K: Clone, V, M: Map<K, V>> Table<K, V, M> {
     pub(super) fn set(&mut self, index: u64, key: K, value: Option<V>) {
-        let old = put(&mut self.rows, key.clone(), value);
+        let old = self.rows.put(key.clone(), value);
         self.journal.note(index, || (key, old));
     }
 }
 
-impl<K: Hash + Eq + Clone, V: Clone> Journaled for Table<K, V> {
+impl<K, V, M: Map<K, V>> Journaled for Table<K, V, M> {
     fn undo(&mut self, index: u64) {
         while let Some((key, old)) = self.journal.pop_after(index) {
-            put(&mut self.rows, key, old);
+            self.rows.put(key, old);
         }
     }
 
     fn commit(&mut self, index: u64) {
         self.journal.commit(index, drop);
-        shrink(&mut self.rows);
+        self.rows.shrink();
     }
 }
 

@@ -118,6 +118,11 @@ impl Intake {
         }
     }
 
+    #[inline]
+    pub(crate) fn prefetch(&self, stream: StreamKey) {
+        self.flows.prefetch(stream);
+    }
+
     pub(crate) fn flow(&self, stream: StreamKey) -> Option<&Inflow> {
         self.flows.get(&stream)
     }

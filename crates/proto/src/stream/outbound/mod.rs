@@ -4,7 +4,7 @@ mod chores;
 mod frames;
 mod news;
 
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 
 use self::chores::Chores;
 use super::{
@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Instant, Lane, LowerTime, Reason, Settings, ShardId, Span, Ticket, Timeline, UpperTime,
-    cache::{Prefetch, fetch},
+    cache::{AHEAD_MAX, Prefetch, fetch},
     net::{
         Affordable, Net, Step,
         frame::{Leadership, Path},
@@ -283,6 +283,19 @@ impl Outbound {
             fetch(flight);
             flight.message.payload.prefetch();
             flight.message.payload.last().into_iter().for_each(fetch);
+        }
+    }
+
+    /// Fetches a stream alone, without waiting for it.
+    #[inline]
+    pub(crate) fn prefetch_stream(&self, stream: StreamKey) {
+        self.flows.prefetch(stream);
+    }
+
+    /// Likewise some of its messages, once the stream is at hand.
+    pub(crate) fn prefetch_flights(&self, stream: StreamKey, range: Range<u64>) {
+        if let Some(flow) = self.flows.get(&stream) {
+            range.take(AHEAD_MAX).map_while(|seq| flow.flight(seq)).for_each(fetch);
         }
     }
 
