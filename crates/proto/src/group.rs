@@ -1,22 +1,16 @@
-//! What a group's members and its decider say to each other.
-//!
-//! Deciding first and running afterwards would tear a group whenever a partition caught the decision
-//! on its way. So members run provisionally, commit that, and vote; the decider logs one verdict; and the
-//! turns then count or vanish. If voting stalls, the decider logs a new *round*, which frees the members'
-//! actors and voids all earlier votes.
-//!
-//! A member that has run must wait for the verdict, however long the decider is cut off. So none runs
-//! until the decider has just heard that all are ready, which leaves a round trip or two for that to happen.
-//! A wide group takes longer, so other turns go ahead of its members' (`leader/redo.rs`).
+//! What a group is, and how it is named. [`crate::leader::group`] has the protocol.
+
+mod words;
 
 use std::hash::{BuildHasher, Hash};
 
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
+pub use self::words::*;
 use crate::{
-    ActorId, Address, Lane, Moment, Reason, ShardId, Span, Term, Ticket, UpperTime,
-    net::frame::{Leadership, Stamp},
+    ActorId, Address, Lane, Moment, ShardId, Span, Term, Ticket, UpperTime,
+    net::frame::{Frame, Leadership, Stamp},
     rules::across::{GroupPlace, RuleMessage},
     sets::{SetWord, StopWord},
     stream::{Message, Status},
@@ -24,9 +18,11 @@ use crate::{
 
 pub(crate) const WIDE: u16 = 16;
 const UNBATCHED_TICKS: i64 = 12;
+/// Enough to go by ticks, and too little to linger.
+const BATCHED_TICKS: i64 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct GroupId {
+pub struct GroupId {
     pub ticket: Ticket,
     pub from: Address,
     /// For a gathered group, the term in which its keeper formed it.
@@ -34,8 +30,8 @@ pub(crate) struct GroupId {
 }
 
 /// A message's place in a group.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct GroupMembership {
+#[derive(Clone, Copy, Debug, PartialEq, Hash, Serialize, Deserialize)]
+pub struct GroupMembership {
     pub ticket: Ticket,
     pub decider: ShardId,
     pub index: u16,
@@ -93,14 +89,14 @@ impl GroupMembership {
 }
 
 impl Message {
-    /// The deadline to batch it by. A group with a short one needs that time for its round.
+    /// The deadline to batch it by. A group needs most of its window to find a time that suits all its members.
     pub(crate) fn wanted_by(&self, tick: Span) -> UpperTime {
         let Some(group) = &self.group else { return self.expires() };
         let steps = if group.ordered { i64::from(group.size) } else { 0 };
         if self.deadline < tick * UNBATCHED_TICKS + tick / 2 * steps {
             self.sent.upper
         } else {
-            self.expires()
+            self.sent.upper + (self.deadline / 4).max(tick * BATCHED_TICKS)
         }
     }
 }
@@ -112,7 +108,12 @@ pub(crate) fn scatter(seed: impl Hash, bound: u64) -> u64 {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum GroupMessage {
-    Vote(Vote),
+    /// `stamp` gives the voter's timeline.
+    Vote {
+        vote: Box<Vote>,
+        leader: Leadership,
+        stamp: Stamp,
+    },
     Set(SetWord),
     SetStop(StopWord),
     /// Between the keeper of a rule across actors and a shard that it concerns.
@@ -121,18 +122,9 @@ pub(crate) enum GroupMessage {
         stamp: Stamp,
         word: RuleMessage,
     },
-    /// Members may run: all of an atomic group, and those of an ordered group up to this one.
-    Go {
-        group: GroupId,
-        round: u32,
-        index: u16,
-    },
-    Verdict {
-        group: GroupId,
-        decider: ShardId,
-        round: u32,
-        verdict: Verdict,
-    },
+    Call(Box<Call>),
+    /// For a client: every member of the group that it sent with this ticket is booked.
+    Accepted(Ticket),
     /// A shard has logged the commit, and will never ask again.
     Applied {
         group: GroupId,
@@ -140,49 +132,9 @@ pub(crate) enum GroupMessage {
     },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Vote {
-    pub group: GroupId,
-    pub shard: ShardId,
-    pub leader: Leadership,
-    pub round: u32,
-    pub size: u16,
-    pub ballot: Ballot,
-    /// Its members have time to spare and hold up nothing, so nobody need be woken for them.
-    pub patient: bool,
-    /// The voter's timeline, and the group's window on it.
-    pub stamp: Stamp,
-    pub sent: Moment,
-    pub deadline: Span,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Ballot {
-    /// This many of the shard's members stand, and their turns need this long. It replaces the shard's earlier word.
-    Ready {
-        count: u16,
-        needs: Span,
-        /// What they add to the length of an ordered group.
-        chain: Span,
-        /// One of them was waitlisted, so the group was never accepted.
-        is_doubtful: bool,
-        /// Orders one leader's words.
-        serial: u32,
-    },
-    /// This many of the shard's members have committed provisional turns in this round.
-    Yes(u16),
-    /// One of this group's actors is needed for something that cannot wait for the verdict.
-    GiveWay,
-    No {
-        member: ActorId,
-        why: Reason,
-        refused: bool,
-    },
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Verdict {
-    /// Nothing is decided, and every earlier round is void.
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The group is accepted, nothing is decided, and every earlier round is void.
     Retry,
     Commit,
     /// What becomes of each member.
@@ -202,15 +154,19 @@ impl Verdict {
 impl GroupMessage {
     /// For a follower that passes it on.
     pub(crate) fn lane(&self) -> Lane {
-        if let Self::Vote(Vote { patient: true, .. }) = self { Lane::Lazy } else { Lane::Prompt }
+        if matches!(self, Self::Vote { vote, .. } if vote.patient) { Lane::Lazy } else { Lane::Prompt }
     }
 
     pub(crate) fn stamp_mut(&mut self) -> Option<&mut Stamp> {
         match self {
-            Self::Vote(Vote { stamp, .. })
+            Self::Vote { stamp, .. }
             | Self::Rule { stamp, .. }
             | Self::SetStop(StopWord::News { stamp, .. }) => Some(stamp),
             _ => None,
         }
     }
+}
+
+pub(crate) fn frame(to: ShardId, message: GroupMessage) -> Frame {
+    Frame::Group { to, forwarded: false, message }
 }

@@ -50,6 +50,12 @@ mod time;
 mod timer_lists;
 mod writes;
 
+/// The two components of the group protocol, for the model check.
+#[doc(hidden)]
+pub mod groups {
+    pub use crate::{group::*, leader::group::*, state::Decision, stream::Status};
+}
+
 pub use blob::Blob;
 pub use brake::{COMMAND_LIFE_MAX, GoSafe, Signal, Trip, TripSpec, Trips};
 pub use client::{Client, ClientEvent, Command};

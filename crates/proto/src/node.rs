@@ -423,8 +423,8 @@ impl Node {
             Frame::SendTimes(answer) => answer.stream.to,
             Frame::Fetch { what: Download::Payload { stream, .. }, .. } => stream.from,
             Frame::Chunk { what: Download::Payload { stream, .. }, .. } => stream.to,
-            Frame::Group { to, message: GroupMessage::Vote(vote), .. } => {
-                net.learn_leader(Party::Shard(vote.shard), Some(vote.leader));
+            Frame::Group { to, message: GroupMessage::Vote { vote, leader, .. }, .. } => {
+                net.learn_leader(Party::Shard(vote.shard), Some(*leader));
                 Party::Shard(*to)
             }
             &Frame::Replicate(Replicate { shard, version, message: Message::Roll { round }, .. }) => {

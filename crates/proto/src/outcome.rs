@@ -33,6 +33,7 @@ impl Outcome {
     Clone,
     Debug,
     PartialEq,
+    Hash,
     Serialize,
     Deserialize,
     thiserror::Error,

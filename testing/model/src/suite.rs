@@ -30,8 +30,12 @@ pub const QUICK: &[&str] = &[
     "replication --restarts 3 --epochs 1",
     "replication --takeovers 1 --restarts 2 --bad-disks 1 --epochs 1 --instant-syncs --unheard-acks",
     "replication --cold --epochs 2 --restarts 1",
-    "group --retries 1 --takeovers 1",
-    "group --retries 1 --takeovers 2 --ordered",
+    "group --walks 1500 --rival --held --third --duplicates 3",
+    "group --walks 1500 --rival --third --ordered --duplicates 3",
+    "group --walks 2000 --rival --held --third --retries 2 --takeovers 3 --ghosts --alarms 6 --duplicates 4 --failures 1",
+    "group --walks 4000 --third --ordered --retries 1 --takeovers 3 --ghosts --alarms 3 --duplicates 4",
+    "group --retries 1",
+    "group --failures 1 --ordered",
 ];
 
 pub const DEEP: &[&str] = &[
@@ -56,8 +60,12 @@ pub const DEEP: &[&str] = &[
     "replication --restarts 3 --bad-disks 2 --epochs 2",
     "replication --cold --epochs 1 --restarts 1 --bad-disks 1 --delayed 1",
     "replication --proposals 1 --restarts 1 --bad-disks 1 --snapshots",
-    "group --retries 2 --takeovers 1",
-    "group --retries 2 --takeovers 1 --ordered",
+    "group --held",
+    "group --retries 1 --failures 1",
+    "group --takeovers 1 --ordered",
+    "group --walks 100000 --rival --held --third --duplicates 3",
+    "group --walks 200000 --rival --held --third --retries 2 --takeovers 3 --ghosts --alarms 6 --duplicates 4 --failures 1",
+    "group --walks 400000 --third --ordered --retries 1 --takeovers 3 --ghosts --alarms 3 --duplicates 4",
 ];
 
 /// One model, with its bounds.

@@ -32,12 +32,12 @@ fn replication_fails_without_any_one_of_its_assumptions() {
 fn a_group_breaks_without_any_one_of_its_rules() {
     for rule in Rule::value_variants() {
         let name = rule.to_possible_value().unwrap().get_name().to_owned();
-        let kind = if *rule == Rule::RedoSharesTheRecord { "" } else { "--ordered" };
-        let check =
-            Check::from_arguments(&format!("group --retries 1 --takeovers 1 {kind} --without {name}"));
+        let check = Check::from_arguments(&format!(
+            "group --walks 100000 --held --takeovers 2 --alarms 2 --failures 1 --without {name}"
+        ));
         let violation = check.run().expect_err(&name).violation;
         assert!(
-            ["the group is torn", "members ran out of order"].contains(&&*violation),
+            ["the group is torn", "an accepted group is refused or lost"].contains(&&*violation),
             "{name}: {violation}"
         );
     }

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::failed_stops::FailedStops;
 use crate::{
-    EndpointId, Moment, Report, Span, Ticket,
+    EndpointId, Letter, Moment, Outcome, Report, Span, Ticket,
     brake::DEFAULT_STOP,
     sets::as_written,
     stream::{Flight, MessageId, Status, StreamKey},
@@ -27,8 +27,8 @@ pub(super) struct Events {
     pub queue: VecDeque<ClientEvent>,
     pub failed_stops: FailedStops,
     pub default_stop_failed: bool,
-    /// One refusal refuses a whole group, so no member is called accepted until all are.
-    partly_accepted: FxHashMap<Ticket, Vec<Report>>,
+    /// What to report of each open group if its decider accepts it.
+    unaccepted: FxHashMap<Ticket, Vec<Report>>,
 }
 
 impl Events {
@@ -43,21 +43,32 @@ impl Events {
             if id.stream.track.is_safety() {
                 self.failed_stops.observe(report.to, &report.outcome);
             }
-            let Some(membership) = &message.group else {
-                return self.queue.push_back(ClientEvent::Report(report));
-            };
-            let mut reports = self
-                .partly_accepted
-                .remove(ticket)
-                .filter(|_| *status == Status::Accepted)
-                .unwrap_or_default();
-            reports.push(report);
-            if *status == Status::Accepted && reports.len() < usize::from(membership.size) {
-                self.partly_accepted.insert(*ticket, reports);
-            } else {
-                self.queue.extend(reports.into_iter().map(ClientEvent::Report));
+            if message.group.is_some() {
+                self.unaccepted.remove(ticket);
             }
+            self.queue.push_back(ClientEvent::Report(report));
         }
+    }
+
+    pub(super) fn expect_group(&mut self, ticket: Ticket, letters: &[Letter]) {
+        let report = |letter: &Letter| {
+            let (kind, _) = as_written(letter.kind, &letter.payload, false);
+            Report {
+                ticket,
+                to: letter.to,
+                kind,
+                outcome: Outcome::Accepted,
+                payload: None,
+                held: Span::ZERO,
+            }
+        };
+        if !letters.is_empty() {
+            self.unaccepted.insert(ticket, letters.iter().map(report).collect());
+        }
+    }
+
+    pub(super) fn accept_group(&mut self, ticket: Ticket) {
+        self.queue.extend(self.unaccepted.remove(&ticket).into_iter().flatten().map(ClientEvent::Report));
     }
 }
 

@@ -22,6 +22,7 @@ use crate::{
     Outcome, Peer, Priority, Reason, Report, Seating, SetId, ShardId, Signal, Span, Terms, Ticket, Timeline,
     Together, Transmit,
     brake::{DEFAULT_STOP, DEFAULT_STOP_SENDER, gate::DEFAULT_STOP_DEADLINE},
+    group::GroupMessage,
     inquiry::{Asker, Freshness, NoReply, Reply, Topic},
     net::{
         Net, Step, download,
@@ -119,9 +120,12 @@ impl Client {
         } else {
             let letters: Vec<_> = letters.into_iter().collect();
             match self.poster(sender).group(ticket, &letters, together == Together::Ordered, &terms) {
-                Ok(postings) => postings
-                    .into_iter()
-                    .for_each(|posting| _ = post(&self.net, &mut self.outbound, ticket, posting)),
+                Ok(postings) => {
+                    self.events.expect_group(ticket, &letters);
+                    postings
+                        .into_iter()
+                        .for_each(|posting| _ = post(&self.net, &mut self.outbound, ticket, posting))
+                }
                 Err(reason) => {
                     letters.into_iter().for_each(|letter| self.refuse(ticket, letter, reason.clone()))
                 }
@@ -363,6 +367,7 @@ impl Client {
                 self.net.learn_leader(submit.stream.from, submit.leader);
                 self.commands.handle_submit(&mut self.net, submit);
             }
+            Frame::Group { message: GroupMessage::Accepted(ticket), .. } => self.events.accept_group(ticket),
             Frame::Route { shard, leader, seats } => self.net.learn_route(shard, leader, seats),
             Frame::Answer(Answer::Noted(actor)) => self.events.failed_stops.handle_noted(actor),
             Frame::Answer(answer) => {

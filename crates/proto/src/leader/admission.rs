@@ -210,7 +210,7 @@ impl Leading<'_> {
                 return true;
             }
         };
-        let is_doubtful = match self.book_member(id, &message) {
+        let is_doubtful = match self.vet_for_groups(id, &message, cost.time) {
             Ok(is_doubtful) => is_doubtful,
             Err(reason) => {
                 self.refuse(id, &message, reason);
@@ -221,7 +221,7 @@ impl Leading<'_> {
         for &(track, seq) in overtaken {
             self.fence(MessageId { stream: StreamKey { track, ..id.stream }, seq }, &message);
         }
-        let waitlisted = is_doubtful || priority != Priority::Safety && self.is_waitlisted(&message);
+        let waitlisted = priority != Priority::Safety && (is_doubtful || self.is_close_call(&message));
         let small = Op::OVERHEAD + message.bytes() <= UNIT_BYTES_MAX;
         let inbound = Arc::new(Inbound { message, priority, waitlisted });
         if small {
@@ -251,7 +251,7 @@ impl Leading<'_> {
         // A sender that hears of overload soon stops sending more.
         let soon = self.now.upper + self.host.net.step.tick * 3;
         self.reject(id, 1, Some(message), reason.clone(), self.outcome_needed(message.expires()).min(soon));
-        self.vote_no(id, message, reason, true);
+        self.vote_no(id, message, reason);
     }
 
     fn reject(

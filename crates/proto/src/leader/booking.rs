@@ -68,7 +68,11 @@ impl Leading<'_> {
             window: message.deadline - message.release,
             cost,
             is_promised: priority == Priority::Safety || !self.is_close_call(message),
-            group_wait: if self.leader.groups.is_empty() || priority == Priority::Safety {
+            // A member is booked behind its sender's earlier ones.
+            group_wait: if !self.leader.participant.has_groups(slot)
+                || priority == Priority::Safety
+                || message.group.is_some()
+            {
                 Span::ZERO
             } else {
                 self.host.net.step.tick + VERDICT_WAIT
@@ -119,7 +123,7 @@ impl Leading<'_> {
     pub(super) fn schedule_message(&mut self, id: MessageId, inbound: Arc<Inbound>, arrival: u64) {
         let cost = self.cost_of(inbound.message.target, inbound.message.kind).1;
         let claim = Claim {
-            is_promised: !inbound.waitlisted,
+            is_promised: inbound.is_promised(),
             ..self.claim_of(id, &inbound.message, inbound.priority, cost)
         };
         let place = self.leader.agenda.place_anyway(self.now.upper, self.host.net.step, &claim);

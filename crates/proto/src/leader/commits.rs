@@ -6,7 +6,7 @@ use super::LogWriter;
 use crate::{
     Lane, ShardId, Span, UpperTime,
     brake::{Addressed, ToGateway},
-    group::{GroupId, GroupMessage},
+    group::GroupMessage,
     net::{
         Net, SendBy, Step,
         frame::{Frame, Leadership, Receipt, Stamp, StreamId},
@@ -41,23 +41,13 @@ pub(super) enum AfterCommit {
         stream: StreamKey,
         sieve: Box<Sieve>,
     },
-    /// This item has a provisional turn.
-    Vote {
-        group: GroupId,
-        round: u32,
-        member: u64,
-    },
+    Group(Box<super::group::Committed>),
     Send {
         to: Party,
         lane: Lane,
         frame: Box<Frame>,
     },
     Gateway(Box<Addressed<ToGateway>>),
-    /// For a shard's leader to read at its next tick.
-    Leave {
-        shard: ShardId,
-        message: Box<GroupMessage>,
-    },
     /// For all replicas of a shard.
     Repeat {
         shard: ShardId,

@@ -381,7 +381,12 @@ impl Leading<'_> {
             || is_held && !self.may_go_ahead(number)
             || part == Part::Latch && (self.is_early_resume(number) || !self.make_way_for(number))
         {
-            self.contend(number, slot);
+            if is_held && let Some(item) = self.leader.agenda.get_mut(number) {
+                // A rule that held it may have let go, which only a free actor can show.
+                let is_promised = item.message().is_some_and(|(_, it)| it.is_promised());
+                item.held_by.take_if(|_| is_promised);
+                self.leader.participant.stir(slot);
+            }
             if is_taken && part == Part::Body {
                 self.leader.agenda.wait_in_line(Awaited::Actor(slot), number);
             } else {
@@ -390,8 +395,18 @@ impl Leading<'_> {
             return None;
         }
         let is_member = work.seen().is_some_and(|(_, message)| message.group.is_some());
+        let Some(limit) = self.pass_gate(number, part, &work) else {
+            self.leader.participant.stir(slot);
+            return None;
+        };
         let round = if is_member { Some(self.clear_member(number)?) } else { None };
-        let limit = self.pass_gate(number, part, &work)?;
+        if !is_member
+            && part == Part::Body
+            && self.leader.participant.has_groups(slot)
+            && self.yields_to_group(number)
+        {
+            return None;
+        }
         let until = work.seen().map_or(limit, |(_, message)| limit.min(message.expires()));
         Some(Cleared { cause: self.cause_of(number, slot, work)?, until, limit, round })
     }
@@ -405,7 +420,10 @@ impl Leading<'_> {
                 - self.now.upper
                 - wait
                 - parting(wait, self.host.net.drift_ppm());
-            let exact = !self.host.net.step.is_lazy(left) || self.is_hurried_member(item, left);
+            // A member is woken when its group is told to go.
+            let is_member =
+                item.message().is_some_and(|(_, it)| it.message.group.is_some() && it.message.opens() == at);
+            let exact = !self.host.net.step.is_lazy(left) && !is_member;
             self.leader.agenda.set_alarm(number, self.leader.timeline.when_lower(at), exact);
         }
     }

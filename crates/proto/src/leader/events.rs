@@ -17,6 +17,7 @@ impl Leading<'_> {
     /// Opens the term, and takes on all that earlier leaders left unfinished.
     pub(crate) fn begin(&mut self, lane: Lane) {
         self.leader.owed = Owed::new(self.state.time());
+        self.leader.first_arrival = self.state.next_arrival();
         self.begin_schedule();
         self.begin_traces();
         self.record(Op::Begin);
@@ -37,7 +38,7 @@ impl Leading<'_> {
         });
         self.resume_lines();
         self.resume_guards();
-        self.resume_tallies();
+        self.resume_groups();
     }
 
     pub(super) fn handle_event(&mut self, event: Event) {
@@ -152,8 +153,9 @@ impl Leading<'_> {
     /// For a message that has joined the schedule.
     pub(super) fn on_scheduled(&mut self, id: MessageId, inbound: &Inbound, arrival: u64) {
         if inbound.message.group.is_some() {
-            self.join_group(id, &inbound.message, arrival);
+            self.join_group(id, inbound, arrival, arrival < self.leader.first_arrival);
         } else {
+            self.leader.participant.stir(inbound.message.target);
             self.host.counters.waitlisted += u64::from(inbound.waitlisted);
         }
         if self.leader.rules.is_perishable(inbound.message.kind)

@@ -32,7 +32,7 @@ impl Leader {
             "client streams",
             self.intake.streams().chain(self.outbound.streams()).filter(is_a_client_s).count(),
         );
-        to.add("groups", self.groups.len() + self.tallies.len());
+        to.add("groups", self.participant.len() + self.coordinator.len());
     }
 }
 

@@ -160,7 +160,7 @@ impl Leading<'_> {
         };
         let (inbound, number) = (Arc::clone(inbound), *arrival);
         let expires = inbound.message.expires();
-        self.join_group(id, &inbound.message, number);
+        self.join_group(id, &inbound, number, false);
         self.leader.agenda.amend(number, Work::Message { id, inbound });
         self.leader.agenda.lend(self.now.upper, Some(number), expires);
         self.leader.agenda.set_alarm(number, self.leader.timeline.when_upper(expires), false);

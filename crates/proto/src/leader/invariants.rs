@@ -12,5 +12,11 @@ impl Leader {
         self.rules.check_invariants(check, state, &self.agenda);
         self.owed.check_invariants(check, state, &self.agenda);
         self.agenda.check_invariants(check);
+        if check.scans(self.participant.len() * 4 + self.coordinator.len()) {
+            let id = |member| Some(self.agenda.get(member)?.message()?.0);
+            self.participant
+                .check_invariants(|member| id(member).is_some_and(|id| state.provisionals.contains_key(&id)));
+            self.coordinator.check_invariants(|group| state.decisions.get(&group));
+        }
     }
 }

@@ -50,25 +50,22 @@ mod booking;
 mod commits;
 mod context;
 mod crashes;
-mod decider;
 mod dispatch;
 mod effects;
 mod events;
 mod forgetting;
 mod gateways;
 mod glue;
+pub(crate) mod group;
+mod group_routes;
 mod invariants;
 mod link_share;
 mod lives;
 mod log;
-mod members;
 mod owed;
 mod pacing;
 mod quotas;
 mod redo;
-mod rivals;
-mod roster;
-mod rounds;
 mod rules;
 mod safety;
 mod schedule;
@@ -79,7 +76,6 @@ mod traces;
 mod turns;
 mod upkeep;
 mod waits;
-mod wide_sends;
 mod workers;
 
 use std::ops::Range;
@@ -90,13 +86,11 @@ use self::{
     backlog::Backlog,
     commits::{AfterCommit, Receipts},
     crashes::Crashes,
-    decider::Tally,
     gateways::Gateways,
+    group::{Coordinator, Participant, wide_sends::Settled},
     lives::Lives,
-    members::Members,
     owed::Owed,
     pacing::Pacing,
-    rounds::CommitTime,
     rules::RuleGate,
     schedule as agenda,
     schedule::{Costs, Schedule},
@@ -105,12 +99,11 @@ use self::{
     staged::Staging,
     traces::Traces,
     upkeep::Upkeep,
-    wide_sends::Settled,
     workers::{Occupancy, Running},
 };
 use crate::{
     Instant, Lane, Moment, Peer, Pool, Priority, ShardId, Span, Timeline, UpperTime,
-    group::{GroupId, GroupMessage},
+    group::GroupMessage,
     host::Host,
     net::{
         SendBy, Step, download,
@@ -137,6 +130,8 @@ pub(crate) struct Leader {
     crashes: Crashes,
     actors: FxHashMap<u32, Occupancy>,
     owed: Owed,
+    /// Messages with lower numbers are of earlier terms.
+    first_arrival: u64,
     jobs: Vec<Running>,
     jobs_started: u64,
 
@@ -152,15 +147,8 @@ pub(crate) struct Leader {
     behind_since: Option<Instant>,
     staging: Staging,
     receipts: Receipts,
-    groups: FxHashMap<GroupId, Members>,
-    /// Groups that have news for their deciders.
-    new_votes: Vec<GroupId>,
-    /// When a group cannot wait for the next tick.
-    groups_due: Instant,
-    /// Until then, groups are taken to queue for this shard's actors, so none of their steps waits for a tick.
-    crowded_until: Instant,
-    commit_time: CommitTime,
-    tallies: FxHashMap<GroupId, Tally>,
+    participant: Participant,
+    coordinator: Coordinator,
     sender: Sender,
     rules: RuleGate,
     upkeep: Upkeep,
@@ -198,6 +186,7 @@ impl Leader {
             crashes: Crashes::default(),
             actors: FxHashMap::default(),
             owed: Owed::default(),
+            first_arrival: 0,
             jobs: Vec::new(),
             jobs_started: 0,
 
@@ -208,12 +197,8 @@ impl Leader {
             behind_since: None,
             staging: Staging::default(),
             receipts: Receipts::new(shard, leadership),
-            groups: FxHashMap::default(),
-            new_votes: Vec::new(),
-            groups_due: Instant::NEVER,
-            crowded_until: Instant::LONG_AGO,
-            commit_time: CommitTime::default(),
-            tallies: FxHashMap::default(),
+            participant: Participant::new(shard, leadership.term),
+            coordinator: Coordinator::new(shard, leadership.term),
             sender: Sender::default(),
             rules: RuleGate::new(shard, leadership.term),
             upkeep: Upkeep::default(),
@@ -227,7 +212,7 @@ impl Leader {
 
     pub(crate) fn reroute(&mut self, step: Step, shard: ShardId) {
         self.outbound.reroute(step, shard);
-        self.groups.values_mut().for_each(|members| members.reroute(step.now, shard));
+        self.participant.reroute(shard);
     }
 
     pub(crate) fn has_arrivals(&self) -> bool {
@@ -243,6 +228,14 @@ impl Leader {
         self.agenda.has_safety_messages()
     }
 
+    fn next_group_alarm(&self) -> Instant {
+        match self.participant.next_alarm(false).min(self.coordinator.next_alarm(false)) {
+            _ if self.participant.is_stale() => Instant::LONG_AGO,
+            UpperTime::NEVER => Instant::NEVER,
+            at => self.timeline.when_upper(at),
+        }
+    }
+
     pub(crate) fn next_wake(&self) -> Instant {
         if self.unfinished {
             return Instant::LONG_AGO;
@@ -250,7 +243,7 @@ impl Leader {
         self.agenda
             .next_alarm()
             .min(self.outbound.next_wake())
-            .min(self.groups_due)
+            .min(self.next_group_alarm())
             .min(self.next_overdue_job())
             .min(self.owed.next_wake().map_or(Instant::NEVER, |at| self.timeline.when_lower(at)))
     }
@@ -287,12 +280,12 @@ impl Leading<'_> {
                 GroupMessage::Rule { from, stamp, word } => self.handle_word(from, stamp, word),
                 GroupMessage::Set(word) => self.handle_set_word(word),
                 GroupMessage::SetStop(word) => self.handle_stop_word(word),
-                GroupMessage::Vote(vote) => self.handle_vote(vote),
-                GroupMessage::Applied { group, shard } => self.handle_applied(group, shard),
-                GroupMessage::Go { group, round, index } => self.handle_go(group, round, index),
-                GroupMessage::Verdict { group, decider, round, verdict } => {
-                    self.handle_verdict(group, decider, round, verdict)
+                GroupMessage::Vote { vote, stamp, .. } => self.handle_vote(*vote, stamp),
+                GroupMessage::Applied { group, shard } => {
+                    self.leader.coordinator.handle_applied(group, shard)
                 }
+                GroupMessage::Call(call) => self.handle_call(*call),
+                GroupMessage::Accepted(_) => {}
             },
             Frame::Fetch { what: what @ Download::Payload { stream, seq }, offset } => {
                 if let Some(flight) =
@@ -328,8 +321,8 @@ impl Leading<'_> {
         self.admit_arrivals();
         self.leader.returned = false;
         self.work_across();
+        self.tend_groups();
         self.dispatch();
-        self.send_new_votes();
         self.feed_staged();
         self.tend_groups();
         if self.host.net.step.on_tick {
@@ -369,16 +362,14 @@ impl Leading<'_> {
                 }
                 AfterCommit::Floor { stream, floor } => outbound.raise_floor(stream, floor),
                 AfterCommit::Sieve { stream, sieve } => outbound.send_sieve(net, stream, *sieve),
-                AfterCommit::Vote { group, round, member } => self.count_committed(group, round, member),
+                AfterCommit::Group(committed) => self.handle_group_commit(*committed),
                 AfterCommit::Send { to, lane, frame } => net.send_to(to, step.at_once(lane), *frame),
                 AfterCommit::Gateway(word) => word.send_by_all(net, Lane::Prompt),
-                AfterCommit::Leave { shard, message } => {
-                    net.send_for_tick(shard, members::frame(shard, *message))
-                }
+
                 AfterCommit::Repeat { shard, message } => self.tell(shard, *message, true),
             }
         }
-        self.send_new_votes();
+
         self.with_log(|leader, log, host| leader.receipts.send_due(log, &mut host.net));
     }
 
@@ -494,10 +485,6 @@ impl Leading<'_> {
 
     fn after_commit(&mut self, action: AfterCommit) {
         self.writer().after_commit(action);
-    }
-
-    fn send_after_commit(&mut self, to: Party, frame: Frame) {
-        self.writer().send_after_commit(to, frame);
     }
 
     fn report(&mut self, stream: StreamKey, range: Range<u64>, needed: UpperTime) {

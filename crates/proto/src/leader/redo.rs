@@ -9,37 +9,12 @@
 
 use super::{
     Leading,
-    members::group_of_item,
-    schedule::{Item, Queue, Stage, Work},
-    workers::Occupancy,
+    group::surroundings::group_of_item,
+    schedule::{Queue, Work},
 };
-use crate::{Job, Part, state::Actor};
-
-/// Each batch that goes ahead loads and saves the state once more.
-const STATE_BYTES_MAX: usize = 16 << 10;
-/// What a round takes when each step waits for a tick, with some to spare.
-const ROUND_TICKS: i64 = 6;
+use crate::Part;
 
 impl Leading<'_> {
-    /// Whether this member's turn can be run again at no great cost. Rules, and the next member of an ordered
-    /// group, rest on when it ran.
-    pub(super) fn is_redoable(&self, member: &Item) -> bool {
-        let is_small = |actor: &Actor| actor.saved[Part::Body as usize].len() <= STATE_BYTES_MAX;
-        group_of_item(member).is_some_and(|(_, membership)| membership.is_wide() && !membership.ordered)
-            && member.message().is_some_and(|(_, inbound)| !self.leader.rules.watches(inbound.message.kind))
-            && member.cost <= Job::BRIEF
-            && self.state.actors.get(&member.slot).is_some_and(is_small)
-    }
-
-    /// Whether this member leaves its actor free for long enough that its group can go by ticks.
-    pub(super) fn holds_up_nothing(&self, member: &Item) -> bool {
-        let is_free = |actor: &Occupancy| actor.redoable_in.is_some_and(|era| self.host.net.is_in_era(era));
-        self.is_redoable(member)
-            && member.due - self.now.upper > self.host.net.step.tick * ROUND_TICKS
-            && (member.stage != Stage::Provisional
-                || self.leader.actors.get(&member.slot).is_some_and(is_free))
-    }
-
     /// Whether an item may go ahead of the provisional turn that holds its actor.
     pub(super) fn may_go_ahead(&self, number: u64) -> bool {
         let Some(item) = self.leader.agenda.get(number) else { return false };

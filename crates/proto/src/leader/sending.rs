@@ -13,7 +13,7 @@ use rustc_hash::FxBuildHasher;
 use super::{
     LogWriter,
     commits::AfterCommit,
-    wide_sends::{Settled, WideSends},
+    group::wide_sends::{Settled, WideSends},
 };
 use crate::{
     Address, Lane, Peer, Priority, Settings, Ticket,

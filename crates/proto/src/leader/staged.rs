@@ -166,7 +166,7 @@ impl Leading<'_> {
     pub(super) fn make_way_from_staged(&mut self, number: u64) {
         let (schedule, now) = (&self.leader.agenda, self.now.upper);
         let Some(item) = schedule.get(number).filter(|item| item.part == Part::Body) else { return };
-        let Some((_, inbound)) = item.message().filter(|(_, it)| !it.waitlisted) else { return };
+        let Some((_, inbound)) = item.message().filter(|(_, it)| it.is_promised()) else { return };
         let Some(at) = self.leader.staging.turns.iter().position(|it| it.holds.slot == item.slot) else {
             return;
         };

@@ -67,7 +67,8 @@ impl Leading<'_> {
         self.leader.upkeep.usage = None;
         self.leader.intake.forget_silent(now - settle_within, |stream| self.state.inbox.contains_key(stream));
         self.leader.agenda.tidy(self.now.upper);
-        if self.leader.groups.is_empty() {
+        self.leader.participant.tidy(self.now.upper);
+        if self.leader.participant.is_idle() {
             self.leader.agenda.drop_index();
         }
         for actor in self.leader.actors.values_mut() {

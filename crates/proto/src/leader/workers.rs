@@ -8,7 +8,6 @@ use std::sync::{
 use super::{
     Leader, Leading,
     owed::Again,
-    roster::Roster,
     schedule::{Awaited, LONG_TURN, Stage, Work},
 };
 use crate::{
@@ -76,8 +75,7 @@ pub(super) struct Occupancy {
     pub stops: Vec<u64>,
     /// When a safety turn was first dispatched beside the ordinary job that has it.
     pub stopped_at: Option<Instant>,
-    /// Its items that are members of groups.
-    pub members: Roster,
+
     /// The member for whose verdict it waits.
     pub provisional: Option<u64>,
     /// If other turns may go ahead of that member's, the era in which it first ran.

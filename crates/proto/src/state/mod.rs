@@ -65,7 +65,7 @@ use self::{
     window::Windows,
     witness::Witness,
 };
-pub use self::{digest::Digest, witness::Sample};
+pub use self::{digest::Digest, op::Decision, witness::Sample};
 use crate::{
     ActorId, ActorType, Blob, ClientId, EndpointId, Moment, Part, SetId, ShardSpec,
     group::{GroupId, GroupMembership},

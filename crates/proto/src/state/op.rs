@@ -357,8 +357,8 @@ pub(crate) struct Provisional {
 }
 
 /// A decider's record of one group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Decision {
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+pub struct Decision {
     pub round: u32,
     pub verdict: Verdict,
     /// The shards that must log a commit before it may be forgotten.

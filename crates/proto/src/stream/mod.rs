@@ -230,8 +230,8 @@ impl Message {
 }
 
 /// An [`Outcome`], with its times on a timeline.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Status {
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+pub enum Status {
     Accepted,
     Delivered {
         from: UpperTime,
@@ -250,11 +250,11 @@ impl Status {
     /// Turns this close together share one report, whose error bar covers them all.
     const SHARED_WITHIN: Span = Span::millis(1);
 
-    pub(crate) fn refused(reason: Reason) -> Self {
+    pub fn refused(reason: Reason) -> Self {
         Self::Refused(Arc::new(reason))
     }
 
-    pub(crate) fn missed(reason: Reason) -> Self {
+    pub fn missed(reason: Reason) -> Self {
         Self::Missed(Arc::new(reason))
     }
 

@@ -12,8 +12,15 @@ use crate::{Priority, net::frame::Run, state::Window};
 pub(crate) struct Inbound {
     pub message: Message,
     pub priority: Priority,
-    /// It may have to wait for a group's verdict until too late, so it is promised nothing.
+    /// It is not called accepted: it may not fit beside a group, or it is a member, whose decider does the accepting.
     pub waitlisted: bool,
+}
+
+impl Inbound {
+    /// Whether other work must leave it its time.
+    pub(crate) fn is_promised(&self) -> bool {
+        !self.waitlisted || self.message.group.is_some()
+    }
 }
 
 /// Stored in the priority's byte.

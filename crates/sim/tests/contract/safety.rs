@@ -131,7 +131,7 @@ fn a_stop_does_not_wait_for_a_provisional_turn_whose_go_never_follows_the_brake(
         let (drive, stop, notes) = go_and_brake(lab, ms(1), Span::ZERO);
         let slow_member = lab.work(planner(4, 0), ms(40), ms(38));
         let group = lab.send_all(vec![drive, slow_member], Together::Atomic, window(50, 400));
-        lab.run_for(ms(65));
+        lab.run_for(ms(80));
         expect_brake_last(lab, gateway, &stop, notes);
         lab.expect_delivered(&group);
     });

@@ -1,48 +1,61 @@
-//! One group of three members on two shards, and its decider.
+//! The real [`Participant`](tidegate_proto::groups::Participant) and
+//! [`Coordinator`](tidegate_proto::groups::Coordinator), on two shards with members and one that decides.
 //!
-//! This restates `leader/members.rs`, `redo.rs` and `decider.rs` of the protocol crate, whose state cannot be
-//! copied; a change to their rules must be made here too. Each shard is a log whose uncommitted end a
-//! takeover may lose, along with all that its leader held in memory. A message, once sent, may arrive at
-//! any time and any number of times. Other groups appear only as the reason to give way, and clocks only as
-//! the moment after which no vote is in time.
+//! Each shard is a log whose uncommitted end a takeover may lose, along with all that its leader held in memory. A
+//! deposed leader may go on hearing, running and speaking, but commits nothing. A word may arrive at any time or never,
+//! and some arrive twice. Time stands still, apart from a few jumps to the next alarm.
 //!
-//! Checked in every state:
-//! - if one member's turn counts, no member has missed, and each ran after all that must precede it;
-//! - if the faults end there, all members count or all miss, and the decider forgets the group.
+//! Checked in every state, besides the components' own invariants:
+//! - if one member's turn counts, no member has failed, and each ran after all that must precede it;
+//! - no member of a group that was called accepted is refused;
+//! - if the faults end there, all members count or all fail, and every shard forgets the groups;
+//! - if there were none, no group needs a second round, and every accepted group counts.
 
-mod decider;
-mod log;
-mod member;
+mod cast;
+mod leader;
 
-use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
+use tidegate_proto::{
+    Moment, Reason, ShardId, Span, Term, UpperTime,
+    groups::{Committed, Fact, Present, Said, Status, Word},
+};
 
 use self::{
-    decider::Decider,
-    member::{Member, MemberShard},
+    cast::{CAST, DEADLINE, GROUPS, RELEASE, SHARDS},
+    leader::{Effects, Leader, Member},
 };
-use crate::{
-    Choices, Model, Stop, ensure, require,
-    search::{if_possible, spend},
-};
+use crate::{Choices, Model, Stop, ensure, require, search::spend};
 
-/// The shard of each member.
-const HOMES: [usize; 3] = [0, 1, 0];
-const SHARDS: usize = 2;
+/// Entries that a leader may have in flight.
+const UNCOMMITTED_MAX: usize = 3;
+/// Far more than a group needs to end, once the faults have.
+const FINISHING_STEPS_MAX: usize = 400;
 
-/// What the protocol relies on. Dropping any one must give a counterexample.
+/// What the components rely on their leader to hold back until its entry is committed. Their own rules are broken by
+/// `mutants.toml`.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Rule {
+    BookingsWaitForCommit,
+    AcceptanceWaitsForCommit,
     VotesWaitForCommit,
     VerdictsWaitForCommit,
     AppliedWaitsForCommit,
-    VerdictsAreFinal,
-    RetryVoidsVotes,
-    OldRetriesAreIgnored,
-    GoHoldsForOneRound,
-    CommitIsKeptUntilApplied,
-    DecisionIsKeptUntilLate,
-    RedoSharesTheRecord,
-    OrderedMembersAreNotRedone,
+}
+
+impl Rule {
+    fn behind(committed: &Committed) -> Self {
+        match committed {
+            Committed::Fact(_, Fact::Admitted { .. }) => Self::BookingsWaitForCommit,
+            Committed::Fact(_, Fact::Accepted) => Self::AcceptanceWaitsForCommit,
+            Committed::Fact(_, Fact::Ran { .. }) | Committed::Say(Said { word: Word::Vote(_), .. }) => {
+                Self::VotesWaitForCommit
+            }
+            Committed::Say(Said { word: Word::Call(_), .. }) => Self::VerdictsWaitForCommit,
+            Committed::Say(Said { word: Word::Applied { .. }, .. }) => Self::AppliedWaitsForCommit,
+        }
+    }
 }
 
 /// The bounds of one check.
@@ -51,195 +64,294 @@ pub enum Rule {
 pub struct Group {
     #[arg(long)]
     ordered: bool,
-    /// Rounds after the first
+    /// The group has a release, so it must be booked
+    #[arg(long)]
+    held: bool,
+    /// It has a third member, on the shard of the first
+    #[arg(long)]
+    third: bool,
+    /// A second group wants two of its actors
+    #[arg(long)]
+    rival: bool,
+    /// How often a shard gives way to a message, which costs a round
     #[arg(long, default_value_t = 0)]
     retries: u8,
     #[arg(long, default_value_t = 0)]
     takeovers: u8,
+    /// The last leader that was deposed runs on
+    #[arg(long)]
+    ghosts: bool,
+    /// Jumps of time: to the next alarm, or past the deadline
+    #[arg(long, default_value_t = 0)]
+    alarms: u8,
+    /// Words that arrive once more
+    #[arg(long, default_value_t = 0)]
+    duplicates: u8,
+    /// Members that fail
+    #[arg(long, default_value_t = 0)]
+    failures: u8,
     /// Break this rule
     #[arg(long)]
     without: Option<Rule>,
 }
 
-impl Group {
-    fn keeps(&self, rule: Rule) -> bool {
-        self.without != Some(rule)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
-enum Message {
-    Vote {
-        shard: usize,
-        round: u8,
-        yes: usize,
-    },
-    No,
-    Go {
-        member: usize,
-        round: u8,
-    },
-    /// Any shard may get it.
-    Verdict(Decision),
-    Applied {
-        shard: usize,
-    },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
-enum Decision {
-    /// Opens this round.
-    Retry(u8),
-    Commit,
-    Abort,
-}
-
-#[derive(Clone, Default, Hash)]
-pub struct World {
-    shards: [MemberShard; SHARDS],
-    decider: Decider,
-    sent: BTreeSet<Message>,
-    /// No vote is in time any more.
-    late: bool,
+#[derive(Clone, Copy, Default, PartialEq, Hash)]
+struct Spent {
+    retries: u8,
     takeovers: u8,
+    alarms: u8,
+    failures: u8,
+}
+
+#[derive(Clone, Hash)]
+pub struct World {
+    /// By shard, and then the ghost, if there is one.
+    leaders: Vec<Leader>,
+    ghost_of: usize,
+    /// In the order of their hashes.
+    sent: Vec<Said>,
+    now: Span,
+    accepted: [bool; GROUPS],
+    faults: Spent,
+    duplicates: u8,
 }
 
 impl Model for Group {
     type State = World;
 
     fn start(&self) -> World {
-        World::default()
+        let leaders = (0..SHARDS as u32).map(|shard| Leader::new(ShardId(shard), Term(1))).collect();
+        let (ghost_of, sent, now, accepted, faults, duplicates) = Default::default();
+        World { leaders, ghost_of, sent, now, accepted, faults, duplicates }
     }
 
     fn step(&self, world: &mut World, choices: &mut Choices) -> Result<(), Stop> {
-        match choices.pick(3) {
-            0 => self.deliver_any(world, choices)?,
-            1 => self.step_shard(world, choices)?,
-            _ => self.step_decider(world, choices)?,
+        if choices.rarely(12) {
+            self.upset(world, choices)?;
+        } else if choices.either() {
+            self.deliver(world, choices)?;
+        } else {
+            self.progress(world, choices)?;
         }
-        require(world.decider.log.is_within_bounds())?;
-        require(world.shards.iter().all(|shard| shard.log.is_within_bounds()))?;
-        world.check()
+        require(world.leaders[..SHARDS].iter().all(|leader| leader.in_flight() <= UNCOMMITTED_MAX))?;
+        self.check(world)
     }
 
     fn finish(&self, world: &mut World, choices: &mut Choices) -> Result<(), Stop> {
         choices.note(format_args!("the faults end"));
-        world.late = true;
-        world.sent.clear();
-        for _ in 0..4 {
-            for (member, home) in HOMES.into_iter().enumerate() {
-                if_possible(world.shards[home].give_up(member))?;
+        let is_calm = world.faults == Spent::default();
+        world.leaders.truncate(SHARDS);
+        world.sent.retain(|_| is_calm);
+        for _ in 0..FINISHING_STEPS_MAX {
+            if !self.do_all(world) {
+                let next =
+                    world.leaders.iter().map(Leader::next_alarm).fold(world.deadline(), UpperTime::min);
+                if next == UpperTime::NEVER {
+                    break;
+                }
+                self.pass_time(world, next - UpperTime(0));
             }
-            for (number, shard) in world.shards.iter_mut().enumerate() {
-                world.sent.extend(std::iter::from_fn(|| shard.log.commit()).flatten());
-                world.sent.extend(shard.messages(self, number));
-            }
-            while world.decider.log.commit().is_some() {}
-            world.sent.extend(world.decider.verdict(self));
-            for message in std::mem::take(&mut world.sent) {
-                (0..SHARDS).for_each(|shard| self.deliver(world, message, shard));
-            }
-            world.check()?;
+            self.check(world)?;
+            let mut decisions = world.leaders.iter().flat_map(|it| &it.latest().decisions).flatten();
+            ensure(!is_calm || decisions.all(|it| it.round == 0), "a round was lost with no fault")?;
         }
-        let settled = |member| matches!(member, Member::Counted { .. } | Member::Missed);
-        ensure(world.members().into_iter().all(settled), "a member waits for ever")?;
-        if_possible(world.decider.forget(self, true))?;
-        ensure(world.decider.log.latest().is_none(), "the decider never forgets")
+        for member in self.members() {
+            let ended = world.member(member);
+            ensure(
+                matches!(ended, Member::Counted { .. } | Member::Missed | Member::Refused),
+                "a member waits for ever",
+            )?;
+            ensure(!is_calm || ended != Member::Missed, "a group was missed with no fault")?;
+        }
+        let is_forgotten = |it: &Leader| it.is_idle() && it.committed.decisions.iter().all(Option::is_none);
+        ensure(world.leaders.iter().all(is_forgotten), "a group is never forgotten")
     }
 }
 
 impl Group {
-    fn deliver_any(&self, world: &mut World, choices: &mut Choices) -> Result<(), Stop> {
+    /// Gives one leader an input. False if that is not possible.
+    fn act(
+        &self,
+        world: &mut World,
+        leader: usize,
+        input: impl FnOnce(&mut Leader, &Present, &mut Effects) -> bool,
+    ) -> bool {
+        self.act_pressed(world, leader, false, input)
+    }
+
+    fn act_pressed(
+        &self,
+        world: &mut World,
+        leader: usize,
+        is_pressed: bool,
+        input: impl FnOnce(&mut Leader, &Present, &mut Effects) -> bool,
+    ) -> bool {
+        let (at, mut effects) = (world.present(), Effects::default());
+        if !input(&mut world.leaders[leader], &at, &mut effects) {
+            return false;
+        }
+        world.leaders[leader].work(self, &at, is_pressed, &mut effects);
+        (0..GROUPS).for_each(|group| world.accepted[group] |= effects.accepted[group]);
+        world.sent.extend(effects.said);
+        world.sent.sort_by_cached_key(|said| FixedState::default().hash_one((said.to, &said.word)));
+        world.sent.dedup_by(|a, b| (a.to, &a.word) == (b.to, &b.word));
+        true
+    }
+
+    fn hear(&self, world: &mut World, leader: usize, word: Word) {
+        self.act(world, leader, |leader, at, _| {
+            leader.hear(word, at);
+            true
+        });
+    }
+
+    fn admit(&self, world: &mut World, member: usize) -> bool {
+        self.act(world, CAST[member].shard, |leader, at, _| {
+            let is_absent = leader.latest().members[member] == Member::Absent;
+            is_absent.then(|| leader.admit(self, member, at)).is_some()
+        })
+    }
+
+    fn run(&self, world: &mut World, leader: usize, member: usize) -> bool {
+        let ran = self.act(world, leader, |leader, at, _| leader.run(self, member, at));
+        if let Some(next) = self.next(member).filter(|_| ran && leader < SHARDS) {
+            world.leaders[CAST[next].shard].mark_early(next);
+        }
+        ran
+    }
+
+    fn pass_time(&self, world: &mut World, until: Span) {
+        world.now = until;
+        (0..world.leaders.len()).for_each(|leader| _ = self.act(world, leader, |_, _, _| true));
+    }
+
+    /// The shard's leader, or its ghost.
+    fn either_leader(&self, world: &World, shard: usize, choices: &mut Choices) -> usize {
+        let is_ghost = world.leaders.len() > SHARDS && world.ghost_of == shard && choices.either();
+        if is_ghost { SHARDS } else { shard }
+    }
+
+    fn deliver(&self, world: &mut World, choices: &mut Choices) -> Result<(), Stop> {
         require(!world.sent.is_empty())?;
-        let message = *world.sent.iter().nth(choices.pick(world.sent.len())).expect("within the set");
-        let shard = if let Message::Verdict(_) = message { choices.pick(SHARDS) } else { 0 };
-        choices.note(format_args!("{message:?} arrives (if a verdict, at shard {shard})"));
-        self.deliver(world, message, shard);
+        let at = choices.pick(world.sent.len().min(u8::MAX.into()));
+        let Said { to, word, .. } = match self.duplicates > 0 && choices.rarely(6) {
+            true => spend(&mut world.duplicates, self.duplicates).map(|()| world.sent[at].clone())?,
+            false => world.sent.remove(at),
+        };
+        let leader = self.either_leader(world, to.0 as usize, choices);
+        choices.note(format_args!("leader {leader} hears {word:?}"));
+        self.hear(world, leader, word);
         Ok(())
     }
 
-    fn deliver(&self, world: &mut World, message: Message, verdict_to: usize) {
-        match message {
-            Message::Vote { shard, round, yes } => world.decider.on_yes(self, shard, round, yes, world.late),
-            Message::No => world.decider.abort(self),
-            Message::Applied { shard } => world.decider.on_applied(shard),
-            Message::Go { member, round } => world.shards[HOMES[member]].on_go(self, member, round),
-            Message::Verdict(decision) => {
-                world.sent.extend(world.shards[verdict_to].on_verdict(self, verdict_to, decision));
-            }
+    fn progress(&self, world: &mut World, choices: &mut Choices) -> Result<(), Stop> {
+        if choices.either() {
+            let shard = choices.pick(SHARDS);
+            choices.note(format_args!("shard {shard} commits an entry"));
+            return require(self.act(world, shard, |leader, at, effects| leader.commit(at, effects)));
+        } else if self.held && world.now < RELEASE && choices.rarely(8) {
+            choices.note(format_args!("the release comes"));
+            self.pass_time(world, RELEASE + Span::micros(10));
+            return Ok(());
         }
+        let member = self.members().nth(choices.pick(self.members().count())).expect("it was counted");
+        if self.admit(world, member) {
+            choices.note(format_args!("member {member} arrives"));
+            return Ok(());
+        }
+        let leader = self.either_leader(world, CAST[member].shard, choices);
+        choices.note(format_args!("leader {leader} runs member {member}"));
+        require(self.run(world, leader, member))
     }
 
-    fn step_shard(&self, world: &mut World, choices: &mut Choices) -> Result<(), Stop> {
-        let member = choices.pick(HOMES.len());
-        let number = HOMES[member];
-        let shard = &mut world.shards[number];
-        if choices.rarely(8) {
-            if choices.either() {
-                choices.note(format_args!("member {member} gives up"));
-                return shard.give_up(member);
+    fn upset(&self, world: &mut World, choices: &mut Choices) -> Result<(), Stop> {
+        let shard = choices.pick(SHARDS);
+        if choices.either() {
+            spend(&mut world.faults.takeovers, self.takeovers)?;
+            let kept = choices.pick(world.leaders[shard].in_flight() + 1);
+            choices.note(format_args!("shard {shard} is taken over, with {kept} of its uncommitted entries"));
+            let successor = world.leaders[shard].successor(self, kept, &world.present());
+            let deposed = std::mem::replace(&mut world.leaders[shard], successor);
+            if self.ghosts {
+                world.leaders.truncate(SHARDS);
+                world.leaders.push(deposed);
+                world.ghost_of = shard;
             }
-            spend(&mut world.takeovers, self.takeovers)?;
-            let kept = choices.pick(shard.log.in_flight() + 1);
-            choices
-                .note(format_args!("shard {number} is taken over, with {kept} of its uncommitted records"));
-            shard.take_over(kept);
+            for leader in 0..SHARDS {
+                world.leaders[leader].reroute(ShardId(shard as u32));
+                self.act(world, leader, |_, _, _| true);
+            }
         } else if choices.either() {
-            choices.note(format_args!("shard {number} commits a record"));
-            world.sent.extend(shard.log.commit().ok_or(Stop::Disabled)?);
-        } else {
-            if matches!(shard.log.latest()[member], Member::Provisional { .. }) {
-                choices.note(format_args!("another turn goes ahead of member {member}, which runs again"));
-                shard.redo(self, member)?;
+            spend(&mut world.faults.alarms, self.alarms)?;
+            let next = if choices.rarely(8) {
+                UpperTime(0) + world.now.max(DEADLINE) * 2
             } else {
-                choices.note(format_args!("member {member} runs"));
-                shard.run(self, member)?;
-            }
-            if let Some(&next) = HOMES.get(member + 1).filter(|_| self.ordered) {
-                world.shards[next].mark_early(member + 1);
-            }
+                world.leaders[shard].next_alarm()
+            };
+            require(next != UpperTime::NEVER)?;
+            choices.note(format_args!("time passes until {:?}", next - UpperTime(0)));
+            self.pass_time(world, next - UpperTime(0));
+        } else if choices.rarely(4) {
+            spend(&mut world.faults.failures, self.failures)?;
+            let member = self.members().nth(choices.pick(self.members().count())).expect("it was counted");
+            choices.note(format_args!("member {member} fails"));
+            let failed = Status::missed(Reason::HandlerFailed("".into()));
+            require(self.act(world, shard, |leader, at, _| leader.end(member, &failed, at)))?;
+        } else {
+            spend(&mut world.faults.retries, self.retries)?;
+            require(
+                world.leaders[shard]
+                    .latest()
+                    .members
+                    .iter()
+                    .any(|it| matches!(it, Member::Provisional { .. })),
+            )?;
+            choices.note(format_args!("a message cannot wait for shard {shard}'s verdicts"));
+            self.act_pressed(world, shard, true, |_, _, _| true);
         }
-        world.sent.extend(world.shards[number].messages(self, number));
         Ok(())
     }
 
-    fn step_decider(&self, world: &mut World, choices: &mut Choices) -> Result<(), Stop> {
-        let decider = &mut world.decider;
-        if !choices.rarely(3) {
-            choices.note(format_args!("the decider commits a record"));
-            decider.log.commit().ok_or(Stop::Disabled)?;
-        } else if choices.either() {
-            choices.note(format_args!("the decider opens a round"));
-            decider.retry(self)?;
-        } else if choices.either() {
-            choices.note(format_args!("the decider forgets"));
-            decider.forget(self, world.late)?;
-        } else if choices.either() {
-            spend(&mut world.takeovers, self.takeovers)?;
-            let kept = choices.pick(decider.log.in_flight() + 1);
-            choices.note(format_args!("the decider is taken over, with {kept} of its uncommitted records"));
-            decider.take_over(kept);
-        } else if choices.either() {
-            choices.note(format_args!("the decider's patience ends"));
-            decider.abort(self);
-        } else {
-            choices.note(format_args!("the time for votes ends"));
-            world.late = true;
+    /// Does all that takes no time, once. False if there was nothing.
+    fn do_all(&self, world: &mut World) -> bool {
+        let mut did = !world.sent.is_empty();
+        for Said { to, word, .. } in std::mem::take(&mut world.sent) {
+            self.hear(world, to.0 as usize, word);
         }
-        world.sent.extend(world.decider.verdict(self));
+        for member in self.members() {
+            did |= self.admit(world, member) | self.run(world, CAST[member].shard, member);
+        }
+        for shard in 0..SHARDS {
+            did |= self.act(world, shard, |leader, at, effects| leader.commit(at, effects));
+        }
+        did
+    }
+
+    fn check(&self, world: &World) -> Result<(), Stop> {
+        for group in 0..GROUPS {
+            let has = |state| self.members_of(group).any(|member| world.member(member) == state);
+            ensure(!has(Member::Counted { early: true }), "members ran out of order")?;
+            let has_failed = has(Member::Missed) || has(Member::Refused);
+            ensure(!(has(Member::Counted { early: false }) && has_failed), "the group is torn")?;
+            let is_lost = has(Member::Refused) || has(Member::Absent);
+            ensure(!(world.accepted[group] && is_lost), "an accepted group is refused or lost")?;
+        }
         Ok(())
     }
 }
 
 impl World {
-    fn members(&self) -> [Member; 3] {
-        std::array::from_fn(|member| self.shards[HOMES[member]].log.committed[member])
+    fn present(&self) -> Present {
+        let (now, tick) = (Moment::default() + self.now, Span::millis(10));
+        Present { now, tick, drift_ppm: 0, is_strained: false, era: 0, retry_after: tick }
     }
 
-    fn check(&self) -> Result<(), Stop> {
-        let members = self.members();
-        ensure(!members.contains(&Member::Counted { early: true }), "members ran out of order")?;
-        let torn = members.contains(&Member::Counted { early: false }) && members.contains(&Member::Missed);
-        ensure(!torn, "the group is torn")
+    /// If it is still to come.
+    fn deadline(&self) -> UpperTime {
+        if self.now < DEADLINE { UpperTime(0) + DEADLINE } else { UpperTime::NEVER }
+    }
+
+    fn member(&self, member: usize) -> Member {
+        self.leaders[CAST[member].shard].committed.members[member]
     }
 }

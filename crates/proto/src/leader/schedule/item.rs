@@ -206,6 +206,15 @@ impl Item {
         self.part == Part::Body || self.message().is_some()
     }
 
+    /// When it, and all before it in its queue, will have been released.
+    pub(in crate::leader) fn opens(&self) -> UpperTime {
+        self.place.rigidity.as_ref().map_or(UpperTime::LONG_AGO, |it| it.opens)
+    }
+
+    pub(in crate::leader) fn is_held_by_rule(&self) -> bool {
+        self.stage == Stage::Blocked && matches!(self.held_by.as_deref(), Some(Reason::Constraint { .. }))
+    }
+
     pub(in crate::leader) fn is_waiting(&self) -> bool {
         matches!(self.stage, Stage::Ready | Stage::Blocked)
     }

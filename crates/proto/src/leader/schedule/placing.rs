@@ -184,7 +184,6 @@ impl Schedule {
     }
 
     /// About the first deadline by which this actor's worker can do one more turn, and make nothing late.
-    #[allow(dead_code)]
     pub(in crate::leader) fn first_room(&self, now: UpperTime, slot: u32, takes: Span) -> UpperTime {
         first_fit(
             self.worker_of(slot),

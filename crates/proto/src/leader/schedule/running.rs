@@ -177,7 +177,7 @@ impl Schedule {
         let mut is_in_the_way = |other| {
             passed += 1;
             let is_promised =
-                |it: &Item| it.held_by.is_none() && it.message().is_none_or(|(_, it)| !it.waitlisted);
+                |it: &Item| !it.is_held_by_rule() && it.message().is_none_or(|(_, it)| it.is_promised());
             passed > PASSED_MAX || self.get(other).is_some_and(is_promised)
         };
         let ends = now + START_UP + worker.plan.shares.pad(OWED).of(item.place.takes);

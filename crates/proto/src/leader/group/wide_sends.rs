@@ -1,7 +1,7 @@
 //! An actor hears that its wide group is delivered only when no member can run again.
 //!
 //! The first member's outcome speaks for the group, but another that lacks the verdict may still be
-//! [redone](super::redo). So that outcome is kept out of the log until every member has one, or is past its deadline.
+//! [redone](crate::leader::redo). So that outcome is kept out of the log until every member has one, or is past its deadline.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The first of some neighbours in a stream, their number, and what became of them.
-pub(super) type Settled = (MessageId, u32, Status);
+pub(in crate::leader) type Settled = (MessageId, u32, Status);
 
 #[derive(Debug, Default)]
 struct WideSend {
@@ -22,17 +22,21 @@ struct WideSend {
 
 /// By sender and ticket.
 #[derive(Debug, Default)]
-pub(super) struct WideSends(FxHashMap<(u32, Ticket), WideSend>);
+pub(in crate::leader) struct WideSends(FxHashMap<(u32, Ticket), WideSend>);
 
 impl WideSends {
-    pub(super) fn note_sent(&mut self, id: MessageId, Outgoing { message, ticket, .. }: &Outgoing) {
+    pub(in crate::leader) fn note_sent(
+        &mut self,
+        id: MessageId,
+        Outgoing { message, ticket, .. }: &Outgoing,
+    ) {
         if message.group.as_ref().is_some_and(|group| group.is_wide()) {
             self.0.entry((message.sender, *ticket)).or_default().unsettled.insert(id);
         }
     }
 
     /// Takes out the successes that must wait, and adds those that need wait no longer.
-    pub(super) fn filter(&mut self, state: &State, settled: Vec<Settled>) -> Vec<Settled> {
+    pub(in crate::leader) fn filter(&mut self, state: &State, settled: Vec<Settled>) -> Vec<Settled> {
         if self.0.is_empty() {
             return settled;
         }

@@ -1,0 +1,200 @@
+//! What a group's shards and its decider say to each other.
+//!
+//! A vote gives a shard's whole standing, and a call can be obeyed twice, so either may be lost or repeated.
+//! A time is given as the [`Span`] since the group's window began, which needs no common clock.
+
+use serde::{Deserialize, Serialize};
+
+use super::{GroupId, Verdict};
+use crate::{ActorId, Moment, Priority, Reason, ShardId, Span, Term};
+
+/// One try of one of the decider's leaders to book the group. It tells the members to go at most once in each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Attempt {
+    pub term: Term,
+    pub number: u32,
+}
+
+/// A stretch of time in which a group has all its actors to itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Booking {
+    pub start: Span,
+    /// From the last grant until the verdict has come.
+    pub length: Span,
+    /// The part of that which allows for holds having lately been longer than worked out.
+    pub overrun: Span,
+    /// Time for two repeats. So much is left between the end and the deadline.
+    pub spare: Span,
+    /// How much later than need be it was booked, to leave room for higher priorities.
+    pub standoff: Span,
+    /// Other turns go ahead of its members', so the word to go and the verdict wait for ticks.
+    pub is_slow: bool,
+    /// The group is accepted already, and has lost an earlier booking or never needed one.
+    pub is_owed: bool,
+}
+
+/// A time in which an actor can be held for no longer than `bears`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Busy {
+    pub from: Span,
+    pub until: Span,
+    pub bears: Span,
+}
+
+/// How long the steps of a round take, as one shard has measured them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Speeds {
+    pub hop: Span,
+    pub commit: Span,
+    pub overrun: Span,
+}
+
+impl Speeds {
+    /// What has had no answer for one and a half round trips is said again.
+    pub(crate) fn repeat(self) -> Span {
+        self.hop * 3 + self.overrun / 2
+    }
+
+    pub(crate) fn spare(self) -> Span {
+        self.repeat() * 2
+    }
+
+    /// A grant, the word to go, the turns, a commit, a vote, a commit and the verdict.
+    pub(crate) fn hold(self, turns: Span) -> Span {
+        self.hop * 4 + self.commit * 2 + turns + self.overrun
+    }
+
+    pub(crate) fn slowest(self, other: Self) -> Self {
+        Self {
+            hop: self.hop.max(other.hop),
+            commit: self.commit.max(other.commit),
+            overrun: self.overrun.max(other.overrun),
+        }
+    }
+}
+
+/// When a shard's members could be held.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Offer {
+    pub opens: Span,
+    /// The hold must lie between these.
+    pub from: Span,
+    pub until: Span,
+    pub busy: Vec<Busy>,
+    /// Their turns, and the wait for a worker.
+    pub work: Span,
+    pub speeds: Speeds,
+    /// By how much the shard may misplace a time.
+    pub doubt: Span,
+    pub priority: Priority,
+    /// They were accepted before they became members, so the group cannot be refused.
+    pub is_promised: bool,
+    /// Other turns can go ahead of theirs.
+    pub can_be_passed: bool,
+    /// The offer is also a grant, for a hold of up to this long. If all are, the group needs no booking.
+    pub grants: Option<Span>,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+pub struct Vote {
+    pub group: GroupId,
+    pub shard: ShardId,
+    /// The term of the shard's leader, and that leader's count of its votes.
+    pub said: (Term, u32),
+    pub round: u32,
+    /// The latest that it has heard of.
+    pub attempt: Attempt,
+    /// How many members the group has, and how many of them this shard has.
+    pub size: u16,
+    pub count: u16,
+    pub ordered: bool,
+    /// It has time to spare and holds up nothing, so nobody need be woken for it.
+    pub patient: bool,
+    /// The group's window, on the voter's timeline.
+    pub sent: Moment,
+    pub deadline: Span,
+    pub ballot: Ballot,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+pub enum Ballot {
+    /// It cannot make an offer yet, but wants to hear if the group is refused.
+    Queued,
+    /// It has no booking, or the one of this attempt clashes or has lapsed.
+    Offer(Box<Offer>),
+    Booked,
+    /// Its actors go to no other group until the decider has answered.
+    Granted,
+    Recall,
+    /// So many of its members have committed provisional turns in this round.
+    Yes {
+        count: u16,
+        /// The place after the last of them.
+        next: u16,
+        /// An earlier leader ran them, so nobody knows on whose word.
+        is_inherited: bool,
+    },
+    /// It asks for a new round, which frees all the group's actors.
+    GiveWay,
+    No {
+        member: ActorId,
+        why: Reason,
+        refused: bool,
+    },
+}
+
+impl Ballot {
+    /// Whether the shard may still obey a word to go that it has not heard yet.
+    pub(crate) fn may_go(&self) -> bool {
+        matches!(self, Self::Booked | Self::Granted | Self::Recall)
+            || matches!(self, Self::Offer(it) if it.grants.is_some())
+    }
+}
+
+/// For the shard of some members.
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+pub struct Call {
+    pub group: GroupId,
+    pub round: u32,
+    pub what: Order,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
+pub enum Order {
+    Offer(Attempt),
+    /// If it has this booking already, it votes again.
+    Book(Attempt, Booking),
+    /// Answers the recall in this vote.
+    Return {
+        said: (Term, u32),
+    },
+    /// The leader of term `to` may run its members: in an ordered group, up to `index` and then as it is handed on.
+    Go {
+        attempt: Attempt,
+        booking: Booking,
+        to: Term,
+        index: u16,
+    },
+    /// From the shard of the member before `index`, whose turn has ended.
+    HandOn {
+        attempt: Attempt,
+        index: u16,
+    },
+    /// An abort is being logged. Nothing rests on this, but the group's time can be given to others.
+    Unbook,
+    Verdict {
+        decider: ShardId,
+        verdict: Verdict,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+pub enum Word {
+    Vote(Vote),
+    Call(Call),
+    /// A shard has logged the commit, and will never ask again.
+    Applied {
+        group: GroupId,
+        shard: ShardId,
+    },
+}

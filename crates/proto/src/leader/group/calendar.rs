@@ -1,0 +1,326 @@
+//! One actor's groups: when each is booked, which is next, and what time is left for other turns.
+
+use smallvec::SmallVec;
+
+use crate::{Address, Span, UpperTime, group::GroupId};
+
+/// So little work goes ahead of a group without making it late.
+pub(crate) const CHEAP: Span = Span::micros(500);
+/// An actor's groups are counted over about this long.
+const COUNTED_OVER: Span = Span::secs(1);
+/// With more than so many in that time, waits for ticks would add up.
+const QUIET_MAX: i64 = 7;
+
+/// An accepted message that is no member of a group.
+#[derive(Clone, Copy, Debug)]
+pub struct Promise {
+    pub opens: UpperTime,
+    pub expires: UpperTime,
+    pub cost: Span,
+    /// Its actor's work up to and with it.
+    pub own: Span,
+    /// All that its worker must do by its deadline.
+    pub work: Span,
+    /// It can go ahead of the turn that holds its actor.
+    pub can_pass: bool,
+}
+
+impl Promise {
+    pub(super) fn free_by(&self) -> UpperTime {
+        self.expires - self.work
+    }
+
+    /// It runs before any hold that has not begun.
+    pub(super) fn goes_first(&self, now: UpperTime) -> bool {
+        self.opens <= now && self.own <= CHEAP
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Standing {
+    /// It has not made its offer.
+    Queued,
+    Offered,
+    /// It is booked, but not released, or it waits for something that is not a group.
+    Away,
+    Ready,
+    Granted,
+    /// It should be over by `ends`. Once `is_ending`, only the verdict is to come.
+    Begun {
+        ends: UpperTime,
+        is_ending: bool,
+    },
+}
+
+/// What a group wants of each of its actors in a shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Claim {
+    pub standing: Standing,
+    /// The booking, if it has one.
+    pub start: UpperTime,
+    pub length: Span,
+    pub spare: Span,
+    pub standoff: Span,
+    pub is_slow: bool,
+}
+
+impl Claim {
+    pub(super) const NEW: Self = Self {
+        standing: Standing::Queued,
+        start: UpperTime::NEVER,
+        length: Span::ZERO,
+        spare: Span::ZERO,
+        standoff: Span::ZERO,
+        is_slow: false,
+    };
+
+    pub(super) fn end(&self) -> UpperTime {
+        self.start + self.length
+    }
+
+    /// From then on it gives up its booking to any group that waits.
+    pub(super) fn lapses(&self) -> UpperTime {
+        self.end() + self.spare * 2
+    }
+
+    fn is_begun(&self) -> bool {
+        matches!(self.standing, Standing::Begun { .. })
+    }
+
+    fn is_ending(&self) -> bool {
+        matches!(self.standing, Standing::Begun { is_ending: true, .. })
+    }
+
+    /// It has a booking that is still to be used.
+    fn is_booked(&self) -> bool {
+        self.start != UpperTime::NEVER && !self.is_begun()
+    }
+
+    /// Until when it may hold the actor, whatever is said to it now.
+    fn holds_until(&self, now: UpperTime) -> Option<UpperTime> {
+        match self.standing {
+            Standing::Begun { ends, .. } => Some(ends.max(now)),
+            Standing::Granted if !self.is_slow => Some(now + self.length),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Entry {
+    group: GroupId,
+    member: u64,
+    sender: Option<Address>,
+    /// The last earlier member from the same sender, which must run first.
+    after: Option<u64>,
+    claim: Claim,
+}
+
+/// What an actor's other groups leave to one.
+#[derive(Debug)]
+pub(super) struct Room {
+    /// When the holds that may have begun are over.
+    pub free: UpperTime,
+    /// It must lie between its sender's other groups.
+    pub from: UpperTime,
+    pub until: UpperTime,
+    /// How far the actor has fallen behind its bookings, and behind the times that low priorities would have had.
+    pub lag: [Span; 2],
+    pub booked: Vec<(UpperTime, UpperTime)>,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Calendar {
+    /// By arrival.
+    entries: Vec<Entry>,
+    /// Each group adds a share of [`COUNTED_OVER`] to this.
+    busy_until: Option<UpperTime>,
+}
+
+impl Calendar {
+    pub(super) fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub(super) fn is_quiet(&self, now: UpperTime) -> bool {
+        self.busy_until.is_none_or(|until| until - now <= COUNTED_OVER)
+    }
+
+    pub(super) fn is_unused(&self, now: UpperTime) -> bool {
+        self.entries.is_empty() && self.busy_until.is_none_or(|until| until <= now)
+    }
+
+    fn position(&self, member: u64) -> Result<usize, usize> {
+        self.entries.binary_search_by_key(&member, |it| it.member)
+    }
+
+    pub(super) fn claim(&self, member: u64) -> Option<Claim> {
+        self.position(member).ok().map(|at| self.entries[at].claim)
+    }
+
+    pub(super) fn insert(&mut self, group: GroupId, member: u64, sender: Option<Address>, now: UpperTime) {
+        let Err(at) = self.position(member) else { return };
+        let is_own = |it: &Entry| sender.is_some() && it.sender == sender;
+        let after = self.entries[..at].iter().rfind(|it| is_own(it)).map(|it| it.member);
+        if let Some(next) = self.entries[at..].iter_mut().find(|it| is_own(it)) {
+            next.after = Some(member);
+        }
+        self.entries.insert(at, Entry { group, member, sender, after, claim: Claim::NEW });
+        let until = self.busy_until.map_or(now, |until| until.max(now)) + COUNTED_OVER / QUIET_MAX;
+        self.busy_until = Some(until.min(now + COUNTED_OVER * 2));
+    }
+
+    pub(super) fn remove(&mut self, member: u64) {
+        let Ok(at) = self.position(member) else { return };
+        let gone = self.entries.remove(at);
+        if let Some(next) = self.entries[at..].iter_mut().find(|it| it.after == Some(member)) {
+            next.after = gone.after;
+        }
+    }
+
+    pub(super) fn set(&mut self, member: u64, claim: Claim) {
+        if let Ok(at) = self.position(member) {
+            self.entries[at].claim = claim;
+        }
+    }
+
+    fn before(&self, entry: &Entry) -> Option<Claim> {
+        entry.after.and_then(|after| self.claim(after))
+    }
+
+    fn follows_a_booking(&self, entry: &Entry) -> bool {
+        self.before(entry).is_none_or(|it| it.is_booked() || it.is_begun())
+    }
+
+    /// When the hold that has begun should have been over, with two repeats.
+    pub(super) fn overdue_at(&self) -> UpperTime {
+        let due = |it: &Entry| match it.claim.standing {
+            Standing::Begun { ends, .. } => Some(ends + it.claim.spare),
+            _ => None,
+        };
+        self.entries.iter().filter_map(due).min().unwrap_or(UpperTime::NEVER)
+    }
+
+    /// A member can say when it is free once its sender's earlier groups are booked, unless a hold has no end in sight.
+    pub(super) fn may_offer(&self, member: u64, now: UpperTime) -> bool {
+        self.position(member).is_ok_and(|at| self.follows_a_booking(&self.entries[at]))
+            && now < self.overdue_at()
+    }
+
+    pub(super) fn has_rival(&self, member: u64) -> bool {
+        self.entries.iter().any(|it| it.member != member && it.claim.is_booked())
+    }
+
+    /// Whether the member could be granted the actor, if it came first.
+    pub(super) fn is_free_for(&self, member: u64) -> bool {
+        let is_taken =
+            |claim: &Claim| claim.standing == Standing::Granted || claim.is_begun() && !claim.is_ending();
+        !self.entries.iter().any(|it| it.member != member && is_taken(&it.claim))
+    }
+
+    /// The member that should have the grant, and until when. One that is ready passes those with earlier bookings
+    /// that are not, while it would be over before them.
+    pub(super) fn first(&self, now: UpperTime) -> Option<(u64, UpperTime)> {
+        let is_ready = |it: &&Entry| {
+            matches!(it.claim.standing, Standing::Ready | Standing::Granted)
+                && self.before(it).is_none_or(|before| before.is_ending())
+        };
+        let first = self.entries.iter().filter(is_ready).min_by_key(|it| (it.claim.start, it.group))?;
+        let is_behind =
+            |it: &Entry| it.sender.is_some() && it.sender == first.sender && it.member > first.member;
+        let passed = self.entries.iter().filter(|it| it.claim.is_booked() && !is_behind(it));
+        let next = passed.map(|it| it.claim.start).filter(|&start| start < first.claim.start).min();
+        let until = next.map_or(UpperTime::NEVER, |start| start - first.claim.length - first.claim.spare / 2);
+        (now < until).then_some((first.member, until))
+    }
+
+    /// The groups that a change here may let go on, or must make step back.
+    pub(super) fn concerned(&self, now: UpperTime) -> SmallVec<[GroupId; 4]> {
+        let first = self.first(now).map(|(member, _)| member);
+        let is_concerned = |it: &&Entry| match it.claim.standing {
+            Standing::Queued if self.follows_a_booking(it) => true,
+            Standing::Granted | Standing::Begun { .. } => true,
+            _ => Some(it.member) == first || it.claim.lapses() <= now,
+        };
+        self.entries.iter().filter(is_concerned).map(|it| it.group).collect()
+    }
+
+    /// Narrows `room` to what is left for a member from this sender.
+    pub(super) fn narrow(&self, room: &mut Room, member: u64, sender: Option<Address>, now: UpperTime) {
+        for Entry { claim, member: other, sender: from, .. } in
+            self.entries.iter().filter(|it| it.member != member)
+        {
+            room.free = room.free.max(claim.holds_until(now).unwrap_or(now));
+            if !claim.is_booked() {
+                continue;
+            }
+            match (sender.is_some() && *from == sender, *other < member) {
+                (true, true) => room.from = room.from.max(claim.end()),
+                (true, false) => room.until = room.until.min(claim.start),
+                (false, _) => {}
+            }
+            room.booked.push((claim.start, claim.end()));
+            if claim.standing != Standing::Away && now < claim.lapses() {
+                room.lag[0] = room.lag[0].max(now - claim.end());
+                room.lag[1] = room.lag[1].max(now + claim.standoff - claim.end());
+            }
+        }
+    }
+
+    /// How many of this sender's members are still to be booked.
+    pub(super) fn unbooked(&self, sender: Address) -> usize {
+        let is_unbooked = |it: &&Entry| !it.claim.is_booked() && !it.claim.is_begun();
+        self.entries.iter().filter(|it| it.sender == Some(sender)).filter(is_unbooked).count()
+    }
+
+    /// How much of a message's window the holds, apart from one member's, may take. `None` if nobody can say.
+    pub(super) fn delay(
+        &self,
+        promise: &Promise,
+        except: Option<u64>,
+        now: UpperTime,
+        tick: Span,
+    ) -> Option<Span> {
+        let (opens, mut longest, mut total, mut spare) =
+            (promise.opens.max(now), Span::ZERO, Span::ZERO, Span::ZERO);
+        for Entry { claim, .. } in self.entries.iter().filter(|it| Some(it.member) != except) {
+            let times = match claim.standing {
+                Standing::Begun { ends, .. } if ends + claim.spare <= now => return None,
+                // If it cannot pass after all, the verdict is on its way or the group gives way.
+                Standing::Begun { ends, .. } if promise.can_pass => [Some((now, ends.min(now + tick))), None],
+                Standing::Begun { ends, .. } => [Some((now, ends)), None],
+                _ if promise.goes_first(now) => continue,
+                _ => [claim.holds_until(now).map(|until| (now, until)), Some((claim.start, claim.end()))],
+            };
+            for (from, until) in times.into_iter().flatten() {
+                if from < promise.expires && opens < until + claim.spare {
+                    // A turn that is not cheap does not begin just before a hold.
+                    let covered = until.min(promise.expires) - (from - promise.cost).max(opens);
+                    (total, spare) = (total + covered.max(Span::ZERO), spare.max(claim.spare));
+                    if from - promise.work <= opens {
+                        longest = longest.max(until + claim.spare - opens);
+                    }
+                }
+            }
+        }
+        // Cheap turns run between any two holds.
+        Some(if promise.own <= CHEAP { longest } else { longest.max(total + spare) })
+    }
+
+    /// If a turn that ends then would keep a group from its booking or its grant, when that group should be over.
+    pub(super) fn in_the_way(&self, ends: UpperTime) -> Option<UpperTime> {
+        let is_near = |it: &&Entry| it.claim.standing == Standing::Granted || it.claim.start < ends;
+        let near = self.entries.iter().filter(|it| it.claim.is_booked()).filter(is_near);
+        near.map(|it| it.claim.end() + it.claim.spare).min()
+    }
+
+    pub(super) fn check_invariants(&self) {
+        let taken = self.entries.iter().filter(|it| it.claim.standing == Standing::Granted);
+        assert!(taken.count() <= 1, "an actor is granted twice: {self:?}");
+        let mut booked: Vec<_> =
+            self.entries.iter().filter(|it| it.claim.is_booked()).map(|it| it.claim).collect();
+        booked.sort_unstable_by_key(|it| it.start);
+        assert!(booked.windows(2).all(|it| it[0].end() <= it[1].start), "bookings overlap: {self:?}");
+        assert!(self.entries.iter().all(|it| it.after.is_none() || self.before(it).is_some()), "{self:?}");
+    }
+}

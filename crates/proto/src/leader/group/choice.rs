@@ -1,0 +1,125 @@
+//! The decider's choice of a booking: the first stretch that suits every offer.
+
+use crate::{
+    Reason, Span,
+    group::{Booking, Busy, Offer, Speeds, WIDE},
+};
+
+/// By priority, the percentage of its slack that a group leaves to higher ones. It usually runs long before.
+const STANDOFF: [i64; 4] = [0, 0, 33, 50];
+
+/// What is to be booked.
+pub(super) struct Request<'a, Offers: Iterator<Item = &'a Offer> + Clone> {
+    pub offers: Offers,
+    pub size: u16,
+    pub ordered: bool,
+    pub now: Span,
+    pub deadline: Span,
+    /// If every step before the word to go may wait for one.
+    pub tick: Option<Span>,
+    /// How many holds ahead it would rather be, so that the offers are still true when it is booked.
+    pub lead: i64,
+    /// It would rather not have the first gap, which a rival may be choosing too.
+    pub skips: bool,
+    pub is_owed: bool,
+}
+
+pub(super) struct Choice {
+    pub booking: Booking,
+    pub speeds: Speeds,
+    /// The longest that one shard's turns take.
+    pub work: Span,
+    /// Every offer was a grant too, so it can go at once.
+    pub is_granted: bool,
+    /// Why the booking cannot be promised, since it ends too late.
+    pub lack: Option<Lack>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Lack {
+    /// It would be late by this much even if its actors were idle.
+    Time(Span),
+    Room,
+}
+
+impl Lack {
+    pub(super) fn reason(self, deadline: Span, retry_after: Span) -> Reason {
+        match self {
+            Self::Time(short_by) => Reason::DeadlineTooShort { shortest: (deadline + short_by).rounded_up() },
+            Self::Room => Reason::Overloaded { retry_after },
+        }
+    }
+}
+
+pub(super) fn standoff(priority: crate::Priority, slack: Span) -> Span {
+    slack.max(Span::ZERO) / 100 * STANDOFF[priority as usize]
+}
+
+/// `busy` is sorted.
+pub(super) fn first_gap(busy: &[Busy], from: Span, length: Span) -> Span {
+    let in_the_way = busy.iter().filter(|it| it.bears < length);
+    in_the_way.fold(from, |at, it| if it.from < at + length { at.max(it.until) } else { at })
+}
+
+impl<'a, Offers: Iterator<Item = &'a Offer> + Clone> Request<'a, Offers> {
+    pub(super) fn choose(&self) -> Choice {
+        let offers = || self.offers.clone();
+        let most = |of: fn(&Offer) -> Span| offers().map(of).max().unwrap_or_default();
+        let speeds = offers().fold(Speeds::default(), |all, it| all.slowest(it.speeds));
+        let (work, spare) = (most(|it| it.work), speeds.spare());
+        let turns = match self.ordered {
+            true => offers().fold(speeds.hop * (i64::from(self.size) - 1), |sum, it| sum + it.work),
+            false => work,
+        };
+        let length = speeds.hold(turns) + most(|it| it.doubt);
+        let limit = offers().map(|it| it.until).fold(self.deadline, Span::min) - spare;
+        let (opens, from) = (most(|it| it.opens).max(self.now + speeds.hop), most(|it| it.from));
+        let priority = offers().map(|it| it.priority).min().unwrap_or(crate::Priority::Bulk);
+        let mut busy: Vec<_> = offers().flat_map(|it| &it.busy).copied().collect();
+        busy.sort_unstable();
+
+        let book = |earliest: Span, length: Span, is_slow: bool| {
+            // A slow hold leaves room for a quick one on either side instead, and does not begin early.
+            let (standoff, margin) = match is_slow {
+                true => (Span::ZERO, (speeds.hold(Span::ZERO) + most(|it| it.doubt)) * 3 / 2),
+                false => (standoff(priority, self.deadline - spare - length - opens), Span::ZERO),
+            };
+            let start =
+                first_gap(&busy, earliest.max(opens + standoff).max(from) - margin, length + margin * 2)
+                    + margin;
+            Booking {
+                start,
+                length,
+                overrun: speeds.overrun,
+                spare,
+                standoff,
+                is_slow,
+                is_owed: self.is_owed,
+            }
+        };
+        let ahead = self.now + length.min(speeds.hold(speeds.spare())) * self.lead;
+        let is_passable = self.size >= WIDE && offers().all(|it| it.can_be_passed);
+        // The booking and the grant may each wait for a tick, and in a slow hold the word to go and the verdict.
+        let ticks = self.tick.map(|tick| tick * 5 / 2);
+        let wishes = [
+            ticks.filter(|_| is_passable).map(|ticks| (ahead.max(opens + ticks), length + ticks, true)),
+            ticks.map(|ticks| (ahead.max(opens + ticks), length, false)),
+            (ahead > opens).then_some((ahead, length, false)),
+        ];
+        let skipped =
+            self.skips.then(|| (book(ahead.max(opens), length, false).start + length, length, false));
+        let fits = |it: &Booking| it.start + it.length <= limit;
+        let wished = [skipped]
+            .into_iter()
+            .chain(wishes)
+            .flatten()
+            .map(|(at, length, is_slow)| book(at, length, is_slow))
+            .find(fits);
+        let is_granted = offers().all(|it| it.grants >= Some(length));
+        let at_once = Booking { start: opens, standoff: Span::ZERO, ..book(opens, length, false) };
+        let booking = if is_granted { at_once } else { wished.unwrap_or_else(|| book(opens, length, false)) };
+        let short_by = opens + length + spare - self.deadline;
+        let lack = if short_by > Span::ZERO { Lack::Time(short_by) } else { Lack::Room };
+        Choice { booking, speeds, work, is_granted, lack: Some(lack).filter(|_| !fits(&booking)) }
+    }
+}

@@ -1,0 +1,351 @@
+//! One group's next step in a shard, and what its decider is told of that.
+
+use super::{Reviewing, Stage, Surroundings, Turn};
+use crate::{
+    Address, Span, UpperTime,
+    group::{Attempt, Ballot},
+    leader::group::{
+        action::{Action, Post},
+        calendar::{Claim, Standing},
+        votes_missing,
+    },
+    stream::Status,
+};
+
+/// With this many ticks to spare, a group is booked by ticks.
+const PATIENT_TICKS: i64 = 8;
+/// An answer that also waits for the group's other shards is asked for after this long, and longer in a wide group.
+const ASK_AFTER: Span = Span::millis(6);
+const ASK_PER_MEMBER: Span = Span::micros(50);
+const ASK_WAIT_MAX: Span = Span::millis(200);
+
+impl<S: Surroundings> Reviewing<'_, S> {
+    /// Gives its claim on its actors.
+    pub(super) fn review(&mut self) -> Claim {
+        self.part.is_blocked = false;
+        if !self.part.was_booked && self.is_due(self.part.expires - self.part.work() - self.speeds.hop, false)
+        {
+            let refused = Status::refused(votes_missing());
+            self.actions.extend(self.part.members.iter().map(|it| Action::End(it.number, refused.clone())));
+            return self.part.claim;
+        }
+        if let Some(booking) = self.part.proposed.take() {
+            self.book(booking);
+        }
+        if !matches!(self.part.stage, Stage::Begun { .. }) && self.has_lapsed() {
+            self.part.booking = None;
+            if self.part.stage != Stage::Offered {
+                self.part.stage = Stage::Queued;
+            }
+        }
+        if !matches!(self.part.stage, Stage::Granted | Stage::Recalled { .. })
+            && self.part.unbooked_grant.take().is_some()
+            && self.part.booking.is_none()
+            && self.part.stage == Stage::Booked
+        {
+            self.part.stage = Stage::Offered;
+        }
+        let standing = match self.part.stage {
+            Stage::Queued => self.queue(),
+            Stage::Offered | Stage::Unbooked => Standing::Offered,
+            Stage::Booked | Stage::Granted | Stage::Recalled { .. } => self.stand(),
+            Stage::Begun { since, .. } => self.hold(since),
+        };
+        self.report();
+        self.tell_client();
+        self.give_up_on_rules();
+        self.part.claim_as(standing)
+    }
+
+    /// Nothing answers this, so it is said again at growing intervals.
+    fn tell_client(&mut self) {
+        let (Some((since, at)), now) = (self.part.accepts_at, self.at.now.upper) else { return };
+        if self.is_due(at, true) && !matches!(self.part.stage, Stage::Begun { .. }) || since == at {
+            let next = now + (now - since) * 3 + self.at.tick * 8;
+            self.part.accepts_at = Some((since, next));
+            self.alarm.add(next, true);
+            self.actions.push_back(Action::Accept(self.part.members[0].number));
+        }
+    }
+
+    /// The other shards should hear the rule's name before their own members expire.
+    fn give_up_on_rules(&mut self) {
+        if self.part.is_blocked && self.is_due(self.part.expires - self.speeds.spare() * 3 / 2, false) {
+            let held = self.part.members.iter().find(|it| self.around.outlook(it.number).is_held_by_rule);
+            self.actions.extend(held.map(|it| Action::Expire(it.number)));
+        }
+    }
+
+    /// Otherwise it is looked at again then.
+    fn is_due(&mut self, at: UpperTime, is_patient: bool) -> bool {
+        if self.at.now.upper < at {
+            self.alarm.add(at, is_patient);
+        }
+        at <= self.at.now.upper
+    }
+
+    fn has_rival(&self) -> bool {
+        self.part.places().any(|(actor, member, _)| self.calendars[&actor].has_rival(member))
+    }
+
+    /// A group that is stuck keeps no other waiting.
+    fn has_lapsed(&mut self) -> bool {
+        self.part.booking.is_some()
+            && self.has_rival()
+            && self.is_due(self.part.claim_as(Standing::Away).lapses(), false)
+    }
+
+    fn queue(&mut self) -> Standing {
+        let (part, now) = (&*self.part, self.at.now.upper);
+        let is_next = part.places().all(|(actor, member, _)| self.calendars[&actor].may_offer(member, now));
+        // It would only lose another booking.
+        let is_held = part.was_booked
+            && part.attempt.number > 0
+            && !part.is_promised
+            && part.members.iter().any(|it| self.around.outlook(it.number).is_held_by_rule);
+        self.part.is_blocked = is_held;
+        if !is_next || is_held {
+            return Standing::Queued;
+        }
+        let (opens, tick) = (self.at.upper(self.part.opens), self.at.tick);
+        let length = self.own_length() * 3 / 2 + self.part.doubt + self.speeds.spare();
+        if self.is_alone()
+            && now < opens
+            && opens < now + tick * 5 / 2
+            && self.is_patient()
+            && matches!(self.part.group.from, Address::Actor(_))
+        {
+            // Nobody is waiting to hear that it is accepted, and its offer can soon be a grant too.
+            self.alarm.add(opens + Span::micros(1), true);
+            self.part.has_news = false;
+            return Standing::Queued;
+        }
+        (self.part.stage, self.part.has_news) = (Stage::Offered, true);
+        let claim = Claim { length, spare: self.speeds.spare(), ..Claim::NEW };
+        if self.is_alone() && self.part.opens <= self.at.now.lower && now < self.free_until(&claim) {
+            (self.part.stage, self.part.unbooked_grant) = (Stage::Granted, Some((length, claim.spare)));
+            self.actions.push_back(Action::Expect);
+            return Standing::Granted;
+        }
+        Standing::Offered
+    }
+
+    /// Whether it is new, its actors have no other group, and its hold will be a quick one.
+    fn is_alone(&self) -> bool {
+        let part = &*self.part;
+        part.round == 0
+            && part.attempt == Attempt::default()
+            && !(part.membership.is_wide() && self.is_patient())
+            && part.places().all(|(actor, ..)| self.calendars[&actor].len() == 1)
+    }
+
+    /// Of its hold, if the other shards are like this one.
+    fn own_length(&self) -> Span {
+        let (part, speeds) = (&*self.part, self.speeds);
+        let dearest = part.members.iter().map(|it| it.cost).max().unwrap_or_default();
+        speeds.hold(if part.membership.ordered {
+            (dearest + speeds.hop) * part.membership.size.into()
+        } else {
+            part.work()
+        })
+    }
+
+    /// Grants its actors when it is their next group, and recalls that when it no longer is.
+    fn stand(&mut self) -> Standing {
+        let (now, claim) = (self.at.now.upper, self.part.claim_as(Standing::Away));
+        let opens = self.at.upper(self.part.opens);
+        if self.part.opens > self.at.now.lower {
+            self.alarm
+                .add(opens + Span::micros(1), self.is_quiet() && opens + self.at.tick * 9 / 4 < claim.start);
+            return Standing::Away;
+        }
+
+        if self.part.booking.is_some() && !self.part.members.iter().all(|it| it.is_committed)
+            || !self.is_due(self.wanted_from(), true)
+        {
+            return Standing::Away;
+        }
+        let is_first = |(actor, member, _)| self.calendars[&actor].first(now).filter(|it| it.0 == member);
+        let first_until = self.part.places().map(|it| is_first(it).map(|it| it.1)).min().flatten();
+        let is_away = self.part.claim.standing == Standing::Away;
+        let free_until =
+            if first_until.is_some() || is_away { self.free_until(&claim) } else { UpperTime::NEVER };
+        self.part.is_blocked = free_until <= now;
+        let is_wanted = first_until.is_some_and(|until| !self.is_due(until.min(free_until), false));
+        let is_free = self.part.places().all(|(actor, member, _)| self.calendars[&actor].is_free_for(member));
+        match self.part.stage {
+            Stage::Booked if is_wanted && is_free => {
+                (self.part.stage, self.part.has_news) = (Stage::Granted, true);
+                self.actions.push_back(Action::Expect);
+            }
+            Stage::Granted if !is_wanted => {
+                (self.part.stage, self.part.has_news) = (Stage::Recalled { since: now }, true)
+            }
+            _ => {}
+        }
+        // If the decider has said go meanwhile, that costs a round.
+        if let Stage::Recalled { since } = self.part.stage
+            && self.is_due(since + claim.spare * 3 / 2, false)
+        {
+            self.part.stage = Stage::Booked;
+        }
+        match self.part.stage {
+            Stage::Booked if self.part.unbooked_grant.take().is_some() => {
+                (self.part.stage, self.part.has_news) = (Stage::Offered, true);
+                Standing::Offered
+            }
+            Stage::Booked if self.part.is_blocked => Standing::Away,
+            Stage::Booked => Standing::Ready,
+            _ => Standing::Granted,
+        }
+    }
+
+    /// A slow hold does not begin early, so it needs the grant only in time for its booking.
+    fn wanted_from(&self) -> UpperTime {
+        let claim = self.part.claim_as(Standing::Away);
+        if claim.is_slow { claim.start - self.at.tick * 5 / 2 } else { UpperTime::LONG_AGO }
+    }
+
+    /// Until when a hold could be begun without making an accepted message miss.
+    fn free_until(&self, claim: &Claim) -> UpperTime {
+        let now = self.at.now.upper;
+        let of_member = |member: &super::Member| {
+            let outlook = self.around.outlook(member.number);
+            // Ahead of its booking, its worker must have time for it.
+            if outlook.is_blocked || outlook.wait > claim.spare && now < claim.start {
+                return UpperTime::LONG_AGO;
+            }
+            let waiting = outlook.promises.iter().filter(|it| !it.goes_first(now));
+            waiting.map(|it| it.free_by() - claim.length - claim.spare).min().unwrap_or(UpperTime::NEVER)
+        };
+        self.part.members.iter().map(of_member).min().unwrap_or(UpperTime::NEVER)
+    }
+
+    /// Asks for a new round if an accepted message cannot wait for the verdict.
+    fn hold(&mut self, since: UpperTime) -> Standing {
+        let (part, now, spare) = (&*self.part, self.at.now.upper, self.speeds.spare());
+        // Nothing is known of a hold that an earlier leader began.
+        let ends = part.booking.map_or(since, |booking| since + booking.length - self.speeds.hop * 2);
+        let held = part.members.iter().filter(|it| it.turn != Turn::None);
+        let promises = held.flat_map(|it| self.around.outlook(it.number).promises).filter(|it| !it.can_pass);
+        let last_call =
+            |free_by: UpperTime| if free_by < ends { free_by - spare } else { ends.max(free_by - spare) };
+        let last_call = promises.map(|it| last_call(it.free_by())).min().unwrap_or(UpperTime::NEVER);
+        if self.is_due(last_call.max(self.part.gave_way_at + spare), false) {
+            self.part.gave_way_at = now;
+            self.alarm.add(now + spare, false);
+            self.actions.push_back(Action::Say(self.part.vote(
+                self.me,
+                Ballot::GiveWay,
+                Post::Prompt,
+                false,
+            )));
+        }
+        // The next group's grant and word to go take no longer than this one's vote and verdict.
+        let part = &*self.part;
+        let is_brief = !part.membership.ordered && ends - now <= self.speeds.commit + self.speeds.hop * 4;
+        let is_ending =
+            part.has_voted() && is_brief && part.booking.is_some() && !self.is_due(ends + spare, true);
+        Standing::Begun { ends, is_ending }
+    }
+
+    fn is_quiet(&self) -> bool {
+        let is_quiet = |it: &super::Member| {
+            self.calendars.get(&it.actor).is_none_or(|it| it.is_quiet(self.at.now.upper))
+        };
+        self.at.is_strained || self.part.members.iter().all(is_quiet)
+    }
+
+    /// Whether its next word, and the answer, can wait for ticks.
+    fn is_patient(&self) -> bool {
+        let (part, now, tick) = (&*self.part, self.at.now.upper, self.at.tick);
+        let start = part.claim_as(Standing::Away).start;
+        match part.stage {
+            Stage::Queued | Stage::Offered | Stage::Unbooked | Stage::Granted if part.booking.is_none() => {
+                let left = part.expires - now.max(self.at.upper(part.opens) - tick * 2);
+                let hold = self.own_length();
+                self.is_quiet()
+                    && part.round + part.attempt.number == 0
+                    && left > tick * PATIENT_TICKS + hold * 2
+            }
+            Stage::Booked => self.is_quiet() && now + tick * 5 / 4 < start,
+            Stage::Granted => self.is_quiet() && now + tick * 5 / 4 < start && !self.has_later_rival(),
+            Stage::Queued | Stage::Offered | Stage::Unbooked | Stage::Recalled { .. } => false,
+            Stage::Begun { .. } => part.booking.is_some_and(|it| it.is_slow),
+        }
+    }
+
+    /// Where groups queue for an actor, each one's wait adds to the next one's.
+    fn has_later_rival(&self) -> bool {
+        self.part.booking.is_some_and(|it| !it.is_slow) && self.has_rival()
+    }
+
+    fn ballot(&self) -> Ballot {
+        let part = &*self.part;
+        let committed = || part.members.iter().filter(|it| it.turn == Turn::Committed);
+        match part.stage {
+            Stage::Queued | Stage::Unbooked => Ballot::Queued,
+            Stage::Offered => Ballot::Offer(self.offer()),
+            Stage::Granted if part.booking.is_none() => Ballot::Offer(self.offer()),
+            Stage::Booked => Ballot::Booked,
+            Stage::Recalled { .. } => Ballot::Recall,
+            Stage::Begun { is_inherited, .. } if let Some(last) = committed().map(|it| it.index).max() => {
+                Ballot::Yes { count: committed().count() as u16, next: last + 1, is_inherited }
+            }
+            Stage::Granted | Stage::Begun { .. } => Ballot::Granted,
+        }
+    }
+
+    /// Tells the decider what is new, or again what has had no answer.
+    fn report(&mut self) {
+        let (now, tick, is_patient) = (self.at.now.upper, self.at.tick, self.is_patient());
+        let part = &*self.part;
+        if part.stage == Stage::Booked && !part.members.iter().all(|it| it.is_committed) {
+            return self.actions.push_back(Action::Seal { at_once: !is_patient });
+        }
+        // One word can say that it is booked and granted.
+        let stands_at = self.at.upper(part.opens).max(self.wanted_from());
+        let is_opening = now < stands_at && stands_at < now + tick * 5 / 2;
+        let awaits_grant = part.stage == Stage::Booked
+            && (is_patient && is_opening
+                || part.opens <= self.at.now.lower
+                    && part.claim != part.claim_as(Standing::Ready)
+                    && !part.is_blocked);
+        let is_repeat = !part.has_news && part.repeat_at <= now;
+        if part.has_news && !awaits_grant || is_repeat {
+            let repeats = if is_repeat { part.repeats + 1 } else { 0 };
+            let post = match part.stage {
+                _ if repeats > 1 => Post::ToAll,
+                // A vote that waited for a tick would make even a slow hold too long.
+                Stage::Begun { .. } if !is_repeat => Post::Prompt,
+                _ => Post::of(is_patient),
+            };
+            self.part.serial += 1;
+            self.actions.push_back(Action::Say(self.part.vote(self.me, self.ballot(), post, is_patient)));
+            self.part.was_booked |= self.part.booking.is_some();
+            (self.part.has_news, self.part.repeats) = (false, repeats);
+            self.part.repeat_at = self.answer_due(is_patient);
+        } else if part.repeat_at == UpperTime::NEVER && matches!(part.stage, Stage::Begun { .. }) {
+            self.part.repeat_at = self.answer_due(is_patient);
+        }
+        if !self.part.has_news {
+            self.alarm.add(self.part.repeat_at, is_patient || self.part.repeats > 1);
+        }
+    }
+
+    fn answer_due(&self, is_patient: bool) -> UpperTime {
+        let (part, now, speeds) = (&*self.part, self.at.now.upper, self.speeds);
+        let ticks = if is_patient { self.at.tick * 3 } else { Span::ZERO };
+        let wait = speeds.repeat() + ASK_AFTER + ASK_PER_MEMBER * part.membership.size.into() + ticks;
+        let wait = (wait * part.repeats.max(1).into()).min(ASK_WAIT_MAX);
+        match (part.stage, part.booking) {
+            (Stage::Queued, _) => now + ASK_WAIT_MAX,
+            (Stage::Booked, Some(booking)) => now.max(part.origin + booking.start) + wait,
+            (Stage::Recalled { .. }, _) => now + speeds.repeat(),
+            (Stage::Begun { since, .. }, Some(booking)) if part.repeats == 0 => {
+                (since + booking.length).max(now + speeds.commit + speeds.repeat())
+            }
+            _ => now + wait,
+        }
+    }
+}

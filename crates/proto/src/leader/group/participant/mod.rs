@@ -1,0 +1,645 @@
+//! A shard's side of its groups: it offers, books, grants, runs its members provisionally, votes, and follows the verdict.
+//!
+//! **What a vote promises.** A yes is said only of turns that are committed, and names their round. Such a turn
+//! goes only by a verdict, or by word of a later round. A member that has none may end at any time, since its group
+//! then cannot commit. A member runs only on a word to go that names this leader.
+//!
+//! **Why what is accepted is never refused.** A client's member is booked only once it is committed. From then on,
+//! and under every later leader, it ends as missed unless its decider refuses the group.
+//!
+//! Inputs only note facts. [`Participant::advance`] then brings each group that they concern up to date.
+
+mod holding;
+mod offering;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use smallvec::SmallVec;
+
+use super::{
+    Present,
+    action::{Action, Committed, Fact, Post, Said},
+    alarms::{Alarm, Alarms},
+    calendar::{CHEAP, Calendar, Claim, Promise, Standing},
+    pace::Pace,
+};
+use crate::{
+    ActorId, Address, LowerTime, Moment, Priority, Reason, ShardId, Span, Term, UpperTime,
+    group::{
+        Attempt, Ballot, Booking, Call, GroupId, GroupMembership, Order, Speeds, Verdict, Vote, Word, scatter,
+    },
+    stream::Status,
+};
+
+/// Groups with turns that are not cheap also book the worker, as if it were an actor.
+const WORKER: u32 = u32::MAX;
+
+/// A message that belongs to a group.
+#[derive(Clone, Copy, Debug)]
+pub struct Joiner {
+    pub group: GroupId,
+    pub membership: GroupMembership,
+    /// Messages are numbered by arrival.
+    pub number: u64,
+    pub actor: u32,
+    pub sender: Address,
+    pub priority: Priority,
+    pub cost: Span,
+    /// When the group's window began.
+    pub sent: Moment,
+    pub opens: LowerTime,
+    pub expires: UpperTime,
+    /// It was accepted by itself, before it became a member.
+    pub is_promised: bool,
+    /// An earlier leader logged it, and may have booked it.
+    pub is_inherited: bool,
+}
+
+/// What the rest of the shard means for one member.
+#[derive(Clone, Debug, Default)]
+pub struct Outlook {
+    /// How long until its worker has time for it, and its sender's earlier messages have run.
+    pub wait: Span,
+    /// How long its turn may then take to get a worker.
+    pub start_up: Span,
+    /// Something other than a group keeps it from running now.
+    pub is_blocked: bool,
+    pub is_held_by_rule: bool,
+    /// Other turns can go ahead of its provisional one.
+    pub can_be_passed: bool,
+    /// Its actor's, by deadline, apart from those that must follow it.
+    pub promises: Vec<Promise>,
+}
+
+pub trait Surroundings {
+    fn round_trip(&self, shard: ShardId) -> Span;
+    fn outlook(&self, member: u64) -> Outlook;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Turn {
+    None,
+    Logged { at: UpperTime },
+    Committed,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Member {
+    number: u64,
+    actor: u32,
+    sender: Address,
+    index: u16,
+    next: Option<ShardId>,
+    cost: Span,
+    is_committed: bool,
+    turn: Turn,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Stage {
+    /// Its offer is still to be made.
+    Queued,
+    Offered,
+    Booked,
+    Granted,
+    Recalled {
+        since: UpperTime,
+    },
+    /// It has been told to go, or with `is_inherited` an earlier leader was.
+    Begun {
+        since: UpperTime,
+        is_inherited: bool,
+    },
+    /// It only waits for the abort.
+    Unbooked,
+}
+
+/// A group's members in this shard.
+#[derive(Clone, Debug, Hash)]
+struct Part {
+    group: GroupId,
+    membership: GroupMembership,
+    members: SmallVec<[Member; 2]>,
+    priority: Priority,
+    sent: Moment,
+    /// When the window began, as nearly as is known, and by how much that may be out.
+    origin: UpperTime,
+    doubt: Span,
+    opens: LowerTime,
+    expires: UpperTime,
+    is_promised: bool,
+    /// The group may have been accepted.
+    was_booked: bool,
+
+    round: u32,
+    attempt: Attempt,
+    stage: Stage,
+    booking: Option<Booking>,
+    /// Its offer is also a grant, for a hold of this length with this spare.
+    unbooked_grant: Option<(Span, Span)>,
+    /// One that the decider has asked for, and that has not been looked at.
+    proposed: Option<Booking>,
+    /// In an ordered group, the members up to this one may run in this attempt.
+    cleared: (Attempt, u16),
+    /// After a new round, other work gets the actors first.
+    not_before: UpperTime,
+    is_blocked: bool,
+    /// As its actors' calendars have it.
+    claim: Claim,
+
+    serial: u32,
+    /// The decider has not been told how things stand.
+    has_news: bool,
+    repeat_at: UpperTime,
+    repeats: u32,
+    gave_way_at: UpperTime,
+    /// In the decider's shard: since when a client's group has been accepted, and when the client is next told.
+    accepts_at: Option<(UpperTime, UpperTime)>,
+    alarm: Alarm,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Participant {
+    shard: ShardId,
+    term: Term,
+    parts: BTreeMap<GroupId, Part>,
+    calendars: BTreeMap<u32, Calendar>,
+    pace: Pace,
+    /// Groups to bring up to date, and actors whose calendars have changed.
+    stale: BTreeSet<GroupId>,
+    stirred: BTreeSet<u32>,
+    /// Groups that wait for the rest of the shard, which does not say when it has changed.
+    blocked: BTreeSet<GroupId>,
+    alarms: Alarms,
+    actions: VecDeque<Action>,
+}
+
+/// One group, while the participant brings it up to date.
+struct Reviewing<'a, S> {
+    part: &'a mut Part,
+    me: (ShardId, Term),
+    calendars: &'a BTreeMap<u32, Calendar>,
+    actions: &'a mut VecDeque<Action>,
+    speeds: Speeds,
+    around: &'a S,
+    at: &'a Present,
+    alarm: Alarm,
+}
+
+impl Participant {
+    pub fn new(shard: ShardId, term: Term) -> Self {
+        let (parts, calendars, pace, stale, stirred, blocked, alarms, actions) = Default::default();
+        Self { shard, term, parts, calendars, pace, stale, stirred, blocked, alarms, actions }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.parts.is_empty() && !self.is_stale()
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.parts.len()
+    }
+
+    pub fn join(&mut self, new: Joiner, at: &Present) {
+        let part = self.parts.entry(new.group).or_insert_with(|| Part::new(&new, at.now));
+        // Nobody is told that an actor's group is accepted, so its booking need not outlast this leader.
+        let is_committed = new.is_promised || matches!(new.group.from, Address::Actor(_));
+        let (Joiner { number, actor, sender, cost, .. }, GroupMembership { index, next, .. }) =
+            (new, new.membership);
+        part.members.push(Member {
+            number,
+            actor,
+            sender,
+            index,
+            next,
+            cost,
+            is_committed,
+            turn: Turn::None,
+        });
+        (part.opens, part.expires) = (part.opens.max(new.opens), part.expires.min(new.expires));
+        (part.priority, part.has_news) = (part.priority.min(new.priority), true);
+        part.is_promised |= new.is_promised;
+        part.was_booked |= new.is_promised || new.is_inherited;
+        if !matches!(part.stage, Stage::Begun { .. } | Stage::Unbooked) {
+            (part.stage, part.booking, part.proposed) = (Stage::Queued, None, None);
+        }
+        for (actor, member, sender) in part.places().filter(|_| part.stage != Stage::Unbooked) {
+            let calendar = self.calendars.entry(actor).or_default();
+            calendar.insert(new.group, member, sender, at.now.upper);
+            calendar.set(member, if part.stage == Stage::Queued { Claim::NEW } else { part.claim });
+            self.stirred.insert(actor);
+        }
+        if part.stage == Stage::Queued {
+            part.claim = Claim::NEW;
+        }
+        if !is_committed {
+            self.actions.push_back(Action::AfterCommit(Committed::Fact(
+                new.group,
+                Fact::Admitted { member: number },
+            )));
+        }
+        self.stale.insert(new.group);
+    }
+
+    /// A member has ended with this status.
+    pub fn leave(&mut self, group: GroupId, number: u64, status: &Status, at: &Present) {
+        let Some(part) = self.parts.get_mut(&group) else { return };
+        let Some(gone) = part.members.iter().position(|it| it.number == number) else { return };
+        if let Status::Missed(why) | Status::Refused(why) = status
+            && !matches!(**why, Reason::GroupAborted { .. })
+        {
+            let member = ActorId { shard: self.shard, slot: part.members[gone].actor };
+            let no = Ballot::No { member, why: (**why).clone(), refused: !part.was_booked };
+            let said = part.vote((self.shard, self.term), no, Post::of(at.is_strained), false);
+            // Its sender was promised more, and should hear why even if the decider's leader is changing.
+            let again = part.was_booked.then(|| Committed::Say(Said { post: Post::ToAll, ..said.clone() }));
+            self.actions.extend([Action::Say(said)].into_iter().chain(again.map(Action::AfterCommit)));
+        }
+        for (actor, member, _) in part.places().filter(|&(_, member, _)| member == number) {
+            self.calendars.entry(actor).or_default().remove(member);
+            self.stirred.insert(actor);
+        }
+        part.members.remove(gone);
+        // Another member may now stand for the worker.
+        for (actor, member, sender) in
+            part.places().filter(|it| it.0 == WORKER && part.stage != Stage::Unbooked)
+        {
+            let calendar = self.calendars.entry(actor).or_default();
+            calendar.insert(group, member, sender, at.now.upper);
+            calendar.set(member, part.claim);
+        }
+        if part.members.is_empty() {
+            self.alarms.replace(group, &mut part.alarm, Alarm::NONE);
+            self.parts.remove(&group);
+        }
+    }
+
+    /// A member was refused as it came. If this word is lost, the group is refused when its time is up.
+    pub fn refuse(&mut self, refused: Joiner, why: Reason, at: &Present) {
+        let no =
+            Ballot::No { member: ActorId { shard: self.shard, slot: refused.actor }, why, refused: true };
+        let said =
+            Part::new(&refused, at.now).vote((self.shard, self.term), no, Post::of(at.is_strained), false);
+        self.actions.push_back(Action::Say(said));
+    }
+
+    pub fn round(&self, group: GroupId) -> Option<u32> {
+        self.parts.get(&group).map(|part| part.round)
+    }
+
+    /// The round in which this member may run now. Otherwise [`Action::Run`] will say when.
+    pub fn clearance(&self, group: GroupId, number: u64) -> Option<u32> {
+        let part = self.parts.get(&group)?;
+        part.cleared_members().any(|it| it == number).then_some(part.round)
+    }
+
+    /// A member's provisional turn of this round is in the log, by this leader's doing or an earlier one's.
+    pub fn handle_turn(&mut self, group: GroupId, number: u64, round: u32, at: &Present) {
+        let Some(part) = self.parts.get_mut(&group) else { return };
+        let Some(member) = part.members.iter_mut().find(|it| it.number == number) else { return };
+        member.turn = Turn::Logged { at: at.now.upper };
+        match (part.stage, member.next) {
+            (Stage::Begun { is_inherited: false, .. }, Some(to)) => {
+                let what = Order::HandOn { attempt: part.attempt, index: member.index + 1 };
+                let word = Word::Call(Call { group, round, what });
+                self.actions.push_back(Action::Say(Said { to, word, post: Post::Prompt }));
+            }
+            (Stage::Begun { .. }, _) => {}
+            _ => (part.stage, part.round) = (Stage::Begun { since: at.now.upper, is_inherited: true }, round),
+        }
+        // The actor is held until the verdict, so nothing on the way to that may linger.
+        let ran = Committed::Fact(group, Fact::Ran { member: number, round });
+        self.actions.extend([Action::Seal { at_once: true }, Action::AfterCommit(ran)]);
+        self.stale.insert(group);
+    }
+
+    pub fn handle_committed(&mut self, group: GroupId, fact: Fact, at: &Present) {
+        let Some(part) = self.parts.get_mut(&group) else { return };
+        let number = match fact {
+            Fact::Accepted => {
+                part.accepts_at = Some((at.now.upper, at.now.upper));
+                self.stale.insert(group);
+                return;
+            }
+            Fact::Ran { round, .. } if round != part.round => return,
+            Fact::Admitted { member } | Fact::Ran { member, .. } => member,
+        };
+        let Some(member) = part.members.iter_mut().find(|it| it.number == number) else { return };
+        member.is_committed = true;
+        if let (Fact::Ran { .. }, Turn::Logged { at: logged }) = (fact, member.turn) {
+            member.turn = Turn::Committed;
+            if !matches!(part.stage, Stage::Begun { is_inherited: true, .. }) {
+                self.pace.observe_commit(at.now.upper, at.now.upper - logged);
+            }
+            part.has_news |= part.membership.ordered || part.has_voted();
+        }
+        self.stale.insert(group);
+    }
+
+    pub fn handle_call(&mut self, Call { group, round, what }: Call, at: &Present) {
+        if let Order::Verdict { decider, verdict } = what {
+            return self.follow(group, decider, round, verdict, at);
+        }
+        let Some(part) = self.parts.get_mut(&group).filter(|part| part.round == round) else { return };
+        let is_begun = matches!(part.stage, Stage::Begun { .. });
+        self.stale.insert(group);
+        match what {
+            _ if part.stage == Stage::Unbooked => {}
+            // An earlier leader of the decider said go, and this one knows nothing of that.
+            Order::Offer(attempt) | Order::Book(attempt, _) if is_begun => {
+                let give_way =
+                    || Action::Say(part.vote((self.shard, self.term), Ballot::GiveWay, Post::Prompt, false));
+                self.actions.extend((attempt > part.attempt).then(give_way));
+            }
+            Order::Offer(attempt) if attempt > part.attempt => {
+                (part.attempt, part.stage, part.proposed) = (attempt, Stage::Queued, None);
+            }
+            Order::Book(attempt, booking) if attempt > part.attempt => {
+                (part.attempt, part.stage, part.proposed) = (attempt, Stage::Queued, Some(booking));
+            }
+            Order::Offer(attempt) | Order::Book(attempt, _) => part.has_news |= attempt == part.attempt,
+            Order::Return { said }
+                if matches!(part.stage, Stage::Recalled { .. }) && said == (self.term, part.serial) =>
+            {
+                part.stage = Stage::Booked
+            }
+            Order::Go { attempt, booking, to, index } if attempt >= part.attempt && to == self.term => {
+                let is_free = |(actor, member, _)| self.calendars[&actor].is_free_for(member);
+                let may_begin = match attempt == part.attempt {
+                    true => part.booking.is_some() && part.stage != Stage::Queued,
+                    false => {
+                        matches!(part.stage, Stage::Granted | Stage::Recalled { .. })
+                            && part.booking.is_none()
+                    }
+                };
+                if is_begun && attempt == part.attempt {
+                    part.has_news |= part.members.iter().any(|it| it.turn == Turn::Committed);
+                } else if may_begin && part.places().all(is_free) {
+                    (part.attempt, part.booking, part.was_booked) = (attempt, Some(booking), true);
+                    (part.stage, part.repeats) =
+                        (Stage::Begun { since: at.now.upper, is_inherited: false }, 0);
+                    part.repeat_at = UpperTime::NEVER;
+                } else {
+                    // It has taken its grant back without an answer.
+                    let said = part.vote((self.shard, self.term), Ballot::GiveWay, Post::Prompt, false);
+                    return self.actions.push_back(Action::Say(said));
+                }
+                part.cleared = part.cleared.max((attempt, index));
+                self.actions.extend(part.cleared_members().map(Action::Run));
+            }
+            // It may come before the word to go.
+            Order::HandOn { attempt, index } => {
+                part.cleared = part.cleared.max((attempt, index));
+                self.actions.extend(part.cleared_members().map(Action::Run));
+            }
+            Order::Unbook if !is_begun => {
+                (part.stage, part.booking, part.proposed) = (Stage::Unbooked, None, None);
+                for (actor, member, _) in part.places() {
+                    self.calendars.entry(actor).or_default().remove(member);
+                    self.stirred.insert(actor);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn follow(&mut self, group: GroupId, decider: ShardId, round: u32, verdict: Verdict, at: &Present) {
+        if let Verdict::WideCommit { era } = verdict {
+            self.actions.push_back(Action::EndEra(era));
+        }
+        let (now, counts) = (at.now.upper, verdict.commits());
+        if let Some(part) =
+            self.parts.get_mut(&group).filter(|it| verdict != Verdict::Retry || it.round < round)
+        {
+            if let (Stage::Begun { since, is_inherited: false }, Some(booking)) = (part.stage, &part.booking)
+            {
+                // The grant and the word to go came before.
+                self.pace.observe_hold(now, &part.membership, booking, now - since + booking.spare / 3);
+            }
+            for member in part.members.iter_mut().filter(|it| it.turn != Turn::None) {
+                member.turn = Turn::None;
+                self.actions.push_back(Action::Resolve { member: member.number, counts });
+            }
+            if let Verdict::Abort(status) = &verdict {
+                let status = match status {
+                    // By now the decider may have forgotten that it accepted the group.
+                    Status::Refused(why) if part.was_booked && part.expires <= now => {
+                        Status::Missed(why.clone())
+                    }
+                    _ => status.clone(),
+                };
+                self.actions.extend(part.members.iter().map(|it| Action::End(it.number, status.clone())));
+            } else if !counts && part.stage != Stage::Unbooked {
+                // One that keeps failing leaves its actors to others for longer.
+                let pause = Span::micros(3_000 + scatter((group, round), 8_000) as i64);
+                (part.stage, part.booking, part.proposed) = (Stage::Queued, None, None);
+                (part.round, part.not_before) = (round, if round > 1 { now + pause } else { now });
+                (part.was_booked, part.gave_way_at) = (true, UpperTime::LONG_AGO);
+                self.stale.insert(group);
+            }
+        }
+        if counts {
+            // A deposed leader might merely not know of the turns, but it cannot commit even nothing.
+            let applied =
+                Said { to: decider, word: Word::Applied { group, shard: self.shard }, post: Post::WithTick };
+            self.actions.extend([Action::RecordNothing, Action::AfterCommit(Committed::Say(applied))]);
+        }
+    }
+
+    /// A shard's new leader has heard no votes.
+    pub fn reroute(&mut self, shard: ShardId) {
+        for (&group, part) in self.parts.iter_mut().filter(|(_, part)| part.membership.decider == shard) {
+            part.has_news = true;
+            self.stale.insert(group);
+        }
+    }
+
+    /// The actor has a new message, or a member of it may have been let go or held.
+    pub fn stir(&mut self, actor: u32) {
+        if self.has_groups(actor) {
+            self.stirred.insert(actor);
+        }
+    }
+
+    pub fn has_groups(&self, actor: u32) -> bool {
+        !self.parts.is_empty() && self.calendars.get(&actor).is_some_and(|calendar| calendar.len() > 0)
+    }
+
+    /// How much of its window an actor's holds may take from a message. `None` if one is overdue, so nobody can say.
+    pub fn delay(&self, actor: u32, promise: &Promise, at: &Present) -> Option<Span> {
+        let calendar = self.calendars.get(&actor);
+        calendar.map_or(Some(Span::ZERO), |calendar| calendar.delay(promise, None, at.now.upper, at.tick))
+    }
+
+    /// If a turn of this cost would now make a group late, when that group should be over.
+    pub fn in_the_way(&self, actor: u32, cost: Span, now: UpperTime) -> Option<UpperTime> {
+        let calendar = self.calendars.get(&actor).filter(|_| cost > CHEAP)?;
+        calendar.in_the_way(now + cost - CHEAP).filter(|&over| now < over)
+    }
+
+    /// Brings every group up to date that has news, or whose time has come.
+    pub fn advance(&mut self, around: &impl Surroundings, at: &Present) {
+        self.stale.append(&mut self.blocked);
+        loop {
+            if let Some(group) = self.stale.pop_first().or_else(|| self.alarms.ringing(at.now.upper)) {
+                self.review(group, around, at);
+            } else if let Some(actor) = self.stirred.pop_first() {
+                self.stale
+                    .extend(self.calendars.get(&actor).into_iter().flat_map(|it| it.concerned(at.now.upper)));
+            } else {
+                return;
+            }
+        }
+    }
+
+    pub fn is_stale(&self) -> bool {
+        !self.stale.is_empty() || !self.stirred.is_empty() || !self.actions.is_empty()
+    }
+
+    pub fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// The next time that is worth a wake-up, or with `is_patient` the next that is not.
+    pub fn next_alarm(&self, is_patient: bool) -> UpperTime {
+        self.alarms.next(is_patient)
+    }
+
+    pub(crate) fn tidy(&mut self, now: UpperTime) {
+        self.calendars.retain(|_, calendar| !calendar.is_unused(now));
+    }
+
+    /// `has_turn` says whether the log has a provisional turn of a member.
+    pub fn check_invariants(&self, has_turn: impl Fn(u64) -> bool) {
+        let mut places = 0;
+        for (&group, part) in &self.parts {
+            assert!(self.alarms.has(group, part.alarm), "{part:?}");
+            for member in &part.members {
+                assert_eq!(member.turn != Turn::None, has_turn(member.number), "{part:?}");
+                assert!(member.turn == Turn::None || matches!(part.stage, Stage::Begun { .. }), "{part:?}");
+            }
+            for (actor, member, _) in part.places().filter(|_| part.stage != Stage::Unbooked) {
+                assert_eq!(self.calendars[&actor].claim(member), Some(part.claim), "{part:?}");
+                places += 1;
+            }
+        }
+        assert_eq!(
+            self.calendars.values().map(Calendar::len).sum::<usize>(),
+            places,
+            "a calendar keeps a member"
+        );
+        self.calendars.values().for_each(Calendar::check_invariants);
+    }
+
+    fn review(&mut self, group: GroupId, around: &impl Surroundings, at: &Present) {
+        let Some(part) = self.parts.get_mut(&group) else { return };
+        let speeds =
+            self.pace.speeds(at.now.upper, &part.membership, around.round_trip(part.membership.decider));
+        let (me, calendars, actions) = ((self.shard, self.term), &self.calendars, &mut self.actions);
+        let mut reviewing =
+            Reviewing { part, me, calendars, actions, speeds, around, at, alarm: Alarm::NONE };
+        let claim = reviewing.review();
+        let alarm = reviewing.alarm;
+        self.alarms.replace(group, &mut part.alarm, alarm);
+        if part.is_blocked {
+            self.blocked.insert(group);
+        }
+        if std::mem::replace(&mut part.claim, claim) != claim {
+            for (actor, member, _) in part.places() {
+                self.calendars.entry(actor).or_default().set(member, claim);
+                self.stirred.insert(actor);
+            }
+            // It may now be first.
+            self.stale.insert(group);
+        }
+    }
+}
+
+impl Part {
+    fn new(first: &Joiner, now: Moment) -> Self {
+        let doubt = now.since(first.sent).width().max(Span::ZERO) / 2;
+        Self {
+            group: first.group,
+            membership: first.membership,
+            members: SmallVec::new(),
+            priority: first.priority,
+            sent: first.sent,
+            origin: first.sent.upper + doubt,
+            doubt,
+            opens: first.opens,
+            expires: first.expires,
+            is_promised: false,
+            was_booked: false,
+            round: 0,
+            attempt: Attempt::default(),
+            stage: Stage::Queued,
+            booking: None,
+            unbooked_grant: None,
+            proposed: None,
+            cleared: Default::default(),
+            not_before: UpperTime::LONG_AGO,
+            is_blocked: false,
+            claim: Claim::NEW,
+            serial: 0,
+            has_news: false,
+            repeat_at: UpperTime::NEVER,
+            repeats: 0,
+            gave_way_at: UpperTime::LONG_AGO,
+            accepts_at: None,
+            alarm: Alarm::NONE,
+        }
+    }
+
+    /// Its entries in calendars: the actor, the member, and the sender whose order binds it there.
+    fn places(&self) -> impl Iterator<Item = (u32, u64, Option<Address>)> {
+        let dear = self.members.iter().filter(|it| it.cost > CHEAP * 2).map(|it| (WORKER, it.number, None));
+        self.members.iter().map(|it| (it.actor, it.number, Some(it.sender))).chain(dear.take(1))
+    }
+
+    fn work(&self) -> Span {
+        self.members.iter().fold(Span::ZERO, |sum, it| sum + it.cost)
+    }
+
+    fn has_voted(&self) -> bool {
+        self.members.iter().all(|it| it.turn == Turn::Committed)
+    }
+
+    fn cleared_members(&self) -> impl Iterator<Item = u64> {
+        let may_run = matches!(self.stage, Stage::Begun { is_inherited: false, .. });
+        let is_up = move |it: &&Member| {
+            may_run
+                && it.turn == Turn::None
+                && (!self.membership.ordered || self.cleared.0 == self.attempt && it.index <= self.cleared.1)
+        };
+        self.members.iter().filter(is_up).map(|it| it.number)
+    }
+
+    fn claim_as(&self, standing: Standing) -> Claim {
+        let Some(Booking { start, length, spare, standoff, is_slow, .. }) = self.booking else {
+            let (length, spare) = self.unbooked_grant.unwrap_or_default();
+            return Claim { standing, length, spare, ..Claim::NEW };
+        };
+        Claim { standing, start: self.origin + start, length, spare, standoff, is_slow }
+    }
+
+    fn vote(&self, (shard, term): (ShardId, Term), ballot: Ballot, post: Post, patient: bool) -> Said {
+        let GroupMembership { size, ordered, deadline, decider, .. } = self.membership;
+        let (&Self { group, round, attempt, sent, .. }, count) = (self, self.members.len() as u16);
+        let said = (term, self.serial);
+        let vote = Vote {
+            group,
+            shard,
+            said,
+            round,
+            attempt,
+            size,
+            count,
+            ordered,
+            patient,
+            sent,
+            deadline,
+            ballot,
+        };
+        Said { to: decider, word: Word::Vote(vote), post }
+    }
+}

@@ -1,0 +1,155 @@
+//! A group's way to its booking: the shard's offer, and its answer to the decider's choice.
+
+use super::{Joiner, Part, Participant, Reviewing, Stage, Surroundings};
+use crate::{
+    Priority, Reason, Span, UpperTime,
+    group::{Booking, Busy, Offer},
+    leader::group::{
+        Present,
+        action::Action,
+        calendar::Room,
+        choice::{Lack, first_gap, standoff},
+    },
+};
+
+/// An offer names no more busy times than this, of bookings and of messages each.
+const BUSY_MAX: usize = 16;
+/// Each change to an actor's calendar reads all of it.
+const GROUPS_MAX: usize = 1024;
+
+impl Room {
+    fn all(now: UpperTime) -> Self {
+        let (from, until) = (UpperTime::LONG_AGO, UpperTime::NEVER);
+        Self { free: now, from, until, lag: [Span::ZERO; 2], booked: Vec::new() }
+    }
+
+    fn lag(&self, priority: Priority) -> Span {
+        self.lag[usize::from(priority > Priority::Control)]
+    }
+}
+
+impl Participant {
+    /// Refuses a member whose group cannot be booked, whatever its other members are.
+    pub fn vet(&self, new: &Joiner, round_trip: Span, at: &Present) -> Result<(), Reason> {
+        let (now, speeds) = (at.now.upper, self.pace.speeds(at.now.upper, &new.membership, round_trip));
+        let (opens, length) = (at.upper(new.opens), speeds.hold(new.cost));
+        let slack = new.expires - speeds.spare() - length - opens;
+        let is_full = self.calendars.get(&new.actor).is_some_and(|calendar| {
+            let mut room = Room::all(now);
+            calendar.narrow(&mut room, u64::MAX, Some(new.sender), now);
+            let start = room.from.max(opens + standoff(new.priority, slack));
+            let queue = length * calendar.unbooked(new.sender) as i64;
+            start + queue + room.lag(new.priority) > opens + slack || calendar.len() >= GROUPS_MAX
+        });
+        let lack = if slack < Span::ZERO {
+            Some(Lack::Time(Span::ZERO - slack))
+        } else {
+            is_full.then_some(Lack::Room)
+        };
+        lack.map_or(Ok(()), |lack| Err(lack.reason(new.membership.deadline, at.retry_after)))
+    }
+}
+
+/// Joins times that overlap or leave less than `gap`, and then the last ones until few are left.
+fn shorten(mut busy: Vec<Busy>, gap: Span) -> Vec<Busy> {
+    busy.sort_unstable();
+    let mut kept = 1;
+    busy.dedup_by(|next, last| {
+        let joins = next.from < last.until + gap && next.bears == last.bears || kept == BUSY_MAX;
+        if joins {
+            (last.until, last.bears) = (last.until.max(next.until), last.bears.min(next.bears));
+        }
+        kept += usize::from(!joins);
+        joins
+    });
+    busy
+}
+
+impl Part {
+    fn offset(&self, time: UpperTime) -> Span {
+        time - self.origin
+    }
+}
+
+impl<S: Surroundings> Reviewing<'_, S> {
+    fn room(&self) -> Room {
+        let (mut room, now) = (Room::all(self.at.now.upper), self.at.now.upper);
+        for (actor, member, sender) in self.part.places() {
+            self.calendars[&actor].narrow(&mut room, member, sender, now);
+        }
+        room
+    }
+
+    /// Its busy times are complete, and its `from` is only what may have changed by the time that it is booked.
+    fn full_offer(&self, room: &Room) -> Offer {
+        let (part, now, spare) = (&*self.part, self.at.now.upper, self.speeds.spare());
+        let taken = |from, until, bears| Busy { from: part.offset(from), until: part.offset(until), bears };
+        let mut busy: Vec<_> =
+            room.booked.iter().map(|&(from, until)| taken(from, until, Span::ZERO)).collect();
+        let (mut from, mut start_up, mut can_be_passed) = (room.free.max(part.not_before), Span::ZERO, true);
+        for member in &part.members {
+            let outlook = self.around.outlook(member.number);
+            (from, start_up) = (from.max(now + outlook.wait), start_up.max(outlook.start_up));
+            can_be_passed &= outlook.can_be_passed;
+            for promise in outlook.promises.iter().filter(|it| !it.goes_first(now)) {
+                let delay =
+                    self.calendars[&member.actor].delay(promise, Some(member.number), now, self.at.tick);
+                let slack = promise.free_by() - promise.opens.max(now) - delay.unwrap_or_default();
+                // A turn that is not cheap cannot use the time just before the hold.
+                let bears = (slack - spare - promise.cost).max(Span::ZERO);
+                if bears < part.membership.deadline {
+                    busy.push(taken(promise.opens.max(now) - spare, promise.expires, bears));
+                }
+            }
+        }
+        busy.sort_unstable();
+        Offer {
+            opens: part.offset(self.at.upper(part.opens)),
+            from: part.offset(from),
+            until: part.offset(room.until.min(part.expires - room.lag(part.priority))),
+            busy,
+            work: part.work() + start_up,
+            speeds: self.speeds,
+            doubt: part.doubt,
+            priority: part.priority,
+            is_promised: part.is_promised,
+            can_be_passed,
+            grants: part.unbooked_grant.map(|(length, _)| length),
+        }
+    }
+
+    pub(super) fn offer(&self) -> Box<Offer> {
+        let room = self.room();
+        let mut offer = self.full_offer(&room);
+        if offer.from > self.part.offset(self.at.now.upper) {
+            // Another group may be granted an actor while this is on its way.
+            offer.from += self.speeds.hop * 2;
+        }
+        offer.from = offer.from.max(self.part.offset(room.from));
+        let is_in_reach = |it: &Busy| it.until > offer.from.max(offer.opens);
+        let (hard, soft) =
+            offer.busy.iter().copied().filter(is_in_reach).partition(|it| it.bears == Span::ZERO);
+        offer.busy = [shorten(hard, self.speeds.hold(offer.work)), shorten(soft, Span::ZERO)].concat();
+        Box::new(offer)
+    }
+
+    /// Takes the decider's choice, unless something else has come in its way.
+    pub(super) fn book(&mut self, booking: Booking) {
+        let (room, part) = (self.room(), &*self.part);
+        let (offer, start) = (self.full_offer(&room), part.origin + booking.start);
+        // One that has lost its booking may be booked after its sender's next group, which then loses its own.
+        let fits = offer.from <= booking.start + booking.spare / 2
+            && first_gap(&offer.busy, booking.start, booking.length) == booking.start
+            && room.from <= start
+            && (start + booking.length <= room.until || booking.is_owed);
+        self.part.booking = fits.then_some(booking);
+        if !fits {
+            return;
+        }
+        (self.part.stage, self.part.has_news) = (Stage::Booked, true);
+        // Its turns must end in time for two commits and two hops.
+        let until = start + (booking.length - self.speeds.commit * 2 - self.speeds.hop * 2).max(offer.work);
+        let reserve = |it: &super::Member| Action::Reserve { member: it.number, from: start, until };
+        self.actions.extend(self.part.members.iter().map(reserve));
+    }
+}

@@ -1,0 +1,199 @@
+//! What the rest of a leader means for its groups: the members' workers, and their actors' accepted messages.
+
+use rustc_hash::FxHashMap;
+
+use super::{CHEAP, Joiner, Outlook, Participant, Present, Promise, Surroundings};
+use crate::{
+    Job, Part, ShardId, Span, UpperTime,
+    group::{GroupId, GroupMembership},
+    leader::{
+        admission::VERDICT_WAIT,
+        schedule::{Item, LONG_TURN, Queue, Schedule},
+        staged::Staging,
+        workers::Occupancy,
+    },
+    net::Net,
+    rules::Rules,
+    state::State,
+    stream::{Inbound, Message, MessageId, Party},
+};
+
+/// Of an actor's accepted messages, or of a member's predecessors, only this many are looked at one by one.
+const LOOKED_AT_MAX: usize = 64;
+/// Each batch that goes ahead of a member loads and saves the state once more.
+const REDONE_BYTES_MAX: usize = 16 << 10;
+
+pub(in crate::leader) fn group_of(id: MessageId, message: &Message) -> Option<(GroupId, GroupMembership)> {
+    let membership = *message.group.as_deref()?;
+    Some((membership.group(id.stream.party.address(message.sender)), membership))
+}
+
+pub(in crate::leader) fn group_of_item(item: &Item) -> Option<(GroupId, GroupMembership)> {
+    item.message().and_then(|(id, inbound)| group_of(id, &inbound.message))
+}
+
+impl Joiner {
+    /// It is taken to be new, and promised nothing.
+    pub(in crate::leader) fn of(id: MessageId, message: &Message, number: u64, cost: Span) -> Option<Self> {
+        let (group, membership) = group_of(id, message)?;
+        Some(Self {
+            group,
+            membership,
+            number,
+            actor: message.target,
+            sender: id.stream.party.address(message.sender),
+            priority: id.stream.track.priority(),
+            cost,
+            sent: membership.began(message.sent),
+            opens: message.opens(),
+            expires: message.expires(),
+            is_promised: false,
+            is_inherited: false,
+        })
+    }
+
+    pub(in crate::leader) fn logged(self, inbound: &Inbound, is_inherited: bool) -> Self {
+        let is_promised = self.membership.formed.is_some() || !inbound.waitlisted;
+        Self { priority: inbound.priority, is_promised, is_inherited, ..self }
+    }
+}
+
+/// The parts of a leader that its groups read.
+pub(in crate::leader) struct Around<'a> {
+    pub schedule: &'a Schedule,
+    pub actors: &'a FxHashMap<u32, Occupancy>,
+
+    pub rules: &'a Rules,
+    pub staging: &'a Staging,
+
+    pub state: &'a State,
+    pub net: &'a Net,
+    pub at: Present,
+}
+
+impl Around<'_> {
+    /// Whether this member's turn can be run again at no great cost. Rules, and the next member of an ordered
+    /// group, rest on when it ran.
+    pub(in crate::leader) fn is_redoable(&self, member: &Item) -> bool {
+        let saved = self.state.actors.get(&member.slot).map(|actor| actor.saved[Part::Body as usize].len());
+        group_of_item(member).is_some_and(|(_, membership)| membership.is_wide() && !membership.ordered)
+            && member.message().is_some_and(|(_, inbound)| !self.rules.watches(inbound.message.kind))
+            && member.cost <= Job::BRIEF
+            && saved.is_some_and(|bytes| bytes <= REDONE_BYTES_MAX)
+    }
+
+    /// Whether a short turn from this queue can go ahead of the provisional one that holds its actor.
+    fn can_pass(&self, slot: u32, queue: Option<Queue>, cost: Span) -> bool {
+        let Some(actor) = self.actors.get(&slot) else { return false };
+        let holder = actor.provisional.and_then(|member| self.schedule.get(member));
+        actor.redoable_in.is_some_and(|era| self.net.is_in_era(era))
+            && cost <= LONG_TURN
+            && holder.is_some_and(|holder| holder.queue() != queue)
+    }
+
+    /// An actor's accepted messages that could run, apart from those that must follow this member.
+    pub(in crate::leader) fn promises(
+        &self,
+        slot: u32,
+        member: Option<u64>,
+    ) -> impl Iterator<Item = (u64, Promise)> {
+        let (schedule, mut own) = (self.schedule, Span::ZERO);
+        let line = member.and_then(|it| schedule.get(it)?.queue());
+        schedule.promised(slot).take(LOOKED_AT_MAX).enumerate().filter_map(
+            move |(count, (number, item, expires))| {
+                let first = item.queue().and_then(|queue| schedule.first_of(queue))?;
+                let follows = item.queue() == line && Some(number) > member;
+                // The group may be the very thing that a rule waits for.
+                if follows || first.is_held_by_rule() || !item.is_waiting() || group_of_item(item).is_some() {
+                    return None;
+                }
+                own += item.cost;
+                let mut work = schedule.work_due_by(slot, expires).max(own);
+                if count + 1 == LOOKED_AT_MAX {
+                    // It stands for all the rest.
+                    own = schedule.backlog_at_most(slot);
+                    work = work.max(expires - schedule.latest_start(slot, expires));
+                }
+                let opens = item.opens();
+                let can_pass = self.can_pass(slot, item.queue(), item.cost);
+                Some((number, Promise { opens, expires, cost: item.cost, own, work, can_pass }))
+            },
+        )
+    }
+
+    /// Whether a message that is no member ends in time, however its actor's groups run.
+    pub(in crate::leader) fn fits_beside_holds(
+        &self,
+        participant: &Participant,
+        id: MessageId,
+        message: &Message,
+        cost: Span,
+    ) -> bool {
+        let (slot, expires) = (message.target, message.expires());
+        let queue = Queue::Channel { party: id.stream.party, sender: message.sender, slot, part: Part::Body };
+        let earlier = self.promises(slot, None).take_while(|(_, it)| it.expires <= expires);
+        let own = earlier.last().map_or(Span::ZERO, |(_, it)| it.own) + cost;
+        let mut opens = self.at.upper(message.opens());
+        for (count, (_, item)) in self.schedule.backwards(queue).take(LOOKED_AT_MAX).enumerate() {
+            // A booking can move until its group is accepted, so only the deadline bounds the wait for one.
+            opens = opens.max(match item.message().filter(|(_, it)| it.message.group.is_some()) {
+                Some((_, member)) => member.message.expires() + VERDICT_WAIT,
+                None if count == 0 => item.opens(),
+                None => opens,
+            });
+        }
+        let (work, can_pass) = (
+            (self.schedule.work_due_by(slot, expires) + cost).max(own),
+            self.can_pass(slot, Some(queue), cost),
+        );
+        let promise = Promise { opens, expires, cost, own, work, can_pass };
+        participant.delay(slot, &promise, &self.at).is_some_and(|delay| opens + delay + work <= expires)
+    }
+
+    /// If an ordinary turn would make a group late and can wait for it, until when.
+    pub(in crate::leader) fn yields_until(
+        &self,
+        participant: &Participant,
+        item: &Item,
+    ) -> Option<UpperTime> {
+        let over = participant.in_the_way(item.slot, item.cost, self.at.now.upper)?;
+        (over + self.schedule.work_due_by(item.slot, item.due).max(item.cost) <= item.due).then_some(over)
+    }
+}
+
+impl Surroundings for Around<'_> {
+    fn round_trip(&self, shard: ShardId) -> Span {
+        self.net.round_trip(Party::Shard(shard))
+    }
+
+    fn outlook(&self, member: u64) -> Outlook {
+        let (schedule, now) = (self.schedule, self.at.now.upper);
+        let Some(item) = schedule.get(member) else { return Outlook::default() };
+        let before =
+            std::iter::successors(Some(item), |it| schedule.get(it.previous?)).skip(1).take(LOOKED_AT_MAX);
+        let (mut wait, mut ahead, mut is_behind) = (Span::ZERO, Span::ZERO, false);
+        for earlier in before.filter(|it| group_of_item(it).is_none()) {
+            (ahead, is_behind) = (ahead + earlier.cost, true);
+            wait = wait.max(earlier.opens().max(now) + ahead - now);
+        }
+        let takes = item.takes() + ahead;
+        if takes > CHEAP {
+            wait = wait.max(schedule.first_room(now, item.slot, takes).min(item.due) - takes - now);
+        }
+        let busy = schedule.busy_until(item.slot).max(now) - now;
+        let is_held = item.is_held_by_rule()
+            || item.queue().and_then(|it| schedule.first_of(it)).is_some_and(Item::is_held_by_rule);
+        Outlook {
+            wait: if busy > LONG_TURN * 2 { wait.max(busy) } else { wait },
+            start_up: (schedule.backlog_at_most(item.slot) - item.takes() * 2).clamp(Span::ZERO, LONG_TURN),
+            is_blocked: is_behind
+                || is_held
+                || busy > LONG_TURN * 2
+                || self.staging.wants_actor(item.slot)
+                || self.state.actors.get(&item.slot).is_none_or(|actor| !actor.started),
+            is_held_by_rule: is_held,
+            can_be_passed: self.is_redoable(item),
+            promises: self.promises(item.slot, Some(member)).map(|(_, promise)| promise).collect(),
+        }
+    }
+}
