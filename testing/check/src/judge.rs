@@ -319,10 +319,20 @@ impl Case<'_> {
             Some(LiftFate::Lost) => self.tally.latency(traffic, at, None),
             Some(LiftFate::HandedOver) | None => self.tally.latency(traffic, at, slowest),
         }
+        let is_superseded = matches!(self.judge.equipment.lifts.get(&id), Some((_, LiftFate::Superseded)));
+        let is_valid = plan.is_valid(id) && !is_superseded;
         if self.sent.is_none() {
             self.tally.count(traffic, Count::Unsent);
+            if is_valid && slowest.is_none() {
+                self.tally.traffic[traffic].add_cause("never sent, their sender being down".into());
+            }
         } else if slowest.is_none() {
-            self.tally.traffic[traffic].add_failure(messages, is_stop, plan.as_client(self.sender).is_none());
+            self.tally.traffic[traffic].add_failure(
+                messages,
+                is_valid,
+                is_stop,
+                plan.as_client(self.sender).is_none(),
+            );
         }
         if is_stop {
             let mut zones = BTreeMap::new();

@@ -65,6 +65,8 @@ pub(crate) struct TrafficTally {
     counts: [u64; <Count as strum::EnumCount>::COUNT],
     /// By whether it was a refusal, and the reason.
     reasons: FxHashMap<(bool, Why), u64>,
+    /// Of valid operations that failed, each under one.
+    causes: BTreeMap<String, u64>,
     /// Of valid operations, in microseconds, by moment.
     latencies: Vec<Vec<u32>>,
 }
@@ -177,7 +179,13 @@ impl TrafficTally {
     }
 
     /// Counts an operation that was not on time by what its sender heard.
-    pub(crate) fn add_failure(&mut self, messages: &[Message], is_stop: bool, from_actor: bool) {
+    pub(crate) fn add_failure(
+        &mut self,
+        messages: &[Message],
+        is_valid: bool,
+        is_stop: bool,
+        from_actor: bool,
+    ) {
         let any = |is: &dyn Fn(&Message) -> bool| messages.iter().any(is);
         let failures = [
             (Count::Refused, any(&|it| it.refused.is_some())),
@@ -187,6 +195,16 @@ impl TrafficTally {
         ];
         if let Some((count, _)) = failures.into_iter().find(|&(_, applies)| applies) {
             self.add(count, 1);
+            let first =
+                |pick: fn(&Message) -> Option<Why>| messages.iter().find_map(pick).unwrap_or(Why::Other);
+            if is_valid {
+                self.add_cause(match count {
+                    Count::Refused => format!("refused: {}", first(|it| it.refused)),
+                    Count::Missed => format!("missed: {}", first(|it| it.missed)),
+                    Count::Unconfirmed => "unconfirmed".into(),
+                    _ => "reached everyone, but confirmed late".into(),
+                });
+            }
         }
         self.add(
             Count::AcceptedThenMissed,
@@ -194,7 +212,12 @@ impl TrafficTally {
         );
     }
 
+    pub(crate) fn add_cause(&mut self, cause: String) {
+        *self.causes.entry(cause).or_default() += 1;
+    }
+
     pub(crate) fn merge(&mut self, other: Self) {
+        other.causes.into_iter().for_each(|(cause, more)| *self.causes.entry(cause).or_default() += more);
         self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count += more);
         other.reasons.into_iter().for_each(|(why, more)| *self.reasons.entry(why).or_default() += more);
         self.latencies.resize(self.latencies.len().max(other.latencies.len()), Vec::new());
@@ -212,7 +235,8 @@ impl TrafficTally {
         let reason = |(&(refused, why), &count): (&(bool, Why), &u64)| {
             (format!("{}: {why}", if refused { "refused" } else { "missed" }), count)
         };
-        let count = |count: Count| self.counts[count as usize];
+        let counts = self.counts;
+        let count = |count: Count| counts[count as usize];
         TrafficFigures {
             offered: count(Count::Offered),
             valid: timeline.iter().map(|moment| moment.valid).sum(),
@@ -228,6 +252,7 @@ impl TrafficTally {
             resumed: count(Count::Resumed),
             latency: percentiles(&mut self.latencies.concat()),
             reasons: self.reasons.iter().map(reason).collect(),
+            causes: self.causes,
             timeline,
             ..TrafficFigures::default()
         }
@@ -263,18 +288,24 @@ fn fault_figures(plan: &Plan, run: &Run, mut stops: Vec<Stop>) -> Vec<FaultFigur
         }
         failures.extend(outage.map(|outage| (run.epoch + stop.due, stop.deadline, outage)));
     }
+    let mut is_counted = vec![false; failures.len()];
     let figures = run.faults.iter().map(|fault| {
         let next_fault = run.faults.iter().map(|it| it.from).filter(|&from| from > fault.from).min();
-        let outages = failures.iter().filter(|&&(due, deadline, _)| {
+        let is_own = |&(due, deadline, _): &(Nanos, Nanos, Nanos)| {
             due + deadline >= fault.from
                 && next_fault.is_none_or(|next| due + deadline < next.max(fault.until))
-        });
+        };
+        let outages = failures.iter().filter(|failure| is_own(failure));
+        let own = failures.iter().zip(&mut is_counted).filter(|(failure, _)| is_own(failure));
+        let stops_failed_earlier =
+            own.map(|(_, is_counted)| u64::from(std::mem::replace(is_counted, true))).sum();
         FaultFigures {
             action: fault.effect.name().into(),
             at_s: (fault.from - run.epoch - plan.measured().start) as f64 / 1e9,
             nodes: fault.nodes.clone(),
             stops_failed: outages.clone().count() as u64,
             stop_outage_ms: outages.map(|&(_, _, outage)| outage).max().unwrap_or(0) as f64 / 1e6,
+            stops_failed_earlier,
             stops_not_braked: None,
         }
     });

@@ -104,7 +104,21 @@ pub struct TrafficFigures {
     pub latency: Percentiles,
     /// Failed messages, by outcome and reason.
     pub reasons: BTreeMap<String, u64>,
+    /// Valid operations that were not on time, each under the first thing that its sender heard of a failure.
+    pub causes: BTreeMap<String, u64>,
     pub timeline: Vec<Moment>,
+}
+
+impl TrafficFigures {
+    /// The most frequent first. They add up to the valid operations that were not on time.
+    pub fn all_causes(&self) -> Vec<(&str, u64)> {
+        let rest = (self.valid - self.on_time).saturating_sub(self.causes.values().sum());
+        let named = self.causes.iter().map(|(cause, &count)| (&**cause, count));
+        let mut all: Vec<_> =
+            named.chain((rest > 0).then_some(("late, unsent or not handed over", rest))).collect();
+        all.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+        all
+    }
 }
 
 /// A stop is braked when every gateway that is not left out has been handed it within the deadline.
@@ -163,6 +177,8 @@ pub struct FaultFigures {
     pub at_s: f64,
     pub nodes: Vec<u32>,
     pub stops_failed: u64,
+    /// Those of them for which a fault earlier in the list answers too.
+    pub stops_failed_earlier: u64,
     pub stop_outage_ms: f64,
     /// With gateways.
     #[serde(skip_serializing_if = "Option::is_none")]

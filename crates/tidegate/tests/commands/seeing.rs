@@ -126,7 +126,7 @@ pub(crate) fn metrics_and_the_live_page_count_what_was_sent(site: &Site) {
         let response = get(port, "localhost", "/state");
         serde_json::from_str::<Value>(response.split_once("\r\n\r\n").unwrap().1).unwrap()
     };
-    eventually(|| state()["healthy"] == true);
+    eventually(|| state()["healthy"] == true && state()["equipment"]["unknown_shards"] == 0);
     assert!(get(port, "127.0.0.1:1", "/").contains("default-src 'none'"));
     assert!(get(port, "rebound.example", "/state").starts_with("HTTP/1.1 403"));
     site.fails(&format!("live --listen 127.0.0.1:{port}"), "cannot serve HTTP");
@@ -146,6 +146,11 @@ pub(crate) fn metrics_and_the_live_page_count_what_was_sent(site: &Site) {
     let timed = || total(r#"tidegate_stop_seconds_bucket{le="+Inf"}"#);
     eventually(|| total("tidegate_takeovers_total") > 0.0 || [total(delivered), timed()] == [3.0; 2]);
     eventually(|| state()["zones"][0]["stops"]["delivered"].as_f64() == Some(timed()));
+
+    eventually(|| {
+        state()["equipment"]["stopped"][0]["actors"] == serde_json::json!(["crane/0", "crane/1", "crane/2"])
+    });
+    eventually(|| state()["equipment"]["brakes"]["main"]["not_handed"] == 3);
 
     eventually(|| state()["nodes"][0]["leads"].as_u64() > Some(0));
     nodes[0].signal(Signal::KILL);

@@ -359,7 +359,7 @@ impl Reader<'_> {
                 summary.on_time_messages += messages.iter().filter_map(waited).count() as u64;
                 if messages.iter().any(|it| it.first_report.is_some()) {
                     if !failed_zones.is_empty() {
-                        tally.add_failure(messages, true, !is_client);
+                        tally.add_failure(messages, true, true, !is_client);
                     }
                     summary.stops.push(SeenStop {
                         id,
@@ -385,7 +385,7 @@ impl Reader<'_> {
             }
             Some(_) => {}
             None if messages.iter().any(|it| it.receipt.is_some()) => {}
-            None => tally.add_failure(messages, false, !is_client),
+            None => tally.add_failure(messages, self.plan.is_valid(id), false, !is_client),
         }
     }
 }

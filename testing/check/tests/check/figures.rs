@@ -27,6 +27,7 @@ fn a_flawless_run_has_everything_valid_on_time_and_leaves_out_the_warm_up() {
     assert_eq!(order.latency.p50_ms, Some(11.0), "until the turn starts");
     assert_eq!(lift.handed_over + lift.missed, lift.offered);
     assert_eq!(lift.reasons["missed: constraint"], lift.missed);
+    assert_eq!(lift.all_causes(), [], "a lift that was meant to be withheld has not failed");
     assert_eq!(verdict.on_time_messages_per_s * 4.0, (verdict.offered_messages - lift.missed) as f64);
 }
 
@@ -39,6 +40,7 @@ fn a_failure_is_infinite_and_counts_once() {
     assert_eq!((stop.on_time, stop.refused, stop.missed), (79, 1, 0));
     assert_eq!((stop.latency.p50_ms, stop.latency.p99_ms, stop.latency.max_ms), (Some(2.006), None, None));
     assert_eq!(stop.reasons["refused: clock_too_uncertain"], 5);
+    assert_eq!(stop.all_causes(), [("refused: clock_too_uncertain", 1)]);
 }
 
 #[test]

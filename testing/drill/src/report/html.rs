@@ -4,26 +4,31 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 use tidegate_check::{Moment, Percentiles, TrafficFigures};
 use tidegate_scenario::{Incident, Traffic};
 
-use super::{Conclusion, Report, summary::share};
+use super::{
+    Conclusion, Report,
+    summary::{failures_in_words, share},
+};
 
 const STYLE: &str = "
-body { font: 15px system-ui, sans-serif; max-width: 62rem; margin: 2rem auto; padding: 0 1rem; color: #1c2430 }
-h2 { font-size: 1rem; margin: 1.6rem 0 0 } small { font-weight: normal; color: #586374 }
-pre { background: #f4f6f8; padding: 1rem; overflow-x: auto; font-size: 13px }
-svg { width: 100% } text { font-size: 11px; fill: #586374 } path { fill: none; stroke-width: 1.5 }
+body { font: 15px system-ui, sans-serif; max-width: 62rem; margin: 1.5rem auto; padding: 0 1rem; color: #1c2430; overflow-wrap: anywhere }
+h1 { font-size: 1.5rem } h2 { font-size: 1rem; margin: 1.6rem 0 0 } small, h2 + p { font-weight: normal; color: #586374 }
+h2 ~ p { margin: 0.3rem 0 } pre { background: #f4f6f8; padding: 0.8rem; white-space: pre-wrap; font-size: 13px }
+#verdict { border-left: 4px solid; padding: 0.1rem 0.8rem; background: #f4f6f8 } #verdict p + p { color: #1c2430 }
+table { border-spacing: 0; font-size: 13px; overflow-wrap: normal } .wide { overflow-x: auto }
+th, td { padding: 0.25rem 0.7rem 0.25rem 0; text-align: left } td { border-top: 1px solid #e1e5ea; white-space: nowrap }
+.chart { padding: 0 16px 0 58px } .chart > svg { width: 100%; height: 180px; overflow: visible }
+text { font-size: 11px; fill: #586374 } path { fill: none; stroke-width: 1.5; vector-effect: non-scaling-stroke }
 .kept { color: #17753b } .failed { color: #c4261d; fill: #c4261d } .fault { color: #a86a00; fill: #f0a020 }
 rect.fault { opacity: 0.2 } .grid { stroke: #e1e5ea } .deadline { stroke: #c4261d; stroke-dasharray: 5 4 }
 .p50 { stroke: #1f5fbf; color: #1f5fbf } .p99 { stroke: #12968a; color: #12968a } .max { stroke: #8a8f98; color: #6b7078 }
 ";
 
-const WIDTH: f64 = 960.0;
+/// Heights are in pixels and widths in percent, so a chart fits any screen and its text keeps its size.
 const HEIGHT: f64 = 180.0;
-const LEFT: f64 = 62.0;
-const RIGHT: f64 = WIDTH - 20.0;
 const TOP: f64 = 28.0;
 const BOTTOM: f64 = HEIGHT - 20.0;
-/// More labels than this would overlap.
-const FAULTS_LABELLED: usize = 12;
+/// A fault has no label if it begins within this many percent of the last that has.
+const LABELS_APART: f64 = 22.0;
 
 type Series = (&'static str, fn(&Percentiles) -> Option<f64>);
 const SERIES: [Series; 3] = [("max", |at| at.max_ms), ("p99", |at| at.p99_ms), ("p50", |at| at.p50_ms)];
@@ -31,6 +36,14 @@ const SERIES: [Series; 3] = [("max", |at| at.max_ms), ("p99", |at| at.p99_ms), (
 impl Report {
     pub fn to_html(&self) -> String {
         let (incidents, conclusion) = (self.scenario.incidents(), self.conclusion());
+        let [late, unbraked, _] = self.failed_stops();
+        let tone = match conclusion {
+            Conclusion::PromisesKept if late + unbraked == 0 => "kept",
+            Conclusion::PromisesKept => "fault",
+            _ => "failed",
+        };
+        let (findings, faults) =
+            (std::fmt::from_fn(|f| self.write_findings(f)).to_string(), self.fault_rows());
         let page = html! {
             (DOCTYPE)
             html lang="en" {
@@ -39,12 +52,16 @@ impl Report {
                 title { "Drill: " (self.name) }
                 style { (PreEscaped(STYLE)) }
                 h1 { "Drill: " (self.name) }
-                p class=(if conclusion == Conclusion::PromisesKept { "kept" } else { "failed" }) {
-                    strong { (conclusion.in_words()) }
+                div #verdict class=(tone) {
+                    p { strong { (self.verdict_in_words()) } }
+                    @for line in self.stops_in_words() {
+                        p { (line) }
+                    }
                 }
-                @for line in self.stops_in_words() {
-                    p { (line) }
+                @if !findings.trim().is_empty() {
+                    pre { (findings.trim()) }
                 }
+                p { (std::fmt::from_fn(|f| self.write_setting(f))) }
                 p {
                     "Latency by the time at which operations were due: "
                     b.p50 { "median" } ", " b.p99 { "99th percentile" } " and " b.max { "slowest" } ". "
@@ -56,14 +73,42 @@ impl Report {
                         (traffic.name) " "
                         small { (share(figures.on_time, figures.valid)) " of " (indicatif::HumanCount(figures.valid)) " on time" }
                     }
-                    (Chart::new(traffic, figures, self.seconds).draw(&incidents))
+                    p { (terms_and_times(traffic, figures)) }
+                    @if let Some(failures) = failures_in_words(figures) {
+                        p.why { @if figures.on_time < figures.valid { "Not on time: " } (failures) }
+                    }
+                    div.chart { (Chart::new(traffic, figures, self.seconds).draw(&incidents)) }
                 }
-                h2 { "Summary" }
-                pre { (self) }
+                @if let [head, rows @ ..] = &faults[..] {
+                    @if !rows.is_empty() {
+                        h2 { "Faults" }
+                        div.wide {
+                            table {
+                                tr { @for cell in head { th { (cell) } } }
+                                @for row in rows { tr { @for cell in row { td { (cell) } } } }
+                            }
+                        }
+                    }
+                }
+                h2 { "Costs" }
+                pre { (std::fmt::from_fn(|f| self.write_costs(f)).to_string().trim()) }
             }
         };
         page.into_string()
     }
+}
+
+fn terms_and_times(traffic: &Traffic, figures: &TrafficFigures) -> String {
+    let Percentiles { p50_ms, p99_ms, p999_ms, max_ms } = figures.latency;
+    let failed = if figures.valid == 0 { "-" } else { "failed" };
+    let [p50, p99, p999, max] =
+        [p50_ms, p99_ms, p999_ms, max_ms].map(|ms| ms.map_or(failed.into(), |ms| format!("{ms:.1}\u{a0}ms")));
+    let (priority, deadline) = (&figures.priority, traffic.deadline);
+    format!("{priority}, deadline {deadline:?}. Median {p50}, p99 {p99}, p99.9 {p999}, slowest {max}.")
+}
+
+fn percent(x: f64) -> String {
+    format!("{x:.1}%")
 }
 
 /// Time across, and latency upward on a scale of decades.
@@ -84,7 +129,7 @@ impl<'a> Chart<'a> {
     }
 
     fn x(&self, seconds: f64) -> f64 {
-        (LEFT + (RIGHT - LEFT) * (seconds / self.seconds).clamp(0.0, 1.0)).round()
+        ((seconds / self.seconds).clamp(0.0, 1.0) * 1000.0).round() / 10.0
     }
 
     fn y(&self, ms: f64) -> f64 {
@@ -113,32 +158,41 @@ impl<'a> Chart<'a> {
 
     fn draw(&self, incidents: &[Incident]) -> Markup {
         let deadline = self.y(self.deadline_ms);
+        let (mut starts, mut free_from): (Vec<_>, _) = (incidents.iter().collect(), 0.0);
+        starts.sort_by_key(|incident| incident.at);
+        starts.retain(|incident| {
+            let from = self.x(incident.at.as_secs_f64());
+            (from >= free_from).then(|| free_from = from + LABELS_APART).is_some()
+        });
         html! {
-            svg viewBox={ "0 0 " (WIDTH) " " (HEIGHT) } role="img" aria-label="Latency over time" {
+            svg role="img" aria-label="Latency over time" {
                 @for ms in (self.decades.0..=self.decades.1).map(|decade| 10_f64.powi(decade)) {
-                    line.grid x1=(LEFT) x2=(RIGHT) y1=(self.y(ms)) y2=(self.y(ms)) {}
-                    text x=(LEFT - 6.0) y=(self.y(ms) + 4.0) text-anchor="end" { (ms as f32) " ms" }
+                    line.grid x1="0" x2="100%" y1=(self.y(ms)) y2=(self.y(ms)) {}
+                    text x="-6" y=(self.y(ms) + 4.0) text-anchor="end" { (ms as f32) " ms" }
                 }
-                @for seconds in (0..=10).map(|tenth| self.seconds * f64::from(tenth) / 10.0) {
-                    text x=(self.x(seconds)) y=(HEIGHT - 4.0) text-anchor="middle" { (seconds as f32) " s" }
+                @for seconds in (0..=5).map(|fifth| self.seconds * f64::from(fifth) / 5.0) {
+                    text x=(percent(self.x(seconds))) y=(HEIGHT - 4.0) text-anchor="middle" { (seconds as f32) " s" }
                 }
                 @for incident in incidents {
                     @let (from, until) = (self.x(incident.at.as_secs_f64()), self.x(incident.until.as_secs_f64()));
-                    rect.fault x=(from) width=((until - from).max(1.0)) y=(TOP) height=(BOTTOM - TOP) {
+                    rect.fault x=(percent(from)) width=(percent((until - from).max(0.3))) y=(TOP) height=(BOTTOM - TOP) {
                         title { (incident.effect.name()) }
                     }
-                    @if incidents.len() <= FAULTS_LABELLED {
-                        text x=(from) y="12" { (incident.effect.name()) }
-                    }
                 }
-                line.deadline x1=(LEFT) x2=(RIGHT) y1=(deadline) y2=(deadline) {}
-                text x=(RIGHT) y=(deadline - 4.0) text-anchor="end" { "deadline " (self.deadline_ms as f32) " ms" }
-                @for (class, pick) in SERIES {
-                    path class=(class) d=(self.line(pick)) {}
+                @for incident in starts {
+                    @let from = self.x(incident.at.as_secs_f64());
+                    text x=(percent(from)) y="12" text-anchor=(if from > 85.0 { "end" } else { "start" }) { (incident.effect.name()) }
+                }
+                line.deadline x1="0" x2="100%" y1=(deadline) y2=(deadline) {}
+                text x="100%" y=(deadline - 4.0) text-anchor="end" { "deadline " (self.deadline_ms as f32) " ms" }
+                svg viewBox={ "0 0 100 " (HEIGHT) } preserveAspectRatio="none" {
+                    @for (class, pick) in SERIES {
+                        path class=(class) d=(self.line(pick)) {}
+                    }
                 }
                 @for moment in self.moments.iter().filter(|moment| moment.on_time < moment.valid) {
                     @let (from, until) = self.extent(moment);
-                    rect.failed x=(from) y=(TOP - 10.0) width=((until - from).max(3.0)) height="5" {
+                    rect.failed x=(percent(from)) y=(TOP - 10.0) width=(percent((until - from).max(0.6))) height="5" {
                         title { (moment.valid - moment.on_time) " of " (moment.valid) " not on time" }
                     }
                 }

@@ -13,6 +13,24 @@ const COUNTERS_PER_LINE: usize = 4;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.write_setting(f)?;
+        self.write_traffic(f)?;
+        self.write_failures(f)?;
+        write_table(f, &self.fault_rows(), 2)?;
+        self.write_costs(f)?;
+        self.write_findings(f)?;
+        self.stops_in_words().iter().try_for_each(|line| writeln!(f, "{line}"))?;
+        f.write_str(&self.verdict_in_words())
+    }
+}
+
+impl Report {
+    /// In the scenario's order.
+    pub fn traffic(&self) -> impl Iterator<Item = (&Traffic, &TrafficFigures)> {
+        self.scenario.traffic.iter().filter_map(|it| Some((it, self.verdict.traffic.get(&it.name)?)))
+    }
+
+    pub(super) fn write_setting(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let place = match &self.mode {
             Mode::Real { data_file_system } => format!("on this machine, data on {data_file_system}"),
             Mode::Hosts { hosts, data_file_system, .. } => {
@@ -21,19 +39,7 @@ impl Display for Report {
             Mode::Virtual => "simulated".into(),
         };
         let name = self.name.escape_debug();
-        writeln!(f, "{name}: {} nodes {place}, {} s, seed {}", self.nodes, self.seconds, self.seed)?;
-        self.write_traffic(f)?;
-        self.write_failures(f)?;
-        self.write_faults(f)?;
-        self.write_costs(f)?;
-        self.write_verdict(f)
-    }
-}
-
-impl Report {
-    /// In the scenario's order.
-    pub fn traffic(&self) -> impl Iterator<Item = (&Traffic, &TrafficFigures)> {
-        self.scenario.traffic.iter().filter_map(|it| Some((it, self.verdict.traffic.get(&it.name)?)))
+        writeln!(f, "{name}: {} nodes {place}, {} s, seed {}", self.nodes, self.seconds, self.seed)
     }
 
     fn write_traffic(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -58,38 +64,33 @@ impl Report {
     }
 
     fn write_failures(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let mut heading = "\nMessages that were not delivered, and why:\n";
+        let mut heading = "\nOperations that were not on time, and why:\n";
         for (traffic, figures) in self.traffic() {
-            let mut reasons: Vec<_> =
-                figures.reasons.iter().map(|(why, &count)| (why.as_str(), count)).collect();
-            reasons.push(("operations never sent, their sender being down", figures.unsent));
-            reasons.push(("stops that reached everyone, but were confirmed late", figures.slow_receipts));
-            reasons.push(("commands superseded by a stop, and so not valid", figures.superseded_by_stops));
-            reasons.retain(|&(_, count)| count > 0);
-            reasons.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
-            if !reasons.is_empty() {
-                let reasons: Vec<_> =
-                    reasons.iter().map(|&(why, n)| format!("{} {why}", HumanCount(n))).collect();
+            if let Some(failures) = failures_in_words(figures) {
                 let (heading, name) = (std::mem::take(&mut heading), traffic.name.escape_debug());
-                writeln!(f, "{heading}  {name}: {}", reasons.join("; "))?;
+                writeln!(f, "{heading}  {name}: {failures}")?;
             }
         }
         Ok(())
     }
 
-    fn write_faults(&self, f: &mut Formatter<'_>) -> fmt::Result {
+    /// With a heading. A stop that two faults answer for is counted under the first.
+    pub(super) fn fault_rows(&self) -> Vec<Vec<String>> {
         let mut rows = vec![row("fault|nodes|at|stops failed|longest outage")];
         rows[0].extend(self.gateways.as_ref().map(|_| "not braked".into()));
         rows.extend(self.verdict.faults.iter().map(|fault| {
             let (at, outage) = (format!("{:.1} s", fault.at_s), format!("{:.0} ms", fault.stop_outage_ms));
-            let row =
-                [fault.action.clone(), node_list(&fault.nodes), at, fault.stops_failed.to_string(), outage];
+            let failed = match fault.stops_failed_earlier {
+                0 => fault.stops_failed.to_string(),
+                earlier => format!("{} (and {earlier} above)", fault.stops_failed - earlier),
+            };
+            let row = [fault.action.clone(), node_list(&fault.nodes), at, failed, outage];
             row.into_iter().chain(fault.stops_not_braked.map(|count| count.to_string())).collect()
         }));
-        write_table(f, &rows, 2)
+        rows
     }
 
-    fn write_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
+    pub(super) fn write_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let on_time = self.verdict.on_time_messages_per_s;
         write!(f, "\n{} messages a second on time", HumanCount(on_time as u64))?;
         if let Some(cores) = self.cores {
@@ -155,7 +156,8 @@ impl Report {
         stops.map(line).collect()
     }
 
-    fn write_verdict(&self, f: &mut Formatter<'_>) -> fmt::Result {
+    /// Crashes, notes and violations.
+    pub(super) fn write_findings(&self, f: &mut Formatter<'_>) -> fmt::Result {
         for crash in &self.crashes {
             let last_words = crash.last_words.replace('\n', "\n    ");
             writeln!(
@@ -191,9 +193,45 @@ impl Report {
             let mut examples = self.verdict.examples.get(violation).into_iter().flatten();
             examples.try_for_each(|example| writeln!(f, "  {example}"))?;
         }
-        self.stops_in_words().iter().try_for_each(|line| writeln!(f, "{line}"))?;
-        f.write_str(self.conclusion().in_words())
+        Ok(())
     }
+
+    /// How many stops were not confirmed in time, how many did not brake in time, and how many there were.
+    pub(super) fn failed_stops(&self) -> [u64; 3] {
+        let stops = self.traffic().filter(|(traffic, _)| matches!(traffic.kind, Kind::Stop { .. }));
+        stops.fold([0; 3], |[late, unbraked, all], (_, it)| {
+            let braked = it.brakes.as_ref().map_or(it.offered, |brakes| brakes.braked);
+            [late + it.offered - it.on_time, unbraked + it.offered.saturating_sub(braked), all + it.offered]
+        })
+    }
+
+    /// A stop that is reported as failed breaks no promise, so the one must not be read without the other.
+    pub(super) fn verdict_in_words(&self) -> String {
+        let [late, unbraked, all] = self.failed_stops().map(HumanCount);
+        let stops = match (late.0, unbraked.0) {
+            _ if all.0 == 0 => String::new(),
+            (0, 0) => format!(" All {all} stops were on time."),
+            (_, 0) => format!(" Of {all} stops, {late} were NOT confirmed in time."),
+            _ => format!(" Of {all} stops, {unbraked} did NOT brake and {late} were not confirmed in time."),
+        };
+        format!("{}{stops}", self.conclusion().in_words())
+    }
+}
+
+/// The first numbers add up to the valid operations that were not on time.
+pub(super) fn failures_in_words(figures: &TrafficFigures) -> Option<String> {
+    let list = |items: &[(&str, u64)]| {
+        let items = items.iter().filter(|(_, count)| *count > 0);
+        items.map(|&(what, count)| format!("{} {what}", HumanCount(count))).collect::<Vec<_>>().join("; ")
+    };
+    let (failed, superseded) = (figures.valid - figures.on_time, figures.superseded_by_stops);
+    let unfit = (figures.offered - figures.valid).saturating_sub(superseded);
+    let invalid = list(&[("stale or unconfirmed on purpose", unfit), ("superseded by a stop", superseded)]);
+    let parts = [
+        (failed > 0).then(|| format!("{} in all: {}.", HumanCount(failed), list(&figures.all_causes()))),
+        (!invalid.is_empty()).then(|| format!("Not valid, and so not counted: {invalid}.")),
+    ];
+    parts.into_iter().flatten().reduce(|first, second| format!("{first} {second}"))
 }
 
 impl Conclusion {

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tidegate_proto::NodeId;
 
 use crate::{
@@ -20,7 +20,7 @@ use crate::{
 };
 
 pub(super) const PERIOD: Duration = millis(250);
-const WINDOW: Duration = secs(60);
+pub(super) const WINDOW: Duration = secs(60);
 /// Rates are averages over this long.
 const RATE_OVER: Duration = secs(2);
 const SILENT_AFTER: Duration = secs(1);
@@ -83,7 +83,7 @@ impl History {
         while self.periods.pop_front_if(|(ended, _)| now - *ended > WINDOW).is_some() {}
     }
 
-    pub(super) fn to_json(&self, now: Instant, silence: impl FnOnce() -> Error) -> String {
+    pub(super) fn to_json(&self, now: Instant, silence: impl FnOnce() -> Error) -> Value {
         let fresh =
             self.latest.iter().map(|latest| latest.as_ref().filter(|(at, _)| now - *at < SILENT_AFTER));
         let readings: Vec<_> = fresh.map(|latest| latest.map(|(_, reading)| reading)).collect();
@@ -121,14 +121,11 @@ impl History {
             "recent": { "seconds": recent_s, "outcomes": recent.outcomes().collect::<Vec<_>>() },
             "events": self.events,
         })
-        .to_string()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use serde_json::Value;
-
     use super::*;
     use crate::layout::{Node, Plan};
 
@@ -146,8 +143,7 @@ mod tests {
                 (started, now, delivered);
             history.add(began + PERIOD * period, [(NodeId(0), reading)].into_iter());
         }
-        let state: Value =
-            serde_json::from_str(&history.to_json(began + PERIOD * 4, || unreachable!())).unwrap();
+        let state = history.to_json(began + PERIOD * 4, || unreachable!());
         assert_eq!(state["outcomes"][0]["count"], 9 + 4);
         assert_eq!(state["nodes"][1]["state"], "silent");
         assert_eq!(state["zones"][0]["is_complete"], false);

@@ -1,9 +1,13 @@
 // Draws /state. Every string enters the page as a text node, never as markup.
+// A redraw changes only what differs, so it takes no click, focus or selection away.
 
 const STOP_LIMIT_MS = 20;
 const CHART = { width: 380, left: 44, right: 366, top: 10, topMs: 25 };
 const ZONES_AT_A_GLANCE = 3;
 const NODE_CLASSES = { ready: "good", waiting: "warn", silent: "bad" };
+
+// When the page last had news, and when that came from any node.
+let drawnAt, heardAt;
 
 function fill(element, attributes, children) {
   Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
@@ -13,7 +17,39 @@ function fill(element, attributes, children) {
 const html = (tag, attributes, ...children) => fill(document.createElement(tag), attributes, children);
 const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
-const show = (id, ...children) => document.getElementById(id).replaceChildren(...children.flat());
+const show = (id, ...children) => patchChildren(document.getElementById(id), html("div", {}, ...children));
+
+// Elements with a key stay what they are while others come and go. The rest are matched in order.
+function patchChildren(parent, wanted) {
+  const sort = (node) => `${node.nodeName} ${node.dataset?.key ?? ""}`;
+  const spare = Map.groupBy([...parent.childNodes], sort);
+  const pairs = [...wanted.childNodes].map((node) => [spare.get(sort(node))?.shift(), node]);
+  [...spare.values()].flat().forEach((node) => node.remove());
+  let next = parent.firstChild;
+  for (const [old, node] of pairs) {
+    if (old) patch(old, node);
+    if (old && old === next) next = next.nextSibling;
+    else parent.insertBefore(old ?? node, next);
+  }
+}
+
+function patch(old, node) {
+  if (old instanceof Text) {
+    const [before, after] = [old.data, node.data];
+    const most = Math.min(before.length, after.length);
+    let [head, tail] = [0, 0];
+    while (head < most && before[head] === after[head]) head++;
+    while (head + tail < most && before.at(-1 - tail) === after.at(-1 - tail)) tail++;
+    if (before !== after) old.replaceData(head, before.length - head - tail, after.slice(head, after.length - tail));
+    return;
+  }
+  for (const { name, value } of node.attributes) {
+    if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  }
+  // Whether a list is open is the reader's choice.
+  old.getAttributeNames().filter((name) => name !== "open" && !node.hasAttribute(name)).forEach((name) => old.removeAttribute(name));
+  patchChildren(old, node);
+}
 
 const count = (number) => Math.round(number).toLocaleString("en");
 const sum = (items, pick) => items.reduce((total, item) => total + pick(item), 0);
@@ -22,8 +58,10 @@ const cell = (text) => html("td", { class: "number" }, text);
 const ago = (seconds) =>
   seconds < 100 ? `${seconds.toFixed(0)} s` : seconds < 6000 ? `${count(seconds / 60)} min` : `${count(seconds / 3600)} h`;
 
-// A point is [milliseconds ago, median, slowest, failures, takeovers].
-function chart(points, height) {
+const clock = (ms) => new Date(ms).toLocaleString("sv").slice(Date.now() - ms < 12 * 3600e3 ? 11 : 0);
+
+// A point is [milliseconds ago, median, slowest, failures, takeovers], and a brake [milliseconds ago, slowest].
+function chart(points, brakes, height) {
   const { width, left, right, top, topMs } = CHART;
   const bottom = height - 22;
   const seconds = [15, 30, 60].find((span) => span * 1000 >= (points[0]?.[0] ?? 0)) ?? 60;
@@ -59,6 +97,7 @@ function chart(points, height) {
       .map((point) => svg("path", { class: "warn", d: `M${x(point[0])} ${top}V${bottom}` })),
     svg("path", { class: "max", d: line(2) }),
     svg("path", { class: "p50", d: line(1) }),
+    brakes.map(([msAgo, ms]) => svg("circle", { class: ms > STOP_LIMIT_MS ? "bad" : "brake", cx: x(msAgo), cy: y(ms), r: 2 })),
     points
       .filter((point) => point[3] > 0)
       .map((point) => svg("rect", { class: "bad", x: x(point[0]) - 2, y: 0, width: 4, height: top })),
@@ -91,17 +130,27 @@ function troublesIn(state, zones) {
   return state.troubles.filter((trouble) => nodes.some((node) => node.name === trouble.node));
 }
 
+function brakeLine({ in_time, late, not_handed, max_ms }) {
+  const parts = [
+    `${count(in_time)} of ${count(in_time + late + not_handed)} brakes within ${STOP_LIMIT_MS} ms`,
+    max_ms !== null && `slowest ${max_ms.toFixed(1)} ms`,
+    not_handed && `${count(not_handed)} not handed over`,
+  ];
+  return html("small", { class: late + not_handed ? "bad" : "" }, parts.filter(Boolean).join(" · "));
+}
+
 function zoneCard(zone, at, state) {
   const nodes = state.nodes.filter((node) => node.zone === zone.name);
   const { delivered, p99_ms, max_ms } = zone.stops;
   const summary = delivered ? `p99 ${bound(p99_ms)} · slowest ${bound(max_ms)}` : "no stop seen delivered";
+  const brakes = state.equipment.brakes[zone.name];
   const [failures, tone] = failedStops(state, [zone]);
   const heads = ["Leads", "Backlog", "Clock bound"].map((name) => html("th", { class: "number" }, name));
   return html(
     "article",
     { class: "card", id: `zone-${at}` },
-    html("h3", {}, zone.name, html("small", {}, summary, tone === "good" ? "" : html("b", { class: tone }, ` · failed: ${failures}`))),
-    chart(zone.points, state.zones.length > 2 ? 160 : 300),
+    html("h3", {}, zone.name, html("small", {}, summary, tone === "good" ? "" : html("b", { class: tone }, ` · failed: ${failures}`)), brakes ? brakeLine(brakes) : []),
+    chart(zone.points, state.equipment.brakes[zone.name]?.points ?? [], state.zones.length > 2 ? 160 : 300),
     html("table", {}, html("tr", {}, html("th", {}, "Node"), html("th", {}, "State"), heads), nodes.map(nodeRow)),
   );
 }
@@ -114,9 +163,13 @@ function zoneLink(zone, at, state) {
   const away = nodes.filter((node) => node.state !== "ready").length;
   const [failures, stopsTone] = failedStops(state, [zone]);
   const [trouble] = troublesIn(state, [zone]);
+  const brakes = state.equipment.brakes[zone.name];
+  const stopped = machines(state.equipment.stopped.filter((group) => group.zone === zone.name));
   const [, tone, text] = [
     [isStopped, "bad", "not serving"],
     [stopsTone === "bad", "bad", `${failures} failed`],
+    [brakes?.late + brakes?.not_handed, "bad", "brakes late"],
+    [stopped, "warn", `${count(stopped)} stopped`],
     [away, "warn", `${away} not ready`],
     [trouble, "warn", trouble?.name.replaceAll("_", " ")],
     [stopsTone === "warn", "warn", "stops unknown"],
@@ -132,7 +185,7 @@ function outcomeRow(outcome, recent) {
   const reason = outcome.reason === "none" ? "" : `: ${outcome.reason.replaceAll("_", " ")}`;
   return html(
     "tr",
-    {},
+    { "data-key": [outcome.priority, outcome.outcome, outcome.reason] },
     html("td", {}, outcome.priority),
     html("td", { class: tone }, outcome.outcome + reason),
     cell(count(outcome.count)),
@@ -140,13 +193,48 @@ function outcomeRow(outcome, recent) {
   );
 }
 
+const machines = (groups) => new Set(groups.flatMap((group) => group.actors)).size;
+
+// What stands in a list of the history's when that is not known in full, or is empty.
+function caveat({ is_forbidden, unknown_shards }, items, none) {
+  const [, tone, text] = [
+    [is_forbidden, "warn", "Unknown: the key of this page's server may not read the history"],
+    [unknown_shards, "warn", `Unknown for ${unknown_shards === 1 ? "one shard that has" : `${unknown_shards} shards that have`} not answered`],
+    [!items.length, "", none],
+  ].find(([holds]) => holds) ?? [];
+  return text ? [html("li", { "data-key": "caveat", class: tone }, text), ...items] : items;
+}
+
+function stoppedRow({ zone, from, kind, since_ms, actors, unheard_s }) {
+  const who = actors.length === 1 ? actors[0] : `${count(actors.length)} machines`;
+  const age = unheard_s === null ? "" : ` (as of ${ago(unheard_s)} ago)`;
+  const summary = html("summary", {}, html("b", { class: "warn" }, `${zone}: ${who}`), ` since ${clock(since_ms)}, ${kind} from ${from}${age}`);
+  const attributes = { "data-key": [zone, from, kind, unheard_s === null], class: age && "old" };
+  return html("li", attributes, html("details", {}, summary, html("p", {}, actors.join(", "))));
+}
+
+function withheldRow({ rule, kind, count: times, ago_s, actor, text }) {
+  const latest = html("small", {}, `${ago(ago_s)} ago at ${actor}: `, text);
+  return html("li", { "data-key": [rule, kind] }, html("b", {}, rule), ` withheld ${count(times)} × ${kind}`, latest);
+}
+
+function equipmentFigures({ is_forbidden, unknown_shards, stopped, brakes }) {
+  const [isWhole, number, zones] = [!is_forbidden && !unknown_shards, machines(stopped), Object.values(brakes)];
+  const [inTime, all] = [sum(zones, (zone) => zone.in_time), sum(zones, (zone) => zone.in_time + zone.late + zone.not_handed)];
+  const unknown = ["unknown", "warn"];
+  return [
+    ["Machines stopped", ...(number ? [count(number) + (isWhole ? "" : " or more"), "warn"] : isWhole ? ["0"] : unknown)],
+    [`Brakes within ${STOP_LIMIT_MS} ms`, ...(all ? [`${count(inTime)} of ${count(all)}`, inTime < all ? "bad" : isWhole && "good"] : isWhole ? ["none seen"] : unknown)],
+  ];
+}
+
 function troubles(state) {
   if (state.unreachable) return html("li", { class: "bad" }, state.unreachable);
-  const ofNodes = state.troubles.map(({ node, detail, advice }) => html("li", { class: "bad" }, `${node}: ${detail}; ${advice}`));
+  const ofNodes = state.troubles.map(({ node, name, detail, advice }) => html("li", { "data-key": [node, name], class: "bad" }, `${node}: ${detail}; ${advice}`));
   const ofShards = [...Map.groupBy(state.troubled_shards, (shard) => shard.trouble)].map(([trouble, shards]) =>
     html(
       "li",
-      { class: shards[0].leader ? "warn" : "bad" },
+      { "data-key": trouble, class: shards[0].leader ? "warn" : "bad" },
       `Shard${shards.length > 1 ? "s" : ""} ${shards.map((shard) => shard.shard).join(", ")}: ${trouble}`,
     ),
   );
@@ -168,31 +256,42 @@ function draw(state) {
   const known = (...figure) => (isBlind ? ["unknown", "warn"] : figure);
   const delivered = state.recent.outcomes.filter((outcome) => outcome.outcome === "delivered");
   const stops = failedStops(state, state.zones);
+  const isYoung = state.watched_s < 59;
+  const watched = isYoung ? `${state.watched_s} s` : "minute";
   const figures = [
     ["Nodes ready", `${state.nodes.filter((node) => node.state === "ready").length} of ${state.nodes.length}`],
     ["Shards serving", ...known(`${state.shard_count - stopped} of ${state.shard_count}`, stopped && "bad")],
     ["Delivered per second", ...known(count(sum(delivered, (outcome) => outcome.count) / state.recent.seconds || 0))],
-    [`Failed stops, last ${state.watched_s < 59 ? `${state.watched_s} s` : "minute"}`, ...stops],
+    ...equipmentFigures(state.equipment),
+    [`Failed stops, last ${watched}`, ...stops],
   ];
   document.title = `Tidegate: ${state.cluster}`;
   show("cluster", state.cluster);
   const [, ...health] = [
+    [isBlind && !state.unreachable && state.watched_s < 2, "warn", "Connecting"],
     [isBlind, "bad", "No node answers"],
     [stopped, "bad", "Shards not serving"],
     [stops[1] === "bad", "bad", "Stops have failed"],
     [!state.healthy, "warn", "Degraded"],
-    [true, "good", "Healthy"],
+    [true, "good", isYoung ? `Healthy, but watched for only ${watched}` : "Healthy"],
   ].find(([holds]) => holds);
-  showHealth(...health);
+  showHealth(health[0], health[1] + (isBlind && heardAt ? ` since ${clock(heardAt)}` : ""));
+  if (!isBlind) heardAt = Date.now();
+  document.body.classList.toggle("stale", isBlind);
   showFigures(figures);
   show("troubles", troubles(state));
   show("index", state.zones.length > ZONES_AT_A_GLANCE ? state.zones.map((zone, at) => zoneLink(zone, at, state)) : []);
   show("zones", state.zones.map((zone, at) => zoneCard(zone, at, state)));
+  for (const note of document.querySelectorAll(".watched")) {
+    patchChildren(note, html("small", {}, isYoung ? `in the ${watched} watched so far` : "in the last minute"));
+  }
+  show("stopped", caveat(state.equipment, state.equipment.stopped.map(stoppedRow), "None"));
+  show("withheld", caveat(state.equipment, state.equipment.withheld.map(withheldRow), "Nothing"));
   show("outcomes", state.outcomes.map((outcome) => outcomeRow(outcome, state.recent)));
   show(
     "events",
     state.events.map((event) =>
-      html("li", {}, html("time", {}, ago(event.ago_s)), html("span", { class: event.is_fault ? "warn" : "" }, `${event.node} ${event.text}`)),
+      html("li", { "data-key": [event.node, event.text] }, html("time", {}, ago(event.ago_s)), html("span", { class: event.is_fault ? "warn" : "" }, `${event.node} ${event.text}`)),
     ),
   );
 }
@@ -201,10 +300,11 @@ for (;;) {
   try {
     const response = await fetch("state", { signal: AbortSignal.timeout(2000) });
     draw(await response.json());
-    document.body.classList.remove("stale");
+    drawnAt = Date.now();
   } catch {
     document.body.classList.add("stale");
-    showHealth("bad", "Not live: its server gives no news");
+    const since = drawnAt ? `. All below is from ${clock(drawnAt)}, ${ago((Date.now() - drawnAt) / 1000)} ago` : "";
+    showHealth("bad", `Not live: its server gives no news${since}`);
     showFigures([["Failed stops", "unknown", "warn"]]);
   }
   await new Promise((resolve) => setTimeout(resolve, 500));

@@ -1,5 +1,6 @@
 //! The live page. One thread asks the nodes, so browsers add nothing to their load.
 
+mod equipment;
 mod history;
 
 use std::{
@@ -16,12 +17,17 @@ use axum::{
 };
 use tidegate_proto::observe::Question;
 
-use self::history::{History, PERIOD};
+use self::{
+    equipment::Equipment,
+    history::{History, PERIOD},
+};
 use super::{Server, Watcher, watcher::reading};
-use crate::{Error, secs};
+use crate::{Error, client::Inquiries, secs};
 
 /// An older picture is not served, so that a poller that has stopped does not leave the page green.
 const STALE_AFTER: Duration = secs(3);
+/// A cluster has about twice as many shards as nodes, so each is asked half as often.
+const PERIODS_A_POLL: u64 = 2;
 /// Even text that got into the page as markup could neither run nor load anything.
 const POLICY: &str =
     "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:";
@@ -56,8 +62,8 @@ impl LiveOptions {
 
 /// Serves a page that shows the watcher's cluster as it runs.
 pub fn serve_live(watcher: Watcher, address: SocketAddr) -> Result<Server, Error> {
-    let mut history = History::new(&watcher.layout);
-    let state = Arc::new(Mutex::new((Instant::now(), history.to_json(Instant::now(), || watcher.silence()))));
+    let (mut history, mut equipment) = (History::new(&watcher.layout), Equipment::new(&watcher.layout));
+    let state = Arc::new(Mutex::new(picture(&watcher, &history, &equipment)));
     let shared = Arc::downgrade(&state);
     let respond = |content_type: &'static str, body: String| {
         let headers = [
@@ -81,15 +87,26 @@ pub fn serve_live(watcher: Watcher, address: SocketAddr) -> Result<Server, Error
         .route("/state", get(latest));
     let server = Server::start("live-page", address, routes)?;
     thread::spawn(move || {
-        loop {
+        let inquiries = Inquiries::new(&watcher.client);
+        for period in 0u64.. {
             watcher.ask(&Question::Status, watcher.nodes());
             thread::sleep(PERIOD);
             let answers = watcher.answers().into_iter();
             history.add(Instant::now(), answers.filter_map(|(node, answer)| Some((node, reading(answer)?))));
-            let json = history.to_json(Instant::now(), || watcher.silence());
+            if period % PERIODS_A_POLL == 0 {
+                equipment.poll(Instant::now(), &inquiries);
+            }
             let Some(state) = shared.upgrade() else { return };
-            *state.lock().expect("no panic") = (Instant::now(), json);
+            let picture = picture(&watcher, &history, &equipment);
+            *state.lock().expect("no panic") = picture;
         }
     });
     Ok(server)
+}
+
+fn picture(watcher: &Watcher, history: &History, equipment: &Equipment) -> (Instant, String) {
+    let now = Instant::now();
+    let mut state = history.to_json(now, || watcher.silence());
+    state["equipment"] = equipment.to_json(now);
+    (now, state.to_string())
 }
