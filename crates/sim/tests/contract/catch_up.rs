@@ -266,3 +266,42 @@ fn a_follower_that_was_left_behind_is_not_counted_on_as_soon_as_it_has_room() {
         leave_free(lab, &[1], 500);
     });
 }
+
+#[test]
+fn nodes_that_restart_on_full_disks_recover_once_there_is_room() {
+    for seed in 1..=6 {
+        Lab::new(seed, |_| {}).run(|lab| {
+            let mut rng = Rng::with_seed(seed);
+            let mut write_for = |lab: &mut Lab, most_ms: u32| {
+                for _ in 0..rng.u32(..most_ms / 20) {
+                    let (letter, seed) = (lab.work(planner(0, rng.u32(..6)), ms(1), Span::ZERO), rng.u64(..));
+                    lab.script(&letter, move |_, state| {
+                        state.ballast = vec![0; 100_000];
+                        Rng::with_seed(seed).fill(&mut state.ballast);
+                    });
+                    lab.send(&letter, terms(Priority::Normal, 1_000));
+                    lab.run_for(ms(20));
+                }
+            };
+            let fill = |lab: &mut Lab, number| {
+                lab.report_room(NodeId(number), DiskRoom { free: 6 << 20, unsaved: 0 })
+            };
+            for number in 0..3 {
+                write_for(lab, 1500);
+                fill(lab, (number + seed as u32) % 3);
+            }
+            for number in 0..3 {
+                write_for(lab, 3000);
+                lab.kill(node(number));
+                write_for(lab, 60);
+                lab.restart(NodeId(number));
+                write_for(lab, 300);
+                fill(lab, number);
+            }
+            write_for(lab, 3000);
+            leave_free(lab, &[0, 1, 2], 500);
+            lab.await_settled(Span::secs(20));
+            assert_eq!(priorities_served(lab), 3);
+        });
+    }
+}

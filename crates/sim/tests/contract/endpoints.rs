@@ -1,6 +1,7 @@
 //! Commands to equipment: in order, at most once, and never after their expiry.
 
 use tidegate_proto::*;
+use tidegate_sim::Conditions;
 
 use crate::{lab::*, puppet::*};
 
@@ -31,6 +32,34 @@ fn commands_arrive_in_order_and_once_through_a_takeover() {
         lab.run_for(ms(500));
         assert_eq!(lab.handed_to(gateway), notes);
         assert!(matches!(last_outcome(lab), Outcome::Delivered(_)));
+    });
+}
+
+#[test]
+fn a_short_lived_command_outlasts_a_fade_of_its_radio_whenever_that_comes() {
+    in_lab(|lab| {
+        let is_wired = |peer| matches!(peer, Peer::Node(_));
+        let radio = Conditions { delay: ms(3), ..Conditions::PERFECT };
+        let wired = Peer::Client(lab.client);
+        lab.impair_each(move |from, to| {
+            if [from, to].into_iter().all(|it| is_wired(it) || it == wired) {
+                Conditions::PERFECT
+            } else {
+                radio
+            }
+        });
+        let gateway = lab.attach_gateway();
+        let mut notes = Vec::new();
+        for step in 0..100 {
+            lab.run_for(ms(103));
+            notes.push(order(lab, 20));
+            lab.run_for(Span::micros(300) * step);
+            let fade = lab.partition([Peer::Client(gateway)]);
+            lab.run_for(ms(2));
+            lab.heal(fade);
+        }
+        lab.run_for(ms(100));
+        assert_eq!(lab.handed_to(gateway), notes);
     });
 }
 

@@ -136,8 +136,9 @@ class Cluster:
     def await_ready(self, *nodes: int) -> float:
         began = time.monotonic()
         while waiting := [node for node in nodes if not self.is_ready(node)]:
-            if time.monotonic() - began > 120 or self.nodes[waiting[0]].poll() is not None:
-                sys.exit(f"node-{waiting[0]} is not ready:\n{self.log(waiting[0]).read_text()}")
+            if time.monotonic() - began > 60 or self.nodes[waiting[0]].poll() is not None:
+                self.spawn(CLIENT, ["status"]).wait()
+                sys.exit(f"node-{waiting[0]} is not ready:\n{self.log(waiting[0]).read_text()[-3000:]}")
             self.wait(0.05)
         return round(time.monotonic() - began, 2)
 

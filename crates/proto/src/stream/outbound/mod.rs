@@ -341,7 +341,9 @@ impl Outbound {
             && let Some((stream, range)) = self.echoes.poll(net.now())
         {
             if self.flows.get(&stream).is_some_and(|flow| flow.unanswered < range.end) {
-                self.submit(net, stream, range, net.step.within(Span::ZERO), Path::Leader, Vec::new());
+                // An idle client reads its lazy lane seldom.
+                let lane = if let Party::Client(_) = stream.party { Lane::Prompt } else { Lane::Lazy };
+                self.submit(net, stream, range, net.step.at_once(lane), Path::Leader, Vec::new());
             }
         }
         if net.step.on_tick {
