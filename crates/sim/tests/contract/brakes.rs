@@ -18,9 +18,14 @@ struct Quay<'a> {
 }
 
 fn at_quay(seed: u64, trips: bool, test: impl FnOnce(&mut Quay<'_>)) {
+    at_quay_with(Settings::default(), seed, trips, test);
+}
+
+fn at_quay_with(settings: Settings, seed: u64, trips: bool, test: impl FnOnce(&mut Quay<'_>)) {
     let default =
         Letter { to: Address::Actor(MACHINE), kind: STOP, payload: DEFAULT_NOTE.to_le_bytes()[..].into() };
     let lab = Lab::new(seed, |setup| {
+        Arc::make_mut(&mut setup.cluster).settings = settings;
         let endpoint = &mut Arc::make_mut(&mut setup.cluster).endpoints[0];
         (endpoint.shards, endpoint.actor) = (vec![MACHINE.shard], Some(MACHINE));
         let default = default.payload.clone();
@@ -133,6 +138,25 @@ fn sweep_a_fault_across_the_stop(trips: bool) {
 #[test]
 fn a_stop_brakes_in_time_whenever_its_leader_fails() {
     sweep_a_fault_across_the_stop(false);
+}
+
+/// The turn counts if its leader returns before the others have chosen another.
+#[test]
+fn a_command_that_a_mute_leader_logged_is_undone_or_told_in_time_however_patient_its_followers_are() {
+    for (seed, tick) in (1..=24).zip([100, 1_000, 10_000].map(Span::micros).into_iter().cycle()) {
+        let settings = Settings { tick, takeover_delay: Span::secs(3), ..Settings::default() };
+        at_quay_with(settings, seed, false, |quay| {
+            quay.lab.keep_stopping(0, ms(50));
+            let cut = quay.lab.mute([node(0)]);
+            let (stop, _) = quay.press(STOP);
+            quay.lab.run_for(ms(100));
+            quay.lab.heal(cut);
+            quay.lab.run_for(ms(200));
+            let took = quay.braked_after(stop.at);
+            let counts = quay.lab.turn_of(&stop.letters[0]).is_some();
+            assert!(!counts || took.is_some_and(|took| took <= ms(70)), "{took:?} with a tick of {tick:?}");
+        });
+    }
 }
 
 #[test]

@@ -210,27 +210,21 @@ fn when_every_node_is_slow_each_leads_its_own_and_can_still_resign() {
 #[test]
 fn a_leader_that_would_leave_serves_on_while_its_only_keen_follower_is_far_behind() {
     in_lab(|lab| {
-        lab.kill(node(2));
-        for slot in 0..3 {
-            let letter = lab.work(planner(0, slot), ms(1), Span::ZERO);
-            lab.script(&letter, |_, state| state.ballast = vec![7; 1 << 20]);
-            let sent = lab.send(&letter, terms(Priority::Normal, 2_000));
-            lab.expect_delivered(&sent);
-        }
-        for at in 0..2 {
+        let turn_slow = |lab: &mut Lab, at| {
             lab.slow_handlers(NodeId(at), 1000.0);
-            for _ in 0..8 {
-                let letter = lab.work(planner(at, 4), Span::micros(10), Span::micros(10));
-                let sent = lab.send(&letter, terms(Priority::Normal, 2_000));
-                lab.expect_delivered(&sent);
-            }
+            let letters = (0..8).map(|slot| lab.work(planner(at, slot), Span::micros(10), Span::micros(10))).collect();
+            lab.send_all(letters, Together::Independent, control(500));
+            lab.run_for(ms(150));
             lab.slow_handlers(NodeId(at), 1.0);
-        }
+        };
+        turn_slow(lab, 1);
         // It can answer, but not fetch what it lacks.
-        lab.tamper(|_, to, bytes| {
-            bytes.truncate(if to == node(2) && bytes.len() > 2_000 { 0 } else { usize::MAX })
-        });
-        lab.restart(NodeId(2));
+        lab.tamper(|_, to, bytes| bytes.truncate(if to == node(2) && bytes.len() > 2_000 { 0 } else { usize::MAX }));
+        let letter = lab.work(planner(0, 0), ms(1), Span::ZERO);
+        lab.script(&letter, |_, state| state.ballast = vec![7; 1 << 20]);
+        let sent = lab.send(&letter, control(500));
+        lab.expect_delivered(&sent);
+        turn_slow(lab, 0);
         for _ in 0..20 {
             let sent = lab.send_note(planner(0, 5), control(100));
             lab.expect_delivered(&sent);

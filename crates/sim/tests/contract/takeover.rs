@@ -338,14 +338,18 @@ fn a_tick_far_shorter_than_a_round_trip_starts_no_duel() {
         std::sync::Arc::make_mut(&mut setup.cluster).settings.tick = Span::micros(100);
         (setup.network.delay, setup.network.jitter) = (Span::micros(480), Span::micros(10));
     };
-    Lab::new(1, adjust).run(|lab| {
-        // Rates that are far apart make the round trip hard to measure.
-        [(0, 1000.0), (1, -1000.0), (2, 0.0)]
-            .into_iter()
-            .for_each(|(at, ppm)| lab.set_drift(node(at), Some(ppm)));
-        lab.resign(NodeId(2));
-        lab.keep_stopping(0, Span::secs(2));
-        let takeovers = (0..3).map(|at| lab.status(NodeId(at)).unwrap().counters.takeovers);
-        assert_eq!(takeovers.sum::<u64>(), 0);
-    });
+    for moment in (0..600).step_by(50) {
+        Lab::new(1, adjust).run(|lab| {
+            // Rates that are far apart make the round trip hard to measure.
+            for (at, ppm) in [(0, 0.0), (1, -1000.0), (2, 1000.0)] {
+                lab.set_drift(node(at), Some(ppm));
+            }
+            lab.keep_stopping(0, ms(moment));
+            let takeovers = |lab: &Lab| [0, 1, 2].map(|at| lab.status(NodeId(at)).unwrap().counters.takeovers);
+            let before = takeovers(lab);
+            lab.resign(NodeId(0));
+            lab.keep_stopping(0, ms(100));
+            assert_eq!(takeovers(lab), before, "after {moment} ms");
+        });
+    }
 }

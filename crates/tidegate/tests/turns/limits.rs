@@ -130,8 +130,17 @@ fn a_turn_that_closes_a_rule_behind_itself_keeps_its_commands() {
 fn no_command_of_an_earlier_turn_follows_an_alarms_stop_to_the_motor() {
     let rule = "demand = [{ after = 'permit', expect = 'permit', within = '40ms', \
                 otherwise = { send = 'stop', to = 'motor/0', priority = 'safety', deadline = '20ms' } }]";
+    // A pause may have the group run again. Slow disks only hold its verdict back.
+    let slowed = (0..45).map(|after| {
+        let mut site = Site::with("machine/0", rule, Defects::default());
+        site.sim.send(site.at[0], &Permit::default(), control(20));
+        site.sim.run_for(millis(after));
+        (0..3).for_each(|node| site.sim.world().slow_disk(tidegate::NodeId(node), Span::millis(3)));
+        send_group(&mut site);
+        site
+    });
     let mut superseded = 0;
-    for mut site in stalled_groups(rule) {
+    for mut site in stalled_groups(rule).chain(slowed) {
         let seen = site.watch(0, 600);
         let stop = seen.iter().position(|(_, command)| command.message::<Stop>().is_some()).unwrap();
         let machine = site.state(0);
