@@ -131,6 +131,8 @@ impl Replica {
         if self.health == (Health::Lost { voted: Some(term) }) {
             self.health = Health::CatchingUp { target: None };
         }
+        // The election is over. A voter that was healthy all along would otherwise be slow to bid for the whole term.
+        self.full_bid.take_if(|_| self.health == Health::Healthy && term == self.term);
         !matches!(self.health, Health::Lost { .. })
     }
 

@@ -47,6 +47,8 @@ struct Follower {
     resent: bool,
     /// The lane of entries that wait for the window.
     held: Option<Lane>,
+    /// A hand-over to it failed for want of the log up to here, and is not tried again until it has that.
+    lacked: u64,
     unwilling: bool,
     reluctant: bool,
 }
@@ -365,12 +367,11 @@ impl Shard {
                 .filter(|_| self.feed.is_listening(now, rank) && !self.feed.followers[rank].unwilling)
         };
         let is_keen = |node| self.replica.rank(node).is_some_and(|rank| !self.feed.followers[rank].reluctant);
-        // A leader admits nothing while it waits for its successor, so that must not be far behind.
-        let ranked = self
-            .replica
-            .others()
-            .filter(|&node| !self.sets_own_pace(now, node))
-            .filter_map(|node| Some((is_keen(node), synced(node)?, node)));
+        let is_near = |node| {
+            let known = self.replica.rank(node).zip(self.replica.progress(node));
+            known.is_some_and(|(rank, it)| it.matched >= self.feed.followers[rank].lacked)
+        };
+        let ranked = self.replica.others().filter(|&node| is_near(node)).filter_map(|node| Some((is_keen(node), synced(node)?, node)));
         let best = ranked.max().filter(|&(keen, ..)| keen || !host.can_lead()).map(|(.., node)| node);
         // When all would rather not lead, shards go home instead of piling up on the last to say so.
         let home_will_do = is_keen(home) || !host.is_fit_to_lead() && best.is_none();
@@ -404,6 +405,9 @@ impl Shard {
             host.counters.hand_overs += 1;
         } else if draining_for > tick * 2 {
             (self.feed.good_checks, self.feed.draining_since) = (0, None);
+            if let Some(rank) = self.replica.rank(successor) {
+                self.feed.followers[rank].lacked = last;
+            }
         }
     }
 }

@@ -143,7 +143,7 @@ fn a_stop_brakes_in_time_whenever_its_leader_fails() {
 /// The turn counts if its leader returns before the others have chosen another.
 #[test]
 fn a_command_that_a_mute_leader_logged_is_undone_or_told_in_time_however_patient_its_followers_are() {
-    for (seed, tick) in (1..=24).zip([100, 1_000, 10_000].map(Span::micros).into_iter().cycle()) {
+    for (seed, tick) in (1..=32).zip([100, 100, 1_000, 10_000].map(Span::micros).into_iter().cycle()) {
         let settings = Settings { tick, takeover_delay: Span::secs(3), ..Settings::default() };
         at_quay_with(settings, seed, false, |quay| {
             quay.lab.keep_stopping(0, ms(50));

@@ -1,0 +1,40 @@
+//! What an election of all members must leave behind.
+
+use tidegate_proto::{
+    NodeId, Role, StoredShard, Term,
+    replication::{Action, Message, Replica},
+};
+
+const MEMBERS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+
+/// Passes messages on and syncs writes, until there are none.
+fn settle(replicas: &mut [Replica; 3]) {
+    while let Some((at, action)) = (0..3).find_map(|at| Some((at, replicas[at].poll()?))) {
+        match action {
+            Action::Send(to, message) => _ = replicas[to.0 as usize].handle(MEMBERS[at], &message),
+            Action::Write(number, _) => replicas[at].handle_synced(number),
+            Action::Lead { .. } => replicas[at].propose([0][..].into()),
+            _ => {}
+        }
+    }
+}
+
+/// A replica seldom bids while it takes one to be under way, so its shard would be slow to replace a dead leader.
+#[test]
+fn it_is_over_for_a_healthy_voter_once_the_winner_is_heard() {
+    let mut replicas = MEMBERS.map(|node| Replica::new(node, MEMBERS, &StoredShard::default()));
+    replicas[0].probe();
+    settle(&mut replicas);
+    let append = replicas[0].append_for(MEMBERS[1], true).expect("it leads");
+    replicas[1].handle(MEMBERS[0], &append);
+    settle(&mut replicas);
+    let [_, voter, _] = &mut replicas;
+    assert_eq!(voter.role(), Role::Follower);
+
+    let (term, last) = (Term(voter.term().0 + (1 << 40)), voter.log().last());
+    voter.handle(MEMBERS[0], &Message::FullBid { term, last });
+    assert!(voter.in_full_election());
+    let heartbeat = Message::Append { term, previous: last, entries: Vec::new(), committed: 0, tip: last.index };
+    voter.handle(MEMBERS[0], &heartbeat);
+    assert!(!voter.in_full_election());
+}
