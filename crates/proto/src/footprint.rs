@@ -9,8 +9,8 @@ use crate::{
 
 /// An idle stream between shards keeps fewer outcomes than this, since they are not worth a frame.
 const OUTCOMES_AT_REST: usize = 80;
-/// Tables that programs and operators fill, or that have a row for each actor or pair of shards.
-const LASTING: [&str; 10] = [
+/// Tables that programs and operators fill, that have a row for each actor or pair of shards, or that are rings.
+const LASTING: [&str; 11] = [
     "actors",
     "seats",
     "wishes",
@@ -21,6 +21,7 @@ const LASTING: [&str; 10] = [
     "stopped",
     "gateways",
     "set_facts",
+    "history",
 ];
 
 /// Counts, by name. A table's is of the numbers and strings in it.

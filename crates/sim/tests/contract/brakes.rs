@@ -160,6 +160,26 @@ fn a_command_that_a_mute_leader_logged_is_undone_or_told_in_time_however_patient
 }
 
 #[test]
+fn a_gateway_finds_replicas_that_have_all_restarted_within_a_round() {
+    for moment in (0..1_000).step_by(100) {
+        at_quay(1, false, |quay| {
+            quay.lab.run_for(ms(1_000 + moment));
+            quay.press(STOP);
+            quay.lab.run_for(ms(15));
+            let at = quay.lab.now();
+            (0..3).for_each(|number| quay.lab.kill(node(number)));
+            (0..3).for_each(|number| quay.lab.restart(NodeId(number)));
+            quay.lab.run_for(ms(400));
+            let (stop, _) = quay.press(STOP);
+            quay.lab.run_for(ms(1_500));
+            let took = quay.braked_after(at);
+            let counts = quay.lab.turn_of(&stop.letters[0]).is_some();
+            assert!(!counts || took.is_some_and(|took| took <= ms(1_150)), "{took:?} at {moment} ms");
+        });
+    }
+}
+
+#[test]
 fn a_trip_brakes_in_time_whenever_its_leader_fails() {
     sweep_a_fault_across_the_stop(true);
 }
