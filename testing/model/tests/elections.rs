@@ -34,7 +34,8 @@ fn it_is_over_for_a_healthy_voter_once_the_winner_is_heard() {
     let (term, last) = (Term(voter.term().0 + (1 << 40)), voter.log().last());
     voter.handle(MEMBERS[0], &Message::FullBid { term, last });
     assert!(voter.in_full_election());
-    let heartbeat = Message::Append { term, previous: last, entries: Vec::new(), committed: 0, tip: last.index };
+    let heartbeat =
+        Message::Append { term, previous: last, entries: Vec::new(), committed: 0, tip: last.index };
     voter.handle(MEMBERS[0], &heartbeat);
     assert!(!voter.in_full_election());
 }

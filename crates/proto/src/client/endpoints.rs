@@ -474,10 +474,11 @@ impl Bond {
             } else {
                 self.pinged =
                     members.iter().copied().filter(|&node| now - net.heard(node) > ROUND_EVERY / 2).collect();
-                members.into_iter().for_each(|node| net.show_safety_lane(node, self.pinged.contains(&node)));
+                members.iter().for_each(|&node| net.show_safety_lane(node, self.pinged.contains(&node)));
                 // One that is spared now must not stay silent for longer than a round.
                 let spared = members.into_iter().filter(|node| !self.pinged.contains(node));
-                self.round_at = spared.map(|node| net.heard(node) + ROUND_EVERY).fold(self.round_at, Instant::min);
+                self.round_at =
+                    spared.map(|node| net.heard(node) + ROUND_EVERY).fold(self.round_at, Instant::min);
             }
         }
         self.again_at = now + ASK_AGAIN_AFTER;

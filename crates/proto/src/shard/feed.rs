@@ -371,7 +371,11 @@ impl Shard {
             let known = self.replica.rank(node).zip(self.replica.progress(node));
             known.is_some_and(|(rank, it)| it.matched >= self.feed.followers[rank].lacked)
         };
-        let ranked = self.replica.others().filter(|&node| is_near(node)).filter_map(|node| Some((is_keen(node), synced(node)?, node)));
+        let ranked = self
+            .replica
+            .others()
+            .filter(|&node| is_near(node))
+            .filter_map(|node| Some((is_keen(node), synced(node)?, node)));
         let best = ranked.max().filter(|&(keen, ..)| keen || !host.can_lead()).map(|(.., node)| node);
         // When all would rather not lead, shards go home instead of piling up on the last to say so.
         let home_will_do = is_keen(home) || !host.is_fit_to_lead() && best.is_none();

@@ -212,14 +212,17 @@ fn a_leader_that_would_leave_serves_on_while_its_only_keen_follower_is_far_behin
     in_lab(|lab| {
         let turn_slow = |lab: &mut Lab, at| {
             lab.slow_handlers(NodeId(at), 1000.0);
-            let letters = (0..8).map(|slot| lab.work(planner(at, slot), Span::micros(10), Span::micros(10))).collect();
+            let letters =
+                (0..8).map(|slot| lab.work(planner(at, slot), Span::micros(10), Span::micros(10))).collect();
             lab.send_all(letters, Together::Independent, control(500));
             lab.run_for(ms(150));
             lab.slow_handlers(NodeId(at), 1.0);
         };
         turn_slow(lab, 1);
         // It can answer, but not fetch what it lacks.
-        lab.tamper(|_, to, bytes| bytes.truncate(if to == node(2) && bytes.len() > 2_000 { 0 } else { usize::MAX }));
+        lab.tamper(|_, to, bytes| {
+            bytes.truncate(if to == node(2) && bytes.len() > 2_000 { 0 } else { usize::MAX })
+        });
         let letter = lab.work(planner(0, 0), ms(1), Span::ZERO);
         lab.script(&letter, |_, state| state.ballast = vec![7; 1 << 20]);
         let sent = lab.send(&letter, control(500));

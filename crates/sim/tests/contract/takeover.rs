@@ -345,7 +345,8 @@ fn a_tick_far_shorter_than_a_round_trip_starts_no_duel() {
                 lab.set_drift(node(at), Some(ppm));
             }
             lab.keep_stopping(0, ms(moment));
-            let takeovers = |lab: &Lab| [0, 1, 2].map(|at| lab.status(NodeId(at)).unwrap().counters.takeovers);
+            let takeovers =
+                |lab: &Lab| [0, 1, 2].map(|at| lab.status(NodeId(at)).unwrap().counters.takeovers);
             let before = takeovers(lab);
             lab.resign(NodeId(0));
             lab.keep_stopping(0, ms(100));
