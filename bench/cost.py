@@ -31,15 +31,15 @@ WORKLOADS: dict[str, tuple[str, Table]] = {
     "plain": ("plain.toml", {"warmup": "50ms", "duration": "50ms"}),
 }
 CALLGRIND = ["valgrind", "-q", "--tool=callgrind", "--cache-sim=yes", "--I1=32768,8,64", "--D1=49152,12,64"]
-CALLGRIND += ["--LL=1048576,16,64", "--compress-pos=no"]
-CALLGRIND += [f"--{option}=tidegate_drill::simulated::counted" for option in ("toggle-collect", "zero-before")]
+CALLGRIND += ["--LL=1048576,16,64", "--dump-instr=yes", "--compress-pos=no"]
+CALLGRIND += ["--toggle-collect=tidegate_drill::simulated::counted"]
 COLUMNS = ["instructions", "fetches", "misses", "hashing", "allocations"]
 LEGEND = """fetches: lines of code that were not in the first cache; misses: lines of data that were in no cache;
-hashing: instructions inside hash tables, of which a look-up takes about 25"""
+hashing: instructions inside hash tables"""
 
 PROTOCOL = re.compile(r"<?tidegate_proto::")
 OUTSIDE = re.compile(r"<?(tidegate(_sim|_drill|_check|_scenario)?|keelhaven)::(?!heap)")
-ALLOCATES = re.compile(r"Heap as .*GlobalAlloc>::(alloc|realloc)$")
+ALLOCATES = re.compile(r"Heap as .*GlobalAlloc>::alloc$")
 HASH_TABLE = re.compile(r"hashbrown|rustc-hash|collections/hash")
 
 Costs = Counter[str]
@@ -48,7 +48,8 @@ Costs = Counter[str]
 @dataclass
 class Function:
     own: Costs = field(default_factory=Counter)
-    calls: Counter[str] = field(default_factory=Counter)
+    # How often each instruction ran, by address.
+    runs: Counter[int] = field(default_factory=Counter)
     spent_in: defaultdict[str, Costs] = field(default_factory=lambda: defaultdict(Counter))
 
 
@@ -67,17 +68,20 @@ def read_profile(path: Path) -> dict[str, Function]:
             elif kind[0] == "f":
                 file = name
         elif line.startswith("calls="):
-            count, is_call = int(line[6:].split()[0]), True
-            function.calls[callee] += count
-            function.own["allocations"] += count if ALLOCATES.search(callee) else 0
+            is_call = True
         elif line[:1].isdigit():
-            events = [*map(int, line.split()[1:]), *[0] * 9]
+            events = [*map(int, line.split()[2:]), *[0] * 9]
             costs = {"instructions": events[0], "fetches": events[3], "misses": events[7] + events[8]}
             if is_call:
                 function.spent_in[callee].update(costs)
             else:
                 function.own.update(costs, hashing=events[0] if HASH_TABLE.search(file) else 0)
+                function.runs[int(line.split()[0], 16)] += events[0]
             is_call = False
+    # Callgrind's own counts of calls would include the warm-up.
+    for name, function in functions.items():
+        if ALLOCATES.search(name) and function.runs:
+            function.own["allocations"] = function.runs[min(function.runs)]
     return functions
 
 
@@ -87,8 +91,8 @@ def charge_to_protocol(functions: dict[str, Function]) -> dict[str, Costs]:
     def with_libraries(name: str, callers: tuple[str, ...]) -> Costs:
         function = functions[name]
         costs = function.own.copy()
-        for callee, count in function.calls.items():
-            if not (count == 0 or PROTOCOL.match(callee) or OUTSIDE.match(callee) or callee in (name, *callers)):
+        for callee in list(function.spent_in):
+            if not (PROTOCOL.match(callee) or OUTSIDE.match(callee) or callee in (name, *callers)):
                 if callee not in libraries:
                     libraries[callee] = with_libraries(callee, (name, *callers))
                 whole = sum(spent["instructions"] for spent in spent_on[callee]) or 1

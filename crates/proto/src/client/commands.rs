@@ -99,9 +99,8 @@ impl Commands {
         }
         let inbox = self.inbox.entry(stream).or_default();
         // One that still waits has expired, or its sender would not have given up on it.
-        while inbox.base < submit.floor && inbox.items.pop_front_if(|_| true).is_some() {
-            inbox.base += 1;
-        }
+        let mut passed = inbox.base..submit.floor;
+        inbox.items.pop_front_while(|_| passed.next().is_some(), |_| inbox.base += 1);
         if inbox.items.is_empty() {
             inbox.base = inbox.base.max(submit.floor);
         }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq}
 use crate::cache::fetch_after;
 
 const CHUNK: usize = 64;
-/// Both ends move through memory that has long gone cold, so it is fetched this many items early.
+/// The end moves through memory that has long gone cold, so it is fetched this many items early.
 const AHEAD: usize = 2;
 
 #[derive(Clone, Debug)]
@@ -94,30 +94,7 @@ impl<T> Chunks<T> {
 impl<T: Clone> Chunks<T> {
     #[inline]
     pub(crate) fn get_mut(&mut self, at: usize) -> Option<&mut T> {
-        match at.checked_sub(self.head.len()) {
-            None => self.head.get_mut(at),
-            Some(at) => self.get_mut_in_rest(at),
-        }
-    }
-
-    #[inline(never)]
-    fn get_mut_in_rest(&mut self, at: usize) -> Option<&mut T> {
-        let rest = self.rest.as_mut()?;
-        let in_middle = rest.middle.len() * CHUNK;
-        match rest.middle.get_mut(at / CHUNK) {
-            Some(chunk) => Arc::make_mut(chunk).get_mut(at % CHUNK),
-            None => rest.tail.get_mut(at - in_middle),
-        }
-    }
-
-    #[inline]
-    pub(crate) fn pop_front_if(&mut self, wanted: impl FnOnce(&mut T) -> bool) -> Option<T> {
-        fetch_after(self.head.front()?, AHEAD);
-        let item = self.head.pop_front_if(wanted)?;
-        if self.head.is_empty() && self.rest.is_some() {
-            self.refill_head();
-        }
-        Some(item)
+        self.run_mut(at).first_mut()
     }
 
     #[inline(never)]
@@ -129,6 +106,42 @@ impl<T: Clone> Chunks<T> {
                 self.head = std::mem::take(&mut rest.tail).into();
                 self.rest = None;
             }
+        }
+    }
+
+    /// The item at this place, and some that lie next to it in memory.
+    #[inline]
+    pub(crate) fn run_mut(&mut self, at: usize) -> &mut [T] {
+        let Some(at) = at.checked_sub(self.head.len()) else {
+            let (front, back) = self.head.as_mut_slices();
+            return if at < front.len() { &mut front[at..] } else { &mut back[at - front.len()..] };
+        };
+        self.run_in_rest(at).unwrap_or_default()
+    }
+
+    #[inline(never)]
+    fn run_in_rest(&mut self, at: usize) -> Option<&mut [T]> {
+        let rest = self.rest.as_mut()?;
+        let in_middle = rest.middle.len() * CHUNK;
+        match rest.middle.get_mut(at / CHUNK) {
+            Some(chunk) => Arc::make_mut(chunk).get_mut(at % CHUNK..),
+            None => rest.tail.get_mut(at - in_middle..),
+        }
+    }
+
+    /// Takes the first items, as long as they are `wanted`.
+    #[inline]
+    pub(crate) fn pop_front_while(&mut self, mut wanted: impl FnMut(&T) -> bool, mut take: impl FnMut(T)) {
+        loop {
+            let count = self.head.iter().take_while(|item| wanted(item)).count();
+            if count == 0 {
+                return;
+            }
+            self.head.drain(..count).for_each(&mut take);
+            if !self.head.is_empty() || self.rest.is_none() {
+                return;
+            }
+            self.refill_head();
         }
     }
 
@@ -185,7 +198,12 @@ mod tests {
                     match step {
                         0 | 1 => _ = (chunks.push_back(item), plain.push_back(item)),
                         2 => _ = (chunks.push_front(item), plain.push_front(item)),
-                        3 => prop_assert_eq!(chunks.pop_front_if(|_| true), plain.pop_front()),
+                        3 => {
+                            let (mut left, mut taken) = (item % 5, Vec::new());
+                            let wanted = |_: &_| left.checked_sub(1).map(|less| left = less).is_some();
+                            chunks.pop_front_while(wanted, |item| taken.push(item));
+                            prop_assert!(plain.drain(..plain.len().min(item % 5)).eq(taken));
+                        }
                         4 => prop_assert_eq!(chunks.pop_back(), plain.pop_back()),
                         _ => prop_assert_eq!(
                             chunks.get_mut(item * 7).map(|old| std::mem::replace(old, count)),

@@ -223,9 +223,11 @@ impl<K: Numbered, T: Clone + Prefetch> Journaled for Windows<K, T> {
             Change::DroppedAside(_) => gone += 1,
             Change::Pushed { .. } | Change::Rebased(_) | Change::SetAside(_) => {}
         });
-        self.displaced.range(..gone).for_each(T::prefetch);
-        self.displaced.drain(..gone);
-        shrink_queue(&mut self.displaced);
+        if gone > 0 {
+            self.displaced.range(..gone).for_each(T::prefetch);
+            self.displaced.drain(..gone);
+            shrink_queue(&mut self.displaced);
+        }
         self.windows.shrink();
     }
 }
@@ -259,27 +261,40 @@ impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
 
     /// Replaces the items in this range, but for those that `new` leaves alone.
     pub(super) fn replace(&mut self, range: Range<u64>, mut new: impl FnMut(u64, &T) -> Option<T>) {
+        let Self { window, journal, displaced, index, key } = self;
+        // Undoing an item's own entry removes it, whatever it has become.
+        let older = if window.pushed.0 == *index { window.pushed.1 } else { u64::MAX };
         let mut from = range.start;
-        while let Some(seq) = self.window.next_from(from).filter(|&seq| seq < range.end) {
-            from = seq + 1;
-            let item = self.window.get_mut(seq).expect("it is in the window");
-            if let Some(new) = new(seq, item) {
+        while let Some(first) = window.next_from(from).filter(|&seq| seq < range.end) {
+            let items = match first.checked_sub(window.base) {
+                Some(at) => window.items.run_mut(at as usize),
+                None => std::slice::from_mut(window.aside.get_mut(&first).expect("it has that number")),
+            };
+            from = first + items.len() as u64;
+            for (seq, item) in (first..range.end).zip(items) {
+                let Some(new) = new(seq, item) else { continue };
                 let old = std::mem::replace(item, new);
-                // Undoing its entry removes it, whatever it has become.
-                if self.window.pushed.0 != self.index || seq < self.window.pushed.1 {
-                    self.displace(old);
-                    self.note(Change::Replaced { first: seq, count: 1 });
+                if seq < older && journal.needs(*index) {
+                    displaced.push_back(old);
+                    note(journal, *index, *key, Change::Replaced { first: seq, count: 1 });
                 }
             }
         }
     }
 
     pub(super) fn pop_while(&mut self, done: impl Fn(u64, &T) -> bool) {
-        let base = self.window.base;
-        while let Some(old) = self.window.items.pop_front_if(|item| done(self.window.base, item)) {
-            self.window.base += 1;
-            self.displace(old);
-        }
+        let (base, keeps) = (self.window.base, self.journal.needs(self.index));
+        let Window { base: next, items, .. } = self.window;
+        let wanted = |item: &T| {
+            let is_done = done(*next, item);
+            *next += u64::from(is_done);
+            is_done
+        };
+        items.pop_front_while(wanted, |old| {
+            if keeps {
+                self.displaced.push_back(old);
+            }
+        });
         if self.window.base > base {
             self.note(Change::Popped { count: (self.window.base - base) as usize });
         }
@@ -328,19 +343,23 @@ impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
 
     #[inline]
     fn note(&mut self, change: Change) {
-        if !self.journal.needs(self.index) {
-            return;
+        if self.journal.needs(self.index) {
+            note(self.journal, self.index, self.key, change);
         }
-        let last = self.journal.last_of(self.index).filter(|(key, _)| *key == self.key);
-        match (last.map(|(_, last)| last), change) {
-            (Some(Change::Pushed { count }), Change::Pushed { count: more }) => *count += more,
-            (Some(Change::Replaced { first, count }), Change::Replaced { first: next, count: more })
-                if *first + *count as u64 == next =>
-            {
-                *count += more
-            }
-            _ => self.journal.note(self.index, || (self.key, change)),
+    }
+}
+
+#[inline]
+fn note<K: Eq>(journal: &mut Journal<(K, Change)>, index: u64, key: K, change: Change) {
+    let last = journal.last_of(index).filter(|(other, _)| *other == key);
+    match (last.map(|(_, last)| last), change) {
+        (Some(Change::Pushed { count }), Change::Pushed { count: more }) => *count += more,
+        (Some(Change::Replaced { first, count }), Change::Replaced { first: next, count: more })
+            if *first + *count as u64 == next =>
+        {
+            *count += more
         }
+        _ => journal.note(index, || (key, change)),
     }
 }
 

@@ -8,6 +8,7 @@ mod delivery;
 mod disks;
 mod endpoints;
 mod fuzz;
+mod gathering;
 mod groups;
 mod handlers;
 mod history;
