@@ -23,6 +23,7 @@ fn settle(replicas: &mut [Replica; 3]) {
 #[test]
 fn it_is_over_for_a_healthy_voter_once_the_winner_is_heard() {
     let mut replicas = MEMBERS.map(|node| Replica::new(node, MEMBERS, &StoredShard::default()));
+    replicas.iter_mut().for_each(|replica| replica.set_zone(MEMBERS.into()));
     replicas[0].probe();
     settle(&mut replicas);
     let append = replicas[0].append_for(MEMBERS[1], true).expect("it leads");

@@ -169,12 +169,12 @@ fn a_gateway_finds_replicas_that_have_all_restarted_within_a_round() {
             let at = quay.lab.now();
             (0..3).for_each(|number| quay.lab.kill(node(number)));
             (0..3).for_each(|number| quay.lab.restart(NodeId(number)));
-            quay.lab.run_for(ms(400));
-            let (stop, _) = quay.press(STOP);
-            quay.lab.run_for(ms(1_500));
+            for _ in 0..32 {
+                quay.lab.run_for(ms(50));
+                quay.press(STOP);
+            }
             let took = quay.braked_after(at);
-            let counts = quay.lab.turn_of(&stop.letters[0]).is_some();
-            assert!(!counts || took.is_some_and(|took| took <= ms(1_150)), "{took:?} at {moment} ms");
+            assert!(took.is_some_and(|took| took <= ms(1_200)), "{took:?} at {moment} ms");
         });
     }
 }

@@ -160,10 +160,12 @@ fn weather(
 ) -> Ran {
     let mut stage = Stage::new(&Scenario::parse("swarm", scenario)?, |setup| {
         setup.hardware.sync_latency = Span::micros(rng.i64(20..=500));
-        if blows.contains(&Blow::Absence) {
-            Arc::make_mut(&mut setup.cluster).settings.replace_after = REPLACE_AFTER;
-        }
         wide.iter().for_each(|wide| wide.adjust(&mut Arc::make_mut(&mut setup.cluster).settings));
+        if blows.contains(&Blow::Absence) {
+            // A healthy node is heard only once a tick, and must keep its seats.
+            let settings = &mut Arc::make_mut(&mut setup.cluster).settings;
+            settings.replace_after = REPLACE_AFTER.max(settings.tick * 5);
+        }
     })?;
     let before = stage.world.footprint().without_clients();
     let start = stage.measured().start;
