@@ -103,6 +103,13 @@ With the last change, the gateways on those machines sent 4,337 datagrams a seco
 
 It found no fault. Of eleven of the gate's rules that we disabled, it first missed one, since it did not ask that a drive wait for the safety commands before it. Another needs the longest story: two trips traded for default stops one after the other, and only the first of those commits. It leaves out a second gateway and a second actor, which the simulator's tests have.
 
+## Two seeds that told a gateway late
+
+| Seed | Cause | Change |
+|---|---|---|
+| 1,000,000,065 | A healthy replica that had voted in an election of all members was slow to bid for that whole term. With two such, a mute leader kept its seat 150 ms too long. | The delay ends with the election. With only that change, the commit that failed passes the seed. |
+| 1,000,032,051 | After a blackout a gateway heard no replica for 1.47 s. One that it had heard just before a round was first asked a round and a half later. | The next round comes at most a second after a replica was last heard. |
+
 ## Wrong guesses
 
 - Keeping all three ports of every client open every two seconds broke the bound on an idle client's packets. Only gateways need that pace, since only they are called first.
