@@ -144,7 +144,7 @@ fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
         if let Some((slept, during)) = wire.take_rest() {
             light.observe_rest(slept, during);
         }
-        wire.read(|_, Received { session, envelope }| {
+        wire.read(|_, unread, Received { session, envelope }| {
             let client = &mut state.lock().client;
             // Read under the lock, since another thread may just have given the client a later time.
             let now = clock.now();
@@ -156,7 +156,7 @@ fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
                 client.handle_session(now, node, session.run);
             }
             if let Some((Peer::Node(from), bytes)) = envelope {
-                client.handle_envelope(now, from, &bytes);
+                client.handle_envelope(now, from, &bytes, unread);
             }
         });
     }

@@ -291,7 +291,7 @@ impl Engine {
     fn read(&mut self, wake: Instant) -> bool {
         let Self { wire, node, early_outputs, unread_wake, .. } = self;
         let mut has_news = false;
-        let mut handle = |node: &mut Node, now, Received { session, envelope }: Received| {
+        let mut handle = |node: &mut Node, now, unread, Received { session, envelope }: Received| {
             has_news = true;
             if let Some(session) = session {
                 early_outputs.extend(std::iter::from_fn(|| node.poll_output()));
@@ -303,14 +303,14 @@ impl Engine {
                 }
             }
             if let Some((from, bytes)) = envelope {
-                node.handle_envelope(now, from, &bytes);
+                node.handle_envelope(now, from, &bytes, unread);
             }
         };
-        wire.read_urgent(|now, received| handle(node, now, received));
+        wire.read_urgent(|now, unread, received| handle(node, now, unread, received));
         let now = wire.clock.now();
         *unread_wake = if wake <= now { Instant::NEVER } else { wake };
         if wake <= now || wire.is_lazy_busy() || node.lacks_lazy_traffic() {
-            wire.read_lazy(|now, received| handle(node, now, received));
+            wire.read_lazy(|now, unread, received| handle(node, now, unread, received));
         }
         wire.link.expire(now).into_iter().for_each(|peer| node.handle_session_end(peer));
         has_news || wake <= now

@@ -96,7 +96,7 @@ impl Wire {
         if nodes != addresses {
             return Err(Error::Addresses { nodes, addresses });
         }
-        let port = |lane| match Socket::bind(address_of(lane), faults.is_some()) {
+        let port = |lane| match Socket::bind(address_of(lane)) {
             Ok(socket) => Ok(Port { socket, may_have_more: true, is_behind: false }),
             Err(cause) => Err(Error::Listen { address: address_of(lane), cause: Arc::new(cause) }),
         };
@@ -148,18 +148,19 @@ impl Wire {
         IoCounters { link: self.link.counters(), overflowed_datagrams, ..self.counters.clone() }
     }
 
-    /// Reads every lane, the most urgent first. Each input comes with a time read after it arrived.
-    pub(crate) fn read(&mut self, mut handle: impl FnMut(Instant, Received)) {
+    /// Reads every lane, the most urgent first. Each input comes with a time read after it arrived, and how long
+    /// before that it did.
+    pub(crate) fn read(&mut self, mut handle: impl FnMut(Instant, Span, Received)) {
         self.read_urgent(&mut handle);
         self.read_lazy(handle);
     }
 
-    pub(crate) fn read_urgent(&mut self, mut handle: impl FnMut(Instant, Received)) {
+    pub(crate) fn read_urgent(&mut self, mut handle: impl FnMut(Instant, Span, Received)) {
         self.safety_read = self.read_lane(Lane::Safety, &mut handle);
         self.read_after_safety(Lane::Prompt, &mut handle);
     }
 
-    pub(crate) fn read_lazy(&mut self, mut handle: impl FnMut(Instant, Received)) {
+    pub(crate) fn read_lazy(&mut self, mut handle: impl FnMut(Instant, Span, Received)) {
         self.lazy_bytes_read = 0;
         self.read_after_safety(Lane::Lazy, &mut handle);
     }
@@ -169,7 +170,7 @@ impl Wire {
         self.lazy_bytes_read > self.lazy_bytes_max || self.ports[Lane::Lazy as usize].is_behind
     }
 
-    fn read_after_safety(&mut self, lane: Lane, handle: &mut impl FnMut(Instant, Received)) {
+    fn read_after_safety(&mut self, lane: Lane, handle: &mut impl FnMut(Instant, Span, Received)) {
         if self.read_lane(lane, handle) - self.safety_read > SAFETY_RECHECK {
             self.ports[Lane::Safety as usize].may_have_more = true;
             self.safety_read = self.read_lane(Lane::Safety, handle);
@@ -177,10 +178,10 @@ impl Wire {
     }
 
     /// Gives the host's time at which it ended.
-    fn read_lane(&mut self, lane: Lane, handle: &mut impl FnMut(Instant, Received)) -> Instant {
+    fn read_lane(&mut self, lane: Lane, handle: &mut impl FnMut(Instant, Span, Received)) -> Instant {
         let port = &mut self.ports[lane as usize];
         let mut slice_end = None;
-        let mut open = |now, from, datagram: &mut [u8]| {
+        let mut open = |now, unread, from, datagram: &mut [u8]| {
             let (session, bytes) = (claimed_session(datagram).filter(|_| lane != Lane::Lazy), datagram.len());
             let forged = self.link.forged_datagrams();
             let received = self.link.receive(now, from, datagram);
@@ -194,7 +195,7 @@ impl Wire {
                     self.boost.extend();
                 }
             }
-            handle(now, received);
+            handle(now, unread, received);
         };
         loop {
             let (host, now) = self.clock.host_and_now();
@@ -211,12 +212,13 @@ impl Wire {
                 if !shaper
                     .is_some_and(|shaper| shaper.takes(Direction::Incoming, lane, from, datagram, arrived))
                 {
-                    open(now, from, datagram);
+                    open(now, host - arrived, from, datagram);
                 }
             } else if let Some(shaper) = &mut self.shaper
+                && let due = shaper.next_due(Direction::Incoming, lane)
                 && let Some((remote, mut datagram)) = shaper.release(Direction::Incoming, lane, host)
             {
-                open(now, remote, &mut datagram);
+                open(now, host - due, remote, &mut datagram);
             } else if port.may_have_more {
                 self.counters.system_calls += 1;
                 port.may_have_more = port.socket.receive();

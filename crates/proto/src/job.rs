@@ -282,9 +282,10 @@ impl Batch {
             let timers_before = self.actors[self.turns[at].batch_actor].timers.len();
             self.turns[at].end = self.run_turn(at, clock, &mut now);
             timers += self.actors[self.turns[at].batch_actor].timers.len() - timers_before;
-            // Of several turns, each takes a try alone to be blamed for its reports or its state.
-            note(if turns == 1 { self.turns[at].item } else { NO_TURN });
+            // A turn takes a try alone to be blamed for its reports, and one of several for its state.
+            note(NO_TURN);
             self.shed_sends(at, clock, &mut now, cut_off);
+            note(if turns == 1 { self.turns[at].item } else { NO_TURN });
             if self.part == Part::Body && self.actors[self.turns[at].batch_actor].sends_stop {
                 break;
             }

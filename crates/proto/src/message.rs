@@ -38,6 +38,8 @@ pub struct Terms {
     pub backdate: Span,
     /// Whether an actor is told of success too. A client always is.
     pub report_success: bool,
+    /// It waits for no tick on its way or before its turn, however far off its deadline is.
+    pub unbatched: bool,
 }
 
 /// How the letters of one send relate.

@@ -195,13 +195,16 @@ impl Node {
         }
     }
 
-    pub fn handle_envelope(&mut self, now: Instant, from: Peer, bytes: &[u8]) {
+    /// It lay `unread` in its socket for this long. That only paces senders, so zero will do.
+    pub fn handle_envelope(&mut self, now: Instant, from: Peer, bytes: &[u8], unread: Span) {
         if matches!(from, Peer::Node(node) if self.host.net.cluster.retired.contains(&node)) {
             return;
         }
         self.host.net.set_now(now);
         let mut frames = std::mem::take(&mut self.frames);
-        if !screen::allows_size(from, bytes) || self.host.net.receive(from, bytes, &mut frames).is_err() {
+        if !screen::allows_size(from, bytes)
+            || self.host.net.receive(from, bytes, unread, &mut frames).is_err()
+        {
             self.host.counters.malformed_envelopes += 1;
         }
         frames.drain(..).for_each(|frame| self.route(from, frame));
@@ -452,7 +455,7 @@ impl Node {
             &Frame::Saved { bytes } => return net.note_saved(from, bytes),
             Frame::Newcomer(_)
             | Frame::Slice(_)
-            | Frame::Probe(_)
+            | Frame::Probe { .. }
             | Frame::Echo { .. }
             | Frame::Braked { .. }
             | Frame::Roll { .. }

@@ -15,8 +15,10 @@ use crate::{
 #[derive(Debug)]
 pub(crate) struct SendBudget {
     pub affordable: Affordable,
-    /// While the link is short, how many more bytes of normal and of bulk messages it takes.
-    pub bytes: Option<[usize; 2]>,
+    /// While the link is short or loses much, how many more bytes of control, normal and bulk messages it takes.
+    pub bytes: Option<[usize; 3]>,
+    /// And how much time a message needs to get out. Its payload would otherwise be logged only to be refused.
+    pub shortest: Option<Span>,
     /// How many more messages each throttled stream takes for the actors that are refusing.
     pub streams: Vec<(StreamKey, u64, Refusers)>,
     pub retry_after: Span,
@@ -35,16 +37,22 @@ impl SendBudget {
             return false;
         } else if !self.affordable.allows(terms.priority, terms.deadline - terms.backdate) {
             return true;
+        } else if terms.priority == Priority::Safety {
+            return false;
+        } else if self
+            .shortest
+            .is_some_and(|it| terms.backdate > Span::ZERO && terms.deadline - terms.backdate < it)
+        {
+            return true;
         } else if checked.is_err() {
             return false;
         }
-        if let Some([normal, bulk]) = &mut self.bytes
-            && terms.priority >= Priority::Normal
-        {
-            if *if terms.priority == Priority::Bulk { &*bulk } else { &*normal } == 0 {
+        if let Some(bytes) = &mut self.bytes {
+            if bytes[terms.priority as usize - 1] == 0 {
                 return true;
             }
-            for left in [normal, bulk] {
+            // No lower priority takes what a higher one has left.
+            for left in &mut bytes[terms.priority.min(Priority::Normal) as usize - 1..] {
                 *left = left.saturating_sub(letter.payload.len() + MESSAGE_OVERHEAD);
             }
         }

@@ -27,6 +27,8 @@ pub(crate) struct Packet {
     pub(crate) to_run: Option<Run>,
     pub(crate) lane: Lane,
     pub(crate) body: Body,
+    /// When it reached its socket.
+    pub(crate) arrived: Span,
 }
 
 #[derive(Clone, Debug)]
@@ -145,8 +147,14 @@ mod tests {
     fn delivers(handshakes: &[u32], from: u32, to: u32) -> bool {
         let mut links = Links::default();
         let mut receive = |from, to: Option<u32>, body| {
-            let packet =
-                Packet { from: PEER, from_run: run(from), to_run: to.map(run), lane: Lane::Prompt, body };
+            let packet = Packet {
+                from: PEER,
+                from_run: run(from),
+                to_run: to.map(run),
+                lane: Lane::Prompt,
+                body,
+                arrived: Span::ZERO,
+            };
             let verdict = links.receive(Span::ZERO, run(5), &packet);
             if verdict.begins_session {
                 links.begin(PEER, run(from));

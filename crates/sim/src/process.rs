@@ -32,10 +32,10 @@ impl Core {
         }
     }
 
-    pub(crate) fn handle_envelope(&mut self, now: Instant, from: Peer, bytes: &[u8]) {
+    pub(crate) fn handle_envelope(&mut self, now: Instant, from: Peer, bytes: &[u8], unread: Span) {
         match (self, from) {
-            (Self::Node(node), _) => node.handle_envelope(now, from, bytes),
-            (Self::Client(client, _), Peer::Node(node)) => client.handle_envelope(now, node, bytes),
+            (Self::Node(node), _) => node.handle_envelope(now, from, bytes, unread),
+            (Self::Client(client, _), Peer::Node(node)) => client.handle_envelope(now, node, bytes, unread),
             (Self::Client(..), Peer::Client(_)) => unreachable!("clients connect to nodes alone"),
         }
     }

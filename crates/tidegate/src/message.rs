@@ -92,6 +92,7 @@ impl Terms {
             release: Span::ZERO,
             backdate: Span::ZERO,
             report_success: false,
+            unbatched: false,
         })
     }
 
@@ -133,6 +134,14 @@ impl Terms {
     #[must_use]
     pub fn report_success(mut self) -> Self {
         self.0.report_success = true;
+        self
+    }
+
+    /// Sends and runs it at once, where a far deadline would let it wait for company. That costs packets and wake-ups.
+    /// A node that is short of processor time may batch it all the same.
+    #[must_use]
+    pub fn unbatched(mut self) -> Self {
+        self.0.unbatched = true;
         self
     }
 }

@@ -44,8 +44,12 @@ bytes = 2000
 "#;
 
 fn drill(limit: &str, target: &str) -> Report {
+    drill_seed(0, limit, target)
+}
+
+fn drill_seed(seed: u64, limit: &str, target: &str) -> Report {
     let text = TERMINAL.replace("LIMIT", limit).replace("TARGET", target);
-    simulated::run(&Scenario::parse("test", &text).unwrap(), None).unwrap()
+    simulated::run(&Scenario { seed, ..Scenario::parse("test", &text).unwrap() }, None).unwrap()
 }
 
 /// In thousandths.
@@ -65,9 +69,12 @@ fn bulk_takes_only_what_a_narrow_link_leaves() {
 }
 
 #[test]
-fn bulk_in_the_stops_own_logs_does_not_bring_a_narrow_link_down() {
-    let report = drill("mbit_per_s = 30", "carrier");
-    assert!(on_time(&report, "stop") >= 950 && on_time(&report, "position") >= 999, "{report}");
+fn bulk_in_the_stops_own_logs_costs_no_stop() {
+    for (seed, limit) in (0..6).zip(["mbit_per_s = 30", "packets_per_s = 3000"].into_iter().cycle()) {
+        let report = drill_seed(seed, limit, "carrier");
+        assert!(on_time(&report, "stop") == 1000 && on_time(&report, "position") >= 999, "{limit}: {report}");
+        assert_eq!(report.conclusion(), Conclusion::PromisesKept, "{limit}: {report}");
+    }
 }
 
 #[test]

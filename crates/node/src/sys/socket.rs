@@ -36,7 +36,6 @@ pub(crate) struct Socket {
     socket: socket2::Socket,
     segmenting: bool,
     has_warned: bool,
-    stamped: bool,
     slots: Vec<u8>,
     /// The last batch received, in reverse, less what was taken.
     unread: Vec<Arrival>,
@@ -53,7 +52,7 @@ struct Arrival {
 pub(crate) struct Inbound<'a> {
     pub(crate) from: SocketAddr,
     pub(crate) datagram: &'a mut [u8],
-    /// On the host's clock, and only if the socket is stamped.
+    /// On the host's clock.
     pub(crate) arrived: Instant,
 }
 
@@ -64,25 +63,17 @@ impl AsFd for Socket {
 }
 
 impl Socket {
-    pub(crate) fn bind(address: SocketAddr, stamped: bool) -> io::Result<Self> {
+    pub(crate) fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         socket.set_nonblocking(true)?;
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
         socket.set_send_buffer_size(BUFFER_BYTES)?;
         set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, true)?;
         set_option(&socket, libc::SOL_SOCKET, libc::SO_RXQ_OVFL, true)?;
-        set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, stamped)?;
+        set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, true)?;
         socket.bind(&address.into())?;
         let slots = vec![0; BATCH * SLOT_BYTES];
-        Ok(Self {
-            socket,
-            segmenting: true,
-            has_warned: false,
-            stamped,
-            slots,
-            unread: Vec::new(),
-            overflowed: 0,
-        })
+        Ok(Self { socket, segmenting: true, has_warned: false, slots, unread: Vec::new(), overflowed: 0 })
     }
 
     /// Puts its datagrams ahead of others in this host's queues, and asks the network to do the same.
@@ -146,8 +137,7 @@ impl Socket {
         // An unconnected UDP socket fails only for want of a datagram or of memory, or by a signal.
         let count = usize::try_from(count).unwrap_or(0);
         // The kernel stamps by the wall clock. That is read first, so that no arrival seems too early.
-        let clocks =
-            (self.stamped && count > 0).then(|| (nanoseconds(clock_gettime(ClockId::Realtime)), host_now()));
+        let clocks = (count > 0).then(|| (nanoseconds(clock_gettime(ClockId::Realtime)), host_now()));
         for (index, (header, name)) in headers[..count].iter().zip(names).enumerate() {
             let notes = read_notes(&header.msg_hdr);
             self.overflowed = notes.overflowed.unwrap_or(self.overflowed);

@@ -65,7 +65,7 @@ impl Pair {
 fn cycle(wire: &mut Wire, sleep: Span) -> Vec<Vec<u8>> {
     let mut envelopes = Vec::new();
     wire.wait(wire.clock.now() + sleep);
-    wire.read(|_, received| envelopes.extend(received.envelope.map(|(_, bytes)| bytes.into_owned())));
+    wire.read(|_, _, received| envelopes.extend(received.envelope.map(|(_, bytes)| bytes.into_owned())));
     envelopes
 }
 
@@ -92,7 +92,7 @@ fn safety_is_read_first_and_a_flood_is_read_in_slices() {
     (0..100).for_each(|_| pair.send(Lane::Lazy, b"bulk"));
     pair.receiver.wait(Instant::LONG_AGO);
     let mut read = 0;
-    pair.receiver.read(|_, _| {
+    pair.receiver.read(|_, _, _| {
         LocalClock(None).spend(READ_SLICE / 4);
         read += 1;
     });

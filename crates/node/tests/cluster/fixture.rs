@@ -35,6 +35,7 @@ pub(crate) fn terms(kind: Kind) -> Terms {
         release: Span::ZERO,
         backdate: Span::ZERO,
         report_success: false,
+        unbatched: false,
     }
 }
 

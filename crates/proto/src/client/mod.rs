@@ -244,12 +244,12 @@ impl Client {
         self.net.handle_session(Peer::Node(node), run);
     }
 
-    pub fn handle_envelope(&mut self, now: Instant, from: NodeId, bytes: &[u8]) {
+    pub fn handle_envelope(&mut self, now: Instant, from: NodeId, bytes: &[u8], unread: Span) {
         self.net.set_now(now);
         self.endpoints.note_heard(self.net.now(), from);
         let mut frames = Vec::new();
         // The frames before a malformed one are whole, and there is nobody to complain to.
-        let _ = self.net.receive(Peer::Node(from), bytes, &mut frames);
+        let _ = self.net.receive(Peer::Node(from), bytes, unread, &mut frames);
         frames.into_iter().for_each(|frame| self.handle_frame(Peer::Node(from), frame));
     }
 
@@ -329,8 +329,14 @@ impl Client {
                 let payload = crate::codec::exactly(&(endpoint, kind));
                 let letter = Letter { to: Address::Actor(actor), kind: DEFAULT_STOP, payload };
                 let (priority, deadline, none) = (Priority::Safety, DEFAULT_STOP_DEADLINE, Span::ZERO);
-                let terms =
-                    Terms { priority, deadline, release: none, backdate: none, report_success: false };
+                let terms = Terms {
+                    priority,
+                    deadline,
+                    release: none,
+                    backdate: none,
+                    report_success: false,
+                    unbatched: false,
+                };
                 let mut poster = Poster { from, at, cluster: &net.cluster, outbound, attached: &|_| None };
                 let posting = poster.letter(&letter, &terms).ok()?;
                 let sent = post(net, outbound, Ticket(0), posting);

@@ -46,6 +46,9 @@ impl Leading<'_> {
         if matches!(stream.party, Party::Client(client) if self.host.permit(client).is_none()) {
             return;
         }
+        if submit.is_urged {
+            self.press();
+        }
         // What comes again has lost its receipt.
         let (range, seen) = (submit.range(), self.state.inbox.end(stream));
         let asks = std::mem::take(&mut submit.asks)
@@ -248,6 +251,9 @@ impl Leading<'_> {
     }
 
     pub(super) fn refuse(&mut self, id: MessageId, message: &Message, reason: Reason) {
+        if matches!(reason, Reason::Overloaded { .. }) {
+            self.leader.intake.note_refused(id.stream);
+        }
         // A sender that hears of overload soon stops sending more.
         let soon = self.now.upper + self.host.net.step.tick * 3;
         self.reject(id, 1, Some(message), reason.clone(), self.outcome_needed(message.expires()).min(soon));

@@ -144,7 +144,11 @@ impl Leading<'_> {
             );
         }
         draft.cost += draft.saving;
+        let may_shed = part == Part::Body && draft.actors.iter().any(|batch_actor| batch_actor.may_shed);
+        let bytes = self.link_budget();
+        let send_budget = may_shed.then(|| self.leader.outbound.send_budget(&self.host.net, bytes)).flatten();
         self.leader.jobs.push(Running {
+            may_shed: send_budget.is_some(),
             number: job,
             class,
             items: draft.turns.iter().map(|turn| turn.item).collect(),
@@ -156,11 +160,8 @@ impl Leading<'_> {
             overdue_at: now + draft.cost * 2 + patience + self.host.net.lag(),
             cancelled: Arc::clone(&cancelled),
         });
-        // If a batch hangs, its turns are tried one to a job. The one that hangs then must be the one to blame.
-        let may_shed = part == Part::Body && draft.turns.len() > 1;
-        let bytes = self.link_budget();
         let batch = Batch {
-            send_budget: may_shed.then(|| self.leader.outbound.send_budget(&self.host.net, bytes)).flatten(),
+            send_budget,
             term: self.leader.leadership.term,
             number: job,
             part,
@@ -319,7 +320,8 @@ impl Leading<'_> {
             closed: false,
             retires: false,
             sends_stop: false,
-            may_shed: !actor.fails_reports,
+            // If a batch hangs, its turns are tried one to a job. The one that hangs then must be the one to blame.
+            may_shed: !actor.fails_reports && actor.suspect_turns[part as usize] == 0,
             shed_at: Instant::LONG_AGO,
             shedding_failed: false,
             tried: Vec::new(),

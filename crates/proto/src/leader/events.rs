@@ -80,7 +80,15 @@ impl Leading<'_> {
                 });
             }
             Event::OutboxFloor { stream, floor } => self.after_commit(AfterCommit::Floor { stream, floor }),
-            Event::Noticed { slot, seq } => self.schedule_soon(slot, Some(seq)),
+            Event::Noticed { slot, seq } => {
+                self.schedule_soon(slot, Some(seq));
+                let (step, settings) = (self.host.net.step, &self.host.net.cluster.settings);
+                // The news may have come at the last moment. A tick for the turn and one for its entry must still fit.
+                if step.tick * 2 > settings.report_bound - settings.give_up_after() {
+                    (self.leader.eager, self.leader.unfinished) = (true, true);
+                    self.seal_by(step.at_once(Lane::Prompt));
+                }
+            }
             Event::Finished { slot, notice } => {
                 self.on_settled(notice.map_or(Debt::Start { slot }, |seq| Debt::PendingReport { slot, seq }));
             }
@@ -99,7 +107,8 @@ impl Leading<'_> {
     /// A message's time was reserved from now, however short of processor time the node is.
     fn start_unless_lazy(&mut self, due: UpperTime) {
         let (step, slack) = (self.host.net.step, due - self.now.upper);
-        self.leader.eager |= !step.is_lazy(slack) || slack < step.tick * 2;
+        // An entry that also delivers a message need not carry it, which spares a short link.
+        self.leader.eager |= !step.is_lazy(slack) || slack < step.tick * 2 || self.host.net.window.is_short();
     }
 
     /// Wakes items whose time has come, and misses those whose time has gone.

@@ -1,4 +1,4 @@
-//! What normal and bulk messages may add to a log while the link is short.
+//! What messages may add to a log while the link is short.
 //!
 //! A log commits in order, so urgent work waits for all that is ahead of it there. Less urgent work is therefore
 //! kept out while the node has more to send than the link carries in a tick or so. Arrivals are left in their
@@ -15,20 +15,36 @@ const TRICKLE_BYTES: usize = 4 << 10;
 /// No stop waits in a planning log, so it may hold this much more.
 const PLANNING_TIMES: usize = 8;
 
+/// Until the link is short, a burst may take this many times as long, and have this much in any case.
+const BURST_TIMES: i64 = 3;
+const BURST_BYTES_MIN: usize = 32 << 10;
+/// Even heavy loss leaves control messages twice this.
+const CONTROL_BYTES_MIN: usize = 24 << 10;
+/// By priority, how long all that waits may take to leave.
+const QUARTER_TICKS: [i64; 4] = [32, 32, 6, 4];
+
 impl Leading<'_> {
     /// How many more bytes of this priority may be logged, if the link limits that.
     fn link_room(&self, priority: Priority, is_arrival: bool) -> Option<usize> {
-        let quarters = if priority == Priority::Bulk { 4 } else { 6 } + i64::from(is_arrival);
+        let quarters = QUARTER_TICKS[priority as usize] + i64::from(is_arrival);
         // A stop goes out with all that is ahead of it.
-        let share = if self.leader.pool == Pool::Equipment { 4 } else { 1 };
-        let spare = self.host.net.window.spare(priority, quarters)?;
-        Some((spare / FOLLOWERS / share).saturating_sub(self.tail.open_bytes()))
+        let share = if self.leader.pool == Pool::Equipment && priority > Priority::Control { 4 } else { 1 };
+        let window = &self.host.net.window;
+        let spare = if window.is_short() || is_arrival && self.leader.pool == Pool::Equipment {
+            window.spare(priority, quarters)? / FOLLOWERS / share
+        } else if is_arrival {
+            return None;
+        } else {
+            (window.spare(priority, quarters * BURST_TIMES)? / FOLLOWERS).max(BURST_BYTES_MIN)
+        };
+        let staged = if priority > Priority::Control { self.leader.staging.turn_bytes() } else { 0 };
+        Some(spare.saturating_sub(self.tail.open_bytes() + staged))
     }
 
     /// The most that this priority may leave uncommitted, if losses limit that.
     fn loss_limit(&self, priority: Priority) -> Option<usize> {
-        let limit =
-            self.host.net.halts.limit(self.host.net.now()).filter(|_| priority > Priority::Control)?;
+        let limit = self.host.net.halts.limit(self.host.net.now())?;
+        let limit = if priority > Priority::Control { limit } else { limit.max(CONTROL_BYTES_MIN) };
         let limit = if self.leader.pool == Pool::Equipment { limit } else { limit * PLANNING_TIMES };
         Some(if priority == Priority::Bulk { limit } else { limit * 2 })
     }
@@ -39,7 +55,8 @@ impl Leading<'_> {
 
     /// Whether losses leave so little room that a message is better refused than kept waiting.
     pub(super) fn is_lost_on(&self, priority: Priority, bytes: usize) -> bool {
-        self.loss_limit(priority).is_some_and(|limit| limit < TRICKLE_BYTES)
+        priority > Priority::Control
+            && self.loss_limit(priority).is_some_and(|limit| limit < TRICKLE_BYTES)
             && self.loss_room(priority) < Some(bytes)
     }
 
@@ -57,10 +74,10 @@ impl Leading<'_> {
             || self.leader.intake.is_awaited(stream)
     }
 
-    /// The bytes of normal and of bulk messages that a batch may send, if the link limits that.
-    pub(super) fn link_budget(&self) -> Option<[usize; 2]> {
+    /// The bytes of control, normal and bulk messages that a batch may send, if the link limits that.
+    pub(super) fn link_budget(&self) -> Option<[usize; 3]> {
         let room =
             |priority| self.link_room(priority, false).into_iter().chain(self.loss_room(priority)).min();
-        Some([room(Priority::Normal)?, room(Priority::Bulk)?])
+        Some([room(Priority::Control)?, room(Priority::Normal)?, room(Priority::Bulk)?])
     }
 }

@@ -103,7 +103,7 @@ impl Sender {
         // The next stop supersedes a command that is still on its way, however far off its deadline is.
         let is_command = matches!(id.stream.party.address(message.target), Address::Endpoint(_))
             && matches!(priority, Priority::Control | Priority::Normal);
-        let perishable = is_command || rules.is_perishable(message.kind);
+        let perishable = is_command || rules.is_perishable(message.kind) || outbound.is_urged(id.stream);
         outbound.push(id, message, ticket, settings);
         log.after_commit(AfterCommit::Publish { stream: id.stream, end: id.seq + 1 });
         if perishable {

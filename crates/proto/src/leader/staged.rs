@@ -101,6 +101,11 @@ impl Staging {
         self.holds_actor(slot) || self.put_off.iter().any(|&(actor, _)| actor == slot)
     }
 
+    /// What is left to log of large turns.
+    pub(super) fn turn_bytes(&self) -> usize {
+        self.turns.iter().map(Staged::bytes_left).sum()
+    }
+
     pub(super) fn holds_actor(&self, slot: u32) -> bool {
         self.turns.iter().any(|staged| staged.holds.slot == slot)
     }

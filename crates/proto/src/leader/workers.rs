@@ -37,6 +37,8 @@ pub(super) struct Running {
     pub slots: Vec<u32>,
     /// The round of each item that is a member of a group.
     pub rounds: Vec<(u64, u32)>,
+    /// It may also run the reports of sends that it refuses, so even a lone turn may not be to blame.
+    pub may_shed: bool,
     pub started: Instant,
     /// When it was last looked at, and for how long the node has run since it started.
     pub watched: (Instant, Span),
@@ -167,7 +169,9 @@ impl Leading<'_> {
         job.cancelled.store(true, Ordering::Relaxed);
 
         self.host.counters.abandoned_jobs += 1;
-        if let ([item], [slot]) = (&job.items[..], &job.slots[..]) {
+        if let ([item], [slot]) = (&job.items[..], &job.slots[..])
+            && !job.may_shed
+        {
             let hung = &mut self.occupancy(*slot).hung;
             hung.push((job.number, job.part()));
             // One more try could leave the actor without a thread. Only an alarm is worth that.

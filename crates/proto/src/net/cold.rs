@@ -8,6 +8,9 @@ const DOUBT_MAX: Span = Span::millis(3);
 /// A peer that cannot answer may still hear, so the stop then leaves without one.
 const PATIENCE: Span = Span::millis(6);
 
+/// Beyond a round trip.
+const ASK_AGAIN_AFTER: Span = Span::millis(1);
+
 impl Link {
     /// An older request says nothing of the peer today: it may have been lost in a fault that is long over.
     fn awaits_sample(&self, now: Instant) -> bool {
@@ -25,11 +28,14 @@ impl Net {
         let silent = now - link.heard;
         if silent < FRESH_FOR * 2 || silent.ppm(4 * drift_ppm) < slack() / 4 {
             return false;
-        } else if link.awaits_sample(now) {
-            // Another stream has just asked, unless the peer does not answer.
-            return now - link.pinged < self.step.tick;
+        } else if !link.awaits_sample(now) {
+            link.pinged = now;
+        } else if now - link.pinged >= self.step.tick {
+            // A peer that does not answer may still hear.
+            return false;
+        } else if now - link.offered < link.width.unwrap_or_default() + ASK_AGAIN_AFTER {
+            return true;
         }
-        link.pinged = now;
         let bytes = link.greeting(now, drift_ppm);
         self.transmits.push_back(Transmit::Envelope { to: peer, lane: Lane::Prompt, bytes });
         true

@@ -6,13 +6,14 @@
 use std::collections::VecDeque;
 
 use super::{
-    Net,
+    Net, Rank,
     frame::{Download, Frame},
 };
 use crate::{Blob, Instant, Lane, NodeId, Peer, Pool, ShardId, Span};
 
 pub(crate) const CHUNK_BYTES: usize = 24 << 10;
 const CHUNKS_IN_FLIGHT: usize = 8;
+const CHUNKS_WAITING_MAX: usize = 64;
 /// What one round trip brings.
 pub(crate) const ROUND_BYTES: usize = CHUNKS_IN_FLIGHT * CHUNK_BYTES;
 
@@ -25,11 +26,21 @@ pub(crate) struct Downloader {
     early: Vec<(usize, Blob)>,
     asked: usize,
     progressed: Instant,
+    /// How often in a row it has asked again in vain.
+    silences: u32,
 }
 
 impl Downloader {
     pub(crate) fn new(what: Download, total: usize, now: Instant) -> Self {
-        Self { what, total, bytes: Vec::with_capacity(total), early: Vec::new(), asked: 0, progressed: now }
+        Self {
+            what,
+            total,
+            bytes: Vec::with_capacity(total),
+            early: Vec::new(),
+            asked: 0,
+            progressed: now,
+            silences: 0,
+        }
     }
 
     pub(crate) fn handle_chunk(&mut self, now: Instant, offset: u64, chunk: Blob) {
@@ -39,7 +50,7 @@ impl Downloader {
             && chunk.len() == CHUNK_BYTES.min(self.total - offset);
         if expected && self.early.iter().all(|(at, _)| *at != offset) {
             self.early.push((offset, chunk));
-            self.progressed = now;
+            (self.progressed, self.silences) = (now, 0);
         }
         while let Some(at) = self.early.iter().position(|(offset, _)| *offset == self.bytes.len()) {
             self.bytes.extend_from_slice(&self.early.swap_remove(at).1);
@@ -51,10 +62,13 @@ impl Downloader {
         if self.bytes.len() == self.total {
             return Some(std::mem::take(&mut self.bytes));
         }
-        if net.now() - self.progressed > net.step.tick * 3 / 2 + net.width(from).unwrap_or_default() * 2 {
-            (self.asked, self.progressed) = (self.bytes.len(), net.now());
+        let patience = net.step.tick * 3 / 2 + (net.width(from).unwrap_or_default() + net.lag()) * 2;
+        if net.now() - self.progressed > patience * (1 << (self.silences / 2).min(4)) {
+            (self.asked, self.progressed, self.silences) = (self.bytes.len(), net.now(), self.silences + 1);
         }
-        while self.asked < self.total.min(self.bytes.len() + ROUND_BYTES) {
+        // A source that stays silent may be drowning in its own answers.
+        let ahead = if self.silences > 1 { CHUNK_BYTES } else { ROUND_BYTES };
+        while self.asked < self.total.min(self.bytes.len() + ahead) {
             if self.early.iter().all(|(offset, _)| *offset != self.asked) {
                 let fetch = Frame::Fetch { what: self.what, offset: self.asked as u64 };
                 net.send(from, net.step.at_once(Lane::Prompt), fetch);
@@ -75,7 +89,28 @@ pub(crate) fn widened(limit: usize, round_trip: Option<Span>) -> usize {
 pub(crate) fn serve(net: &mut Net, to: Peer, what: Download, offset: u64, whole: &[u8]) {
     if let Some(rest) = whole.get(offset as usize..) {
         let bytes = rest[..rest.len().min(CHUNK_BYTES)].into();
-        net.send(to, net.step.at_once(Lane::Prompt), Frame::Chunk { what, offset, bytes });
+        let is_same = |(peer, it): &(Peer, Frame)| {
+            *peer == to
+                && matches!(it, Frame::Chunk { what: own, offset: at, .. } if (*own, *at) == (what, offset))
+        };
+        if !net.window.is_limit() || to == net.me {
+            net.send(to, net.step.at_once(Lane::Prompt), Frame::Chunk { what, offset, bytes });
+        } else if net.chunks.len() < CHUNKS_WAITING_MAX && !net.chunks.iter().any(is_same) {
+            net.chunks.push_back((to, Frame::Chunk { what, offset, bytes }));
+        }
+    }
+}
+
+impl Net {
+    /// Chunks wait for the window, behind the log.
+    pub(super) fn send_chunks(&mut self) {
+        while let Some((to, frame)) = self.chunks.pop_front_if(|_| self.window.room(Rank::Normal) > 0) {
+            self.send(to, self.step.at_once(Lane::Prompt), frame);
+            self.pass(to, CHUNK_BYTES);
+        }
+        if !self.chunks.is_empty() {
+            self.window.wait(Rank::Normal, CHUNK_BYTES);
+        }
     }
 }
 

@@ -110,8 +110,12 @@ pub(crate) enum Frame {
         range: Range<u64>,
     },
     SendTimes(Box<SendTimes>),
-    /// Follows a burst, to find how long the sender's host took to send it.
-    Probe(u32),
+    /// Ends a burst, to find how long the sender's host took to send it.
+    Probe {
+        number: u32,
+        sent: Instant,
+        answer: Lane,
+    },
     /// A probe took this much longer than the best envelopes of late.
     Echo {
         number: u32,
@@ -198,6 +202,8 @@ pub(crate) struct Submit {
     /// Messages whose outcome is overdue.
     pub asks: Vec<Range<u64>>,
     pub path: Path,
+    /// Its sender asks that these do not wait for a tick.
+    pub is_urged: bool,
 }
 
 impl Submit {

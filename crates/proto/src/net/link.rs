@@ -24,6 +24,8 @@ const FRAME_BYTES_MAX: usize = ENVELOPE_BYTES_MAX - HEADER_BYTES_MAX;
 struct Queue {
     bytes: Vec<u8>,
     by: Instant,
+    /// It is due, and waits for the window.
+    is_held: bool,
 }
 
 #[derive(Debug)]
@@ -74,7 +76,7 @@ impl Link {
             era: 0,
             listed: false,
             lingers_until: Instant::NEVER,
-            queues: LANES.map(|_| Queue { bytes: Vec::new(), by: Instant::NEVER }),
+            queues: LANES.map(|_| Queue { bytes: Vec::new(), by: Instant::NEVER, is_held: false }),
         }
     }
 
@@ -124,7 +126,7 @@ impl Link {
         let mut full = None;
         if before > FULL_BYTES || before > 0 && bytes.len() > FRAME_BYTES_MAX {
             let last = bytes.split_off(before);
-            full = self.is_open().then(|| self.seal(step.now, drift_ppm, lane));
+            full = self.is_open().then(|| self.seal(step.now, drift_ppm, send_by.lane));
             self.queues[lane].bytes = last;
         }
         let queue = &mut self.queues[lane];
@@ -141,7 +143,7 @@ impl Link {
             if urgent.bytes.len() + queue.bytes.len() <= room.clamp(RIDE_BYTES_MAX, HURRY_BYTES_MAX) {
                 urgent.bytes.append(&mut queue.bytes);
                 urgent.by = urgent.by.min(send_by.at);
-                queue.by = Instant::NEVER;
+                (queue.by, queue.is_held) = (Instant::NEVER, false);
             } else {
                 queue.by = queue.by.min(send_by.at);
             }
@@ -149,17 +151,31 @@ impl Link {
         self.schedule(send_by);
     }
 
-    /// Prompt frames wait until then, or for the tick, unless they can ride along with a stop.
-    pub(super) fn put_off(&mut self, until: Instant) {
-        let prompt = &mut self.queues[Lane::Prompt as usize];
-        prompt.by = prompt.by.max(until);
+    /// The most urgent lane that should leave.
+    pub(super) fn due(&self, step: Step) -> Option<Lane> {
+        let due = |lane: &Lane| step.is_due(SendBy { lane: *lane, at: self.queues[*lane as usize].by });
+        LANES.into_iter().find(due).filter(|_| self.is_open())
     }
 
-    /// The next envelope that is due.
-    pub(super) fn poll(&mut self, step: Step, drift_ppm: u32) -> Option<(Lane, Vec<u8>)> {
-        let due = |lane: &Lane| step.is_due(SendBy { lane: *lane, at: self.queues[*lane as usize].by });
-        let lane = LANES.into_iter().find(due).filter(|_| self.is_open())?;
-        Some((lane, self.seal(step.now, drift_ppm, lane as usize)))
+    /// A lane that is due waits for the window instead. True if no other did yet.
+    pub(super) fn hold(&mut self, lane: Lane) -> bool {
+        let is_first = !self.is_held();
+        (self.queues[lane as usize].by, self.queues[lane as usize].is_held) = (Instant::NEVER, true);
+        is_first
+    }
+
+    pub(super) fn is_held(&self) -> bool {
+        self.queues.iter().any(|queue| queue.is_held)
+    }
+
+    pub(super) fn holds_prompt(&self) -> bool {
+        self.queues[Lane::Prompt as usize].is_held
+    }
+
+    /// The next envelope that waited for the window.
+    pub(super) fn release(&mut self, now: Instant, drift_ppm: u32) -> Option<(Lane, Vec<u8>)> {
+        let lane = LANES.into_iter().find(|&lane| self.queues[lane as usize].is_held && self.is_open())?;
+        Some((lane, self.seal(now, drift_ppm, lane)))
     }
 
     pub(super) fn next_wake(&self) -> Instant {
@@ -172,7 +188,7 @@ impl Link {
         self.header(now, drift_ppm, Lane::Prompt).to_vec()
     }
 
-    fn header(&mut self, now: Instant, drift_ppm: u32, lane: Lane) -> SmallVec<[u8; 64]> {
+    pub(super) fn header(&mut self, now: Instant, drift_ppm: u32, lane: Lane) -> SmallVec<[u8; 64]> {
         if lane != Lane::Lazy {
             self.offered = now;
         }
@@ -189,7 +205,8 @@ impl Link {
         bytes
     }
 
-    fn seal(&mut self, now: Instant, drift_ppm: u32, lane: usize) -> Vec<u8> {
+    pub(super) fn seal(&mut self, now: Instant, drift_ppm: u32, lane: Lane) -> Vec<u8> {
+        let lane = lane as usize;
         let all: usize = self.queues[lane..].iter().map(|queue| queue.bytes.len()).sum();
         let (end, mut envelope) = (if all <= RIDE_BYTES_MAX { LANES.len() } else { lane + 1 }, Vec::new());
         for queue in &mut self.queues[lane..end] {
@@ -199,7 +216,7 @@ impl Link {
             } else {
                 envelope.extend_from_slice(&bytes);
             }
-            queue.by = Instant::NEVER;
+            (queue.by, queue.is_held) = (Instant::NEVER, false);
         }
         // Moving the frames up touches no memory that they have not, as a copy would.
         let (header, frames) = (self.header(now, drift_ppm, LANES[lane]), envelope.len());

@@ -76,12 +76,17 @@ impl Lossy {
     }
 
     /// The envelopes that carry this one.
-    pub(super) fn slice(&mut self, envelope: &[u8]) -> impl DoubleEndedIterator<Item = Vec<u8>> + use<> {
+    pub(super) fn slice(
+        &mut self,
+        envelope: &[u8],
+        has_parity: bool,
+    ) -> impl DoubleEndedIterator<Item = Vec<u8>> + use<> {
         let (header, _) = postcard::take_from_bytes::<Header>(envelope).expect("it was sealed here");
         // What asks for action is heard once, when the envelope is whole.
         let header = Header { wants_reply: false, contradicted: false, lane: Lane::Lazy, ..header };
         self.sliced = self.sliced.wrapping_add(1);
-        slices::slice(self.sliced, envelope).map(move |slice| {
+        let count = if has_parity { usize::MAX } else { envelope.len().div_ceil(slices::SLICE_BYTES) };
+        slices::slice(self.sliced, envelope).take(count).map(move |slice| {
             let mut bytes = Vec::with_capacity(WHOLE_BYTES_MAX);
             codec::append(&(header, Frame::Slice(slice)), &mut bytes);
             bytes

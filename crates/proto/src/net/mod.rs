@@ -6,10 +6,12 @@ mod cold;
 mod copies;
 pub(crate) mod download;
 pub(crate) mod frame;
+mod gauge;
 mod halts;
 mod hiccups;
 mod link;
 mod lossy;
+mod pacing;
 mod sampling;
 mod seats;
 mod send_by;
@@ -81,6 +83,14 @@ pub(crate) struct Net {
     lingering: Vec<(Instant, Peer)>,
     /// Those whose links hold what the window has let through.
     passed: Vec<Peer>,
+    /// Those whose frames are due and wait for the window, each with the tick in which they began to.
+    held: VecDeque<(Peer, Instant)>,
+    /// What has been sealed and waits for the window. All that is large has asked it for room first.
+    parts: VecDeque<Transmit>,
+    /// Of payloads that peers have asked for.
+    chunks: VecDeque<(Peer, Frame)>,
+    /// Whether the last of `transmits` is to carry a probe.
+    probes_last: bool,
     /// The earliest that a waiting link needs a wake-up of its own.
     flush_at: Instant,
     routes: Vec<Route>,
@@ -115,6 +125,10 @@ impl Net {
             waiting: Vec::new(),
             lingering: Vec::new(),
             passed: Vec::new(),
+            held: VecDeque::new(),
+            parts: VecDeque::new(),
+            chunks: VecDeque::new(),
+            probes_last: false,
             flush_at: Instant::NEVER,
             routes: cluster.shards.iter().map(|shard| route(shard.members)).collect(),
             rerouted: Vec::new(),
@@ -142,10 +156,6 @@ impl Net {
     pub(crate) fn begin_step(&mut self, now: Instant) {
         self.set_now(now);
         self.window.begin_step(self.step.now);
-        if let Some((node, number)) = self.window.poll_probe() {
-            self.send(Peer::Node(node), self.step.at_once(Lane::Prompt), Frame::Probe(number));
-            self.push_out_due(Peer::Node(node), false);
-        }
         if self.next_tick <= now {
             self.step.on_tick = true;
 
@@ -176,6 +186,8 @@ impl Net {
             |(_, to): &(_, Peer)| self.links.get(to).is_some_and(|link| link.is_open() && !link.is_idle());
         self.waiting.iter().all(|to| self.links.get(to).is_none_or(|link| !link.is_open()))
             && !self.lingering.iter().any(lingers)
+            && self.held.is_empty()
+            && self.parts.is_empty()
     }
 
     /// The owner slept through its ticks by choice, so they were not late.
@@ -196,22 +208,31 @@ impl Net {
         let (now, drift_ppm) = (self.now(), self.drift_ppm());
         let link = self.links.get_or_insert_with(peer, Link::new);
         let new_run = link.run != Some(run);
-        if new_run && link.run.is_some() {
+        let has_restarted = new_run && link.run.is_some();
+        if has_restarted {
             // What was said to the old run must not reach the new one, whose clock is another too.
             let listed = link.listed;
             *link = Link::new();
             link.listed = listed;
-            self.lossy.forget(peer);
         }
         link.run = Some(run);
         let bytes = link.greeting(now, drift_ppm);
         self.transmits.push_back(Transmit::Envelope { to: peer, lane: Lane::Prompt, bytes });
+        if has_restarted {
+            self.forget_envelopes(peer);
+        }
         new_run
     }
 
     pub(crate) fn handle_session_end(&mut self, peer: Peer) {
         self.links.remove(&peer);
+        self.forget_envelopes(peer);
+    }
+
+    fn forget_envelopes(&mut self, peer: Peer) {
         self.lossy.forget(peer);
+        self.chunks.retain(|(to, _)| *to != peer);
+        self.parts.retain(|part| !matches!(part, Transmit::Envelope { to, .. } if *to == peer));
     }
 
     /// Puts an envelope's frames in an empty list, with their stamps moved to this clock.
@@ -219,16 +240,23 @@ impl Net {
         &mut self,
         from: Peer,
         bytes: &[u8],
+        unread: Span,
         frames: &mut Vec<Frame>,
     ) -> Result<(), Malformed> {
-        self.open(from, bytes, frames)?;
+        self.open(from, bytes, unread, frames)?;
         let (Peer::Node(node), [Frame::Slice(slice)]) = (from, &frames[..]) else { return Ok(()) };
         let whole = self.lossy.gather(self.step.now, node, slice);
         frames.clear();
-        whole?.map_or(Ok(()), |whole| self.open(from, &whole, frames))
+        whole?.map_or(Ok(()), |whole| self.open(from, &whole, unread, frames))
     }
 
-    fn open(&mut self, from: Peer, bytes: &[u8], frames: &mut Vec<Frame>) -> Result<(), Malformed> {
+    fn open(
+        &mut self,
+        from: Peer,
+        bytes: &[u8],
+        unread: Span,
+        frames: &mut Vec<Frame>,
+    ) -> Result<(), Malformed> {
         let (now, drift_ppm) = (self.now(), self.drift_ppm());
         let mut reader = crate::codec::Reader::new(bytes);
         let header: Header = reader.read().map_err(|_| Malformed)?;
@@ -253,7 +281,10 @@ impl Net {
             // A peer with false timestamps can invert the bounds.
             link.doubt = age.width().max(Span::ZERO);
             match link.rates.observe(now, header.sent, echo) {
-                Ok(round_trip) => link.width = Some(round_trip),
+                // That shrinks where the clocks run apart, so it falls only as far as the hard bound has.
+                Ok(round_trip) => {
+                    link.width = Some(round_trip.max(link.doubt.min(link.width.unwrap_or(round_trip))))
+                }
                 Err(apart) => {
                     self.contradictions += 1;
                     self.disagreements.note_apart(now, from, apart);
@@ -279,7 +310,7 @@ impl Net {
                 stamp.arrive(now, header.sent, age, drift_ppm);
             }
             match (frame, from) {
-                (Frame::Probe(number), _) => self.echo(from, number, header.sent),
+                (Frame::Probe { number, sent, answer }, _) => self.echo(from, number, answer, sent + unread),
                 (Frame::Echo { number, delay }, Peer::Node(node)) => {
                     self.window.handle_echo(now, node, number, delay)
                 }
@@ -287,12 +318,6 @@ impl Net {
             }
         }
         Ok(())
-    }
-
-    fn echo(&mut self, to: Peer, number: u32, sent: Instant) {
-        if let Some(delay) = self.links.get(&to).and_then(|link| link.rates.delay(self.now(), sent)) {
-            self.send(to, self.step.at_once(Lane::Prompt), Frame::Echo { number, delay });
-        }
     }
 
     pub(crate) fn end_era(&mut self, era: u32) {
@@ -370,16 +395,10 @@ impl Net {
 
     fn push_out_due(&mut self, to: Peer, lazy: bool) {
         let (step, drift_ppm) = (Step { on_tick: lazy, ..self.step }, self.drift_ppm());
-        while let Some((lane, bytes)) = self.links.get_mut(&to).and_then(|link| link.poll(step, drift_ppm)) {
+        let Some(link) = self.links.get_mut(&to) else { return };
+        while let Some(lane) = link.due(step) {
+            let bytes = link.seal(step.now, drift_ppm, lane);
             self.transmits.push_back(Transmit::Envelope { to, lane, bytes });
-        }
-    }
-
-    /// The window has let these bytes into frames for a peer.
-    pub(crate) fn pass(&mut self, to: Peer, bytes: usize) {
-        self.window.take(bytes);
-        if !self.passed.contains(&to) {
-            self.passed.push(to);
         }
     }
 
@@ -436,86 +455,8 @@ impl Net {
         }
     }
 
-    /// Sends what is due. With `lazy`, that includes what waits for a tick.
-    pub(crate) fn flush(&mut self, lazy: bool) {
-        let (step, drift_ppm) = (Step { on_tick: lazy, ..self.step }, self.drift_ppm());
-        if self.window.is_full() {
-            while let Some(to) = self.passed.pop() {
-                self.hurry_to(to, step.at_once(Lane::Lazy));
-                self.push_out_due(to, true);
-            }
-            self.window.flushed();
-        } else if lazy {
-            self.passed.clear();
-            self.window.flushed();
-        }
-        if !lazy && self.flush_at > step.now {
-            return;
-        }
-        if lazy {
-            self.flushed_at = step.now;
-            for (_, to) in
-                self.lingering.extract_if(.., |&mut (at, _)| step.is_due(SendBy { lane: Lane::Lazy, at }))
-            {
-                let Some(link) = self.links.get_mut(&to) else { continue };
-                link.lingers_until = Instant::NEVER;
-                self.waiting.extend((!std::mem::replace(&mut link.listed, true)).then_some(to));
-            }
-        }
-        let (first, busy_until) = (self.transmits.len(), self.window.busy_until().filter(|_| !lazy));
-        self.flush_at = Instant::NEVER;
-        self.waiting.iter().filter_map(|to| self.links.get(to)).for_each(fetch);
-        self.waiting.retain(|&to| {
-            let Some(link) = self.links.get_mut(&to) else { return false };
-            if let Some(until) = busy_until {
-                link.put_off(until.min(self.next_tick));
-            }
-            while let Some((lane, bytes)) = link.poll(step, drift_ppm) {
-                let envelope = Transmit::Envelope { to, lane, bytes };
-                if lane == Lane::Safety {
-                    self.transmits.insert(first, envelope)
-                } else {
-                    self.transmits.push_back(envelope)
-                }
-            }
-            if let (false, Peer::Node(node)) = (link.is_open(), to)
-                && step.now - link.connected >= CONNECT_EVERY
-            {
-                link.connected = step.now;
-                self.transmits.push_back(Transmit::Connect(node));
-            }
-            self.flush_at = self.flush_at.min(link.next_wake());
-            let lingers_until = link.only_lingers();
-            if let Some(at) = lingers_until.filter(|&at| at < link.lingers_until) {
-                link.lingers_until = at;
-                self.lingering.push((at, to));
-            }
-            link.listed = !link.is_idle() && lingers_until.is_none();
-            link.listed
-        });
-    }
-
     pub(crate) fn prefetch(&self, party: Party) {
         self.peer_of(party).and_then(|peer| self.links.get(&peer)).into_iter().for_each(fetch);
-    }
-
-    pub(crate) fn poll_transmit(&mut self) -> Option<Transmit> {
-        let transmit = match self.transmits.pop_front()? {
-            Transmit::Envelope { to, lane, bytes }
-                if self.lossy.may_slice(self.step, &self.halts, to, bytes.len()) =>
-            {
-                for bytes in self.lossy.slice(&bytes).rev() {
-                    self.transmits.push_front(Transmit::Envelope { to, lane, bytes });
-                }
-                self.transmits.pop_front()?
-            }
-            transmit => transmit,
-        };
-        if let Transmit::Envelope { to, bytes, .. } = &transmit {
-            let node = if let Peer::Node(node) = to { Some(*node) } else { None };
-            self.window.count(self.step.now, node, bytes.len());
-        }
-        Some(transmit)
     }
 
     /// What was sent to this node again has been lost again.

@@ -104,7 +104,7 @@ mod tests {
             let mut deliver = |from: &mut Net, to: &mut Net, to_at: usize| {
                 while let Some(transmit) = from.poll_transmit() {
                     if let Transmit::Envelope { lane, bytes, .. } = transmit {
-                        to.receive(from.me, &bytes, &mut Vec::new()).unwrap();
+                        to.receive(from.me, &bytes, Span::ZERO, &mut Vec::new()).unwrap();
                         woken[to_at] += usize::from(counts && lane != Lane::Lazy);
                     }
                 }

@@ -11,7 +11,7 @@ use super::Malformed;
 use crate::{Blob, ENVELOPE_BYTES_MAX, Instant, Span};
 
 /// With its headers, a slice fits one datagram of 1,500 bytes.
-const SLICE_BYTES: usize = 1280;
+pub(super) const SLICE_BYTES: usize = 1280;
 /// A smaller envelope is one datagram already.
 pub(super) const WHOLE_BYTES_MAX: usize = 1400;
 const WIDTH_MIN: usize = 4;
@@ -42,6 +42,11 @@ impl Grid {
     fn of(total: usize) -> Self {
         let count = total.div_ceil(SLICE_BYTES);
         Self { count, width: (count.isqrt() + 1).max(WIDTH_MIN) }
+    }
+
+    /// The last of an envelope's own slices is not padded.
+    fn length(self, total: u32, place: usize) -> usize {
+        if place + 1 == self.count { total as usize - place * SLICE_BYTES } else { SLICE_BYTES }
     }
 
     fn rows(self) -> usize {
@@ -76,7 +81,10 @@ impl Grid {
     }
 }
 
-pub(super) fn slice(envelope: u32, bytes: &[u8]) -> impl DoubleEndedIterator<Item = Slice> + use<> {
+pub(super) fn slice(
+    envelope: u32,
+    bytes: &[u8],
+) -> impl DoubleEndedIterator<Item = Slice> + ExactSizeIterator + use<> {
     let (grid, total) = (Grid::of(bytes.len()), bytes.len() as u32);
     let mut cells = vec![[0; SLICE_BYTES]; grid.places()];
     cells.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
@@ -85,7 +93,7 @@ pub(super) fn slice(envelope: u32, bytes: &[u8]) -> impl DoubleEndedIterator<Ite
         envelope,
         total,
         place: place as u16,
-        bytes: cell[..].into(),
+        bytes: cell[..grid.length(total, place)].into(),
     };
     cells.into_iter().enumerate().map(slice)
 }
@@ -123,11 +131,15 @@ impl Gathering {
     pub(super) fn add(&mut self, now: Instant, slice: &Slice) -> Result<Option<Vec<u8>>, Malformed> {
         let &Slice { envelope, total, .. } = slice;
         let (grid, place) = (Grid::of(total as usize), usize::from(slice.place));
-        let cell = <[u8; SLICE_BYTES]>::try_from(&slice.bytes[..]).map_err(|_| Malformed)?;
-        if total as usize > ENVELOPE_BYTES_MAX || total as usize <= WHOLE_BYTES_MAX || place >= grid.places()
+        if total as usize > ENVELOPE_BYTES_MAX
+            || total as usize <= WHOLE_BYTES_MAX
+            || place >= grid.places()
+            || slice.bytes.len() != grid.length(total, place)
         {
             return Err(Malformed);
         }
+        let mut cell = [0; SLICE_BYTES];
+        cell[..slice.bytes.len()].copy_from_slice(&slice.bytes);
         let known = self.0.iter().position(|partial| (partial.envelope, partial.total) == (envelope, total));
         if known.is_none() {
             self.0.truncate(GATHERED_MAX - 1);
@@ -143,6 +155,9 @@ impl Gathering {
         }
         let partial = &mut self.0[known.unwrap_or(0)];
         partial.arrived[place] = true;
+        if !partial.present.is_empty() {
+            partial.kept_until = now + PATIENCE;
+        }
         if partial.present.get(place) != Some(&false) {
             return Ok(None);
         }

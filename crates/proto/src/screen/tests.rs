@@ -101,7 +101,12 @@ impl Bench {
                 match output {
                     Output::Transmit(Transmit::Envelope { to: Peer::Node(to), bytes, .. }) => {
                         assert!(bytes.len() <= ENVELOPE_BYTES_MAX);
-                        self.nodes[to.0 as usize].handle_envelope(now, Peer::Node(NodeId(at as u32)), &bytes);
+                        self.nodes[to.0 as usize].handle_envelope(
+                            now,
+                            Peer::Node(NodeId(at as u32)),
+                            &bytes,
+                            Span::ZERO,
+                        );
                     }
                     Output::Write { shard, number, .. } => self.nodes[at].handle_synced(now, shard, number),
                     Output::Job(job) => self.nodes[at].handle_job(now, job.run(&self.clock)),
@@ -132,6 +137,7 @@ impl Bench {
             now,
             Peer::Client(self.client),
             &[&encoded(&header), frames].concat(),
+            Span::ZERO,
         );
     }
 
@@ -146,6 +152,7 @@ impl Bench {
             Message { sender: 0, target: 0, kind, sent: Moment::default(), deadline, ..Message::tombstone() };
         let track = Track::of(priority, deadline);
         Submit {
+            is_urged: false,
             stream: StreamId { from: Party::Client(self.client), to: Party::Shard(SHARD), track },
             leader: None,
             stamp: Stamp { at: self.clock.get(), moment: Moment::default() },

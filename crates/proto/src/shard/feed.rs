@@ -216,7 +216,7 @@ impl Shard {
         }
         // One that is only slow gets further. One that does not has lost something, and the commit waits for it.
         let halts_shard =
-            matched >= self.replica.committed() && now - gap.1 >= host.net.step.tick + round_trip;
+            halts && !*resent || matched >= committed && now - gap.1 >= host.net.step.tick + round_trip;
         let allowed = halts_shard || *paid_at <= now + RESEND_CREDIT;
         if allowed {
             (gap.1, *resent) = (now, true);
@@ -234,7 +234,9 @@ impl Shard {
             return;
         }
         self.feed.followers[rank].reassured_at = now;
-        let small = self.replica.log().bytes_after(self.replica.committed()) < EARLY_BYTES;
+        let window = &host.net.window;
+        let most = if window.is_limit() { EARLY_BYTES.min(window.size() / 2) } else { EARLY_BYTES };
+        let small = self.replica.log().bytes_after(self.replica.committed()) < most;
         // The follower's question has probably crossed an entry that is this young.
         if safety && small && now - self.feed.sealed_at >= self.round_trip(host) {
             self.replica.rewind(node);
@@ -314,6 +316,15 @@ impl Shard {
     /// With no `room` for entries it is a heartbeat.
     fn append(&mut self, host: &mut Host, node: NodeId, lane: Lane, room: usize, idle: bool) {
         let with_entries = room > 0;
+        // The last of a large burst may have been lost, and only a heartbeat shows the follower that.
+        let is_stuck = || self.replica.log().bytes_after(self.replica.committed()) > EARLY_BYTES;
+        let answer = if with_entries {
+            lane
+        } else if is_stuck() {
+            Lane::Prompt
+        } else {
+            Lane::Lazy
+        };
         let (Some(rank), Some(message)) = (
             self.replica.rank(node),
             self.replica.append_up_to(node, with_entries.then_some(room.min(BATCH_BYTES_MAX))),
@@ -328,13 +339,7 @@ impl Shard {
         follower.sent_at = host.net.now();
         follower.sent_until =
             self.replica.progress(node).map_or(0, |progress| progress.sent).max(follower.sent_until);
-        self.send(
-            host,
-            node,
-            lane,
-            message,
-            self.log_note(host, if with_entries { lane } else { Lane::Lazy }, idle),
-        );
+        self.send(host, node, lane, message, self.log_note(host, answer, idle));
     }
 
     /// The follower that has synced most, among those that would gladly lead. None in the first `tenure` of a term.

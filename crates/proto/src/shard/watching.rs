@@ -82,6 +82,10 @@ impl Shard {
 
     fn pass_on(&self, host: &mut Host, submit: Submit) {
         let lane = lane_of(submit.stream);
+        // Its sender is told of the leader, and has a window of its own for sending it again.
+        if submit.stream.track.priority() > crate::Priority::Control && host.net.window.is_short() {
+            return;
+        }
         // A leader that ignored a client that it has never met would be deposed for it.
         if let Party::Client(client) = submit.stream.from
             && host.is_safety(submit.stream.at_receiver())

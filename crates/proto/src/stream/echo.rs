@@ -1,5 +1,7 @@
 //! On a network that loses packets, sends a message twice if a timeout would come too late for it.
 //!
+//! So is a message whose deadline is too short for any timeout, on any network.
+//!
 //! A control command to a gateway is always sent twice, unless it is answered first. It may have little of its rule's
 //! limit left, the next stop would supersede it, and a radio's round trip is too long to wait for.
 
@@ -39,7 +41,9 @@ impl Echoes {
         self.waiting.iter().find(|(_, wakes, ..)| *wakes).map_or(Instant::NEVER, |(at, ..)| *at)
     }
 
-    pub(super) fn poll(&mut self, now: Instant) -> Option<(StreamKey, Range<u64>)> {
-        self.waiting.pop_front_if(|(at, ..)| *at <= now).map(|(.., stream, range)| (stream, range))
+    pub(super) fn poll(&mut self, now: Instant) -> Option<(bool, StreamKey, Range<u64>)> {
+        self.waiting
+            .pop_front_if(|(at, ..)| *at <= now)
+            .map(|(_, wakes, stream, range)| (wakes, stream, range))
     }
 }

@@ -13,6 +13,7 @@ use crate::{
     state::DirectMap,
 };
 
+const REFUSED_KEPT: usize = 8;
 /// What one stream may have waiting here. The sender repeats whatever is dropped.
 const WAITING_BYTES_MAX: usize = 6 << 20;
 /// What all clients' streams together may have waiting. It is checked whenever a quarter as much has come.
@@ -78,6 +79,8 @@ pub(crate) struct Intake {
     timeline: Timeline,
     flows: DirectMap<StreamKey, Inflow>,
     listed: Vec<StreamKey>,
+    /// The last few that were refused as overloaded. The latest goes last in its priority, or it would take all there is.
+    refused: Vec<StreamKey>,
     deferred: bool,
     /// Bytes that have come since the last check of their total.
     unchecked: usize,
@@ -113,6 +116,7 @@ impl Intake {
             timeline,
             flows: DirectMap::default(),
             listed: Vec::new(),
+            refused: Vec::new(),
             deferred: false,
             unchecked: 0,
         }
@@ -231,7 +235,20 @@ impl Intake {
         self.listed.retain(|stream| self.flows.get(stream).is_some_and(|flow| flow.listed));
         self.listed.sort_unstable_by_key(|stream| (stream.track.priority(), stream.track, stream.party));
         self.listed.dedup();
+        if !self.refused.is_empty() {
+            self.listed.sort_by_key(|stream| {
+                (stream.track.priority(), self.refused.iter().position(|it| it == stream))
+            });
+        }
         self.listed.clone()
+    }
+
+    pub(crate) fn note_refused(&mut self, stream: StreamKey) {
+        if self.refused.last() != Some(&stream) {
+            self.refused.retain(|it| *it != stream);
+            self.refused.push(stream);
+            self.refused.drain(..self.refused.len().saturating_sub(REFUSED_KEPT));
+        }
     }
 
     /// Whether a message of another stream waits for this one.

@@ -209,6 +209,11 @@ impl Message {
         self.sent.lower + self.deadline
     }
 
+    /// Whether batching, or one lost packet and its timeout, could take all of its time.
+    pub(crate) fn is_tight(&self, tick: Span) -> bool {
+        self.deadline < tick * 9 / 2
+    }
+
     /// The release has surely come. With none, having arrived is proof enough.
     pub(crate) fn opens(&self) -> LowerTime {
         if self.release > Span::ZERO { self.sent.lower + self.release } else { LowerTime::LONG_AGO }

@@ -18,6 +18,8 @@ use crate::{
 
 /// The most messages that one frame asks about.
 const ASKED_MAX: usize = 1024;
+/// The wait between questions doubles this many times.
+const VAIN_ASKS_MAX: u32 = 8;
 /// Bounds what a stop's look for its predecessors can cost.
 const UNINDEXED_MAX: u64 = 4096;
 /// A burst may queue for the window. Once this many messages have done so for this long, the queue is a flood
@@ -123,6 +125,9 @@ pub(super) struct Outflow {
     /// Retries back off until something is answered.
     pub tries: u32,
     pub quiet_until: Instant,
+    /// When to ask for outcomes that may have been lost, and how often in a row that has been in vain.
+    pub ask_at: Instant,
+    vain_asks: u32,
     pub check_at: Instant,
 }
 
@@ -165,6 +170,8 @@ impl Outflow {
             resend_at: Instant::NEVER,
             tries: 0,
             quiet_until: Instant::LONG_AGO,
+            ask_at: Instant::NEVER,
+            vain_asks: 0,
             check_at: Instant::NEVER,
         }
     }
@@ -301,6 +308,40 @@ impl Outflow {
             flight.resend_at = flight.resend_at.min(at);
             self.resend_at = self.resend_at.min(at);
         }
+    }
+
+    /// After a receipt. Nothing else would show that the next is lost, until the deadline.
+    pub(super) fn await_outcomes(&mut self, until: Instant, has_got_on: bool) {
+        if self.closed == self.unanswered && self.aside.is_empty() {
+            self.ask_at = Instant::NEVER;
+        } else if has_got_on || self.ask_at == Instant::NEVER {
+            (self.ask_at, self.vain_asks) = (until, 0);
+        }
+    }
+
+    /// The accepted messages to ask about now, if the stream has been quiet for long enough.
+    pub(super) fn take_unheard(&mut self, local: Instant, now: LowerTime, patience: Span) -> Vec<Range<u64>> {
+        if local < self.ask_at {
+            return Vec::new();
+        }
+        let (mut asks, mut next) = (Vec::<Range<u64>>::new(), Instant::NEVER);
+        for (seq, flight) in
+            self.iter().take(ASKED_MAX).filter(|(_, it)| it.answered && it.told == Told::Nothing)
+        {
+            match asks.last_mut() {
+                _ if flight.message.opens() + patience > now => {
+                    next = next.min(local + (flight.message.opens() + patience - now))
+                }
+                Some(last) if last.end == seq => last.end += 1,
+                _ => asks.push(seq..seq + 1),
+            }
+        }
+        if !asks.is_empty() {
+            self.vain_asks = (self.vain_asks + 1).min(VAIN_ASKS_MAX);
+            next = next.min(local + patience * (1 << self.vain_asks));
+        }
+        self.ask_at = next.max(local + patience);
+        asks
     }
 
     /// Takes everything unanswered to be lost.

@@ -31,6 +31,9 @@ impl Poster<'_> {
         let message = self.message(letter, terms)?;
         let stream = StreamKey { party: self.party(letter.to)?, track: Track::for_letter(letter, terms) };
         self.outbound.make_room(stream, &message, self.at.upper, &self.cluster.settings)?;
+        if terms.unbatched && !stream.track.is_safety() {
+            self.outbound.urge(stream);
+        }
         Ok(Posting { stream, message })
     }
 

@@ -46,7 +46,9 @@ impl World {
         match event {
             Event::Call(action) => action(self),
             Event::Worked(stay) => self.finish_work(stay),
-            Event::Arrive(index, packet) => self.deliver(index, packet.lane, Input::Packet(packet)),
+            Event::Arrive(index, packet) => {
+                self.deliver(index, packet.lane, Input::Packet(Packet { arrived: self.now, ..packet }))
+            }
             Event::Local(index, count, event) => {
                 let machine = &self.machines[index];
                 if machine.process.is_none() || machine.run.count != count {
@@ -227,7 +229,7 @@ impl World {
             self.sign(index, Sign::BeganSession);
         }
         if let (true, Body::Envelope(bytes)) = (verdict.deliver, &packet.body) {
-            self.process(index).core.handle_envelope(now, packet.from, bytes);
+            self.process(index).core.handle_envelope(now, packet.from, bytes, time - packet.arrived);
         }
     }
 
@@ -277,7 +279,7 @@ impl World {
     fn transmit(&mut self, index: usize, to: Peer, to_run: Option<Run>, lane: Lane, body: Body) {
         let machine = &self.machines[index];
         assert_ne!(machine.peer, to, "a process sent a packet to itself");
-        let packet = Packet { from: machine.peer, from_run: machine.run, to_run, lane, body };
+        let packet = Packet { from: machine.peer, from_run: machine.run, to_run, lane, body, arrived: NEVER };
         let target = self.index(to);
         self.process(index).datagrams += datagrams(packet.bytes()) as u64;
         self.totals.bytes += packet.bytes() as u64;

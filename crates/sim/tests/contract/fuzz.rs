@@ -147,10 +147,14 @@ fn stored_shard(lab: &mut Lab, rng: &mut Rng) -> StoredShard {
         world.replace_disk(NodeId(2), DiskImage::default());
         world.restart(NodeId(2));
     });
-    (0..3).for_each(|_| exercise(lab, rng, client));
-    let stored = lab.copy_disk(NodeId(2)).shards.remove(&carrier(rng.u32(..2), 0).shard).unwrap();
-    assert!(stored.snapshot.is_some() && stored.entries.len() > 10, "there is too little to mutate");
-    stored
+    (0..2).for_each(|_| exercise(lab, rng, client));
+    let shard = carrier(rng.u32(..2), 0).shard;
+    let more = |_| {
+        exercise(lab, rng, client);
+        lab.copy_disk(NodeId(2)).shards.remove(&shard).unwrap()
+    };
+    let is_enough = |stored: &StoredShard| stored.snapshot.is_some() && stored.entries.len() > 10;
+    (0..20).map(more).find(is_enough).expect("there is too little to mutate")
 }
 
 #[test]

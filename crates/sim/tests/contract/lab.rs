@@ -39,6 +39,7 @@ pub(crate) fn terms(priority: Priority, deadline_ms: i64) -> Terms {
         release: Span::ZERO,
         backdate: Span::ZERO,
         report_success: false,
+        unbatched: false,
     }
 }
 

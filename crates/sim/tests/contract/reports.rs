@@ -86,3 +86,45 @@ fn a_client_that_ends_first_tells_of_the_commands_that_it_has_taken() {
     let reports = lab.reports_to(planner(0, 0));
     assert!(matches!(reports[..], [(_, _, Outcome::Delivered(_))]), "{reports:?}");
 }
+
+#[test]
+fn an_outcome_that_is_lost_on_a_quiet_stream_is_asked_for_long_before_the_deadline() {
+    let mut lab = Lab::new(1, |_| {});
+    let sent = lab.send_note(planner(0, 0), Terms { release: ms(2_000), ..terms(Priority::Normal, 9_000) });
+    lab.await_acceptance(&sent);
+    lab.run_for(ms(1_500));
+    let client = Peer::Client(lab.client);
+    let cut = lab.partition([client]);
+    lab.run_to(sent.at + ms(2_060));
+    lab.heal(cut);
+    lab.run_for(ms(200));
+    let reports = lab.reports(&sent, 0);
+    assert!(matches!(reports[..], [_, (_, Outcome::Delivered(_))]), "{reports:?}");
+}
+
+#[test]
+fn a_sender_can_ask_not_to_be_batched() {
+    let mut lab = Lab::new(1, |_| {});
+    let unbatched = Terms { unbatched: true, ..terms(Priority::Normal, 5_000) };
+    for _ in 0..20 {
+        let (trigger, onward) = (lab.note(planner(0, 0)), lab.note(planner(3, 0)));
+        lab.relay(&trigger, &onward, unbatched);
+        let sent = lab.send(&trigger, unbatched);
+        lab.run_for(ms(103));
+        let took = lab.turn_of(&onward).expect("it has run").started - sent.at;
+        assert!(took < ms(6), "{took:?}");
+    }
+}
+
+#[test]
+fn a_refusal_reaches_an_actor_within_the_bound_with_a_long_tick() {
+    let mut lab = Lab::new(1, |setup| Arc::make_mut(&mut setup.cluster).settings.tick = ms(100));
+    for count in 1..=20 {
+        let (trigger, doomed) = (lab.note(planner(0, 0)), lab.note(carrier(3, SLOTS)));
+        lab.relay(&trigger, &doomed, control(20));
+        lab.send(&trigger, control(900));
+        lab.run_for(ms(1_013));
+        let (reports, sent) = (lab.reports_to(planner(0, 0)), lab.turn_of(&trigger).unwrap().started);
+        assert!(reports.len() == count && reports[count - 1].0 - sent <= ms(70), "{sent:?}: {reports:?}");
+    }
+}

@@ -57,7 +57,7 @@ impl Draft {
 
 pub(crate) fn terms(kind: &str, release: Span, deadline: Span) -> Terms {
     let priority = if SAFETY.contains(&kind) { Priority::Safety } else { Priority::Control };
-    Terms { priority, deadline, release, backdate: Span::ZERO, report_success: true }
+    Terms { priority, deadline, release, backdate: Span::ZERO, report_success: true, unbatched: false }
 }
 
 impl Backstage {

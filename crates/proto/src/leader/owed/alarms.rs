@@ -151,8 +151,14 @@ impl Owed {
             }
             _ => {}
         }
-        let terms =
-            Terms { priority, deadline, release: Span::ZERO, backdate: Span::ZERO, report_success: true };
+        let terms = Terms {
+            priority,
+            deadline,
+            release: Span::ZERO,
+            backdate: Span::ZERO,
+            report_success: true,
+            unbatched: false,
+        };
         let send = Effect::Send { ticket: Alarm::ticket(key), letter, terms };
         effects::compile_effect(cx, rules, outbound, &send, (sender, author), cx.now, &mut ops);
         cx.log.append_together(ops, 0);

@@ -234,8 +234,14 @@ pub(in crate::leader) fn take_timer(
     // Only a message can be a member of a group. As one, it has a report if it fails.
     let ends: UpperTime = gives_up[1].max(cx.now.upper + ANSWER_WITHIN).min(message.expires());
     let (priority, deadline) = (Priority::Control, (ends - cx.now.upper).min(HORIZON));
-    let terms =
-        Terms { priority, deadline, release: Span::ZERO, backdate: Span::ZERO, report_success: false };
+    let terms = Terms {
+        priority,
+        deadline,
+        release: Span::ZERO,
+        backdate: Span::ZERO,
+        report_success: false,
+        unbatched: false,
+    };
     let letter = Letter { to: *from, kind: message.kind, payload: message.payload.clone() };
     let mut ops = item.debt().map(super::settling).into_iter().collect();
     let send = Effect::Send { ticket: Ticket::RUNTIME, letter, terms };

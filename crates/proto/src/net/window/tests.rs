@@ -1,5 +1,8 @@
+use std::collections::VecDeque;
+
 use super::*;
 
+const DATAGRAM_BYTES: usize = 1400;
 const STEP: Span = Span::micros(50);
 
 /// A host with bulk that always waits.
@@ -28,16 +31,15 @@ impl Host {
             }
             window.begin_step(now);
             self.empty_at = self.empty_at.max(now);
-            if let Some((node, number)) = window.poll_probe() {
-                let delay = self.empty_at - now + held;
-                self.echoes.push_back((now + delay + Span::micros(500), node, number, delay));
-            }
-            if window.next_wake().min(window.clear_at - REFILL) <= now {
+            if window.clear_at - REFILL <= now {
                 let count = window.room(Rank::Bulk).div_ceil(DATAGRAM_BYTES);
-                window.take(count * DATAGRAM_BYTES);
-                window.flushed();
-                (0..count).for_each(|_| window.count(now, Some(NodeId(1)), DATAGRAM_BYTES));
+                let probes = count > 0 && window.wants_probe(std::iter::repeat_n(DATAGRAM_BYTES, count));
+                (0..count).for_each(|_| window.count(now, Lane::Lazy, DATAGRAM_BYTES));
                 (self.empty_at, sent) = (self.empty_at + takes * count as i64, sent + count as i64);
+                if probes {
+                    let (number, delay) = (window.probe(NodeId(1), Lane::Lazy), self.empty_at - now + held);
+                    self.echoes.push_back((now + delay + Span::millis(5), NodeId(1), number, delay));
+                }
             }
             window.wait(Rank::Bulk, 1 << 20);
             longest = longest.max(self.empty_at - now);

@@ -30,6 +30,8 @@ const ECHO_AFTER: Span = Span::micros(2500);
 const ECHO_BYTES_MAX: usize = 4 << 10;
 /// So many unsent messages have a say in whether a silent link is sampled first.
 const SLACKS_MAX: usize = 256;
+/// Beyond a round trip. If the sample has not come by then, it is asked for again.
+const SAMPLE_WAIT: Span = Span::millis(1);
 
 impl Outbound {
     pub(super) fn list(&mut self, step: Step, stream: StreamKey, send_by: SendBy) {
@@ -90,11 +92,8 @@ impl Outbound {
         };
         if !unsent.is_empty() && !stream.track.is_safety() && net.needs_sample(stream.party, least_slack) {
             flow.send_by = SendBy::NONE;
-            return self.list(
-                net.step,
-                stream,
-                SendBy { lane: Lane::Prompt, at: net.now() + net.step.tick + net.round_trip(stream.party) },
-            );
+            let at = net.now() + net.round_trip(stream.party) + SAMPLE_WAIT;
+            return self.list(net.step, stream, SendBy { lane: Lane::Prompt, at });
         }
         if self.leader.is_none() || flow.throttle.is_some() {
             send_by = send_by.no_later_than(net.now());
@@ -117,7 +116,7 @@ impl Outbound {
         let mut send_by = send_by.sooner(std::mem::replace(&mut flow.send_by, SendBy::NONE));
         let (first, mut end, mut bytes, mut lenders) = (flow.sent, flow.sent, flow.bytes_in_flight, 0);
         let (before, mut expires) = (bytes, UpperTime::NEVER);
-        let (mut inline, mut held) = (0, 0);
+        let (mut inline, mut held, mut is_tight) = (0, 0, false);
         for (_, flight) in flow.range_mut(flow.sent..flow.published) {
             if bytes + held >= stream.track.window(self.me) {
                 break;
@@ -127,6 +126,7 @@ impl Outbound {
             }
             bytes += flight.message.window_bytes();
             inline += flight.message.inline_bytes();
+            is_tight |= flight.message.is_tight(net.step.tick);
             lenders |= flight.after.iter().fold(0, |tracks, (track, _)| tracks | track.bit());
             (end, expires) = (end + 1, expires.min(flight.message.expires()));
         }
@@ -154,13 +154,14 @@ impl Outbound {
         if first < end
             && !stream.track.is_safety()
             && (self.echoes.note_frame() && expires - self.timeline.at(net.now()).upper < ECHO_SLACK_MAX
-                || is_command)
+                || is_command
+                || is_tight && !net.step.strained && !net.window.is_short())
             && bytes - before <= ECHO_BYTES_MAX
             && net.lag() == Span::ZERO
         {
             send_by = send_by.no_later_than(net.now());
             // On a short link the answer comes first, and nothing need wake up for it.
-            let wakes = is_command && net.round_trip(stream.party) > ECHO_AFTER;
+            let wakes = is_tight || is_command && net.round_trip(stream.party) > ECHO_AFTER;
             self.echoes.add(net.now() + ECHO_AFTER, wakes, stream, first..end);
         }
         // A safety frame brings its predecessors, so that one lost packet cannot hold it up.
@@ -217,7 +218,7 @@ impl Outbound {
             if item.message.payload.len() > INLINE_BYTES_MAX {
                 item.large = std::mem::take(&mut item.message.payload).len() as u32;
             }
-            let slack = flight.message.expires() - stamp.moment.upper;
+            let slack = flight.message.wanted_by(net.step.tick) - stamp.moment.upper;
             let mut patience = patience(net.step, stream.track.priority(), slack, round_trip);
             if flight.message.kind == DEFAULT_STOP {
                 patience = patience.max(DEFAULT_STOP_PATIENCE);
@@ -232,6 +233,10 @@ impl Outbound {
             }
         }
         (flow.resend_at, flow.floor_said) = (resend_at, flow.floor);
+        let is_urged = !items.is_empty() && self.urged.contains(&stream);
+        if is_urged && flow.sent == flow.end() {
+            self.urged.retain(|it| *it != stream);
+        }
         let end = if items.is_empty() { range.end } else { first + items.len() as u64 };
         let frame = Frame::Submit(Submit {
             stream: StreamId { from: self.me, to: stream.party, track: stream.track },
@@ -246,6 +251,7 @@ impl Outbound {
             sieve: flow.sieve.take(),
             asks,
             path,
+            is_urged,
         });
         match stream.party {
             Party::Shard(shard) if path != Path::Leader => net.send_to_replicas(shard, send_by, &frame),

@@ -47,6 +47,8 @@ pub(crate) struct Outbound {
     held: Vec<StreamKey>,
     /// Streams that had a throttle or a jam lately.
     throttled: Vec<StreamKey>,
+    /// Streams with a message whose sender has asked that it is not batched.
+    urged: Vec<StreamKey>,
     echoes: Echoes,
     /// Checks that can wait for a tick, and those that cannot: of safety streams, and for reports that fall due.
     checks: [BinaryHeap<Reverse<(Instant, StreamKey)>>; 2],
@@ -78,6 +80,7 @@ impl Outbound {
             gathering: Gathering::default(),
             held: Vec::new(),
             throttled: Vec::new(),
+            urged: Vec::new(),
             echoes: Echoes::default(),
             checks,
             room: Room::default(),
@@ -139,7 +142,7 @@ impl Outbound {
     }
 
     /// What a batch that starts now may send, if anything is being held back.
-    pub(crate) fn send_budget(&mut self, net: &Net, bytes: Option<[usize; 2]>) -> Option<Box<SendBudget>> {
+    pub(crate) fn send_budget(&mut self, net: &Net, bytes: Option<[usize; 3]>) -> Option<Box<SendBudget>> {
         if self.throttled.is_empty() && self.affordable == Affordable::ALL && bytes.is_none() {
             return None;
         }
@@ -154,7 +157,16 @@ impl Outbound {
         let streams: Vec<_> = self.throttled.iter().filter_map(room).collect();
         self.throttled = streams.iter().map(|(stream, ..)| *stream).collect();
         let (retry_after, shards) = (net.cluster.settings.retry_after(), net.cluster.shards.len() as u32);
-        Some(Box::new(SendBudget { affordable: self.affordable, bytes, streams, retry_after, shards }))
+        // Its entry must be committed before it can leave.
+        let shortest = bytes.map(|_| net.round_trip(self.me) * 2);
+        Some(Box::new(SendBudget {
+            shortest,
+            affordable: self.affordable,
+            bytes,
+            streams,
+            retry_after,
+            shards,
+        }))
     }
 
     /// Takes on a message, which leaves once it is published. Pushes are in send order.
@@ -256,7 +268,8 @@ impl Outbound {
         self.chores.note(stream, flow, false);
         if messages > 0 {
             self.gathering.count(stream, messages, bytes);
-            self.list(step, stream, step.frame_send_by(stream.track.priority(), wanted_by - now.upper));
+            let slack = if self.is_urged(stream) { Span::ZERO } else { wanted_by - now.upper };
+            self.list(step, stream, step.frame_send_by(stream.track.priority(), slack));
         }
     }
 
@@ -265,6 +278,17 @@ impl Outbound {
         let send_by = net.step.at_once(Lane::Prompt);
         net.hurry(stream.party, send_by);
         self.list(net.step, stream, send_by);
+    }
+
+    /// A message that is about to join this stream is not to be batched.
+    pub(super) fn urge(&mut self, stream: StreamKey) {
+        if !self.is_urged(stream) {
+            self.urged.push(stream);
+        }
+    }
+
+    pub(crate) fn is_urged(&self, stream: StreamKey) -> bool {
+        self.urged.contains(&stream)
     }
 
     /// Lets the receiver forget the outcomes below `floor`.
@@ -338,11 +362,12 @@ impl Outbound {
             .max(net.unease() / 4 - net.step.tick / 2)
             .min(net.cluster.settings.give_up_after() * 5 / 6);
         while (net.step.on_tick || self.echoes.next_wake() <= net.now())
-            && let Some((stream, range)) = self.echoes.poll(net.now())
+            && let Some((wakes, stream, range)) = self.echoes.poll(net.now())
         {
             if self.flows.get(&stream).is_some_and(|flow| flow.unanswered < range.end) {
                 // An idle client reads its lazy lane seldom.
-                let lane = if let Party::Client(_) = stream.party { Lane::Prompt } else { Lane::Lazy };
+                let lane =
+                    if wakes || matches!(stream.party, Party::Client(_)) { Lane::Prompt } else { Lane::Lazy };
                 self.submit(net, stream, range, net.step.at_once(lane), Path::Leader, Vec::new());
             }
         }
@@ -402,6 +427,7 @@ impl Outbound {
             flow.resend_at = unanswered.map(|(_, flight)| flight.resend_at).min().unwrap_or(Instant::NEVER);
         }
         let resend = flow.resend_at <= local;
+        let unheard = flow.take_unheard(local, now.lower, patience_for_outcomes(self.me));
         let (due, safety) = ((ask || resend) && flow.quiet_until <= local, stream.track.is_safety());
         // Asking the followers as well costs eight packets. On a busy machine the leader is probably just slow.
         let is_alive = || net.has_heard(stream.party, net.unease() + net.step.tick * 4);
@@ -447,6 +473,8 @@ impl Outbound {
             if let Party::Shard(shard) = stream.party {
                 net.doubt_replicas(shard);
             }
+        } else if !unheard.is_empty() {
+            self.submit(net, stream, 0..0, net.step.within(Span::ZERO), Path::Leader, unheard);
         }
         self.schedule_check(stream, &net.cluster.settings);
     }
@@ -460,6 +488,7 @@ impl Outbound {
 
     /// Drops a stream whose messages have all settled.
     pub(crate) fn forget(&mut self, stream: StreamKey) {
+        self.urged.retain(|it| *it != stream);
         if let Some(mut flow) = self.flows.remove(&stream) {
             flow.pass(stream, &mut self.room, flow.end());
         }
@@ -473,8 +502,11 @@ impl Outbound {
     pub(crate) fn schedule_check(&mut self, stream: StreamKey, settings: &Settings) {
         let Some(flow) = self.flows.get_mut(&stream).filter(|flow| !flow.is_empty()) else { return };
         let chase = if flow.has_unconfirmed() { Instant::LONG_AGO } else { flow.resend_at };
-        let at =
-            self.timeline.when_lower(flow.review_at() - self.head_start).min(chase.max(flow.quiet_until));
+        let at = self
+            .timeline
+            .when_lower(flow.review_at() - self.head_start)
+            .min(chase.max(flow.quiet_until))
+            .min(flow.ask_at);
         if at < flow.check_at {
             flow.check_at = at;
             self.checks[usize::from(stream.track.is_safety())].push(Reverse((at, stream)));
@@ -492,4 +524,9 @@ impl Outbound {
             }
         }
     }
+}
+
+/// How long a stream may hear of no outcome before it asks. A shard's receipts linger, and a client's do not.
+fn patience_for_outcomes(me: Party) -> Span {
+    Span::millis(if let Party::Client(_) = me { 100 } else { 600 })
 }

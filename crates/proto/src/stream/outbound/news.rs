@@ -1,6 +1,6 @@
 //! What a receipt tells a sender, and which of it the sender may believe.
 
-use super::Outbound;
+use super::{Outbound, patience_for_outcomes};
 use crate::{
     Instant, Lane, Peer, Reason, Span,
     cache::Prefetch,
@@ -85,7 +85,9 @@ impl Outbound {
                 }
             }
         }
+        let closed = flow.closed;
         flow.tidy(stream, &mut self.room, now.lower);
+        flow.await_outcomes(net.now() + patience_for_outcomes(self.me), flow.closed > closed);
         flow.doubt_hole(answered_until, net.now() + RECEIPTS_CROSS_WITHIN);
         if flow.unanswered > unanswered || settled {
             (flow.tries, flow.quiet_until) = (0, Instant::LONG_AGO);

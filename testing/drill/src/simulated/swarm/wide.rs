@@ -143,6 +143,7 @@ impl Wide {
                 release: Span::ZERO,
                 backdate: Span::ZERO,
                 report_success: false,
+                unbatched: false,
             };
             stage.world.at(at, move |world| _ = world.send(client, letters, Together::Independent, terms));
             stage.world.at(at + up_to(rng, Span::millis(300)), move |world| world.kill(Peer::Client(client)));
