@@ -178,7 +178,8 @@ impl Sets {
 
     fn hear_warden(&mut self, joiner: (u32, SetId), version: u64, stops: Vec<Kind>) {
         let announcement = self.announcements.get_mut(&joiner);
-        if let Some(announcement) = announcement.filter(|it| it.version == version) {
+        // An answer that comes before the keepers' was asked for by an earlier leader.
+        if let Some(announcement) = announcement.filter(|it| it.version == version && it.unaware.is_empty()) {
             announcement.stops = Some(stops);
         }
     }
