@@ -151,6 +151,16 @@ impl Gate {
         self.has_open_trip() || self.commands.iter().any(|waiting| !waiting.is_late)
     }
 
+    /// How long [`advance`](Self::advance) and [`ask_default_stops`](Self::ask_default_stops) have nothing to do.
+    pub(crate) fn next_review(&self, now: Moment) -> Option<Span> {
+        let commands =
+            self.commands.iter().filter(|waiting| !waiting.is_late).map(|it| it.expires - now.upper);
+        let trips = self.open.iter().map(|(_, trip)| trip.expires + COMMAND_GRACE - now.upper);
+        let debts = self.debts.iter().filter(|((actor, _), _)| self.epochs.contains_key(&actor.shard));
+        let debts = debts.map(|(_, debt)| debt.last.map_or(Span::ZERO, |(_, again_at)| again_at - now.lower));
+        commands.chain(trips).chain(debts).min()
+    }
+
     pub(crate) fn received(&self, from: ActorId) -> u64 {
         self.lines.get(&from).map_or(0, |line| line.received)
     }

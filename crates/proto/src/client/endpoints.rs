@@ -108,8 +108,14 @@ impl Endpoints {
         self.wake
     }
 
-    pub(super) fn needs_ticks(&self) -> bool {
-        self.attachments.values().any(|attachment| attachment.gate.is_busy())
+    /// When [`ask_default_stops`](Self::ask_default_stops) should next be called.
+    pub(super) fn next_review(&self, now: Instant, tick: Span) -> Instant {
+        let waits = self.attachments.values().filter_map(|it| it.gate.next_review(self.timeline.at(now)));
+        waits.min().map_or(Instant::NEVER, |wait| now + wait.max(tick))
+    }
+
+    pub(super) fn has_any(&self) -> bool {
+        !self.bonds.is_empty()
     }
 
     pub(super) fn shards(&self) -> impl Iterator<Item = ShardId> + '_ {

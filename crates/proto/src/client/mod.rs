@@ -305,17 +305,17 @@ impl Client {
         self.is_resting
     }
 
-    /// Gateways are many and mostly idle, so one with nothing under way does not tick.
+    /// Gateways are many, so they wake by timers and do not tick, not even while they wait for a slow cluster.
     fn rests_until(&self) -> Option<Instant> {
         let until = self.endpoints.next_wake().min(self.contacts.next_wake().max(self.net.next_wake()));
         let rests = !self.contacts.needs_ticks()
-            && !self.endpoints.needs_ticks()
             && self.commands.is_idle()
             && self.asker.is_idle()
             && self.net.is_idle()
-            && self.has_reached_all()
-            && self.outbound.unsettled().next().is_none();
-        rests.then_some(until)
+            && (self.endpoints.has_any() || self.has_reached_all())
+            && self.outbound.unsettled().all(|(_, flight)| flight.message.kind == DEFAULT_STOP);
+        let review = || self.endpoints.next_review(self.net.now(), self.net.step.tick);
+        rests.then(|| until.min(review()).min(self.outbound.next_wake()))
     }
 
     fn ask_default_stops(&mut self) {

@@ -489,6 +489,27 @@ fn the_first_stop_after_ten_quiet_minutes_is_as_fast_as_any() {
 }
 
 #[test]
+fn a_gateway_that_waits_for_its_cluster_seldom_wakes_or_repeats() {
+    at_quay(1, true, |quay| {
+        quay.lab.run_for(ms(500));
+        (1..3).for_each(|number| quay.lab.kill(node(number)));
+        quay.press(STOP);
+        quay.lab.run_for(ms(200));
+        // The trip is open, and its default stop cannot count.
+        (0..NODES).filter(|number| !(1..3).contains(number)).for_each(|number| quay.lab.kill(node(number)));
+        let button = Peer::Client(quay.lab.client);
+        quay.lab.pause(button);
+        let before = quay.lab.totals().wakes;
+        quay.lab.run_for(Span::secs(5));
+        let wakes = quay.lab.totals().wakes - before;
+        assert!((5..200).contains(&wakes), "{wakes}");
+        quay.lab.resume(button);
+        (0..NODES).for_each(|number| quay.lab.restart(NodeId(number)));
+        quay.lab.run_for(Span::secs(3));
+    });
+}
+
+#[test]
 fn an_idle_gateway_talks_only_to_its_own_replicas() {
     at_quay(1, true, |quay| {
         quay.lab.run_for(Span::secs(2));
