@@ -17,6 +17,7 @@ use crate::{
     Error, Status,
     casualties::{Casualties, Findings},
     clock::LocalClock,
+    idle::IdleWatch,
     inbox::{Inbox, Notice},
     inline_tasks::{InlineTask, InlineTasks},
     logging::log_event,
@@ -85,6 +86,7 @@ pub(crate) struct Engine {
     background_workers: Workers<Job, (Lane, Notice)>,
     jobs: JobCounters,
     memory: MemoryWatch,
+    idle: IdleWatch,
     /// When a stop was given to the store, if nothing has been synced since.
     stop_written_at: Option<Instant>,
     /// The protocol's next timer, until the lazy lane has been read for it.
@@ -156,6 +158,7 @@ impl Engine {
             runner,
             jobs: JobCounters::default(),
             memory: MemoryWatch::start()?,
+            idle: IdleWatch::default(),
             stop_written_at: None,
             wall_clock: Default::default(),
             unread_wake: Instant::NEVER,
@@ -279,6 +282,11 @@ impl Engine {
             }
             if let Some((slept, during)) = self.wire.take_rest() {
                 self.node.handle_rest(slept, during);
+                if self.node.waits_for_cores()
+                    && let Some((idle, during, cores)) = self.idle.poll(self.wire.clock.now())
+                {
+                    self.node.handle_idle(idle, during, cores);
+                }
             }
             if self.read(wake) | self.take_notices()? {
                 return ControlFlow::Continue(());

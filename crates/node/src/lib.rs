@@ -13,6 +13,7 @@ mod engine;
 mod error;
 mod hooks;
 mod host;
+mod idle;
 mod inbox;
 mod inline_tasks;
 mod light;

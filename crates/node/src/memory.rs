@@ -41,7 +41,7 @@ pub(crate) fn available_bytes() -> Option<u64> {
     Some(rooms.fold(machine, u64::min))
 }
 
-fn number_after(file: &Path, label: &str) -> Option<u64> {
+pub(crate) fn number_after(file: &Path, label: &str) -> Option<u64> {
     let text = read_to_string(file).ok()?;
     text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
 }

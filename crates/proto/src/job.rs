@@ -17,6 +17,7 @@ use crate::{
     ActorId, ActorType, Address, BYTES_MAX, Blob, Clock, Input, Instant, Kind, LATCH_BYTES_MAX, Lane, Live,
     Part, Position, Priority, Program, Report, ShardId, Snapshot, Span, Term, Timeline, Turn, UpperTime,
     cache::fetch,
+    large_turns::PiecePace,
     program::Effect,
     rules::Fields,
     send_budget::SendBudget,
@@ -111,6 +112,7 @@ pub(crate) struct Batch {
     pub redone: Vec<usize>,
     pub effects: Vec<Effect>,
     pub send_budget: Option<Box<SendBudget>>,
+    pub piece_pace: PiecePace,
 }
 
 /// One actor's part in a batch.
@@ -140,6 +142,8 @@ pub(crate) struct BatchActor {
     pub retires: bool,
     /// The batch ends with that turn, so that the stop can leave.
     pub sends_stop: bool,
+    /// Of the payloads that its turns have sent or set.
+    pub sent_bytes: usize,
     /// Whether it may hear of refusals in this batch, and when it last did.
     pub may_shed: bool,
     pub shed_at: Instant,
@@ -285,6 +289,12 @@ impl Batch {
             // A turn takes a try alone to be blamed for its reports, and one of several for its state.
             note(NO_TURN);
             self.shed_sends(at, clock, &mut now, cut_off);
+            let actor = self.turns[at].batch_actor;
+            if self.part == Part::Body && self.actors[actor].sent_bytes > self.piece_pace.unit_bytes {
+                self.refuse_outlasted(at, self.actors[actor].sent_bytes, clock, &mut now);
+                // Whatever else it sent would wait for all that.
+                self.actors[actor].closed |= turns > 1;
+            }
             note(if turns == 1 { self.turns[at].item } else { NO_TURN });
             if self.part == Part::Body && self.actors[self.turns[at].batch_actor].sends_stop {
                 break;
@@ -292,7 +302,18 @@ impl Batch {
         }
         let mut scratch = Vec::with_capacity(SCRATCH_BYTES);
         for batch_actor in 0..actors {
-            let Err(error) = self.actors[batch_actor].save(self.part, &mut scratch) else { continue };
+            let mut saved = self.actors[batch_actor].save(self.part, &mut scratch);
+            let BatchActor { ref delta, sent_bytes, .. } = self.actors[batch_actor];
+            let changed = delta.as_ref().map_or(0, Delta::bytes);
+            if changed > self.piece_pace.unit_bytes
+                && turns == 1
+                && self.part == Part::Body
+                && self.refuse_outlasted(0, sent_bytes + changed, clock, &mut now)
+            {
+                (self.actors[batch_actor].delta, self.actors[batch_actor].whole) = (None, None);
+                saved = self.actors[batch_actor].save(self.part, &mut scratch);
+            }
+            let Err(error) = saved else { continue };
             let ran = |turn: &&mut PlannedTurn| {
                 turn.batch_actor == batch_actor && matches!(turn.end, TurnEnd::Ran { .. })
             };
@@ -399,6 +420,7 @@ impl Batch {
 impl BatchActor {
     pub(crate) fn note_effects(&mut self, effects: &[Effect]) {
         for effect in effects {
+            self.sent_bytes += effect.bytes();
             match effect {
                 Effect::SetTimer { key, .. } | Effect::CancelTimer { key } => self.timers.push(*key),
                 Effect::Send { terms, .. } | Effect::Broadcast { terms, .. } => {

@@ -250,14 +250,25 @@ impl Node {
     }
 
     /// The thread slept until [`next_wake`](Self::next_wake), and woke this much later. A node that keeps
-    /// queueing for a core batches more, and then refuses its actors' low-priority sends.
+    /// queueing for a core batches more.
     pub fn handle_wake_up(&mut self, overslept: Span) {
-        self.host.net.strain.observe_wake_up(overslept);
+        self.host.net.load.observe_wake_up(overslept);
     }
 
     /// How long the thread has slept in the last few ticks. One that never does refuses low priorities.
     pub fn handle_rest(&mut self, slept: Span, during: Span) {
-        self.host.net.strain.observe_rest(slept, during);
+        self.host.net.load.observe_rest(slept, during);
+    }
+
+    /// Whether its wake-ups are late. While they are, call [`handle_idle`](Self::handle_idle) about every 100 ms.
+    pub fn waits_for_cores(&self) -> bool {
+        self.host.net.load.is_waiting()
+    }
+
+    /// For how long, in all, the `cores` that this process may use were idle. A node that keeps queueing for one while
+    /// hardly any is idle refuses low priorities.
+    pub fn handle_idle(&mut self, idle: Span, during: Span, cores: u32) {
+        self.host.net.load.observe_idle(idle, during, cores);
     }
 
     /// How long the disk took over one small sync. On a slow disk a node gathers more into each.

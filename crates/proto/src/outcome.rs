@@ -120,6 +120,6 @@ pub struct Report {
     pub outcome: Outcome,
     /// The message itself, unless it was delivered or accepted.
     pub payload: Option<crate::Blob>,
-    /// How long it lay in an actor's mailbox while an undecided group held that actor.
+    /// How long it lay in an actor's mailbox while an undecided group, a long turn or the logging of a large one held that actor.
     pub held: Span,
 }

@@ -1,15 +1,15 @@
 //! What the runtime needs from the user's actors, with their types erased.
 
 use crate::{
-    ActorId, ActorType, Address, Blob, Instant, Kind, Letter, Manifest, Moment, Report, SetId, Span, Terms,
-    Ticket, Together, UpperTime, name_hash, spawning::SlotAllocator,
+    ActorId, ActorType, Address, Blob, Instant, Kind, Letter, Manifest, Moment, Reason, Report, SetId, Span,
+    Terms, Ticket, Together, UpperTime, name_hash, spawning::SlotAllocator,
 };
 
 /// The kind in the report that an actor's first turn has failed.
 pub const START: Kind = Kind(name_hash("tidegate/start"));
 
 /// What a turn is taken to write and send, unless its handler says otherwise.
-pub const BYTE_BUDGET_DEFAULT: usize = 1 << 10;
+pub const BYTE_BUDGET_DEFAULT: usize = 512;
 
 impl Ticket {
     /// Of a report on what the runtime owed an actor: a timer, a hook or an alarm.
@@ -157,9 +157,23 @@ pub(crate) enum Effect {
     Broadcast { ticket: Ticket, set: SetId, payload: Blob, terms: Terms },
     Membership { set: SetId, wanted: bool },
     // A send that was refused, and reported, in the job.
-    Shed { to: Address, kind: Kind, terms: Terms, retry_after: Span },
+    Shed { to: Address, kind: Kind, terms: Terms, reason: Reason },
     // What follows was done by the turn that took such a report.
     NextTurn { started: Instant },
+}
+
+impl Effect {
+    /// Of the payloads that it adds to the log.
+    #[inline]
+    pub(crate) fn bytes(&self) -> usize {
+        match self {
+            Self::Send { letter, .. } => letter.payload.len(),
+            Self::Group { letters, .. } => letters.iter().map(|letter| letter.payload.len()).sum(),
+            Self::SetTimer { payload, .. } | Self::Broadcast { payload, .. } => payload.len(),
+            Self::Spawn { saved, .. } => saved.len(),
+            _ => 0,
+        }
+    }
 }
 
 impl Turn<'_> {

@@ -6,7 +6,6 @@
 use crate::{
     Address, Clock, Input, Instant, Outcome, Priority, Reason, Report, Span, Turn, UpperTime,
     job::{Batch, guarded},
-    net::Affordable,
     program::Effect,
     stream::{MESSAGE_OVERHEAD, StreamKey, check_terms, throttle::Refusers},
 };
@@ -14,7 +13,8 @@ use crate::{
 /// What a shard could still send when a batch started. Whatever passes is judged again as it is logged.
 #[derive(Debug)]
 pub(crate) struct SendBudget {
-    pub affordable: Affordable,
+    /// The least urgent priority that there is processor time for.
+    pub affordable: Priority,
     /// While the link is short or loses much, how many more bytes of control, normal and bulk messages it takes.
     pub bytes: Option<[usize; 3]>,
     /// And how much time a message needs to get out. Its payload would otherwise be logged only to be refused.
@@ -35,7 +35,7 @@ impl SendBudget {
         let is_sound = matches!(checked, Ok(()) | Err(Reason::DeadlineTooShort { .. }));
         if to.shard.0 >= self.shards || !is_sound {
             return false;
-        } else if !self.affordable.allows(terms.priority, terms.deadline - terms.backdate) {
+        } else if terms.priority > self.affordable {
             return true;
         } else if terms.priority == Priority::Safety {
             return false;
@@ -77,54 +77,64 @@ impl Batch {
     /// Reports the sends of the turn just run that are over the budget, until `cut_off`. What the reports' own turns
     /// send is left alone, so that an actor that always tries again cannot spin here.
     pub(crate) fn shed_sends(&mut self, at: usize, clock: &dyn Clock, now: &mut Instant, cut_off: Instant) {
-        let Self { send_budget: Some(send_budget), timeline, actors, turns, effects, slot_allocator, .. } =
-            self
+        let (Some(own), actor) = (self.turns[at].end.effects_mut().cloned(), self.turns[at].batch_actor)
         else {
             return;
         };
-        let (planned, began) = (&mut turns[at], *now);
-        let (batch_actor, Some(own)) = (&mut actors[planned.batch_actor], planned.end.effects_mut()) else {
-            return;
-        };
-        for sent in own.clone() {
-            if !batch_actor.may_shed || batch_actor.closed || *now > cut_off {
-                break;
-            } else if !send_budget.refuses(&effects[sent], &mut batch_actor.tried) {
-                continue;
-            }
-            let (Some(live), Effect::Send { ticket, letter, terms }) =
-                (&mut batch_actor.live, &effects[sent])
-            else {
-                continue;
-            };
-            let (ticket, to, kind, terms) = (*ticket, letter.to, letter.kind, *terms);
-            let shed = Effect::Shed { to, kind, terms, retry_after: send_budget.retry_after };
-            let Effect::Send { letter, .. } = std::mem::replace(&mut effects[sent], shed) else { continue };
-            let outcome = Outcome::Refused(Reason::Overloaded { retry_after: send_budget.retry_after });
-            let report =
-                Report { ticket, to, kind, outcome, payload: Some(letter.payload), held: Span::ZERO };
-            let (started, first) = (*now, effects.len());
-            let mut turn = Turn {
-                actor: batch_actor.actor,
-                now: timeline.at(started),
-                limit: UpperTime::NEVER,
-                started,
-                latch: &batch_actor.latch,
-                clock,
-                next_ticket: &mut batch_actor.tickets,
-                slot_allocator,
-                effects,
-            };
-            let result = guarded(|| live.run(Input::Report(&report), &mut turn));
-            (*now, batch_actor.shed_at) = (clock.now(), started);
-            if result.is_err() {
-                (batch_actor.spoiled, batch_actor.shedding_failed) = (true, true);
-                break;
-            } else if effects.len() > first {
-                batch_actor.note_effects(&effects[first..]);
-                effects.insert(first, Effect::NextTurn { started });
+        for sent in own {
+            let (Some(budget), actor) = (&mut self.send_budget, &mut self.actors[actor]) else { return };
+            if !actor.may_shed || actor.closed || actor.spoiled || *now > cut_off {
+                return;
+            } else if budget.refuses(&self.effects[sent], &mut actor.tried) {
+                let reason = Reason::Overloaded { retry_after: budget.retry_after };
+                self.refuse_in_job(at, sent, reason, clock, now);
             }
         }
-        (own.end, planned.shedding) = (effects.len(), *now - began);
+    }
+
+    /// Takes a send out of the turn whose effects are the last, and runs the turn that reports that.
+    pub(crate) fn refuse_in_job(
+        &mut self,
+        at: usize,
+        sent: usize,
+        reason: Reason,
+        clock: &dyn Clock,
+        now: &mut Instant,
+    ) {
+        let Self { timeline, actors, turns, effects, slot_allocator, .. } = self;
+        let (planned, started, first) = (&mut turns[at], *now, effects.len());
+        let batch_actor = &mut actors[planned.batch_actor];
+        let may_shed = batch_actor.may_shed && !batch_actor.closed && !batch_actor.spoiled;
+        let (Some(live), Effect::Send { ticket, letter, terms }, true) =
+            (&mut batch_actor.live, &effects[sent], may_shed)
+        else {
+            return;
+        };
+        let (ticket, to, kind) = (*ticket, letter.to, letter.kind);
+        let shed = Effect::Shed { to, kind, terms: *terms, reason: reason.clone() };
+        let Effect::Send { letter, .. } = std::mem::replace(&mut effects[sent], shed) else { return };
+        let (outcome, payload) = (Outcome::Refused(reason), Some(letter.payload));
+        let report = Report { ticket, to, kind, outcome, payload, held: Span::ZERO };
+        let mut turn = Turn {
+            actor: batch_actor.actor,
+            now: timeline.at(started),
+            limit: UpperTime::NEVER,
+            started,
+            latch: &batch_actor.latch,
+            clock,
+            next_ticket: &mut batch_actor.tickets,
+            slot_allocator,
+            effects,
+        };
+        let result = guarded(|| live.run(Input::Report(&report), &mut turn));
+        (*now, batch_actor.shed_at) = (clock.now(), started);
+        if result.is_err() {
+            (batch_actor.spoiled, batch_actor.shedding_failed) = (true, true);
+        } else if effects.len() > first {
+            batch_actor.note_effects(&effects[first..]);
+            effects.insert(first, Effect::NextTurn { started });
+        }
+        planned.shedding += *now - started;
+        planned.end.effects_mut().into_iter().for_each(|own| own.end = effects.len());
     }
 }

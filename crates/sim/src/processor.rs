@@ -17,12 +17,14 @@ pub struct Processors {
     /// The runtime's own work takes this many times as long as on the machine that was measured.
     pub slowdown: f64,
     pub spells: Option<Spells>,
+    /// Whether an I/O thread goes ahead of the others for a while after a safety packet has come for it.
+    pub real_time: bool,
 }
 
 impl Processors {
     /// One host with nothing else to do.
     pub fn shared(cores: u32) -> Self {
-        Self { cores, shared: true, busy_loops: 0, slowdown: 1.0, spells: None }
+        Self { cores, shared: true, busy_loops: 0, slowdown: 1.0, spells: None, real_time: false }
     }
 }
 
@@ -67,11 +69,13 @@ pub(crate) struct Host<T> {
     waiting: Vec<Runnable<T>>,
     /// How long the threads that compete have run. Sleeping earns at most a slice against it.
     pace: Span,
+    /// Of all its cores, and until when that has been counted.
+    idle: (Span, Span),
 }
 
 impl<T> Host<T> {
     pub(crate) fn new(cores: u32) -> Self {
-        Self { cores, busy: 0, waiting: Vec::new(), pace: Span::ZERO }
+        Self { cores, busy: 0, waiting: Vec::new(), pace: Span::ZERO, idle: Default::default() }
     }
 
     pub(crate) fn enqueue(&mut self, thread: T, ran: Span) {
@@ -79,11 +83,22 @@ impl<T> Host<T> {
     }
 
     /// Gives a free core to the next thread, which holds it until [`release`](Self::release).
-    pub(crate) fn dispatch(&mut self) -> Option<Runnable<T>> {
-        let first = (0..self.waiting.len()).min_by_key(|&at| self.waiting[at].ran);
+    pub(crate) fn dispatch(&mut self, is_raised: impl Fn(&T) -> bool) -> Option<Runnable<T>> {
+        let first = (0..self.waiting.len())
+            .min_by_key(|&at| (!is_raised(&self.waiting[at].thread), self.waiting[at].ran));
         let next = self.waiting.remove(first.filter(|_| self.busy < self.cores)?);
         (self.busy, self.pace) = (self.busy + 1, self.pace.max(next.ran));
         Some(next)
+    }
+
+    pub(crate) fn has_waiting(&self, wanted: impl Fn(&T) -> bool) -> bool {
+        self.waiting.iter().any(|it| wanted(&it.thread))
+    }
+
+    /// The idle time of all its cores so far. Call it before any is taken or released.
+    pub(crate) fn idle(&mut self, now: Span) -> Span {
+        self.idle = (self.idle.0 + (now - self.idle.1) * i64::from(self.cores - self.busy), now);
+        self.idle.0
     }
 
     pub(crate) fn release(&mut self) {
@@ -108,8 +123,8 @@ mod tests {
             if round == 100 {
                 host.enqueue(2, Span::ZERO);
             }
-            let Runnable { thread, ran } = host.dispatch().unwrap();
-            assert!(host.dispatch().is_none(), "there is one core");
+            let Runnable { thread, ran } = host.dispatch(|_| false).unwrap();
+            assert!(host.dispatch(|_| false).is_none(), "there is one core");
             slices[thread] += 1;
             host.release();
             host.enqueue(thread, ran + SLICE);

@@ -108,7 +108,7 @@ impl App {
             for handler in &actor.handlers {
                 let part = if handler.safety { Part::Latch } else { Part::Body };
                 let spec = HandlerSpec { part, budget: handler.budget.into() };
-                handlers.insert((actor_type, Kind(name_hash(&handler.kind))), spec);
+                handlers.insert((actor_type, Kind(name_hash(&handler.kind))), (spec, handler.bytes));
             }
         }
         let mut names = FxHashMap::<_, Vec<_>>::default();
@@ -181,7 +181,7 @@ fn clash(what: &str, first: &str, second: &str) -> String {
 /// An app in a cluster, with its types erased.
 struct Bound {
     manifest: Manifest,
-    handlers: FxHashMap<(ActorType, Kind), HandlerSpec>,
+    handlers: FxHashMap<(ActorType, Kind), (HandlerSpec, usize)>,
     kinds: FxHashMap<Kind, KindInfo>,
     world: Arc<World>,
 }
@@ -217,7 +217,13 @@ impl Program for Bound {
     }
 
     fn handler(&self, actor_type: ActorType, kind: Kind) -> Option<HandlerSpec> {
-        self.handlers.get(&(actor_type, kind)).copied()
+        self.handlers.get(&(actor_type, kind)).map(|&(spec, _)| spec)
+    }
+
+    fn byte_budget(&self, actor_type: ActorType, kind: Kind) -> usize {
+        self.handlers
+            .get(&(actor_type, kind))
+            .map_or(tidegate_proto::BYTE_BUDGET_DEFAULT, |&(_, bytes)| bytes)
     }
 
     /// Only JSON can come under one name of a type and mean another. A large one fails its turn instead.

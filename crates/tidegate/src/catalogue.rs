@@ -51,6 +51,8 @@ pub struct HandlerInfo {
     pub safety: bool,
     /// The time that it declares.
     pub budget: Duration,
+    /// The bytes that it declares.
+    pub bytes: usize,
 }
 
 /// One kind of message.

@@ -22,7 +22,8 @@ pub struct Report {
     pub kind: Kind,
     /// What became of it.
     pub outcome: Outcome,
-    /// How long it lay in an actor's mailbox because the actor was waiting for a group's verdict.
+    /// How long it lay in an actor's mailbox because the actor was waiting for a group's verdict, was in a long
+    /// turn, or had a large one being logged.
     pub held: Duration,
     payload: Option<Blob>,
 }

@@ -19,6 +19,8 @@ pub struct Processors {
     /// Of the runtime's own work.
     pub slowdown: f64,
     pub spells: Option<Spells>,
+    /// Whether processes may take real-time priority for a stop.
+    pub real_time: bool,
 }
 
 /// Times in which every wake-up is late, by between `late_by` and twice that.
@@ -38,6 +40,8 @@ pub(crate) struct ProcessorsTable {
     busy_loops: u32,
     slowdown: Option<f64>,
     spells: Option<SpellsTable>,
+    #[serde(default)]
+    real_time: bool,
 }
 
 #[derive(Deserialize)]
@@ -50,7 +54,7 @@ struct SpellsTable {
 
 impl ProcessorsTable {
     pub(crate) fn check(self) -> Result<Processors, Problem> {
-        let Self { cores, busy_loops, .. } = self;
+        let Self { cores, busy_loops, real_time, .. } = self;
         let slowdown = self.slowdown.unwrap_or(1.0);
         let spells =
             self.spells.map(|it| Spells { every: it.every.0, lasts: it.lasts.0, late_by: it.late_by.0 });
@@ -62,6 +66,6 @@ impl ProcessorsTable {
             "spells",
             "must have `lasts` shorter than `every`",
         )?;
-        Ok(Processors { cores, shared: self.shared.unwrap_or(true), busy_loops, slowdown, spells })
+        Ok(Processors { cores, shared: self.shared.unwrap_or(true), busy_loops, slowdown, spells, real_time })
     }
 }

@@ -18,6 +18,8 @@ use crate::{
 
 /// A batch of tiny turns stays brief, so that the node can run it on its own thread.
 pub(super) const BATCH_TURNS_MAX: usize = 256;
+/// By [`Pool`]. With more, the next batch would wait for the log for longer than any plan allows.
+const BATCH_BYTES_MAX: [u32; 2] = [128 << 10, 1 << 20];
 /// The worker rests between batches, so those of patient planning work are long. They stay short for a
 /// while after any that was not.
 const PATIENT_BATCH: Span = Span::millis(10);
@@ -43,6 +45,8 @@ struct Draft {
     saving: Span,
     /// For how long its turns were booked.
     takes: Span,
+    /// That they may log.
+    bytes: u32,
     /// The earliest deadline of its messages. Their outcomes wait for its end.
     expires: Option<UpperTime>,
     class: Option<Class>,
@@ -136,7 +140,9 @@ impl Leading<'_> {
         let redone = self.plan_redos(job, &mut draft);
         if !draft.isolated {
             let long_turn_of = (class == Class::Long).then(|| draft.actors[0].actor.slot);
-            let is_backlog = class == Class::Short && more && self.is_long_enough(&draft, worker);
+            let is_backlog = class == Class::Short
+                && (more || self.leader.intake.has_waiting())
+                && self.is_long_enough(&draft, worker);
             self.leader.agenda.occupy(
                 self.now.upper,
                 worker,
@@ -162,6 +168,7 @@ impl Leading<'_> {
         });
         let batch = Batch {
             send_budget,
+            piece_pace: self.leader.agenda.piece_pace(self.leader.staging.turn_bytes()),
             term: self.leader.leadership.term,
             number: job,
             part,
@@ -220,6 +227,7 @@ impl Leading<'_> {
     fn is_long_enough(&self, draft: &Draft, worker: WorkerId) -> bool {
         let shortest = Span::millis(if self.leader.pool == Pool::Planning { 2 } else { 1 });
         if draft.turns.len() >= BATCH_TURNS_MAX
+            || draft.bytes >= BATCH_BYTES_MAX[self.leader.pool as usize]
             || self.leader.agenda.must_make_way(self.now.upper, worker, draft.takes)
         {
             return true;
@@ -237,7 +245,7 @@ impl Leading<'_> {
         let Some(cleared) = self.clear(number, job) else { return };
         let Some(item) = self.leader.agenda.get(number) else { return };
         let (slot, part, cost, takes, due) = (item.slot, item.part, item.cost, item.takes(), item.due);
-        let expires = item.message().map(|_| due);
+        let (expires, bytes) = (item.message().map(|_| due), item.bytes());
         let class = match part {
             Part::Latch => Class::Safety,
             Part::Body if item.is_long() => Class::Long,
@@ -293,7 +301,7 @@ impl Leading<'_> {
         (draft.cost, draft.class, draft.full) = (draft.cost + cost, Some(class), alone);
         draft.first_due.get_or_insert(due);
         draft.expires = draft.expires.into_iter().chain(expires).min();
-        draft.takes += takes;
+        (draft.takes, draft.bytes) = (draft.takes + takes, draft.bytes.saturating_add(bytes));
         self.leader.agenda.start(number, Stage::Running);
     }
 
@@ -320,6 +328,7 @@ impl Leading<'_> {
             closed: false,
             retires: false,
             sends_stop: false,
+            sent_bytes: 0,
             // If a batch hangs, its turns are tried one to a job. The one that hangs then must be the one to blame.
             may_shed: !actor.fails_reports && actor.suspect_turns[part as usize] == 0,
             shed_at: Instant::LONG_AGO,
@@ -341,7 +350,9 @@ impl Leading<'_> {
             if inbound.message.expires() <= self.now.upper {
                 self.expire(number);
                 return None;
-            } else if part == Part::Body && self.is_fenced(*id, &inbound.message) {
+            } else if part == Part::Body
+                && super::admission::stops::is_fenced(self.state, *id, &inbound.message)
+            {
                 // A member that had voted lost its turn to a stalled vote, not to the safety message.
                 let retried = self.round_of(number).is_some_and(|round| round > 0);
                 self.miss(number, if retried { Reason::VotesMissing } else { Reason::Superseded });
@@ -381,7 +392,7 @@ impl Leading<'_> {
         }
         if waits
             || is_held && !self.may_go_ahead(number)
-            || part == Part::Latch && (self.is_early_resume(number) || !self.make_way_for(number))
+            || part == Part::Latch && (self.is_early_resume(number) || !self.make_way_for(slot, number))
         {
             if is_held && let Some(item) = self.leader.agenda.get_mut(number) {
                 // A rule that held it may have let go, which only a free actor can show.
@@ -398,6 +409,7 @@ impl Leading<'_> {
         }
         let is_member = work.seen().is_some_and(|(_, message)| message.group.is_some());
         let Some(limit) = self.pass_gate(number, part, &work) else {
+            self.wake_stops(slot);
             self.leader.participant.stir(slot);
             return None;
         };

@@ -104,8 +104,8 @@ pub(super) fn compile_effect(
             }
         }
         Effect::Membership { set, wanted } => ops.push(leader::sets::want(cx.view(), slot, *set, *wanted)),
-        &Effect::Shed { to, kind, ref terms, retry_after } => {
-            cx.traces.note_unsent(&cx.log, slot, (to, kind), terms, &Reason::Overloaded { retry_after })
+        &Effect::Shed { to, kind, ref terms, ref reason } => {
+            cx.traces.note_unsent(&cx.log, slot, (to, kind), terms, reason)
         }
         // Retiring is logged after all else that the turn did.
         Effect::Retire | Effect::NextTurn { .. } => {}

@@ -173,7 +173,7 @@ impl Leading<'_> {
             self.expire_promptly(previous);
         }
         if inbound.priority == Priority::Safety {
-            self.on_safety_admitted(arrival);
+            self.on_safety_admitted(inbound.message.target, arrival);
         }
         let peak = &mut self.host.counters.peak_backlog;
         *peak = self.leader.agenda.messages().max(*peak);

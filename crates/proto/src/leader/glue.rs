@@ -21,7 +21,7 @@ use crate::{
     rules::{CellKey, Fields, Subject, across::RuleMessage},
     sets::{SetWord, StopWord},
     state::{Author, Op, Timer, TimerId},
-    stream::{Message, MessageId, Party, Sieve, Slot, Status, StreamKey},
+    stream::{Message, MessageId, Party, Slot, Status, StreamKey},
 };
 
 impl Leading<'_> {
@@ -44,7 +44,7 @@ impl Leading<'_> {
         let refused = message.map(|message| {
             let hold = matches!(failure.reason, Some(Reason::Overloaded { .. }))
                 .then(|| self.spent_share(id.stream.party, message, priority));
-            (message, self.plan(message.target, message.kind).1, hold)
+            (message, self.cost_of(message.target, message.kind).1.time, hold)
         });
         routed!(self, cx => cx.traces.note_rejected(&cx.log, &self.leader.agenda, failure, id, refused));
     }
@@ -252,24 +252,12 @@ impl Leading<'_> {
         super::sets::call_off(slot, effects)
     }
 
-    pub(super) fn is_member(&self, set: SetId, message: &Message) -> bool {
-        super::sets::is_member(self.view(), set, message)
-    }
-
-    pub(super) fn unwrap_for_member(&self, message: &mut Message) -> Result<(), Reason> {
-        super::sets::unwrap_for_member(self.view(), message)
-    }
-
     pub(super) fn answer_roll_call(&mut self, from: Peer, set: SetId, asked: Instant) {
         routed!(self, cx => super::sets::answer_roll_call(cx, from, set, asked))
     }
 
     pub(super) fn handle_set_word(&mut self, word: SetWord) {
         routed!(self, cx => self.leader.sets.handle_set_word(cx, word))
-    }
-
-    pub(super) fn overhear(&mut self, id: MessageId, message: &Message) {
-        routed!(self, cx => super::sets::overhear(cx, id, message))
     }
 
     pub(super) fn tend_set_stops(&mut self) {
@@ -290,10 +278,6 @@ impl Leading<'_> {
 
     pub(super) fn crosses_stop(&self, message: &Message) -> bool {
         super::gateways::crosses_stop(self.view(), message)
-    }
-
-    pub(super) fn unwrap_default_stop(&self, id: MessageId, message: &mut Message) -> Result<bool, Reason> {
-        super::gateways::unwrap_default_stop(self.view(), id, message)
     }
 
     pub(crate) fn handle_gateway(&mut self, said: Addressed<FromGateway>) {
@@ -324,10 +308,6 @@ impl Leading<'_> {
         routed!(self, cx => self.leader.rules.wake_gated(cx, &mut self.leader.agenda, slot, cells))
     }
 
-    pub(super) fn subject<'a>(&'a self, id: MessageId, message: &'a Message) -> Subject<'a> {
-        self.leader.rules.subject(self.view(), id, message)
-    }
-
     pub(super) fn subject_from<'a>(&'a self, from: Address, message: &'a Message) -> Subject<'a> {
         self.leader.rules.subject_from(self.view(), from, message)
     }
@@ -342,10 +322,6 @@ impl Leading<'_> {
 
     pub(super) fn handle_word(&mut self, a0: (ShardId, Leadership), stamp: Stamp, word: RuleMessage) {
         routed!(self, cx => self.leader.rules.handle_word(cx, &mut self.leader.agenda, a0, stamp, word))
-    }
-
-    pub(super) fn vet_keys(&mut self, id: MessageId, message: &Message, part: Part) -> Result<(), Reason> {
-        routed!(self, cx => self.leader.rules.vet_keys(cx, id, message, part))
     }
 
     pub(super) fn tend_rules(&mut self) {
@@ -389,10 +365,6 @@ impl Leading<'_> {
         ops: &mut Vec<Op>,
     ) {
         routed!(self, cx => super::effects::compile_effect(cx, &self.leader.rules, &mut self.leader.outbound, effect, (slot, author), at, ops))
-    }
-
-    pub(super) fn sift(&mut self, stream: StreamKey, sieve: Box<Sieve>) {
-        routed!(self, cx => super::forgetting::sift(cx, stream, sieve))
     }
 
     pub(super) fn extend_horizon(&mut self, stream: StreamKey, deadline: Span) {

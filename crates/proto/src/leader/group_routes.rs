@@ -102,7 +102,7 @@ impl Leading<'_> {
 
     pub(super) fn join_group(&mut self, id: MessageId, inbound: &Inbound, number: u64, is_inherited: bool) {
         let message = &inbound.message;
-        let (cost, at) = (self.plan(message.target, message.kind).1, self.present());
+        let (cost, at) = (self.cost_of(message.target, message.kind).1.time, self.present());
         let Some(new) = Joiner::of(id, message, number, cost) else { return };
         // Over a link that has long been quiet, its vote would seem older than the group's deadline.
         self.host
@@ -280,7 +280,7 @@ impl Leading<'_> {
     }
 
     /// A group has held this actor since then, and with it the reports in its mailbox.
-    fn note_held(&mut self, slot: u32, since: UpperTime) {
+    pub(super) fn note_held(&mut self, slot: u32, since: UpperTime) {
         let reports = self.leader.agenda.backwards(Queue::PendingReports { slot }).map(|(number, _)| number);
         for number in reports.collect::<Vec<_>>() {
             if let Some(item) = self.leader.agenda.get_mut(number)

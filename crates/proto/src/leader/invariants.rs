@@ -12,6 +12,7 @@ impl Leader {
         self.rules.check_invariants(check, state, &self.agenda);
         self.owed.check_invariants(check, state, &self.agenda);
         self.agenda.check_invariants(check);
+        self.admission.check_invariants(check, state);
         if check.scans(self.participant.len() * 4 + self.coordinator.len()) {
             let id = |member| Some(self.agenda.get(member)?.message()?.0);
             self.participant

@@ -45,8 +45,8 @@ macro_rules! routed {
 }
 
 mod admission;
+mod arrivals;
 mod backlog;
-mod booking;
 mod commits;
 mod context;
 mod crashes;
@@ -63,11 +63,8 @@ mod link_share;
 mod lives;
 mod log;
 mod owed;
-mod pacing;
-mod quotas;
 mod redo;
 mod rules;
-mod safety;
 mod schedule;
 mod sending;
 mod sets;
@@ -83,6 +80,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 use self::{
+    admission::Admission,
     backlog::Backlog,
     commits::{AfterCommit, Receipts},
     crashes::Crashes,
@@ -90,7 +88,6 @@ use self::{
     group::{Coordinator, Participant, wide_sends::Settled},
     lives::Lives,
     owed::Owed,
-    pacing::Pacing,
     rules::RuleGate,
     schedule as agenda,
     schedule::{Costs, Schedule},
@@ -125,7 +122,7 @@ pub(crate) struct Leader {
     outbound: Outbound,
     agenda: Schedule,
     unresumed: Backlog,
-    pacing: Pacing,
+    admission: Admission,
     costs: Costs,
     crashes: Crashes,
     actors: FxHashMap<u32, Occupancy>,
@@ -139,12 +136,8 @@ pub(crate) struct Leader {
     pressed_at: Instant,
     /// Ordinary turns should start without waiting for the tick.
     eager: bool,
-    /// A batch has come back since the last step.
-    returned: bool,
     /// A bounded slice of work was cut short.
     unfinished: bool,
-    /// Since when every step has left arrivals waiting.
-    behind_since: Option<Instant>,
     staging: Staging,
     receipts: Receipts,
     participant: Participant,
@@ -181,7 +174,7 @@ impl Leader {
             outbound: Outbound::new(Party::Shard(shard), Some(leadership), timeline),
             agenda: Schedule::new(1),
             unresumed: Backlog::default(),
-            pacing: Pacing::default(),
+            admission: Admission::default(),
             costs: Costs::default(),
             crashes: Crashes::default(),
             actors: FxHashMap::default(),
@@ -192,9 +185,7 @@ impl Leader {
 
             pressed_at: Instant::LONG_AGO,
             eager: true,
-            returned: false,
             unfinished: false,
-            behind_since: None,
             staging: Staging::default(),
             receipts: Receipts::new(shard, leadership),
             participant: Participant::new(shard, leadership.term),
@@ -213,6 +204,11 @@ impl Leader {
     pub(crate) fn reroute(&mut self, step: Step, shard: ShardId) {
         self.outbound.reroute(step, shard);
         self.participant.reroute(shard);
+    }
+
+    /// How many bytes of pieces may be in flight, if it has logged any lately.
+    pub(crate) fn piece_window(&self, now: Instant) -> Option<usize> {
+        self.staging.piece_window(now)
     }
 
     pub(crate) fn has_arrivals(&self) -> bool {
@@ -257,7 +253,9 @@ impl Leading<'_> {
             self.leader.intake.prefetch(submit.stream.at_receiver());
         }
         match frame {
-            Frame::Submit(submit) if self.may_pass_timeless(&submit) => self.handle_submit(submit),
+            Frame::Submit(submit) if self.may_pass_timeless(&submit) => {
+                routed!(self, cx => admission::offer(cx, &mut self.leader.intake, submit))
+            }
             Frame::WhenSent { stream, range } => self.leader.outbound.tell_send_times(
                 &mut self.host.net,
                 &self.leader.timeline,
@@ -319,7 +317,6 @@ impl Leading<'_> {
         self.watch_jobs();
         self.resume_backlog();
         self.admit_arrivals();
-        self.leader.returned = false;
         self.work_across();
         self.tend_groups();
         self.dispatch();
@@ -464,10 +461,6 @@ impl Leading<'_> {
 
     pub(crate) fn seal(&mut self) {
         self.with_log(|_, log, _| log.seal());
-    }
-
-    fn uncommitted_share(&self) -> usize {
-        self.tail.uncommitted_share(self.replica)
     }
 
     fn uncommitted_bytes(&self) -> usize {

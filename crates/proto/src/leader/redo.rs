@@ -28,6 +28,6 @@ impl Leading<'_> {
             && group_of_item(item).is_none()
             && !item.is_long()
             && actor.suspect_turns[Part::Body as usize] == 0
-            && !self.is_fenced(id, &inbound.message)
+            && !super::admission::stops::is_fenced(self.state, id, &inbound.message)
     }
 }

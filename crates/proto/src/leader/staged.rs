@@ -3,19 +3,21 @@
 //! Turns and arriving messages each have a queue. A turn holds its actor, its sends and its reports until it is
 //! whole, so it does not queue behind the megabytes that others send to the shard.
 //!
-//! Nobody knows that a turn is large until it has run, so nothing was reserved for logging it. But it does not count
-//! until it is whole. If a message that its actor has accepted runs out of time first, the turn is undone and runs
-//! again afterwards. Until then the actor promises nothing more that is urgent, so the turn does get its time.
+//! A turn that declares its bytes, or usually has that many, is planned with the time to log them. For any other,
+//! nothing was reserved. But it does not count until it is whole. If a message that its actor has accepted runs out of
+//! time first, the turn is undone and runs again afterwards. Until then the actor promises nothing more that is
+//! urgent, so the turn does get its time.
 
 use std::{collections::VecDeque, sync::Arc};
 
 use super::{
-    Leader, Leading,
-    schedule::Awaited,
-    waits::{DELAY_USUAL, STAGING_TAKES},
+    LogWriter,
+    admission::claims::{DELAY_USUAL, STAGING_TAKES},
+    context::Context,
+    schedule::{Awaited, Schedule},
 };
 use crate::{
-    Instant, Lane, Part, Peer, Priority, Span, codec,
+    Instant, Lane, Part, Peer, Priority, Span, UpperTime, codec,
     net::download::widened,
     state::{FragmentQueue, Op},
     stream::{Inbound, MessageId, StreamKey},
@@ -44,6 +46,7 @@ pub(super) struct HeldActor {
     pub slot: u32,
     pub items: Vec<u64>,
     pub round: Option<u32>,
+    pub since: UpperTime,
 }
 
 #[derive(Debug, Default)]
@@ -55,6 +58,20 @@ pub(super) struct Staging {
     put_off: Vec<(u32, u64)>,
     /// When the last piece was logged, and how many bytes could be in flight then.
     last_piece: Option<(Instant, usize)>,
+}
+
+/// A change whose last piece has been logged. It counts only if the log is told to assemble it.
+pub(super) enum Whole {
+    Turns(Vec<Op>, HeldActor),
+    /// Or one whose deadline has passed.
+    Arrival(Arrived),
+}
+
+pub(super) struct Arrived {
+    pub id: MessageId,
+    pub inbound: Arc<Inbound>,
+    pub ops: Vec<Op>,
+    pub has_pieces: bool,
 }
 
 impl<T> Staged<T> {
@@ -123,127 +140,101 @@ impl Staging {
             (None, arrival) => arrival.map(|_| FragmentQueue::Arrival),
         }
     }
-}
 
-impl Leader {
     /// How many bytes of pieces may be in flight, if it has logged any lately.
-    pub(crate) fn piece_window(&self, now: Instant) -> Option<usize> {
-        self.staging.last_piece.filter(|&(at, _)| now - at < PIECES_LINGER).map(|(_, window)| window)
+    pub(super) fn piece_window(&self, now: Instant) -> Option<usize> {
+        self.last_piece.filter(|&(at, _)| now - at < PIECES_LINGER).map(|(_, window)| window)
     }
-}
 
-impl Leading<'_> {
-    /// Logs the next pieces of staged changes, as fast as they commit.
-    pub(super) fn feed_staged(&mut self) {
-        let schedule = &self.leader.agenda;
-        self.leader.staging.put_off.retain(|&(_, item)| schedule.get(item).is_some());
+    #[inline]
+    pub(super) fn has_work(&self) -> bool {
+        !self.is_idle() || !self.arrivals.is_empty()
+    }
+
+    /// Logs the next pieces, as fast as they commit, until some change is whole.
+    pub(super) fn feed(&mut self, cx: &mut Context<'_>, schedule: &Schedule) -> Option<Whole> {
+        self.put_off.retain(|&(_, item)| schedule.get(item).is_some());
+        let (queue, net) = (self.next_queue()?, &cx.host.net);
+        cx.log.seal_by(net.step.at_once(Lane::Prompt));
+        let widths = cx.log.replica().others().filter_map(|node| net.width(Peer::Node(node)));
+        let window = widened(IN_FLIGHT_BYTES, widths.min());
         for _ in 0..PIECES_PER_STEP {
-            let Some(queue) = self.leader.staging.next_queue() else { return };
-            self.seal_by(self.host.net.step.at_once(Lane::Prompt));
-            let widths = self.replica.others().filter_map(|node| self.host.net.width(Peer::Node(node)));
-            let window = widened(IN_FLIGHT_BYTES, widths.min());
-            if self.uncommitted_share() >= 50 || self.uncommitted_bytes() >= window {
-                return;
+            if cx.log.uncommitted_share() >= 50 || cx.log.uncommitted_bytes() >= window {
+                return None;
             }
-            let (staging, now) = (&mut self.leader.staging, self.now.upper);
-            staging.last_piece = Some((self.host.net.now(), window));
+            self.last_piece = Some((net.now(), window));
             let piece = match queue {
-                FragmentQueue::Arrival if staging.arrivals[0].holds.1.message.expires() <= now => None,
-                FragmentQueue::Arrival => staging.arrivals[0].next_piece(queue),
-                _ => staging.turns[0].next_piece(queue),
+                FragmentQueue::Arrival if self.arrivals[0].holds.1.message.expires() <= cx.now.upper => None,
+                FragmentQueue::Arrival => self.arrivals[0].next_piece(queue),
+                _ => self.turns[0].next_piece(queue),
             };
-            match (piece, queue) {
-                (Some(piece), _) => self.record(piece),
-                (None, FragmentQueue::Arrival) => self.finish_arrival(),
-                (None, _) => self.finish_turns(),
-            }
+            let Some(piece) = piece else {
+                cx.urgency.again();
+                return self.take_first(queue);
+            };
+            cx.log.record(piece);
+            cx.log.seal_by(net.step.at_once(Lane::Prompt));
         }
-        self.leader.unfinished = true;
+        cx.urgency.again();
+        None
+    }
+
+    fn take_first(&mut self, queue: FragmentQueue) -> Option<Whole> {
+        if queue != FragmentQueue::Arrival {
+            return self.turns.pop_front().map(|staged| Whole::Turns(staged.ops, staged.holds));
+        }
+        let Staged { ops, logged, holds: (id, inbound), .. } = self.arrivals.pop_front()?;
+        Some(Whole::Arrival(Arrived { id, inbound, ops, has_pieces: logged > 0 }))
     }
 
     /// Begins to log an actor's turns. What waits for the actor is looked at again, as it may not have that long.
-    pub(super) fn stage_turns(&mut self, ops: Vec<Op>, actor: HeldActor) {
-        self.leader.eager |= self.leader.agenda.open_line(Awaited::Actor(actor.slot));
-        self.leader.staging.turns.push_back(Staged::new(ops, actor));
+    /// True if there is any.
+    pub(super) fn add_turns(&mut self, schedule: &mut Schedule, ops: Vec<Op>, actor: HeldActor) -> bool {
+        let has_waiting = schedule.open_line(Awaited::Actor(actor.slot));
+        self.turns.push_back(Staged::new(ops, actor));
+        has_waiting
     }
 
-    /// Frees the actor of an accepted message from a turn that is being logged, at the last moment for that.
-    pub(super) fn make_way_from_staged(&mut self, number: u64) {
-        let (schedule, now) = (&self.leader.agenda, self.now.upper);
-        let Some(item) = schedule.get(number).filter(|item| item.part == Part::Body) else { return };
-        let Some((_, inbound)) = item.message().filter(|(_, it)| it.is_promised()) else { return };
-        let Some(at) = self.leader.staging.turns.iter().position(|it| it.holds.slot == item.slot) else {
-            return;
-        };
-        let Staged { holds, logged, .. } = &self.leader.staging.turns[at];
+    /// Undoes the turns that keep an accepted message from its actor, at the last moment for that. Gives that actor.
+    pub(super) fn give_way(
+        &mut self,
+        cx: &mut Context<'_>,
+        schedule: &mut Schedule,
+        number: u64,
+    ) -> Option<HeldActor> {
+        let item = schedule.get(number).filter(|item| item.part == Part::Body)?;
+        let (_, inbound) = item.message().filter(|(_, it)| it.is_promised())?;
+        let at = self.turns.iter().position(|it| it.holds.slot == item.slot)?;
         let can_wait = |&turn: &u64| {
             let deadline = schedule.get(turn).and_then(|turn| Some(turn.work.seen()?.1.expires()));
             deadline.is_none_or(|deadline| deadline > item.due + STAGING_TAKES)
         };
+        let holds = &self.turns[at].holds;
         if holds.round.is_some() || item.previous.is_some() || !holds.items.iter().all(can_wait) {
-            return;
+            return None;
         }
         let window = inbound.message.deadline - inbound.message.release;
-        let last_moment =
-            item.due - DELAY_USUAL - schedule.backlog_at_most(item.slot).min(window / 2).max(item.takes());
-        if now < last_moment {
-            return self.leader.agenda.set_alarm(number, self.leader.timeline.when_upper(last_moment), true);
+        let backlog = schedule.backlog_at_most(item.slot).min(window / 2).max(item.takes());
+        let (last_moment, again) = (item.due - DELAY_USUAL - backlog, cx.timeline.when_upper(item.due));
+        if cx.now.upper < last_moment {
+            schedule.set_alarm(number, cx.timeline.when_upper(last_moment), true);
+            return None;
         }
-        let (has_begun, again) =
-            (*logged > 0, self.leader.timeline.when_upper(item.due).max(self.host.net.now()));
-        let Some(Staged { holds: HeldActor { slot, items, .. }, .. }) = self.leader.staging.turns.remove(at)
-        else {
-            return;
-        };
-        if has_begun {
-            self.drop_pieces();
+        let Staged { holds, logged, .. } = self.turns.remove(at)?;
+        if logged > 0 {
+            self.drop_pieces(&mut cx.log);
         }
-        for item in items {
-            self.leader.agenda.put_off(now, item, again);
-            self.leader.staging.put_off.push((slot, item));
+        for &item in &holds.items {
+            schedule.put_off(cx.now.upper, item, again.max(cx.host.net.now()));
+            self.put_off.push((holds.slot, item));
         }
-        self.occupancy(slot).live[Part::Body as usize] = None;
-        self.vacate(slot, Part::Body);
-    }
-
-    /// Logging took time in which nothing was reserved for it, so it is judged again.
-    fn finish_arrival(&mut self) {
-        let Some(Staged { ops, logged, holds: (id, inbound), .. }) = self.leader.staging.arrivals.pop_front()
-        else {
-            return;
-        };
-        self.leader.unfinished = true;
-        self.make_room(Op::OVERHEAD);
-        match self.reserve_again(id, &inbound) {
-            Ok(()) => self.log(Op::Assemble { queue: FragmentQueue::Arrival, whole: Some(ops) }),
-            Err(reason) => {
-                if logged > 0 {
-                    self.drop_pieces();
-                }
-                self.refuse(id, &inbound.message, reason);
-            }
-        }
-    }
-
-    fn finish_turns(&mut self) {
-        let Some(Staged { ops, holds, .. }) = self.leader.staging.turns.pop_front() else { return };
-        let HeldActor { slot, items, round } = holds;
-        self.leader.unfinished = true;
-        if items.iter().all(|&item| self.leader.agenda.get(item).is_some() && self.round_of(item) == round) {
-            let assemble = Op::Assemble { queue: FragmentQueue::Turns, whole: Some(ops) };
-            self.log_deliveries(vec![assemble], if round.is_none() { &items } else { &[] });
-        } else {
-            self.drop_pieces();
-        }
-        self.put_back_running(&items);
-        self.vacate(slot, Part::Body);
+        Some(holds)
     }
 
     /// Both queues go, so the other starts again.
-    fn drop_pieces(&mut self) {
-        self.record(Op::Begin);
-        let staging = &mut self.leader.staging;
-        staging.turns.iter_mut().for_each(|staged| staged.logged = 0);
-        staging.arrivals.iter_mut().for_each(|staged| staged.logged = 0);
+    pub(super) fn drop_pieces(&mut self, log: &mut LogWriter<'_>) {
+        log.record(Op::Begin);
+        self.turns.iter_mut().for_each(|staged| staged.logged = 0);
+        self.arrivals.iter_mut().for_each(|staged| staged.logged = 0);
     }
 }

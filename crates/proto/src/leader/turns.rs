@@ -8,7 +8,7 @@ use super::{
     owed::Again,
     schedule::{Costs, Item, Work},
     staged::HeldActor,
-    workers::Running,
+    workers::{Class, Running},
 };
 use crate::{
     Address, Instant, Part, Reason,
@@ -17,7 +17,7 @@ use crate::{
     job::{Batch, BatchActor, PlannedTurn, TurnEnd},
     program::Effect,
     rules::Gate,
-    state::{Author, Life, Op, Provisional},
+    state::{Author, FragmentQueue, Life, Op, Provisional},
     stream::{Message, MessageId, Status, StreamKey},
 };
 
@@ -90,7 +90,7 @@ impl Leading<'_> {
         };
         let job = self.leader.jobs.remove(at);
 
-        self.host.net.strain.observe_turns(batch.turns.len());
+        self.host.net.load.observe_turns(batch.turns.len());
         self.prefetch_batch(&batch);
         let redos = batch.turns.split_off(batch.turns.len() - batch.redone.len());
         batch.turns.sort_by_cached_key(|turn| turn.batch_actor as u32);
@@ -114,6 +114,8 @@ impl Leading<'_> {
                     self.add_redo(&job, &mut batch.actors[redo.batch_actor], redo, &batch.effects, &mut unit)
                 })
             {
+                let actor_type = batch.actors[turns[0].batch_actor].actor_type;
+                self.leader.costs.observe_bytes(actor_type, turns, unit.bytes());
                 changes.add(&mut unit, batch.turns.len(), bundle_bytes);
             }
         }
@@ -131,7 +133,13 @@ impl Leading<'_> {
             ops.into_iter().chain(decisions(delivered)).for_each(|op| self.log(op));
         }
         staged.iter().flat_map(|unit| &unit.items).for_each(|&item| self.leader.agenda.await_log(item));
+        let sends = batch.effects.iter().filter(|effect| matches!(effect, Effect::Send { .. })).count();
+        self.leader.agenda.expect_reports(sends);
         self.leader.agenda.release(job.number);
+        let began = self.leader.timeline.at(job.started).upper;
+        if job.class == Class::Long {
+            self.note_held(job.slots[0], began);
+        }
         let mut done = job.items;
         done.retain(|item| !staged.iter().any(|unit| unit.items.contains(item)));
         self.put_back_running(&done);
@@ -139,7 +147,11 @@ impl Leading<'_> {
             self.vacate(slot, batch.part);
         }
         for Unit { slot, items, ops, round, .. } in staged {
-            self.stage_turns(ops, HeldActor { slot, items, round });
+            self.leader.eager |= self.leader.staging.add_turns(
+                &mut self.leader.agenda,
+                ops,
+                HeldActor { slot, items, round, since: self.now.upper },
+            );
         }
         if batch.part == Part::Body {
             self.with_log(|leader, log, host| {
@@ -149,6 +161,29 @@ impl Leading<'_> {
                     log.seal_before_next_batch();
                 }
             });
+        }
+    }
+
+    /// Its turns' last piece has been logged.
+    pub(super) fn finish_turns(&mut self, ops: Vec<Op>, HeldActor { slot, items, round, since }: HeldActor) {
+        self.note_held(slot, since);
+        if items.iter().all(|&item| self.leader.agenda.get(item).is_some() && self.round_of(item) == round) {
+            let assemble = Op::Assemble { queue: FragmentQueue::Turns, whole: Some(ops) };
+            self.log_deliveries(vec![assemble], if round.is_none() { &items } else { &[] });
+        } else {
+            routed!(self, cx => self.leader.staging.drop_pieces(&mut cx.log));
+        }
+        self.put_back_running(&items);
+        self.vacate(slot, Part::Body);
+    }
+
+    /// Frees the actor of an accepted message from a turn that is being logged, if that can wait no longer.
+    pub(super) fn make_way_from_staged(&mut self, number: u64) {
+        let undone = routed!(self, cx => self.leader.staging.give_way(cx, &mut self.leader.agenda, number));
+        if let Some(HeldActor { slot, since, .. }) = undone {
+            self.note_held(slot, since);
+            self.occupancy(slot).live[Part::Body as usize] = None;
+            self.vacate(slot, Part::Body);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Forgets what can no longer matter.
 
-use super::{Leading, quotas::Usage};
+use super::Leading;
 use crate::{
     Instant, Span,
     state::{Op, Window},
@@ -18,7 +18,6 @@ const OUTBOXES_SLICE: usize = 4096;
 pub(super) struct Upkeep {
     sweep_at: Option<Instant>,
     fade_at: Instant,
-    pub usage: Option<Usage>,
 }
 
 impl Leading<'_> {
@@ -31,11 +30,11 @@ impl Leading<'_> {
         }
         let next = *self.leader.upkeep.sweep_at.get_or_insert(now + SWEEP_SOON);
         if next <= now {
-            let excess = self.excess_outcomes();
+            let excess = routed!(self, cx => self.leader.admission.excess_outcomes(cx));
             let is_done = self.forget_clients(excess);
             self.ask_for_floors();
             self.sweep();
-            let is_pressed = self.excess_outcomes() > 0;
+            let is_pressed = routed!(self, cx => self.leader.admission.excess_outcomes(cx)) > 0;
             let wait = match (is_done, is_pressed) {
                 (false, _) => SWEEP_SOON / 10,
                 (true, true) => SWEEP_SOON,
@@ -64,7 +63,7 @@ impl Leading<'_> {
         ops.into_iter().for_each(|op| self.record(op));
         self.sweep_guards();
         self.leader.rules.forget_ended(&self.leader.agenda);
-        self.leader.upkeep.usage = None;
+        self.leader.admission.count_afresh();
         self.leader.intake.forget_silent(now - settle_within, |stream| self.state.inbox.contains_key(stream));
         self.leader.agenda.tidy(self.now.upper);
         self.leader.participant.tidy(self.now.upper);

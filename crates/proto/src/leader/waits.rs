@@ -4,22 +4,8 @@
 //! called accepted, and is refused if its turn does not come. So is one with so little time left that an everyday
 //! delay would make it miss.
 
-use super::{
-    Leading,
-    admission::VERDICT_WAIT,
-    schedule::{Item, WAKE_UP},
-};
-use crate::{
-    Reason, Span,
-    stream::{Message, Status},
-};
-
-/// What a worker's wake-up or one long step of the node may take on a calm machine, and the most that is
-/// allowed for on a busy one.
-pub(super) const DELAY_USUAL: Span = Span::millis(5);
-const DELAY_MAX: Span = Span::millis(20);
-/// What it may take to log an actor's last turn in pieces.
-pub(super) const STAGING_TAKES: Span = Span::millis(200);
+use super::{Leading, admission::claims::too_short, schedule::Item};
+use crate::{Reason, stream::Status};
 
 impl Item {
     fn holding_rule(&self) -> Option<&Reason> {
@@ -28,25 +14,6 @@ impl Item {
 }
 
 impl Leading<'_> {
-    /// Whether it would fit only if nothing at all were delayed.
-    pub(super) fn is_close_call(&self, message: &Message) -> bool {
-        let (left, net) = (message.expires() - self.opens(message), &self.host.net);
-        if left >= DELAY_MAX && self.leader.staging.is_idle() {
-            return false;
-        }
-        // A held message has been logged by its release, and then needs only a worker.
-        let usual = if message.opens() > self.now.lower { WAKE_UP * 5 / 4 } else { DELAY_USUAL };
-        let may_be_delayed = left < DELAY_MAX && left < usual + net.lag() + net.unease()
-            || left < STAGING_TAKES && self.leader.staging.wants_actor(message.target);
-        may_be_delayed && message.group.is_none()
-    }
-
-    /// The refusal of a message that was promised nothing.
-    pub(super) fn too_short(&self, message: &Message) -> Reason {
-        let over = self.now.upper + VERDICT_WAIT;
-        Reason::DeadlineTooShort { shortest: (over - message.sent.upper).rounded_up() }
-    }
-
     /// Ends a message whose deadline has passed.
     pub(super) fn expire(&mut self, number: u64) {
         let Some(item) = self.leader.agenda.get(number) else { return };
@@ -71,7 +38,7 @@ impl Leading<'_> {
             return Status::missed(Reason::Constraint { rule: rule.clone(), waited_for });
         }
         match item.message().filter(|(_, inbound)| inbound.waitlisted && inbound.message.group.is_none()) {
-            Some((_, inbound)) => Status::refused(self.too_short(&inbound.message)),
+            Some((_, inbound)) => Status::refused(too_short(self.view(), &inbound.message)),
             None => Status::missed(Reason::Expired),
         }
     }

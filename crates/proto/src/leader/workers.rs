@@ -220,7 +220,6 @@ impl Leading<'_> {
             self.unpark(slot);
         }
         if part == Part::Body {
-            self.leader.returned = true;
             self.leader.eager |= self.leader.agenda.open_line(Awaited::Actor(slot));
         }
     }

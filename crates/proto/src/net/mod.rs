@@ -37,11 +37,10 @@ use self::{
 };
 pub(crate) use self::{
     send_by::{SendBy, Step},
-    strain::Affordable,
     window::Rank,
 };
 use crate::{
-    Cluster, Instant, Lane, NodeId, Peer, Priority, ShardId, Span, Term, Transmit, cache::fetch,
+    Cluster, Instant, Lane, NodeId, Peer, Priority, ShardId, Span, Term, Transmit, cache::fetch, load::Load,
     replication::Seats, state::DirectMap, stream::Party,
 };
 
@@ -71,7 +70,8 @@ pub(crate) struct Net {
     /// When lazy frames last left.
     pub flushed_at: Instant,
     next_tick: Instant,
-    pub strain: Strain,
+    strain: Strain,
+    pub load: Load,
     pub window: Window,
     pub halts: Halts,
     hiccups: Hiccups,
@@ -116,6 +116,7 @@ impl Net {
             flushed_at: now,
             next_tick: now,
             strain: Strain::default(),
+            load: Load::default(),
             window: Window::new(now, cluster.settings.tick),
             halts: Halts::default(),
             hiccups: Hiccups::default(),
@@ -161,7 +162,8 @@ impl Net {
 
             self.strain.observe_tick(now - self.next_tick, self.step.tick);
             self.hiccups.fade(now - self.next_tick + self.step.tick);
-            self.step.strained = self.strain.is_high(self.step.tick) || self.window.overrun() > Span::ZERO;
+            self.load.observe_tick(now - self.next_tick);
+            self.step.strained = self.load.is_waiting() || self.window.overrun() > Span::ZERO;
             let share = if self.step.strained { 4 } else { 1 };
             self.retries_left = (self.retries_left + RETRIES_PER_TICK / share).min(RETRIES_SAVED_MAX / share);
             // Keeping the phase keeps nodes that were paused together from ticking together.

@@ -7,8 +7,10 @@ use smallvec::SmallVec;
 
 use crate::{Instant, Priority, Span};
 
-/// How long a refusal holds a sender back.
+/// How long a refusal holds back bulk.
 pub(super) const THROTTLE_LASTS: Span = Span::millis(300);
+/// Its receiver keeps lower priorities out for 100 ms, and a higher one must not be refused here for longer.
+const LASTS_ABOVE_BULK: Span = Span::millis(70);
 /// By priority, a window that is never too much. One refusal must not cost a modest stream many more.
 const WINDOW_MIN: [u64; 4] = [32, 32, 16, 1];
 
@@ -42,6 +44,7 @@ pub(super) struct Throttle {
     window: u64,
     window_min: u64,
     refused_at: Instant,
+    lasts: Span,
     /// Refusals of messages below this have already narrowed the window.
     recovering_until: u64,
     /// The end of the stream once all that was let through has joined it.
@@ -61,6 +64,7 @@ impl Throttle {
             window: (open.end - open.start) / 2 + 1,
             window_min: WINDOW_MIN[priority as usize],
             refused_at: now,
+            lasts: if priority == Priority::Bulk { THROTTLE_LASTS } else { LASTS_ABOVE_BULK },
             recovering_until: open.end,
             granted_until: 0,
             latest: FxHashMap::default(),
@@ -68,7 +72,7 @@ impl Throttle {
     }
 
     pub(super) fn is_over(&self, now: Instant) -> bool {
-        now - self.refused_at >= THROTTLE_LASTS
+        now - self.refused_at >= self.lasts
     }
 
     pub(super) fn room(&self, open: Open) -> u64 {

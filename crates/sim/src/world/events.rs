@@ -117,6 +117,9 @@ impl World {
 
     fn deliver(&mut self, index: usize, lane: Lane, input: Input) {
         let Some(process) = &mut self.machines[index].process else { return };
+        if lane == Lane::Safety && matches!(input, Input::Packet(_)) {
+            process.io.raised_at = Some(self.now);
+        }
         process.inbox.push(self.now, lane, input);
         let wait = if lane == Lane::Lazy { self.cluster().settings.tick } else { self.wake_latency() };
         self.wake_by(index, self.now + wait);

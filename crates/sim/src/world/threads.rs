@@ -14,7 +14,7 @@ use super::{
 use crate::{
     NEVER,
     network::datagrams,
-    process::{Core, Input},
+    process::{Core, Input, Machine},
     processor::{Host, Processors, Runnable, SLICE, cost},
     up_to,
 };
@@ -22,6 +22,8 @@ use crate::{
 const READ_SLICE: Span = Span::micros(700);
 /// Waits for a core are added up over this long.
 const STALL_PERIOD: Span = Span::millis(100);
+const IDLE_PERIOD: Span = Span::millis(100);
+const RAISED_FOR: Span = Span::millis(3);
 
 pub(super) enum Thread {
     /// Of this machine, in the run with this count.
@@ -29,6 +31,17 @@ pub(super) enum Thread {
     Worker(usize, u32, Box<Job>),
     /// It only takes time: a busy loop, or the rest of a job.
     Spin(Span),
+}
+
+impl Thread {
+    fn is_raised(&self, machines: &[Machine], now: Span) -> bool {
+        let Self::Io(index, _) = *self else { return false };
+        machines[index]
+            .process
+            .as_ref()
+            .and_then(|it| it.io.raised_at)
+            .is_some_and(|at| now - at < RAISED_FOR)
+    }
 }
 
 /// A thread's stay on a core.
@@ -63,6 +76,10 @@ pub(crate) struct IoThread {
     /// How long it has slept, and waited for a core, and since when.
     slept: (Span, Span),
     waited: (Span, Span),
+    /// Its host's idle time, when it last looked.
+    idle: (Span, Span),
+    /// When a safety packet last came.
+    pub(crate) raised_at: Option<Span>,
     /// What its present step will have done when it ends.
     outputs: Vec<Output>,
     errands: Vec<Job>,
@@ -102,7 +119,11 @@ impl World {
     }
 
     fn dispatch(&mut self, host: usize) {
-        while let Some(runnable) = self.hosts[host].dispatch() {
+        self.hosts[host].idle(self.now);
+        let (real_time, now) = (self.processors().real_time, self.now);
+        while let Some(runnable) =
+            self.hosts[host].dispatch(|it| real_time && it.is_raised(&self.machines, now))
+        {
             self.go_on(Stay { host, runnable, began: self.now });
         }
     }
@@ -173,9 +194,13 @@ impl World {
             Thread::Spin(left) => left > Span::ZERO,
             Thread::Worker(..) => unreachable!("a job that has begun only takes time"),
         };
-        if has_more && self.now - stay.began < SLICE {
+        let is_raised =
+            |thread: &Thread| self.processors().real_time && thread.is_raised(&self.machines, self.now);
+        let gives_way = !is_raised(&stay.runnable.thread) && self.hosts[stay.host].has_waiting(is_raised);
+        if has_more && self.now - stay.began < SLICE && !gives_way {
             return self.go_on(stay);
         }
+        self.hosts[stay.host].idle(self.now);
         self.hosts[stay.host].release();
         if has_more {
             self.hosts[stay.host].enqueue(stay.runnable.thread, stay.runnable.ran);
@@ -248,6 +273,8 @@ impl World {
 
     fn tell_of_sleep(&mut self, index: usize) {
         let (time, tick) = (self.now, self.cluster().settings.tick);
+        let (host, cores) = (self.host_of(index), self.processors().cores);
+        let idle = self.hosts[host].idle(time);
         let process = self.process(index);
         let io = &mut process.io;
         let slept = std::mem::take(&mut io.left.1);
@@ -261,6 +288,10 @@ impl World {
         if time - io.slept.1 >= tick * 2 {
             let (slept, since) = std::mem::replace(&mut io.slept, (Span::ZERO, time));
             node.handle_rest(slept, time - since);
+        }
+        if time - io.idle.1 >= IDLE_PERIOD {
+            let (before, since) = std::mem::replace(&mut io.idle, (idle, time));
+            node.handle_idle(idle - before, time - since, cores);
         }
     }
 

@@ -13,8 +13,12 @@ fn in_lossy_lab(test: impl Fn(&mut Lab)) {
 
 /// A carrier sends a letter of this size that will be refused. Gives the trigger and the letter.
 fn send_doomed(lab: &mut Lab, from: ActorId, bytes: usize) -> (Letter, Letter) {
+    send_doomed_within(lab, from, bytes, 20)
+}
+
+fn send_doomed_within(lab: &mut Lab, from: ActorId, bytes: usize, deadline_ms: i64) -> (Letter, Letter) {
     let (trigger, doomed) = (lab.note(from), lab.letter(Address::Actor(carrier(3, SLOTS)), Kind(20), bytes));
-    lab.relay(&trigger, &doomed, control(20));
+    lab.relay(&trigger, &doomed, control(deadline_ms));
     lab.send(&trigger, control(2_000));
     (trigger, doomed)
 }
@@ -77,7 +81,9 @@ fn nodes_that_are_short_of_processor_time_still_commit_and_report_large_turns() 
         Lab::new(seed, |setup| setup.hardware.wake_latency = ms(3)).run(|lab| {
             let loss = Conditions { loss: 0.1, ..Conditions::PERFECT };
             let lossy = lab.impair(Ends::all(), Ends::all(), false, loss);
-            let sends: Vec<_> = (0..8).map(|_| send_doomed(lab, carrier(0, 0), 250_000)).collect();
+            // With less time they would be refused in their turns, and never be logged.
+            let sends: Vec<_> =
+                (0..8).map(|_| send_doomed_within(lab, carrier(0, 0), 250_000, 900)).collect();
             lab.run_for(Span::secs(3));
             // Only so that the history can be read.
             lab.heal(lossy);

@@ -27,6 +27,7 @@ mod reports;
 mod restarts;
 mod restore;
 mod safety;
+mod schedule;
 mod seats;
 mod takeover;
 mod time;

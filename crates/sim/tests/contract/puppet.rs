@@ -20,6 +20,10 @@ pub(crate) const RESUME: Kind = Kind(5_002);
 pub(crate) const UNKNOWN: Kind = Kind(2);
 /// Leaves no trace, so that there can be many.
 pub(crate) const QUIET: Kind = Kind(19);
+/// Likewise, and a whole batch of them is brief.
+pub(crate) const TINY: Kind = Kind(5_003);
+/// Declares that it writes and sends 4 MB.
+pub(crate) const WRITES_MEGABYTES: Kind = Kind(23);
 /// Answered with the actor's [`History`].
 pub(crate) const QUERY: Kind = Kind(5_001);
 
@@ -87,8 +91,13 @@ impl Program for Puppets {
             STOP | RESUME => {
                 (actor_type == CARRIER).then_some(HandlerSpec { part: Part::Latch, budget: Span::micros(20) })
             }
+            TINY => Some(HandlerSpec { part: Part::Body, budget: Span::micros(1) }),
             Kind(micros) => Some(HandlerSpec { part: Part::Body, budget: Span::micros(micros.into()) }),
         }
+    }
+
+    fn byte_budget(&self, _: ActorType, kind: Kind) -> usize {
+        if kind == WRITES_MEGABYTES { 4_100_000 } else { BYTE_BUDGET_DEFAULT }
     }
 
     fn field(&self, _: Kind, _: &str, _: &[u8]) -> Option<String> {
@@ -126,7 +135,7 @@ impl Live for Puppet {
                 self.answer(from, turn);
                 return Ok(());
             }
-            Input::Message { kind: QUIET, .. } => return Ok(()),
+            Input::Message { kind: QUIET | TINY, .. } => return Ok(()),
             Input::Start => (Cause::Start, 0),
             Input::Message { payload, .. } => (Cause::Message(note_of(payload)), payload.len()),
             Input::Timer { payload, .. } => (Cause::Timer(note_of(payload)), payload.len()),

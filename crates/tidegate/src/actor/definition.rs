@@ -98,7 +98,7 @@ impl<A: Actor> ActorDef<A> {
     {
         self.body_handlers
             .push((Kind(name_hash(name)), |actor, payload, cx| actor.handle(cx.open(payload)?, cx)));
-        self.list::<M>(name, budget, false)
+        self.list::<M>(name, budget, A::BYTES, false)
     }
 
     /// Like [`handles_as`](Self::handles_as), for a safety message.
@@ -108,7 +108,7 @@ impl<A: Actor> ActorDef<A> {
     {
         let handler: LatchHandler<A> = |latch, payload, cx| A::handle(latch, cx.open(payload)?, cx);
         self.latch_handlers.push((Kind(name_hash(name)), handler));
-        self.list::<M>(name, budget, true)
+        self.list::<M>(name, budget, tidegate_proto::BYTE_BUDGET_DEFAULT, true)
     }
 
     /// Reads state that was saved as an `Old`, under an earlier [`Actor::VERSION`].
@@ -148,8 +148,8 @@ impl<A: Actor> ActorDef<A> {
         self
     }
 
-    fn list<M: Message>(mut self, name: &str, budget: Duration, safety: bool) -> Self {
-        self.handlers.push(HandlerInfo { kind: name.into(), safety, budget });
+    fn list<M: Message>(mut self, name: &str, budget: Duration, bytes: usize, safety: bool) -> Self {
+        self.handlers.push(HandlerInfo { kind: name.into(), safety, budget, bytes });
         self.kinds.push(KindInfo::of::<M>(name));
         self
     }

@@ -93,6 +93,10 @@ pub trait Handle<M: Message>: Actor {
     /// The time that a turn needs. Admission plans with this or the measured time, whichever is larger.
     const BUDGET: Duration;
 
+    /// The bytes that a turn changes in its state and sends. Admission plans the log's time with these or the measured
+    /// bytes, whichever are more. Over 40 KiB, the turn is a long one.
+    const BYTES: usize = tidegate_proto::BYTE_BUDGET_DEFAULT;
+
     /// One turn. Nobody sees anything of it until it is on two disks.
     fn handle(&mut self, message: M, cx: &mut Context<'_, Self>) -> Handled;
 }

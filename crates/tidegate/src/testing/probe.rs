@@ -65,6 +65,10 @@ impl Program for Probe {
         self.program.true_kind(kind, payload)
     }
 
+    fn byte_budget(&self, actor_type: ActorType, kind: Kind) -> usize {
+        self.program.byte_budget(actor_type, kind)
+    }
+
     fn field(&self, kind: Kind, field: &str, payload: &[u8]) -> Option<String> {
         self.program.field(kind, field, payload)
     }

@@ -116,13 +116,13 @@ fn conditions(link: Link) -> Conditions {
 }
 
 fn processors(asked: tidegate_scenario::Processors) -> Processors {
-    let tidegate_scenario::Processors { cores, shared, busy_loops, slowdown, spells } = asked;
+    let tidegate_scenario::Processors { cores, shared, busy_loops, slowdown, spells, real_time } = asked;
     let spells = spells.map(|it| Spells {
         every: it.every.into(),
         lasts: it.lasts.into(),
         late_by: it.late_by.into(),
     });
-    Processors { cores, shared, busy_loops, slowdown, spells }
+    Processors { cores, shared, busy_loops, slowdown, spells, real_time }
 }
 
 impl Stage {

@@ -7,7 +7,7 @@ use crate::{
     Job, Part, ShardId, Span, UpperTime,
     group::{GroupId, GroupMembership},
     leader::{
-        admission::VERDICT_WAIT,
+        admission::claims::VERDICT_WAIT,
         schedule::{Item, LONG_TURN, Queue, Schedule},
         staged::Staging,
         workers::Occupancy,

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::{ActorType, Kind, Part, Program, Span};
+use crate::{ActorType, BYTE_BUDGET_DEFAULT, Kind, Part, Program, Span, job::PlannedTurn};
 
 /// The runtime's own share of a turn on the worker.
 const OVERHEAD: Span = Span(400);
@@ -27,7 +27,11 @@ struct Handler {
 }
 
 #[derive(Debug, Default)]
-pub(in crate::leader) struct Costs(FxHashMap<(ActorType, Kind), Handler>);
+pub(in crate::leader) struct Costs {
+    handlers: FxHashMap<(ActorType, Kind), Handler>,
+    /// Some handler has been logging several times more than it declares.
+    watches_bytes: bool,
+}
 
 /// What it takes to serialize a state of this size, compare it with the last and keep it, once in each batch.
 pub(in crate::leader) fn saving(bytes: usize) -> Span {
@@ -46,7 +50,7 @@ impl Costs {
         actor_type: ActorType,
         kind: Kind,
     ) -> (Option<Part>, Cost) {
-        let known = self.0.get(&(actor_type, kind)).copied();
+        let known = self.handlers.get(&(actor_type, kind)).copied();
         let Handler { part, budget, measured, .. } =
             known.unwrap_or_else(|| self.meet(program, actor_type, kind));
         (
@@ -63,7 +67,7 @@ impl Costs {
         let handler = Handler { part: spec.map(|spec| spec.part), budget, measured: budget, seen: false };
         // Unknown kinds come from senders, who must not be able to fill this table.
         if spec.is_some() || kind == Self::OTHER {
-            self.0.insert((actor_type, kind), handler);
+            self.handlers.insert((actor_type, kind), handler);
         }
         handler
     }
@@ -76,19 +80,44 @@ impl Costs {
         kind: Kind,
         took: Span,
     ) -> Option<Span> {
-        let Handler { part, budget, measured, seen } = self.0.get_mut(&(actor_type, kind))?;
+        let Handler { part, budget, measured, seen } = self.handlers.get_mut(&(actor_type, kind))?;
         let limit = measured.time.max(budget.time) * 4 + Span::micros(5);
         measured.time += (took.min(limit) - measured.time) / 8;
         *seen = true;
         part.map(|_| budget.time)
     }
 
+    /// One actor's turns in a batch have logged this much. Large turns that are rare soon leave the estimate again.
+    #[inline]
+    pub(in crate::leader) fn observe_bytes(
+        &mut self,
+        actor_type: ActorType,
+        turns: &[PlannedTurn],
+        bytes: usize,
+    ) {
+        if bytes <= BYTE_BUDGET_DEFAULT * turns.len() && !self.watches_bytes {
+            return;
+        }
+        for turn in turns {
+            let kind = turn.cause.kind().unwrap_or(Self::OTHER);
+            let Some(Handler { budget, measured, .. }) = self.handlers.get_mut(&(actor_type, kind)) else {
+                continue;
+            };
+            let before = measured.bytes.max(budget.bytes) as usize;
+            measured.bytes =
+                ((before * 7 + (bytes / turns.len()).min(before * 64 + BYTE_BUDGET_DEFAULT)) / 8) as u32;
+            self.watches_bytes |= measured.bytes / 4 > budget.bytes;
+        }
+    }
+
     /// An estimate so high that everything is refused would never be measured again.
     pub(in crate::leader) fn fade(&mut self) {
-        for Handler { budget, measured, seen, .. } in self.0.values_mut() {
-            if measured.time > budget.time && !std::mem::take(seen) {
-                measured.time = measured.time * 3 / 4;
+        for Handler { budget, measured, seen, .. } in self.handlers.values_mut() {
+            if !std::mem::take(seen) {
+                *measured =
+                    Cost { time: budget.time.max(measured.time * 3 / 4), bytes: measured.bytes / 4 * 3 };
             }
         }
+        self.watches_bytes = self.handlers.values().any(|it| it.measured.bytes / 4 > it.budget.bytes);
     }
 }

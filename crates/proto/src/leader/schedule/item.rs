@@ -187,6 +187,11 @@ impl Item {
         Cost { time: self.cost, bytes: self.bytes }
     }
 
+    /// That its turn may log.
+    pub(in crate::leader) fn bytes(&self) -> u32 {
+        self.bytes
+    }
+
     /// A long turn runs alone, and if it can on a worker that the short ones do not need.
     pub(in crate::leader) fn is_long(&self) -> bool {
         self.place.is_long

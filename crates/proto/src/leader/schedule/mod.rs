@@ -22,7 +22,10 @@ mod slab;
 mod speed;
 mod worker;
 
-use std::collections::{BTreeSet, hash_map::Entry};
+use std::{
+    collections::{BTreeSet, hash_map::Entry},
+    sync::Arc,
+};
 
 use rustc_hash::FxHashMap;
 
@@ -42,7 +45,7 @@ use crate::{
     invariants::Check,
     net::Step,
     state::shrink,
-    stream::{Room, Share},
+    stream::{Inbound, MessageId, Room, Share},
 };
 
 /// A longer turn runs alone, beside the batches of short ones.
@@ -56,7 +59,7 @@ pub(super) const WAKE_UP: Span = Span(BATCH_MIN.0 + LONG_TURN.0);
 /// Messages are numbered by arrival; the schedule numbers other work from here.
 const INTERNAL: u64 = 1 << 63;
 /// Shares and speeds are brought up to date this often.
-const FADE_EVERY: Span = Span::millis(20);
+const FADE_EVERY: Span = Span::millis(8);
 
 /// A queue's first and last items.
 #[derive(Debug)]
@@ -219,10 +222,25 @@ impl Schedule {
 
     /// Adds a message at the end of its queue, and watches its deadline.
     #[inline]
-    pub(super) fn insert(&mut self, now: UpperTime, number: u64, mut item: Item, place: Place) {
-        let (id, inbound) = item.message().expect("what is owed has a way in of its own");
-        item.charged = self.room.take(Share::received(id.stream.party, inbound.priority, &inbound.message));
-        item.due = place.guest_until.map_or(item.due, |until| until.min(item.due));
+    pub(super) fn insert(
+        &mut self,
+        now: UpperTime,
+        number: u64,
+        (id, inbound): (MessageId, Arc<Inbound>),
+        cost: Cost,
+        place: Place,
+    ) {
+        let (message, priority) = (&inbound.message, inbound.priority);
+        let charged = self.room.take(Share::received(id.stream.party, priority, message));
+        let part = if priority == Priority::Safety { Part::Latch } else { Part::Body };
+        let (slot, expires) = (message.target, message.expires());
+        let mut item = Item::new(slot, part, Work::Message { id, inbound }, cost, expires);
+        item.charged = charged;
+        if place.is_long {
+            item.due += self.speed.in_pieces(item.full_cost());
+        } else if let Some(until) = place.guest_until {
+            item.due = item.due.min(until);
+        }
         item.place = place;
         self.messages[item.part as usize] += 1;
         self.alarms.watch_deadline(number, self.messages() == 1);

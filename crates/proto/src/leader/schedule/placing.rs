@@ -14,6 +14,8 @@ use crate::{Part, Priority, Span, UpperTime, net::Step};
 
 /// What is owed waits up to about this many doublings of a millisecond.
 const POSTPONEMENTS_MAX: u32 = 24;
+/// A stop does not wait for this many of its sender's messages, however brief they are.
+const HURRIED_MAX: usize = 2048;
 
 /// The time that a message asks for.
 #[derive(Clone, Copy, Debug)]
@@ -87,6 +89,10 @@ impl Schedule {
         claim: &Claim,
         takes: Span,
     ) -> Result<Place, Unfit> {
+        // Only its handler must end by its deadline.
+        let is_large = claim.priority != Priority::Safety && takes > LONG_TURN;
+        let grace = if is_large { self.speed.in_pieces(claim.cost) } else { Span::ZERO };
+        let claim = &Claim { due: claim.due + grace, ..*claim };
         let &Claim { queue, priority: rank, due, window, .. } = claim;
         let (slot, is_safety) = (queue.slot(), rank == Priority::Safety);
         let (is_long, behind) = (!is_safety && takes > LONG_TURN, self.behind(now, claim));
@@ -190,6 +196,18 @@ impl Schedule {
             now,
             Need { rank: OWED, due: now, takes, ahead: Span::ZERO, rigid: None },
         )
+    }
+
+    /// Lends a queue this deadline, if that breaks no promise.
+    pub(in crate::leader) fn hurry(&mut self, now: UpperTime, queue: Queue, due: UpperTime) {
+        let later = self.backwards(queue).take_while(|(_, item)| item.due > due).take(HURRIED_MAX);
+        let (count, ahead) =
+            later.fold((0, Span::ZERO), |(count, sum), (_, item)| (count + 1, sum + item.place.takes));
+        let need = Need { rank: OWED, due, takes: ahead, ahead: Span::ZERO, rigid: None };
+        if count < HURRIED_MAX && self.worker_of(queue.slot()).fits(now, &need) {
+            let last = self.backwards(queue).next().map(|(number, _)| number);
+            self.lend(now, last, due);
+        }
     }
 
     /// What is owed cannot be refused, so it is due at the first time from its own on that breaks no promise.

@@ -10,10 +10,12 @@ use super::{
     shares::OWED,
     worker::{Shift, WorkerId},
 };
-use crate::{Instant, Part, Span, Timeline, UpperTime};
+use crate::{Instant, Part, Span, Timeline, UpperTime, large_turns::PiecePace};
 
 /// A long turn does not pass more rigid bookings than this, whatever they are.
 const PASSED_MAX: usize = 256;
+/// Reports declare no budget. Those that take longer count in full once they are owed.
+const REPORT_TAKES: Span = Span::micros(2);
 
 impl Schedule {
     pub(in crate::leader) fn workers_of(&self, part: Part) -> impl Iterator<Item = WorkerId> + use<> {
@@ -154,6 +156,19 @@ impl Schedule {
     pub(in crate::leader) fn await_log(&mut self, number: u64) {
         if let Some(item) = self.items.get(number).filter(|item| item.bytes > self.speed.log.unit_bytes) {
             self.workers[item.place.worker.at()].logging = Some(number);
+        }
+    }
+
+    pub(in crate::leader) fn piece_pace(&self, queued_bytes: usize) -> PiecePace {
+        let log = self.speed.log;
+        PiecePace { unit_bytes: log.unit_bytes as usize, per_kib: log.in_pieces, queued_bytes }
+    }
+
+    /// Each send that has been logged may need a turn for its report, so that much is kept free as if it were owed.
+    pub(in crate::leader) fn expect_reports(&mut self, sends: usize) {
+        let short = self.workers.len() / 2;
+        for worker in &mut self.workers[1..=short] {
+            worker.plan.shares.ask(OWED, REPORT_TAKES * sends as i64 / short as i64);
         }
     }
 

@@ -13,9 +13,9 @@ pub(super) const STRETCH_MIN: Pad = Pad(WHOLE * 9 / 8);
 /// Half of that allowance is for chance, so it grows once the other half is used up.
 const OVERRUN_USUAL: i64 = WHOLE * 17 / 16;
 /// This much work is taken to have gone to plan, so that one batch says little.
-const ASSUMED: Span = Span::millis(20);
+const ASSUMED: Span = Span::millis(10);
 /// A batch that is later than this has met a stall, which says little of what is to come.
-const STALL: Span = Span::millis(10);
+const STALL: Span = Span::millis(4);
 
 /// How long the log takes over a kibibyte.
 #[derive(Clone, Copy, Debug, Default)]
@@ -47,11 +47,20 @@ impl Speed {
     /// For how long a turn keeps its worker from the next.
     #[inline(always)]
     pub(super) fn takes(&self, cost: Cost) -> Span {
-        let share = |per_kib: Span| Span(per_kib.0 * self.workers * i64::from(cost.bytes) / 1024);
         if cost.bytes > self.log.unit_bytes {
-            return cost.time + share(self.log.in_pieces);
+            return cost.time + self.in_pieces(cost);
         }
-        (cost.time + Span(THREAD_PER_TURN.0 * self.workers)).max(share(self.log.streamed))
+        (cost.time + Span(THREAD_PER_TURN.0 * self.workers)).max(self.share(self.log.streamed, cost))
+    }
+
+    /// The part of that which comes after its handler has ended, if it is logged in pieces.
+    pub(super) fn in_pieces(&self, cost: Cost) -> Span {
+        if cost.bytes > self.log.unit_bytes { self.share(self.log.in_pieces, cost) } else { Span::ZERO }
+    }
+
+    #[inline(always)]
+    fn share(&self, per_kib: Span, cost: Cost) -> Span {
+        per_kib * (self.workers * i64::from(cost.bytes)) / 1024
     }
 
     pub(super) fn stretch(&self) -> Pad {
@@ -70,8 +79,8 @@ impl Speed {
 
     pub(super) fn fade(&mut self, elapsed: Span) {
         let overrun = (self.took + ASSUMED).0 * WHOLE / (self.planned + ASSUMED).0;
-        // Lost time counts twice, since a pace that has begun to fall may go on falling.
-        self.stretch = Pad(STRETCH_MIN.0 + 2 * (overrun - OVERRUN_USUAL).max(0));
+        // Lost time counts three times, since a pace that has begun to fall may go on falling.
+        self.stretch = Pad(STRETCH_MIN.0 + 3 * (overrun - OVERRUN_USUAL).max(0));
         (self.planned, self.took) = (faded(self.planned, elapsed), faded(self.took, elapsed));
     }
 }

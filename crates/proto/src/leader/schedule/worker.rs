@@ -32,7 +32,7 @@ pub(in crate::leader) struct Shift {
     pub takes: Span,
     /// The actor, if it is one long turn.
     pub long_turn_of: Option<u32>,
-    /// It is full, and more work waits behind it.
+    /// It is full, and more work waits behind it or has yet to be admitted.
     pub is_backlog: bool,
 }
 

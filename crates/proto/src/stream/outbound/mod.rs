@@ -14,10 +14,10 @@ use super::{
     throttle::Refusers,
 };
 use crate::{
-    Instant, Lane, LowerTime, Reason, Settings, ShardId, Span, Ticket, Timeline, UpperTime,
+    Instant, Lane, LowerTime, Priority, Reason, Settings, ShardId, Span, Ticket, Timeline, UpperTime,
     cache::{AHEAD_MAX, Prefetch, fetch},
     net::{
-        Affordable, Net, Step,
+        Net, Step,
         frame::{Leadership, Path},
     },
     send_budget::SendBudget,
@@ -56,7 +56,7 @@ pub(crate) struct Outbound {
     chores: Chores,
     /// Of new messages.
     epoch: Epoch,
-    affordable: Affordable,
+    affordable: Priority,
     /// Each step towards a report is slower when processor time is short, so they start this much sooner.
     head_start: Span,
     /// While a wide stop leaves: how long its frames and their receipts will queue at this sender.
@@ -86,7 +86,7 @@ impl Outbound {
             room: Room::default(),
             chores: Chores::default(),
             epoch: Epoch::default(),
-            affordable: Affordable::ALL,
+            affordable: Priority::Bulk,
             head_start: Span::ZERO,
             queueing: Span::ZERO,
             wide_until: Instant::LONG_AGO,
@@ -104,8 +104,7 @@ impl Outbound {
     ) -> Result<(), Reason> {
         let overloaded = Err(Reason::Overloaded { retry_after: settings.retry_after() });
         // An answer or command is the end of work that is already done, and a client would only see silence.
-        let sheds = matches!(stream.party, Party::Shard(_))
-            && !self.affordable.allows(stream.track.priority(), message.expires() - now);
+        let sheds = matches!(stream.party, Party::Shard(_)) && stream.track.priority() > self.affordable;
         if sheds
             || !self
                 .room
@@ -143,7 +142,7 @@ impl Outbound {
 
     /// What a batch that starts now may send, if anything is being held back.
     pub(crate) fn send_budget(&mut self, net: &Net, bytes: Option<[usize; 3]>) -> Option<Box<SendBudget>> {
-        if self.throttled.is_empty() && self.affordable == Affordable::ALL && bytes.is_none() {
+        if self.throttled.is_empty() && self.affordable == Priority::Bulk && bytes.is_none() {
             return None;
         }
         let room = |stream: &StreamKey| {
@@ -356,7 +355,7 @@ impl Outbound {
     pub(crate) fn advance(&mut self, net: &mut Net, tell: &mut impl FnMut(MessageId, &Flight, &Status)) {
         if self.leader.is_some() {
             // A client's lateness may be its own program's doing, and says nothing of the cluster.
-            self.affordable = net.strain.affordable_sends(net.step.tick);
+            self.affordable = net.load.affordable();
         }
         self.head_start = (net.lag() * 3)
             .max(net.unease() / 4 - net.step.tick / 2)

@@ -1,0 +1,84 @@
+//! What the kernel says of the idle time of the cores that this process may use.
+
+use std::fs::read_to_string;
+
+use rustix::thread::{CpuSet, sched_getaffinity};
+use tidegate_proto::{Instant, Span};
+
+/// The kernel counts in hundredths of a second, so a shorter time would say little of one core.
+const EVERY: Span = Span::millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Reading {
+    idle_ticks: u64,
+    cores: u32,
+    /// How often its control group has used up its quota.
+    throttled: u64,
+}
+
+/// Reads only while it is asked, which is seldom on a host that has room.
+#[derive(Debug, Default)]
+pub(crate) struct IdleWatch {
+    last: Option<(Instant, Option<Reading>)>,
+}
+
+impl IdleWatch {
+    /// The idle time, the time that it lies in and the number of cores, if it is time for another reading. Cores that
+    /// cannot be measured, or that a quota keeps from the process, do not count as idle.
+    pub(crate) fn poll(&mut self, now: Instant) -> Option<(Span, Span, u32)> {
+        if self.last.is_some_and(|(at, _)| now - at < EVERY) {
+            return None;
+        }
+        let reading = read();
+        let (at, before) = self.last.replace((now, reading)).filter(|&(at, _)| now - at < EVERY * 10)?;
+        let both = before.zip(reading).filter(|(before, after)| before.throttled == after.throttled);
+        let ticks = both.map_or(0, |(before, after)| after.idle_ticks.saturating_sub(before.idle_ticks));
+        let tick = Span::secs(1) / rustix::param::clock_ticks_per_second() as i64;
+        Some((tick * ticks as i64, now - at, reading.map_or(1, |it| it.cores)))
+    }
+}
+
+fn read() -> Option<Reading> {
+    let allowed = sched_getaffinity(None).ok()?;
+    let (idle_ticks, cores) =
+        idle_of(&read_to_string("/proc/stat").ok()?, |core| core < CpuSet::MAX_CPU && allowed.is_set(core))?;
+    Some(Reading { idle_ticks, cores, throttled: throttled().unwrap_or(0) })
+}
+
+/// A core that waits for a disk is idle too.
+fn idle_of(stat: &str, is_allowed: impl Fn(usize) -> bool) -> Option<(u64, u32)> {
+    let of_core = |line: &str| {
+        let mut words = line.strip_prefix("cpu").filter(|rest| !rest.starts_with(' '))?.split(' ');
+        let is_ours = is_allowed(words.next()?.parse().ok()?);
+        words.skip(3).take(2).map(|word| word.parse::<u64>().ok()).sum::<Option<u64>>().filter(|_| is_ours)
+    };
+    let lines = stat.lines().take_while(|line| line.starts_with("cpu"));
+    lines.filter_map(of_core).map(|ticks| (ticks, 1)).reduce(|sum, core| (sum.0 + core.0, sum.1 + core.1))
+}
+
+fn throttled() -> Option<u64> {
+    let groups = read_to_string("/proc/self/cgroup").ok()?;
+    let own = groups.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or_default();
+    let files = [format!("/sys/fs/cgroup{own}/cpu.stat"), "/sys/fs/cgroup/cpu/cpu.stat".into()];
+    files.iter().find_map(|file| crate::memory::number_after(file.as_ref(), "nr_throttled "))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_allowed_cores_count() {
+        let stat = "cpu  9 9 9 700 70 0\ncpu0 1 1 1 100 10 0\ncpu1 1 1 1 200 20 0\ncpu12 1 1 1 400 40 0\nintr 5 5 5 5 5\n";
+        assert_eq!(idle_of(stat, |core| core != 1), Some((550, 2)));
+        assert_eq!(idle_of(stat, |_| false), None);
+    }
+
+    #[test]
+    fn it_measures_between_readings_that_are_close_together() {
+        let (mut watch, start) = (IdleWatch::default(), Instant(0));
+        assert_eq!([0, 50].map(|ms| watch.poll(start + Span::millis(ms))), [None; 2]);
+        assert!(watch.poll(start + EVERY).is_some_and(|(_, during, cores)| during == EVERY && cores > 0));
+        assert_eq!(watch.poll(start + Span::secs(5)), None);
+    }
+}

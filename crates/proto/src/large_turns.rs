@@ -1,0 +1,59 @@
+//! Refuses, in the job, the sends that would expire while their turn is being logged.
+//!
+//! A turn of megabytes is logged in pieces, and until the last of them none of its sends can leave and its actor
+//! can hear no report. A send that cannot outlast that is refused straight after the turn, and never logged.
+
+use crate::{Clock, Instant, Reason, Span, job::Batch, program::Effect};
+
+/// How long a shard's log takes over large turns, as a batch starts.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PiecePace {
+    /// A turn with more than this is logged in pieces.
+    pub unit_bytes: usize,
+    pub per_kib: Span,
+    /// Of the turns that are ahead.
+    pub queued_bytes: usize,
+}
+
+impl PiecePace {
+    fn takes(self, bytes: usize) -> Span {
+        if bytes > self.unit_bytes {
+            self.per_kib * ((self.queued_bytes + bytes) / 1024) as i64
+        } else {
+            Span::ZERO
+        }
+    }
+}
+
+impl Batch {
+    /// For the turn whose effects are the last, once its actor is known to have this much to log. True if it refused any.
+    #[cold]
+    pub(crate) fn refuse_outlasted(
+        &mut self,
+        at: usize,
+        mut bytes: usize,
+        clock: &dyn Clock,
+        now: &mut Instant,
+    ) -> bool {
+        let Some(own) = self.turns[at].end.effects_mut().cloned() else { return false };
+        let mut sends: Vec<_> = own.map(|sent| (self.effects[sent].bytes(), sent)).collect();
+        // Without the largest, the rest may have time.
+        sends.sort_unstable_by_key(|&(size, sent)| (std::cmp::Reverse(size), sent));
+        let mut refused = Vec::new();
+        for (size, sent) in sends {
+            let takes = self.piece_pace.takes(bytes);
+            if let Effect::Send { terms, .. } = &self.effects[sent]
+                && terms.priority != crate::Priority::Safety
+                && terms.deadline - terms.backdate < takes
+            {
+                refused.push((sent, (takes + terms.backdate).rounded_up()));
+                bytes -= size;
+            }
+        }
+        refused.sort_unstable();
+        for &(sent, shortest) in &refused {
+            self.refuse_in_job(at, sent, Reason::DeadlineTooShort { shortest }, clock, now);
+        }
+        !refused.is_empty()
+    }
+}

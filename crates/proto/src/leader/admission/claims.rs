@@ -1,0 +1,170 @@
+//! Turns a message into a claim on each budget, and what is short into a reason.
+
+use super::Vetted;
+use crate::{
+    Part, Peer, Pool, Priority, Reason, Span, UpperTime,
+    leader::{
+        context::View,
+        log::UNIT_BYTES_MAX,
+        schedule::{Claim, LogSpeed, Place, Queue, Schedule, Unfit, WAKE_UP},
+    },
+    net::Net,
+    observe::Hold,
+    replication::Replica,
+    stream::{MEMORY_SHARE, Message, MessageId, Party, Share},
+    time::parting,
+};
+
+/// From the release of a group to its verdict, with room for one round that has to be repeated.
+pub(in crate::leader) const VERDICT_WAIT: Span = Span::millis(30);
+/// What a worker's wake-up or one long step of the node may take on a calm machine, and the most that is
+/// allowed for on a busy one.
+pub(in crate::leader) const DELAY_USUAL: Span = Span::millis(5);
+const DELAY_MAX: Span = Span::millis(20);
+/// What it may take to log an actor's last turn in pieces.
+pub(in crate::leader) const STAGING_TAKES: Span = Span::millis(200);
+/// What a commit takes beyond its packets' round trip: a sync, and a wake-up for each step.
+const COMMIT_TAKES: Span = Span::millis(1);
+/// No log is taken to be faster than this.
+const KIB_TAKES_MIN: Span = Span::micros(4);
+
+/// What other components know of a message's way.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::leader) struct Hindrances {
+    /// A turn that was larger than planned keeps its actor, while it is logged in pieces.
+    pub is_actor_logging: bool,
+    /// It may have to follow a member of a group.
+    pub has_groups: bool,
+    /// Losses leave the log no room for it.
+    pub is_log_lossy: bool,
+}
+
+/// The pace that the log can keep up, from how much may be uncommitted and how long a commit takes.
+pub(in crate::leader) fn log_speed(net: &Net, replica: &Replica, pool: Pool) -> LogSpeed {
+    let round_trip = replica.others().filter_map(|node| net.width(Peer::Node(node))).min();
+    let commit = round_trip.unwrap_or_default() + COMMIT_TAKES;
+    let [streamed_kib, pieces_kib] = if pool == Pool::Equipment { [128, 64] } else { [2048, 256] };
+    let (streamed, in_pieces) = ((commit / streamed_kib).max(KIB_TAKES_MIN), commit / pieces_kib);
+    LogSpeed { streamed, in_pieces, unit_bytes: UNIT_BYTES_MAX as u32 }
+}
+
+#[inline]
+pub(in crate::leader) fn claim(
+    view: View<'_>,
+    id: MessageId,
+    message: &Message,
+    vetted: Vetted,
+    hindrances: Hindrances,
+) -> Claim {
+    let (Vetted { priority, cost }, opens) = (vetted, opens(view, message));
+    let (party, sender, slot, is_safety) =
+        (id.stream.party, message.sender, message.target, priority == Priority::Safety);
+    // A member is booked behind its sender's earlier ones.
+    let may_follow_group = hindrances.has_groups && !is_safety && message.group.is_none();
+    Claim {
+        queue: Queue::Channel { party, sender, slot, part: if is_safety { Part::Latch } else { Part::Body } },
+        priority,
+        opens,
+        due: message.expires(),
+        window: message.deadline - message.release,
+        cost,
+        is_promised: is_safety
+            || message.group.is_some()
+            || !is_close_call(view, opens, message.expires(), hindrances),
+        group_wait: if may_follow_group { view.host.net.step.tick + VERDICT_WAIT } else { Span::ZERO },
+    }
+}
+
+/// Whether it would fit only if nothing at all were delayed.
+#[inline]
+fn is_close_call(view: View<'_>, opens: UpperTime, expires: UpperTime, hindrances: Hindrances) -> bool {
+    let (left, net) = (expires - opens, &view.host.net);
+    // A held message has been logged by its release, and then needs only a worker.
+    let usual = if opens > view.now.upper { WAKE_UP * 5 / 4 } else { DELAY_USUAL };
+    left < DELAY_MAX && left < usual + net.lag() + net.unease()
+        || left < STAGING_TAKES && hindrances.is_actor_logging
+}
+
+/// Where there is time for a message, if every other budget has room for it too.
+#[inline]
+pub(in crate::leader) fn reserve(
+    view: View<'_>,
+    schedule: &mut Schedule,
+    (id, message): (MessageId, &Message),
+    claim: &Claim,
+    hindrances: Hindrances,
+) -> Result<Place, Reason> {
+    let (net, priority) = (&view.host.net, claim.priority);
+    let has_room = priority <= net.load.affordable()
+        && has_log_for(view, priority, hindrances)
+        && has_memory_for(view, schedule, id.stream.party, message, priority);
+    let placed =
+        if has_room { schedule.place(view.now.upper, net.step, claim) } else { Err(Unfit::Overloaded) };
+    placed.map_err(|unfit| match unfit {
+        Unfit::TooShort(short_by) => too_narrow(view, message, short_by),
+        Unfit::Hurried => too_short(view, message),
+        Unfit::Overloaded => Reason::Overloaded { retry_after: net.cluster.settings.retry_after() },
+    })
+}
+
+#[inline]
+fn has_log_for(view: View<'_>, priority: Priority, hindrances: Hindrances) -> bool {
+    view.host.room.admits(view.shard, priority) && !hindrances.is_log_lossy
+}
+
+#[inline]
+fn has_memory_for(
+    view: View<'_>,
+    schedule: &Schedule,
+    from: Party,
+    message: &Message,
+    priority: Priority,
+) -> bool {
+    schedule
+        .has_memory_for(view.host.net.cluster.settings.shard_memory, Share::received(from, priority, message))
+}
+
+/// The budget for which a message was refused as overloaded.
+pub(in crate::leader) fn spent_share(
+    view: View<'_>,
+    schedule: &Schedule,
+    (from, message): (Party, &Message),
+    priority: Priority,
+    hindrances: Hindrances,
+) -> Hold {
+    if !has_log_for(view, priority, hindrances) {
+        Hold::Log
+    } else if has_memory_for(view, schedule, from, message, priority) {
+        Hold::WorkerShare(schedule.share(message.target, priority))
+    } else {
+        let memory = view.host.net.cluster.settings.shard_memory;
+        Hold::MemoryShare((memory / 16 * MEMORY_SHARE[priority as usize]) as u64)
+    }
+}
+
+/// The latest that a message's release can come on the clock that judges its deadline.
+#[inline]
+pub(in crate::leader) fn opens(view: View<'_>, message: &Message) -> UpperTime {
+    match message.opens() - view.now.lower {
+        wait if wait > Span::ZERO => view.now.upper + wait + parting(wait, view.host.net.drift_ppm()),
+        _ => view.now.upper,
+    }
+}
+
+/// The refusal of a message that would miss by this much on an idle shard.
+fn too_narrow(view: View<'_>, message: &Message, short_by: Span) -> Reason {
+    let drift = parting(message.opens() - view.now.lower, view.host.net.drift_ppm());
+    let width = view.now.since(message.sent).width() + drift;
+    if short_by <= width && width > (message.deadline - message.release) / 4 {
+        return Reason::ClockTooUncertain { width };
+    }
+    // Rounded up, so that neighbours share one refusal.
+    let shortest = view.host.net.step.with_batching(message.deadline + short_by).rounded_up();
+    Reason::DeadlineTooShort { shortest }
+}
+
+/// The refusal of a message that was promised nothing.
+pub(in crate::leader) fn too_short(view: View<'_>, message: &Message) -> Reason {
+    let from = opens(view, message) + VERDICT_WAIT;
+    Reason::DeadlineTooShort { shortest: (from - message.sent.upper).rounded_up() }
+}

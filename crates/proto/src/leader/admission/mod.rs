@@ -1,0 +1,266 @@
+//! Decides what becomes of each message that arrives: it is accepted, waitlisted or refused.
+//!
+//! # Why it is safe
+//!
+//! A message is called accepted only once every budget that it needs has room for it beside all that was accepted
+//! before, and it takes its part of each before the next is looked at:
+//!
+//! | budget | tested by |
+//! |---|---|
+//! | a worker, with its share of the node's own thread and of the log | [`Schedule::place`], which has the argument |
+//! | the host's processors | [`Load`](crate::load::Load) |
+//! | memory, and the disk's room | [`claims`] |
+//! | what a client makes the shard remember | [`quotas`] |
+//!
+//! Nothing is displaced later, except by its own sender's stop ([`stops`]). Either answer is logged, and leaves only
+//! once that is committed, so no later leader can give another.
+
+mod allowance;
+pub(super) mod claims;
+mod quotas;
+pub(super) mod stops;
+mod vetting;
+
+use std::sync::Arc;
+
+use smallvec::smallvec;
+
+pub(super) use self::vetting::{Vetted, vet};
+use self::{allowance::Allowance, quotas::Quotas};
+use super::{
+    commits::AfterCommit,
+    context::Context,
+    forgetting::sift,
+    log::UNIT_BYTES_MAX,
+    schedule::{Cost, Place, Schedule},
+};
+use crate::{
+    Part, Reason, Span, UpperTime,
+    invariants::Check,
+    net::frame::Submit,
+    state::{Op, State, Window},
+    stream::{Inbound, Intake, Message, MessageId, Party, Slot, Status, StreamKey, Track},
+};
+
+/// Most frames raise their stream's floor by a message or two, which is not worth a change in the log.
+const FLOOR_STEP: u64 = 8;
+/// The most messages that one frame may ask about.
+const ASKED_MAX: u64 = 4096;
+/// The share of the log's allowance that each priority may fill, in percent.
+pub(super) const LOG_SHARE: [usize; 4] = [100, 100, 80, 60];
+
+#[derive(Debug, Default)]
+pub(super) struct Admission {
+    allowance: Allowance,
+    quotas: Quotas,
+}
+
+/// One stream's turn to have its messages looked at.
+#[derive(Debug)]
+pub(super) struct Visit {
+    stream: StreamKey,
+    /// The next message, and the first that its sender's quota has no room for.
+    seq: u64,
+    end: u64,
+    /// How many more it may look at, and how many at first.
+    left: usize,
+    slice: usize,
+    /// What the stream counted for in its quota.
+    weight: u64,
+    /// Of its sender's window, by the messages that have been looked at.
+    window_bytes: usize,
+}
+
+impl Visit {
+    pub(super) fn next(&self) -> Option<MessageId> {
+        (self.seq < self.end && self.left > 0).then_some(MessageId { stream: self.stream, seq: self.seq })
+    }
+
+    pub(super) fn pass(&mut self, message: &Message, is_taken: bool) {
+        (self.seq, self.left) = (self.seq + 1, self.left - 1);
+        self.window_bytes += if is_taken { message.window_bytes() } else { 0 };
+    }
+
+    /// Gives how many of `count` messages that never came may be turned away now.
+    pub(super) fn pass_expired(&mut self, count: u32) -> u32 {
+        let count = u64::from(count).min(self.end - self.seq).min(allowance::EXPIRED_MAX);
+        self.seq += count;
+        self.left = self.left.saturating_sub(1 + count as usize / allowance::EXPIRED_PER_ARRIVAL);
+        count as u32
+    }
+}
+
+/// Takes a frame of messages, and answers its questions.
+pub(super) fn offer(cx: &mut Context<'_>, intake: &mut Intake, mut submit: Submit) {
+    let stream = submit.stream.at_receiver();
+    if matches!(stream.party, Party::Client(client) if cx.host.permit(client).is_none()) {
+        return;
+    }
+    if submit.is_urged {
+        cx.urgency.press();
+    }
+    // What comes again has lost its receipt.
+    let (range, seen) = (submit.range(), cx.state().inbox.end(stream));
+    let asks =
+        std::mem::take(&mut submit.asks).into_iter().chain(std::iter::once(range.start..range.end.min(seen)));
+    for range in asks.filter(|range| !range.is_empty()) {
+        let range = range.start..range.end.min(range.start.saturating_add(ASKED_MAX));
+        cx.log.seal_by(cx.host.net.step.within(Span::ZERO));
+        cx.log.after_commit(AfterCommit::Receipt { stream, range, needed: cx.now.upper });
+    }
+    intake.offer(&cx.host.net, submit);
+}
+
+impl Admission {
+    pub(super) fn begin_step(&mut self, cx: &Context<'_>, schedule: &Schedule) {
+        self.allowance.begin_step(cx.host.net.step, schedule.booked(Part::Body));
+    }
+
+    /// For a step in which nothing waits.
+    pub(super) fn rest(&mut self) {
+        self.allowance = Allowance::default();
+    }
+
+    /// How many more messages this step may look at.
+    pub(super) fn left(&self) -> usize {
+        self.allowance.left()
+    }
+
+    pub(super) fn end_step(&mut self, cx: &mut Context<'_>) {
+        cx.urgency.again_if(self.allowance.end_step(cx.host.net.now()));
+    }
+
+    /// Frees what a stream's sender has finished with, unless it must wait altogether.
+    pub(super) fn begin_visit(
+        &mut self,
+        cx: &mut Context<'_>,
+        intake: &mut Intake,
+        stream: StreamKey,
+    ) -> Option<Visit> {
+        let (net, priority) = (&cx.host.net, stream.track.priority());
+        // A refusal would cost nearly as much, and throttle the rest of the burst. A pause only slows it.
+        if priority > net.load.affordable()
+            && intake.is_patient_burst(stream, net.now())
+            && !intake.is_awaited(stream)
+        {
+            return None;
+        }
+        let slice = if cx.host.is_safety(stream) { allowance::SAFETY_SLICE } else { self.allowance.left() };
+        if slice == 0 {
+            return None;
+        }
+        let (floor, sieve) = intake.take_floor(stream);
+        let (mut weight, mut room) = self.quotas.room(cx.view(), stream);
+        // A floor frees outcomes, but it also makes a stream that is new.
+        let rises = cx
+            .state()
+            .inbox
+            .get(&stream)
+            .map_or(floor > 0 && room > 0, |inbox| can_rise(stream, inbox, floor));
+        if rises {
+            cx.log.record(Op::Floor { stream, floor });
+        }
+        if rises || sieve.is_some() {
+            sieve.into_iter().for_each(|sieve| sift(cx, stream, sieve));
+            self.quotas.recount(cx.state(), stream, weight);
+            (weight, room) = self.quotas.room(cx.view(), stream);
+        }
+        let seq = cx.state().inbox.end(stream);
+        Some(Visit {
+            stream,
+            seq,
+            end: seq.saturating_add(room),
+            left: slice,
+            slice,
+            weight,
+            window_bytes: 0,
+        })
+    }
+
+    pub(super) fn end_visit(&mut self, cx: &mut Context<'_>, intake: &mut Intake, visit: &Visit) {
+        let &Visit { stream, seq, window_bytes, .. } = visit;
+        if window_bytes > 0 && intake.fills_window(stream, window_bytes) {
+            // Its sender must not stall for receipts that wait for company.
+            cx.log.report(stream, seq.saturating_sub(1)..seq, cx.now.upper);
+            cx.log.after_commit(AfterCommit::Hurry { stream });
+        }
+        self.quotas.recount(cx.state(), stream, visit.weight);
+        self.allowance.spend(visit.slice - visit.left);
+    }
+
+    /// Counts the fences that a safety message needs, or refuses it.
+    #[inline]
+    pub(super) fn reserve_fences(&mut self, state: &State, party: Party, count: usize) -> Result<(), Reason> {
+        if count == 0 { Ok(()) } else { self.quotas.reserve_fences(state, party, count) }
+    }
+
+    /// By how much clients' streams pass the smallest share, beyond which some may have to wait.
+    pub(super) fn excess_outcomes(&mut self, cx: &Context<'_>) -> u64 {
+        self.quotas.excess(cx.view())
+    }
+
+    /// A message that came in pieces is about to be logged or turned away.
+    pub(super) fn count_assembled(&mut self, stream: StreamKey) {
+        self.quotas.count_one(stream);
+    }
+
+    /// Call it when streams or fences have been forgotten.
+    pub(super) fn count_afresh(&mut self) {
+        self.quotas = Quotas::default();
+    }
+
+    pub(super) fn check_invariants(&self, check: Check, state: &State) {
+        self.quotas.check_invariants(check, state);
+    }
+}
+
+fn can_rise(stream: StreamKey, inbox: &Window<Slot>, floor: u64) -> bool {
+    // A client's outcomes count against its quota.
+    let step = if let Party::Shard(_) = stream.party { FLOOR_STEP } else { 1 };
+    (inbox.base + step).min(inbox.end() + 1) <= floor && inbox.items.front().is_none_or(Slot::is_done)
+        || inbox.first() < floor.min(inbox.base) && inbox.get(inbox.first()).is_some_and(Slot::is_done)
+}
+
+/// Logs a message that has its place, behind fences for those that it has `overtaken`. Gives it back if it must be
+/// logged in pieces first, and then be judged again.
+#[inline]
+pub(super) fn accept(
+    cx: &mut Context<'_>,
+    schedule: &mut Schedule,
+    (id, inbound): (MessageId, Inbound),
+    (cost, place): (Cost, Place),
+    overtaken: &[(Track, u64)],
+) -> Option<Arc<Inbound>> {
+    let bytes = inbound.message.bytes();
+    cx.log.make_room(bytes.min(UNIT_BYTES_MAX) + 128 * (1 + overtaken.len()));
+    for &(track, seq) in overtaken {
+        stops::fence(cx, MessageId { stream: StreamKey { track, ..id.stream }, seq }, &inbound.message);
+    }
+    let inbound = Arc::new(inbound);
+    if Op::OVERHEAD + bytes > UNIT_BYTES_MAX {
+        return Some(inbound);
+    }
+    schedule.insert(cx.now.upper, cx.state().next_arrival(), (id, inbound.clone()), cost, place);
+    cx.log.append(Op::Admit { stream: id.stream, messages: smallvec![Some(inbound)] });
+    None
+}
+
+/// Turns away `count` messages from `id` on, whose sender should hear of it by `needed`. Gives their status.
+pub(super) fn reject(
+    cx: &mut Context<'_>,
+    id: MessageId,
+    count: u32,
+    reason: Reason,
+    needed: UpperTime,
+) -> Status {
+    let status = if reason == Reason::Superseded { Status::missed(reason) } else { Status::refused(reason) };
+    cx.host.counters.refused[id.stream.track.priority() as usize] += u64::from(count);
+    cx.log.record(Op::Reject { stream: id.stream, count, status: status.clone() });
+    cx.log.report(id.stream, id.seq..id.seq + u64::from(count), needed);
+    status
+}
+
+/// When the sender of a refused message should hear of it. One that hears of overload soon stops sending more.
+pub(super) fn refusal_needed(cx: &Context<'_>, message: &Message) -> UpperTime {
+    cx.outcome_needed(message.expires()).min(cx.now.upper + cx.host.net.step.tick * 3)
+}

@@ -1,0 +1,86 @@
+//! A safety message and its sender's earlier ordinary messages to the same actor.
+//!
+//! Send order holds across priorities, so those go first, on the safety message's deadline. If they cannot be quick,
+//! or only by making others late, they are superseded: the one case in which later traffic displaces accepted traffic.
+
+use crate::{
+    HORIZON, Part, Reason, Span, UpperTime,
+    leader::{
+        context::Context,
+        schedule::{Item, Queue, Schedule, Stage},
+    },
+    state::{Channel, Fence, Op, State},
+    stream::{Message, MessageId, SHORT_DEADLINE_MAX},
+};
+
+/// A safety message waits for its predecessors until this share of its deadline has gone, in percent.
+const WAIT_SHARE: i64 = 40;
+const WAIT_MAX: Span = Span::millis(50);
+
+/// For a safety message that has just been scheduled. True if it has any predecessors.
+pub(in crate::leader) fn hurry_predecessors(now: UpperTime, schedule: &mut Schedule, number: u64) -> bool {
+    let waits = behind(schedule, number).filter(|&(queue, _)| schedule.length(queue) > 0);
+    waits.map(|(queue, give_up)| schedule.hurry(now, queue, give_up)).is_some()
+}
+
+/// True once the safety message may run. Otherwise an alarm is set for the end of its patience.
+/// `is_undecided` says that a group holds its actor.
+pub(in crate::leader) fn make_way(
+    cx: &mut Context<'_>,
+    schedule: &mut Schedule,
+    number: u64,
+    is_undecided: bool,
+) -> bool {
+    let (Some((queue, give_up)), now) = (behind(schedule, number), cx.now) else { return true };
+    let ahead = || schedule.backwards(queue).filter(|(earlier, _)| *earlier < number);
+    let Some((_, last)) = ahead().next() else { return true };
+    let is_free = |item: &Item| {
+        (item.due <= give_up || !item.is_waiting())
+            && (item.held_by.is_none() || item.stage != Stage::Blocked)
+            && item
+                .message()
+                .is_some_and(|(_, it)| it.message.opens() <= now.lower && it.message.group.is_none())
+    };
+    let ends =
+        ahead().fold(schedule.busy_until(last.slot).max(now.upper), |time, (_, item)| time + item.cost);
+    if !is_undecided && ends < give_up && ahead().all(|(_, item)| is_free(item)) {
+        schedule.set_alarm(number, cx.timeline.when_upper(give_up), true);
+        return false;
+    }
+    for (earlier, item) in ahead() {
+        if item.is_waiting() {
+            cx.miss(schedule, earlier, Reason::Superseded);
+        } else if let Some((id, inbound)) = item.message() {
+            // A turn that has begun may count, but if it is undone it must not run again.
+            cx.log.make_room(128);
+            fence(cx, id, &inbound.message);
+        }
+    }
+    true
+}
+
+/// Keeps message `id`, and those before it between the same sender and target, from starting.
+pub(super) fn fence(cx: &mut Context<'_>, id: MessageId, between: &Message) {
+    if !is_fenced(cx.state(), id, between) {
+        let life = if id.stream.track.is_long() { HORIZON } else { SHORT_DEADLINE_MAX };
+        let fence = Fence { below: id.seq.saturating_add(1), keep: cx.now.lower + life };
+        cx.log.append(Op::Fence { channel: channel(id, between), fence: Some(fence) });
+    }
+}
+
+#[inline]
+pub(in crate::leader) fn is_fenced(state: &State, id: MessageId, message: &Message) -> bool {
+    state.fences.get(&channel(id, message)).is_some_and(|fence| id.seq < fence.below)
+}
+
+/// The queue of ordinary messages that a safety message is behind, and until when it waits.
+fn behind(schedule: &Schedule, number: u64) -> Option<(Queue, UpperTime)> {
+    let (id, inbound) = schedule.get(number)?.message()?;
+    let Message { sender, target: slot, sent, deadline, .. } = inbound.message;
+    let patience = (deadline * WAIT_SHARE / 100).min(WAIT_MAX);
+    Some((Queue::Channel { party: id.stream.party, sender, slot, part: Part::Body }, sent.upper + patience))
+}
+
+fn channel(id: MessageId, message: &Message) -> Channel {
+    Channel { stream: id.stream, sender: message.sender, target: message.target }
+}

@@ -1,0 +1,75 @@
+//! Whether a message may be delivered at all, however much room there is.
+
+use super::stops::is_fenced;
+use crate::{
+    BYTES_MAX, HORIZON, Part, Priority, Reason, SAFETY_BYTES_MAX, Span,
+    leader::{
+        context::Context,
+        gateways::unwrap_default_stop,
+        rules::RuleGate,
+        schedule::{Cost, Costs},
+        sets::{is_member, overhear, unwrap_for_member},
+    },
+    stream::{Message, MessageId, Party},
+};
+
+#[derive(Clone, Copy, Debug)]
+pub(in crate::leader) struct Vetted {
+    pub priority: Priority,
+    pub cost: Cost,
+}
+
+/// Also gives the message the terms that the rules demand.
+#[inline]
+pub(in crate::leader) fn vet(
+    cx: &mut Context<'_>,
+    rules: &mut RuleGate,
+    costs: &mut Costs,
+    id: MessageId,
+    message: &mut Message,
+) -> Result<Vetted, Reason> {
+    if id.stream.track.is_safety() {
+        overhear(cx, id, message);
+    }
+    let view = cx.view();
+    unwrap_for_member(view, message)?;
+    message.kind = view.host.program.true_kind(message.kind, &message.payload);
+    let is_default_stop = unwrap_default_stop(view, id, message)?;
+    if !view.state.actors.contains_key(&message.target) {
+        return Err(view.state.absence(message.target));
+    }
+    let (subject, asked) = (rules.subject(view, id, message), id.stream.track.priority());
+    if message.group.is_some() {
+        rules.bars_from_group(&subject).map_or(Ok(()), Err)?;
+    }
+    let (tightened, actor_type) = (rules.tighten(&subject), subject.actor_type);
+    let priority = tightened.priority.map_or(asked, |priority| priority.min(asked));
+    if let Party::Client(client) = id.stream.party
+        && !is_default_stop
+    {
+        let claimed = if priority == Priority::Safety { priority } else { asked };
+        let is_in_set = |set| is_member(view, set, message);
+        let permit = view.host.permit(client);
+        if !permit.is_some_and(|it| it.may_send(claimed, subject.kind, subject.to, actor_type, is_in_set)) {
+            return Err(Reason::Forbidden);
+        }
+    }
+    message.deadline = tightened.deadline.map_or(message.deadline, |deadline| deadline.min(message.deadline));
+    message.release = message.release.max(tightened.release.unwrap_or_default());
+    let (part, limit) =
+        if priority == Priority::Safety { (Part::Latch, SAFETY_BYTES_MAX) } else { (Part::Body, BYTES_MAX) };
+    let (handled_by, cost) = costs.plan(&*view.host.program, actor_type, message.kind);
+    if handled_by != Some(part) {
+        Err(Reason::NoHandler)
+    } else if message.payload.len() > limit {
+        Err(Reason::TooLarge { limit: limit as u32 })
+    } else if message.expires() - view.now.upper > HORIZON {
+        Err(Reason::DeadlineTooFar)
+    } else if part == Part::Latch && (message.group.is_some() || message.release > Span::ZERO) {
+        Err(Reason::SafetyCannotWait)
+    } else if is_fenced(view.state, id, message) {
+        Err(Reason::Superseded)
+    } else {
+        rules.vet_keys(cx, id, message, part).map(|()| Vetted { priority, cost })
+    }
+}
