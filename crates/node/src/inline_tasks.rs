@@ -8,6 +8,7 @@ use tidegate_store::BriefWrite;
 const INLINE_COST_MAX: Span = Job::BRIEF;
 
 /// Work that should be brief, though it may not return.
+#[allow(clippy::large_enum_variant, reason = "a box would cost each batch an allocation")]
 pub(crate) enum InlineTask {
     Job(Job),
     Write(BriefWrite),

@@ -14,6 +14,8 @@ use crate::{Part, Priority, Span, UpperTime, net::Step};
 
 /// What is owed waits up to about this many doublings of a millisecond.
 const POSTPONEMENTS_MAX: u32 = 24;
+/// A sender leaves one part in this many of its own backlog free, so that it is refused before a modest one is.
+const GREED_ONE_IN: i64 = 16;
 /// A stop does not wait for this many of its sender's messages, however brief they are.
 const HURRIED_MAX: usize = 2048;
 
@@ -73,7 +75,11 @@ impl Schedule {
             && claim.opens <= now
             && !worker.plan.has_rigid()
             && worker.plan.shares.is_open_to(now, claim.priority)
-            && worker.plan.ends_by(worker.free_at(now), claim.priority, takes) + claim.group_wait
+            && worker.plan.ends_by(
+                worker.free_at(now),
+                claim.priority,
+                takes + worker.plan.total() / GREED_ONE_IN,
+            ) + claim.group_wait
                 <= claim.due;
         if is_plain {
             return Ok(Place { worker: id, takes, ..Place::default() });
@@ -104,11 +110,12 @@ impl Schedule {
         if short_by > Span::ZERO {
             return Err(Unfit::TooShort(short_by));
         }
+        let greed = (takes * self.length(queue) as i64).min(self.backlog_at_most(slot)) / GREED_ONE_IN;
         let need = Need {
             rank,
             due,
             takes,
-            ahead: behind.ahead,
+            ahead: behind.ahead + greed,
             rigid: rigidity.map(|_| (opens, behind.rigid_ahead)),
         };
         let admits = |worker: &Worker, need: &Need| {

@@ -32,7 +32,7 @@ pub(super) struct Need {
     pub rank: Rank,
     pub due: UpperTime,
     pub takes: Span,
-    /// Booked work that is due later, and must now be done before it.
+    /// Booked work that is due later and must now be done before it, and any that it must leave room for.
     pub ahead: Span,
     /// If it is rigid: when it can surely start, and how much of `ahead` is rigid too.
     pub rigid: Option<(UpperTime, Span)>,
@@ -97,7 +97,8 @@ impl Plan {
 
     /// Whether a turn ends in time and lets all that is due later do so, if the worker can begin at `free`.
     pub(super) fn fits(&self, free: UpperTime, need: &Need) -> bool {
-        (self.ends_by(free, need.rank, need.takes) <= need.due || self.fits_among_all(free, need))
+        (self.ends_by(free, need.rank, need.takes + need.ahead) <= need.due
+            || self.fits_among_all(free, need))
             && self.fits_among_rigid(free, need)
     }
 
