@@ -10,7 +10,7 @@ Event = dict[str, Any]
 
 
 class HistoryBase:
-    def __init__(  # noqa: PLR0913
+    def __init__(
         self,
         connection: _native.Connection,
         *,
