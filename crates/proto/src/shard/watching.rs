@@ -73,6 +73,8 @@ impl Shard {
                     let send_by = host.net.step.at_once(lane_of(receipt.stream));
                     host.net.send_to(receipt.stream.from, send_by, Frame::Receipt(receipt));
                 }
+                // It has seen no record of a stop only because it is behind, and each vote would bring all that it lacks.
+                Action::Bid if self.snapshots.transfers.is_catching_up(host.net.now()) => {}
                 Action::Bid => self.replica.bid(),
                 Action::Probe => self.replica.probe(),
             }

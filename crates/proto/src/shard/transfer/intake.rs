@@ -49,7 +49,7 @@ impl Intake {
         matches!(self, Self::Fetching(fetching) if fetching.offered.edition == edition)
     }
 
-    fn is_stalled(&self, now: Instant) -> bool {
+    pub(super) fn is_stalled(&self, now: Instant) -> bool {
         matches!(self, Self::Fetching(fetching) if now - fetching.progressed > STALLED_AFTER)
     }
 

@@ -135,6 +135,8 @@ pub(super) struct Transfers {
     behind: Vec<NodeId>,
     /// By rank, the bytes logged since it last asked.
     grown: [u32; 3],
+    /// Likewise, how many it asked for.
+    pulled: [usize; 3],
 }
 
 impl Transfers {
@@ -152,12 +154,18 @@ impl Transfers {
             wanted_at: never,
             behind,
             grown: [0; 3],
+            pulled: [0; 3],
         }
     }
 
     /// What it has on disk of its next snapshot.
     pub(super) fn stashed_bytes(&self) -> usize {
         self.stash.file_bytes()
+    }
+
+    /// Whether this replica is behind, and is getting what it asks for.
+    pub(super) fn is_catching_up(&self, now: Instant) -> bool {
+        !matches!(self.intake, Intake::Idle) && !self.intake.is_stalled(now)
     }
 
     pub(super) fn is_busy(&self) -> bool {

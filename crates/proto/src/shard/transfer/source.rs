@@ -1,6 +1,6 @@
 //! The part of the leader, and of the replica whose snapshot is fetched.
 
-use super::{Chore, Edition, FRESH_FOR, Offered, Standing, Transfer};
+use super::{Chore, Edition, FRESH_FOR, Offered, Standing, Transfer, Transfers};
 use crate::{
     Instant, Lane, NodeId, Pool, Priority, Rope, Snapshot,
     host::Host,
@@ -14,6 +14,9 @@ use crate::{
 const NEAR_BYTES: usize = 32 << 10;
 /// ...or with more than this to be sent again.
 const RESENT_BYTES_MAX: usize = 128 << 10;
+const ONE_DATAGRAM_BYTES: usize = 1200;
+/// An empty follower takes a snapshot sooner than more log than this. That is seldom larger, and has no large entries.
+const REPLAYED_BYTES_MAX: usize = 256 << 10;
 /// One that has synced all but this much of what is committed can take the other's place.
 const IN_STEP_BYTES: usize = 512 << 10;
 
@@ -60,19 +63,22 @@ impl Shard {
     ) -> bool {
         let (log, Some(progress)) = (self.replica.log(), self.replica.progress(node)) else { return false };
         let (unsent, is_short) = (log.bytes_after(progress.sent), self.is_short(now, node));
-        let behind = &mut self.snapshots.transfers.behind;
+        let Transfers { behind, pulled, .. } = &mut self.snapshots.transfers;
+        // The rest would leave in one burst, and the follower knows best how much its link takes at once.
+        let at_once = self.replica.rank(node).map_or(0, |rank| pulled[rank]).max(ONE_DATAGRAM_BYTES);
         let is_behind = is_short
             || progress.sent < log.base().index
-            || unsent > NEAR_BYTES
-                && (behind.contains(&node)
-                    || progress.synced.is_none()
-                    || is_resend && unsent > RESENT_BYTES_MAX);
+            || unsent > at_once && behind.contains(&node)
+            || unsent > NEAR_BYTES && (progress.synced.is_none() || is_resend && unsent > RESENT_BYTES_MAX);
         behind.retain(|&other| other != node);
         if !is_behind {
             return false;
         }
         behind.push(node);
-        let can_serve_stop = has_stop && progress.synced.is_some() && unsent <= RESENT_BYTES_MAX;
+        // One that is asking gets there as soon as its link allows.
+        let is_asking = self.snapshots.transfers.standing_of(now, node).after.is_some();
+        let can_serve_stop =
+            has_stop && !is_asking && progress.synced.is_some() && unsent <= RESENT_BYTES_MAX;
         !can_serve_stop && self.sets_own_pace(now, node)
     }
 
@@ -129,11 +135,15 @@ impl Shard {
             }
             let transfers = &mut self.snapshots.transfers;
             let Standing { after, is_stalled, .. } = transfers.standing_of(now, node);
-            if progress.sent >= base {
+            let starts_afresh = progress.sent == 0
+                && self.replica.log().bytes_after(0)
+                    - self.replica.log().bytes_after(self.replica.committed())
+                    > REPLAYED_BYTES_MAX;
+            if progress.sent >= base && !starts_afresh {
                 if transfers.behind.contains(&node) {
                     self.send_transfer(host, node, Transfer::Behind);
                 }
-            } else if is_stalled || after.is_none_or(|after| after < base) {
+            } else if is_stalled || after.is_none_or(|after| after < base.max(1)) {
                 transfers.wanted_at = now;
                 if let Some(Offer { edition, snapshot, index, .. }) = &transfers.offer {
                     let (term, stamp) = (self.replica.term(), Stamp::of(&timeline, now));
@@ -191,8 +201,11 @@ impl Shard {
             }
             self.send(host, node, Lane::Prompt, append, self.log_note(host, Lane::Lazy, false));
         }
-        let grown = &mut self.snapshots.transfers.grown;
-        let grown = self.replica.rank(node).map_or(0, |rank| std::mem::take(&mut grown[rank]));
+        let transfers = &mut self.snapshots.transfers;
+        let grown = self.replica.rank(node).map_or(0, |rank| {
+            transfers.pulled[rank] = bytes.min(NEAR_BYTES);
+            std::mem::take(&mut transfers.grown[rank])
+        });
         self.send_transfer(host, node, Transfer::Pulled { ticket, largest, grown, is_behind: largest > 0 });
     }
 }
