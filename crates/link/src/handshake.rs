@@ -1,17 +1,22 @@
 //! The two plain messages that open a session, under a key that both ends already have.
 //!
 //! ```text
-//! Hello  initiator -> responder   versions, who, whom, digests, run, nonce, MAC
-//! Reply  responder -> initiator   run, nonce, MAC over this and the Hello's MAC
+//! Hello  initiator -> responder   a range of versions, who, whom, digests, run, nonce, MAC
+//! Reply  responder -> initiator   run, nonce, the version, MAC over this and the Hello's MAC
 //! any sealed datagram, initiator -> responder
 //! ```
 //!
 //! The session's keys are derived from the Reply's MAC, and so depend on both nonces. The Reply proves
 //! that the responder was alive after the Hello was made, and the sealed datagram that the initiator
 //! was alive after the Reply was made. A Hello alone proves nothing.
+//!
+//! A session speaks the newest version that both ends do. The MACs cover the range and the choice, so nobody between
+//! can lower it. Both messages may end in bytes that an older reader does not know.
+
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidegate_proto::{ClientId, Grant, NodeId, Peer, WIRE_VERSION};
+use tidegate_proto::{ClientId, Grant, NodeId, Peer, Priority, WIRE_VERSION};
 
 use crate::{
     ClientKey, Digest, Network, NodeKeys,
@@ -22,8 +27,7 @@ use crate::{
 };
 
 /// Version of the datagrams' own layout.
-const LINK_VERSION: u8 = 1;
-const VERSIONS: [u8; 3] = [LINK_VERSION, WIRE_VERSION.to_le_bytes()[0], WIRE_VERSION.to_le_bytes()[1]];
+const LINK_VERSION: u8 = 2;
 
 /// Why a node would not open a session. The answer is not authenticated, so it only informs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -104,11 +108,13 @@ pub(crate) struct Identity {
     pub(crate) run: u64,
     /// What it opens sessions with.
     pub(crate) key: Key,
+    /// Of the wire.
+    pub(crate) versions: RangeInclusive<u16>,
 }
 
 impl Identity {
     pub(crate) fn new(caller: Caller, key: Key) -> Self {
-        Self { caller, run: u64::from_le_bytes(random()), key }
+        Self { caller, run: u64::from_le_bytes(random()), key, versions: WIRE_VERSION..=WIRE_VERSION }
     }
 
     pub(crate) fn client(key: ClientKey) -> Self {
@@ -130,6 +136,7 @@ struct Hello {
 struct Reply {
     run: u64,
     nonce: [u8; 16],
+    version: u16,
 }
 
 /// What a handshake has settled.
@@ -137,8 +144,23 @@ pub(crate) struct Agreed {
     pub(crate) session: Session,
     pub(crate) peer: Caller,
     pub(crate) run: u64,
+    pub(crate) version: u16,
+    /// The peer is a client that does not know the layout, so its numbers for things mean nothing.
+    pub(crate) is_visitor: bool,
     /// The long-lived key that it was made under.
     pub(crate) key: Key,
+}
+
+impl Agreed {
+    pub(crate) fn grant(&self) -> Grant {
+        let (targets, endpoints) = (Some(Vec::new()), Some(Vec::new()));
+        match self.is_visitor {
+            true => {
+                Grant { priority: Priority::Bulk, targets, endpoints, operator: false, ..Grant::everything() }
+            }
+            false => self.peer.grant(),
+        }
+    }
 }
 
 /// A Hello that waits for its Reply.
@@ -152,8 +174,8 @@ impl Attempt {
     pub(crate) fn new(me: &Identity, network: &Network, to: NodeId, session: SessionId) -> Self {
         let Network { cluster, rules, .. } = *network;
         let body = Hello { from: me.caller.clone(), to, cluster, rules, run: me.run, nonce: random() };
-        let mut hello =
-            append(&body, [&Prefix::plain(Type::Hello, session).encode()[..], &VERSIONS].concat());
+        let body = (LINK_VERSION, &me.versions, body);
+        let mut hello = append(&body, Prefix::plain(Type::Hello, session).encode().into());
         hello.extend(me.key.sign(Purpose::Hello, &[&hello]));
         Self { to, hello, key: me.key.clone() }
     }
@@ -163,10 +185,17 @@ impl Attempt {
         if !self.key.verifies(Purpose::Reply, &[split_mac(&self.hello)?.1, signed], mac) {
             return Err(Dropped::Unauthentic);
         }
-        let Reply { run, .. } = parse(&signed[PREFIX_BYTES..])?;
+        let Reply { run, version, .. } = parse(&signed[PREFIX_BYTES..])?;
         let [sealing, opening] = session_keys(&self.key, mac);
         let session = Session::new(session, &sealing, &opening);
-        Ok(Agreed { session, peer: Caller::Node(self.to), run, key: self.key.clone() })
+        Ok(Agreed {
+            session,
+            peer: Caller::Node(self.to),
+            run,
+            version,
+            is_visitor: false,
+            key: self.key.clone(),
+        })
     }
 }
 
@@ -184,27 +213,38 @@ pub(crate) fn answer(
     hello: &[u8],
 ) -> Result<Answer, Dropped> {
     let (signed, hello_mac) = split_mac(hello)?;
-    let Some(body) = signed[PREFIX_BYTES..].strip_prefix(&VERSIONS) else {
+    let Some(body) = signed[PREFIX_BYTES..].strip_prefix(&[LINK_VERSION]) else {
         return Ok(Answer::Refuse(Refusal::Version));
     };
+    let (theirs, body): (RangeInclusive<u16>, _) =
+        postcard::take_from_bytes(body).map_err(|_| Dropped::Malformed)?;
+    let version = *theirs.end().min(me.versions.end());
+    if !theirs.contains(&version) || !me.versions.contains(&version) {
+        return Ok(Answer::Refuse(Refusal::Version));
+    }
     let hello: Hello = parse(body)?;
     let key = hello.from.possible_keys(keys).find(|key| key.verifies(Purpose::Hello, &[signed], hello_mac));
     let Some(key) = key else { return Ok(Answer::Refuse(Refusal::Key)) };
     if let Some(refusal) = objection(&hello, me, keys, network) {
         return Ok(Answer::Refuse(refusal));
     }
-    let body = Reply { run: me.run, nonce: random() };
+    let body = Reply { run: me.run, nonce: random(), version };
     let mut reply = append(&body, Prefix::plain(Type::Reply, session).encode().into());
     let mac = key.sign(Purpose::Reply, &[hello_mac, &reply]);
     reply.extend(mac);
     let [opening, sealing] = session_keys(&key, &mac);
     let session = Session::new(session, &sealing, &opening);
-    Ok(Answer::Reply(Box::new(Agreed { session, peer: hello.from, run: hello.run, key }), reply))
+    let is_visitor = hello.cluster == Digest::UNKNOWN;
+    Ok(Answer::Reply(
+        Box::new(Agreed { session, peer: hello.from, run: hello.run, version, is_visitor, key }),
+        reply,
+    ))
 }
 
 fn objection(hello: &Hello, me: &Identity, keys: &NodeKeys, network: &Network) -> Option<Refusal> {
     match hello.from {
         _ if hello.from.is_revoked(keys) => Some(Refusal::Revoked),
+        Caller::Client { .. } if hello.cluster == Digest::UNKNOWN => None,
         _ if hello.cluster != network.cluster => Some(Refusal::Cluster),
         _ if Peer::Node(hello.to) != me.caller.peer() => Some(Refusal::WrongNode),
         Caller::Node(id) if id == hello.to || id.0 as usize >= network.nodes.len() => {

@@ -19,6 +19,8 @@ use crate::{
 /// Strangers are answered at most this often each, and never with more bytes than they sent.
 const STRANGER_GAP: Span = Span::millis(5);
 const STRANGER_SLOTS: usize = 256;
+/// Nodes answer the clients that keep in touch with them more often than this.
+const LOST_AFTER: Span = Span::secs(3);
 const SWEEP_GAP: Span = Span::secs(1);
 const WARNING_GAP: Span = Span::secs(1);
 
@@ -29,6 +31,8 @@ pub struct NewSession {
     pub grant: Grant,
     /// Of a client's key.
     pub name: Option<String>,
+    /// Of the wire, in this session.
+    pub version: u16,
     pub(crate) new_run: bool,
 }
 
@@ -85,6 +89,8 @@ pub struct Link {
     refusal: Option<Refusal>,
     narrow_path: Option<NarrowPath>,
     next_stranger_answer: Box<[Instant; STRANGER_SLOTS]>,
+    /// Nodes with names that have called from another address than the one that is known.
+    strayed: Vec<NodeId>,
     next_sweep: Instant,
     next_warning: Instant,
 }
@@ -122,6 +128,7 @@ impl Link {
             refusal: None,
             narrow_path: None,
             next_stranger_answer: Box::new([Instant::LONG_AGO; STRANGER_SLOTS]),
+            strayed: Vec::new(),
             next_sweep: Instant::LONG_AGO,
             next_warning: Instant::LONG_AGO,
         })
@@ -142,6 +149,29 @@ impl Link {
     /// Gives the next node its address.
     pub fn add_node(&mut self, address: SocketAddr) {
         self.network.nodes.push(address);
+    }
+
+    /// The nodes with names that may no longer be where they were last found.
+    pub fn take_lost_nodes(&mut self, now: Instant) -> Vec<NodeId> {
+        let strayed = std::mem::take(&mut self.strayed);
+        let is_lost = |node: &NodeId| {
+            let (is_calling, heard) = self.peers.standing(Peer::Node(*node));
+            // Two nodes may have nothing to say, and one that has moved calls the other.
+            let is_silent = self.keys.is_none() && heard.is_some_and(|heard| now - heard > LOST_AFTER);
+            is_calling || is_silent || strayed.contains(node)
+        };
+        self.network.host_names.keys().copied().filter(is_lost).collect()
+    }
+
+    /// Its name now leads here.
+    pub fn move_node(&mut self, node: NodeId, address: SocketAddr) {
+        self.network.nodes[node.0 as usize] = address;
+        self.peers.readdress(Peer::Node(node), self.addresses(node));
+    }
+
+    /// The versions of the wire that it offers and accepts. Until it is told, only [this release's](tidegate_proto::WIRE_VERSION).
+    pub fn speak(&mut self, versions: std::ops::RangeInclusive<u16>) {
+        self.me.versions = versions;
     }
 
     pub fn counters(&self) -> Counters {
@@ -292,6 +322,7 @@ impl Link {
             && let Some(&address) = self.network.nodes.get(node.0 as usize)
             && let Some(hello) =
                 self.peers.hello(now, node, |id| Attempt::new(&self.me, &self.network, node, id))
+            && !address.ip().is_unspecified()
         {
             self.outboxes[Lane::Prompt as usize].push(lane_address(address, Lane::Prompt), hello);
         }
@@ -322,7 +353,19 @@ impl Link {
             Answer::Refuse(refusal) => return Err(self.refuse(now, from, id, refusal)),
         };
         let addresses = match agreed.peer {
-            Caller::Node(node) => self.addresses(node),
+            Caller::Node(node) => {
+                let known = self.network.nodes[node.0 as usize].ip();
+                if known != from.ip()
+                    && self.network.host_names.contains_key(&node)
+                    && !self.strayed.contains(&node)
+                {
+                    self.strayed.push(node);
+                }
+                if known.is_unspecified() {
+                    return Err(Dropped::NoSession);
+                }
+                self.addresses(node)
+            }
             _ if self.peers.len() >= SESSIONS_MAX => return Err(self.refuse(now, from, id, Refusal::Full)),
             _ => [from; 3],
         };

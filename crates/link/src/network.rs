@@ -1,10 +1,10 @@
 //! Where the nodes are, and what peers must agree on.
 
-use std::{net::SocketAddr, ops::RangeInclusive};
+use std::{collections::BTreeMap, net::SocketAddr, ops::RangeInclusive};
 
 use ring::digest;
 use serde::{Deserialize, Serialize};
-use tidegate_proto::Lane;
+use tidegate_proto::{Lane, NodeId};
 
 pub const MTU_DEFAULT: usize = 1500;
 pub const MTU_RANGE: RangeInclusive<usize> = 576..=65_000;
@@ -16,6 +16,9 @@ pub const LANES: [Lane; 3] = [Lane::Safety, Lane::Prompt, Lane::Lazy];
 pub struct Digest(pub(crate) [u8; 16]);
 
 impl Digest {
+    /// As the cluster of a client that has yet to learn it. Any node gives it a session, with no rights.
+    pub const UNKNOWN: Self = Self([0xff; 16]);
+
     /// The value must serialize alike in every process, so it may hold no `HashMap`.
     pub fn of(value: &(impl Serialize + ?Sized)) -> Self {
         let bytes = postcard::to_stdvec(value).expect("settings are plain data");
@@ -27,6 +30,8 @@ impl Digest {
 pub struct Network {
     /// Each node's first port, by `NodeId`. It uses the next two as well.
     pub nodes: Vec<SocketAddr>,
+    /// The `host:port` of the nodes that have names. Until one is found, its address is unspecified.
+    pub host_names: BTreeMap<NodeId, String>,
     /// The largest packet to send, with its IP and UDP headers. Peers need not agree on it.
     pub mtu: usize,
     /// Of what nodes and clients must agree on.
@@ -56,9 +61,11 @@ impl Network {
             return Err(NetworkError::Mtu(self.mtu));
         }
         let first = self.nodes.first().ok_or(NetworkError::NoAddress(0))?;
-        self.nodes.iter().try_for_each(|&address| match address {
+        (0..).map(NodeId).zip(&self.nodes).try_for_each(|(node, &address)| match address {
             _ if !(1..=u16::MAX - 2).contains(&address.port()) => Err(NetworkError::Ports(address)),
-            _ if address.ip().is_unspecified() => Err(NetworkError::Unspecified(address)),
+            _ if address.ip().is_unspecified() && !self.host_names.contains_key(&node) => {
+                Err(NetworkError::Unspecified(address))
+            }
             _ if address.is_ipv4() != first.is_ipv4() => Err(NetworkError::MixedFamilies),
             _ => Ok(()),
         })

@@ -107,6 +107,17 @@ impl Peers {
         }
     }
 
+    /// Whether a Hello to it is unanswered, and when it was last heard.
+    pub(crate) fn standing(&self, peer: Peer) -> (bool, Option<Instant>) {
+        let heard = self.current(peer).and_then(|id| self.slots.get(&id)).map(|slot| slot.heard);
+        (self.contacts.get(&peer).is_some_and(|contact| contact.attempt.is_some()), heard)
+    }
+
+    pub(crate) fn readdress(&mut self, peer: Peer, addresses: [SocketAddr; 3]) {
+        self.slots.values_mut().filter(|slot| slot.peer == peer).for_each(|slot| slot.addresses = addresses);
+        self.end_backoff(peer);
+    }
+
     /// The peer is there after all, so the wait that grew during its silence is over.
     pub(crate) fn end_backoff(&mut self, peer: Peer) {
         self.contacts.entry(peer).and_modify(|contact| contact.hello_gap = HELLO_GAP_MIN);
@@ -163,7 +174,8 @@ impl Peers {
     pub(crate) fn adopt(&mut self, id: SessionId) -> NewSession {
         let slot = self.slot(id).expect("it was inserted");
         slot.offer = None;
-        let (peer, run, grant) = (slot.peer, slot.agreed.run, slot.agreed.peer.grant());
+        let (peer, run, grant) = (slot.peer, slot.agreed.run, slot.agreed.grant());
+        let version = slot.agreed.version;
         let name = slot.agreed.peer.key_name().map(String::from);
         let contact = self.contacts.get_mut(&peer).expect("every slot has a contact");
         let new_run = contact.run.replace(run) != Some(run);
@@ -179,7 +191,7 @@ impl Peers {
             }
             contact.retain(&mut self.slots, |slot| slot.agreed.run == run);
         }
-        NewSession { peer, run, grant, name, new_run }
+        NewSession { peer, run, grant, name, version, new_run }
     }
 
     /// Drops stale handshakes and idle clients. Gives the peers that lost their last session.

@@ -70,6 +70,7 @@ pub(crate) struct Wire {
     pub(crate) boost: Boost,
     /// No tick will read the lazy lane, however soon the thread wakes.
     pub(crate) is_resting: bool,
+    hosts: Option<Box<crate::hosts::Hosts>>,
     watchdog: Watchdog,
     ports: [Port; 3],
     safety_socket: Arc<OwnedFd>,
@@ -114,6 +115,7 @@ impl Wire {
         let watchdog = Watchdog::new(cluster.settings.tick)?;
         Ok(Self {
             shaper: faults.as_ref().map(|faults| faults.shaper(&link.network().nodes)),
+            hosts: crate::hosts::Hosts::start(&link)?,
             link,
             clock: LocalClock(faults),
             alarm: Arc::new(Alarm::new()?),
@@ -264,6 +266,9 @@ impl Wire {
     pub(crate) fn wait(&mut self, wake: Instant) -> Option<Span> {
         LANES.into_iter().for_each(|lane| self.flush(lane));
         let (began, now) = self.clock.host_and_now();
+        if let Some(hosts) = &mut self.hosts {
+            hosts.tend(now, &mut self.link);
+        }
         let mut timeout = wake - now;
         let wake_for_lazy = self.is_resting
             || timeout > self.tick * TICKS_ASLEEP_MAX

@@ -60,6 +60,10 @@ pub enum Error {
     /// The node is marked as gone for good.
     #[error("this node is marked `retired` in the cluster file, so no other would hear it")]
     Retired,
+    /// The node's own host name gives it no address at which others could reach it.
+    #[error("{0}")]
+    #[diagnostic(help("mend the name, or give the address to listen on with `--listen`"))]
+    OwnHost(String),
     /// A client reached no node.
     #[error("cannot connect to the cluster: {0}")]
     Unreachable(String),
@@ -177,6 +181,18 @@ impl Deployment {
         if setup.cluster.retired.contains(&setup.id) {
             return Err(Error::Retired);
         }
+        if let Some(name) = setup.network.host_names.get(&setup.id).filter(|_| setup.listen.is_none()) {
+            let (own, all) = (setup.network.nodes[setup.id.0 as usize].ip(), &setup.network.nodes);
+            if own.is_unspecified() {
+                return Err(Error::OwnHost(format!("this node's host, {name}, cannot be found")));
+            } else if own.is_loopback()
+                && all.iter().any(|it| !it.ip().is_loopback() && !it.ip().is_unspecified())
+            {
+                return Err(Error::OwnHost(format!(
+                    "on this machine {name} is {own}, which other nodes cannot reach"
+                )));
+            }
+        }
         let (directory, cluster, rules) =
             (setup.data_dir.clone(), setup.cluster.clone(), setup.rules.clone());
         let program = setup.program.manifest().digest();
@@ -194,6 +210,10 @@ impl Deployment {
     pub fn add_nodes(&mut self, node: &NodeHandle, data_dir: &Path, layout: Layout) -> Result<usize, Error> {
         if !layout.extends(&self.layout) {
             return Err(Error::NeedsRestart);
+        }
+        let new = &layout.addresses()[self.layout.addresses().len()..];
+        if new.iter().any(|address| address.ip().is_unspecified()) {
+            return Err(Error::Unreachable("a new node's host cannot be found".into()));
         }
         let added = layout.addresses().len() - self.layout.addresses().len();
         if added > 0 || layout.cluster().retired != self.layout.cluster().retired {

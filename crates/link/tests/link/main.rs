@@ -1,6 +1,7 @@
 //! Links joined by a network that the test controls, datagram by datagram.
 
 mod envelopes;
+mod finding;
 mod key_files;
 mod net;
 mod paths;

@@ -137,8 +137,13 @@ impl Site {
         // An address of their own keeps these ports from any other program's.
         let ip = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
         let nodes = (0..3).map(|at| (ip, 7300 + 3 * at).into()).collect();
-        let network =
-            Network { nodes, mtu: MTU_DEFAULT, cluster: Digest::of(&*cluster), rules: Default::default() };
+        let network = Network {
+            nodes,
+            host_names: Default::default(),
+            mtu: MTU_DEFAULT,
+            cluster: Digest::of(&*cluster),
+            rules: Default::default(),
+        };
         let faults = [0, 1, 2].map(|at| Faults::new(at, Span::secs(1000) * at as i64));
         let ((sender, hangs), dir) = (mpsc::channel(), tempfile::tempdir().unwrap());
         let program = Arc::new(Counting { hangs: sender });

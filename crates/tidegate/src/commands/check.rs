@@ -38,6 +38,11 @@ impl Check {
         for rule in deployment.plain_words() {
             say!("\n{} (line {}): {}", rule.rule, rule.line, rule.text);
         }
+        let layout = deployment.layout();
+        let unfound = (0..).zip(layout.addresses()).filter(|(_, address)| address.ip().is_unspecified());
+        let unfound = unfound.filter_map(|(node, _)| layout.host_name(crate::NodeId(node)));
+        let unfound =
+            unfound.map(|host| format!("{host} cannot be found from here, so its node counts as down"));
         let empty = cluster.sets.iter().filter(|(_, members)| members.is_empty());
         let empty =
             empty.map(|(name, _)| format!("set {name} is empty, so a broadcast to it reaches nobody"));
@@ -46,6 +51,7 @@ impl Check {
             .iter()
             .filter_map(|shard| weakness(cluster, shard))
             .chain(empty)
+            .chain(unfound)
             .chain(address_notes(deployment.layout().addresses()))
             .collect::<BTreeSet<_>>()
         {

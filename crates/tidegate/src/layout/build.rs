@@ -34,6 +34,15 @@ fn wrong(key: &'static str, problem: impl Into<String>, fix: impl Into<String>) 
 pub(super) fn build(plan: &Plan) -> Checked<Layout> {
     check_settings(plan)?;
     let mut builder = Builder { placement: plan.placement, ..Builder::default() };
+    let places = plan
+        .entries
+        .iter()
+        .filter_map(|entry| if let Entry::Node(node) = entry { Some(&node.address) } else { None });
+    let places: Vec<_> = places.collect();
+    builder.addresses = super::address::resolve(&places);
+    let names =
+        (0..).map(NodeId).zip(places).filter_map(|(node, place)| Some((node, place.host_name()?.clone())));
+    let host_names = names.collect();
     builder.cluster.settings = plan.settings.clone();
     let mut pass = |step: &dyn Fn(&mut Builder, &Entry) -> Checked| {
         let mut entries = plan.entries.iter().enumerate();
@@ -70,6 +79,7 @@ pub(super) fn build(plan: &Plan) -> Checked<Layout> {
     Ok(Layout {
         directory: Arc::new(Directory::new(Arc::new(cluster))),
         addresses: addresses.into(),
+        host_names,
         name: plan.name.clone(),
         mtu: plan.mtu,
     })
@@ -157,7 +167,7 @@ struct Builder {
 
 impl Builder {
     fn add_node(&mut self, node: &Node) -> Checked {
-        let Node { name, address, zone, domain, retired } = node.clone();
+        let Node { name, address: place, zone, domain, retired } = node.clone();
         check_plain_name("name", &name)?;
         check_name("zone", &zone)?;
         domain.iter().try_for_each(|domain| check_name("domain", domain))?;
@@ -165,7 +175,9 @@ impl Builder {
         if self.nodes.insert(name.clone(), id).is_some() {
             return Err(wrong("name", format!("two nodes are named {name:?}"), "rename this one"));
         }
-        if !is_one_host(address) || !(1..=u16::MAX - PORTS + 1).contains(&address.port()) {
+        let address = self.addresses[id.0 as usize];
+        let is_unfound = place.host_name().is_some() && address.ip().is_unspecified();
+        if !is_unfound && !is_one_host(address) || !(1..=u16::MAX - PORTS + 1).contains(&address.port()) {
             let fix = "give the IP address that other nodes use for it, and a port from 1 to 65533";
             return Err(wrong("address", format!("nobody can reach a node at {address}"), fix));
         }
@@ -176,7 +188,7 @@ impl Builder {
                 "use one kind for all",
             ));
         }
-        for port in address.port()..=address.port() + (PORTS - 1) {
+        for port in (address.port()..=address.port() + (PORTS - 1)).filter(|_| !is_unfound) {
             if let Some(other) = self.ports.insert(SocketAddr::new(address.ip(), port), id) {
                 let other = &self.cluster.nodes[other.0 as usize].name;
                 let fix = "a node uses its port and the next two, so keep ports at least 3 apart";
@@ -184,7 +196,6 @@ impl Builder {
             }
         }
         self.zones.entry(zone.clone()).or_default().push(id);
-        self.addresses.push(address);
         self.cluster.retired.extend(retired.then_some(id));
         self.cluster.nodes.push(NodeSpec { name, zone, domain });
         Ok(())

@@ -163,7 +163,10 @@ fn syntax_error(source: Source<'_>, error: &toml::de::Error) -> FileError {
         ),
         ("unknown variant", "use one of those values"),
         ("missing field", "add that key to this entry"),
-        ("socket address", "write an IP address and a port, such as \"10.0.0.7:7400\" or \"[fd00::7]:7400\""),
+        (
+            "socket address",
+            "write a host or an IP address and a port, such as \"edge-7:7400\", \"10.0.0.7:7400\" or \"[fd00::7]:7400\"",
+        ),
         ("a duration", "write a number and a unit in quotes, such as \"5ms\""),
         (
             "expected a sequence",

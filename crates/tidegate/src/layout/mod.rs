@@ -16,13 +16,14 @@
 //! # Ok::<(), tidegate::layout::PlanError>(())
 //! ```
 
+mod address;
 mod build;
 mod file;
 mod placement;
 mod plan;
 pub(crate) mod record;
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
 pub(crate) use build::check_plain_name;
 pub use file::ClusterFile;
@@ -39,6 +40,7 @@ use crate::{Directory, Unknown};
 pub struct Layout {
     directory: Arc<Directory>,
     addresses: Arc<[SocketAddr]>,
+    host_names: BTreeMap<NodeId, String>,
     mtu: usize,
     name: String,
 }
@@ -59,9 +61,14 @@ impl Layout {
         &self.directory
     }
 
-    /// The first of each node's three ports, by node number.
+    /// The first of each node's three ports, by node number. It is unspecified if its host name was not found.
     pub fn addresses(&self) -> &[SocketAddr] {
         &self.addresses
+    }
+
+    /// The `host:port` of a node that is given by name.
+    pub fn host_name(&self, node: NodeId) -> Option<&str> {
+        self.host_names.get(&node).map(String::as_str)
     }
 
     /// What a client needs to reach the nodes. Peers whose layouts differ refuse each other, unless one only
@@ -71,14 +78,25 @@ impl Layout {
         let last_used = shared.shards.iter().flat_map(|shard| shard.members).max();
         shared.nodes.truncate(last_used.map_or(0, |node| node.0 as usize + 1));
         let cluster = Digest::of(&shared);
-        Network { nodes: self.addresses.to_vec(), mtu: self.mtu, cluster, rules: Default::default() }
+        Network {
+            nodes: self.addresses.to_vec(),
+            host_names: self.host_names.clone(),
+            mtu: self.mtu,
+            cluster,
+            rules: Default::default(),
+        }
     }
 
     /// Whether it differs from `earlier` at most by further nodes, with no actors.
     pub(crate) fn extends(&self, earlier: &Self) -> bool {
         (&self.name, self.mtu, self.network().cluster)
             == (&earlier.name, earlier.mtu, earlier.network().cluster)
-            && self.addresses.starts_with(&earlier.addresses)
+            && (0..).map(NodeId).zip(&*earlier.addresses).all(|(node, address)| {
+                match earlier.host_name(node) {
+                    Some(name) => self.host_name(node) == Some(name),
+                    None => self.addresses.get(node.0 as usize) == Some(address),
+                }
+            })
             && self.cluster().nodes.starts_with(&earlier.cluster().nodes)
     }
 

@@ -94,7 +94,7 @@ impl Plan {
 #[must_use]
 pub struct Node {
     pub(super) name: String,
-    pub(super) address: SocketAddr,
+    pub(super) address: super::address::Place,
     #[serde(default = "default_zone")]
     pub(super) zone: String,
     pub(super) domain: Option<String>,
@@ -109,7 +109,13 @@ fn default_zone() -> String {
 impl Node {
     /// A node in zone `main`, which listens on this UDP port and the two after it.
     pub fn new(name: impl Into<String>, address: SocketAddr) -> Self {
-        Self { name: name.into(), address, zone: default_zone(), domain: None, retired: false }
+        Self {
+            name: name.into(),
+            address: super::address::Place::Ip(address),
+            zone: default_zone(),
+            domain: None,
+            retired: false,
+        }
     }
 
     /// Actors keep their replicas in their own zone, so a zone that is cut off keeps working.

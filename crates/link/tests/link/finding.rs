@@ -1,0 +1,71 @@
+//! Peers that know less than the cluster file says, or speak other versions.
+
+use tidegate_link::*;
+use tidegate_proto::{Grant, NodeId, Span, WIRE_VERSION};
+
+use crate::net::*;
+
+fn sessions(net: &Net, end: usize) -> Vec<&NewSession> {
+    net.seen[end]
+        .iter()
+        .filter_map(|seen| if let Seen::Session(it) = seen { Some(it) } else { None })
+        .collect()
+}
+
+#[test]
+fn a_later_release_is_served_in_the_newest_version_that_both_speak() {
+    const NOW: u16 = WIRE_VERSION;
+    for (ours, theirs, agreed) in [
+        (NOW..=NOW + 1, NOW..=NOW, Some(NOW)),
+        (NOW..=NOW, NOW..=NOW + 1, Some(NOW)),
+        (NOW..=NOW + 2, NOW + 1..=NOW + 3, Some(NOW + 2)),
+        (NOW + 1..=NOW + 2, NOW..=NOW, None),
+        (NOW..=NOW, NOW + 1..=NOW + 2, None),
+    ] {
+        for end in [A, CLIENT] {
+            let mut net = Net::new();
+            net.links[end].speak(ours.clone());
+            net.links[B].speak(theirs.clone());
+            net.connect(end, B);
+            net.settle();
+            let versions = [end, B].map(|end| sessions(&net, end).first().map(|session| session.version));
+            assert_eq!(
+                (versions, net.links[end].refusal()),
+                ([agreed; 2], agreed.is_none().then_some(Refusal::Version))
+            );
+        }
+    }
+}
+
+#[test]
+fn a_client_that_knows_no_layout_gets_a_session_with_no_rights_and_a_node_gets_none() {
+    let mut net = Net::new();
+    let unknown = Network { nodes: vec![address(B); 2], cluster: Digest::UNKNOWN, ..network() };
+    net.links[CLIENT] =
+        Link::client(unknown.clone(), net.keys.issue("gate", Grant::everything()).unwrap()).unwrap();
+    // It takes the node for number 0.
+    net.connect(CLIENT, A);
+    net.settle();
+    let Grant { targets, endpoints, operator, reads, .. } = &sessions(&net, B)[0].grant;
+    assert_eq!((targets, endpoints, *operator || *reads), (&Some(Vec::new()), &Some(Vec::new()), false));
+
+    net.links[A] = node(A, unknown, &net.keys);
+    assert!(!net.opens(A, B));
+    assert_eq!(net.links[A].refusal(), Some(Refusal::Cluster));
+}
+
+#[test]
+fn a_named_node_is_looked_for_only_while_it_is_lost_and_is_then_reached() {
+    let (mut net, b) = (Net::new(), NodeId(B as u32));
+    let nowhere = vec![address(A), ([0, 0, 0, 0], address(B).port()).into()];
+    net.links[A] =
+        node(A, Network { nodes: nowhere, host_names: [(b, "b:20".into())].into(), ..network() }, &net.keys);
+    assert!(!net.opens(A, B) && !net.opens(B, A));
+    assert!(net.history.iter().all(|datagram| !datagram.to.ip().is_unspecified()));
+    assert_eq!(net.links[A].take_lost_nodes(net.now), [b]);
+    net.links[A].move_node(b, address(B));
+    assert!(net.opens(A, B));
+    net.links[A].take_lost_nodes(net.now);
+    net.pass(Span::secs(60));
+    assert_eq!(net.links[A].take_lost_nodes(net.now), []);
+}
