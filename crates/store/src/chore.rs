@@ -68,8 +68,8 @@ impl Chore {
     }
 
     pub(crate) fn run(self, directory: &Directory) -> Result<Done, DiskError> {
-        let remove = |names: Vec<String>| names.iter().try_for_each(|name| directory.remove(name));
-        let done = match self {
+        let remove = |names: Vec<String>| names.iter().try_for_each(|name| directory.discard(name));
+        Ok(match self {
             Chore::Save { save, obsolete } => {
                 let of = &save.checkpoint;
                 let done = Done::Covered { shard: of.shard, serial: of.serial, snapshot: of.snapshot };
@@ -97,9 +97,6 @@ impl Chore {
                 directory.remove(&id.name())?;
                 Done::SegmentRemoved
             }
-        };
-        // What it has freed would otherwise go to whatever is filling the disk.
-        directory.reserve.replenish();
-        Ok(done)
+        })
     }
 }

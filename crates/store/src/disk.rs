@@ -25,6 +25,8 @@ use crate::{
 pub(crate) const BLOCK: usize = 4096;
 /// Smaller writes to a draft are gathered.
 const GATHERED_BYTES: usize = 32 << 10;
+/// On a full disk, each write's space leaves the reserve first. Another program can take it in between.
+const DRAFT_WRITE_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Mode {
@@ -212,12 +214,28 @@ impl Directory {
         }
     }
 
+    /// Removes a file that nothing names. On a full disk it goes into the reserve bit by bit, so that another program
+    /// cannot take all of its space at once.
+    pub(crate) fn discard(&self, name: &str) -> Result<(), DiskError> {
+        let (path, step) = (self.path.join(name), DRAFT_WRITE_BYTES as u64);
+        let is_full = || self.disk.free_bytes(&self.path).is_ok_and(|free| free < step);
+        while self.reserve.is_short()
+            && is_full()
+            && let Some(size) = self.size(name).checked_sub(step)
+        {
+            self.disk.resize(&path, size).cannot("shorten", &path)?;
+            self.reserve.replenish();
+        }
+        self.remove(name)
+    }
+
     /// If it is there.
     pub(crate) fn remove(&self, name: &str) -> Result<(), DiskError> {
         let path = self.path.join(name);
         match self.disk.remove(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed.cannot("remove", &path),
+            // What it frees would otherwise go to whatever is filling the disk.
+            removed => removed.cannot("remove", &path).map(|()| self.reserve.replenish()),
         }
     }
 
@@ -268,7 +286,7 @@ impl Draft {
     }
 
     fn write(&mut self, more: &[u8]) -> Result<(), DiskError> {
-        for bytes in [&self.gathered, more] {
+        for bytes in [&self.gathered, more].into_iter().flat_map(|bytes| bytes.chunks(DRAFT_WRITE_BYTES)) {
             self.file.write(bytes, self.written)?;
             self.written += bytes.len();
         }
@@ -291,6 +309,7 @@ impl Draft {
         self.file.sync()?;
         let to = directory.path.join(name);
         directory.with_room(0, || directory.disk.rename(&from, &to)).cannot("replace", &to)?;
+        directory.reserve.replenish();
         directory.sync()
     }
 }

@@ -39,6 +39,7 @@ impl Save {
         if let Some((file, (bytes, stashed))) = checkpoint.snapshot.zip(snapshot) {
             install_snapshot(directory, checkpoint.shard, &file.name(checkpoint.shard), bytes, stashed)?;
         }
+        let directory = &directory.when_full(WhenFull::Repays);
         for (name, entries) in stretches {
             let bytes = entries.iter().map(|entry| entry.bytes.len() + 32).sum();
             let bytes = postcard::to_extend(&entries, Vec::with_capacity(bytes)).expect("plain data");
@@ -184,7 +185,7 @@ pub(crate) fn sweep(directory: &Directory, shard: ShardId, kept: &[String]) -> R
     let own = [checkpoint_name(shard), stash::name(shard)];
     let is_litter =
         |name: &&String| owner(name) == Some(shard) && !own.contains(name) && !kept.contains(name);
-    directory.list()?.iter().filter(is_litter).try_for_each(|name| directory.remove(name))
+    directory.list()?.iter().filter(is_litter).try_for_each(|name| directory.discard(name))
 }
 
 fn write_sealed(directory: &Directory, name: &str, bytes: &[u8]) -> Result<(), DiskError> {

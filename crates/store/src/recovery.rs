@@ -103,6 +103,7 @@ impl fmt::Display for Damage {
 }
 
 /// Changes nothing on disk.
+#[cfg(any(test, feature = "tampering"))]
 pub(crate) fn read(directories: &Directories) -> Result<Recovered, DiskError> {
     let mut found = read_checkpoints(directories)?;
     found.read_shards(|_, _| false)?;
@@ -193,6 +194,8 @@ fn replay(found: &mut Recovered, later: &mut Later) -> Result<(), DiskError> {
 
 /// Makes exactly what was read durable. No record in a segment is needed afterwards.
 pub(crate) fn make_durable(directories: &Directories, found: &mut Recovered) -> Result<(), DiskError> {
+    let reserve = &directories.of(Pool::Planning).reserve;
+    reserve.set_owed(found.shards.iter().map(|shard| shard.checkpoint.size()).sum());
     // A killed process may have left a rename unsynced, and the files that it replaces are about to go.
     POOLS.into_iter().try_for_each(|pool| directories.of(pool).sync())?;
     // All that can go goes first, since the last run may have ended on a full disk.
@@ -210,7 +213,8 @@ pub(crate) fn make_durable(directories: &Directories, found: &mut Recovered) -> 
         files::sweep(directories.of(*pool), checkpoint.shard, &checkpoint.files())?;
     }
     found.segments.iter_mut().for_each(|(.., is_needed)| *is_needed = false);
+    reserve.set_owed(0);
     found.remove_surplus(directories)?;
-    directories.of(Pool::Planning).reserve.replenish();
+    reserve.replenish();
     Ok(())
 }

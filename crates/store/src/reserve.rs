@@ -2,7 +2,7 @@
 //!
 //! It covers what the log still has to file, which is also what a start has to write, and a margin. When something
 //! else fills the disk, writes are given just what they need of it, and what the store frees goes back into it.
-//! A running store leaves the last of it for the next start, and waits for space instead.
+//! A running store leaves what the next start needs, and waits for space instead.
 
 use std::{
     io,
@@ -33,8 +33,10 @@ const TRY_EVERY: Duration = Duration::from_millis(100);
 /// What a write does on a full disk.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum WhenFull {
-    /// On the reserve, and waits once that is spent.
+    /// On the reserve's margin, and waits once that is spent.
     Draws,
+    /// It writes what the log owes, so it may draw on the rest too.
+    Repays,
     Waits,
     Fails,
 }
@@ -77,6 +79,10 @@ impl Reserve {
         if self.waiting.load(Relaxed) > 0 { 0 } else { own.saturating_sub(self.owed.load(Relaxed)) }
     }
 
+    pub(crate) fn is_short(&self) -> bool {
+        self.held.load(Relaxed) < self.wanted()
+    }
+
     fn wanted(&self) -> u64 {
         self.owed.load(Relaxed) + MARGIN_BYTES
     }
@@ -112,7 +118,7 @@ impl Reserve {
         }
         self.waiting.fetch_add(1, Relaxed);
         while result.as_ref().is_err_and(is_full) {
-            if when_full == WhenFull::Waits || !self.give(bytes as u64 + OVERHEAD_BYTES) {
+            if when_full == WhenFull::Waits || !self.give(when_full, bytes as u64 + OVERHEAD_BYTES) {
                 if !self.is_running.load(Relaxed) {
                     break;
                 }
@@ -125,10 +131,14 @@ impl Reserve {
     }
 
     /// False if it has nothing more to give.
-    fn give(&self, bytes: u64) -> bool {
+    fn give(&self, when_full: WhenFull, bytes: u64) -> bool {
         let _changing = self.changing.lock();
-        let (held, kept) =
-            (self.held.load(Relaxed), if self.is_running.load(Relaxed) { START_BYTES } else { 0 });
+        let held = self.held.load(Relaxed);
+        let kept = match when_full {
+            _ if !self.is_running.load(Relaxed) => 0,
+            WhenFull::Repays => START_BYTES,
+            _ => START_BYTES + self.owed.load(Relaxed),
+        };
         if held > kept {
             self.resize(held.saturating_sub(bytes).max(kept));
         }

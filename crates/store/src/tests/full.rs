@@ -30,6 +30,24 @@ fn a_node_starts_again_and_again_although_it_had_much_to_file() {
 }
 
 #[test]
+fn a_node_starts_while_another_program_keeps_taking_what_is_free() {
+    for every in 50..60 {
+        let (mut log, disk) = two_shards(SEGMENT_BYTES);
+        for index in 2..=400 {
+            request(&mut log, A, append(index, 30_000, Lane::Lazy));
+            commit(&mut log, Pool::Planning).unwrap();
+        }
+        replenish(&log, &disk);
+        // It died with this much of its debt written, from the reserve.
+        disk.leave_free(0);
+        let directory = directory(&disk, Pool::Planning);
+        directory.draft("shard-1.0.entries").unwrap().append(&vec![0; 11 << 20]).unwrap();
+        disk.rob_every(every);
+        assert_eq!(open(&disk, SEGMENT_BYTES).unwrap().1[0].entries.len(), 400);
+    }
+}
+
+#[test]
 fn stops_and_their_snapshots_go_on_for_good_although_all_that_is_freed_is_taken() {
     let (mut log, disk) = two_shards(SEGMENT_BYTES);
     replenish(&log, &disk);

@@ -28,6 +28,8 @@ struct State {
     bytes_written: usize,
     capacity: Option<usize>,
     claims_room: bool,
+    /// Something else takes all that is free before every so many calls, and how many have passed.
+    robbed: Option<(usize, usize)>,
 }
 
 type NameChange = (Option<String>, Option<(String, usize)>);
@@ -100,6 +102,10 @@ impl SimulatedDisk {
         state.capacity = Some(state.used_bytes() + bytes);
     }
 
+    pub(super) fn rob_every(&self, calls: usize) {
+        self.state().robbed = Some((calls, 0));
+    }
+
     pub(super) fn claim_endless_room(&self) {
         self.state().claims_room = true;
     }
@@ -147,6 +153,12 @@ impl SimulatedDisk {
 
     fn call(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.state();
+        if let Some((every, calls)) = state.robbed {
+            state.robbed = Some((every, calls + 1));
+            if calls % every == 0 {
+                state.capacity = Some(state.used_bytes());
+            }
+        }
         if let Some(left) = &mut state.calls_left {
             *left = left.checked_sub(1).ok_or(io::Error::other("crashed"))?;
         }

@@ -122,11 +122,15 @@ class Cluster:
             with self.log(node).open("wb") as log:
                 self.nodes[node] = self.spawn(node, ["node", f"node-{node}"], stdout=log, stderr=log)
 
+    def check_alive(self, *nodes: int) -> None:
+        for node in nodes:
+            if (code := self.nodes[node].poll()) is not None:
+                sys.exit(f"node-{node} ended by itself, with {code}:\n{self.log(node).read_text()[-3000:]}")
+
     def kill(self, *nodes: int) -> None:
         self.measure()
+        self.check_alive(*nodes)
         for node in nodes:
-            if self.nodes[node].poll() is not None:
-                sys.exit(f"node-{node} ended by itself:\n{self.log(node).read_text()}")
             self.nodes[node].kill()
             self.nodes[node].wait()
 
@@ -136,7 +140,8 @@ class Cluster:
     def await_ready(self, *nodes: int) -> float:
         began = time.monotonic()
         while waiting := [node for node in nodes if not self.is_ready(node)]:
-            if time.monotonic() - began > 60 or self.nodes[waiting[0]].poll() is not None:
+            self.check_alive(*NODES)
+            if time.monotonic() - began > 60:
                 self.spawn(CLIENT, ["status"]).wait()
                 sys.exit(f"node-{waiting[0]} is not ready:\n{self.log(waiting[0]).read_text()[-3000:]}")
             self.wait(0.05)
