@@ -34,4 +34,4 @@ We copied the tests into ba1f8c9, cut the assertions that name what it lacks, an
 
 `a_program_is_upgraded_under_load` fails on ba1f8c9 only for the wording of a refusal, so it is not in the table.
 
-Not seen to fail: the tests of forked Python workers, of the live page, of the alert rules, of a set that is named like an actor, and of the count of safety commands that brake nothing.
+The test of forked Python workers fails once `os._exit` no longer flushes. Not seen to fail: the tests of the live page and of the alert rules.

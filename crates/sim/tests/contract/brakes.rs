@@ -162,14 +162,16 @@ fn a_command_that_a_mute_leader_logged_is_undone_or_told_in_time_however_patient
 #[test]
 fn a_gateway_finds_replicas_that_have_all_restarted_within_a_round() {
     for moment in (0..1_000).step_by(100) {
-        at_quay(1, false, |quay| {
+        at_quay(1, true, |quay| {
             quay.lab.run_for(ms(1_000 + moment));
             quay.press(STOP);
             quay.lab.run_for(ms(15));
             let at = quay.lab.now();
             (0..3).for_each(|number| quay.lab.kill(node(number)));
+            // A round that spares them passes while they are down.
+            quay.lab.run_for(ms(500));
             (0..3).for_each(|number| quay.lab.restart(NodeId(number)));
-            for _ in 0..32 {
+            for _ in 0..22 {
                 quay.lab.run_for(ms(50));
                 quay.press(STOP);
             }
