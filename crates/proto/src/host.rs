@@ -51,7 +51,40 @@ pub(crate) struct Host {
     pub addresses: Vec<SocketAddr>,
 }
 
+/// What a leader may use of its node. It cannot reach the disk, nor change who may do what.
+pub(crate) struct Services<'a> {
+    pub net: &'a mut Net,
+    pub jobs: &'a mut VecDeque<Job>,
+    pub counters: &'a mut Counters,
+    pub observer: &'a mut Observer,
+    pub handlers: &'a mut HandlerSpeed,
+    pub rules: &'a Arc<Rules>,
+    pub program: &'a Arc<dyn Program>,
+    pub permits: &'a Permits,
+    pub room: &'a Room,
+}
+
+impl Services<'_> {
+    pub(crate) fn permit(&self, client: ClientId) -> Option<&Permit> {
+        self.permits.of_sender(self.net.now(), client)
+    }
+
+    pub(crate) fn is_safety(&self, stream: StreamKey) -> bool {
+        self.permits.is_safety(self.net.now(), stream)
+    }
+
+    pub(crate) fn report_trouble(&mut self, trouble: Trouble, detail: impl std::fmt::Display) {
+        self.observer.report_trouble(self.net.now(), trouble, detail);
+    }
+}
+
 impl Host {
+    #[inline]
+    pub(crate) fn services(&mut self) -> Services<'_> {
+        let Self { net, jobs, counters, observer, handlers, rules, program, permits, room, .. } = self;
+        Services { net, jobs, counters, observer, handlers, rules, program, permits, room }
+    }
+
     /// Whether this node should lead at all.
     pub(crate) fn is_fit_to_lead(&self) -> bool {
         self.can_lead() && !self.stands_aside()

@@ -16,7 +16,7 @@ use crate::{
     Span,
     brake::{DEFAULT_STOP_SENDER, GO_SAFE, Line},
     codec,
-    host::Host,
+    host::Services,
     job::Cause,
     leader::LogWriter,
     name_hash,
@@ -57,7 +57,7 @@ pub(crate) fn is_recorded(rules: &Rules, cause: &Cause) -> bool {
 
 /// The record of a turn that counts, if it is to have one. `age` is the most since its message was sent.
 pub(crate) fn note_turn(
-    host: &Host,
+    host: &Services,
     state: &State,
     (actor, is_safety): (ActorId, bool),
     cause: &Cause,
@@ -83,7 +83,7 @@ pub(crate) fn note_turn(
 }
 
 /// The record of something that concerns the whole shard.
-pub(crate) fn of_shard(host: &Host, what: &Happened) -> Op {
+pub(crate) fn of_shard(host: &Services, what: &Happened) -> Op {
     note(host, Ring::Safety, None, what, None)
 }
 
@@ -92,7 +92,7 @@ impl Recorder {
     pub(crate) fn handle_failed(
         &mut self,
         log: &mut LogWriter<'_>,
-        host: &Host,
+        host: &Services,
         (priority, count): (Priority, u32),
         message: Option<(Address, &Message)>,
         status: &Status,
@@ -124,7 +124,7 @@ impl Recorder {
     pub(crate) fn handle_failed_try(
         &mut self,
         log: &mut LogWriter<'_>,
-        host: &Host,
+        host: &Services,
         (slot, part): (u32, Part),
         cause: &Cause,
         reason: &Reason,
@@ -150,7 +150,7 @@ impl Recorder {
     pub(crate) fn handle_settled(
         &mut self,
         log: &mut LogWriter<'_>,
-        host: &Host,
+        host: &Services,
         (MessageId { stream, seq }, count): (MessageId, u32),
         status: &Status,
     ) {
@@ -170,7 +170,7 @@ impl Recorder {
     pub(crate) fn handle_line(
         &mut self,
         log: &mut LogWriter<'_>,
-        host: &Host,
+        host: &Services,
         (line, numbers): (Line, Range<u64>),
         status: &Status,
     ) {
@@ -196,7 +196,7 @@ impl Recorder {
     pub(crate) fn handle_command(
         &mut self,
         log: &mut LogWriter<'_>,
-        host: &Host,
+        host: &Services,
         (to, priority): (EndpointId, Priority),
         command: &Message,
         status: &Status,
@@ -224,7 +224,7 @@ impl Recorder {
     pub(crate) fn handle_gateway(
         &mut self,
         log: &mut LogWriter<'_>,
-        host: &Host,
+        host: &Services,
         (endpoint, client): (EndpointId, ClientId),
         left_clean: Option<bool>,
     ) {
@@ -242,7 +242,7 @@ impl Recorder {
     }
 
     /// Call it at the end of a step, unless it is idle.
-    pub(crate) fn tend(&mut self, log: &mut LogWriter<'_>, host: &Host) {
+    pub(crate) fn tend(&mut self, log: &mut LogWriter<'_>, host: &Services) {
         self.overflow.drain(..).for_each(|op| log.record(op));
         let over = host.net.now() - self.counting_since;
         if !self.counts.is_empty() && over >= COUNT_FOR {
@@ -253,13 +253,13 @@ impl Recorder {
     }
 
     /// Whether a failure outside the safety ring has a record of its own.
-    fn admits(&mut self, host: &Host, priority: Priority, kind: Kind, reason: Option<&Reason>) -> bool {
+    fn admits(&mut self, host: &Services, priority: Priority, kind: Kind, reason: Option<&Reason>) -> bool {
         let is_of_note =
             priority == Priority::Safety || reason.is_some_and(is_decision) || host.rules.watches(kind);
         host.rules.records(kind) || is_of_note && self.take_ration(host, priority)
     }
 
-    fn take_ration(&mut self, host: &Host, priority: Priority) -> bool {
+    fn take_ration(&mut self, host: &Services, priority: Priority) -> bool {
         let (whole_at, now) = (&mut self.whole_at[usize::from(priority != Priority::Safety)], host.net.now());
         let is_left = *whole_at < now + RATION * BURST;
         if is_left {
@@ -268,7 +268,7 @@ impl Recorder {
         is_left
     }
 
-    fn count(&mut self, host: &Host, priority: Priority, reason: &'static str, count: u32) {
+    fn count(&mut self, host: &Services, priority: Priority, reason: &'static str, count: u32) {
         if self.counts.is_empty() {
             self.counting_since = host.net.now();
         }
@@ -293,7 +293,7 @@ fn is_decision(reason: &Reason) -> bool {
     }
 }
 
-fn latching(host: &Host, actor: ActorId, kind: Kind) -> Option<Latching> {
+fn latching(host: &Services, actor: ActorId, kind: Kind) -> Option<Latching> {
     let pairs = || host.rules.trips().of(actor).map(|trip| (trip.stop, trip.resume));
     // A spawned actor's stop would outlive it.
     let usual = (pairs().next().is_none() && actor.slot < FIRST_SPAWNED_SLOT).then_some((STOP, RESUME));
@@ -303,7 +303,7 @@ fn latching(host: &Host, actor: ActorId, kind: Kind) -> Option<Latching> {
     })
 }
 
-fn note(host: &Host, ring: Ring, slot: Option<u32>, what: &Happened, latch: Option<Latching>) -> Op {
+fn note(host: &Services, ring: Ring, slot: Option<u32>, what: &Happened, latch: Option<Latching>) -> Op {
     let at = host.observer.wall_time(host.net.now());
     Op::History(Box::new(Note { ring, at, slot, what: codec::exactly(what), latch }))
 }
@@ -323,7 +323,7 @@ fn ending(status: &Status) -> Ending {
     }
 }
 
-fn source(host: &Host, state: &State, from: Address) -> Source {
+fn source(host: &Services, state: &State, from: Address) -> Source {
     match from {
         Address::Actor(actor) => Source::Actor(actor),
         Address::Client { client, sender: DEFAULT_STOP_SENDER } => {
@@ -335,7 +335,7 @@ fn source(host: &Host, state: &State, from: Address) -> Source {
 }
 
 /// A leader may never have met the sender of a message that it inherited.
-fn key_name(host: &Host, state: &State, client: ClientId) -> Box<str> {
+fn key_name(host: &Services, state: &State, client: ClientId) -> Box<str> {
     let name = host
         .permits
         .of_sender(host.net.now(), client)

@@ -7,9 +7,9 @@ use super::{
     traces::Traces,
 };
 use crate::{
-    ActorId, Lane, Moment, Reason, ShardId, Timeline, UpperTime,
+    ActorId, Lane, Moment, Pool, Reason, ShardId, Timeline, UpperTime,
     group::GroupMessage,
-    host::Host,
+    host::Services,
     net::frame::{Frame, Leadership},
     state::{Op, State},
     stream::{Party, Status},
@@ -19,23 +19,25 @@ use crate::{
 #[derive(Clone, Copy)]
 pub(super) struct View<'a> {
     pub shard: ShardId,
+    pub pool: Pool,
     pub now: Moment,
     pub timeline: &'a Timeline,
     pub state: &'a State,
-    pub host: &'a Host,
+    pub host: &'a Services<'a>,
 }
 
 /// For one that may log and send. It calls no component: the leader routes the log's events afterwards.
 pub(crate) struct Context<'a> {
     pub(super) shard: ShardId,
+    pub(super) pool: Pool,
     pub(super) leadership: Leadership,
     pub(super) now: Moment,
     pub(super) timeline: &'a Timeline,
     pub(super) log: LogWriter<'a>,
-    pub(super) host: &'a mut Host,
+    pub(super) host: Services<'a>,
     pub(super) traces: &'a mut Traces,
     pub(super) recorder: &'a mut crate::history::Recorder,
-    pub(super) urgency: Urgency,
+    pub(super) urgency: &'a mut Urgency,
 }
 
 /// What components ask of the leader's rhythm.
@@ -55,6 +57,10 @@ impl Urgency {
     /// Work has come that cannot wait for a tick, so long batches also end with the turn that they are in.
     pub(super) fn press(&mut self) {
         (self.eager, self.pressed) = (true, true);
+    }
+
+    pub(super) fn hurry_if(&mut self, wanted: bool) {
+        self.eager |= wanted;
     }
 
     /// Another step should follow at once, as when a bounded slice of work was cut short.
@@ -81,10 +87,11 @@ impl Context<'_> {
     pub(super) fn view(&self) -> View<'_> {
         View {
             shard: self.shard,
+            pool: self.pool,
             now: self.now,
             timeline: self.timeline,
             state: self.log.state(),
-            host: self.host,
+            host: &self.host,
         }
     }
 
@@ -100,8 +107,12 @@ impl Context<'_> {
 
     /// Ends a message without a turn. It leaves the schedule once the events are routed.
     pub(super) fn miss(&mut self, schedule: &Schedule, number: u64, reason: Reason) {
+        self.end(schedule, number, Status::missed(reason));
+    }
+
+    pub(super) fn end(&mut self, schedule: &Schedule, number: u64, status: Status) {
         if let Some((first, _)) = schedule.get(number).and_then(Item::message) {
-            self.log.record(Op::Decide { first, count: 1, status: Status::missed(reason) });
+            self.log.record(Op::Decide { first, count: 1, status });
         }
     }
 

@@ -6,13 +6,14 @@
 
 use std::cmp::Reverse;
 
-use super::{Leader, context::Context};
+use super::context::Context;
 use crate::{
-    Footprint, HORIZON, Span,
+    HORIZON, Span,
     state::{Horizon, Op, StreamChange},
     stream::{Intake, OUTCOMES_LEFT_MAX, Party, SHORT_DEADLINE_MAX, Sieve, Slot, StreamKey},
 };
 
+pub(super) const SWEEP_EVERY: Span = Span::secs(5);
 /// A client that runs and can be heard is never silent for this long.
 const SILENT_FOR: Span = Span::secs(5);
 /// The changes that one look makes, and the outcomes that they may drop.
@@ -24,19 +25,7 @@ fn with_drift(wait: Span) -> Span {
     wait + wait / 8
 }
 
-impl Leader {
-    pub(crate) fn add_footprint(&self, to: &mut Footprint) {
-        to.add("accepted", self.agenda.messages() as usize);
-        to.add("unsettled", self.outbound.messages());
-        to.add(
-            "client streams",
-            self.intake.streams().chain(self.outbound.streams()).filter(is_a_client_s).count(),
-        );
-        to.add("groups", self.participant.len() + self.coordinator.len());
-    }
-}
-
-fn is_a_client_s(stream: &StreamKey) -> bool {
+pub(super) fn is_a_client_s(stream: &StreamKey) -> bool {
     matches!(stream.party, Party::Client(_))
 }
 
@@ -67,7 +56,7 @@ pub(super) fn extend_horizon(cx: &mut Context, stream: StreamKey, deadline: Span
 
 /// A shard tells its floor once when a stream falls idle. If that was lost, this asks again.
 pub(super) fn ask_for_floors(cx: &mut Context, intake: &mut Intake) {
-    let net = &mut cx.host.net;
+    let net = &mut *cx.host.net;
     for (&stream, inbox) in
         cx.log.state().inbox.iter().filter(|(_, it)| it.items.len() as u64 >= OUTCOMES_LEFT_MAX)
     {
@@ -80,7 +69,7 @@ pub(super) fn ask_for_floors(cx: &mut Context, intake: &mut Intake) {
 
 /// Frees up to `excess` outcomes early. False if it has left some for the next look.
 pub(super) fn forget_clients(cx: &mut Context, intake: &mut Intake, mut excess: u64) -> bool {
-    let (now, net) = (cx.now.lower, &cx.host.net);
+    let (now, net) = (cx.now.lower, &*cx.host.net);
     let is_silent = |stream: StreamKey| {
         matches!(stream.party, Party::Client(_))
             && intake.flow(stream).is_none_or(|flow| net.now() - flow.heard > SILENT_FOR)

@@ -9,10 +9,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use super::{
-    agenda::Work,
     commits::AfterCommit,
     context::{Context, View},
     schedule::Item,
+    schedule::Work,
 };
 use crate::{
     ActorId, Address, Blob, ClientId, EndpointId, Kind, Lane, Letter, LowerTime, Moment, Priority, Reason,
@@ -202,7 +202,7 @@ pub(super) fn unwrap_default_stop(view: View, id: MessageId, message: &mut Messa
 
 pub(super) fn handle_gateway(cx: &mut Context, said: Addressed<FromGateway>) {
     let Addressed { client, endpoint, .. } = said;
-    let (shift, known) = (said.shift(&cx.host.net, cx.now), cx.state().gateway(endpoint));
+    let (shift, known) = (said.shift(&*cx.host.net, cx.now), cx.state().gateway(endpoint));
     let current = known.map_or(0, |(_, gateway)| gateway.epoch);
     let is_attached = |epoch| cx.state().attached(endpoint) == Some((client, epoch));
     match said.word {
@@ -217,14 +217,14 @@ pub(super) fn handle_gateway(cx: &mut Context, said: Addressed<FromGateway>) {
             attach(cx, (client, attempt), endpoint, known.map(|(_, gateway)| gateway))
         }
         FromGateway::Attach { .. } => {
-            let word = said.answer(&cx.host.net, ToGateway::Occupied { epoch: current });
-            word.send_by_all(&mut cx.host.net, Lane::Prompt);
+            let word = said.answer(&*cx.host.net, ToGateway::Occupied { epoch: current });
+            word.send_by_all(cx.host.net, Lane::Prompt);
         }
         FromGateway::Leave { epoch, clean } if is_attached(epoch) => {
             let Some((_, left)) = known else { return };
             let gateway = Gateway { client: None, epoch: epoch + 1, may_owe: !clean, ..left };
             cx.log.record(Op::Line(Box::new(LineChange::Gateway { endpoint, gateway })));
-            cx.recorder.handle_gateway(&mut cx.log, cx.host, (endpoint, client), Some(clean));
+            cx.recorder.handle_gateway(&mut cx.log, &cx.host, (endpoint, client), Some(clean));
             tell_gateway(cx, client, endpoint, ToGateway::Detached { epoch: Some(epoch) });
         }
         FromGateway::Here { epoch } | FromGateway::Leave { epoch, .. } if !is_attached(epoch) => {
@@ -262,7 +262,7 @@ fn attach(
         may_owe: before.is_some_and(|before| before.client.is_some() || before.may_owe),
     };
     cx.log.record(Op::Line(Box::new(LineChange::Gateway { endpoint, gateway })));
-    cx.recorder.handle_gateway(&mut cx.log, cx.host, (endpoint, client), None);
+    cx.recorder.handle_gateway(&mut cx.log, &cx.host, (endpoint, client), None);
     welcome(cx, client, endpoint);
     if let Some(Gateway { client: Some(replaced), epoch, .. }) = before {
         tell_gateway(cx, replaced, endpoint, ToGateway::Detached { epoch: Some(epoch) });
@@ -348,7 +348,7 @@ fn record_report(cx: &mut Context, line: Line, numbers: std::ops::Range<u64>, st
         cx.log.seal_by(cx.host.net.step.send_by(Priority::Control, Span::ZERO));
     }
     cx.log.make_room(2 * Op::OVERHEAD);
-    cx.recorder.handle_line(&mut cx.log, cx.host, (line, numbers.clone()), &status);
+    cx.recorder.handle_line(&mut cx.log, &cx.host, (line, numbers.clone()), &status);
     cx.log.append(Op::Line(Box::new(LineChange::Settle { line, numbers, status })));
 }
 

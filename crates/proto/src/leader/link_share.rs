@@ -5,8 +5,15 @@
 //! streams, which holds their senders back. New sends are refused, and give way to arrivals, which have
 //! already been paid for.
 
-use super::{Leading, log::UNIT_BYTES_MAX};
-use crate::{Part, Pool, Priority, stream::StreamKey};
+use super::{
+    context::{Context, View},
+    log::UNIT_BYTES_MAX,
+    staged::Staging,
+};
+use crate::{
+    Part, Pool, Priority,
+    stream::{Intake, StreamKey},
+};
 
 /// Each byte of a log crosses the link this often.
 pub(super) const FOLLOWERS: usize = 2;
@@ -23,61 +30,59 @@ const CONTROL_BYTES_MIN: usize = 24 << 10;
 /// By priority, how long all that waits may take to leave.
 const QUARTER_TICKS: [i64; 4] = [32, 32, 6, 4];
 
-impl Leading<'_> {
-    /// How many more bytes of this priority may be logged, if the link limits that.
-    fn link_room(&self, priority: Priority, is_arrival: bool) -> Option<usize> {
-        let quarters = QUARTER_TICKS[priority as usize] + i64::from(is_arrival);
-        // A stop goes out with all that is ahead of it.
-        let share = if self.leader.pool == Pool::Equipment && priority > Priority::Control { 4 } else { 1 };
-        let window = &self.host.net.window;
-        let spare = if window.is_short() || is_arrival && self.leader.pool == Pool::Equipment {
-            window.spare(priority, quarters)? / FOLLOWERS / share
-        } else if is_arrival {
-            return None;
-        } else {
-            (window.spare(priority, quarters * BURST_TIMES)? / FOLLOWERS).max(BURST_BYTES_MIN)
-        };
-        let staged = if priority > Priority::Control { self.leader.staging.turn_bytes() } else { 0 };
-        Some(spare.saturating_sub(self.tail.open_bytes() + staged))
-    }
+/// How many more bytes of this priority may be logged, if the link limits that.
+fn link_room(cx: &Context, staging: &Staging, priority: Priority, is_arrival: bool) -> Option<usize> {
+    let quarters = QUARTER_TICKS[priority as usize] + i64::from(is_arrival);
+    // A stop goes out with all that is ahead of it.
+    let share = if cx.pool == Pool::Equipment && priority > Priority::Control { 4 } else { 1 };
+    let window = &cx.host.net.window;
+    let spare = if window.is_short() || is_arrival && cx.pool == Pool::Equipment {
+        window.spare(priority, quarters)? / FOLLOWERS / share
+    } else if is_arrival {
+        return None;
+    } else {
+        (window.spare(priority, quarters * BURST_TIMES)? / FOLLOWERS).max(BURST_BYTES_MIN)
+    };
+    let staged = if priority > Priority::Control { staging.turn_bytes() } else { 0 };
+    Some(spare.saturating_sub(cx.log.open_bytes() + staged))
+}
 
-    /// The most that this priority may leave uncommitted, if losses limit that.
-    fn loss_limit(&self, priority: Priority) -> Option<usize> {
-        let limit = self.host.net.halts.limit(self.host.net.now())?;
-        let limit = if priority > Priority::Control { limit } else { limit.max(CONTROL_BYTES_MIN) };
-        let limit = if self.leader.pool == Pool::Equipment { limit } else { limit * PLANNING_TIMES };
-        Some(if priority == Priority::Bulk { limit } else { limit * 2 })
-    }
+/// The most that this priority may leave uncommitted, if losses limit that.
+fn loss_limit(view: View, priority: Priority) -> Option<usize> {
+    let limit = view.host.net.halts.limit(view.host.net.now())?;
+    let limit = if priority > Priority::Control { limit } else { limit.max(CONTROL_BYTES_MIN) };
+    let limit = if view.pool == Pool::Equipment { limit } else { limit * PLANNING_TIMES };
+    Some(if priority == Priority::Bulk { limit } else { limit * 2 })
+}
 
-    fn loss_room(&self, priority: Priority) -> Option<usize> {
-        Some(self.loss_limit(priority)?.saturating_sub(self.uncommitted_bytes() + self.tail.open_bytes()))
-    }
+fn loss_room(cx: &Context, priority: Priority) -> Option<usize> {
+    Some(loss_limit(cx.view(), priority)?.saturating_sub(cx.log.uncommitted_bytes() + cx.log.open_bytes()))
+}
 
-    /// Whether losses leave so little room that a message is better refused than kept waiting.
-    pub(super) fn is_lost_on(&self, priority: Priority, bytes: usize) -> bool {
-        priority > Priority::Control
-            && self.loss_limit(priority).is_some_and(|limit| limit < TRICKLE_BYTES)
-            && self.loss_room(priority) < Some(bytes)
-    }
+/// Whether losses leave so little room that a message is better refused than kept waiting.
+pub(super) fn is_lost_on(cx: &Context, priority: Priority, bytes: usize) -> bool {
+    priority > Priority::Control
+        && loss_limit(cx.view(), priority).is_some_and(|limit| limit < TRICKLE_BYTES)
+        && loss_room(cx, priority) < Some(bytes)
+}
 
-    /// The most of a batch's changes that share an entry. An entry leaves whole, and a stop may have to follow it.
-    pub(super) fn bundle_bytes(&self, part: Part) -> usize {
-        if part == Part::Body { self.host.net.window.size().min(UNIT_BYTES_MAX) } else { UNIT_BYTES_MAX }
-    }
+/// The most of a batch's changes that share an entry. An entry leaves whole, and a stop may have to follow it.
+pub(super) fn bundle_bytes(view: View, part: Part) -> usize {
+    if part == Part::Body { view.host.net.window.size().min(UNIT_BYTES_MAX) } else { UNIT_BYTES_MAX }
+}
 
-    pub(super) fn has_link_share(&self, stream: StreamKey) -> bool {
-        let priority = stream.track.priority();
-        let is_lossy =
-            || self.loss_limit(priority) >= Some(TRICKLE_BYTES) && self.loss_room(priority) == Some(0);
-        priority <= Priority::Control
-            || self.link_room(priority, true) != Some(0) && !is_lossy()
-            || self.leader.intake.is_awaited(stream)
-    }
+pub(super) fn has_link_share(cx: &Context, intake: &Intake, staging: &Staging, stream: StreamKey) -> bool {
+    let priority = stream.track.priority();
+    let is_lossy =
+        || loss_limit(cx.view(), priority) >= Some(TRICKLE_BYTES) && loss_room(cx, priority) == Some(0);
+    priority <= Priority::Control
+        || link_room(cx, staging, priority, true) != Some(0) && !is_lossy()
+        || intake.is_awaited(stream)
+}
 
-    /// The bytes of control, normal and bulk messages that a batch may send, if the link limits that.
-    pub(super) fn link_budget(&self) -> Option<[usize; 3]> {
-        let room =
-            |priority| self.link_room(priority, false).into_iter().chain(self.loss_room(priority)).min();
-        Some([room(Priority::Control)?, room(Priority::Normal)?, room(Priority::Bulk)?])
-    }
+/// The bytes of control, normal and bulk messages that a batch may send, if the link limits that.
+pub(super) fn link_budget(cx: &Context, staging: &Staging) -> Option<[usize; 3]> {
+    let room =
+        |priority| link_room(cx, staging, priority, false).into_iter().chain(loss_room(cx, priority)).min();
+    Some([room(Priority::Control)?, room(Priority::Normal)?, room(Priority::Bulk)?])
 }

@@ -91,10 +91,6 @@ impl LogTail {
         !self.open.is_empty()
     }
 
-    pub(super) fn open_bytes(&self) -> usize {
-        self.open.bytes()
-    }
-
     /// How many things wait for a commit.
     pub(crate) fn awaiting(&self) -> usize {
         self.after_commit.len()
@@ -113,10 +109,6 @@ impl LogTail {
         self.sealed.take()
     }
 
-    pub(super) fn take_sealed_bytes(&mut self) -> usize {
-        std::mem::take(&mut self.sealed_bytes)
-    }
-
     /// The last entry that it sealed. Later changes are in the state, but not in the log.
     pub(crate) fn sealed_until(&self) -> u64 {
         self.sealed_until
@@ -129,28 +121,6 @@ impl LogTail {
 
     pub(crate) fn is_draining(&self) -> bool {
         self.draining
-    }
-
-    /// Whether there are events or sealed bytes to take.
-    #[inline]
-    pub(super) fn has_news(&self) -> bool {
-        !self.events.is_empty() || self.sealed_bytes > 0
-    }
-
-    /// The events so far. Those that handling them causes are queued afresh.
-    pub(super) fn take_events(&mut self) -> Vec<Event> {
-        std::mem::take(&mut self.events)
-    }
-
-    /// The next thing that has waited for a commit, and need wait no longer.
-    pub(super) fn poll_committed(&mut self, committed: u64) -> Option<AfterCommit> {
-        self.after_commit.pop_front_if(|(index, _)| *index <= committed).map(|(_, action)| action)
-    }
-
-    /// Saves the next events an allocation.
-    pub(super) fn reuse(&mut self, handled: Vec<Event>) {
-        debug_assert!(handled.is_empty() && self.events.is_empty());
-        self.events = handled;
     }
 
     /// How much of the allowance for uncommitted bytes is used, in percent. A stop commits only after them.
@@ -189,6 +159,33 @@ pub(super) fn uncommitted_bytes(replica: &Replica) -> usize {
 impl LogWriter<'_> {
     pub(crate) fn state(&self) -> &State {
         self.state
+    }
+
+    /// Whether there are events or sealed bytes to take.
+    #[inline]
+    pub(super) fn has_news(&self) -> bool {
+        !self.tail.events.is_empty() || self.tail.sealed_bytes > 0
+    }
+
+    pub(super) fn take_sealed_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.tail.sealed_bytes)
+    }
+
+    /// The events so far. Those that handling them causes are queued afresh.
+    pub(super) fn take_events(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.tail.events)
+    }
+
+    /// Saves the next events an allocation.
+    pub(super) fn reuse(&mut self, handled: Vec<Event>) {
+        debug_assert!(handled.is_empty() && self.tail.events.is_empty());
+        self.tail.events = handled;
+    }
+
+    /// The next thing that has waited for a commit, and need wait no longer.
+    pub(super) fn poll_committed(&mut self) -> Option<AfterCommit> {
+        let committed = self.committed();
+        self.tail.after_commit.pop_front_if(|(index, _)| *index <= committed).map(|(_, action)| action)
     }
 
     pub(crate) fn replica(&self) -> &Replica {

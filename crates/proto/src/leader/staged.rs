@@ -154,7 +154,7 @@ impl Staging {
     /// Logs the next pieces, as fast as they commit, until some change is whole.
     pub(super) fn feed(&mut self, cx: &mut Context<'_>, schedule: &Schedule) -> Option<Whole> {
         self.put_off.retain(|&(_, item)| schedule.get(item).is_some());
-        let (queue, net) = (self.next_queue()?, &cx.host.net);
+        let (queue, net) = (self.next_queue()?, &*cx.host.net);
         cx.log.seal_by(net.step.at_once(Lane::Prompt));
         let widths = cx.log.replica().others().filter_map(|node| net.width(Peer::Node(node)));
         let window = widened(IN_FLIGHT_BYTES, widths.min());

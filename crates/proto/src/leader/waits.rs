@@ -4,7 +4,12 @@
 //! called accepted, and is refused if its turn does not come. So is one with so little time left that an everyday
 //! delay would make it miss.
 
-use super::{Leading, admission::claims::too_short, schedule::Item};
+use super::{
+    admission::claims::too_short,
+    backlog,
+    context::{Context, View},
+    schedule::{Item, Schedule},
+};
 use crate::{Reason, stream::Status};
 
 impl Item {
@@ -13,33 +18,31 @@ impl Item {
     }
 }
 
-impl Leading<'_> {
-    /// Ends a message whose deadline has passed.
-    pub(super) fn expire(&mut self, number: u64) {
-        let Some(item) = self.leader.agenda.get(number) else { return };
-        let (status, rule) = (self.lapse_of(item), item.holding_rule().cloned().map(Box::new));
-        // The next may expire before it is ever up for a turn, and has waited for the same rule.
-        let next = item.next.filter(|_| item.previous.is_none());
-        if let Some(next) = next.and_then(|next| self.leader.agenda.get_mut(next)) {
-            next.held_behind = rule;
-        }
-        self.end(number, status);
+/// Ends a message whose deadline has passed.
+pub(super) fn expire(cx: &mut Context, schedule: &mut Schedule, number: u64) {
+    let Some(item) = schedule.get(number) else { return };
+    let (status, rule) = (lapse_of(cx.view(), schedule, item), item.holding_rule().cloned().map(Box::new));
+    // The next may expire before it is ever up for a turn, and has waited for the same rule.
+    let next = item.next.filter(|_| item.previous.is_none());
+    if let Some(next) = next.and_then(|next| schedule.get_mut(next)) {
+        next.held_behind = rule;
     }
+    cx.end(schedule, number, status);
+}
 
-    fn lapse_of(&self, item: &Item) -> Status {
-        if item.message().is_some_and(|(_, inbound)| self.is_timeless(&inbound.message)) {
-            return Status::missed(Reason::TimeLost);
-        } else if let Some(reason) = &item.held_by {
-            return Status::missed((**reason).clone());
-        }
-        let first = item.queue().and_then(|queue| self.leader.agenda.first_of(queue));
-        if let Some(Reason::Constraint { rule, waited_for }) = first.and_then(Item::holding_rule) {
-            let waited_for = format!("{waited_for}, for an earlier message of the same sender").into();
-            return Status::missed(Reason::Constraint { rule: rule.clone(), waited_for });
-        }
-        match item.message().filter(|(_, inbound)| inbound.waitlisted && inbound.message.group.is_none()) {
-            Some((_, inbound)) => Status::refused(too_short(self.view(), &inbound.message)),
-            None => Status::missed(Reason::Expired),
-        }
+fn lapse_of(view: View, schedule: &Schedule, item: &Item) -> Status {
+    if item.message().is_some_and(|(_, inbound)| backlog::is_timeless(view, &inbound.message)) {
+        return Status::missed(Reason::TimeLost);
+    } else if let Some(reason) = &item.held_by {
+        return Status::missed((**reason).clone());
+    }
+    let first = item.queue().and_then(|queue| schedule.first_of(queue));
+    if let Some(Reason::Constraint { rule, waited_for }) = first.and_then(Item::holding_rule) {
+        let waited_for = format!("{waited_for}, for an earlier message of the same sender").into();
+        return Status::missed(Reason::Constraint { rule: rule.clone(), waited_for });
+    }
+    match item.message().filter(|(_, inbound)| inbound.waitlisted && inbound.message.group.is_none()) {
+        Some((_, inbound)) => Status::refused(too_short(view, &inbound.message)),
+        None => Status::missed(Reason::Expired),
     }
 }

@@ -96,6 +96,13 @@ impl Observer {
         now.0.saturating_add(self.wall_ahead.0) / 1000
     }
 
+    /// Any key may read the detail, so it must quote no payload and no handler's error.
+    pub(crate) fn report_trouble(&mut self, now: Instant, trouble: Trouble, detail: impl Display) {
+        if let Some((name, detail)) = self.troubles.report(now, trouble, detail) {
+            self.events.push(now, Happening::Troubled { name, detail });
+        }
+    }
+
     /// A client has one question open at a time.
     pub(crate) fn take_question(&mut self, from: Peer, question: Question) {
         let Peer::Client(client) = from else { return };
@@ -129,11 +136,8 @@ impl Host {
         self.observer.events.push(self.net.now(), what);
     }
 
-    /// Any key may read the detail, so it must quote no payload and no handler's error.
     pub(crate) fn report_trouble(&mut self, trouble: Trouble, detail: impl Display) {
-        if let Some((name, detail)) = self.observer.troubles.report(self.net.now(), trouble, detail) {
-            self.note(Happening::Troubled { name, detail });
-        }
+        self.observer.report_trouble(self.net.now(), trouble, detail);
     }
 
     /// Call it on each tick. It notes what has changed, and answers one question.

@@ -117,14 +117,15 @@ impl Feed {
 
     pub(super) fn next_wake(&self, leader: &Leader) -> Instant {
         let sent_at = self.followers.iter().map(|follower| follower.sent_at).max();
-        sent_at.filter(|_| leader.has_safety_work()).map_or(Instant::NEVER, |at| at + SAFETY_HEARTBEAT)
+        sent_at.filter(|_| leader.router.has_safety_work()).map_or(Instant::NEVER, |at| at + SAFETY_HEARTBEAT)
     }
 }
 
 impl Shard {
     pub(super) fn feed_followers(&mut self, host: &mut Host) {
         let Some(leader) = &self.leader else { return };
-        let (step, sealed, safety_work) = (host.net.step, self.tail.take_sealed(), leader.has_safety_work());
+        let (step, sealed, safety_work) =
+            (host.net.step, self.tail.take_sealed(), leader.router.has_safety_work());
         let committed = self.replica.committed();
         // Followers that hold a safety message take over unless they hear that it is committed.
         let announce = committed > self.feed.announced && self.feed.safety_index.is_some();
@@ -248,7 +249,7 @@ impl Shard {
 
     /// True if any were sent.
     fn send_entries(&mut self, host: &mut Host, node: NodeId, lane: Lane) -> bool {
-        let pieces = self.leader.as_ref().and_then(|leader| leader.piece_window(host.net.now()));
+        let pieces = self.leader.as_ref().and_then(|leader| leader.router.piece_window(host.net.now()));
         // The slower follower is often the busier node, and has urgent traffic of its own to read.
         let window = if self.pool == Pool::Equipment {
             512 << 10
@@ -390,7 +391,7 @@ impl Shard {
             (self.feed.checked_at, self.feed.check_index) = (now, last);
         }
         // Its successor must take on the whole backlog, so a long one is not worth moving soon.
-        let backlog = self.leader.as_ref().map_or(0, |leader| leader.backlog());
+        let backlog = self.leader.as_ref().map_or(0, |leader| leader.router.backlog());
         let successor = if u64::from(self.feed.good_checks / HOME_CHECKS) > backlog / 1000 {
             Some(home)
         } else {
@@ -404,8 +405,8 @@ impl Shard {
         };
         let draining_for = now - *self.feed.draining_since.get_or_insert(now);
         // With everything committed and reported, nobody has to ask the successor again.
-        let busy = self.replica.committed() < last || self.tail.has_open_entry() || leader.has_jobs();
-        let wait = busy && draining_for < tick / 2 || leader.has_safety_work() && draining_for < tick;
+        let busy = self.replica.committed() < last || self.tail.has_open_entry() || leader.router.has_jobs();
+        let wait = busy && draining_for < tick / 2 || leader.router.has_safety_work() && draining_for < tick;
         self.seal(host);
         if wait {
             return;

@@ -111,7 +111,7 @@ impl Shard {
 
     /// Whether it may have been given something before what must precede it.
     pub(crate) fn has_gap(&self) -> bool {
-        self.leader.as_ref().map_or(self.following.gap.is_some(), |leader| leader.has_arrivals())
+        self.leader.as_ref().map_or(self.following.gap.is_some(), |leader| leader.router.has_arrivals())
     }
 
     pub(crate) fn acknowledge(&mut self, host: &mut Host) {

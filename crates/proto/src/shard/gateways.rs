@@ -116,8 +116,8 @@ impl Shard {
             FromGateway::Attach { .. } => true,
         };
         if !concerns_leader {
-        } else if let Some(mut leading) = self.leading(host) {
-            leading.handle_gateway(said);
+        } else if let Some((router, ref mut cx)) = self.lead(host) {
+            router.handle_gateway(cx, said);
         } else if is_direct {
             self.forward(host, said.word.lane(), Frame::FromGateway(Box::new(said)));
         }

@@ -27,7 +27,9 @@ impl Shard {
             Next::Ignore => {}
             Next::Respond(response) => self.respond(host, case, response),
             Next::Confirm => {
-                self.leading(host).into_iter().for_each(|mut leading| leading.record_now(Op::Nothing));
+                self.lead(host)
+                    .into_iter()
+                    .for_each(|(router, ref mut cx)| router.record_now(cx, Op::Nothing));
                 self.desk.confirm_by(self.replica.term(), self.replica.log().last().index);
             }
             Next::Read => match inquiry.topic {

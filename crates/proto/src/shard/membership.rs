@@ -149,8 +149,8 @@ impl Shard {
     }
 
     pub(super) fn record(&mut self, host: &mut Host, op: Op) {
-        if let Some(mut leading) = self.leading(host) {
-            leading.record_now(op);
+        if let Some((router, ref mut cx)) = self.lead(host) {
+            router.record_now(cx, op);
             self.note_logged_seats();
             self.membership.committed = self.replica.log().last().index;
         }

@@ -36,7 +36,7 @@ use crate::{
     brake::{answers::Answers, courier::Courier, relay::Relay},
     host::Host,
     job::{Done, Task},
-    leader::{Leader, Leading, LogTail},
+    leader::{Context, Leader, LogTail, Router},
     net::{
         SendBy,
         frame::{Frame, Leadership, Note, Path, Replicate, Stamp},
@@ -156,8 +156,8 @@ impl Shard {
                     self.reassure(host, node, submit.stream.track.is_safety());
                 }
                 self.parting.note(&frame, self.tail.is_draining());
-                if let Some(mut leading) = self.leading(host) {
-                    leading.handle(from, frame);
+                if let Some((router, ref mut cx)) = self.lead(host) {
+                    router.handle(cx, from, frame);
                 }
             }
             (_, Frame::Submit(submit)) => self.watch(host, submit),
@@ -175,9 +175,9 @@ impl Shard {
         let before = self.replica.synced();
         self.replica.handle_synced(number);
         if self.pool == Pool::Equipment
-            && let Some(mut leading) = self.leading(host)
+            && let Some((router, ref mut cx)) = self.lead(host)
         {
-            leading.vouch_after(before);
+            router.vouch_after(cx, before);
         }
         self.following.synced();
         self.settle(host, Lane::Prompt);
@@ -190,18 +190,18 @@ impl Shard {
         match done {
             Done::Turns(batch) if batch.term == self.replica.term() => {
                 self.review_batch(host, &batch);
-                if let Some(mut leading) = self.leading(host) {
-                    leading.handle_batch(batch);
+                if let Some((router, ref mut cx)) = self.lead(host) {
+                    router.handle_batch(cx, batch);
                 }
             }
             Done::Keys(term, fields) if term == self.replica.term() => {
-                if let Some(mut leading) = self.leading(host) {
-                    leading.handle_keys(fields);
+                if let Some((router, ref mut cx)) = self.lead(host) {
+                    router.handle_keys(cx, fields);
                 }
             }
             Done::Crashed(crashed) if crashed.turns.term == self.replica.term() => {
-                if let Some(mut leading) = self.leading(host) {
-                    leading.handle_crash(crashed);
+                if let Some((router, ref mut cx)) = self.lead(host) {
+                    router.handle_crash(cx, crashed);
                 }
             }
             Done::Turns(_) | Done::Crashed(_) | Done::Keys(..) | Done::Discarded => {}
@@ -223,9 +223,9 @@ impl Shard {
         }
         self.tend_program(host);
         let is_caretaker = self.programs.is_caretaker;
-        match self.leading(host) {
+        match self.lead(host) {
             Some(_) if is_caretaker => {}
-            Some(mut leading) => leading.work(),
+            Some((router, ref mut cx)) => router.work(cx),
             None => self.watch_leader(host),
         }
         self.send_commands(host);
@@ -245,8 +245,8 @@ impl Shard {
 
     /// The second half: a leader seals and sends what can wait no longer.
     pub(crate) fn flush(&mut self, host: &mut Host) {
-        if let Some(mut leading) = self.leading(host) {
-            leading.flush();
+        if let Some((router, ref mut cx)) = self.lead(host) {
+            router.flush(cx);
             self.mark_time(host);
             self.settle(host, Lane::Prompt);
             self.feed_followers(host);
@@ -266,12 +266,12 @@ impl Shard {
     }
 
     pub(crate) fn expects_batch(&self, since: Instant, until: Instant) -> bool {
-        self.leader.as_ref().is_some_and(|leader| leader.expects_batch(since, until))
+        self.leader.as_ref().is_some_and(|leader| leader.router.expects_batch(since, until))
     }
 
     pub(crate) fn reroute(&mut self, host: &Host, shard: ShardId) {
         if let Some(leader) = &mut self.leader {
-            leader.reroute(host.net.step, shard);
+            leader.router.reroute(host.net.step, shard);
         }
     }
 
@@ -296,29 +296,21 @@ impl Shard {
             program: self.standing(host),
             leader: self.replica.leader(),
             committed: self.replica.committed(),
-            backlog: self.leader.as_ref().map_or(0, |leader| leader.backlog()),
+            backlog: self.leader.as_ref().map_or(0, |leader| leader.router.backlog()),
             rule_keys: self.state.cells.len() as u64,
             wait,
             waiting_for,
         }
     }
 
-    fn leading<'a>(&'a mut self, host: &'a mut Host) -> Option<Leading<'a>> {
-        let leader = self.leader.as_deref_mut()?;
-        let now = leader.timeline.at(host.net.now());
-        Some(Leading {
-            leader,
-            tail: &mut self.tail,
-            state: &mut self.state,
-            replica: &mut self.replica,
-            host,
-            now,
-        })
+    #[inline]
+    fn lead<'a>(&'a mut self, host: &'a mut Host) -> Option<(&'a mut Router, Context<'a>)> {
+        Some(self.leader.as_deref_mut()?.enter(&mut self.tail, &mut self.state, &mut self.replica, host))
     }
 
     fn seal(&mut self, host: &mut Host) {
-        if let Some(mut leading) = self.leading(host) {
-            leading.seal();
+        if let Some((router, ref mut cx)) = self.lead(host) {
+            router.seal(cx);
         }
         self.settle(host, Lane::Prompt);
     }
@@ -452,15 +444,15 @@ impl Shard {
         } else {
             Lane::Prompt
         };
-        if let Some(mut leading) = self.leading(host) {
-            outages.into_iter().for_each(|outages| leading.record(Op::Outages(Box::new(outages))));
-            leading.begin(lane);
+        if let Some((router, ref mut cx)) = self.lead(host) {
+            outages.into_iter().for_each(|outages| router.record(cx, Op::Outages(Box::new(outages))));
+            router.begin(cx, lane);
             // Nothing may be said on the strength of older entries until one of this term commits.
-            leading.seal();
-            leading.note_inherited(&waiting, &vouchings);
+            router.seal(cx);
+            router.note_inherited(cx, &waiting, &vouchings);
             waiting
                 .into_iter()
-                .for_each(|submit| leading.handle(Peer::Node(leadership.node), Frame::Submit(submit)));
+                .for_each(|submit| router.handle(cx, Peer::Node(leadership.node), Frame::Submit(submit)));
         }
         self.announce(host, leadership);
     }
@@ -473,7 +465,7 @@ impl Shard {
         self.failover.left_office(host.net.now(), tail.is_draining());
         self.pass_to_successor(host);
         // It holds the decoded actors too.
-        if leader.backlog() > 1000 || self.state_bytes() > 1 << 20 {
+        if leader.router.backlog() > 1000 || self.state_bytes() > 1 << 20 {
             self.start_in_background(host, Task::Discard(leader));
         }
     }

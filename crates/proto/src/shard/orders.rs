@@ -25,7 +25,8 @@ impl Shard {
                 let operator = host.permits.get(&client).filter(|permit| permit.grant.operator);
                 let (key, operator) = (operator.map(|permit| (*permit.name).into()), operator.is_some());
                 if let Some(key) = key {
-                    self.obey(host, order, history::of_shard(host, &Happened::Order { key, order }));
+                    let record = history::of_shard(&host.services(), &Happened::Order { key, order });
+                    self.obey(host, order, record);
                 }
                 let (wait, waiting_for) = self.waiting_for(host);
                 let seating = Seating {
@@ -83,7 +84,9 @@ impl Shard {
                 let mut wishes = self.wishes();
                 wishes.obey(order);
                 if wishes != self.wishes() {
-                    self.leading(host).into_iter().for_each(|mut leading| leading.record(record.clone()));
+                    self.lead(host)
+                        .into_iter()
+                        .for_each(|(router, ref mut cx)| router.record(cx, record.clone()));
                     self.record(host, Op::Wishes(wishes));
                 }
             }

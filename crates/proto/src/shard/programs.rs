@@ -139,8 +139,9 @@ impl Shard {
                 self.adopted().is_none() && self.state.actors.values().any(|it| it.started);
             let earlier = self.adopted().cloned().unwrap_or_default();
             let adopted = earlier.succeeded_by(host.program.manifest(), has_unrecorded_data);
-            let record = history::of_shard(host, &Happened::Program { digest: adopted.digest });
-            self.leading(host).expect("it leads").record(record);
+            let record = history::of_shard(&host.services(), &Happened::Program { digest: adopted.digest });
+            let (router, ref mut cx) = self.lead(host).expect("it leads");
+            router.record(cx, record);
             return self.record(host, Op::Adopt(adopted.into()));
         }
         self.programs.is_caretaker = true;

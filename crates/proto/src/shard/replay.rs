@@ -108,7 +108,7 @@ impl Shard {
     pub(crate) fn add_footprint(&self, to: &mut crate::Footprint) {
         to.add_state(&self.state);
         to.add("uncommitted", self.tail.awaiting());
-        self.leader.iter().for_each(|leader| leader.add_footprint(to));
+        self.leader.iter().for_each(|leader| leader.router.add_footprint(to));
     }
 
     fn commit_state(&mut self) {

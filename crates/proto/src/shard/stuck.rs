@@ -43,7 +43,7 @@ impl StuckStops {
 impl Shard {
     pub(super) fn leave_if_stuck(&mut self, host: &mut Host) {
         let (now, term) = (host.net.now(), self.replica.term());
-        let job = self.leader.as_ref().and_then(|leader| leader.overdue_stop());
+        let job = self.leader.as_ref().and_then(|leader| leader.router.overdue_stop());
         if self.stuck.poll(now, job)
             && let Some(successor) = self.keen_successor(now, NEW_LEADER_FOR)
         {

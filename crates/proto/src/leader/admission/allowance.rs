@@ -1,6 +1,6 @@
 //! How many arrivals one step looks at, so that the node soon reads its safety socket again.
 
-use crate::{Instant, Span, leader::dispatch::BATCH_TURNS_MAX, net::Step};
+use crate::{Instant, Span, leader::execute::BATCH_TURNS_MAX, net::Step};
 
 const SLICE: usize = 384;
 /// Likewise for each safety stream in one pass, whatever the others have used.

@@ -78,7 +78,7 @@ pub(in crate::leader) fn claim(
 /// Whether it would fit only if nothing at all were delayed.
 #[inline]
 fn is_close_call(view: View<'_>, opens: UpperTime, expires: UpperTime, hindrances: Hindrances) -> bool {
-    let (left, net) = (expires - opens, &view.host.net);
+    let (left, net) = (expires - opens, &*view.host.net);
     // A held message has been logged by its release, and then needs only a worker.
     let usual = if opens > view.now.upper { WAKE_UP * 5 / 4 } else { DELAY_USUAL };
     left < DELAY_MAX && left < usual + net.lag() + net.unease()
@@ -94,7 +94,7 @@ pub(in crate::leader) fn reserve(
     claim: &Claim,
     hindrances: Hindrances,
 ) -> Result<Place, Reason> {
-    let (net, priority) = (&view.host.net, claim.priority);
+    let (net, priority) = (&*view.host.net, claim.priority);
     let has_room = priority <= net.load.affordable()
         && has_log_for(view, priority, hindrances)
         && has_memory_for(view, schedule, id.stream.party, message, priority);

@@ -108,7 +108,7 @@ pub(super) fn offer(cx: &mut Context<'_>, intake: &mut Intake, mut submit: Submi
         cx.log.seal_by(cx.host.net.step.within(Span::ZERO));
         cx.log.after_commit(AfterCommit::Receipt { stream, range, needed: cx.now.upper });
     }
-    intake.offer(&cx.host.net, submit);
+    intake.offer(cx.host.net, submit);
 }
 
 impl Admission {
@@ -137,7 +137,7 @@ impl Admission {
         intake: &mut Intake,
         stream: StreamKey,
     ) -> Option<Visit> {
-        let (net, priority) = (&cx.host.net, stream.track.priority());
+        let (net, priority) = (&*cx.host.net, stream.track.priority());
         // A refusal would cost nearly as much, and throttle the rest of the burst. A pause only slows it.
         if priority > net.load.affordable()
             && intake.is_patient_burst(stream, net.now())

@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     Priority, Reason, Settings,
     invariants::Check,
-    leader::{context::View, upkeep::SWEEP_EVERY},
+    leader::{context::View, forgetting::SWEEP_EVERY},
     state::State,
     stream::{MEMORY_SHARE, MESSAGE_OVERHEAD, Party, StreamKey},
 };

@@ -105,7 +105,7 @@ impl Backlog {
             self.take_backlog(party, inquiry.backlog);
         }
         for (&party, inquiry) in self.timeless.iter_mut().filter(|(_, it)| it.ask_at <= now) {
-            let (Some((stream, range)), net) = (inquiry.unasked.last().cloned(), &mut cx.host.net) else {
+            let (Some((stream, range)), net) = (inquiry.unasked.last().cloned(), &mut *cx.host.net) else {
                 continue;
             };
             inquiry.ask_at = now + ASK_EVERY + net.round_trip(party);
@@ -155,7 +155,7 @@ pub(in crate::leader) fn is_timeless(view: View, message: &Message) -> bool {
 
 /// `None` if the sender has lost the time too, or says less than this shard knows to have passed.
 fn convert_send_time(view: View, message: &Message, sent: Moment, stamp: Stamp) -> Option<Moment> {
-    let net = &view.host.net;
+    let net = &*view.host.net;
     let age = stamp.timeline(net.drift_ppm()).at(net.now()).since(sent);
     let Moment { upper, lower } = view.now.before(age);
     let is_sound = age.width() < HORIZON && age.most >= view.now.since(message.sent).least;

@@ -1,16 +1,14 @@
 //! What the rest of a leader means for its groups: the members' workers, and their actors' accepted messages.
 
-use rustc_hash::FxHashMap;
-
 use super::{CHEAP, Joiner, Outlook, Participant, Present, Promise, Surroundings};
 use crate::{
     Job, Part, ShardId, Span, UpperTime,
     group::{GroupId, GroupMembership},
     leader::{
         admission::claims::VERDICT_WAIT,
+        execute::Executor,
         schedule::{Item, LONG_TURN, Queue, Schedule},
         staged::Staging,
-        workers::Occupancy,
     },
     net::Net,
     rules::Rules,
@@ -61,7 +59,7 @@ impl Joiner {
 /// The parts of a leader that its groups read.
 pub(in crate::leader) struct Around<'a> {
     pub schedule: &'a Schedule,
-    pub actors: &'a FxHashMap<u32, Occupancy>,
+    pub executor: &'a Executor,
 
     pub rules: &'a Rules,
     pub staging: &'a Staging,
@@ -84,9 +82,9 @@ impl Around<'_> {
 
     /// Whether a short turn from this queue can go ahead of the provisional one that holds its actor.
     fn can_pass(&self, slot: u32, queue: Option<Queue>, cost: Span) -> bool {
-        let Some(actor) = self.actors.get(&slot) else { return false };
-        let holder = actor.provisional.and_then(|member| self.schedule.get(member));
-        actor.redoable_in.is_some_and(|era| self.net.is_in_era(era))
+        let Some((member, redoable_in)) = self.executor.holder(slot) else { return false };
+        let holder = self.schedule.get(member);
+        redoable_in.is_some_and(|era| self.net.is_in_era(era))
             && cost <= LONG_TURN
             && holder.is_some_and(|holder| holder.queue() != queue)
     }

@@ -180,7 +180,7 @@ fn item_of(view: View, costs: &mut Costs, rules: &RuleGate, key: u64, alarm: &Al
         message.release = tightened.release.unwrap_or_default();
     }
     let cost = own
-        .map(|slot| costs.plan(&*view.host.program, view.state.actor_type(slot), alarm.kind).1)
+        .map(|slot| costs.plan(&**view.host.program, view.state.actor_type(slot), alarm.kind).1)
         .unwrap_or_default();
     let due = view.now.upper + alarm.deadline.min(message.deadline);
     let carried = Arc::new(Carried { from, message, gives_up: [UpperTime::NEVER; 2] });

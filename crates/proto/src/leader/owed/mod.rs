@@ -153,7 +153,7 @@ impl Owed {
         });
         let within = if is_last_resort { Span::secs(-1) } else { REPORT_WITHIN };
         let work = notice.map_or(Work::Start, |seq| Work::PendingReport { seq, logged, is_queued: true });
-        let cost = costs.plan(&*view.host.program, view.state.actor_type(slot), Costs::OTHER).1;
+        let cost = costs.plan(&**view.host.program, view.state.actor_type(slot), Costs::OTHER).1;
         self.schedule_owed(
             view,
             schedule,
@@ -300,7 +300,7 @@ fn note_owed_failure(cx: &mut Context, schedule: &Schedule, number: u64, reason:
     let Some(item) = schedule.get(number) else { return };
     let cause = cause_of(cx.view(), schedule, number, item.slot, item.work.clone());
     if let Some(cause) = &cause {
-        cx.recorder.handle_failed_try(&mut cx.log, cx.host, (item.slot, item.part), cause, reason);
+        cx.recorder.handle_failed_try(&mut cx.log, &cx.host, (item.slot, item.part), cause, reason);
     }
     let (from, kind) = match cause {
         Some(Cause::Start) => (None, START),

@@ -80,7 +80,8 @@ impl Owed {
     ) {
         let Some(timer) = view.state.timers.get(&id) else { return };
         let (rings, kind) = (rings(view, rules, timer, view.state.added.timer_terms.get(&id)), timer.kind);
-        let part = costs.plan(&*view.host.program, view.state.actor_type(id.0), kind).0.unwrap_or(Part::Body);
+        let part =
+            costs.plan(&**view.host.program, view.state.actor_type(id.0), kind).0.unwrap_or(Part::Body);
         let owed = &self.ledger;
         let is_next = rings <= horizon(view) && owed.first(part).is_none_or(|first| rings < first);
         if is_next && owed.has_room(part, rings, view.now.lower) {
@@ -100,7 +101,7 @@ impl Owed {
     ) {
         let Some(timer) = view.state.timers.get(&id).cloned() else { return };
         let (terms, step) = (view.state.added.timer_terms.get(&id).copied(), view.host.net.step);
-        let (part, cost) = costs.plan(&*view.host.program, view.state.actor_type(slot), timer.kind);
+        let (part, cost) = costs.plan(&**view.host.program, view.state.actor_type(slot), timer.kind);
         let part = part.unwrap_or(Part::Body);
         let is_ruled =
             terms.is_some() || rules.sees(timer.kind) || gateways::is_resume(view, slot, timer.kind);

@@ -4,7 +4,7 @@ use super::{RuleGate, raise};
 use crate::{
     Address, Lane, ShardId, Span, Term, UpperTime,
     group::{GroupMembership, GroupMessage},
-    leader::{agenda::Stage, commits::AfterCommit, context::Context, rules, schedule::Schedule},
+    leader::{commits::AfterCommit, context::Context, rules, schedule::Schedule, schedule::Stage},
     net::frame::{Frame, Leadership, Stamp},
     rules::{
         Rules, Timing,
@@ -79,7 +79,7 @@ impl RuleGate {
             return Some(UpperTime::NEVER);
         };
         let (roams, needed) =
-            (rules.follow_sets(message.kind), || rules.shared_touches(&*cx.host.program, &subject));
+            (rules.follow_sets(message.kind), || rules.shared_touches(&**cx.host.program, &subject));
         let outdated = roams && !needed().is_ok_and(|touches| claims.is_for(number, &touches));
         match if outdated { Standing::Unclaimed } else { claims.standing(number, now) } {
             Standing::Passed { until } => return Some(until),
@@ -129,7 +129,7 @@ impl RuleGate {
         word: RuleMessage,
     ) {
         cx.host.net.learn_leader(Party::Shard(shard), Some(leader));
-        let net = &cx.host.net;
+        let net = &*cx.host.net;
         let present = Present { ours: cx.now, theirs: stamp.timeline(net.drift_ppm()).at(net.now()) };
         let (across, state, mut actions) = (&mut self.across, cx.state(), Vec::new());
         match word {

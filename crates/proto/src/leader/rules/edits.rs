@@ -83,7 +83,7 @@ impl RuleGate {
         if let (Party::Client(client), true) = (id.stream.party, keys.sender) {
             log_name(cx, client);
         }
-        let lack = || self.in_force.lacks_key(&*cx.host.program, &self.subject(cx.view(), id, message));
+        let lack = || self.in_force.lacks_key(&**cx.host.program, &self.subject(cx.view(), id, message));
         is_read_now.then(lack).flatten().map_or(Ok(()), Err)
     }
 
@@ -220,7 +220,7 @@ impl RuleGate {
     }
 
     fn compose_rules(&mut self, view: View) {
-        let (shard, file, pages) = (view.shard, &view.host.rules, view.state.added.rulebook.pages());
+        let (shard, file, pages) = (view.shard, view.host.rules, view.state.added.rulebook.pages());
         let Edits { unsettled, polls, .. } = &mut self.edits;
         unsettled.retain(|id| pages.get(id).is_some_and(|page| !page.is_settled(shard, file)));
         let is_promised = |id| polls.is_answered(Question::WillReport(id));
@@ -254,7 +254,7 @@ fn log_name(cx: &mut Context, client: ClientId) {
 }
 
 fn can_affirm(cx: &mut Context, question: Question) -> bool {
-    let (pages, file) = (cx.state().added.rulebook.pages(), &cx.host.rules);
+    let (pages, file) = (cx.state().added.rulebook.pages(), cx.host.rules);
     match question {
         Question::WillReport(id) => pages.contains_key(&id) && file.has(id),
         Question::IsOver(id) => {

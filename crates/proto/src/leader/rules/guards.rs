@@ -7,8 +7,8 @@ use super::RuleGate;
 use crate::{
     Priority,
     leader::{
-        agenda::Item,
         context::{Context, View},
+        schedule::Item,
         schedule::Schedule,
     },
     rules::{Footprint, Touch, across::lapsed},
@@ -54,7 +54,7 @@ impl RuleGate {
     fn touches_across(&self, view: View, item: &Item) -> Vec<Touch> {
         let Some((from, message)) = item.work.seen() else { return Vec::new() };
         let subject = self.subject_from(view, from, message);
-        self.in_force.shared_touches(&*view.host.program, &subject).unwrap_or_default()
+        self.in_force.shared_touches(&**view.host.program, &subject).unwrap_or_default()
     }
 }
 

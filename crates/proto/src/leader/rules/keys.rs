@@ -56,7 +56,7 @@ impl RuleGate {
         }
         let start = || {
             let fields = Box::new(Fields::unread(message.kind, message.payload.clone(), names));
-            let task = Task::ReadKeys(cx.leadership.term, Arc::clone(&cx.host.program), fields);
+            let task = Task::ReadKeys(cx.leadership.term, Arc::clone(cx.host.program), fields);
             let cost = Span(message.payload.len() as i64 * NANOS_PER_BYTE);
             cx.host.jobs.push_back(Job { shard: cx.shard, lane: Lane::Prompt, cost, background: true, task });
             Reading { fields: None, items: Vec::new() }
@@ -69,7 +69,7 @@ impl RuleGate {
             return false;
         }
         let Some(reason) =
-            self.in_force.lacks_key(&*cx.host.program, &self.subject_from(cx.view(), from, message))
+            self.in_force.lacks_key(&**cx.host.program, &self.subject_from(cx.view(), from, message))
         else {
             return true;
         };

@@ -28,9 +28,9 @@ use std::{
 };
 
 use super::{
-    agenda::Work,
     context::{Context, View},
     gateways,
+    schedule::Work,
     schedule::{Item, Schedule},
 };
 use crate::{
@@ -178,7 +178,7 @@ impl RuleGate {
         let (subject, rules) = (self.subject_from(cx.view(), from, message), &self.in_force);
         let footprint = known
             .filter(|_| !rules.follow_sets(message.kind))
-            .unwrap_or_else(|| Box::new(rules.footprint(&*cx.host.program, &subject)));
+            .unwrap_or_else(|| Box::new(rules.footprint(&**cx.host.program, &subject)));
         let mut gate = rules.gate(&cx.state().cells, &subject, &footprint, cx.now);
         // Nobody may have looked at a timer when its slack ended, and a resume can have run first since.
         if let (Gate::Open { .. }, Some(carried)) = (&gate, schedule.get(number)?.work.carried())

@@ -3,9 +3,9 @@
 use super::{RuleGate, raise};
 use crate::{
     leader::{
-        agenda::Item,
         context::{Context, View},
         log::UNIT_BYTES_MAX,
+        schedule::Item,
         schedule::Schedule,
     },
     rules::{Change, Footprint, Timing},
@@ -79,7 +79,7 @@ impl RuleGate {
     /// For a safety turn, which no rule was asked about.
     fn read_footprint(&self, view: View, item: &Item) -> Option<Footprint> {
         let (from, message) = item.work.seen().filter(|_| item.footprint.is_none())?;
-        Some(self.in_force.footprint(&*view.host.program, &self.subject_from(view, from, message)))
+        Some(self.in_force.footprint(&**view.host.program, &self.subject_from(view, from, message)))
     }
 
     fn memory_of(&self, view: View, item: &Item, footprint: &Footprint) -> Vec<Change> {

@@ -7,27 +7,31 @@
 //! What a commit has caused elsewhere must not get ahead of it here. So each commit of a wide group begins a new
 //! *era*, every envelope names its sender's, and only timers go ahead of a turn that began in an earlier one.
 
-use super::{
-    Leading,
-    group::surroundings::group_of_item,
-    schedule::{Queue, Work},
+use super::Executor;
+use crate::{
+    Part,
+    leader::{
+        admission::stops,
+        context::View,
+        group::surroundings::group_of_item,
+        schedule::{Queue, Schedule, Work},
+    },
 };
-use crate::Part;
 
-impl Leading<'_> {
+impl Executor {
     /// Whether an item may go ahead of the provisional turn that holds its actor.
-    pub(super) fn may_go_ahead(&self, number: u64) -> bool {
-        let Some(item) = self.leader.agenda.get(number) else { return false };
-        let Some(actor) = self.leader.actors.get(&item.slot) else { return false };
-        let member = actor.provisional.and_then(|member| self.leader.agenda.get(member)?.message());
+    pub(in crate::leader) fn may_go_ahead(&self, view: View, schedule: &Schedule, number: u64) -> bool {
+        let Some(item) = schedule.get(number) else { return false };
+        let Some(actor) = self.actors.get(&item.slot) else { return false };
+        let member = actor.provisional.and_then(|member| schedule.get(member)?.message());
         let (Some(era), Some((id, inbound))) = (actor.redoable_in, member) else { return false };
         // A report that waits says for how long its actor has stood still.
-        let has_reports = || self.leader.agenda.length(Queue::PendingReports { slot: item.slot }) > 0;
-        (self.host.net.is_in_era(era) || matches!(item.work, Work::Timer { .. }) && !has_reports())
-            && self.now.upper + self.host.net.step.tick / 2 < inbound.message.expires()
+        let has_reports = || schedule.length(Queue::PendingReports { slot: item.slot }) > 0;
+        (view.host.net.is_in_era(era) || matches!(item.work, Work::Timer { .. }) && !has_reports())
+            && view.now.upper + view.host.net.step.tick / 2 < inbound.message.expires()
             && group_of_item(item).is_none()
             && !item.is_long()
             && actor.suspect_turns[Part::Body as usize] == 0
-            && !super::admission::stops::is_fenced(self.state, id, &inbound.message)
+            && !stops::is_fenced(view.state, id, &inbound.message)
     }
 }

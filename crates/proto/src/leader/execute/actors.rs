@@ -1,0 +1,170 @@
+//! What holds each actor, and what waits for it.
+
+use super::{Draft, Executor};
+use crate::{
+    Instant, Live, Part,
+    leader::{
+        context::Context,
+        schedule::{Awaited, Schedule},
+    },
+};
+
+/// An actor with this many threads stuck in it gets no more.
+pub(super) const HUNG_MAX: usize = 3;
+
+/// What the leader knows of one actor beyond its state. Arrays of two are by [`Part`].
+#[derive(Default)]
+pub(super) struct Occupancy {
+    /// The job that has it.
+    pub job: [Option<u64>; 2],
+    /// Its actor in the batch that is being filled, if that has it.
+    pub batch_actor: usize,
+    /// Its deserialized state, and the version that this stands for.
+    pub live: [Option<(u64, Box<dyn Live>)>; 2],
+    /// Items to wake when anything about it changes.
+    pub parked: Vec<u64>,
+    /// Its safety messages.
+    pub stops: Vec<u64>,
+    /// When a safety turn was first dispatched beside the ordinary job that has it.
+    pub stopped_at: Option<Instant>,
+
+    /// The member for whose verdict it waits.
+    pub provisional: Option<u64>,
+    /// If other turns may go ahead of that member's, the era in which it first ran.
+    pub redoable_in: Option<u32>,
+    /// This many more turns run one to a job, to find one that hangs.
+    pub suspect_turns: [u32; 2],
+    /// Its reports each need a turn that can fail alone.
+    pub fails_reports: bool,
+    /// Its jobs that were written off and have not returned.
+    pub hung: Vec<(u64, Part)>,
+}
+
+impl Occupancy {
+    pub(super) fn is_stuck(&self, part: Part) -> bool {
+        self.hung.iter().filter(|(_, hung)| *hung == part).count() >= HUNG_MAX
+    }
+}
+
+/// Why an item cannot have its actor.
+pub(in crate::leader) struct Obstacles {
+    /// Another job has that part of it.
+    pub is_taken: bool,
+    /// A provisional turn has it.
+    pub is_held: bool,
+    /// Too many threads are stuck in it.
+    pub is_stuck: bool,
+    /// A safety turn is out.
+    pub is_stopping: bool,
+    /// Its oldest safety message.
+    pub first_stop: Option<u64>,
+}
+
+impl Executor {
+    pub(super) fn occupancy(&mut self, slot: u32) -> &mut Occupancy {
+        self.actors.entry(slot).or_default()
+    }
+
+    #[inline]
+    pub(in crate::leader) fn obstacles(&mut self, slot: u32, part: Part, draft: &Draft) -> Obstacles {
+        let actor = self.occupancy(slot);
+        Obstacles {
+            is_taken: actor.job[part as usize].is_some_and(|other| other != draft.job()),
+            is_held: part == Part::Body && actor.provisional.is_some(),
+            is_stuck: actor.is_stuck(part),
+            is_stopping: actor.job[Part::Latch as usize].is_some(),
+            first_stop: actor.stops.first().copied(),
+        }
+    }
+
+    fn has(&self, slot: u32, test: impl FnOnce(&Occupancy) -> bool) -> bool {
+        self.actors.get(&slot).is_some_and(test)
+    }
+
+    pub(in crate::leader) fn is_in_job(&self, slot: u32, part: Part) -> bool {
+        self.has(slot, |actor| actor.job[part as usize].is_some())
+    }
+
+    /// Whether a job or a group has it.
+    pub(in crate::leader) fn is_busy(&self, slot: u32) -> bool {
+        self.has(slot, |actor| actor.job.iter().any(Option::is_some) || actor.provisional.is_some())
+    }
+
+    /// Whether its ordinary turns wait for more than a worker.
+    pub(in crate::leader) fn is_held(&self, slot: u32) -> bool {
+        self.has(slot, |actor| actor.provisional.is_some() || actor.is_stuck(Part::Body))
+    }
+
+    pub(in crate::leader) fn has_stops(&self, slot: u32) -> bool {
+        self.has(slot, |actor| !actor.stops.is_empty())
+    }
+
+    pub(in crate::leader) fn add_stop(&mut self, slot: u32, number: u64) {
+        self.occupancy(slot).stops.push(number);
+    }
+
+    pub(in crate::leader) fn remove_stop(&mut self, slot: u32, number: u64) {
+        self.occupancy(slot).stops.retain(|&stop| stop != number);
+    }
+
+    /// The member whose provisional turn holds it, and the era in which others may go ahead of that.
+    pub(in crate::leader) fn holder(&self, slot: u32) -> Option<(u64, Option<u32>)> {
+        self.actors.get(&slot).and_then(|actor| Some((actor.provisional?, actor.redoable_in)))
+    }
+
+    pub(in crate::leader) fn set_holder(&mut self, slot: u32, member: Option<u64>, redoable_in: Option<u32>) {
+        let actor = self.occupancy(slot);
+        (actor.provisional, actor.redoable_in) = (member, redoable_in);
+    }
+
+    /// The item is woken when anything about the actor changes.
+    pub(in crate::leader) fn park(&mut self, slot: u32, number: u64) {
+        self.occupancy(slot).parked.push(number);
+    }
+
+    pub(in crate::leader) fn parked(&self, slot: u32) -> impl Iterator<Item = u64> {
+        self.actors.get(&slot).into_iter().flat_map(|actor| &actor.parked).copied()
+    }
+
+    /// Its last turn will not be logged after all.
+    pub(in crate::leader) fn drop_live(&mut self, slot: u32) {
+        self.occupancy(slot).live[Part::Body as usize] = None;
+    }
+
+    pub(in crate::leader) fn forget_actor(&mut self, slot: u32) {
+        self.actors.remove(&slot);
+    }
+
+    pub(in crate::leader) fn forget_ended(&mut self, schedule: &Schedule) {
+        self.actors
+            .values_mut()
+            .for_each(|actor| actor.parked.retain(|&number| schedule.get(number).is_some()));
+    }
+}
+
+impl Executor {
+    /// No job has this part of the actor any more.
+    pub(in crate::leader) fn vacate(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        slot: u32,
+        part: Part,
+    ) {
+        let actor = self.occupancy(slot);
+        actor.job[part as usize] = None;
+        if !actor.parked.is_empty() {
+            self.unpark(cx, schedule, slot);
+        }
+        if part == Part::Body {
+            cx.urgency.hurry_if(schedule.open_line(Awaited::Actor(slot)));
+        }
+    }
+
+    pub(in crate::leader) fn unpark(&mut self, cx: &mut Context, schedule: &mut Schedule, slot: u32) {
+        for number in std::mem::take(&mut self.occupancy(slot).parked) {
+            schedule.wake(number);
+            cx.urgency.hurry();
+        }
+    }
+}

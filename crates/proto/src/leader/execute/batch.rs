@@ -1,0 +1,373 @@
+//! Fills a batch with turns that may run now, and sends it to a worker.
+
+use std::sync::Arc;
+
+use super::{
+    Executor,
+    jobs::{Class, Running},
+};
+use crate::{
+    ActorId, Blob, Instant, Job, Lane, Part, Pool, SHARD_ACTORS_MAX, Span, UpperTime,
+    cache::{Prefetch, fetch},
+    job::{Batch, BatchActor, Cause, PlannedTurn, Task, TurnEnd},
+    large_turns::PiecePace,
+    leader::{
+        context::{Context, View},
+        gateways,
+        group::Participant,
+        log::UNIT_BYTES_MAX,
+        rules::RuleGate,
+        schedule::{Schedule, Shift, Stage, WorkerId, saving},
+    },
+    rules::Mark,
+    send_budget::SendBudget,
+    spawning::SlotAllocator,
+};
+
+/// A batch of tiny turns stays brief, so that the node can run it on its own thread.
+pub(in crate::leader) const BATCH_TURNS_MAX: usize = 256;
+/// By [`Pool`]. With more, the next batch would wait for the log for longer than any plan allows.
+const BATCH_BYTES_MAX: [u32; 2] = [128 << 10, 1 << 20];
+/// The worker rests between batches, so those of patient planning work are long. They stay short for a
+/// while after any that was not.
+const PATIENT_BATCH: Span = Span::millis(10);
+const PRESSED_FOR: Span = Span::millis(20);
+
+/// A batch that is being filled.
+pub(in crate::leader) struct Draft {
+    job: u64,
+    part: Part,
+    worker: WorkerId,
+    actors: Vec<BatchActor>,
+    /// For each actor, whether it takes no other turn.
+    exclusive: Vec<bool>,
+    /// The cells of its turns.
+    marks: Vec<Mark>,
+    /// For each actor, the most that rules will log for its safety turns. All of that goes in one entry.
+    rule_bytes: Vec<usize>,
+    turns: Vec<PlannedTurn>,
+    rounds: Vec<(u64, u32)>,
+    /// The actors whose turns go ahead of a provisional one, and that member.
+    ahead: Vec<(usize, u64)>,
+    /// Of its turns, and of saving its actors.
+    cost: Span,
+    saving: Span,
+    /// For how long its turns were booked.
+    takes: Span,
+    /// That they may log.
+    bytes: u32,
+    /// The earliest deadline of its messages. Their outcomes wait for its end.
+    expires: Option<UpperTime>,
+    class: Option<Class>,
+    first_due: Option<UpperTime>,
+    full: bool,
+    /// A stop from a batch that did not come back. Its neighbours cannot wait for it, so it takes no worker.
+    isolated: bool,
+    /// Items that could run, but not in this batch.
+    later: Vec<u64>,
+}
+
+/// A turn that may start.
+pub(in crate::leader) struct Cleared {
+    pub cause: Cause,
+    pub until: UpperTime,
+    pub limit: UpperTime,
+    pub round: Option<u32>,
+}
+
+/// What a job is told of the rest of its shard.
+pub(in crate::leader) struct Circumstances {
+    pub send_budget: Option<Box<SendBudget>>,
+    pub piece_pace: PiecePace,
+    pub has_arrivals: bool,
+}
+
+impl Draft {
+    pub(super) fn job(&self) -> u64 {
+        self.job
+    }
+
+    /// Whether the job may refuse its turns' sends itself.
+    pub(in crate::leader) fn may_shed(&self) -> bool {
+        self.part == Part::Body && self.actors.iter().any(|batch_actor| batch_actor.may_shed)
+    }
+}
+
+impl Executor {
+    pub(in crate::leader) fn draft(
+        &self,
+        view: View,
+        schedule: &Schedule,
+        part: Part,
+        worker: WorkerId,
+    ) -> Draft {
+        self.prefetch_turns(view, schedule, worker);
+        let turns = schedule.ready(worker).min(BATCH_TURNS_MAX);
+        Draft {
+            job: self.jobs_started + 1,
+            part,
+            worker,
+            actors: Vec::with_capacity(turns),
+            exclusive: Vec::with_capacity(turns),
+            marks: Vec::new(),
+            rule_bytes: Vec::with_capacity(turns),
+            turns: Vec::with_capacity(turns),
+            rounds: Vec::new(),
+            ahead: Vec::new(),
+            cost: Span::ZERO,
+            saving: Span::ZERO,
+            takes: Span::ZERO,
+            bytes: Default::default(),
+            expires: None,
+            class: None,
+            first_due: None,
+            full: false,
+            isolated: false,
+            later: Vec::new(),
+        }
+    }
+
+    #[inline]
+    pub(in crate::leader) fn has_room(&self, view: View, schedule: &Schedule, draft: &Draft) -> bool {
+        !draft.full && !self.is_long_enough(view, schedule, draft)
+    }
+
+    /// Adds an item to the batch, or leaves it blocked with someone to wake it.
+    pub(in crate::leader) fn add_turn(
+        &mut self,
+        view: View,
+        schedule: &mut Schedule,
+        rules: &RuleGate,
+        draft: &mut Draft,
+        number: u64,
+        cleared: Cleared,
+    ) {
+        let job = draft.job;
+        let Some(item) = schedule.get(number) else { return };
+        let (slot, part, cost, takes, due) = (item.slot, item.part, item.cost, item.takes(), item.due);
+        let (expires, bytes) = (item.message().map(|_| due), item.bytes());
+        let class = match part {
+            Part::Latch => Class::Safety,
+            Part::Body if item.is_long() => Class::Long,
+            Part::Body => Class::Short,
+        };
+        let rule_bytes = if part == Part::Latch { rules.rule_bytes(view, item) } else { 0 };
+        let marks = item.footprint.as_ref().map_or_else(Vec::new, |footprint| footprint.marks.clone());
+        // A resume is judged on the stops that are logged, so none may be ahead of it in its batch.
+        let is_resume = part == Part::Latch
+            && item.work.seen().is_some_and(|(_, message)| gateways::is_resume(view, slot, message.kind));
+        if class == Class::Long && schedule.yields(view.now.upper, view.timeline, number) {
+            return;
+        }
+        let actor = self.occupancy(slot);
+        let alone = class == Class::Long || actor.suspect_turns[part as usize] > 0;
+        let batch_actor = (actor.job[part as usize] == Some(job)).then_some(actor.batch_actor);
+        let overtaken = actor.provisional.filter(|_| part == Part::Body);
+        // A gate is judged on the cells as they are now, and a provisional turn must be undoable alone.
+        let shares_badly = |batch_actor: usize| {
+            draft.exclusive[batch_actor]
+                || is_resume
+                || cleared.round.is_some()
+                || marks.iter().any(|mark| draft.marks.iter().any(|other| mark.clashes_with(*other)))
+                || draft.rule_bytes[batch_actor] + rule_bytes > UNIT_BYTES_MAX
+        };
+        if alone && !draft.turns.is_empty() || batch_actor.is_some_and(shares_badly) {
+            draft.full |= alone;
+            return draft.later.push(number);
+        }
+        let batch_actor = batch_actor.unwrap_or_else(|| {
+            draft.actors.push(self.batch_actor(view, slot, part, job, draft.actors.len()));
+            draft.saving += saving(draft.actors[draft.actors.len() - 1].saved.len());
+            draft.exclusive.push(cleared.round.is_some());
+            if let Some((member, item)) = overtaken.and_then(|it| Some((it, schedule.get(it)?))) {
+                draft.ahead.push((draft.actors.len() - 1, member));
+                (draft.cost, draft.takes) = (draft.cost + item.cost, draft.takes + item.takes());
+            }
+            draft.rule_bytes.push(0);
+            draft.actors.len() - 1
+        });
+        if alone {
+            let suspect = &mut self.occupancy(slot).suspect_turns[part as usize];
+            *suspect = suspect.saturating_sub(1);
+            draft.isolated = class == Class::Safety;
+        }
+        draft.marks.extend(marks);
+        draft.rule_bytes[batch_actor] += rule_bytes;
+        draft.rounds.extend(cleared.round.map(|round| (number, round)));
+        let Cleared { cause, until, limit, .. } = cleared;
+        let (end, shedding) = (TurnEnd::NotRun, Span::ZERO);
+        draft.actors[batch_actor].may_shed &= !draft.exclusive[batch_actor];
+        draft.turns.push(PlannedTurn { item: number, batch_actor, cause, until, limit, end, shedding });
+        (draft.cost, draft.class, draft.full) = (draft.cost + cost, Some(class), alone);
+        draft.first_due.get_or_insert(due);
+        draft.expires = draft.expires.into_iter().chain(expires).min();
+        (draft.takes, draft.bytes) = (draft.takes + takes, draft.bytes.saturating_add(bytes));
+        schedule.start(number, Stage::Running);
+    }
+
+    /// False if the draft is empty.
+    pub(in crate::leader) fn start_job(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        rules: &RuleGate,
+        participant: &Participant,
+        mut draft: Draft,
+        circumstances: Circumstances,
+    ) -> bool {
+        let Circumstances { send_budget, piece_pace, has_arrivals } = circumstances;
+        let Draft { job, part, worker, .. } = draft;
+        draft.later.iter().for_each(|&number| schedule.wake(number));
+        let more = schedule.ready(worker) > 0;
+        let (Some(class), Some(first_due)) = (draft.class, draft.first_due) else {
+            schedule.rest(worker);
+            return false;
+        };
+        let (now, cancelled) = (cx.host.net.now(), Arc::default());
+        let patience = match class {
+            Class::Safety => Span::millis(2) + Span::micros(30) * draft.turns.len() as i64,
+            _ => ((first_due - cx.now.upper) / 4).clamp(Span::millis(10), Span::millis(25)),
+        };
+        self.jobs_started = job;
+        let redone = self.plan_redos(cx.view(), schedule, rules, participant, job, &mut draft);
+        if !draft.isolated {
+            let long_turn_of = (class == Class::Long).then(|| draft.actors[0].actor.slot);
+            let is_backlog = class == Class::Short
+                && (more || has_arrivals)
+                && self.is_long_enough(cx.view(), schedule, &draft);
+            schedule.occupy(
+                cx.now.upper,
+                worker,
+                Shift { job, takes: draft.takes, long_turn_of, is_backlog },
+            );
+        }
+        draft.cost += draft.saving;
+        self.jobs.push(Running {
+            may_shed: send_budget.is_some(),
+            number: job,
+            class,
+            items: draft.turns.iter().map(|turn| turn.item).collect(),
+            slots: draft.actors.iter().map(|batch_actor| batch_actor.actor.slot).collect(),
+            rounds: draft.rounds,
+            started: now,
+            watched: (now, Span::ZERO),
+            cost: draft.cost,
+            overdue_at: now + draft.cost * 2 + patience + cx.host.net.lag(),
+            cancelled: Arc::clone(&cancelled),
+        });
+        let room = draft.turns.capacity();
+        let batch = Batch {
+            send_budget,
+            piece_pace,
+            term: cx.leadership.term,
+            number: job,
+            part,
+            program: cx.host.program.clone(),
+            timeline: *cx.timeline,
+            cancelled,
+            slot_allocator: SlotAllocator {
+                next: self.next_slot.clone(),
+                room: SHARD_ACTORS_MAX.saturating_sub(cx.state().actors.len()),
+            },
+            actors: draft.actors,
+            turns: draft.turns,
+            redone,
+            effects: Vec::with_capacity(room),
+        };
+        cx.host.jobs.push_back(Job {
+            shard: cx.shard,
+            lane: if class == Class::Safety { Lane::Safety } else { Lane::Prompt },
+            cost: draft.cost,
+            background: class == Class::Long || cx.pool == Pool::Planning && more && draft.cost > Job::BRIEF,
+            task: Task::Turns(batch),
+        });
+        true
+    }
+
+    fn is_long_enough(&self, view: View, schedule: &Schedule, draft: &Draft) -> bool {
+        let shortest = Span::millis(if view.pool == Pool::Planning { 2 } else { 1 });
+        if draft.turns.len() >= BATCH_TURNS_MAX
+            || draft.bytes >= BATCH_BYTES_MAX[view.pool as usize]
+            || schedule.must_make_way(view.now.upper, draft.worker, draft.takes)
+        {
+            return true;
+        } else if draft.cost.max(draft.saving) < shortest {
+            return false;
+        }
+        let slack = draft.expires.map_or(Span::ZERO, |expires| expires - view.now.upper);
+        view.pool == Pool::Equipment
+            || view.host.net.now() - self.pressed_at < PRESSED_FOR
+            || draft.cost.max(draft.saving) >= (slack / 6).min(PATIENT_BATCH)
+    }
+
+    fn prefetch_turns(&self, view: View, schedule: &Schedule, worker: WorkerId) {
+        for item in schedule.upcoming(worker, BATCH_TURNS_MAX) {
+            fetch(item);
+            self.actors.get(&item.slot).into_iter().for_each(fetch);
+            view.state
+                .actors
+                .get(&item.slot)
+                .into_iter()
+                .flat_map(|actor| &actor.saved)
+                .for_each(Blob::prefetch);
+        }
+    }
+
+    /// Has each provisional turn that others go ahead of run again after them. Gives the actors of those others.
+    fn plan_redos(
+        &mut self,
+        view: View,
+        schedule: &Schedule,
+        rules: &RuleGate,
+        participant: &Participant,
+        job: u64,
+        draft: &mut Draft,
+    ) -> Vec<usize> {
+        let plan = |(ahead, item): (usize, u64)| {
+            let member = schedule.get(item).expect("nothing ends a provisional turn during dispatch");
+            let (slot, (id, inbound)) = (member.slot, member.message().expect("a member is a message"));
+            let (from, until) = (id.stream.party.address(inbound.message.sender), inbound.message.expires());
+            let (cause, batch_actor) =
+                (Cause::Message { from, inbound: inbound.clone() }, draft.actors.len());
+            let (limit, end, shedding) =
+                (rules.standing_limit(view, from, &inbound.message), TurnEnd::NotRun, Span::ZERO);
+            draft.turns.push(PlannedTurn { item, batch_actor, cause, until, limit, end, shedding });
+            draft.rounds.extend(super::round_of(participant, schedule, item).map(|round| (item, round)));
+            draft.actors.push(self.batch_actor(view, slot, Part::Body, job, batch_actor));
+            ahead
+        };
+        std::mem::take(&mut draft.ahead).into_iter().map(plan).collect()
+    }
+
+    fn batch_actor(&mut self, view: View, slot: u32, part: Part, job: u64, at: usize) -> BatchActor {
+        let (stored, actor) = (&view.state.actors[&slot], self.actors.entry(slot).or_default());
+        let (saved, version) = (stored.saved[part as usize].clone(), stored.version(part));
+        (actor.job[part as usize], actor.batch_actor) = (Some(job), at);
+        actor.stopped_at = (part == Part::Latch).then(|| actor.stopped_at.unwrap_or(view.host.net.now()));
+        BatchActor {
+            actor: ActorId { shard: view.shard, slot },
+            actor_type: stored.actor_type,
+            live: actor.live[part as usize].take().filter(|(of, _)| *of == version).map(|(_, live)| live),
+            saved,
+            version,
+            latch: stored.saved[Part::Latch as usize].clone(),
+            latch_version: stored.latch_version,
+            tickets: stored.tickets[part as usize],
+            timers: Vec::new(),
+            delta: None,
+            whole: None,
+            spoiled: false,
+            ran: false,
+            suspects: 0,
+            closed: false,
+            retires: false,
+            sends_stop: false,
+            sent_bytes: 0,
+            // If a batch hangs, its turns are tried one to a job. The one that hangs then must be the one to blame.
+            may_shed: !actor.fails_reports && actor.suspect_turns[part as usize] == 0,
+            shed_at: Instant::LONG_AGO,
+            shedding_failed: false,
+            tried: Vec::new(),
+        }
+    }
+}

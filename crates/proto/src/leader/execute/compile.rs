@@ -1,0 +1,175 @@
+//! Judges whether an actor's turns may count, and turns them into changes.
+
+use std::{ops::Range, sync::Arc};
+
+use super::{Executor, jobs::Running, results::Unit, round_of};
+use crate::{
+    Instant, Part, history,
+    job::{BatchActor, PlannedTurn, TurnEnd},
+    leader::{
+        self,
+        context::Context,
+        effects::compile_effect,
+        gateways::finish_commands,
+        group::Participant,
+        log::UNIT_BYTES_MAX,
+        owed,
+        rules::RuleGate,
+        schedule::{Schedule, Work},
+    },
+    program::Effect,
+    rules::Gate,
+    state::{Author, Life, Op, Provisional},
+    stream::{Message, Outbound, Status},
+};
+
+pub(super) struct Compiler<'a> {
+    pub executor: &'a mut Executor,
+    pub job: &'a Running,
+    pub schedule: &'a mut Schedule,
+    pub outbound: &'a mut Outbound,
+    pub rules: &'a RuleGate,
+    pub participant: &'a Participant,
+}
+
+impl Compiler<'_> {
+    /// Whether the world still is as these turns assumed.
+    pub(super) fn may_count(&self, cx: &Context, batch_actor: &BatchActor, turns: &[PlannedTurn]) -> bool {
+        // An ordinary turn is ordered before a stop that it did not see, so it must have begun before it.
+        let stopped_at = self.executor.actors.get(&batch_actor.actor.slot).and_then(|actor| actor.stopped_at);
+        let stopped_at = stopped_at.filter(|_| self.job.part() == Part::Body).unwrap_or(Instant::NEVER);
+        let stands = |turn: &PlannedTurn| {
+            let TurnEnd::Ran { started, ended, .. } = turn.end else { return true };
+            let Some(item) = self.schedule.get(turn.item) else { return false };
+            let gate_holds = match item.work.seen().zip(item.footprint.as_deref()) {
+                Some(((from, message), footprint)) if stopped_at != Instant::NEVER => {
+                    let (subject, at) =
+                        (self.rules.subject_from(cx.view(), from, message), cx.timeline.at(started));
+                    let gate = self.rules.gate(&cx.state().cells, &subject, footprint, at);
+                    matches!(gate, Gate::Open { until } if until >= cx.timeline.at(ended).upper)
+                }
+                _ => true,
+            };
+            started <= stopped_at
+                && gate_holds
+                && self
+                    .job
+                    .round_of(turn.item)
+                    .is_none_or(|round| round_of(self.participant, self.schedule, turn.item) == Some(round))
+        };
+        // An actor can retire while a safety turn of its own is out.
+        let retired =
+            self.job.part() == Part::Latch && !cx.state().actors.contains_key(&batch_actor.actor.slot);
+        batch_actor.delta.is_some()
+            && !retired
+            && batch_actor.shed_at <= stopped_at
+            && turns.iter().all(stands)
+    }
+
+    pub(super) fn compile(
+        &mut self,
+        cx: &mut Context,
+        batch_actor: &mut BatchActor,
+        turns: &[PlannedTurn],
+        effects: &[Effect],
+        unit: &mut Unit,
+    ) -> Option<()> {
+        let (slot, part, round) = (batch_actor.actor.slot, self.job.part(), self.job.round_of(turns[0].item));
+        let state = Op::State {
+            slot,
+            part,
+            delta: batch_actor.delta.take()?,
+            tickets: batch_actor.tickets,
+            whole: batch_actor.whole.take(),
+        };
+        // Bytes that are shared cannot be patched in place.
+        (batch_actor.saved, batch_actor.latch) = Default::default();
+        // A turn that may yet be undone must not leave its object.
+        self.executor.occupancy(slot).live[part as usize] =
+            batch_actor.live.take().filter(|_| round.is_none()).map(|live| (batch_actor.version + 1, live));
+        (unit.slot, unit.round, unit.rule_bytes) = (slot, round, 0);
+        unit.items.clear();
+        unit.delivered.clear();
+        unit.ops.clear();
+        unit.ops.push(state);
+        let author =
+            if part == Part::Latch { Author::Latch } else { Author::Body { saw: batch_actor.latch_version } };
+        for turn in turns {
+            let TurnEnd::Ran { started, ended, effects: Range { start, end } } = turn.end else { continue };
+            cx.host.counters.handler_time[cx.pool as usize] += ended - started + turn.shedding;
+            let (started, ended) = (cx.timeline.at(started), cx.timeline.at(ended));
+            unit.items.push(turn.item);
+            unit.rule_bytes += self.rules.rule_bytes(cx.view(), self.schedule.get(turn.item)?);
+            let item = self.schedule.get_mut(turn.item)?;
+            item.ran = Some((started, ended));
+            let effects = &effects[start..end];
+            let renews = |fired: u64| {
+                effects.iter().any(|effect| matches!(effect, Effect::SetTimer { key, .. } if *key == fired))
+            };
+            unit.ops.extend(leader::sets::call_off(slot, effects));
+            match item.work {
+                Work::Message { id, .. } => {
+                    unit.delivered.push((id, Status::Delivered { from: started.upper, until: ended.lower }))
+                }
+                Work::Timer { key, .. } if renews(key) => {}
+                _ => unit.ops.extend(item.debt().map(owed::settling)),
+            }
+            let (mut at, first_op, is_ruled) = (started, unit.ops.len(), item.footprint.is_some());
+            if is_ruled && matches!(unit.ops.last(), Some(Op::Send { .. })) {
+                // Keeps its sends apart from those of the turn before.
+                unit.ops.push(Op::Nothing);
+            }
+            for effect in effects {
+                if let Effect::NextTurn { started } = effect {
+                    at = cx.timeline.at(*started);
+                }
+                compile_effect(cx, self.rules, self.outbound, effect, (slot, author), at, &mut unit.ops);
+            }
+            if is_ruled {
+                self.rules.guard_commands(cx, self.schedule, turn.item, &unit.ops[first_op..]);
+            }
+            if part == Part::Latch || batch_actor.sends_stop {
+                finish_commands(cx.view(), self.schedule.get(turn.item)?, author, &mut unit.ops, first_op);
+            }
+            if part == Part::Latch || history::is_recorded(cx.host.rules, &turn.cause) {
+                let (whose, age) =
+                    ((batch_actor.actor, part == Part::Latch), |it: &Message| ended.since(it.sent).most);
+                unit.ops.extend(history::note_turn(&cx.host, cx.state(), whose, &turn.cause, age));
+            }
+            if batch_actor.retires && effects.iter().any(|effect| matches!(effect, Effect::Retire)) {
+                unit.ops.push(Op::Life { slot, life: Life::Retire });
+            }
+            if let Some(round) = round {
+                let (first, status) = unit.delivered.pop()?;
+                unit.ops.push(Op::Decide { first, count: 1, status });
+                let turn =
+                    Arc::new(Provisional { round, started, ended, ops: std::mem::take(&mut unit.ops) });
+                unit.ops.push(Op::Provisional { id: first, turn });
+            }
+        }
+        Some(())
+    }
+
+    /// Adds the provisional turn that was run again after a unit's turns. They cannot count without it.
+    pub(super) fn add_redo(
+        &mut self,
+        cx: &mut Context,
+        batch_actor: &mut BatchActor,
+        turn: &PlannedTurn,
+        effects: &[Effect],
+        unit: &mut Unit,
+    ) -> bool {
+        let (slot, turns, mut redo) = (batch_actor.actor.slot, std::slice::from_ref(turn), Unit::default());
+        let stands = self.executor.occupancy(slot).provisional == Some(turn.item)
+            && self.may_count(cx, batch_actor, turns)
+            && self.compile(cx, batch_actor, turns, effects, &mut redo).is_some()
+            && unit.bytes() + unit.rule_bytes + redo.bytes() <= UNIT_BYTES_MAX;
+        if stands {
+            unit.ops.append(&mut redo.ops);
+        } else {
+            let actor = self.executor.occupancy(slot);
+            (actor.redoable_in, actor.live[Part::Body as usize]) = (None, None);
+        }
+        stands
+    }
+}

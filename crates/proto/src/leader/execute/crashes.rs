@@ -1,0 +1,154 @@
+//! Turns that would have taken the node down. The shell has halted their threads, and names them here.
+//!
+//! Each is failed in the log, so no leader tries it again. But each also costs a thread for good, and a sender
+//! that retries could wear out one node after another. So turns like it are paused, for ever longer.
+
+use rustc_hash::FxHashMap;
+
+use super::{Executor, Failed, jobs::Running};
+use crate::{
+    ActorType, Instant, Kind, Part, Reason, Span,
+    job::Crashed,
+    leader::{
+        context::{Context, View},
+        owed::{self, Again},
+        schedule::{Schedule, Work},
+    },
+    observe::Trouble,
+    stream::Party,
+};
+
+/// This many crashes of one source cause no pause.
+const TOLERATED: u32 = 2;
+const PAUSE: Span = Span::millis(250);
+/// By [`Part`].
+const PAUSE_MAX: [Span; 2] = [Span::secs(60), Span::secs(1)];
+const FORGOTTEN_AFTER: Span = Span::secs(600);
+
+const HANDLER_CRASHED: Trouble = Trouble::event(
+    "handler_crashed",
+    "fix the handler; `tidegate explain` has the turn. Restart the node if the handler may have held a lock",
+);
+
+/// Turns that are likely to crash alike.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Source {
+    actor_type: ActorType,
+    kind: Option<Kind>,
+    sender: Option<Party>,
+    /// One actor's safety handler is never paused for another's crash.
+    latch: Option<u32>,
+}
+
+struct Record {
+    crashes: u32,
+    paused_until: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Crashes(FxHashMap<Source, Record>);
+
+impl Crashes {
+    fn note(&mut self, now: Instant, source: Source) {
+        self.0.retain(|_, record| now - record.paused_until < FORGOTTEN_AFTER);
+        let record = self.0.entry(source).or_insert(Record { crashes: 0, paused_until: now });
+        record.crashes += 1;
+        let pause =
+            record.crashes.checked_sub(TOLERATED + 1).map_or(Span::ZERO, |n| PAUSE * (1 << n.min(16)));
+        record.paused_until = now + pause.min(PAUSE_MAX[usize::from(source.latch.is_some())]);
+    }
+
+    fn paused_until(&self, now: Instant, source: Source) -> Option<Instant> {
+        self.0.get(&source).map(|record| record.paused_until).filter(|&until| now < until)
+    }
+}
+
+impl Executor {
+    /// Gives the turn that crashed, if that is known. `job` is none if it had been written off.
+    pub(in crate::leader) fn blame_crash(
+        &mut self,
+        cx: &mut Context,
+        schedule: &Schedule,
+        job: Option<&Running>,
+        crashed: &Crashed,
+    ) -> Option<Failed> {
+        let how = crashed.how;
+        // If its job was written off, the turn may have been run again since, and may count.
+        let is_open =
+            |&number: &u64| schedule.get(number).is_some_and(|item| job.is_some() || item.ran.is_none());
+        let culprit = crashed.item.filter(is_open);
+        let Some((item, (slot, source))) =
+            culprit.and_then(|number| Some((number, source_of(cx.view(), schedule, number)?)))
+        else {
+            let shard = cx.shard.0;
+            cx.host.report_trouble(HANDLER_CRASHED, format_args!("a turn in shard {shard} {how}"));
+            return None;
+        };
+        let name = name_of(cx.view(), slot);
+        cx.host.report_trouble(HANDLER_CRASHED, format_args!("a turn of {name} {how}"));
+        cx.host.counters.failed_turns += 1;
+        self.crashes.note(cx.host.net.now(), source);
+        Some(Failed { item, reason: Reason::HandlerFailed(format!("it {how}").into()), again: Again::Never })
+    }
+
+    /// Follows once that turn has been failed. With none to blame, they run alone until one crashes alone.
+    pub(in crate::leader) fn clear_crash(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        job: Option<Running>,
+        number: u64,
+        is_blamed: bool,
+    ) {
+        let Some(job) = job else {
+            return self.actors.values_mut().for_each(|actor| actor.hung.retain(|(hung, _)| *hung != number));
+        };
+        schedule.release(job.number);
+        job.slots.iter().filter(|_| !is_blamed).for_each(|&slot| self.occupancy(slot).redoable_in = None);
+        self.abandon(cx, schedule, &job, !is_blamed);
+    }
+
+    /// Whether an item may not run now. A message is then missed, and what is owed waits.
+    pub(in crate::leader) fn is_paused_for_crashes(
+        &self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        number: u64,
+    ) -> bool {
+        if self.crashes.0.is_empty() {
+            return false;
+        }
+        let Some((_, source)) = source_of(cx.view(), schedule, number) else { return false };
+        let Some(until) = self.crashes.paused_until(cx.host.net.now(), source) else { return false };
+        if source.sender.is_some() {
+            let why = "it was not run, since this sender's last ones of its kind crashed their handler";
+            cx.miss(schedule, number, Reason::HandlerFailed(why.into()));
+        } else {
+            schedule.set_alarm(number, until, false);
+        }
+        true
+    }
+}
+
+/// With the actor's slot.
+fn source_of(view: View, schedule: &Schedule, number: u64) -> Option<(u32, Source)> {
+    let item = schedule.get(number)?;
+    let (kind, sender) = match &item.work {
+        Work::Message { id, inbound } => (Some(inbound.message.kind), Some(id.stream.party)),
+        work => (
+            owed::cause_of(view, schedule, number, item.slot, work.clone()).and_then(|cause| cause.kind()),
+            None,
+        ),
+    };
+    let actor_type = view.state.actors.get(&item.slot)?.actor_type;
+    Some((
+        item.slot,
+        Source { actor_type, kind, sender, latch: (item.part == Part::Latch).then_some(item.slot) },
+    ))
+}
+
+fn name_of(view: View, slot: u32) -> String {
+    let shard = view.shard;
+    let spec = view.host.net.cluster.shard(shard).and_then(|spec| spec.actors.get(slot as usize));
+    spec.map_or_else(|| format!("actor {}.{slot}", shard.0), |spec| spec.name.clone())
+}

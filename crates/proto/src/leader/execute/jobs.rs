@@ -1,0 +1,202 @@
+//! The jobs that are out, and what to do about one that does not come back.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
+use super::{Executor, Failed, actors::HUNG_MAX};
+use crate::{
+    Instant, Part, Reason, Span,
+    job::{Batch, PlannedTurn},
+    leader::{
+        context::Context,
+        owed::Again,
+        schedule::{LONG_TURN, Schedule, Stage, Work},
+    },
+};
+
+/// By [`Part`], a turn without a deadline is written off once the node has run for this long beside it.
+const HUNG_AFTER: [Span; 2] = [Span::secs(10), Span::millis(100)];
+/// A longer gap between two steps is the node's own pause, and not a handler's hang.
+const STEP_TICKS_MAX: i64 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Class {
+    Safety,
+    Short,
+    Long,
+}
+
+#[derive(Debug)]
+pub(in crate::leader) struct Running {
+    pub(super) number: u64,
+    pub(super) class: Class,
+    pub(super) items: Vec<u64>,
+    pub(super) slots: Vec<u32>,
+    /// The round of each item that is a member of a group.
+    pub(super) rounds: Vec<(u64, u32)>,
+    /// It may also run the reports of sends that it refuses, so even a lone turn may not be to blame.
+    pub(super) may_shed: bool,
+    pub(super) started: Instant,
+    /// When it was last looked at, and for how long the node has run since it started.
+    pub(super) watched: (Instant, Span),
+    pub(super) cost: Span,
+    /// Until then it counts as occupying a worker.
+    pub(super) overdue_at: Instant,
+    pub(super) cancelled: Arc<AtomicBool>,
+}
+
+impl Running {
+    pub(super) fn part(&self) -> Part {
+        if self.class == Class::Safety { Part::Latch } else { Part::Body }
+    }
+
+    pub(super) fn round_of(&self, item: u64) -> Option<u32> {
+        self.rounds.iter().find(|(member, _)| *member == item).map(|(_, round)| *round)
+    }
+
+    fn is_overdue(&self) -> bool {
+        self.overdue_at == Instant::NEVER
+    }
+}
+
+impl Executor {
+    pub(in crate::leader) fn next_overdue_job(&self) -> Instant {
+        let safety = self.jobs.iter().filter(|job| job.class == Class::Safety);
+        safety.map(|job| job.overdue_at).min().unwrap_or(Instant::NEVER)
+    }
+
+    /// A job of one stop that should have returned by now.
+    pub(in crate::leader) fn overdue_stop(&self) -> Option<u64> {
+        self.jobs.iter().find(|job| job.class == Class::Safety && job.is_overdue()).map(|job| job.number)
+    }
+
+    pub(in crate::leader) fn has_jobs(&self) -> bool {
+        !self.jobs.is_empty()
+    }
+
+    /// Whether a batch is out that was started at `since`, and should be back by `until`.
+    pub(in crate::leader) fn expects_batch(&self, since: Instant, until: Instant) -> bool {
+        self.jobs
+            .iter()
+            .any(|job| job.class == Class::Short && job.started == since && job.started + job.cost < until)
+    }
+}
+
+impl Executor {
+    /// Work has come that cannot wait for a tick, so long batches end with the turn that they are in.
+    pub(in crate::leader) fn press(&mut self, cx: &mut Context) {
+        cx.urgency.hurry();
+        self.expect_pressing(cx.host.net.now());
+        self.cut_short(LONG_TURN * 5 / 4);
+    }
+
+    /// Batches stay short for a while.
+    pub(in crate::leader) fn expect_pressing(&mut self, now: Instant) {
+        self.pressed_at = now;
+    }
+
+    pub(in crate::leader) fn cut_short(&self, longer_than: Span) {
+        let lasts = |job: &&Running| job.class == Class::Short && job.cost > longer_than;
+        self.jobs.iter().filter(lasts).for_each(|job| job.cancelled.store(true, Ordering::Relaxed));
+    }
+
+    pub(in crate::leader) fn runs_alone(&self, item: u64) -> bool {
+        self.jobs.iter().any(|job| job.items == [item])
+    }
+
+    /// The next job that is not worth waiting for.
+    pub(in crate::leader) fn poll_hopeless(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+    ) -> Option<Running> {
+        let (now, mut at) = (cx.host.net.now(), 0);
+        while let Some(job) = self.jobs.get_mut(at) {
+            let gap = (now - job.watched.0).min(cx.host.net.step.tick * STEP_TICKS_MAX);
+            job.watched = (now, job.watched.1 + gap);
+            if job.overdue_at <= now {
+                job.overdue_at = Instant::NEVER;
+                schedule.release(job.number);
+                cx.urgency.hurry();
+            }
+            // Of several turns, any may be the one that hangs. A lone one may take until its deadline.
+            let hopeless = match job.items[..] {
+                [item] => schedule.get(item).is_none_or(|item| {
+                    item.message().is_none() && job.watched.1 > HUNG_AFTER[job.part() as usize] + job.cost
+                }),
+                _ => true,
+            };
+            if job.is_overdue() && hopeless {
+                return Some(self.jobs.remove(at));
+            }
+            at += 1;
+        }
+        None
+    }
+
+    /// Gives the turn that is to blame, if no other can have run. [`abandon`](Self::abandon) must follow.
+    pub(in crate::leader) fn write_off(
+        &mut self,
+        cx: &mut Context,
+        schedule: &Schedule,
+        job: &Running,
+    ) -> Option<Failed> {
+        cx.host.counters.abandoned_jobs += 1;
+        let (&[item], &[slot], false) = (&job.items[..], &job.slots[..], job.may_shed) else { return None };
+        let hung = &mut self.occupancy(slot).hung;
+        hung.push((job.number, job.part()));
+        // One more try could leave the actor without a thread. Only an alarm is worth that.
+        let is_last = hung.len() + 1 >= HUNG_MAX
+            && !schedule.get(item).is_some_and(|item| matches!(item.work, Work::Alarm { .. }));
+        let again = if is_last { Again::Never } else { Again::Later };
+        Some(Failed { item, reason: Reason::HandlerFailed("it did not return".into()), again })
+    }
+
+    /// Frees the items and actors of a job that will not return. If they `are_suspect`, they run one to a job.
+    pub(in crate::leader) fn abandon(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        job: &Running,
+        are_suspect: bool,
+    ) {
+        job.cancelled.store(true, Ordering::Relaxed);
+        for &item in job.items.iter().filter(|_| are_suspect) {
+            if let Some(slot) = schedule.get(item).map(|item| item.slot) {
+                self.occupancy(slot).suspect_turns[job.part() as usize] += 1;
+            }
+        }
+        put_back_running(cx, schedule, &job.items);
+        job.slots.iter().for_each(|&slot| self.vacate(cx, schedule, slot, job.part()));
+    }
+
+    pub(in crate::leader) fn take_job(&mut self, number: u64) -> Option<Running> {
+        let at = self.jobs.iter().position(|job| job.number == number)?;
+        Some(self.jobs.remove(at))
+    }
+
+    /// A job that was written off has come back after all.
+    pub(super) fn forgive(&mut self, cx: &mut Context, schedule: &mut Schedule, batch: &Batch) {
+        for (at, batch_actor) in batch.actors.iter().enumerate() {
+            let is_slow = |turn: &PlannedTurn| turn.batch_actor == at && turn.end.took() > LONG_TURN;
+            let actor = self.occupancy(batch_actor.actor.slot);
+            actor.hung.retain(|(hung, _)| *hung != batch.number);
+            if !batch.turns.iter().any(is_slow) {
+                actor.suspect_turns[batch.part as usize] = 0;
+            }
+            self.unpark(cx, schedule, batch_actor.actor.slot);
+        }
+    }
+}
+
+/// Those of these items whose turns were not logged may be tried again.
+pub(in crate::leader) fn put_back_running(cx: &mut Context, schedule: &mut Schedule, items: &[u64]) {
+    for &number in items {
+        if schedule.get(number).is_some_and(|item| item.stage == Stage::Running) {
+            schedule.put_back(cx.now.upper, number);
+            cx.urgency.hurry();
+        }
+    }
+}

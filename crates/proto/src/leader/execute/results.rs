@@ -1,0 +1,303 @@
+//! Logs what a batch of turns did, or lets them vanish.
+
+use std::ops::Range;
+
+use super::{
+    Executor, Failed,
+    compile::Compiler,
+    jobs::{self, Class, Running},
+};
+use crate::{
+    Address, Instant, Part, Reason,
+    cache::{Prefetch, fetch},
+    job::{Batch, PlannedTurn, TurnEnd},
+    leader::{
+        context::{Context, View},
+        group::Participant,
+        log::{LogWriter, UNIT_BYTES_MAX},
+        owed::Again,
+        rules::RuleGate,
+        schedule::{Costs, Item, Schedule, Work},
+        staged::HeldActor,
+    },
+    program::Effect,
+    state::Op,
+    stream::{MessageId, Outbound, Status, StreamKey},
+};
+
+/// One actor's turns in a batch, as changes.
+#[derive(Default)]
+pub(super) struct Unit {
+    pub slot: u32,
+    pub items: Vec<u64>,
+    pub ops: Vec<Op>,
+    pub delivered: Vec<(MessageId, Status)>,
+    /// The most that rules will add to its entry.
+    pub rule_bytes: usize,
+    /// The round, if it is a group member's provisional turn.
+    pub round: Option<u32>,
+}
+
+/// Units that go into one entry. There, neighbours in a stream share one outcome, whichever actors they were for.
+pub(in crate::leader) struct Bundle {
+    ops: Vec<Op>,
+    delivered: Vec<(MessageId, Status)>,
+    bytes: usize,
+}
+
+/// What a batch has to log.
+#[derive(Default)]
+struct Changes {
+    bundles: Vec<Bundle>,
+    /// Each is too large for an entry.
+    large: Vec<Unit>,
+    /// Each may be, with what rules remember of it.
+    heavy: Vec<Unit>,
+}
+
+impl Unit {
+    /// Apart from what rules add.
+    pub(super) fn bytes(&self) -> usize {
+        self.ops.iter().map(Op::bytes).sum::<usize>() + Op::OVERHEAD * self.delivered.len()
+    }
+}
+
+impl Changes {
+    /// Leaves a small unit its buffers, for the next.
+    fn add(&mut self, unit: &mut Unit, turns: usize, bundle_bytes: usize) {
+        let own = unit.bytes();
+        if own > UNIT_BYTES_MAX || unit.round.is_none() && own + unit.rule_bytes > UNIT_BYTES_MAX {
+            unit.ops.extend(decisions(std::mem::take(&mut unit.delivered)));
+            return if own > UNIT_BYTES_MAX { &mut self.large } else { &mut self.heavy }
+                .push(std::mem::take(unit));
+        }
+        let own = own + unit.rule_bytes;
+        if self.bundles.last().is_none_or(|bundle| bundle.bytes + own > bundle_bytes) {
+            let room = turns.min(UNIT_BYTES_MAX / Op::OVERHEAD / 2);
+            self.bundles.push(Bundle {
+                ops: Vec::with_capacity(room),
+                delivered: Vec::with_capacity(room),
+                bytes: 0,
+            });
+        }
+        let bundle = self.bundles.last_mut().expect("there is one now");
+        bundle.ops.append(&mut unit.ops);
+        bundle.delivered.append(&mut unit.delivered);
+        bundle.bytes += own;
+    }
+}
+
+/// A batch that has come back, while its turns become changes.
+pub(in crate::leader) struct Returned {
+    job: Running,
+    /// Its turns are sorted by actor.
+    batch: Batch,
+    redos: Vec<PlannedTurn>,
+    bundle_bytes: usize,
+    /// The first turn of the next actor.
+    next: usize,
+    unit: Unit,
+    changes: Changes,
+}
+
+/// The components that turns are judged and compiled by.
+pub(in crate::leader) struct Lent<'a> {
+    pub schedule: &'a mut Schedule,
+    pub costs: &'a mut Costs,
+    pub outbound: &'a mut Outbound,
+    pub rules: &'a RuleGate,
+    pub participant: &'a Participant,
+}
+
+impl Returned {
+    /// The next actor's turns.
+    #[inline]
+    pub(in crate::leader) fn next_actor(&mut self) -> Option<Range<usize>> {
+        let (first, turns) = (self.next, &self.batch.turns[self.next..]);
+        self.next += turns.chunk_by(|a, b| a.batch_actor == b.batch_actor).next()?.len();
+        Some(first..self.next)
+    }
+
+    /// The actor of a long turn, and when that began.
+    pub(in crate::leader) fn long_turn(&self) -> Option<(u32, Instant)> {
+        (self.job.class == Class::Long).then(|| (self.job.slots[0], self.job.started))
+    }
+
+    /// Changes that may need an entry of their own, each with the items that they deliver. A stop's cannot wait to be
+    /// logged in pieces.
+    pub(in crate::leader) fn take_heavy(&mut self) -> impl Iterator<Item = (Vec<Op>, Vec<u64>)> + use<> {
+        let Changes { heavy, large, .. } = &mut self.changes;
+        if self.batch.part == Part::Latch {
+            heavy.append(large);
+        }
+        std::mem::take(heavy).into_iter().map(|unit| (unit.ops, unit.items))
+    }
+
+    pub(in crate::leader) fn take_bundles(&mut self) -> Vec<Bundle> {
+        std::mem::take(&mut self.changes.bundles)
+    }
+}
+
+impl Bundle {
+    /// Makes room for it in the open entry, and gives what is to be appended.
+    pub(in crate::leader) fn fit(self, log: &mut LogWriter) -> impl Iterator<Item = Op> + use<> {
+        self.ops.iter().for_each(|op| log.state().prefetch(op));
+        log.make_room_deciding(self.bytes, self.delivered.iter().map(|(id, _)| *id));
+        self.ops.into_iter().chain(decisions(self.delivered))
+    }
+}
+
+impl Executor {
+    /// Adds one actor's turns to the changes, if they may count.
+    #[inline]
+    pub(in crate::leader) fn compile_turns(
+        &mut self,
+        cx: &mut Context,
+        lent: Lent,
+        returned: &mut Returned,
+        turns: Range<usize>,
+    ) {
+        let Returned { job, batch, redos, bundle_bytes, unit, changes, .. } = returned;
+        let (Lent { schedule, costs, outbound, rules, participant }, turns) = (lent, &batch.turns[turns]);
+        let batch_actor = &mut batch.actors[turns[0].batch_actor];
+        if batch_actor.suspects > 0 {
+            self.occupancy(batch_actor.actor.slot).suspect_turns[batch.part as usize] = batch_actor.suspects;
+        }
+        if batch_actor.shedding_failed {
+            self.occupancy(batch_actor.actor.slot).fails_reports = true;
+        }
+        let mut compiler = Compiler { executor: self, job, schedule, rules, participant, outbound };
+        let redo = batch.redone.iter().position(|&ahead| ahead == turns[0].batch_actor).map(|at| &redos[at]);
+        if compiler.may_count(cx, batch_actor, turns)
+            && compiler.compile(cx, batch_actor, turns, &batch.effects, unit).is_some()
+            && redo.is_none_or(|redo| {
+                compiler.add_redo(cx, &mut batch.actors[redo.batch_actor], redo, &batch.effects, unit)
+            })
+        {
+            let actor_type = batch.actors[turns[0].batch_actor].actor_type;
+            costs.observe_bytes(actor_type, turns, unit.bytes());
+            changes.add(unit, batch.turns.len(), *bundle_bytes);
+        }
+    }
+}
+
+impl Executor {
+    /// `None` for a batch that had been written off.
+    pub(in crate::leader) fn take_back(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        outbound: &Outbound,
+        mut batch: Batch,
+        bundle_bytes: usize,
+    ) -> Option<Returned> {
+        let Some(job) = self.take_job(batch.number) else {
+            self.forgive(cx, schedule, &batch);
+            return None;
+        };
+        cx.host.net.load.observe_turns(batch.turns.len());
+        prefetch_batch(cx.view(), schedule, outbound, &batch);
+        let redos = batch.turns.split_off(batch.turns.len() - batch.redone.len());
+        batch.turns.sort_by_cached_key(|turn| turn.batch_actor as u32);
+        let (changes, unit, next) = Default::default();
+        Some(Returned { job, batch, redos, bundle_bytes, next, unit, changes })
+    }
+
+    /// Frees the worker, and the actors whose turns have been logged. Gives those that are to be logged in pieces.
+    pub(in crate::leader) fn release_job(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        Returned { job, batch, changes, .. }: Returned,
+    ) -> Vec<(Vec<Op>, HeldActor)> {
+        let staged = changes.large;
+        staged.iter().flat_map(|unit| &unit.items).for_each(|&item| schedule.await_log(item));
+        let sends = batch.effects.iter().filter(|effect| matches!(effect, Effect::Send { .. })).count();
+        schedule.expect_reports(sends);
+        schedule.release(job.number);
+        let mut done = job.items;
+        done.retain(|item| !staged.iter().any(|unit| unit.items.contains(item)));
+        jobs::put_back_running(cx, schedule, &done);
+        for &slot in job.slots.iter().filter(|&&slot| staged.iter().all(|unit| unit.slot != slot)) {
+            self.vacate(cx, schedule, slot, batch.part);
+        }
+        let since = cx.now.upper;
+        staged
+            .into_iter()
+            .map(|Unit { slot, items, ops, round, .. }| (ops, HeldActor { slot, items, round, since }))
+            .collect()
+    }
+}
+
+fn prefetch_batch(view: View, schedule: &Schedule, outbound: &Outbound, batch: &Batch) {
+    batch.turns.iter().filter_map(|turn| schedule.get(turn.item)).for_each(fetch);
+    batch.actors.iter().for_each(|batch_actor| batch_actor.saved.prefetch());
+    for effect in &batch.effects {
+        if let Effect::Send { letter, terms, .. } = effect
+            && let Address::Actor(to) = letter.to
+        {
+            let stream = StreamKey::to_actor(to, letter, terms);
+            letter.payload.prefetch();
+            outbound.prefetch(stream, 0);
+            view.state.outbox.prefetch_end(stream);
+        }
+    }
+}
+
+/// Learns from how a turn went, and gives it if it failed.
+#[inline]
+pub(in crate::leader) fn review_turn(
+    cx: &mut Context,
+    schedule: &Schedule,
+    costs: &mut Costs,
+    returned: &Returned,
+    at: usize,
+) -> Option<Failed> {
+    let turn = &returned.batch.turns[at];
+    let batch_actor = &returned.batch.actors[turn.batch_actor];
+    let kind = turn.cause.kind().unwrap_or(Costs::OTHER);
+    if let TurnEnd::Ran { .. } | TurnEnd::Overran { .. } = turn.end
+        && let Some(budget) = costs.observe(batch_actor.actor_type, kind, turn.end.took() + turn.shedding)
+    {
+        cx.host.handlers.observe(cx.host.net.now(), budget, turn.end.took());
+    }
+    match &turn.end {
+        TurnEnd::NotRun | TurnEnd::Ran { .. } => None,
+        TurnEnd::Overran { took } => {
+            let is_to_blame = |item: &Item| match item.message() {
+                Some((_, inbound)) => turn.until == inbound.message.expires() && *took > item.cost * 2,
+                // It would be given a fresh deadline at once, and overrun that too.
+                None => matches!(item.work, Work::Alarm { .. }),
+            };
+            schedule.get(turn.item).filter(|item| is_to_blame(item))?;
+            let why = format!("it took {took:?} and passed the deadline").into();
+            Some(Failed { item: turn.item, reason: Reason::HandlerFailed(why), again: Again::Later })
+        }
+        TurnEnd::Failed(error) => {
+            cx.host.counters.failed_turns += 1;
+            Some(Failed {
+                item: turn.item,
+                reason: Reason::HandlerFailed(error.clone()),
+                again: Again::Later,
+            })
+        }
+    }
+}
+
+fn decisions(mut delivered: Vec<(MessageId, Status)>) -> Vec<Op> {
+    delivered.sort_unstable_by(|(a, _), (b, _)| {
+        if a.stream == b.stream { a.seq.cmp(&b.seq) } else { a.stream.cmp(&b.stream) }
+    });
+    let mut ops = Vec::new();
+    for (id, status) in delivered {
+        if let Some(Op::Decide { first, count, status: shared }) = ops.last_mut()
+            && (first.stream, first.seq + u64::from(*count)) == (id.stream, id.seq)
+            && shared.absorb(&status)
+        {
+            *count += 1;
+        } else {
+            ops.push(Op::Decide { first: id, count: 1, status });
+        }
+    }
+    ops
+}

@@ -1,0 +1,363 @@
+//! Routes arriving messages through admission, the groups and the schedule.
+
+use std::sync::Arc;
+
+use super::Router;
+use crate::{
+    Job, Kind, Lane, Part, Pool, Priority, Reason, Span, UpperTime,
+    leader::{
+        admission::{
+            self, LOG_SHARE, Vetted, Visit,
+            claims::{self, Hindrances},
+            stops,
+        },
+        context::Context,
+        forgetting, link_share, owed,
+        schedule::{Claim, Cost, Place, Schedule},
+        staged::{Arrived, Whole},
+    },
+    observe::Hold,
+    state::{FragmentQueue, Op},
+    stream::{Arrival, Inbound, Message, MessageId, Party, Slot, Status, StreamKey, Track},
+};
+
+/// A stop that overtakes its sender's other messages can take a pass for each recipient.
+const PASSES_MAX: usize = 1024;
+
+impl Router {
+    pub(super) fn begin_schedule(&mut self, cx: &mut Context) {
+        if cx.pool == Pool::Planning {
+            self.schedule = Schedule::new(cx.host.net.cluster.settings.planning_workers.max(1) as usize);
+        }
+        self.tend_schedule(cx);
+    }
+
+    pub(super) fn tend_schedule(&mut self, cx: &mut Context) {
+        self.schedule.fade(cx.now.upper, || claims::log_speed(cx.host.net, cx.log.replica(), cx.pool));
+    }
+
+    /// The part that handles this kind, if any does, and the cost to plan with.
+    pub(super) fn cost_of(&mut self, cx: &mut Context, slot: u32, kind: Kind) -> (Option<Part>, Cost) {
+        self.costs.plan(&**cx.host.program, cx.state().actor_type(slot), kind)
+    }
+
+    pub(super) fn admit_arrivals(&mut self, cx: &mut Context) {
+        if !self.intake.has_waiting() {
+            return self.admission.rest();
+        }
+        self.admission.begin_step(cx, &self.schedule);
+        // Further passes serve the streams that waited for another.
+        for _ in 0..PASSES_MAX {
+            let (before, waiting) = (self.admission.left(), self.intake.waiting());
+            waiting.iter().for_each(|&stream| cx.state().inbox.prefetch_end(stream));
+            waiting.iter().for_each(|&stream| self.admit_stream(cx, stream));
+            if !self.intake.take_deferred() && self.admission.left() == before {
+                return self.admission.end_step(cx);
+            }
+        }
+        cx.urgency.again();
+    }
+
+    fn admit_stream(&mut self, cx: &mut Context, stream: StreamKey) {
+        if self.is_open_to(cx, stream)
+            && !self.staging.holds_stream(stream)
+            && let Some(mut visit) =
+                self.call(cx, |it, cx| it.admission.begin_visit(cx, &mut it.intake, stream))
+        {
+            self.admit_messages(cx, &mut visit);
+            self.admission.end_visit(cx, &mut self.intake, &visit);
+            self.route(cx);
+        }
+    }
+
+    fn is_open_to(&self, cx: &Context, stream: StreamKey) -> bool {
+        let priority = stream.track.priority();
+        // Less urgent traffic waits until a new leader knows all that has been promised.
+        let may_enter = self.backlog.is_empty() || priority <= Priority::Control;
+        may_enter
+            && cx.log.has_share(LOG_SHARE[priority as usize])
+            && link_share::has_link_share(cx, &self.intake, &self.staging, stream)
+            || cx.host.is_safety(stream)
+    }
+
+    fn admit_messages(&mut self, cx: &mut Context, visit: &mut Visit) {
+        let mut heard = None;
+        while let Some(id @ MessageId { stream, .. }) = visit.next()
+            && (heard.is_none() || self.is_open_to(cx, stream))
+        {
+            let inbox = &cx.log.state().inbox;
+            let next = |track: Track| inbox.end(StreamKey { track, ..stream });
+            let Some(arrival) = self.intake.pull(&mut *cx.host.net, id, cx.now, next) else {
+                return;
+            };
+            match arrival {
+                Arrival::Expired(count) => {
+                    forgetting::extend_horizon(cx, stream, Span::ZERO);
+                    self.route(cx);
+                    self.reject(cx, id, visit.pass_expired(count), None, Reason::Expired, cx.now.upper);
+                }
+                Arrival::Outrun(message) => {
+                    visit.pass(&message, false);
+                    forgetting::extend_horizon(cx, stream, message.deadline);
+                    self.route(cx);
+                    let retry_after = cx.host.net.cluster.settings.retry_after();
+                    self.refuse(cx, id, &message, Reason::Overloaded { retry_after });
+                }
+                Arrival::Message { message, overtaken, epoch } => {
+                    if heard.replace(epoch) != Some(epoch) {
+                        cx.log.hear_epoch(id, epoch);
+                        self.route(cx);
+                    }
+                    visit.pass(&message, true);
+                    forgetting::extend_horizon(cx, stream, message.deadline);
+                    self.route(cx);
+                    if let Some(large) = self.admit(cx, id, message, &overtaken) {
+                        // Its stream waits while it is logged in pieces.
+                        return self.staging.add_arrival(id, large);
+                    }
+                }
+            }
+        }
+    }
+
+    fn admit(
+        &mut self,
+        cx: &mut Context,
+        id: MessageId,
+        mut message: Message,
+        overtaken: &[(Track, u64)],
+    ) -> Option<Arc<Inbound>> {
+        if self.adopt_alarm(cx, id, &message) {
+            return None;
+        }
+        self.resume_sender(cx, id.stream.party, message.sender);
+        let vetted = admission::vet(cx, &mut self.rules, &mut self.costs, id, &mut message);
+        self.route(cx);
+        let judged = vetted.and_then(|vetted| {
+            let (claim, place) = self.reserve(cx, id, &message, vetted)?;
+            self.admission.reserve_fences(cx.state(), id.stream.party, overtaken.len())?;
+            let is_doubtful = self.vet_for_groups(cx, id, &message, vetted.cost.time)?;
+            Ok((vetted, place, vetted.priority != Priority::Safety && (is_doubtful || !claim.is_promised)))
+        });
+        let (Vetted { priority, cost }, place, waitlisted) = match judged {
+            Ok(judged) => judged,
+            Err(reason) => {
+                self.refuse(cx, id, &message, reason);
+                return None;
+            }
+        };
+        let inbound = Inbound { message, priority, waitlisted };
+        self.call(cx, |it, cx| {
+            admission::accept(cx, &mut it.schedule, (id, inbound), (cost, place), overtaken)
+        })
+    }
+
+    #[inline]
+    fn hindrances(&self, cx: &Context, message: &Message, priority: Priority) -> Hindrances {
+        Hindrances {
+            is_actor_logging: !self.staging.is_idle() && self.staging.wants_actor(message.target),
+            has_groups: self.participant.has_groups(message.target),
+            is_log_lossy: link_share::is_lost_on(cx, priority, message.bytes()),
+        }
+    }
+
+    #[inline]
+    fn reserve(
+        &mut self,
+        cx: &mut Context,
+        id: MessageId,
+        message: &Message,
+        vetted: Vetted,
+    ) -> Result<(Claim, Place), Reason> {
+        let hindrances = self.hindrances(cx, message, vetted.priority);
+        let claim = claims::claim(cx.view(), id, message, vetted, hindrances);
+        Ok((claim, claims::reserve(cx.view(), &mut self.schedule, (id, message), &claim, hindrances)?))
+    }
+
+    fn spent_share(&self, cx: &Context, from: Party, message: &Message, priority: Priority) -> Hold {
+        claims::spent_share(
+            cx.view(),
+            &self.schedule,
+            (from, message),
+            priority,
+            self.hindrances(cx, message, priority),
+        )
+    }
+
+    /// For a message that an earlier leader accepted.
+    fn schedule_message(&mut self, cx: &mut Context, id: MessageId, inbound: Arc<Inbound>, arrival: u64) {
+        let (message, priority) = (&inbound.message, inbound.priority);
+        let cost = self.cost_of(cx, message.target, message.kind).1;
+        let claim = claims::claim(
+            cx.view(),
+            id,
+            message,
+            Vetted { priority, cost },
+            self.hindrances(cx, message, priority),
+        );
+        let claim = Claim { is_promised: inbound.is_promised(), ..claim };
+        let place = self.schedule.place_anyway(cx.now.upper, cx.host.net.step, &claim);
+        self.schedule.insert(cx.now.upper, arrival, (id, inbound.clone()), cost, place);
+        self.on_scheduled(cx, id, &inbound, arrival);
+    }
+
+    fn refuse(&mut self, cx: &mut Context, id: MessageId, message: &Message, reason: Reason) {
+        if matches!(reason, Reason::Overloaded { .. }) {
+            self.intake.note_refused(id.stream);
+        }
+        let needed = admission::refusal_needed(cx, message);
+        self.reject(cx, id, 1, Some(message), reason.clone(), needed);
+        self.vote_no(cx, id, message, reason);
+    }
+
+    fn reject(
+        &mut self,
+        cx: &mut Context,
+        id: MessageId,
+        count: u32,
+        message: Option<&Message>,
+        reason: Reason,
+        needed: UpperTime,
+    ) {
+        let status = admission::reject(cx, id, count, reason, needed);
+        self.route(cx);
+        self.note_rejected(cx, id, count, message, &status);
+        let (run, sent) =
+            ((id.stream.track.priority(), count), message.map(|it| (id.stream.party.address(it.sender), it)));
+        cx.recorder.handle_failed(&mut cx.log, &cx.host, run, sent, &status);
+        self.route(cx);
+    }
+
+    /// Logs the next pieces of large changes, and ends those that are whole.
+    pub(super) fn feed_staged(&mut self, cx: &mut Context) {
+        if !self.staging.has_work() {
+            return;
+        }
+        match self.call(cx, |it, cx| it.staging.feed(cx, &it.schedule)) {
+            Some(Whole::Arrival(arrived)) => self.finish_arrival(cx, arrived),
+            Some(Whole::Turns(ops, actor)) => self.finish_turns(cx, ops, actor),
+            None => {}
+        }
+    }
+
+    /// Logging took time in which nothing was reserved for it, so it is judged again.
+    fn finish_arrival(&mut self, cx: &mut Context, Arrived { id, inbound, ops, has_pieces }: Arrived) {
+        let (message, priority) = (&inbound.message, inbound.priority);
+        let cost = self.cost_of(cx, message.target, message.kind).1;
+        cx.log.make_room(Op::OVERHEAD);
+        self.route(cx);
+        self.admission.count_assembled(id.stream);
+        let reserved = match cx.state().actors.contains_key(&message.target) {
+            true => self.reserve(cx, id, message, Vetted { priority, cost }),
+            false => Err(cx.state().absence(message.target)),
+        };
+        let reason = match reserved {
+            Ok((claim, place)) if claim.is_promised || inbound.waitlisted => {
+                self.schedule.insert(cx.now.upper, cx.state().next_arrival(), (id, inbound), cost, place);
+                return self.log(cx, Op::Assemble { queue: FragmentQueue::Arrival, whole: Some(ops) });
+            }
+            Ok(_) => claims::too_short(cx.view(), message),
+            Err(reason) => reason,
+        };
+        if has_pieces {
+            self.staging.drop_pieces(&mut cx.log);
+            self.route(cx);
+        }
+        self.refuse(cx, id, message, reason);
+    }
+
+    pub(super) fn on_safety_admitted(&mut self, cx: &mut Context, slot: u32, number: u64) {
+        self.executor.add_stop(slot, number);
+        if self.owed.holds(slot) {
+            // Its sender's resume may be waiting for an alarm.
+            self.executor.unpark(cx, &mut self.schedule, slot);
+        }
+        if stops::hurry_predecessors(cx.now.upper, &mut self.schedule, number) {
+            cx.urgency.hurry();
+        } else if self.executor.is_in_job(slot, Part::Body) {
+            // Any turn of this actor that begins from now on would be undone, with its earlier ones.
+            self.executor.cut_short(Job::BRIEF);
+        }
+    }
+
+    pub(super) fn on_safety_decided(&mut self, cx: &mut Context, slot: u32, number: u64) {
+        cx.log.seal_by(cx.host.net.step.at_once(Lane::Safety));
+        self.executor.remove_stop(slot, number);
+        self.executor.unpark(cx, &mut self.schedule, slot);
+    }
+
+    /// True once the safety message may run.
+    pub(super) fn make_way_for(&mut self, cx: &mut Context, slot: u32, number: u64) -> bool {
+        let is_undecided = self.executor.holder(slot).is_some();
+        self.call(cx, |it, cx| stops::make_way(cx, &mut it.schedule, number, is_undecided))
+    }
+
+    /// A stop that waits for a message that a rule now holds need wait no longer, nor keep other turns waiting.
+    pub(super) fn wake_stops(&mut self, cx: &mut Context, slot: u32) {
+        if self.executor.has_stops(slot) {
+            self.executor.unpark(cx, &mut self.schedule, slot);
+            cx.urgency.again();
+        }
+    }
+
+    fn note_rejected(
+        &mut self,
+        cx: &mut Context,
+        id: MessageId,
+        count: u32,
+        message: Option<&Message>,
+        status: &Status,
+    ) {
+        let priority = id.stream.track.priority();
+        let Some(failure) = cx.traces.count_rejected(&cx.log, priority, count, status) else {
+            return;
+        };
+        let refused = message.map(|message| {
+            let hold = matches!(failure.reason, Some(Reason::Overloaded { .. }))
+                .then(|| self.spent_share(cx, id.stream.party, message, priority));
+            (message, self.cost_of(cx, message.target, message.kind).1.time, hold)
+        });
+        cx.traces.note_rejected(&cx.log, &self.schedule, failure, id, refused);
+    }
+
+    pub(super) fn begin_backlog(&mut self, cx: &mut Context) {
+        self.backlog.begin(cx.view());
+        self.schedule_resumed(cx);
+    }
+
+    pub(super) fn resume_backlog(&mut self, cx: &mut Context) {
+        cx.urgency.again_if(!self.backlog.resume_slice(cx.view()));
+        self.schedule_resumed(cx);
+    }
+
+    /// Call it before taking on a message from this sender.
+    fn resume_sender(&mut self, cx: &mut Context, party: Party, sender: u32) {
+        if !self.backlog.is_empty() {
+            self.backlog.resume_for(cx.view(), party, sender);
+            self.schedule_resumed(cx);
+        }
+    }
+
+    fn schedule_resumed(&mut self, cx: &mut Context) {
+        while let Some(id) = self.backlog.poll() {
+            cx.urgency.hurry();
+            if let Some(Slot::Pending { inbound, arrival, .. }) = cx.state().inbox.item(id.stream, id.seq) {
+                self.schedule_message(
+                    cx,
+                    id,
+                    self.rules.with_present_terms(cx.view(), id, inbound),
+                    *arrival,
+                );
+            }
+        }
+    }
+
+    /// Takes over the alarm that this message hands over, if it is such a message.
+    fn adopt_alarm(&mut self, cx: &mut Context, id: MessageId, message: &Message) -> bool {
+        let is_alarm = owed::is_hand_over(id, message);
+        if is_alarm && let Err(reason) = self.call(cx, |_, cx| owed::take_over_alarm(cx, id, message)) {
+            self.refuse(cx, id, message, reason);
+        }
+        is_alarm
+    }
+}

@@ -1,0 +1,78 @@
+//! Routes what has waited for a commit, and the outcomes of sends.
+
+use super::Router;
+use crate::{
+    Lane, Priority, Span,
+    leader::{commits::AfterCommit, context::Context, group::wide_sends::Settled},
+    state::Op,
+    stream::Status,
+};
+
+impl Router {
+    /// Passes on what has waited for a commit.
+    pub(super) fn release_committed(&mut self, cx: &mut Context) {
+        let step = cx.host.net.step;
+        self.sender.prefetch_committed(&cx.log, &self.outbound);
+        while let Some(action) = cx.log.poll_committed() {
+            let (outbound, net) = (&mut self.outbound, &mut *cx.host.net);
+            match action {
+                AfterCommit::Receipt { stream, range, needed } => {
+                    self.receipts.owe(step, stream, range, needed - cx.now.upper)
+                }
+                AfterCommit::Publish { stream, end } => outbound.publish(step, stream, end),
+                AfterCommit::Hurry { stream } => {
+                    self.receipts.hurry(step, stream);
+                    outbound.hurry(net, stream)
+                }
+                AfterCommit::Floor { stream, floor } => outbound.raise_floor(stream, floor),
+                AfterCommit::Sieve { stream, sieve } => outbound.send_sieve(net, stream, *sieve),
+                AfterCommit::Group(committed) => self.handle_group_commit(cx, *committed),
+                AfterCommit::Send { to, lane, frame } => net.send_to(to, step.at_once(lane), *frame),
+                AfterCommit::Gateway(word) => word.send_by_all(net, Lane::Prompt),
+
+                AfterCommit::Repeat { shard, message } => self.tell(cx, shard, *message, true),
+            }
+        }
+
+        self.receipts.send_due(&cx.log, cx.host.net);
+    }
+
+    pub(crate) fn vouch_after(&mut self, cx: &mut Context, index: u64) {
+        self.receipts.vouch_after(&cx.log, cx.host.net, index);
+    }
+
+    pub(super) fn tend_sends(&mut self, cx: &mut Context) {
+        let settled = self.sender.advance(cx.log.state(), &mut self.outbound, cx.host.net);
+        self.settle(cx, settled);
+        self.sender.sift(&mut cx.log, &mut self.outbound);
+        self.route(cx);
+    }
+
+    pub(super) fn settle(&mut self, cx: &mut Context, settled: Vec<Settled>) {
+        for (first, count, status) in settled {
+            // Only a failure has a bound on its report.
+            if !matches!(status, Status::Delivered { .. }) {
+                cx.log.seal_by(cx.host.net.step.within(Span::ZERO));
+            }
+            if status == (Status::Unconfirmed { last: false }) {
+                cx.traces.note_unconfirmed(&cx.log, first, count);
+            }
+            if let Status::Unconfirmed { .. } = status {
+                // Little of the bound is left for the turn that gets the report.
+                cx.urgency.hurry();
+                cx.urgency.again();
+                cx.log.seal_by(cx.host.net.step.send_by(Priority::Control, Span::ZERO));
+            }
+            if first.stream.track.is_safety() {
+                // The actor may be waiting to hear that its stop has landed.
+                self.executor.press(cx);
+                cx.urgency.again();
+            }
+            let settle = Op::Settle { first, count, status: status.clone() };
+            cx.log.make_room(settle.bytes());
+            cx.recorder.handle_settled(&mut cx.log, &cx.host, (first, count), &status);
+            cx.log.append(settle);
+            self.route(cx);
+        }
+    }
+}

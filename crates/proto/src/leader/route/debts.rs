@@ -1,0 +1,100 @@
+//! Routes the work that the runtime owes.
+
+use super::Router;
+use crate::{
+    Part, Reason,
+    leader::{
+        context::Context,
+        owed::{self, Again, Debt},
+        schedule::Item,
+    },
+    state::{Timer, TimerId},
+};
+
+impl Router {
+    /// The state no longer has this debt. False if the schedule did not have it either.
+    pub(super) fn on_settled(&mut self, cx: &mut Context, debt: Debt) -> bool {
+        let Some(number) = self.owed.settle(debt) else { return false };
+        let Some(item) = self.schedule.remove(number) else { return true };
+        self.conclude(cx, number, &item, true);
+        if item.part == Part::Latch {
+            self.on_safety_decided(cx, item.slot, number);
+        } else if let Debt::Start { slot } = debt {
+            self.executor.unpark(cx, &mut self.schedule, slot);
+        }
+        true
+    }
+
+    pub(super) fn on_alarm_done(&mut self, cx: &mut Context, key: u64) {
+        self.on_settled(cx, Debt::Alarm { key });
+        self.schedule_alarm(cx, key);
+    }
+
+    /// A timer has been set, has been cancelled or has had its turn.
+    pub(super) fn on_timer(&mut self, cx: &mut Context, id: TimerId, old: Option<Timer>) {
+        if let Some(old) = old
+            && !self.on_settled(cx, Debt::Timer(id))
+        {
+            self.owed.strike_timer(cx.view(), &self.rules, id, &old);
+        }
+        self.owed.enter_timer(cx.view(), &mut self.schedule, &mut self.costs, &self.rules, id);
+    }
+
+    pub(super) fn tend_timers(&mut self, cx: &mut Context) {
+        if !cx.state().added.timer_lists.is_empty()
+            && let Some(slot) = self.call(cx, |it, cx| owed::set_listed_timers(cx, &it.rules))
+        {
+            self.executor.unpark(cx, &mut self.schedule, slot);
+        }
+        self.owed.advance_timers(cx, &mut self.schedule, &mut self.costs, &self.rules);
+        self.route(cx);
+    }
+
+    /// Whether an owed item that dispatch has taken is ready for a turn here.
+    pub(super) fn take_owed(&mut self, cx: &mut Context, number: u64, debt: Debt) -> bool {
+        self.owed.seen(debt);
+        match debt {
+            Debt::Alarm { key } => {
+                let is_ready = self.owed.take_alarm(
+                    cx,
+                    &mut self.schedule,
+                    &mut self.costs,
+                    &mut self.rules,
+                    &mut self.outbound,
+                    number,
+                );
+                self.route(cx);
+                if !is_ready {
+                    self.schedule_alarm(cx, key);
+                }
+                is_ready
+            }
+            Debt::Timer(id) => self.call(cx, |it, cx| {
+                owed::take_timer(cx, &mut it.schedule, &it.rules, &mut it.outbound, number, id)
+            }),
+            Debt::Start { .. } | Debt::PendingReport { .. } => true,
+        }
+    }
+
+    /// Ends an item whose actor has retired.
+    pub(super) fn dismiss(&mut self, cx: &mut Context, number: u64) {
+        match self.schedule.get(number).and_then(Item::debt) {
+            None => self.miss(cx, number, Reason::Retired),
+            Some(debt @ Debt::Start { .. }) => _ = self.on_settled(cx, debt),
+            Some(debt) => {
+                owed::forgo(cx, &mut self.schedule, number, debt);
+                self.route(cx);
+            }
+        }
+    }
+
+    pub(super) fn fail_turn(&mut self, cx: &mut Context, number: u64, reason: Reason, again: Again) {
+        self.owed.fail_turn(cx, &mut self.schedule, &mut self.rules, number, reason, again);
+        self.route(cx);
+    }
+
+    fn schedule_alarm(&mut self, cx: &mut Context, key: u64) {
+        self.owed.schedule_alarm(cx, &mut self.schedule, &mut self.costs, &self.rules, key);
+        self.route(cx);
+    }
+}

@@ -1,0 +1,216 @@
+//! Earliest deadline first: fills batches with the turns that may run now.
+
+use super::Router;
+use crate::{
+    LowerTime, Part, Reason, UpperTime,
+    leader::{
+        admission,
+        context::Context,
+        execute::{Circumstances, Cleared, Draft},
+        gateways, link_share, owed,
+        rules::Passage,
+        schedule::{Awaited, Stage, Work, WorkerId},
+        waits,
+    },
+    time::parting,
+};
+
+/// Items looked at for one batch, however few of them can run.
+const CONSIDERED_MAX: usize = 1280;
+
+impl Router {
+    pub(super) fn dispatch(&mut self, cx: &mut Context) {
+        while self.schedule.has_ready(Part::Latch)
+            && self.schedule.is_free(WorkerId::SAFETY)
+            && self.start_batch(cx, Part::Latch, WorkerId::SAFETY)
+        {}
+        let (schedule, step) = (&self.schedule, cx.host.net.step);
+        cx.urgency.eager = schedule.has_ready(Part::Body)
+            && (cx.urgency.eager || step.on_tick || schedule.is_pressed(cx.now.upper, step.tick));
+        // One worker's batch can wake items of another.
+        while self.dispatch_ordinary(cx) && cx.urgency.eager {}
+    }
+
+    /// False if there was nothing to start.
+    fn dispatch_ordinary(&mut self, cx: &mut Context) -> bool {
+        let mut has_started = false;
+        for worker in self.schedule.workers_of(Part::Body) {
+            if !self.schedule.is_free(worker) {
+            } else if !cx.urgency.eager || self.schedule.ready(worker) == 0 {
+                self.schedule.rest(worker);
+            // A stop is back in microseconds, and meanwhile its actors' whole backlog would only be set aside.
+            } else if self.schedule.is_free(WorkerId::SAFETY)
+                && cx.has_log_room()
+                && !self.rules.is_catching_up()
+            {
+                has_started |= self.start_batch(cx, Part::Body, worker);
+                cx.urgency.eager = self.schedule.has_ready(Part::Body);
+            }
+        }
+        has_started
+    }
+
+    /// False if there was nothing to start.
+    fn start_batch(&mut self, cx: &mut Context, part: Part, worker: WorkerId) -> bool {
+        let (mut draft, mut considered) = (self.executor.draft(cx.view(), &self.schedule, part, worker), 0);
+        while self.executor.has_room(cx.view(), &self.schedule, &draft)
+            && let Some(number) = self.schedule.take(worker)
+        {
+            if let Some(cleared) = self.clear(cx, number, &draft) {
+                self.executor.add_turn(
+                    cx.view(),
+                    &mut self.schedule,
+                    &self.rules,
+                    &mut draft,
+                    number,
+                    cleared,
+                );
+            }
+            considered += 1;
+            if considered == CONSIDERED_MAX {
+                cx.urgency.again();
+                break;
+            }
+        }
+        let budget = || self.outbound.send_budget(&*cx.host.net, link_share::link_budget(cx, &self.staging));
+        let send_budget = draft.may_shed().then(budget).flatten();
+        let piece_pace = self.schedule.piece_pace(self.staging.turn_bytes());
+        let has_arrivals = self.intake.has_waiting();
+        self.executor.start_job(
+            cx,
+            &mut self.schedule,
+            &self.rules,
+            &self.participant,
+            draft,
+            Circumstances { send_budget, piece_pace, has_arrivals },
+        )
+    }
+
+    /// Whether an item may start now, in this job.
+    fn clear(&mut self, cx: &mut Context, number: u64, draft: &Draft) -> Option<Cleared> {
+        let mut item = self.schedule.get(number)?;
+        if let Some(debt) = item.debt() {
+            item = self.take_owed(cx, number, debt).then(|| self.schedule.get(number))??;
+        }
+        let (slot, part, work) = (item.slot, item.part, item.work.clone());
+        let previous = item.previous.and_then(|previous| self.schedule.get(previous));
+        let behind = previous.is_some_and(|previous| previous.stage != Stage::Running);
+        if let Work::Message { id, inbound } = &work {
+            if inbound.message.expires() <= cx.now.upper {
+                waits::expire(cx, &mut self.schedule, number);
+                self.route(cx);
+                return None;
+            } else if part == Part::Body && admission::stops::is_fenced(cx.state(), *id, &inbound.message) {
+                // A member that had voted lost its turn to a stalled vote, not to the safety message.
+                let retried = self.round_of(number).is_some_and(|round| round > 0);
+                self.miss(cx, number, if retried { Reason::VotesMissing } else { Reason::Superseded });
+                return None;
+            } else if part == Part::Latch && gateways::crosses_stop(cx.view(), &inbound.message) {
+                self.miss(cx, number, Reason::Superseded);
+                return None;
+            } else if !behind && inbound.message.opens() > cx.now.lower {
+                self.wake_at(cx, number, inbound.message.opens(), inbound.message.expires());
+                return None;
+            }
+        }
+        if behind || self.call(cx, |it, cx| it.executor.is_paused_for_crashes(cx, &mut it.schedule, number)) {
+            return None;
+        }
+        let Some(started) = cx.state().actors.get(&slot).map(|actor| actor.started) else {
+            self.dismiss(cx, number);
+            return None;
+        };
+        if !self.staging.is_idle() {
+            self.make_way_from_staged(cx, number);
+        }
+        let sets_timers = cx.state().added.timer_lists.contains_key(&slot);
+        let is_alarmed = self.owed.holds(slot);
+        let actor = self.executor.obstacles(slot, part, draft);
+        let (is_taken, is_held) = (actor.is_taken, actor.is_held);
+        let mut waits = is_taken || actor.is_stuck;
+        if part == Part::Body {
+            // An ordinary turn that starts after a stop has arrived sees that stop, unless it was sent first.
+            let behind_stop = (is_alarmed || actor.first_stop.is_some_and(|stop| stop < number))
+                && !matches!(work, Work::Start);
+            waits |=
+                !started && !matches!(work, Work::Start) || actor.is_stopping || behind_stop || sets_timers;
+        }
+        if waits
+            || is_held && !self.executor.may_go_ahead(cx.view(), &self.schedule, number)
+            || part == Part::Latch
+                && (self.is_early_resume(cx, number) || !self.make_way_for(cx, slot, number))
+        {
+            if is_held && let Some(item) = self.schedule.get_mut(number) {
+                // A rule that held it may have let go, which only a free actor can show.
+                let is_promised = item.message().is_some_and(|(_, it)| it.is_promised());
+                item.held_by.take_if(|_| is_promised);
+                self.participant.stir(slot);
+            }
+            if is_taken && part == Part::Body {
+                self.schedule.wait_in_line(Awaited::Actor(slot), number);
+            } else {
+                self.executor.park(slot, number);
+            }
+            return None;
+        }
+        let is_member = work.seen().is_some_and(|(_, message)| message.group.is_some());
+        let Some(limit) = self.pass_gate(cx, number, part, &work) else {
+            self.wake_stops(cx, slot);
+            self.participant.stir(slot);
+            return None;
+        };
+        let round = if is_member { Some(self.clear_member(number)?) } else { None };
+        if !is_member
+            && part == Part::Body
+            && self.participant.has_groups(slot)
+            && self.yields_to_group(cx, number)
+        {
+            return None;
+        }
+        let until = work.seen().map_or(limit, |(_, message)| limit.min(message.expires()));
+        Some(Cleared {
+            cause: owed::cause_of(cx.view(), &self.schedule, number, slot, work)?,
+            until,
+            limit,
+            round,
+        })
+    }
+
+    /// The alarm waits for a tick if that leaves the message, and those behind it, time enough.
+    fn wake_at(&mut self, cx: &mut Context, number: u64, at: LowerTime, expires: UpperTime) {
+        let wait = at - cx.now.lower;
+        if let Some(item) = self.schedule.get(number).filter(|_| wait < expires - cx.now.upper) {
+            let left = item.due
+                - self.schedule.allowance(item)
+                - cx.now.upper
+                - wait
+                - parting(wait, cx.host.net.drift_ppm());
+            // A member is woken when its group is told to go.
+            let is_member =
+                item.message().is_some_and(|(_, it)| it.message.group.is_some() && it.message.opens() == at);
+            let exact = !cx.host.net.step.is_lazy(left) && !is_member;
+            self.schedule.set_alarm(number, cx.timeline.when_lower(at), exact);
+        }
+    }
+
+    /// The turn's limit, if it may start. Otherwise it is left with something to wake it.
+    fn pass_gate(&mut self, cx: &mut Context, number: u64, part: Part, work: &Work) -> Option<UpperTime> {
+        // No rule can name a report or a hook.
+        let Some((from, message)) = work.seen() else { return Some(UpperTime::NEVER) };
+        match self.call(cx, |it, cx| it.rules.pass(cx, &mut it.schedule, number, part, work)) {
+            Passage::Open { until } => {
+                return Some(until.min(self.rules.standing_limit(cx.view(), from, message)));
+            }
+            Passage::Closed { retry } => self.wake_at(cx, number, retry, message.expires()),
+            Passage::Waiting => {}
+        }
+        owed::hold_owed(cx, &mut self.schedule, number);
+        self.route(cx);
+        None
+    }
+
+    fn is_early_resume(&mut self, cx: &mut Context, number: u64) -> bool {
+        self.schedule.get(number).is_some_and(|item| self.owed.holds(item.slot))
+            && self.call(cx, |it, cx| it.rules.must_follow_alarm(cx, &it.schedule, number))
+    }
+}

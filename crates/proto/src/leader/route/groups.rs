@@ -1,0 +1,353 @@
+//! Brings the group components what happens in the shard, and carries out their actions.
+
+use std::sync::Arc;
+
+use super::Router;
+use crate::{
+    Lane, Reason, ShardId, Span, UpperTime,
+    group::{GroupMessage, Vote, Word, frame},
+    leader::{
+        commits::AfterCommit,
+        context::Context,
+        execute,
+        group::{
+            Action, CHEAP, Committed, Joiner, Post, Present, Said, Surroundings,
+            surroundings::{Around, group_of, group_of_item},
+            votes_missing,
+        },
+        rules,
+        schedule::{Item, Queue, Stage, Work},
+        waits,
+    },
+    net::frame::Stamp,
+    state::Op,
+    stream::{Inbound, Message, MessageId, Party, Slot, Status},
+};
+
+/// A member that has been told to go is due this soon, just after the turns that go ahead of it.
+const DUE_IN: Span = Span::millis(1);
+
+/// A method would borrow the participant too.
+macro_rules! around {
+    ($this:ident, $cx:ident) => {
+        Around {
+            schedule: &$this.schedule,
+            executor: &$this.executor,
+
+            rules: &$this.rules,
+            staging: &$this.staging,
+
+            state: $cx.state(),
+            net: &$cx.host.net,
+            at: present($cx),
+        }
+    };
+}
+
+impl Router {
+    fn around<'a>(&'a self, cx: &'a Context) -> Around<'a> {
+        around!(self, cx)
+    }
+
+    pub(super) fn resume_groups(&mut self, cx: &mut Context) {
+        let at = present(cx);
+        cx.state().decisions.iter().for_each(|(&group, it)| self.coordinator.resume(group, it, &at));
+    }
+
+    pub(super) fn handle_vote(&mut self, cx: &mut Context, vote: Vote, stamp: Stamp) {
+        let (net, at) = (&*cx.host.net, present(cx));
+        let age = stamp.timeline(net.drift_ppm()).at(net.now()).since(vote.sent);
+        self.coordinator.handle_vote(vote, age, &at);
+        self.carry_out_groups(cx);
+    }
+
+    pub(super) fn handle_call(&mut self, cx: &mut Context, call: crate::group::Call) {
+        let at = present(cx);
+        self.participant.handle_call(call, &at);
+        self.carry_out_groups(cx);
+    }
+
+    /// Whether a message must be waitlisted for a group's sake. A member is, since its decider does the accepting.
+    pub(super) fn vet_for_groups(
+        &self,
+        cx: &Context,
+        id: MessageId,
+        message: &Message,
+        cost: Span,
+    ) -> Result<bool, Reason> {
+        if message.group.is_none() && !self.participant.has_groups(message.target) {
+            return Ok(false);
+        }
+        let around = self.around(cx);
+        let Some(new) = Joiner::of(id, message, 0, cost) else {
+            return Ok(!around.fits_beside_holds(&self.participant, id, message, cost));
+        };
+        self.participant.vet(&new, around.round_trip(new.membership.decider), &around.at).map(|()| true)
+    }
+
+    pub(super) fn vote_no(&mut self, cx: &mut Context, id: MessageId, message: &Message, why: Reason) {
+        if let Some(refused) = Joiner::of(id, message, 0, Span::ZERO) {
+            let at = present(cx);
+            self.participant.refuse(refused, why, &at);
+        }
+    }
+
+    pub(super) fn join_group(
+        &mut self,
+        cx: &mut Context,
+        id: MessageId,
+        inbound: &Inbound,
+        number: u64,
+        is_inherited: bool,
+    ) {
+        let message = &inbound.message;
+        let (cost, at) = (self.cost_of(cx, message.target, message.kind).1.time, present(cx));
+        let Some(new) = Joiner::of(id, message, number, cost) else { return };
+        // Over a link that has long been quiet, its vote would seem older than the group's deadline.
+        cx.host.net.needs_sample(Party::Shard(new.membership.decider), || message.expires() - cx.now.upper);
+        self.schedule.index_promises();
+        self.participant.join(new.logged(inbound, is_inherited), &at);
+    }
+
+    pub(super) fn leave_group(
+        &mut self,
+        cx: &mut Context,
+        id: MessageId,
+        message: &Message,
+        number: u64,
+        status: &Status,
+    ) {
+        let Some((group, _)) = group_of(id, message) else { return };
+        let at = present(cx);
+        self.participant.leave(group, number, status, &at);
+        self.executor.unpark(cx, &mut self.schedule, message.target);
+    }
+
+    pub(super) fn round_of(&self, number: u64) -> Option<u32> {
+        execute::round_of(&self.participant, &self.schedule, number)
+    }
+
+    /// The round in which this member may run now. Otherwise it is woken when it may.
+    pub(super) fn clear_member(&mut self, number: u64) -> Option<u32> {
+        let item = self.schedule.get_mut(number)?;
+        item.held_by = Some(Box::new(votes_missing()));
+        self.participant.clearance(group_of_item(item)?.0, number)
+    }
+
+    /// Leaves an ordinary turn waiting if it would make a group late, and need not run yet.
+    pub(super) fn yields_to_group(&mut self, cx: &mut Context, number: u64) -> bool {
+        let item = self.schedule.get(number).filter(|item| item.cost > CHEAP);
+        let Some((slot, until)) =
+            item.and_then(|it| Some((it.slot, self.around(cx).yields_until(&self.participant, it)?)))
+        else {
+            return false;
+        };
+        self.schedule.set_alarm(number, cx.timeline.when_upper(until), true);
+        self.executor.park(slot, number);
+        true
+    }
+
+    pub(super) fn on_provisional(&mut self, cx: &mut Context, id: MessageId) {
+        let Some(Slot::Pending { inbound, arrival, .. }) = cx.state().inbox.item(id.stream, id.seq) else {
+            return;
+        };
+        let (Some((group, _)), Some(turn)) =
+            (group_of(id, &inbound.message), cx.state().provisionals.get(&id))
+        else {
+            return;
+        };
+        let (member, slot, round, ran) =
+            (*arrival, inbound.message.target, turn.round, (turn.started, turn.ended));
+        let Some(item) = self.schedule.get(member).filter(|item| item.stage != Stage::Provisional) else {
+            // It was run again, which changes nothing that its vote says.
+            return;
+        };
+        // An earlier leader's turn may have been voted for in any era.
+        let is_redoable = item.stage == Stage::Running && self.around(cx).is_redoable(item);
+        let at = present(cx);
+        self.executor.set_holder(slot, Some(member), is_redoable.then_some(at.era));
+        self.schedule.start(member, Stage::Provisional);
+        self.schedule.get_mut(member).into_iter().for_each(|item| item.ran = Some(ran));
+        self.participant.handle_turn(group, member, round, &at);
+    }
+
+    pub(super) fn handle_group_commit(&mut self, cx: &mut Context, committed: Committed) {
+        let at = present(cx);
+        match committed {
+            Committed::Say(said) => self.send_word(cx, said),
+            Committed::Fact(group, fact) => self.participant.handle_committed(group, fact, &at),
+        }
+    }
+
+    /// Does what has come due for members, and for the groups that this shard decides.
+    #[inline]
+    pub(super) fn tend_groups(&mut self, cx: &mut Context) {
+        if !self.participant.is_idle() || !self.coordinator.is_empty() {
+            self.advance_groups(cx);
+        }
+    }
+
+    fn advance_groups(&mut self, cx: &mut Context) {
+        let at = present(cx);
+        self.coordinator.advance(&at);
+        loop {
+            let around = around!(self, cx);
+            self.participant.advance(&around, &at);
+            self.carry_out_groups(cx);
+            if !self.participant.is_stale() {
+                return;
+            }
+        }
+    }
+
+    fn carry_out_groups(&mut self, cx: &mut Context) {
+        while let Some(action) = self.coordinator.poll().or_else(|| self.participant.poll()) {
+            let (step, now) = (cx.host.net.step, cx.now.upper);
+            match action {
+                Action::Say(said) => self.send_word(cx, said),
+                Action::AfterCommit(committed) => {
+                    cx.log.after_commit(AfterCommit::Group(Box::new(committed)))
+                }
+                Action::Seal { at_once: true } => cx.log.seal_by(step.at_once(Lane::Prompt)),
+                Action::Seal { at_once: false } => cx.log.seal_by(step.within(Span::ZERO)),
+                Action::Record(group, decision) => self.record(cx, Op::Decision { group, decision }),
+                Action::RecordNothing => self.record(cx, Op::Nothing),
+                Action::Reserve { member, until, .. } => {
+                    cx.urgency.hurry_if(self.schedule.get(member).is_some_and(|it| it.previous.is_some()));
+                    self.schedule.lend(now, Some(member), until);
+                }
+                Action::Expect => self.executor.expect_pressing(step.now),
+                Action::Run(member) => {
+                    let Some(&Item { slot, cost, .. }) = self.schedule.get(member) else { continue };
+                    self.let_pass(cx, slot);
+                    self.schedule.lend(now, Some(member), now + cost + DUE_IN);
+                    self.schedule.wake(member);
+                    self.executor.press(cx);
+                }
+                Action::Resolve { member, counts } => self.resolve(cx, member, counts),
+                Action::End(member, status) => self.end(cx, member, status),
+                Action::Expire(member) => {
+                    waits::expire(cx, &mut self.schedule, member);
+                    self.route(cx);
+                }
+                Action::Accept(member) => {
+                    let Some(item) = self.schedule.get(member) else { continue };
+                    let Some(((id, _), (group, _))) = item.message().zip(group_of_item(item)) else {
+                        continue;
+                    };
+                    let accepted = frame(cx.shard, GroupMessage::Accepted(group.ticket));
+                    cx.host.net.send_to(id.stream.party, step.at_once(Lane::Lazy), accepted);
+                }
+                Action::EndEra(era) => cx.host.net.end_era(era),
+            }
+        }
+    }
+
+    /// Has the actor's cheap turns run before its next hold.
+    fn let_pass(&mut self, cx: &mut Context, slot: u32) {
+        let (now, mut work) = (cx.now.upper, Span::ZERO);
+        let around = self.around(cx);
+        let promised = around.promises(slot, None).take_while(|(_, it)| it.own <= CHEAP);
+        let promised = promised.filter(|(_, it)| it.opens <= now).map(|(number, _)| number);
+        let is_cheap = |number: &u64| {
+            let item = self.schedule.get(*number).filter(|item| group_of_item(item).is_none());
+            item.is_some_and(|item| {
+                work += item.cost;
+                work <= CHEAP
+            })
+        };
+        let parked = self.executor.parked(slot);
+        for number in promised.chain(parked.filter(is_cheap)).collect::<Vec<_>>() {
+            self.schedule.lend(now, Some(number), now);
+        }
+    }
+
+    /// Makes a provisional turn count or vanish, and frees its actor.
+    fn resolve(&mut self, cx: &mut Context, number: u64, counts: bool) {
+        let Some(item) = self.schedule.get(number).filter(|item| item.stage == Stage::Provisional) else {
+            return;
+        };
+        let (slot, Some((id, inbound))) = (item.slot, item.message()) else { return };
+        let expires = cx.timeline.when_upper(inbound.message.expires());
+        if let Some((_, since)) = item.ran {
+            self.note_held(cx, slot, since.upper);
+        }
+        self.let_pass(cx, slot);
+        self.log_deliveries(cx, vec![Op::Resolve { id, counts }], counts.then_some(number).as_slice());
+        if !counts {
+            self.schedule.put_back(cx.now.upper, number);
+            self.schedule.set_alarm(number, expires, false);
+        }
+        self.executor.set_holder(slot, None, None);
+        self.executor.unpark(cx, &mut self.schedule, slot);
+        // What waits was accepted beside the hold, and may have no time for a tick besides.
+        cx.urgency.hurry();
+    }
+
+    /// A group has held this actor since then, and with it the reports in its mailbox.
+    pub(super) fn note_held(&mut self, cx: &mut Context, slot: u32, since: UpperTime) {
+        let reports = self.schedule.backwards(Queue::PendingReports { slot }).map(|(number, _)| number);
+        for number in reports.collect::<Vec<_>>() {
+            if let Some(item) = self.schedule.get_mut(number)
+                && let Work::PendingReport { logged, .. } = item.work
+            {
+                item.held += (cx.now.upper - since.max(logged)).max(Span::ZERO);
+            }
+        }
+    }
+
+    fn send_word(&mut self, cx: &mut Context, Said { to, word, post }: Said) {
+        let (net, leader) = (&mut *cx.host.net, cx.leadership);
+        let message = match word {
+            Word::Vote(vote) => GroupMessage::Vote {
+                vote: Box::new(vote),
+                leader,
+                stamp: Stamp { at: net.now(), moment: cx.now },
+            },
+            Word::Call(call) => GroupMessage::Call(Box::new(call)),
+            Word::Applied { group, shard } => GroupMessage::Applied { group, shard },
+        };
+        match post {
+            Post::WithTick => net.send_to(Party::Shard(to), net.step.at_once(Lane::Lazy), frame(to, message)),
+            Post::ForTick => net.send_for_tick(to, frame(to, message)),
+            Post::Prompt | Post::ToAll => self.tell(cx, to, message, post == Post::ToAll),
+        }
+    }
+
+    /// With `to_all`, a follower passes it on in case the shard has a new leader.
+    pub(super) fn tell(&mut self, cx: &mut Context, shard: ShardId, message: GroupMessage, to_all: bool) {
+        let (send_by, net) = (cx.host.net.step.at_once(Lane::Prompt), &mut *cx.host.net);
+        if to_all {
+            net.send_to_replicas(shard, send_by, &frame(shard, message));
+            net.doubt_replicas(shard);
+        } else {
+            net.send_to(Party::Shard(shard), send_by, frame(shard, message));
+        }
+    }
+
+    /// A waiting message has become a member of a gathered group.
+    pub(super) fn on_joined(&mut self, cx: &mut Context, id: MessageId) {
+        let Some(Slot::Pending { inbound, arrival, .. }) = cx.state().inbox.item(id.stream, id.seq) else {
+            return;
+        };
+        let (inbound, number) = (Arc::clone(inbound), *arrival);
+        let expires = inbound.message.expires();
+        self.join_group(cx, id, &inbound, number, false);
+        self.schedule.amend(number, Work::Message { id, inbound });
+        self.schedule.lend(cx.now.upper, Some(number), expires);
+        self.schedule.set_alarm(number, cx.timeline.when_upper(expires), false);
+        rules::wake_now(cx, &mut self.schedule, number);
+    }
+}
+
+fn present(cx: &Context) -> Present {
+    let (net, step) = (&*cx.host.net, cx.host.net.step);
+    Present {
+        now: cx.now,
+        tick: step.tick,
+        drift_ppm: net.drift_ppm(),
+        is_strained: step.strained,
+        era: net.era,
+        retry_after: net.cluster.settings.retry_after(),
+    }
+}

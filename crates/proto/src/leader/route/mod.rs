@@ -1,0 +1,248 @@
+//! Calls a leader's components in order, and carries what one of them gives to those that it concerns.
+//!
+//! Only this module sees more than one component's owner, and no component sees it. It can change nothing except
+//! through their methods. After a call that may have logged, it [routes](Router::route) the log's events.
+
+mod arrivals;
+mod commits;
+mod debts;
+mod dispatch;
+mod events;
+mod groups;
+mod queries;
+mod results;
+mod upkeep;
+
+use std::ops::Range;
+
+use self::upkeep::Upkeep;
+use super::{
+    admission::{self, Admission},
+    backlog::Backlog,
+    commits::Receipts,
+    context::Context,
+    execute::Executor,
+    gateways::{self, Gateways},
+    group::{Coordinator, Participant},
+    owed::Owed,
+    rules::{self, RuleGate},
+    schedule::{Costs, Schedule},
+    sending::Sender,
+    sets::{self, Sets},
+    staged::Staging,
+};
+use crate::{
+    Instant, Lane, Peer, ShardId, Timeline,
+    brake::{Addressed, FromGateway},
+    group::GroupMessage,
+    net::{
+        download,
+        frame::{Download, Frame, Leadership, Submit},
+    },
+    state::Op,
+    stream::{Intake, MessageId, Outbound, Party, StreamKey},
+};
+
+pub(crate) struct Router {
+    intake: Intake,
+    outbound: Outbound,
+    schedule: Schedule,
+    backlog: Backlog,
+    admission: Admission,
+    costs: Costs,
+    owed: Owed,
+    /// Messages with lower numbers are of earlier terms.
+    first_arrival: u64,
+    staging: Staging,
+    receipts: Receipts,
+    participant: Participant,
+    coordinator: Coordinator,
+    sender: Sender,
+    rules: RuleGate,
+    upkeep: Upkeep,
+    sets: Sets,
+    gateways: Gateways,
+    executor: Executor,
+}
+
+impl Router {
+    pub(super) fn new(shard: ShardId, leadership: Leadership, timeline: Timeline) -> Self {
+        Self {
+            intake: Intake::new(Party::Shard(shard), Some(leadership), timeline),
+            outbound: Outbound::new(Party::Shard(shard), Some(leadership), timeline),
+            schedule: Schedule::new(1),
+            backlog: Backlog::default(),
+            admission: Admission::default(),
+            costs: Costs::default(),
+            owed: Owed::default(),
+            first_arrival: 0,
+            staging: Staging::default(),
+            receipts: Receipts::new(shard, leadership),
+            participant: Participant::new(shard, leadership.term),
+            coordinator: Coordinator::new(shard, leadership.term),
+            sender: Sender::default(),
+            rules: RuleGate::new(shard, leadership.term),
+            upkeep: Upkeep::default(),
+            sets: Sets::default(),
+            gateways: Gateways::default(),
+            executor: Executor::new(0),
+        }
+    }
+
+    /// Opens the term, and takes on all that earlier leaders left unfinished.
+    pub(crate) fn begin(&mut self, cx: &mut Context, lane: Lane) {
+        self.owed = Owed::new(cx.state().time());
+        self.first_arrival = cx.state().next_arrival();
+        self.begin_schedule(cx);
+        cx.traces.begin(&cx.log);
+        self.record(cx, Op::Begin);
+        self.sender.begin_epoch(&mut cx.log, &mut self.outbound, cx.leadership);
+        self.route(cx);
+        cx.log.seal_by(cx.host.net.step.at_once(lane));
+        self.rules.resume_rules(cx);
+        self.route(cx);
+        self.executor = Executor::new(cx.state().first_free_slot());
+        self.begin_backlog(cx);
+        self.sets.resume_sets(cx.view());
+        for id in cx.state().provisionals.keys().copied().collect::<Vec<_>>() {
+            self.on_provisional(cx, id);
+        }
+        self.owed.resume_owed(cx, &mut self.schedule, &mut self.costs, &self.rules);
+        self.route(cx);
+        self.sender.resume(&mut cx.log, &mut self.outbound, &cx.host.net.cluster.settings);
+        self.route(cx);
+        self.gateways.resume_lines(cx.view());
+        rules::resume_guards(cx.view(), &mut self.outbound);
+        self.resume_groups(cx);
+    }
+
+    pub(crate) fn note_inherited(
+        &mut self,
+        cx: &mut Context,
+        waiting: &[Submit],
+        vouchings: &[(StreamKey, Range<u64>, Instant)],
+    ) {
+        cx.traces.note_inherited(&cx.log, &self.schedule, cx.host.net, cx.host.observer, waiting, vouchings);
+    }
+
+    pub(crate) fn handle_gateway(&mut self, cx: &mut Context, said: Addressed<FromGateway>) {
+        gateways::handle_gateway(cx, said);
+        self.route(cx);
+    }
+
+    /// Takes a frame that is for this shard's leader.
+    pub(crate) fn handle(&mut self, cx: &mut Context, from: Peer, frame: Frame) {
+        if let Frame::Submit(submit) = &frame {
+            cx.state().prefetch_inbox(submit.stream.at_receiver());
+            self.intake.prefetch(submit.stream.at_receiver());
+        }
+        match frame {
+            Frame::Submit(submit) if self.call(cx, |it, cx| it.backlog.may_pass_timeless(cx, &submit)) => {
+                admission::offer(cx, &mut self.intake, submit);
+                self.route(cx);
+            }
+            Frame::WhenSent { stream, range } => {
+                self.outbound.tell_send_times(cx.host.net, cx.timeline, from, stream, range)
+            }
+            Frame::SendTimes(answer) => {
+                self.backlog.handle_send_times(cx, *answer);
+                self.route(cx);
+            }
+            Frame::Receipt(receipt) => {
+                let (stream, seen) = (receipt.stream.at_sender(), receipt.seen.end);
+                let settled = self.sender.handle_receipt(
+                    &mut cx.log,
+                    &mut self.outbound,
+                    &mut *cx.host.net,
+                    from,
+                    receipt,
+                );
+                self.route(cx);
+                self.settle(cx, settled);
+                self.sender.skip_to(&mut cx.log, &mut self.outbound, stream, seen);
+                self.route(cx);
+            }
+            Frame::Group { message, .. } => match message {
+                GroupMessage::Rule { from, stamp, word } => {
+                    self.rules.handle_word(cx, &mut self.schedule, from, stamp, word);
+                    self.route(cx);
+                }
+                GroupMessage::Set(word) => {
+                    self.sets.handle_set_word(cx, word);
+                    self.route(cx);
+                }
+                GroupMessage::SetStop(word) => {
+                    self.sets.handle_stop_word(cx, word);
+                    self.route(cx);
+                }
+                GroupMessage::Vote { vote, stamp, .. } => self.handle_vote(cx, *vote, stamp),
+                GroupMessage::Applied { group, shard } => self.coordinator.handle_applied(group, shard),
+                GroupMessage::Call(call) => self.handle_call(cx, *call),
+                GroupMessage::Accepted(_) => {}
+            },
+            Frame::Fetch { what: what @ Download::Payload { stream, seq }, offset } => {
+                if let Some(flight) = self.outbound.flight(MessageId { stream: stream.at_sender(), seq }) {
+                    download::serve(cx.host.net, from, what, offset, &flight.message.payload);
+                }
+            }
+            Frame::Chunk { what, offset, bytes } => {
+                self.intake.handle_chunk(cx.host.net.now(), what, offset, bytes)
+            }
+            Frame::RollCall { set, asked, .. } => {
+                sets::answer_roll_call(cx, from, set, asked);
+                self.route(cx);
+            }
+            _ => {}
+        }
+    }
+
+    /// Acts on what has been committed, has arrived or has come due.
+    pub(crate) fn work(&mut self, cx: &mut Context) {
+        cx.urgency.unfinished = false;
+        self.outbound.send_held(cx.host.net);
+        self.release_committed(cx);
+        cx.traces.publish(&cx.log, cx.host.observer);
+        if cx.host.net.step.on_tick {
+            // Before the turns, so that no actor runs while a report that it is owed waits for the next tick.
+            self.tend_sends(cx);
+            self.gateways.review_lines(cx);
+            self.route(cx);
+        }
+        self.rules.review_cells(cx);
+        self.route(cx);
+        self.tend_timers(cx);
+        self.ring_alarms(cx);
+        self.watch_jobs(cx);
+        self.resume_backlog(cx);
+        self.admit_arrivals(cx);
+        self.rules.advance_across(cx, &mut self.schedule, &|slot| self.executor.is_held(slot));
+        self.route(cx);
+        self.tend_groups(cx);
+        self.dispatch(cx);
+        self.feed_staged(cx);
+        self.tend_groups(cx);
+        if cx.host.net.step.on_tick {
+            self.backlog.ask_for_send_times(cx);
+            self.route(cx);
+            self.clear_retired(cx);
+            self.tend_sets(cx);
+            self.sets.tend_set_stops(cx);
+            self.route(cx);
+            self.rules.tend_rules(cx, &mut self.schedule);
+            self.route(cx);
+            self.upkeep(cx);
+        }
+        if !cx.recorder.is_idle() {
+            cx.recorder.tend(&mut cx.log, &cx.host);
+            self.route(cx);
+        }
+        cx.traces.mark_arrivals(&cx.log, &self.schedule);
+    }
+
+    /// Sends and seals what can wait no longer.
+    pub(crate) fn flush(&mut self, cx: &mut Context) {
+        self.tend_sends(cx);
+        cx.log.seal_if_due();
+        self.route(cx);
+    }
+}

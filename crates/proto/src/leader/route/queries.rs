@@ -1,0 +1,89 @@
+//! What the shard may ask of its leader, and what a simulator checks.
+
+use super::Router;
+use crate::{
+    Footprint, Instant, ShardId, Timeline, UpperTime, invariants::Check, leader::forgetting::is_a_client_s,
+    net::Step, state::State,
+};
+
+impl Router {
+    pub(crate) fn reroute(&mut self, step: Step, shard: ShardId) {
+        self.outbound.reroute(step, shard);
+        self.participant.reroute(shard);
+    }
+
+    /// How many bytes of pieces may be in flight, if it has logged any lately.
+    pub(crate) fn piece_window(&self, now: Instant) -> Option<usize> {
+        self.staging.piece_window(now)
+    }
+
+    pub(crate) fn has_arrivals(&self) -> bool {
+        self.intake.has_waiting()
+    }
+
+    pub(crate) fn backlog(&self) -> u64 {
+        self.schedule.messages()
+    }
+
+    /// Whether any safety message has been accepted and not yet run.
+    pub(crate) fn has_safety_work(&self) -> bool {
+        self.schedule.has_safety_messages()
+    }
+
+    fn next_group_alarm(&self, timeline: &Timeline) -> Instant {
+        match self.participant.next_alarm(false).min(self.coordinator.next_alarm(false)) {
+            _ if self.participant.is_stale() => Instant::LONG_AGO,
+            UpperTime::NEVER => Instant::NEVER,
+            at => timeline.when_upper(at),
+        }
+    }
+
+    pub(in crate::leader) fn next_wake(&self, timeline: &Timeline) -> Instant {
+        self.schedule
+            .next_alarm()
+            .min(self.outbound.next_wake())
+            .min(self.next_group_alarm(timeline))
+            .min(self.executor.next_overdue_job())
+            .min(self.owed.next_wake().map_or(Instant::NEVER, |at| timeline.when_lower(at)))
+    }
+
+    /// A job of one stop that should have returned by now.
+    pub(crate) fn overdue_stop(&self) -> Option<u64> {
+        self.executor.overdue_stop()
+    }
+
+    pub(crate) fn has_jobs(&self) -> bool {
+        self.executor.has_jobs()
+    }
+
+    pub(crate) fn expects_batch(&self, since: Instant, until: Instant) -> bool {
+        self.executor.expects_batch(since, until)
+    }
+
+    pub(in crate::leader) fn check_invariants(&self, check: Check, state: &State) {
+        self.backlog.check_invariants();
+        self.sets.check_invariants(check, state);
+        self.gateways.check_invariants(check, state);
+        self.rules.check_invariants(check, state, &self.schedule);
+        self.executor.check_invariants(check, state, &self.schedule, &self.staging);
+        self.owed.check_invariants(check, state, &self.schedule);
+        self.schedule.check_invariants(check);
+        self.admission.check_invariants(check, state);
+        if check.scans(self.participant.len() * 4 + self.coordinator.len()) {
+            let id = |member| Some(self.schedule.get(member)?.message()?.0);
+            self.participant
+                .check_invariants(|member| id(member).is_some_and(|id| state.provisionals.contains_key(&id)));
+            self.coordinator.check_invariants(|group| state.decisions.get(&group));
+        }
+    }
+
+    pub(crate) fn add_footprint(&self, to: &mut Footprint) {
+        to.add("accepted", self.schedule.messages() as usize);
+        to.add("unsettled", self.outbound.messages());
+        to.add(
+            "client streams",
+            self.intake.streams().chain(self.outbound.streams()).filter(is_a_client_s).count(),
+        );
+        to.add("groups", self.participant.len() + self.coordinator.len());
+    }
+}

@@ -1,0 +1,126 @@
+//! Routes what comes back from the workers.
+
+use super::Router;
+use crate::{
+    Lane, Part,
+    job::{Batch, Crashed},
+    leader::{
+        context::Context,
+        execute::{self, Failed, Lent},
+        link_share,
+        log::UNIT_BYTES_MAX,
+        staged::HeldActor,
+    },
+    rules::Fields,
+    state::{FragmentQueue, Op},
+};
+
+impl Router {
+    pub(crate) fn handle_batch(&mut self, cx: &mut Context, batch: Batch) {
+        let (part, bundle_bytes) = (batch.part, link_share::bundle_bytes(cx.view(), batch.part));
+        let Some(mut returned) =
+            self.executor.take_back(cx, &mut self.schedule, &self.outbound, batch, bundle_bytes)
+        else {
+            return;
+        };
+        while let Some(turns) = returned.next_actor() {
+            for at in turns.clone() {
+                let failed = execute::review_turn(cx, &self.schedule, &mut self.costs, &returned, at);
+                self.fail(cx, failed);
+            }
+            let Self { schedule, costs, outbound, rules, participant, executor, .. } = self;
+            executor.compile_turns(
+                cx,
+                Lent { schedule, costs, outbound, rules, participant },
+                &mut returned,
+                turns,
+            );
+            self.route(cx);
+        }
+        returned.take_heavy().for_each(|(ops, items)| self.log_deliveries(cx, ops, &items));
+        for (at, bundle) in returned.take_bundles().into_iter().enumerate() {
+            if at > 0 && bundle_bytes < UNIT_BYTES_MAX {
+                cx.log.seal_early();
+            }
+            bundle.fit(&mut cx.log).for_each(|op| self.log(cx, op));
+        }
+        if let Some((slot, started)) = returned.long_turn() {
+            self.note_held(cx, slot, cx.timeline.at(started).upper);
+        }
+        for (ops, actor) in self.executor.release_job(cx, &mut self.schedule, returned) {
+            cx.urgency.hurry_if(self.staging.add_turns(&mut self.schedule, ops, actor));
+        }
+        if part == Part::Body {
+            if cx.host.net.window.is_short() && cx.log.open_bytes() > cx.host.net.window.size() / 2 {
+                cx.log.seal();
+            } else if self.intake.has_waiting() {
+                cx.log.seal_before_next_batch();
+            };
+            self.route(cx);
+        }
+    }
+
+    pub(crate) fn handle_crash(&mut self, cx: &mut Context, crashed: Crashed) {
+        let job = self.executor.take_job(crashed.turns.number);
+        let failed = self.executor.blame_crash(cx, &self.schedule, job.as_ref(), &crashed);
+        let is_blamed = failed.is_some();
+        self.fail(cx, failed);
+        cx.log.seal_by(cx.host.net.step.at_once(Lane::Prompt));
+        self.executor.clear_crash(cx, &mut self.schedule, job, crashed.turns.number, is_blamed);
+    }
+
+    pub(super) fn watch_jobs(&mut self, cx: &mut Context) {
+        while let Some(job) = self.executor.poll_hopeless(cx, &mut self.schedule) {
+            let failed = self.executor.write_off(cx, &self.schedule, &job);
+            self.fail(cx, failed);
+            self.executor.abandon(cx, &mut self.schedule, &job, true);
+        }
+    }
+
+    #[inline]
+    fn fail(&mut self, cx: &mut Context, failed: Option<Failed>) {
+        if let Some(Failed { item, reason, again }) = failed {
+            self.fail_turn(cx, item, reason, again);
+        }
+    }
+
+    /// Its turns' last piece has been logged.
+    pub(super) fn finish_turns(
+        &mut self,
+        cx: &mut Context,
+        ops: Vec<Op>,
+        HeldActor { slot, items, round, since }: HeldActor,
+    ) {
+        self.note_held(cx, slot, since);
+        if items.iter().all(|&item| self.schedule.get(item).is_some() && self.round_of(item) == round) {
+            let assemble = Op::Assemble { queue: FragmentQueue::Turns, whole: Some(ops) };
+            self.log_deliveries(cx, vec![assemble], if round.is_none() { &items } else { &[] });
+        } else {
+            self.staging.drop_pieces(&mut cx.log);
+            self.route(cx);
+        }
+        execute::put_back_running(cx, &mut self.schedule, &items);
+        self.executor.vacate(cx, &mut self.schedule, slot, Part::Body);
+    }
+
+    /// Frees the actor of an accepted message from a turn that is being logged, if that can wait no longer.
+    pub(super) fn make_way_from_staged(&mut self, cx: &mut Context, number: u64) {
+        let undone = self.staging.give_way(cx, &mut self.schedule, number);
+        self.route(cx);
+        if let Some(HeldActor { slot, since, .. }) = undone {
+            self.note_held(cx, slot, since);
+            self.executor.drop_live(slot);
+            self.executor.vacate(cx, &mut self.schedule, slot, Part::Body);
+        }
+    }
+
+    pub(super) fn log_deliveries(&mut self, cx: &mut Context, ops: Vec<Op>, items: &[u64]) {
+        let ops = self.rules.fit_deliveries(cx, &mut self.schedule, ops, items);
+        self.route(cx);
+        ops.into_iter().for_each(|op| self.log(cx, op));
+    }
+
+    pub(crate) fn handle_keys(&mut self, cx: &mut Context, fields: Box<Fields>) {
+        self.rules.handle_keys(cx, &mut self.schedule, fields)
+    }
+}

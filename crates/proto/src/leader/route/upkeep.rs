@@ -1,0 +1,121 @@
+//! Forgets what can no longer matter.
+
+use super::Router;
+use crate::{
+    Instant, Span,
+    leader::{
+        context::Context,
+        forgetting::{self, SWEEP_EVERY},
+        rules,
+    },
+    state::{Life, Op, Window},
+    stream::Party,
+};
+
+/// Clearing looks at every item and cell of the shard, so it is done for many actors at once.
+const CLEAR_EVERY: Span = Span::millis(50);
+const FADE_EVERY: Span = Span::millis(250);
+/// After a takeover, since the next may not be far off, and while room is short.
+const SWEEP_SOON: Span = Span::secs(1);
+/// Streams to clients that one sweep forgets.
+const OUTBOXES_SLICE: usize = 4096;
+
+#[derive(Debug, Default)]
+pub(super) struct Upkeep {
+    sweep_at: Option<Instant>,
+    fade_at: Instant,
+    clear_at: Option<Instant>,
+}
+
+impl Router {
+    pub(super) fn upkeep(&mut self, cx: &mut Context) {
+        let now = cx.host.net.now();
+        self.tend_schedule(cx);
+        if self.upkeep.fade_at <= now {
+            self.upkeep.fade_at = now + FADE_EVERY;
+            self.costs.fade();
+        }
+        let next = *self.upkeep.sweep_at.get_or_insert(now + SWEEP_SOON);
+        if next <= now {
+            let excess = self.admission.excess_outcomes(cx);
+            let is_done = forgetting::forget_clients(cx, &mut self.intake, excess);
+            self.route(cx);
+            forgetting::ask_for_floors(cx, &mut self.intake);
+            self.route(cx);
+            self.sweep(cx);
+            let is_pressed = self.admission.excess_outcomes(cx) > 0;
+            let wait = match (is_done, is_pressed) {
+                (false, _) => SWEEP_SOON / 10,
+                (true, true) => SWEEP_SOON,
+                (true, false) => SWEEP_EVERY,
+            };
+            self.upkeep.sweep_at = Some(now + wait);
+        }
+    }
+
+    fn sweep(&mut self, cx: &mut Context) {
+        let (now, settle_within) = (cx.host.net.now(), cx.host.net.cluster.settings.settle_within);
+        let first = |stream| cx.state().inbox.get(stream).map_or(0, Window::first);
+        let passed =
+            cx.state().fences.iter().filter(|(channel, fence)| {
+                fence.keep <= cx.now.lower || fence.below <= first(&channel.stream)
+            });
+        let mut ops: Vec<_> = passed.map(|(&channel, _)| Op::Fence { channel, fence: None }).collect();
+        let is_gone =
+            |party| matches!(party, Party::Client(client) if cx.host.permits.get(&client).is_none());
+        let unused =
+            cx.state().outbox.iter().filter(|(stream, outbox)| is_gone(stream.party) && outbox.is_empty());
+        for (&stream, _) in unused.take(OUTBOXES_SLICE) {
+            self.outbound.forget(stream);
+            ops.push(Op::ForgetOutbox { stream });
+        }
+        ops.into_iter().for_each(|op| self.record(cx, op));
+        rules::sweep_guards(cx);
+        self.route(cx);
+        self.rules.forget_ended(&self.schedule);
+        self.admission.count_afresh();
+        self.intake.forget_silent(now - settle_within, |stream| cx.state().inbox.contains_key(stream));
+        self.schedule.tidy(cx.now.upper);
+        self.participant.tidy(cx.now.upper);
+        if self.participant.is_idle() {
+            self.schedule.drop_index();
+        }
+        self.executor.forget_ended(&self.schedule);
+    }
+
+    pub(super) fn clear_retired(&mut self, cx: &mut Context) {
+        let now = cx.host.net.now();
+        if cx.state().leaving.is_empty()
+            || self.upkeep.clear_at.is_some_and(|at| now < at)
+            || !cx.has_log_room()
+        {
+            return;
+        }
+        self.upkeep.clear_at = Some(now + CLEAR_EVERY);
+        self.owed.reread();
+        for number in self.schedule.of_actors(|slot| cx.state().leaving.contains_key(&slot)) {
+            self.dismiss(cx, number);
+        }
+        for key in cx
+            .state()
+            .cells
+            .keys()
+            .filter(|key| self.rules.is_orphan(cx.view(), key))
+            .cloned()
+            .collect::<Vec<_>>()
+        {
+            self.record(cx, Op::Cell { key, cell: None });
+        }
+        for slot in cx.state().leaving.keys().copied().collect::<Vec<_>>() {
+            self.record(cx, Op::Life { slot, life: Life::Cleared });
+            self.executor.unpark(cx, &mut self.schedule, slot);
+            self.executor.forget_actor(slot);
+        }
+    }
+
+    pub(super) fn tend_sets(&mut self, cx: &mut Context) {
+        for slot in self.call(cx, |it, cx| it.sets.advance(cx)) {
+            self.rules.wake_gated(cx, &mut self.schedule, slot, 0..=u64::MAX);
+        }
+    }
+}
