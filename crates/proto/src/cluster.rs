@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, ActorType, ChangingSet, EndpointId, NodeId, Priority, SetId, ShardId, Span};
+use crate::{ActorId, ActorType, EndpointId, NodeId, Priority, SetId, ShardId, Span};
 
 /// The largest payload, and the largest serialized actor state.
 pub const BYTES_MAX: usize = 4 << 20;
@@ -12,8 +12,6 @@ pub const BYTES_MAX: usize = 4 << 20;
 pub const LATCH_BYTES_MAX: usize = 64 << 10;
 /// The largest payload of a safety message.
 pub const SAFETY_BYTES_MAX: usize = 8 << 10;
-/// The furthest that a deadline may lie ahead.
-pub const HORIZON: Span = Span::secs(24 * 3600);
 /// The most members that a group may have.
 pub const GROUP_MEMBERS_MAX: usize = 4096;
 
@@ -188,4 +186,55 @@ impl Grant {
     pub fn may_read(&self) -> bool {
         self.operator || self.reads
     }
+}
+
+/// A set that actors can join and leave. Its lists are sorted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChangingSet {
+    pub name: String,
+    /// Its members until they leave.
+    pub founders: Vec<ActorId>,
+    /// All who can be members, the founders among them.
+    pub candidates: Vec<ActorId>,
+    /// Never empty, and never changed.
+    pub keepers: Vec<ShardId>,
+}
+
+impl ChangingSet {
+    /// The keeper that knows whether it is stopped.
+    pub(crate) fn warden(&self) -> ShardId {
+        self.keepers[0]
+    }
+
+    /// Where a client sends while the set is empty, since some shard must hear of a stop. The warden's own is best.
+    pub(crate) fn witness(&self) -> Option<ActorId> {
+        self.candidates.iter().copied().min_by_key(|actor| actor.shard != self.warden())
+    }
+
+    pub(crate) fn is_founder(&self, actor: ActorId) -> bool {
+        self.founders.binary_search(&actor).is_ok()
+    }
+}
+
+/// An operator's order to one shard. Each may be repeated freely.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Order {
+    /// Only asks for an answer.
+    Report,
+    /// Keep off this node.
+    Drain(NodeId),
+    Undrain(NodeId),
+    /// Be led by this node, which takes the place of the present home unless it already has one.
+    MoveTo(NodeId),
+    /// Wherever the shard belongs on `old`, it now belongs on `new`.
+    Replace {
+        old: NodeId,
+        new: NodeId,
+    },
+    /// A shard that waits for `missing` alone goes on without it. What only its disk still has is lost.
+    /// A shard that waits for it among others, for [data or the zone's word](Wait), starts and ignores `new`.
+    GoOnWithout {
+        missing: NodeId,
+        new: NodeId,
+    },
 }

@@ -2,48 +2,26 @@
 
 mod words;
 
-use std::hash::{BuildHasher, Hash};
+pub(crate) use crate::tables::scatter;
+pub use crate::wire::GroupId;
+pub use crate::wire::GroupMembership;
+use std::hash::Hash;
 
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-pub use self::words::*;
 use crate::{
     ActorId, Address, Lane, Moment, ShardId, Span, Term, Ticket, UpperTime,
-    net::frame::{Frame, Leadership, Stamp},
     rules::across::{GroupPlace, RuleMessage},
     sets::{SetWord, StopWord},
-    stream::{Message, Status},
+    wire::{Leadership, Message, Stamp, Status},
 };
+
+pub use self::words::*;
 
 pub(crate) const WIDE: u16 = 16;
 const UNBATCHED_TICKS: i64 = 12;
 /// Enough to go by ticks, and too little to linger.
 const BATCHED_TICKS: i64 = 6;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct GroupId {
-    pub ticket: Ticket,
-    pub from: Address,
-    /// For a gathered group, the term in which its keeper formed it.
-    pub term: Term,
-}
-
-/// A message's place in a group.
-#[derive(Clone, Copy, Debug, PartialEq, Hash, Serialize, Deserialize)]
-pub struct GroupMembership {
-    pub ticket: Ticket,
-    pub decider: ShardId,
-    pub index: u16,
-    pub size: u16,
-    pub ordered: bool,
-    /// In an ordered group, the shard of the next member.
-    pub next: Option<ShardId>,
-    /// The group's deadline, which rules may tighten for one member but not for the decider.
-    pub deadline: Span,
-    /// If a rule gathered the group: in which term of the decider, and the moment that `deadline` runs from.
-    pub formed: Option<(Term, Moment)>,
-}
 
 impl GroupMembership {
     pub(crate) fn gathered(place: GroupPlace) -> Self {
@@ -107,11 +85,6 @@ impl Message {
     }
 }
 
-/// A number below `bound` that looks random, and is the same for the same seed.
-pub(crate) fn scatter(seed: impl Hash, bound: u64) -> u64 {
-    (FxBuildHasher.hash_one(seed).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % bound
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum GroupMessage {
     /// `stamp` gives the voter's timeline.
@@ -171,8 +144,4 @@ impl GroupMessage {
             _ => None,
         }
     }
-}
-
-pub(crate) fn frame(to: ShardId, message: GroupMessage) -> Frame {
-    Frame::Group { to, forwarded: false, message }
 }

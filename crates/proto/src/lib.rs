@@ -22,7 +22,6 @@ pub mod inquiry;
 mod invariants;
 mod io;
 mod job;
-mod large_turns;
 mod leader;
 mod load;
 mod manifest;
@@ -32,8 +31,10 @@ mod node;
 pub mod observe;
 mod operations;
 mod outcome;
+mod output;
 mod permits;
 mod program;
+mod reassembly;
 mod register;
 #[doc(hidden)]
 pub mod replication;
@@ -41,15 +42,18 @@ mod room;
 mod rope;
 pub mod rules;
 mod screen;
-mod send_budget;
 mod sets;
 mod shard;
 mod spawning;
 mod state;
 mod status;
 mod stream;
+mod tables;
 mod time;
+mod timeouts;
 mod timer_lists;
+mod trips;
+mod wire;
 mod writes;
 
 /// The two components of the group protocol, for the model check.
@@ -59,8 +63,8 @@ pub mod groups {
 }
 
 pub use blob::Blob;
-pub use brake::{COMMAND_LIFE_MAX, GoSafe, Signal, Trip, TripSpec, Trips};
-pub use client::{Client, ClientEvent, Command};
+pub use brake::{Command, GoSafe, Signal, Trip};
+pub use client::{Client, ClientEvent};
 pub use cluster::*;
 #[doc(hidden)]
 pub use codec::append_postcard;
@@ -71,15 +75,18 @@ pub use io::*;
 pub use job::{Job, JobResult, Turns};
 pub use manifest::{Form, Manifest, Misfit, Purpose};
 pub use message::*;
-pub use node::{Node, StartError};
-pub use operations::{Order, Seating, Wishes};
+pub use node::Node;
+pub use operations::{Seating, Wishes};
 pub use outcome::*;
+pub use output::Output;
 pub use program::*;
 pub use rope::Rope;
-pub use sets::{CANDIDATES_MAX, ChangingSet, FOR_MEMBER, JOINED};
-pub use shard::{Restored, Restorer};
+pub use sets::{CANDIDATES_MAX, FOR_MEMBER, JOINED};
+pub use shard::{Restored, Restorer, StartError};
 pub use spawning::{FIRST_SPAWNED_SLOT, SHARD_ACTORS_MAX, SpawnError};
 #[doc(hidden)]
 pub use state::{Digest as TableDigest, Sample};
 pub use status::*;
 pub use time::*;
+pub use timeouts::{COMMAND_LIFE_MAX, HORIZON};
+pub use trips::{TripSpec, Trips};

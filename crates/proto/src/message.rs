@@ -52,3 +52,10 @@ pub enum Together {
     /// Atomic, and each turn ends before the next starts.
     Ordered,
 }
+
+/// The two separately serialized parts of an actor's state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub enum Part {
+    Body,
+    Latch,
+}

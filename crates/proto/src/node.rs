@@ -1,32 +1,24 @@
 //! One node: routes frames to its replicas, and gives them their rhythm.
 
-use std::{collections::VecDeque, net::SocketAddr, ops::Range, sync::Arc};
+use std::{net::SocketAddr, ops::Range, sync::Arc};
 
 use rustc_hash::FxHashMap;
 
 use crate::{
     Boot, Cluster, Counters, DiskRoom, Grant, Instant, JobResult, Misfit, NodeId, NodeStatus, Output, Peer,
-    Pool, Program, Restored, Restorer, ShardId, ShardStatus, Span, StoredShard, Term,
-    disk_watch::DiskWatch,
+    Pool, Program, Restored, Restorer, ShardId, ShardStatus, Span, StartError, StoredShard, Term,
     group::GroupMessage,
-    host::Host,
+    host::{Host, Owner},
     invariants::Check,
-    net::{
-        Net,
-        download::Pacer,
-        frame::{Download, Frame, Replicate},
-    },
-    observe::{NodeEvent, Observation, Observer, Trouble},
+    net::frame::{Download, Frame, Replicate},
+    observe::{NodeEvent, Observation, Trouble},
     operations::Operation,
-    permits::Permits,
     register::Register,
     replication::Message,
-    room::Room,
     rules::Rules,
     screen,
     shard::Shard,
     stream::Party,
-    writes::Writes,
 };
 
 /// How long a tick waits for each of its stages.
@@ -57,23 +49,11 @@ impl Stage {
     }
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    #[error("the stored data of shard {} cannot be read: {why}", shard.0)]
-    Unreadable { shard: ShardId, why: String },
-    #[error(
-        "these rules would open an interlock that an earlier release left closed in shard {}; start once with the \
-         rules that it had, and edit them afterwards; or name that interlock in `forget`",
-        shard.0
-    )]
-    WouldOpen { shard: ShardId },
-}
-
 /// Feed it inputs, call [`advance`](Self::advance), drain [`poll_output`](Self::poll_output), and
 /// sleep until [`next_wake`](Self::next_wake). `now` never goes backwards, and is read after the
 /// input arrived.
 pub struct Node {
-    host: Host,
+    host: Owner,
     /// Equipment comes first.
     shards: Vec<Shard>,
     /// Stand-ins for those that are still being read. They take no part in anything.
@@ -107,25 +87,7 @@ impl Node {
         if let Some(shard) = shards.iter().find(|shard| shard.would_open(&rules)) {
             return Err(StartError::WouldOpen { shard: shard.id });
         }
-        let mut host = Host {
-            id,
-            net: Net::new(now, Peer::Node(id), cluster),
-            rules,
-            program,
-            jobs: VecDeque::new(),
-            writes: Writes::default(),
-            disk: DiskWatch::new(now),
-            room: Room::default(),
-            pacer: Pacer::default(),
-            register,
-            boot: None,
-            counters: Counters::default(),
-            observer: Observer::new(now),
-            permits: Permits::default(),
-            handlers: Default::default(),
-            resigned: false,
-            addresses: Vec::new(),
-        };
+        let mut host = Owner::new(now, id, cluster, rules, program, register);
         shards.iter_mut().for_each(|shard| shard.join(&mut host));
         Ok(Self { host, shards, unread: Vec::new(), frames: Vec::new(), stage: Stage::Over, untold })
     }
@@ -136,7 +98,7 @@ impl Node {
         self.unread.push(self.shards.remove(self.shards.iter().position(|own| own.id == shard)?));
         Some(Restorer {
             opened: self.host.net.now(),
-            node: self.host.id,
+            node: self.host.id(),
             cluster: self.host.net.cluster.clone(),
         })
     }
@@ -145,14 +107,14 @@ impl Node {
         self.host.net.set_now(now);
         self.unread.retain(|own| own.id != shard.id);
         shard.join(&mut self.host);
-        self.host.boot.into_iter().for_each(|boot| shard.recall_marks(now, boot));
+        self.host.boot().into_iter().for_each(|boot| shard.recall_marks(now, boot));
         self.shards.push(*shard);
     }
 
     /// Says which boot of its host this is, before any other input and again whenever `ahead` changes. The node
     /// can then tell how long it was down, if the host has not booted since.
     pub fn handle_boot(&mut self, now: Instant, boot: Boot) {
-        if self.host.boot.replace(boot).is_none() {
+        if self.host.set_boot(boot).is_none() {
             self.shards.iter_mut().for_each(|shard| shard.recall_marks(now, boot));
         }
     }
@@ -177,21 +139,24 @@ impl Node {
                 self.shards.iter_mut().for_each(|shard| shard.handle_restart(&self.host, node))
             }
             Peer::Node(_) => {}
-            Peer::Client(client) => self.host.permits.begin_session(client, grant, &self.host.net.cluster),
+            Peer::Client(client) => {
+                let cluster = self.host.net.cluster.clone();
+                self.host.permits_mut().begin_session(client, grant, &cluster)
+            }
         }
         self.shards.iter().for_each(|shard| shard.greet(&mut self.host, peer));
     }
 
     /// Follows [`handle_session`](Self::handle_session) for a client. To rules, all runs under one name are one sender.
     pub fn name_client(&mut self, client: crate::ClientId, name: &str) {
-        self.host.permits.name(client, name);
+        self.host.permits_mut().name(client, name);
     }
 
     /// A session was revoked or has been idle for long.
     pub fn handle_session_end(&mut self, peer: Peer) {
         self.host.net.handle_session_end(peer);
         if let Peer::Client(client) = peer {
-            self.host.permits.end_session(client);
+            self.host.permits_mut().end_session(client);
         }
     }
 
@@ -214,7 +179,7 @@ impl Node {
     pub fn handle_synced(&mut self, now: Instant, shard: ShardId, number: u64) {
         self.host.net.set_now(now);
         self.host.writes.handle_synced(shard, number);
-        self.host.disk.handle_synced(now, shard, number);
+        self.host.disk_mut().handle_synced(now, shard, number);
         if let Some(shard) = self.shards.iter_mut().find(|own| own.id == shard) {
             shard.handle_synced(&mut self.host, number);
         }
@@ -279,14 +244,14 @@ impl Node {
     /// Takes a cluster that differs at most by further or retired nodes, and where all are. Clients are told of those
     /// that they lack.
     pub fn list_nodes(&mut self, cluster: Arc<Cluster>, addresses: Vec<SocketAddr>) {
-        (self.host.net.cluster, self.host.addresses) = (cluster, addresses);
+        self.host.list_nodes(cluster, addresses);
         self.shards.iter_mut().for_each(|shard| shard.join(&mut self.host));
     }
 
     /// Hands over every shard that this node leads, and takes none back.
     pub fn resign(&mut self, now: Instant) {
         self.host.net.set_now(now);
-        self.host.resigned = true;
+        self.host.resign();
     }
 
     /// Does all that is due.
@@ -298,7 +263,7 @@ impl Node {
         if begins {
             self.stage = Stage::Turns { began: now };
             self.host.tend_disk();
-            if let Some(node) = self.untold.next().map(NodeId).filter(|&node| node != self.host.id) {
+            if let Some(node) = self.untold.next().map(NodeId).filter(|&node| node != self.host.id()) {
                 self.host.net.keep_warm(node);
             }
         }
@@ -313,7 +278,8 @@ impl Node {
         self.host.net.step.on_tick = seals;
         self.shards.iter_mut().for_each(|shard| shard.flush(&mut self.host));
         if seals {
-            self.host.writes.handle_tick(now, self.host.net.step.tick);
+            let tick = self.host.net.step.tick;
+            self.host.writes.handle_tick(now, tick);
             self.stage = Stage::Writes { until: now + STAGE_PATIENCE };
             let roles =
                 self.shards.iter().filter(|shard| shard.is_seated()).map(|shard| (shard.id, shard.role()));
@@ -341,11 +307,7 @@ impl Node {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.host.net.poll_transmit().map(Output::Transmit).or_else(|| {
-            let Host { net, writes, disk, jobs, .. } = &mut self.host;
-            let write = writes.poll(net.now()).inspect(|write| disk.handle_output(net.now(), write));
-            write.or_else(|| jobs.pop_front().map(Output::Job))
-        })
+        self.host.net.poll_transmit().map(Output::Transmit).or_else(|| self.host.poll_work())
     }
 
     pub fn next_wake(&self) -> Instant {
@@ -388,7 +350,7 @@ impl Node {
     #[doc(hidden)]
     pub fn add_footprint(&self, to: &mut crate::Footprint) {
         self.shards.iter().filter(|shard| shard.is_seated()).for_each(|shard| shard.add_footprint(to));
-        to.add("permits", self.host.permits.clients().len());
+        to.add("permits", self.host.permits().clients().len());
     }
 
     /// The next event to log. Only the latest few are kept.
@@ -398,7 +360,7 @@ impl Node {
 
     fn deliver_own_frames(&mut self) {
         while let Some(frame) = self.host.net.poll_to_self() {
-            self.route(Peer::Node(self.host.id), frame);
+            self.route(Peer::Node(self.host.id()), frame);
         }
         while let Some(rerouted) = self.host.net.poll_rerouted() {
             self.shards.iter_mut().for_each(|shard| shard.reroute(&self.host, rerouted));
@@ -424,7 +386,7 @@ impl Node {
             &Frame::Route { shard, leader, seats } => {
                 net.exchange_routes(from, shard, leader, seats);
                 if leader.term > Term(0) && net.cluster.shard(shard).is_some() {
-                    self.host.register.note_run(shard);
+                    self.host.register_mut().note_run(shard);
                 }
                 Party::Shard(shard)
             }
@@ -455,12 +417,13 @@ impl Node {
             Frame::Question(question) => return self.host.observer.take_question(from, (**question).clone()),
             &Frame::Census { known } => return self.host.answer_census(from, known),
             Frame::Introduce { client, name, grant } => {
-                return self.host.permits.introduce(
-                    net.now(),
+                let (now, cluster) = (net.now(), net.cluster.clone());
+                return self.host.permits_mut().introduce(
+                    now,
                     *client,
                     name.clone(),
                     (**grant).clone(),
-                    &net.cluster,
+                    &cluster,
                 );
             }
             &Frame::Saved { bytes } => return net.note_saved(from, bytes),
@@ -481,7 +444,8 @@ impl Node {
             // Its members take this node for one of them. An empty replica finds out whether it is.
             let (host, stored) = (&self.host, StoredShard { shard, ..StoredShard::default() });
             let at = if spec.pool == Pool::Equipment { 0 } else { self.shards.len() };
-            let empty = Shard::new(host.net.now(), host.id, spec, &stored).expect("there is nothing to read");
+            let empty =
+                Shard::new(host.net.now(), host.id(), spec, &stored).expect("there is nothing to read");
             self.shards.insert(at, empty);
             self.shards[at].join(&mut self.host);
             self.shards[at].handle_frame(&mut self.host, from, frame);
@@ -496,7 +460,7 @@ impl Node {
 fn status(host: &Host, shards: &[Shard], unread: &[Shard]) -> NodeStatus {
     let held = shards.iter().filter(|shard| shard.is_member(host));
     let unread = unread.iter().filter(|shard| shard.is_member(host));
-    let unread = unread.map(|shard| ShardStatus { waiting_for: vec![host.id], ..shard.status(host) });
+    let unread = unread.map(|shard| ShardStatus { waiting_for: vec![host.id()], ..shard.status(host) });
     let (net, shards) = (&host.net, held.map(|shard| shard.status(host)).chain(unread).collect::<Vec<_>>());
     let widths =
         shards.iter().flat_map(|shard| shard.members).filter_map(|node| net.clock_doubt(Peer::Node(node)));

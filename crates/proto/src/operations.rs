@@ -4,30 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, NodeSpec, Role, ShardId, Wait};
-
-/// An operator's order to one shard. Each may be repeated freely.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Order {
-    /// Only asks for an answer.
-    Report,
-    /// Keep off this node.
-    Drain(NodeId),
-    Undrain(NodeId),
-    /// Be led by this node, which takes the place of the present home unless it already has one.
-    MoveTo(NodeId),
-    /// Wherever the shard belongs on `old`, it now belongs on `new`.
-    Replace {
-        old: NodeId,
-        new: NodeId,
-    },
-    /// A shard that waits for `missing` alone goes on without it. What only its disk still has is lost.
-    /// A shard that waits for it among others, for [data or the zone's word](Wait), starts and ignores `new`.
-    GoOnWithout {
-        missing: NodeId,
-        new: NodeId,
-    },
-}
+use crate::{NodeId, NodeSpec, Order, Role, ShardId, Wait};
 
 /// Where a shard should be. It is kept in the shard's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,7 +75,7 @@ pub(crate) enum Operation {
     Gone(NodeId),
     /// Which program the sender has. With `asks`, it wants to be told the same.
     Build {
-        build: crate::shard::Build,
+        build: Build,
         asks: bool,
     },
     Inquiry(crate::inquiry::Inquiry),
@@ -114,4 +91,12 @@ pub(crate) struct Newcomer {
     pub id: NodeId,
     pub spec: NodeSpec,
     pub address: SocketAddr,
+}
+
+/// What a replica says of its program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Build {
+    pub digest: u64,
+    /// It can read every form that the shard has on record.
+    pub able: bool,
 }

@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::{
     ActorId, ActorType, ClientId, Cluster, EndpointId, Grant, Instant, Kind, Priority, SetId, ShardId, Span,
     name_hash,
-    stream::{Party, StreamKey},
+    wire::{Party, StreamKey},
 };
 
 /// Far longer than an arrival waits to be admitted.

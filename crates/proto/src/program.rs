@@ -1,8 +1,15 @@
 //! What the runtime needs from the user's actors, with their types erased.
 
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::{Arc, atomic::AtomicU32},
+};
+
+use serde::{Deserialize, Serialize};
+
 use crate::{
-    ActorId, ActorType, Address, Blob, Instant, Kind, Letter, Manifest, Moment, Reason, Report, SetId, Span,
-    Terms, Ticket, Together, UpperTime, name_hash, spawning::SlotAllocator,
+    ActorId, ActorType, Address, Blob, Instant, Kind, Letter, Manifest, Moment, Part, Reason, Report, SetId,
+    Span, Terms, Ticket, Together, UpperTime, name_hash, wire::line::GO_SAFE,
 };
 
 /// The kind in the report that an actor's first turn has failed.
@@ -14,13 +21,6 @@ pub const BYTE_BUDGET_DEFAULT: usize = 512;
 impl Ticket {
     /// Of a report on what the runtime owed an actor: a timer, a hook or an alarm.
     pub const RUNTIME: Self = Self(u64::MAX);
-}
-
-/// The two separately serialized parts of an actor's state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
-pub enum Part {
-    Body,
-    Latch,
 }
 
 /// How an actor type handles one kind of message.
@@ -64,7 +64,7 @@ pub trait Program: Send + Sync {
     }
 
     /// A message as people read it. It is never asked on the node's own thread.
-    fn show(&self, _kind: Kind, _payload: &[u8]) -> Option<crate::inquiry::Shown> {
+    fn show(&self, _kind: Kind, _payload: &[u8]) -> Option<Shown> {
         None
     }
 
@@ -259,4 +259,44 @@ impl Turn<'_> {
     pub fn cancel_timer(&mut self, key: u64) {
         self.effects.push(Effect::CancelTimer { key });
     }
+}
+
+/// Gives slots to the turns of one batch.
+pub(crate) struct SlotAllocator {
+    /// Shared by all of a term's jobs, which run side by side. A turn that is undone leaves a gap.
+    pub next: Arc<AtomicU32>,
+    pub room: usize,
+}
+
+/// A message as people read it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shown {
+    pub kind: String,
+    pub json: Option<String>,
+}
+
+impl Shown {
+    pub(crate) fn of(program: &dyn Program, kind: Kind, payload: Option<&[u8]>) -> Self {
+        let payload = payload.filter(|payload| payload.len() <= SHOWN_BYTES_MAX);
+        let shown = payload.and_then(|payload| guarded(|| Ok(program.show(kind, payload))).ok()?);
+        shown.unwrap_or_else(|| {
+            let name = program.kind_name(kind).or((kind == GO_SAFE).then_some("go_safe"));
+            Self { kind: name.map_or_else(|| format!("{:08x}", kind.0), Into::into), json: None }
+        })
+    }
+}
+
+pub(crate) const SHOWN_BYTES_MAX: usize = 4 << 10;
+
+/// A reason quotes no more of a handler's error than this.
+pub(crate) const ERROR_CHARS_MAX: usize = 120;
+
+/// Runs the user's code, and turns a panic into an error.
+pub(crate) fn guarded<T>(run: impl FnOnce() -> Result<T, String>) -> Result<T, Box<str>> {
+    let result = catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(format!("panicked: {}", text.unwrap_or("with no message")))
+    });
+    result.map_err(|error| error.chars().take(ERROR_CHARS_MAX).collect())
 }

@@ -8,13 +8,17 @@
 
 mod canvass;
 
+pub(crate) use crate::timeouts::LEASE;
+
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::canvass::Canvasses;
 use crate::{
-    ActorId, Address, Blob, Kind, Letter, Moment, SetId, ShardId, Span, Term, Terms, Ticket, Turn,
-    brake::Mark, name_hash, net::frame::Stamp, program::Effect, state::Chore,
+    ActorId, Address, Blob, Kind, Letter, Moment, SetId, ShardId, Term, Terms, Ticket, Turn, name_hash,
+    program::Effect,
+    wire::{Stamp, line::Mark},
 };
+
+pub(crate) use self::canvass::Canvasses;
 
 /// The most actors that may join one set. A roll has a bit for each, and must fit a frame.
 pub const CANDIDATES_MAX: usize = 1 << 16;
@@ -22,36 +26,6 @@ pub const CANDIDATES_MAX: usize = 1 << 16;
 pub const JOINED: Kind = Kind(name_hash("tidegate/joined"));
 /// A message for a member of a set. Its payload starts with the set and the true kind.
 pub const FOR_MEMBER: Kind = Kind(name_hash("tidegate/for-member"));
-/// How long a client may rely on a roll, on its own clock.
-pub(crate) const LEASE: Span = Span::secs(1);
-
-/// A set that actors can join and leave. Its lists are sorted.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ChangingSet {
-    pub name: String,
-    /// Its members until they leave.
-    pub founders: Vec<ActorId>,
-    /// All who can be members, the founders among them.
-    pub candidates: Vec<ActorId>,
-    /// Never empty, and never changed.
-    pub keepers: Vec<ShardId>,
-}
-
-impl ChangingSet {
-    /// The keeper that knows whether it is stopped.
-    pub(crate) fn warden(&self) -> ShardId {
-        self.keepers[0]
-    }
-
-    /// Where a client sends while the set is empty, since some shard must hear of a stop. The warden's own is best.
-    pub(crate) fn witness(&self) -> Option<ActorId> {
-        self.candidates.iter().copied().min_by_key(|actor| actor.shard != self.warden())
-    }
-
-    pub(crate) fn is_founder(&self, actor: ActorId) -> bool {
-        self.founders.binary_search(&actor).is_ok()
-    }
-}
 
 /// Between a member's shard and a keeper. Each is said only of what is committed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -154,4 +128,13 @@ pub(crate) fn as_written(kind: Kind, payload: &Blob, give_back: bool) -> (Kind, 
 /// Whether a broadcast may have been sent before an actor left, and so is still for it.
 pub(crate) fn sent_before(sent: Moment, left: Moment, now: Moment) -> bool {
     now.since(sent).most >= now.since(left).least
+}
+
+/// What a shard must tell another about a set's declared stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Chore {
+    /// The warden, of the latest such broadcast.
+    Tell { set: SetId, kind: Kind, is_stop: bool },
+    /// An actor, that the warden's answer was wrong.
+    Recall { set: SetId, actor: ActorId },
 }

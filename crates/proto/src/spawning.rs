@@ -1,9 +1,7 @@
 //! How a turn makes an actor, or ends its own.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU32, Ordering},
-};
+pub(crate) use crate::program::SlotAllocator;
+use std::sync::atomic::Ordering;
 
 use crate::{ActorId, ActorType, BYTES_MAX, Blob, Turn, program::Effect};
 
@@ -21,13 +19,6 @@ pub enum SpawnError {
     Exhausted,
     #[error("its state is larger than the limit of {BYTES_MAX} bytes")]
     TooLarge,
-}
-
-/// Gives slots to the turns of one batch.
-pub(crate) struct SlotAllocator {
-    /// Shared by all of a term's jobs, which run side by side. A turn that is undone leaves a gap.
-    pub next: Arc<AtomicU32>,
-    pub room: usize,
 }
 
 impl Turn<'_> {

@@ -15,6 +15,7 @@ use crate::{
     net::{Net, frame::Stamp},
     state::{Issued, State, Told, Window},
     stream::Party,
+    timeouts::COMMAND_GRACE,
 };
 
 /// How long a replica that has synced a command gives the commit, beyond a round trip.
@@ -23,8 +24,6 @@ const COMMIT_PATIENCE: Span = Span::micros(1500);
 const HEARD_WITHIN: Span = Span::millis(1500);
 /// A command that the gateway has but its program has not taken is asked about this often.
 const ASK_EVERY: Span = Span::millis(10);
-/// For this long after a command has expired, one lost packet must not keep the gateway from going safe.
-const GO_SAFE_WITHIN: Span = Span::millis(50);
 const GO_SAFE_REPEAT: Span = Span::millis(20);
 /// Expired commands that are sent one by one, so that they still close their trips. Earlier ones merge.
 const EXPIRED_MAX: u64 = 4;
@@ -176,7 +175,7 @@ impl Delivery {
             false => Sent::Late,
         };
         let mut wait = view.answers.repeat_after(line.endpoint, self.tries, sent);
-        if is_awaited && !can_be_on_time && lacks(synced) && expires > Some(moment.upper - GO_SAFE_WITHIN) {
+        if is_awaited && !can_be_on_time && lacks(synced) && expires > Some(moment.upper - COMMAND_GRACE) {
             wait = GO_SAFE_REPEAT;
         }
         (self.due, self.tries) =

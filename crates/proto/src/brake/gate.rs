@@ -4,28 +4,28 @@
 //! stop, or of a default stop that this gate asked for later. While one is open no ordinary command passes, and safety
 //! commands other than stops become "go safe". No time-out closes it. So the latch follows the brake.
 
+pub(crate) use crate::timeouts::{DEFAULT_STOP_DEADLINE, TRIP_AGE_MAX};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
-use super::{COMMAND_LIFE_MAX, CommandWord, Commands, Epoch, GO_SAFE, Mark, Shift, Stop, TripWord, Welcome};
+use super::Shift;
 use crate::{
-    ActorId, Address, Blob, Command, Kind, LowerTime, Moment, NodeId, Reason, ShardId, Span, Term, Ticket,
-    UpperTime,
-    net::frame::Run,
+    ActorId, Address, Blob, COMMAND_LIFE_MAX, Instant, Kind, LowerTime, Moment, NodeId, Priority, Reason,
+    ShardId, Span, Term, Ticket, Timeline, UpperTime,
     sets::sent_before,
-    stream::{MessageId, Status},
+    timeouts::COMMAND_GRACE,
+    wire::{
+        MessageId, Run, Status,
+        gateway::{CommandWord, Commands, TripWord, Welcome},
+        line::{Epoch, GO_SAFE, Mark, Stop},
+    },
 };
 
-/// A trip that is surely older is ignored, so that it need not be remembered for ever.
-pub(crate) const TRIP_AGE_MAX: Span = Span::secs(10);
 const REMEMBERED_FOR: Span = Span::secs(20);
 /// After a blackout nobody knows a trip's age, so this many are remembered for longer.
 const REMEMBERED_MIN: usize = 256;
-/// How long after its deadline a stop's command may still be on its way.
-const COMMAND_GRACE: Span = Span::millis(50);
-pub(crate) const DEFAULT_STOP_DEADLINE: Span = Span::secs(1);
 /// Beyond this many that a program has not taken, trips and late commands merge.
 const WAITING_MAX: usize = 64;
 
@@ -377,5 +377,27 @@ impl Waiting {
         if !std::mem::replace(&mut self.is_late, true) {
             outcomes.push((self.from, Run { first: self.number, count: 1, status }));
         }
+    }
+}
+
+/// What an actor sent to this client.
+#[derive(Debug)]
+pub struct Command {
+    pub from: ActorId,
+    /// An endpoint, or one of this client's senders.
+    pub to: Address,
+    pub kind: Kind,
+    pub priority: Priority,
+    pub payload: Blob,
+    /// It must not be acted on after this.
+    pub expires: Instant,
+    /// The sender and ticket of the trip that its turn latched, if this gateway was handed that.
+    pub trip: Option<(Address, Ticket)>,
+}
+
+impl Command {
+    /// The conversion rounds up, and an expiry must round down.
+    pub(crate) fn local_expiry(timeline: &Timeline, expires: UpperTime) -> Instant {
+        timeline.when_upper(expires) - Span(3)
     }
 }

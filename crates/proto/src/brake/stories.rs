@@ -12,8 +12,10 @@ use super::{
     *,
 };
 use crate::{
-    ActorId, Address, ClientId, LowerTime, Moment, NodeId, Priority, ShardId, Term, Ticket, UpperTime,
+    ActorId, Address, ClientId, Kind, LowerTime, Moment, NodeId, Priority, ShardId, Span, Term, Ticket,
+    UpperTime,
     stream::{Party, StreamKey, Track},
+    wire::MessageId,
 };
 
 const ACTOR: ActorId = ActorId { shard: ShardId(0), slot: 0 };

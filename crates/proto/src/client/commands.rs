@@ -13,8 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::endpoints::Endpoints;
 use crate::{
-    ActorId, Address, Blob, ClientId, Instant, Kind, Moment, Priority, Reason, Span, Ticket, Timeline,
-    UpperTime,
+    Address, Blob, ClientId, Command, Instant, Moment, Reason, Span, Timeline,
     brake::{Mark, gate::Passage},
     net::{
         Net, SendBy,
@@ -27,28 +26,6 @@ use crate::{
         Status, StreamKey, forgotten, runs,
     },
 };
-
-/// What an actor sent to this client.
-#[derive(Debug)]
-pub struct Command {
-    pub from: ActorId,
-    /// An endpoint, or one of this client's senders.
-    pub to: Address,
-    pub kind: Kind,
-    pub priority: Priority,
-    pub payload: Blob,
-    /// It must not be acted on after this.
-    pub expires: Instant,
-    /// The sender and ticket of the trip that its turn latched, if this gateway was handed that.
-    pub trip: Option<(Address, Ticket)>,
-}
-
-impl Command {
-    /// The conversion rounds up, and an expiry must round down.
-    pub(super) fn local_expiry(timeline: &Timeline, expires: UpperTime) -> Instant {
-        timeline.when_upper(expires) - Span(3)
-    }
-}
 
 pub(super) struct Commands {
     me: Party,

@@ -1,5 +1,6 @@
 //! A program outside the cluster: a sender, and perhaps an endpoint.
 
+mod asker;
 mod census;
 mod commands;
 mod contacts;
@@ -14,16 +15,16 @@ use std::{
 };
 
 use self::{
-    census::Census, commands::Commands, contacts::Contacts, endpoints::Endpoints, events::Events, sets::Roll,
+    asker::Asker, census::Census, commands::Commands, contacts::Contacts, endpoints::Endpoints,
+    events::Events, sets::Roll,
 };
-pub use self::{commands::Command, events::ClientEvent};
 use crate::{
     ActorId, Address, ClientId, Cluster, EndpointId, Grant, Instant, Lane, Letter, Moment, NodeId, Order,
     Outcome, Peer, Priority, Reason, Report, Seating, SetId, ShardId, Signal, Span, Terms, Ticket, Timeline,
     Together, Transmit,
     brake::{DEFAULT_STOP, DEFAULT_STOP_SENDER, gate::DEFAULT_STOP_DEADLINE},
     group::GroupMessage,
-    inquiry::{Asker, Freshness, NoReply, Reply, Topic},
+    inquiry::{Freshness, NoReply, Reply, Topic},
     net::{
         Net, Step, download,
         frame::{Download, Frame},
@@ -33,6 +34,8 @@ use crate::{
     sets::as_written,
     stream::{Flight, MessageId, Outbound, Party, Poster, Posting, Status, StreamKey},
 };
+
+pub use self::events::ClientEvent;
 
 /// Word of trips that the program has not taken is dropped beyond this.
 const BRAKED_MAX: usize = 1 << 16;

@@ -5,15 +5,10 @@
 //! [inquiries](crate::inquiry) serve what is committed. Nothing in the protocol reads them.
 
 mod page;
-mod recorder;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::page::{Filter, Found, Gap, Mark, Page, Told};
-pub(crate) use self::{
-    page::{stops, turn_page},
-    recorder::{Recorder, is_recorded, note_turn, of_shard},
-};
 use crate::{ActorId, Blob, EndpointId, Kind, Order, Priority, Reason, Span};
 
 /// Each has its own room, so no flood of other events pushes out a stop.

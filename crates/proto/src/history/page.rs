@@ -3,14 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Happened, Ring, WallTime};
-use crate::{
-    Program,
-    inquiry::Shown,
-    state::{History, Records},
-};
-
-/// Keeps a reply to a few hundred kilobytes.
-const PAGE_RECORDS: usize = 1000;
+use crate::Shown;
 
 /// A place in one ring.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,80 +55,4 @@ pub struct Told {
     /// `None` if a later release wrote it.
     pub what: Option<Happened>,
     pub shown: Option<Shown>,
-}
-
-impl Told {
-    fn new(program: &dyn Program, at: WallTime, slot: Option<u32>, what: &[u8]) -> Self {
-        let what = postcard::from_bytes::<Happened>(what).ok();
-        let contents = what.as_ref().and_then(Happened::contents);
-        let shown = contents.map(|it| Shown::of(program, it.kind, it.payload.as_deref()));
-        Self { at, slot, what, shown }
-    }
-}
-
-impl Filter {
-    fn allows_time(&self, at: WallTime) -> bool {
-        self.since.is_none_or(|since| since <= at) && self.until.is_none_or(|until| at < until)
-    }
-}
-
-/// The stops that have had no resume, the oldest first.
-pub(crate) fn stops(history: &History, program: &dyn Program, of: Option<u32>) -> Vec<Told> {
-    let wanted = history.stops().filter(|(slot, ..)| of.is_none_or(|of| of == *slot));
-    let mut stops: Vec<_> = wanted.map(|(slot, at, what)| Told::new(program, at, Some(slot), what)).collect();
-    stops.sort_by_key(|stop| (stop.at, stop.slot));
-    stops
-}
-
-/// `history` holds only what is committed, and with `is_current` all of that.
-pub(crate) fn turn_page(
-    history: &History,
-    program: &dyn Program,
-    is_current: bool,
-    from: [Mark; 2],
-    filter: Filter,
-) -> Page {
-    let mut page = Page { end: from, ..Page::default() };
-    for (ring, mark) in Ring::ALL.into_iter().zip(&mut page.end) {
-        let records = history.ring(ring);
-        if is_rewritten(records, *mark, is_current) {
-            let known = records.rows_from(0).take_while(|(_, row)| row.at <= mark.at).last();
-            *mark = known.map_or(records.start(), |(number, row)| Mark { next: number + 1, at: row.at });
-            page.found.push((ring, *mark, Found::Gap(Gap::Rewritten)));
-        } else if mark.next < records.start().next {
-            let dropped = records.start().next - std::mem::replace(mark, records.start()).next;
-            if filter.since.is_none_or(|since| since <= mark.at) {
-                page.found.push((ring, *mark, Found::Gap(Gap::Dropped(dropped))));
-            }
-        }
-        page.is_behind |= mark.next > records.end().next;
-    }
-    let mut rings =
-        Ring::ALL.map(|ring| (ring, history.ring(ring).rows_from(page.end[ring as usize].next).peekable()));
-    while let Some((_, ring, rows)) = (rings.iter_mut())
-        .filter_map(|(ring, rows)| Some((rows.peek()?.1.order, *ring, rows)))
-        .min_by_key(|(order, ..)| *order)
-    {
-        if page.found.len() >= PAGE_RECORDS {
-            page.has_more = true;
-            break;
-        }
-        let (number, row) = rows.next().expect("it was just seen");
-        let mark = Mark { next: number + 1, at: row.at };
-        page.end[ring as usize] = mark;
-        if filter.allows_time(row.at) && filter.slot.is_none_or(|slot| row.slot == Some(slot)) {
-            let told = Told::new(program, row.at, row.slot, row.what);
-            page.found.push((ring, mark, Found::Record(Box::new(told))));
-        }
-    }
-    page
-}
-
-/// A replica that is merely behind has fewer records than the reader, but never other ones.
-fn is_rewritten(records: &Records, mark: Mark, is_current: bool) -> bool {
-    match mark.next {
-        next if next > records.end().next => is_current,
-        next if next <= records.start().next => next == records.start().next && mark != records.start(),
-        next => records.rows_from(next - 1).next().is_some_and(|(_, row)| row.at != mark.at),
-    }
 }

@@ -4,18 +4,14 @@
 //! needs no timer. Replies are made from a copy of the state, on a background thread, since that runs the program's
 //! own code and can take long.
 
-mod asker;
 mod desk;
 mod inspection;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::inspection::{Inspection, Membership, Pending, Shown, TimerView};
-pub(crate) use self::{
-    asker::Asker,
-    desk::{Case, Desk, Next},
-    inspection::{Inspector, Names},
-};
+pub(crate) use self::desk::{Case, Desk, Next};
+pub use self::inspection::{Inspection, Membership, Pending, TimerView};
+pub use crate::Shown;
 use crate::{
     ActorId, Blob, NodeId,
     history::{Filter, Mark, Page, Told},
@@ -23,7 +19,7 @@ use crate::{
 };
 
 /// A reply travels in parts of this size, one at a time.
-const PART_BYTES: usize = 16 << 10;
+pub(crate) const PART_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Topic {

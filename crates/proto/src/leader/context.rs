@@ -3,6 +3,7 @@
 
 use super::{
     LogWriter,
+    recorder::Recorder,
     schedule::{Item, Schedule},
     traces::Traces,
 };
@@ -36,7 +37,7 @@ pub(crate) struct Context<'a> {
     pub(super) log: LogWriter<'a>,
     pub(super) host: Services<'a>,
     pub(super) traces: &'a mut Traces,
-    pub(super) recorder: &'a mut crate::history::Recorder,
+    pub(super) recorder: &'a mut Recorder,
     pub(super) urgency: &'a mut Urgency,
 }
 

@@ -11,28 +11,23 @@ use std::{collections::BTreeMap, sync::Arc};
 use super::{
     commits::AfterCommit,
     context::{Context, View},
-    schedule::Item,
-    schedule::Work,
+    schedule::{Item, Work},
 };
 use crate::{
-    ActorId, Address, Blob, ClientId, EndpointId, Kind, Lane, Letter, LowerTime, Moment, Priority, Reason,
-    SAFETY_BYTES_MAX, Span, Terms, Ticket,
-    brake::{
-        Addressed, COMMAND_LIFE_MAX, DEFAULT_STOP, Epoch, FromGateway, GO_SAFE, Line, Stop, ToGateway,
-        Welcome,
-    },
+    ActorId, Address, Blob, COMMAND_LIFE_MAX, ClientId, EndpointId, Kind, Lane, Letter, LowerTime, Moment,
+    Priority, Reason, SAFETY_BYTES_MAX, Span, Terms, Ticket,
+    brake::{Addressed, DEFAULT_STOP, Epoch, FromGateway, GO_SAFE, Line, Stop, ToGateway, Welcome},
     invariants::Check,
     net::frame::{Run, Stamp},
     observe::Trouble,
     sets::sent_before,
     state::{Author, Gateway, LineChange, Op, Outgoing, Reports, SafetyCommand, State, Told},
     stream::{Message, MessageId, Party, Status, local_part},
+    timeouts::COMMAND_GRACE,
 };
 
 /// An older request to attach may be from a program that has given up.
 const ATTACH_AGE_MAX: Span = Span::secs(1);
-/// For this long a "go safe" is repeated as quickly as a command that can still be on time.
-const GO_SAFE_PRESSES_FOR: Span = Span::millis(50);
 
 const LATE_AT_GATEWAY: Trouble = Trouble::event(
     "stop_late_at_gateway",
@@ -77,7 +72,7 @@ pub(super) fn go_safe(line: Line, author: Author, now: Moment) -> Op {
         target: local_part(Address::Endpoint(line.endpoint)),
         kind: GO_SAFE,
         sent: now,
-        deadline: GO_SAFE_PRESSES_FOR,
+        deadline: COMMAND_GRACE,
         ..Message::tombstone()
     };
     issue(line, author, Outgoing { message, ticket: Ticket(0), reports: Reports::None }, now)

@@ -18,6 +18,7 @@ pub(crate) mod group;
 mod link_share;
 mod log;
 mod owed;
+pub(crate) mod recorder;
 mod route;
 mod rules;
 mod schedule;
@@ -29,7 +30,8 @@ mod waits;
 
 pub(crate) use self::log::{LogTail, LogWriter};
 pub(crate) use self::{context::Context, route::Router};
-use self::{context::Urgency, traces::Traces};
+
+use self::{context::Urgency, recorder::Recorder, traces::Traces};
 use crate::{
     Instant, Pool, ShardId, Timeline, host::Host, invariants::Check, net::frame::Leadership,
     replication::Replica, state::State,
@@ -42,7 +44,7 @@ pub(crate) struct Leader {
     pub timeline: Timeline,
     urgency: Urgency,
     traces: Traces,
-    recorder: crate::history::Recorder,
+    recorder: Recorder,
     pub router: Router,
 }
 

@@ -1,7 +1,7 @@
 //! A message on a link whose clock sample is so old that drift would make it seem expired.
 
 use super::{Net, SendBy, link::Link, sampling::FRESH_FOR};
-use crate::{Instant, Lane, NodeId, Peer, Span, Transmit, stream::Party};
+use crate::{Instant, Lane, NodeId, Peer, Span, Transmit, wire::Party};
 
 /// A stop waits for a fresh clock sample if drift may have added this much doubt.
 const DOUBT_MAX: Span = Span::millis(3);

@@ -9,7 +9,7 @@ use serde::{
 };
 
 use super::frame::Item;
-use crate::stream::Message;
+use crate::wire::Message;
 
 /// Bounds how much memory a few bytes from the wire can claim.
 const COPIES_MAX: usize = 15;

@@ -1,19 +1,22 @@
 //! The wire format: an envelope is a header, then frames in postcard.
 
+pub(crate) use crate::wire::Stamp;
+pub(crate) use crate::wire::{Leadership, Run};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use super::{clock_bound::true_span, slices::Slice};
 use crate::{
-    Age, Blob, ClientId, Grant, Instant, Lane, Moment, NodeId, SetId, ShardId, Span, Term, Ticket, Timeline,
-    brake::{Addressed, FromGateway, ToGateway},
+    Age, Blob, ClientId, Grant, Instant, Lane, Moment, SetId, ShardId, Span, Term, Ticket, Timeline,
     group::GroupMessage,
     observe::{Answer, Question},
     operations::{Newcomer, Operation},
     replication::{self, Seats},
-    shard::Transfer,
-    stream::{Epoch, Message, Party, Seen, Sieve, Status, StreamKey, Track},
+    wire::{
+        Epoch, Message, Party, Seen, Sieve, StreamKey, Track, Transfer,
+        gateway::{Addressed, FromGateway, ToGateway},
+    },
 };
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -155,12 +158,6 @@ pub(crate) enum Note {
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Leadership {
-    pub term: Term,
-    pub node: NodeId,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct StreamId {
     pub from: Party,
@@ -248,19 +245,6 @@ pub(crate) struct Receipt {
     pub wanted: Option<Range<u64>>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Run {
-    pub first: u64,
-    pub count: u32,
-    pub status: Status,
-}
-
-impl Run {
-    pub(crate) fn range(&self) -> Range<u64> {
-        self.first..self.first.saturating_add(self.count.into())
-    }
-}
-
 /// When a stream's messages from `first` on were sent, on the sender's timeline.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SendTimes {
@@ -278,13 +262,6 @@ impl SendTimes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Download {
     Payload { stream: StreamId, seq: u64 },
-}
-
-/// A reading of some timeline, and when it was taken on the clock of whoever holds the stamp.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Stamp {
-    pub at: Instant,
-    pub moment: Moment,
 }
 
 impl Stamp {
@@ -307,6 +284,10 @@ impl Stamp {
 }
 
 impl Frame {
+    pub(crate) fn group(to: ShardId, message: GroupMessage) -> Self {
+        Self::Group { to, forwarded: false, message }
+    }
+
     /// About what its entries or messages take.
     pub(crate) fn bulk_bytes(&self) -> usize {
         match self {

@@ -35,13 +35,14 @@ use self::{
     strain::Strain,
     window::Window,
 };
+use crate::{
+    Cluster, Instant, Lane, NodeId, Peer, Priority, ShardId, Span, Term, Transmit, cache::fetch, load::Load,
+    replication::Seats, tables::direct::DirectMap, wire::Party,
+};
+
 pub(crate) use self::{
     send_by::{SendBy, Step},
     window::Rank,
-};
-use crate::{
-    Cluster, Instant, Lane, NodeId, Peer, Priority, ShardId, Span, Term, Transmit, cache::fetch, load::Load,
-    replication::Seats, state::DirectMap, stream::Party,
 };
 
 const CONNECT_EVERY: Span = Span::millis(50);

@@ -4,7 +4,7 @@ use super::{
     Net, WARM_FOR,
     frame::{Frame, Leadership},
 };
-use crate::{Instant, Lane, NodeId, Peer, ShardId, Span, replication::Seats, stream::Party};
+use crate::{Instant, Lane, NodeId, Peer, ShardId, Span, replication::Seats, wire::Party};
 
 /// A shard that cannot be found is asked for at each node of its zone in turn.
 const ASK_EACH_FOR: Span = Span::millis(250);

@@ -70,7 +70,7 @@ pub(crate) struct Events {
 }
 
 impl Events {
-    pub(super) fn push(&mut self, at: Instant, what: Happening) {
+    pub(crate) fn push(&mut self, at: Instant, what: Happening) {
         let number = self.ring.back().map_or(0, |last| last.number) + 1;
         if self.ring.len() == EVENTS_MAX {
             self.ring.pop_front();
@@ -78,7 +78,7 @@ impl Events {
         self.ring.push_back(NodeEvent { number, at, what });
     }
 
-    pub(super) fn latest(&self) -> Vec<NodeEvent> {
+    pub(crate) fn latest(&self) -> Vec<NodeEvent> {
         self.ring.iter().cloned().collect()
     }
 
@@ -88,7 +88,7 @@ impl Events {
         Some(next)
     }
 
-    pub(super) fn watch_recovery(&mut self, now: Instant, shard: ShardId, is_recovering: bool) {
+    pub(crate) fn watch_recovery(&mut self, now: Instant, shard: ShardId, is_recovering: bool) {
         match (self.recovering.iter().position(|(known, _)| *known == shard), is_recovering) {
             (None, true) => {
                 self.recovering.push((shard, now));
@@ -102,7 +102,7 @@ impl Events {
         }
     }
 
-    pub(super) fn watch_clock(&mut self, now: Instant, contradictions: u64, is_suspect: bool) {
+    pub(crate) fn watch_clock(&mut self, now: Instant, contradictions: u64, is_suspect: bool) {
         let times = contradictions - self.contradictions;
         if times > 0 && self.contradicted_at.is_none_or(|at| now - at >= CLOCK_EVENT_EVERY) {
             (self.contradictions, self.contradicted_at) = (contradictions, Some(now));

@@ -205,11 +205,11 @@ impl Failures {
         tally.kept.push_back((now, failure));
     }
 
-    pub(super) fn take_failed_stop(&mut self) -> Option<(Fate, &'static str)> {
+    pub(crate) fn take_failed_stop(&mut self) -> Option<(Fate, &'static str)> {
         self.failed_stop.take().map(|(_, fate, reason)| (fate, reason))
     }
 
-    pub(super) fn counts(&self) -> Vec<FailureCount> {
+    pub(crate) fn counts(&self) -> Vec<FailureCount> {
         let count = |&Tally { sort: (priority, fate, reason), count, .. }: &Tally| FailureCount {
             priority,
             fate,
@@ -220,7 +220,7 @@ impl Failures {
     }
 
     /// If not all fit, each sort gives its newest in turn.
-    pub(super) fn latest(&self, now: Instant, filter: &Filter, permit: &Permit) -> Vec<Failure> {
+    pub(crate) fn latest(&self, now: Instant, filter: &Filter, permit: &Permit) -> Vec<Failure> {
         let wanted =
             |(_, failure): &&(Instant, Failure)| failure.passes(filter) && failure.is_open_to(permit);
         let mut found: Vec<_> = self

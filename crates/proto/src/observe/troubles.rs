@@ -63,11 +63,11 @@ impl Known {
 
 /// One entry for each kind, and kinds are constants, so it is bounded.
 #[derive(Default)]
-pub(super) struct Troubles(Vec<Known>);
+pub(crate) struct Troubles(Vec<Known>);
 
 impl Troubles {
     /// Gives its name and detail if the trouble was not standing.
-    pub(super) fn report(
+    pub(crate) fn report(
         &mut self,
         now: Instant,
         trouble: Trouble,
@@ -86,7 +86,7 @@ impl Troubles {
         begins.then(|| (trouble.name.into(), text()))
     }
 
-    pub(super) fn reports(&self, now: Instant) -> Vec<TroubleReport> {
+    pub(crate) fn reports(&self, now: Instant) -> Vec<TroubleReport> {
         let report = |known: &Known| TroubleReport {
             name: known.trouble.name.into(),
             advice: known.trouble.advice.into(),

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
 
 use super::{Cell, CellKey, RuleId};
-use crate::{UpperTime, group::scatter, state::Outages};
+use crate::{UpperTime, tables::scatter, wire::Outages};
 
 /// The table has a bucket for about this many cells.
 const LOAD: usize = 64;

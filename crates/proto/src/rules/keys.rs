@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use super::{CellKey, Form, KEY_BYTES_MAX, Key, Match, Reach, Role, Rule, Rules, Subject, Touch};
-use crate::{ActorId, Address, Blob, Kind, Program, Reason, brake::DEFAULT_STOP_SENDER};
+use crate::{ActorId, Address, Blob, Kind, Program, Reason, wire::line::DEFAULT_STOP_SENDER};
 
 /// The keys of a larger payload are not read on the node's own thread, unless it is a safety message.
 pub(crate) const READ_AT_ONCE_MAX: usize = 4 << 10;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Cell, CellKey, Cells, Form, Key, Pages, Role, Rule, RuleId, Rules, Target, Tie, Ties, Touch};
-use crate::{ActorId, ActorType, LowerTime, Moment, Program, ShardId, Span, UpperTime, inquiry::Shown};
+use crate::{ActorId, ActorType, LowerTime, Moment, Program, ShardId, Shown, Span, UpperTime};
 
 /// Those that hold something back come first.
 const KEYS_MAX: usize = 20;

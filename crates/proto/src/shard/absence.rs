@@ -77,7 +77,7 @@ impl Shard {
     }
 
     fn silence_of(&mut self, host: &Host, node: NodeId) -> Span {
-        let rank = self.replica.rank(node).filter(|_| node != host.id);
+        let rank = self.replica.rank(node).filter(|_| node != host.id());
         rank.map_or(Span::ZERO, |rank| self.membership.absence.watch(host.net.now(), rank))
     }
 

@@ -1,6 +1,7 @@
 //! A leader keeps its followers fed, and gives the shard back to its home.
 
 use super::{Shard, failover::PATIENCE_MIN};
+pub(crate) use crate::timeouts::IDLE_HEARTBEAT;
 use crate::{
     Instant, Lane, NodeId, Peer, Pool, Span,
     host::Host,
@@ -11,7 +12,6 @@ use crate::{
 
 /// A shard that has logged nothing for this long sends few heartbeats.
 const IDLE_AFTER: Span = Span::secs(1);
-pub(super) const IDLE_HEARTBEAT: Span = Span::millis(50);
 /// While a safety message waits here, its followers need to know often that the leader is alive.
 const SAFETY_HEARTBEAT: Span = Span::millis(2);
 /// Lazy entries leave before the tick once there are this many bytes of them.
@@ -385,7 +385,7 @@ impl Shard {
         let best = ranked.max().filter(|&(keen, ..)| keen || !host.can_lead()).map(|(.., node)| node);
         // When all would rather not lead, shards go home instead of piling up on the last to say so.
         let home_will_do = is_keen(home) || !host.is_fit_to_lead() && best.is_none();
-        if home != host.id && now - self.feed.checked_at >= CHECK_EVERY {
+        if home != host.id() && now - self.feed.checked_at >= CHECK_EVERY {
             let good = home_will_do && synced(home).is_some_and(|synced| synced >= self.feed.check_index);
             self.feed.good_checks = if good { self.feed.good_checks + 1 } else { 0 };
             (self.feed.checked_at, self.feed.check_index) = (now, last);

@@ -30,7 +30,7 @@ impl Shard {
                     Place::First
                 }
             }
-            Some(leader) if self.replica.seats().seated().find(|&node| node != leader) != Some(host.id) => {
+            Some(leader) if self.replica.seats().seated().find(|&node| node != leader) != Some(host.id()) => {
                 Place::Second
             }
             _ => Place::First,
@@ -40,7 +40,7 @@ impl Shard {
             let unwrapped = sets::unwrap(message.kind, &message.payload);
             let kind = unwrapped.map_or(message.kind, |(_, kind, _)| kind);
             let to = ActorId { shard: self.id, slot: message.target };
-            let mut specs = host.rules.trips().tripped_by(to, kind).peekable();
+            let mut specs = host.rules().trips().tripped_by(to, kind).peekable();
             if specs.peek().is_none() || self.relay.has_seen(id) {
                 continue;
             }
@@ -76,7 +76,7 @@ impl Shard {
     pub(super) fn handle_gateway(&mut self, host: &mut Host, from: Peer, said: Addressed<FromGateway>) {
         let Addressed { client, endpoint, .. } = said;
         let is_direct = from == Peer::Client(client);
-        if is_direct && !host.permits.get(&client).is_some_and(|permit| permit.may_attach(endpoint)) {
+        if is_direct && !host.permits().get(&client).is_some_and(|permit| permit.may_attach(endpoint)) {
             return said.answer(&host.net, ToGateway::Detached { epoch: None }).send(&mut host.net);
         }
         self.answers.note_link(endpoint, said.is_repeat);

@@ -1,11 +1,14 @@
 //! A replica answers [inquiries](crate::inquiry).
 
-use super::Shard;
+use super::{
+    Shard, history,
+    inspector::{Inspector, Names},
+};
 use crate::{
     ActorId, ClientId, Peer, Role, codec,
-    history::{self, Page, Ring},
+    history::{Mark, Page, Ring},
     host::Host,
-    inquiry::{Case, Finding, Freshness, Inquiry, Inspector, Names, Next, Response, Topic},
+    inquiry::{Case, Finding, Freshness, Inquiry, Next, Response, Topic},
     job::{Task, guarded},
     operations::Operation,
     state::{History, Op},
@@ -16,7 +19,7 @@ type Reading = Box<dyn FnOnce() -> Finding + Send>;
 impl Shard {
     pub(super) fn handle_inquiry(&mut self, host: &mut Host, client: ClientId, inquiry: Inquiry) {
         let case = (client, inquiry.attempt);
-        if !host.permits.get(&client).is_some_and(|permit| permit.grant.may_read()) {
+        if !host.permits().get(&client).is_some_and(|permit| permit.grant.may_read()) {
             return self.respond(host, case, Response::Forbidden);
         }
         let leads = (self.role() == Role::Leader).then(|| (self.replica.term(), self.replica.committed()));
@@ -58,7 +61,7 @@ impl Shard {
     }
 
     fn reading(&self, host: &Host, topic: Topic, is_current: bool) -> Reading {
-        let (committed, program, shard) = (self.replica.committed(), host.program.clone(), self.id);
+        let (committed, program, shard) = (self.replica.committed(), host.program().clone(), self.id);
         let history = || self.state.added.history.as_of(committed);
         match topic {
             Topic::History { from, filter } => {
@@ -82,13 +85,16 @@ impl Shard {
 
     /// The state is copied as for a snapshot, and stepped back on the other thread.
     fn inspecting(&self, host: &Host, read: impl FnOnce(&Inspector) -> Finding + Send + 'static) -> Reading {
-        let names: Names =
-            host.permits.clients().filter_map(|id| Some((id, host.permits.get(&id)?.name.clone()))).collect();
+        let names: Names = host
+            .permits()
+            .clients()
+            .filter_map(|id| Some((id, host.permits().get(&id)?.name.clone())))
+            .collect();
         let mut inspector = Inspector {
             state: self.state.clone(),
             now: self.timeline.map_or(self.state.time(), |timeline| timeline.at(host.net.now())),
-            program: host.program.clone(),
-            rules: host.rules.clone(),
+            program: host.program().clone(),
+            rules: host.rules().clone(),
             cluster: host.net.cluster.clone(),
             names,
         };
@@ -101,6 +107,6 @@ impl Shard {
     }
 }
 
-fn ends(history: &History) -> [history::Mark; 2] {
+fn ends(history: &History) -> [Mark; 2] {
     Ring::ALL.map(|ring| history.ring(ring).end())
 }

@@ -117,7 +117,7 @@ impl Shard {
         }
         let reading = Stamp { at: now, moment: parted(timeline.at(now), Span::ZERO - width(time)) };
         marks.latest = Some(Mark { entry, made: time.lower, reading });
-        if let Some(Boot { id, ahead }) = host.boot {
+        if let Some(Boot { id, ahead }) = host.boot() {
             let kept =
                 [marks.latest, marks.settled].map(|mark| mark.map(|it| it.shifted(Span::ZERO - ahead)));
             self.replica.keep_note(codec::exactly(&(id, kept)));

@@ -111,7 +111,7 @@ impl Shard {
         // After a pause, it was this node that was away.
         let paused = now - membership.reviewed_at > REVIEW_EVERY * 10;
         for (heard, node) in membership.heard.iter_mut().zip(self.replica.members()) {
-            *heard = if paused || node == host.id { now } else { host.net.heard(node).max(*heard) };
+            *heard = if paused || node == host.id() { now } else { host.net.heard(node).max(*heard) };
         }
         membership.reviewed_at = now;
         membership.willing.retain(|willing| now - willing.last < WILLING_FOR);
@@ -160,7 +160,7 @@ impl Shard {
     pub(super) fn in_step(&self, host: &Host) -> Vec<NodeId> {
         let in_step = |&(rank, node): &(usize, NodeId)| {
             let synced = self.replica.progress(node).and_then(|progress| progress.synced);
-            node == host.id && self.leader.is_some()
+            node == host.id() && self.leader.is_some()
                 || synced.is_some_and(|synced| synced >= self.membership.committed)
                     && self.feed.is_listening(host.net.now(), rank)
         };
@@ -201,7 +201,7 @@ impl Shard {
             let is_out = self.replica.seats().out() == Some(leaving);
             let heard = if is_out { self.membership.seated_at - OUT_AFTER } else { heard };
             let away = host.net.now() - heard >= cluster.settings.replace_after;
-            if leaving == host.id || wishes.wants(leaving) && !away && !is_out {
+            if leaving == host.id() || wishes.wants(leaving) && !away && !is_out {
                 continue;
             }
             let in_step = self.in_step(host);
@@ -239,7 +239,7 @@ impl Shard {
         }
         membership.told_at = now;
         let zone = host.net.cluster.zone_of(membership.places[0]).map(Peer::Node);
-        let clients = host.permits.clients().filter(|_| seats.version() > 0).map(Peer::Client);
+        let clients = host.permits().clients().filter(|_| seats.version() > 0).map(Peer::Client);
         let peers: Vec<_> = zone.chain(clients).collect();
         peers.into_iter().for_each(|peer| host.net.send_route(peer, self.id));
     }

@@ -5,7 +5,9 @@ mod failover;
 mod feed;
 mod follow;
 mod gateways;
+mod history;
 mod inquiries;
+mod inspector;
 mod marks;
 mod membership;
 mod orders;
@@ -20,15 +22,11 @@ mod succession;
 mod transfer;
 mod watching;
 
-pub use self::restoring::{Restored, Restorer};
+pub use self::restoring::{Restored, Restorer, StartError};
 use self::{
     failover::Failover, feed::Feed, follow::Following, marks::Marks, membership::Membership,
     parting::Parting, programs::Programs, replay::Replay, restoring::Restoring, snapshots::Snapshots,
     stuck::StuckStops,
-};
-pub(crate) use self::{
-    succession::Build,
-    transfer::{Chore, ChoreDone, Transfer},
 };
 use crate::{
     Instant, Lane, NodeId, Output, Peer, Pool, Position, Priority, Role, ShardId, ShardSpec, ShardStatus,
@@ -426,7 +424,7 @@ impl Shard {
         self.catch_up();
         let (now, (moment, outages)) = (host.net.now(), self.resume_time(host, after_full_stop));
         let timeline = Timeline::new(now, moment, host.net.drift_ppm());
-        let leadership = Leadership { term: self.replica.term(), node: host.id };
+        let leadership = Leadership { term: self.replica.term(), node: host.id() };
         self.timeline = Some(timeline);
         self.leader = Some(Box::new(Leader::new(self.id, self.pool, leadership, timeline)));
         self.feed = Feed::new(now, self.replica.log().last().index);
@@ -480,7 +478,7 @@ impl Shard {
             .filter_map(|stream| Some((host.net.peer_of(stream.party)?, can_wait(stream.track.priority()))))
             .collect();
         // A client's first message to this shard may be on its way to the old leader.
-        let clients = host.permits.clients().filter(|_| self.failover.has_bid(host.net.now()));
+        let clients = host.permits().clients().filter(|_| self.failover.has_bid(host.net.now()));
         peers.extend(clients.map(|client| (Peer::Client(client), true)));
         peers.sort_unstable();
         peers.dedup_by_key(|(peer, _)| *peer);
@@ -503,7 +501,7 @@ impl Shard {
     /// To the leader, or to the candidate that this replica has voted for.
     fn forward(&self, host: &mut Host, lane: Lane, frame: Frame) {
         let node = self.replica.term_owner();
-        if node != host.id && (self.replica.leader().is_some() || self.replica.role() == Role::Follower) {
+        if node != host.id() && (self.replica.leader().is_some() || self.replica.role() == Role::Follower) {
             host.net.send(Peer::Node(node), host.net.step.at_once(lane), frame);
         }
     }

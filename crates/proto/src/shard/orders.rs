@@ -2,18 +2,15 @@
 
 use super::{Shard, absence::OUT_AFTER};
 use crate::{
-    NodeId, Order, Peer, Seating, Wait,
-    history::{self, Happened},
-    host::Host,
-    operations::Operation,
-    state::Op,
+    NodeId, Order, Peer, Seating, Wait, history::Happened, host::Host, leader::recorder,
+    operations::Operation, state::Op,
 };
 
 impl Shard {
     pub(super) fn handle_operation(&mut self, host: &mut Host, from: Peer, operation: Operation) {
         match (from, operation) {
             (Peer::Node(node), Operation::Willing) => self.handle_willing(host, node),
-            (_, Operation::Hail) if host.disk.hung_for().is_none() => {
+            (_, Operation::Hail) if host.disk().hung_for().is_none() => {
                 host.send_operation(from, self.id, Operation::Here)
             }
             (Peer::Node(node), Operation::Here) => self.hear_member(host.net.now(), node),
@@ -22,10 +19,10 @@ impl Shard {
             (Peer::Node(node), Operation::Build { build, asks }) => self.hear_build(host, node, build, asks),
             (Peer::Client(client), Operation::Inquiry(inquiry)) => self.handle_inquiry(host, client, inquiry),
             (Peer::Client(client), Operation::Order(order)) => {
-                let operator = host.permits.get(&client).filter(|permit| permit.grant.operator);
+                let operator = host.permits().get(&client).filter(|permit| permit.grant.operator);
                 let (key, operator) = (operator.map(|permit| (*permit.name).into()), operator.is_some());
                 if let Some(key) = key {
-                    let record = history::of_shard(&host.services(), &Happened::Order { key, order });
+                    let record = recorder::of_shard(&host.services(), &Happened::Order { key, order });
                     self.obey(host, order, record);
                 }
                 let (wait, waiting_for) = self.waiting_for(host);

@@ -6,9 +6,10 @@ use super::{
 };
 use crate::{
     ActorId, Blob, Instant, Kind, Misfit, NodeId, Part, Peer, ProgramStanding, Purpose, Span,
-    history::{self, Happened},
+    history::Happened,
     host::Host,
     job::{Batch, Cause, TurnEnd, guarded},
+    leader::recorder,
     manifest::Adopted,
     name_hash,
     observe::Trouble,
@@ -62,7 +63,7 @@ impl Shard {
             if !seat.ran && seat.live.is_none() {
                 self.programs.note_unreadable(seat.actor.slot, batch.part, &seat.saved);
             } else if let Cause::Timer { kind, .. } = turn.cause
-                && !host.program.takes_timer(seat.actor_type, kind)
+                && !host.program().takes_timer(seat.actor_type, kind)
             {
                 host.report_trouble(UNHANDLED_TIMER, self.unknown_timer(host, seat.actor.slot, kind));
             }
@@ -75,11 +76,11 @@ impl Shard {
 
     /// Whether the log has adopted this node's program. One with no manifest needs no adoption.
     fn has_adopted(&self, host: &Host) -> bool {
-        self.adopted().map_or(0, |adopted| adopted.digest) == host.program.manifest().digest()
+        self.adopted().map_or(0, |adopted| adopted.digest) == host.program().manifest().digest()
     }
 
     fn build(&self, host: &Host) -> Build {
-        let manifest = host.program.manifest();
+        let manifest = host.program().manifest();
         let able = self.adopted().is_none_or(|adopted| adopted.misfit(manifest).is_none());
         Build { digest: manifest.digest(), able }
     }
@@ -88,7 +89,7 @@ impl Shard {
     fn may_run(&self, host: &Host, member: NodeId) -> bool {
         let (now, succession) = (host.net.now(), &self.programs.succession);
         let build =
-            |node| if node == host.id { Some(self.build(host)) } else { succession.build_of(now, node) };
+            |node| if node == host.id() { Some(self.build(host)) } else { succession.build_of(now, node) };
         let mut others = self.replica.members().into_iter().filter(|&node| node != member).map(build);
         let (others, adopted) = ([others.next().flatten(), others.next().flatten()], self.adopted());
         build(member).is_some_and(|own| succession.allows(now, adopted.map(|it| it.digest), own, others))
@@ -100,7 +101,7 @@ impl Shard {
             // An entry that waits to be applied may adopt another program.
             self.catch_up();
         }
-        self.has_adopted(host) || self.may_run(host, host.id)
+        self.has_adopted(host) || self.may_run(host, host.id())
     }
 
     pub(super) fn standing(&self, host: &Host) -> ProgramStanding {
@@ -134,12 +135,12 @@ impl Shard {
         if self.leader.is_none() {
             return;
         }
-        if self.may_run(host, host.id) {
+        if self.may_run(host, host.id()) {
             let has_unrecorded_data =
                 self.adopted().is_none() && self.state.actors.values().any(|it| it.started);
             let earlier = self.adopted().cloned().unwrap_or_default();
-            let adopted = earlier.succeeded_by(host.program.manifest(), has_unrecorded_data);
-            let record = history::of_shard(&host.services(), &Happened::Program { digest: adopted.digest });
+            let adopted = earlier.succeeded_by(host.program().manifest(), has_unrecorded_data);
+            let record = recorder::of_shard(&host.services(), &Happened::Program { digest: adopted.digest });
             let (router, ref mut cx) = self.lead(host).expect("it leads");
             router.record(cx, record);
             return self.record(host, Op::Adopt(adopted.into()));
@@ -183,17 +184,17 @@ impl Shard {
 
     /// Tries the program on all that is stored. A state that fails to load is a trouble, if the node runs anyway.
     pub(crate) fn examine(&mut self, host: &Host) -> Option<Misfit> {
-        if let Some(misfit) = self.adopted().and_then(|adopted| adopted.misfit(host.program.manifest())) {
+        if let Some(misfit) = self.adopted().and_then(|adopted| adopted.misfit(host.program().manifest())) {
             return Some(misfit);
         }
         let mut rejected = None;
         for (&slot, actor) in self.state.actors.iter() {
             let id = ActorId { shard: self.id, slot };
             for (part, saved) in [Part::Body, Part::Latch].into_iter().zip(&actor.saved) {
-                let load = || host.program.load(id, actor.actor_type, part, saved).map(drop);
+                let load = || host.program().load(id, actor.actor_type, part, saved).map(drop);
                 if let Some(Err(why)) = (!saved.is_empty()).then(|| guarded(load)) {
                     self.programs.note_unreadable(slot, part, saved);
-                    if rejected.is_none() && host.program.was_readable(part, saved) {
+                    if rejected.is_none() && host.program().was_readable(part, saved) {
                         rejected = Some(Misfit::StateRejected { actor: self.actor_name(host, slot), why });
                     }
                 }
@@ -205,7 +206,7 @@ impl Shard {
     fn first_unknown_timer(&self, host: &Host) -> Option<Misfit> {
         (0..Timers::BUCKETS).flat_map(|at| self.state.timers.bucket(at)).find_map(|(&(slot, _), timer)| {
             let actor_type = self.state.actors.get(&slot)?.actor_type;
-            (!host.program.takes_timer(actor_type, timer.kind))
+            (!host.program().takes_timer(actor_type, timer.kind))
                 .then(|| self.unknown_timer(host, slot, timer.kind))
         })
     }
@@ -243,6 +244,6 @@ impl Shard {
     /// A node's program, if it is known not to be this one's.
     fn other_build(&self, host: &Host, node: NodeId) -> Option<Build> {
         let build = self.programs.succession.build_of(host.net.now(), node);
-        build.filter(|build| build.digest != host.program.manifest().digest())
+        build.filter(|build| build.digest != host.program().manifest().digest())
     }
 }

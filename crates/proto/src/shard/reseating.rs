@@ -15,7 +15,7 @@ impl Shard {
 
     /// Whether it has a seat, or is out and waits to return.
     pub(crate) fn is_member(&self, host: &Host) -> bool {
-        self.replica.members().contains(&host.id)
+        self.replica.members().contains(&host.id())
     }
 
     /// Learns its zone, and lets the other shards on this node find this one.
@@ -66,7 +66,7 @@ impl Shard {
         }
         self.feed.forget(self.replica.seats().newest_rank());
         if has_moved {
-            self.announce(host, Leadership { term: self.replica.term(), node: host.id });
+            self.announce(host, Leadership { term: self.replica.term(), node: host.id() });
         }
     }
 
@@ -74,7 +74,7 @@ impl Shard {
     pub(super) fn turn_away(&mut self, host: &mut Host, from: Peer, frame: Frame) {
         // One that is only out still passes trips.
         if let Frame::FromGateway(said) = &frame
-            && self.replica.members().contains(&host.id)
+            && self.replica.members().contains(&host.id())
         {
             return self.handle_gateway(host, from, (**said).clone());
         }

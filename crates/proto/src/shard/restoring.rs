@@ -9,8 +9,7 @@ use super::{
     snapshots::{Sizes, Snapshots, kept_bytes},
 };
 use crate::{
-    Blob, Cluster, Entry, Instant, NodeId, Position, Rope, ShardId, ShardSpec, Snapshot, StartError,
-    StoredShard,
+    Blob, Cluster, Entry, Instant, NodeId, Position, Rope, ShardId, ShardSpec, Snapshot, StoredShard,
     replication::noted_commit,
     state::{State, Unreadable},
 };
@@ -110,4 +109,16 @@ impl Restorer {
         }
         Ok(Restored(Box::new(Shard::restored(self.opened, self.node, spec, restoring))))
     }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("the stored data of shard {} cannot be read: {why}", shard.0)]
+    Unreadable { shard: ShardId, why: String },
+    #[error(
+        "these rules would open an interlock that an earlier release left closed in shard {}; start once with the \
+         rules that it had, and edit them afterwards; or name that interlock in `forget`",
+        shard.0
+    )]
+    WouldOpen { shard: ShardId },
 }

@@ -189,7 +189,7 @@ impl Shard {
     fn make_snapshot(&mut self, host: &mut Host) {
         let (now, snapshots, committed) = (host.net.now(), &self.snapshots, self.replica.committed());
         let is_large = snapshots.sizes.state_bytes > LARGE_BYTES;
-        let seed = FxBuildHasher.hash_one((self.id, host.id, snapshots.sizes.index)) as usize;
+        let seed = FxBuildHasher.hash_one((self.id, host.id(), snapshots.sizes.index)) as usize;
         let (copied, is_short) = (self.state.actors.copied(), host.room.shortfall().is_some());
         let can_wait =
             is_large && snapshots.transfers.offered().is_some() && snapshots.affords() == Priority::Bulk;
@@ -221,7 +221,7 @@ impl Shard {
             && self.replica.log().holds(snapshot.position)
         {
             snapshots.sizes.state_bytes = snapshot.bytes.len();
-            snapshots.transfers.offer(host.id, now, &snapshot);
+            snapshots.transfers.offer(host.id(), now, &snapshot);
             if let Some(covered) = covered.filter(|_| index > snapshots.sizes.index) {
                 snapshots.saving = Some((index, covered));
                 return host.writes.hold(now, Output::Compact { shard: self.id, snapshot });

@@ -63,10 +63,10 @@ impl Shard {
         }
         self.stuck.left_behind.take_if(|&mut (term, job, _)| (term, job) == (batch.term, batch.number));
         let has_run = |turn: &&PlannedTurn| matches!(turn.end, TurnEnd::Ran { .. } | TurnEnd::Overran { .. });
-        let mut was_slow = false;
+        let (program, mut was_slow) = (host.program().clone(), false);
         for turn in batch.turns.iter().filter(has_run) {
             let actor_type = batch.actors[turn.batch_actor].actor_type;
-            let budget = || Some(host.program.handler(actor_type, turn.cause.kind()?)?.budget);
+            let budget = || Some(program.handler(actor_type, turn.cause.kind()?)?.budget);
             was_slow |= host.handlers.observe_stop(host.net.now(), budget, turn.end.took());
         }
         self.stuck.was_cut_off |= was_slow

@@ -8,21 +8,13 @@
 //! Three different programs have no pair. Once the adopted one is gone, any that can read the data may then lead,
 //! since the failure that the pair was for has already happened.
 
-use serde::{Deserialize, Serialize};
+pub(crate) use crate::operations::Build;
 
 use crate::{Instant, NodeId, Span};
 
 const ASK_EVERY: Span = Span::millis(20);
 /// A replica that has not spoken for this long may since have been given another program.
 const BELIEVED_FOR: Span = Span::secs(1);
-
-/// What a replica says of its program.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Build {
-    pub digest: u64,
-    /// It can read every form that the shard has on record.
-    pub able: bool,
-}
 
 #[derive(Debug, Default)]
 pub(super) struct Succession {

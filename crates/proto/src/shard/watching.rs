@@ -54,13 +54,13 @@ impl Shard {
             replica: &self.replica,
             state: &self.state,
             net: &host.net,
-            permits: &host.permits,
+            permits: host.permits(),
             timeline: self.timeline,
             leader: self.leadership(),
             round_trip: self.round_trip(host),
             is_sound: host.is_fit_to_lead(),
             may_run,
-            is_second: first.is_some_and(|first| first != host.id && !self.is_barred(host, first)),
+            is_second: first.is_some_and(|first| first != host.id() && !self.is_barred(host, first)),
         };
         let answer = ask(&mut self.failover, &view);
         while let Some(action) = self.failover.poll() {
@@ -91,7 +91,7 @@ impl Shard {
         // A leader that ignored a client that it has never met would be deposed for it.
         if let Party::Client(client) = submit.stream.from
             && host.is_safety(submit.stream.at_receiver())
-            && let Some(permit) = host.permits.get(&client)
+            && let Some(permit) = host.permits().get(&client)
         {
             let grant = Box::new(permit.grant.clone());
             self.forward(host, lane, Frame::Introduce { client, name: permit.name.clone(), grant });

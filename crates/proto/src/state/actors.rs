@@ -4,13 +4,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Delta,
-    journal::{Journal, Journaled, counted},
-    rows::Rows,
-    sends::LatchSends,
+use super::{Delta, rows::Rows, sends::LatchSends};
+use crate::{
+    ActorType, Blob, Part,
+    tables::journal::{Journal, Journaled, counted},
 };
-use crate::{ActorType, Blob, Part};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Actor {

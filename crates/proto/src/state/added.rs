@@ -6,11 +6,11 @@ use serde::Serialize;
 use super::{
     State, Unreadable,
     digest::{self, Digest},
-    journal::Journaled,
 };
 use crate::{
     Rope, UpperTime,
     stream::{Epoch, Epochs, StreamKey},
+    tables::journal::Journaled,
 };
 
 /// Stands before what the older tables hold and their own encoding has no place for.
@@ -63,23 +63,23 @@ macro_rules! added {
 
 added! {
     1 => outages: super::Table<(), super::Outages>,
-    20 => timer_terms: super::journal::Table<super::TimerId, super::TimerTerms>,
-    21 => alarms: super::journal::Table<u64, super::alarms::OwedAlarm>,
-    22 => guards: super::journal::Table<super::guards::Guarded, super::guards::Guard>,
-    23 => timer_lists: super::journal::Table<u32, crate::timer_lists::TimerList>,
-    24 => permitted: super::journal::Table<u64, Vec<(crate::ShardId, crate::LowerTime)>>,
+    20 => timer_terms: crate::tables::journal::Table<super::TimerId, super::TimerTerms>,
+    21 => alarms: crate::tables::journal::Table<u64, super::alarms::OwedAlarm>,
+    22 => guards: crate::tables::journal::Table<super::guards::Guarded, super::guards::Guard>,
+    23 => timer_lists: crate::tables::journal::Table<u32, crate::timer_lists::TimerList>,
+    24 => permitted: crate::tables::journal::Table<u64, Vec<(crate::ShardId, crate::LowerTime)>>,
     /// Each with the entry that put it here.
     40 => gateways: super::Table<crate::EndpointId, (u64, super::Gateway)>,
-    41 => commands: super::Windows<crate::brake::Line, super::Issued>,
+    41 => commands: super::Windows<crate::wire::line::Line, super::Issued>,
     /// The lines with commands that their gateway lacks or has not reported on, and the last that it is known to have.
-    42 => open_lines: super::Table<crate::brake::Line, u64>,
+    42 => open_lines: super::Table<crate::wire::line::Line, u64>,
     /// When each actor's latest turn for a declared stop ended.
     43 => stopped: super::Table<u32, crate::Moment>,
     /// Of the last leader's messages.
     60 => epoch: super::Table<(), Epoch>,
     /// For the outboxes that had messages when it began.
     61 => sent_epochs: super::Table<StreamKey, Epochs>,
-    62 => heard_epochs: super::journal::DirectTable<StreamKey, Epochs>,
+    62 => heard_epochs: crate::tables::journal::DirectTable<StreamKey, Epochs>,
     63 => horizons: super::Table<StreamKey, super::Horizon>,
     50 => adopted: super::Single<crate::manifest::Adopted>,
     90 => set_chores: super::Table<super::Chore, crate::Moment>,

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use super::{Numbered, Op, PendingReport, State, Unsettled, window::Windows};
+use super::{Numbered, Op, PendingReport, State, Unsettled};
 use crate::{
     cache::{AHEAD_MAX, Prefetch, fetch, fetch_after, fetch_counts},
     stream::{Slot, StreamKey},
+    tables::window::Windows,
 };
 
 impl State {

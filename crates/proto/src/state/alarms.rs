@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, Events, PendingReport, State};
 use crate::{
-    ActorId, Address, Blob, ClientId, Kind, Priority, Reason, SetId, Span, Ticket,
-    brake::DEFAULT_STOP_SENDER, rules::RuleId, stream::Status,
+    ActorId, Address, Blob, ClientId, Kind, Priority, Reason, SetId, Span, Ticket, rules::RuleId,
+    stream::Status, wire::line::DEFAULT_STOP_SENDER,
 };
 
 /// Tickets from here on name an alarm. No actor's own sends get this far.

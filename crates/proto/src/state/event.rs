@@ -5,8 +5,8 @@ use std::sync::Arc;
 use super::{SafetyCommand, Timer, TimerId};
 use crate::{
     LowerTime,
-    brake::Line,
     stream::{Inbound, MessageId, Status, StreamKey},
+    wire::line::Line,
 };
 
 /// What a change means for a leader.

@@ -6,10 +6,10 @@ use std::{collections::VecDeque, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::journal::{Journal, Journaled, Table};
 use crate::{
     Blob, Kind, codec,
     history::{Mark, Ring, WallTime},
+    tables::journal::{Journal, Journaled, Table},
 };
 
 const CHUNK_BYTES: usize = 4 << 10;

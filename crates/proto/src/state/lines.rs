@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::{Author, Event, Events, Outgoing, Reports, State, Unreadable};
 use crate::{
     Address, ClientId, EndpointId, LowerTime, Moment, Reason,
-    brake::{Epoch, Line, Mark, Stop},
     cache::Prefetch,
     stream::{Party, Status, StreamKey, Track},
+    wire::line::{Epoch, Line, Mark, Stop},
 };
 
 /// Beyond this many commands with no outcome on one line, the oldest stays `Unconfirmed` for good.

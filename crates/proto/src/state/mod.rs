@@ -4,16 +4,14 @@ mod actors;
 mod added;
 mod ahead;
 mod alarms;
-mod chunks;
+mod cells;
 mod commits;
 mod delta;
 mod digest;
-mod direct;
 mod entries;
 mod event;
 mod guards;
 mod history;
-mod journal;
 mod lines;
 mod lives;
 mod op;
@@ -28,44 +26,15 @@ mod sets;
 mod single;
 mod streams;
 mod timers;
-mod window;
 mod witness;
 
 use std::{borrow::Cow, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::{
-    actors::Actor,
-    alarms::{Alarm, AlarmChange},
-    delta::Delta,
-    direct::{DirectMap, Numbered},
-    event::{Event, Events},
-    guards::GuardChange,
-    history::{History, Latching, Note, Records},
-    journal::{shrink, shrink_queue},
-    lines::{Gateway, Issued, LineChange, SafetyCommand, Told},
-    lives::Life,
-    op::*,
-    outages::Outages,
-    packed::{PACKED_FROM, PackedCells, pack_cells},
-    rulebook::RulebookChange,
-    sends::Unsettled,
-    sets::{Chore, Enrolment, Fact, Place, SetChange, Standing},
-    streams::{Horizon, StreamChange},
-    timers::{TimerId, TimerTerms, Timers},
-    window::Window,
-};
 use self::{
-    actors::Actors,
-    added::Added,
-    commits::Commits,
-    journal::{CellTable, Journaled, Table, counted},
-    single::Single,
-    window::Windows,
-    witness::Witness,
+    actors::Actors, added::Added, cells::CellTable, commits::Commits, single::Single, witness::Witness,
 };
-pub use self::{digest::Digest, op::Decision, witness::Sample};
 use crate::{
     ActorId, ActorType, Blob, ClientId, EndpointId, Moment, Part, SetId, ShardSpec,
     group::{GroupId, GroupMembership},
@@ -76,6 +45,35 @@ use crate::{
         across::{Loan, Serial},
     },
     stream::{Inbound, MessageId, REJECTED_MAX, Slot, Status, StreamKey},
+    tables::{
+        journal::{Journaled, Table, counted},
+        window::Windows,
+    },
+};
+
+pub(crate) use self::{
+    actors::Actor,
+    alarms::{Alarm, AlarmChange},
+    delta::Delta,
+    event::{Event, Events},
+    guards::GuardChange,
+    history::{History, Latching, Note, Records},
+    lines::{Gateway, Issued, LineChange, SafetyCommand, Told},
+    lives::Life,
+    op::*,
+    outages::Outages,
+    packed::{PACKED_FROM, PackedCells, pack_cells},
+    rulebook::RulebookChange,
+    sends::Unsettled,
+    sets::{Chore, Enrolment, Fact, Place, SetChange, Standing},
+    streams::{Horizon, StreamChange},
+    timers::{TimerId, TimerTerms, Timers},
+};
+pub use self::{digest::Digest, op::Decision, witness::Sample};
+pub(crate) use crate::tables::{
+    direct::{DirectMap, Numbered},
+    journal::shrink,
+    window::Window,
 };
 
 #[derive(Debug, thiserror::Error)]

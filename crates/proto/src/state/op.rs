@@ -284,6 +284,8 @@ pub(crate) enum FragmentQueue {
     Arrival,
 }
 
+impl crate::tables::direct::Numbered for FragmentQueue {}
+
 /// Which side of an actor sent something.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Author {

@@ -1,30 +1,13 @@
 //! What a shard remembers of the times when none of its replicas ran.
 
+pub(crate) use crate::wire::Outages;
 use std::sync::Arc;
-
-use serde::{Deserialize, Serialize};
 
 use super::State;
 use crate::{
-    Moment, UpperTime,
+    Moment,
     stream::{Inbound, MessageId, Slot},
 };
-
-/// Each is the time of the last entry before the latest such outage.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Outages {
-    /// No replica ran on.
-    pub full_stop: Option<Moment>,
-    /// Nobody could say how long it lasted, so the upper clock jumped past every deadline.
-    pub time_lost: Option<Moment>,
-}
-
-impl Outages {
-    /// Whether the time since then has no upper bound.
-    pub(crate) fn lost_time_since(&self, time: UpperTime) -> bool {
-        self.time_lost.is_some_and(|last| time <= last.upper)
-    }
-}
 
 impl State {
     pub(crate) fn outages(&self) -> Outages {

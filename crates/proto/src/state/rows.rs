@@ -7,10 +7,8 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
 
-use super::{
-    Actor, DirectMap,
-    journal::{put, shrink},
-};
+use super::{Actor, DirectMap};
+use crate::tables::journal::{put, shrink};
 
 const PLAIN_SLOTS: u32 = 2048;
 const BUCKETS: usize = 1024;

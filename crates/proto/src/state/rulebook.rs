@@ -4,13 +4,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    State,
-    journal::{Journaled, Table},
-};
+use super::State;
 use crate::{
     ClientId, ShardId,
     rules::{Book, Page, Pages, RuleId},
+    tables::journal::{Journaled, Table},
 };
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

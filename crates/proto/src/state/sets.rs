@@ -1,5 +1,6 @@
 //! Who is in which changing set: as an actor's own shard knows it, and as a keeper does.
 
+pub(crate) use crate::sets::Chore;
 use serde::{Deserialize, Serialize};
 
 use super::{Event, Events, State};
@@ -41,15 +42,6 @@ pub(crate) struct Enrolment {
     pub version: u64,
     /// When the keeper heard that it had left.
     pub left: Option<Moment>,
-}
-
-/// What a shard must tell another about a set's declared stops.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Chore {
-    /// The warden, of the latest such broadcast.
-    Tell { set: SetId, kind: Kind, is_stop: bool },
-    /// An actor, that the warden's answer was wrong.
-    Recall { set: SetId, actor: ActorId },
 }
 
 /// What a set's warden knows the latest time of.

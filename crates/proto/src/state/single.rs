@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::journal::{Journal, Journaled};
+use crate::tables::journal::{Journal, Journaled};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Single<V> {

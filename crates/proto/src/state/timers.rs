@@ -9,11 +9,13 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
 
-use super::{
-    Event, Events, State, Timer,
-    journal::{Journal, Journaled, put},
+use super::{Event, Events, State, Timer};
+use crate::{
+    Span,
+    group::scatter,
+    tables::journal::{Journal, Journaled, put},
+    timer_lists::TimerList,
 };
-use crate::{Span, group::scatter, timer_lists::TimerList};
 
 /// An actor's slot, and the key that it chose.
 pub(crate) type TimerId = (u32, u64);

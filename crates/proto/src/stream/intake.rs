@@ -10,7 +10,7 @@ use crate::{
         download::{Downloader, ROUND_BYTES, widened},
         frame::{Download, Frame, Item, Leadership, Receipt, Stamp, StreamId, Submit},
     },
-    state::DirectMap,
+    tables::direct::DirectMap,
 };
 
 const REFUSED_KEPT: usize = 8;

@@ -6,7 +6,6 @@
 //! message names its predecessors on the others.
 
 mod echo;
-mod epochs;
 mod gathering;
 mod intake;
 mod outbound;
@@ -14,16 +13,19 @@ mod outflow;
 mod post;
 mod receipts;
 mod room;
+pub(crate) mod send_budget;
 mod send_times;
-mod sieve;
 pub(crate) mod throttle;
 
-use std::sync::Arc;
-
-use serde::{Deserialize, Serialize};
+pub(crate) use crate::timeouts::SHORT_DEADLINE_MAX;
+pub use crate::wire::Status;
+pub(crate) use crate::wire::{Epoch, Epochs, Seen, Sieve};
+pub(crate) use crate::wire::{
+    INLINE_BYTES_MAX, MEMORY_SHARE, MESSAGE_OVERHEAD, Message, MessageId, Party, REJECTED_MAX, SEQ_MAX,
+    StreamKey, Track, local_part,
+};
 
 pub(crate) use self::{
-    epochs::{Epoch, Epochs, Seen},
     gathering::Gathering,
     intake::{Arrival, Intake},
     outbound::Outbound,
@@ -31,283 +33,4 @@ pub(crate) use self::{
     post::{Poster, Posting, check_terms},
     receipts::{Inbound, Slot, forgotten, runs},
     room::{Room, Share},
-    sieve::Sieve,
 };
-use crate::{
-    ActorId, Address, Age, Blob, ClientId, EndpointId, Kind, Letter, LowerTime, Moment, Outcome, Priority,
-    Reason, ShardId, Span, Terms, UpperTime, group::GroupMembership,
-};
-
-/// No stream gets this far, and numbers below it cannot overflow.
-pub(crate) const SEQ_MAX: u64 = 1 << 62;
-/// The most messages that are turned away in one step, or by one change in the log.
-pub(crate) const REJECTED_MAX: u32 = 1 << 16;
-
-/// A message with a longer deadline goes on a track of its own, so that it does not hold back the floor.
-pub(crate) const SHORT_DEADLINE_MAX: Span = Span::secs(10);
-/// A larger payload is fetched in chunks, so that nothing waits behind it on the wire.
-const INLINE_BYTES_MAX: usize = 16 << 10;
-/// A control message with a longer deadline can wait for the others.
-const PRESSING_DEADLINE_MAX: Span = Span::secs(1);
-/// The share of the memory for messages that each priority may fill, in sixteenths.
-pub(crate) const MEMORY_SHARE: [usize; 4] = [16, 14, 12, 8];
-/// About what a message takes beyond its payload, in a frame or an entry.
-pub(crate) const MESSAGE_OVERHEAD: usize = 96;
-
-/// One end of a stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Party {
-    Shard(ShardId),
-    Client(ClientId),
-}
-
-impl Party {
-    /// The address that a message's `sender` or `target` stands for at this party.
-    pub(crate) fn address(self, local: u32) -> Address {
-        match self {
-            Self::Shard(shard) => Address::Actor(ActorId { shard, slot: local }),
-            Self::Client(_) if local & 1 == 1 => Address::Endpoint(EndpointId(local >> 1)),
-            Self::Client(client) => Address::Client { client, sender: local >> 1 },
-        }
-    }
-}
-
-/// The inverse of [`Party::address`].
-pub(crate) fn local_part(address: Address) -> u32 {
-    match address {
-        Address::Actor(actor) => actor.slot,
-        Address::Endpoint(endpoint) => endpoint.0 << 1 | 1,
-        Address::Client { sender, .. } => sender << 1,
-    }
-}
-
-/// Which of the streams between two parties: a priority, and two bits that part its messages further.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Track(u8);
-
-impl Track {
-    /// A stream is taken strictly in order, so what is slow to take, or in no hurry, goes beside the rest.
-    const ASIDE: u8 = 8;
-
-    pub(crate) fn all() -> impl Iterator<Item = Self> {
-        (0..16).map(Self).filter(|track| track.exists())
-    }
-
-    pub(crate) fn for_letter(letter: &Letter, terms: &Terms) -> Self {
-        let track = Self::of(terms.priority, terms.deadline);
-        let is_patient = terms.priority == Priority::Control && terms.deadline > PRESSING_DEADLINE_MAX;
-        let is_large = letter.payload.len() > INLINE_BYTES_MAX && !track.is_safety();
-        if is_large || is_patient && !track.is_long() { Self(track.0 | Self::ASIDE) } else { track }
-    }
-
-    pub(crate) fn of(priority: Priority, deadline: Span) -> Self {
-        Self((priority as u8) << 1 | u8::from(deadline > SHORT_DEADLINE_MAX))
-    }
-
-    pub(crate) fn priority(self) -> Priority {
-        Priority::ALL[usize::from(self.0 >> 1 & 3)]
-    }
-
-    pub(crate) fn number(self) -> usize {
-        self.0.into()
-    }
-
-    pub(crate) fn exists(self) -> bool {
-        self.0 < Self::ASIDE || self.0 < 16 && !self.is_safety()
-    }
-
-    pub(crate) fn is_long(self) -> bool {
-        self.0 & 1 == 1
-    }
-
-    pub(crate) fn is_safety(self) -> bool {
-        self.priority() == Priority::Safety
-    }
-
-    /// The unanswered bytes that this sender may have on the wire. Shards are many, and what they all send to
-    /// one node must not bury its urgent traffic.
-    fn window(self, from: Party) -> usize {
-        match (self.priority(), from) {
-            (Priority::Safety | Priority::Control, _) => 4 << 20,
-            (Priority::Normal, Party::Client(_)) => 1 << 20,
-            (Priority::Bulk, Party::Client(_)) => 512 << 10,
-            (Priority::Normal, Party::Shard(_)) => 256 << 10,
-            (Priority::Bulk, Party::Shard(_)) => 128 << 10,
-        }
-    }
-
-    /// Those whose [bits](Self::bit) are set.
-    fn among(mut bits: u16) -> impl Iterator<Item = Self> {
-        std::iter::from_fn(move || {
-            let lowest = (bits != 0).then(|| Self(bits.trailing_zeros() as u8))?;
-            bits ^= lowest.bit();
-            Some(lowest)
-        })
-    }
-
-    fn bit(self) -> u16 {
-        1 << (self.0 & 15)
-    }
-}
-
-/// A stream as one of its ends sees it: the other party, and the track.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct StreamKey {
-    pub party: Party,
-    pub track: Track,
-}
-
-impl StreamKey {
-    pub(crate) fn to_actor(to: ActorId, letter: &Letter, terms: &Terms) -> Self {
-        Self { party: Party::Shard(to.shard), track: Track::for_letter(letter, terms) }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct MessageId {
-    pub stream: StreamKey,
-    pub seq: u64,
-}
-
-/// Its times are on the timeline of whoever holds it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Message {
-    pub sender: u32,
-    pub target: u32,
-    pub kind: Kind,
-    pub payload: Blob,
-    pub sent: Moment,
-    pub deadline: Span,
-    pub release: Span,
-    pub group: Option<Box<GroupMembership>>,
-}
-
-impl Message {
-    /// Stands in for one that is settled and gone. Should it ever arrive, it has long expired.
-    pub(crate) fn tombstone() -> Self {
-        let sent = Moment { upper: UpperTime::LONG_AGO, lower: LowerTime::LONG_AGO };
-        let (deadline, release, payload) = Default::default();
-        Self {
-            sender: u32::MAX,
-            target: u32::MAX,
-            kind: Kind(0),
-            payload,
-            sent,
-            deadline,
-            release,
-            group: None,
-        }
-    }
-
-    /// The deadline may have passed.
-    pub(crate) fn expires(&self) -> UpperTime {
-        self.sent.upper + self.deadline
-    }
-
-    /// The deadline has surely passed.
-    pub(crate) fn expired(&self) -> LowerTime {
-        self.sent.lower + self.deadline
-    }
-
-    /// Whether batching, or one lost packet and its timeout, could take all of its time.
-    pub(crate) fn is_tight(&self, tick: Span) -> bool {
-        self.deadline < tick * 9 / 2
-    }
-
-    /// The release has surely come. With none, having arrived is proof enough.
-    pub(crate) fn opens(&self) -> LowerTime {
-        if self.release > Span::ZERO { self.sent.lower + self.release } else { LowerTime::LONG_AGO }
-    }
-
-    pub(crate) fn bytes(&self) -> usize {
-        self.payload.len() + MESSAGE_OVERHEAD
-    }
-
-    /// What it takes of a frame.
-    pub(crate) fn inline_bytes(&self) -> usize {
-        MESSAGE_OVERHEAD / 4 + if self.payload.len() > INLINE_BYTES_MAX { 0 } else { self.payload.len() }
-    }
-
-    /// What it takes of a stream's window. A large payload waits until it is fetched.
-    pub(crate) fn window_bytes(&self) -> usize {
-        self.bytes().min(32 << 10)
-    }
-}
-
-/// An [`Outcome`], with its times on a timeline.
-#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
-pub enum Status {
-    Accepted,
-    Delivered {
-        from: UpperTime,
-        until: LowerTime,
-    },
-    Refused(Arc<Reason>),
-    Missed(Arc<Reason>),
-    Unconfirmed {
-        last: bool,
-    },
-    /// In the receiver's log, but not accepted. It only keeps the stream from sending it again.
-    Waitlisted,
-}
-
-impl Status {
-    /// Turns this close together share one report, whose error bar covers them all.
-    const SHARED_WITHIN: Span = Span::millis(1);
-
-    pub fn refused(reason: Reason) -> Self {
-        Self::Refused(Arc::new(reason))
-    }
-
-    pub fn missed(reason: Reason) -> Self {
-        Self::Missed(Arc::new(reason))
-    }
-
-    pub(crate) fn is_final(&self) -> bool {
-        !matches!(self, Self::Accepted | Self::Waitlisted | Self::Unconfirmed { last: false })
-    }
-
-    pub(crate) fn outcome(&self, now: Moment) -> Outcome {
-        match self {
-            Self::Accepted => Outcome::Accepted,
-            Self::Delivered { from, until } => Outcome::Delivered(Age {
-                least: (now.lower - *until).max(Span::ZERO),
-                most: now.upper - *from,
-            }),
-            Self::Refused(reason) => Outcome::Refused((**reason).clone()),
-            Self::Missed(reason) => Outcome::Missed((**reason).clone()),
-            Self::Unconfirmed { last } => Outcome::Unconfirmed { last: *last },
-            Self::Waitlisted => Outcome::Unconfirmed { last: false },
-        }
-    }
-
-    /// Moves it between timelines, given the same moment on both.
-    pub(crate) fn convert(&mut self, theirs: Moment, ours: Moment) {
-        if let Self::Delivered { from, until } = self {
-            (*from, *until) = (ours.upper - (theirs.upper - *from), ours.lower - (theirs.lower - *until));
-        }
-    }
-
-    /// Makes one success stand for another too.
-    pub(crate) fn widen(&mut self, other: &Self) {
-        if let (Self::Delivered { from, until }, Self::Delivered { from: also_from, until: also_until }) =
-            (self, other)
-        {
-            (*from, *until) = ((*from).min(*also_from), (*until).max(*also_until));
-        }
-    }
-
-    /// Widens this status to stand for `other` too, if that loses little.
-    pub(crate) fn absorb(&mut self, other: &Self) -> bool {
-        let is_near = match (&*self, other) {
-            (Self::Delivered { from, .. }, Self::Delivered { from: also_from, .. }) => {
-                (*also_from - *from).max(*from - *also_from) <= Self::SHARED_WITHIN
-            }
-            (this, other) => this == other,
-        };
-        if is_near {
-            self.widen(other);
-        }
-        is_near
-    }
-}

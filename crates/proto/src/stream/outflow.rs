@@ -13,7 +13,8 @@ use rustc_hash::FxHashMap;
 
 use super::{Epoch, Message, Party, Room, Share, Sieve, Status, StreamKey, Track, throttle::Throttle};
 use crate::{
-    Instant, LowerTime, NodeId, Settings, Span, Term, Ticket, UpperTime, net::SendBy, state::shrink_queue,
+    Instant, LowerTime, NodeId, Settings, Span, Term, Ticket, UpperTime, net::SendBy,
+    tables::journal::shrink_queue,
 };
 
 /// The most messages that one frame asks about.
@@ -504,22 +505,5 @@ impl Outflow {
 impl Flight {
     fn give_back(self, stream: StreamKey, room: &mut Room) {
         room.give_back(Share::sent(stream.party, stream.track.priority(), &self.message), self.charged);
-    }
-}
-
-impl Settings {
-    /// When a sender that was refused as overloaded should try again.
-    pub(crate) fn retry_after(&self) -> Span {
-        self.tick * 2
-    }
-
-    /// How long after the deadline a sender asks for an outcome that has not come.
-    pub(crate) fn ask_after(&self) -> Span {
-        self.report_bound * 3 / 10
-    }
-
-    /// How long after the deadline it reports `Unconfirmed`. The rest of the bound is for logging that.
-    pub(crate) fn give_up_after(&self) -> Span {
-        self.report_bound * 6 / 10
     }
 }

@@ -4,10 +4,10 @@ use rustc_hash::FxHashSet;
 
 use super::{Message, Outbound, Party, StreamKey, Track, local_part};
 use crate::{
-    Address, Age, BYTES_MAX, ClientId, Cluster, EndpointId, GROUP_MEMBERS_MAX, HORIZON, Letter, Moment,
-    Priority, Reason, SAFETY_BYTES_MAX, Span, Term, Terms, Ticket,
-    brake::{COMMAND_LIFE_MAX, MARK_BYTES_MAX},
+    Address, Age, BYTES_MAX, COMMAND_LIFE_MAX, ClientId, Cluster, EndpointId, GROUP_MEMBERS_MAX, HORIZON,
+    Letter, Moment, Priority, Reason, SAFETY_BYTES_MAX, Span, Term, Terms, Ticket,
     group::{GroupId, GroupMembership},
+    wire::line::MARK_BYTES_MAX,
 };
 
 #[derive(Debug)]

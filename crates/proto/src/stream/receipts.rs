@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use super::{Message, Status};
-use crate::{Priority, net::frame::Run, state::Window};
+use crate::{Priority, net::frame::Run, tables::window::Window};
 
 /// An accepted message, with its terms as the rules left them.
 #[derive(Clone, Debug, PartialEq)]

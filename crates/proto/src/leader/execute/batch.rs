@@ -9,8 +9,7 @@ use super::{
 use crate::{
     ActorId, Blob, Instant, Job, Lane, Part, Pool, SHARD_ACTORS_MAX, Span, UpperTime,
     cache::{Prefetch, fetch},
-    job::{Batch, BatchActor, Cause, PlannedTurn, Task, TurnEnd},
-    large_turns::PiecePace,
+    job::{Batch, BatchActor, Cause, PlannedTurn, Task, TurnEnd, large_turns::PiecePace},
     leader::{
         context::{Context, View},
         gateways,
@@ -20,8 +19,8 @@ use crate::{
         schedule::{Schedule, Shift, Stage, WorkerId, saving},
     },
     rules::Mark,
-    send_budget::SendBudget,
     spawning::SlotAllocator,
+    stream::send_budget::SendBudget,
 };
 
 /// A batch of tiny turns stays brief, so that the node can run it on its own thread.

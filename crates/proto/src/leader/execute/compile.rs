@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use super::{Executor, jobs::Running, results::Unit, round_of};
 use crate::{
-    Instant, Part, history,
+    Instant, Part,
     job::{BatchActor, PlannedTurn, TurnEnd},
     leader::{
         self,
@@ -13,7 +13,7 @@ use crate::{
         gateways::finish_commands,
         group::Participant,
         log::UNIT_BYTES_MAX,
-        owed,
+        owed, recorder,
         rules::RuleGate,
         schedule::{Schedule, Work},
     },
@@ -131,10 +131,10 @@ impl Compiler<'_> {
             if part == Part::Latch || batch_actor.sends_stop {
                 finish_commands(cx.view(), self.schedule.get(turn.item)?, author, &mut unit.ops, first_op);
             }
-            if part == Part::Latch || history::is_recorded(cx.host.rules, &turn.cause) {
+            if part == Part::Latch || recorder::is_recorded(cx.host.rules, &turn.cause) {
                 let (whose, age) =
                     ((batch_actor.actor, part == Part::Latch), |it: &Message| ended.since(it.sent).most);
-                unit.ops.extend(history::note_turn(&cx.host, cx.state(), whose, &turn.cause, age));
+                unit.ops.extend(recorder::note_turn(&cx.host, cx.state(), whose, &turn.cause, age));
             }
             if batch_actor.retires && effects.iter().any(|effect| matches!(effect, Effect::Retire)) {
                 unit.ops.push(Op::Life { slot, life: Life::Retire });

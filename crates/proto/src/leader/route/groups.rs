@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::Router;
 use crate::{
     Lane, Reason, ShardId, Span, UpperTime,
-    group::{GroupMessage, Vote, Word, frame},
+    group::{GroupMessage, Vote, Word},
     leader::{
         commits::AfterCommit,
         context::Context,
@@ -19,7 +19,7 @@ use crate::{
         schedule::{Item, Queue, Stage, Work},
         waits,
     },
-    net::frame::Stamp,
+    net::frame::{Frame, Stamp},
     state::Op,
     stream::{Inbound, Message, MessageId, Party, Slot, Status},
 };
@@ -235,7 +235,7 @@ impl Router {
                     let Some(((id, _), (group, _))) = item.message().zip(group_of_item(item)) else {
                         continue;
                     };
-                    let accepted = frame(cx.shard, GroupMessage::Accepted(group.ticket));
+                    let accepted = Frame::group(cx.shard, GroupMessage::Accepted(group.ticket));
                     cx.host.net.send_to(id.stream.party, step.at_once(Lane::Lazy), accepted);
                 }
                 Action::EndEra(era) => cx.host.net.end_era(era),
@@ -308,8 +308,10 @@ impl Router {
             Word::Applied { group, shard } => GroupMessage::Applied { group, shard },
         };
         match post {
-            Post::WithTick => net.send_to(Party::Shard(to), net.step.at_once(Lane::Lazy), frame(to, message)),
-            Post::ForTick => net.send_for_tick(to, frame(to, message)),
+            Post::WithTick => {
+                net.send_to(Party::Shard(to), net.step.at_once(Lane::Lazy), Frame::group(to, message))
+            }
+            Post::ForTick => net.send_for_tick(to, Frame::group(to, message)),
             Post::Prompt | Post::ToAll => self.tell(cx, to, message, post == Post::ToAll),
         }
     }
@@ -318,10 +320,10 @@ impl Router {
     pub(super) fn tell(&mut self, cx: &mut Context, shard: ShardId, message: GroupMessage, to_all: bool) {
         let (send_by, net) = (cx.host.net.step.at_once(Lane::Prompt), &mut *cx.host.net);
         if to_all {
-            net.send_to_replicas(shard, send_by, &frame(shard, message));
+            net.send_to_replicas(shard, send_by, &Frame::group(shard, message));
             net.doubt_replicas(shard);
         } else {
-            net.send_to(Party::Shard(shard), send_by, frame(shard, message));
+            net.send_to(Party::Shard(shard), send_by, Frame::group(shard, message));
         }
     }
 

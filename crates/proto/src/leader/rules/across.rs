@@ -4,13 +4,18 @@ use super::{RuleGate, raise};
 use crate::{
     Address, Lane, ShardId, Span, Term, UpperTime,
     group::{GroupMembership, GroupMessage},
-    leader::{commits::AfterCommit, context::Context, rules, schedule::Schedule, schedule::Stage},
+    leader::{
+        commits::AfterCommit,
+        context::Context,
+        rules,
+        schedule::{Schedule, Stage},
+    },
     net::frame::{Frame, Leadership, Stamp},
     rules::{
         Rules, Timing,
         across::{Action, Claims, Keeper, Kept, Present, REPEAT, RuleMessage, Standing, ToKeeper},
     },
-    state::{Op, State},
+    state::{GuardChange, Op, State},
     stream::{Message, Party},
 };
 
@@ -138,7 +143,12 @@ impl RuleGate {
             RuleMessage::ToKeeper(word) => {
                 across.keeper.hear(word, kept(&self.in_force, state), present, &mut actions)
             }
-            RuleMessage::Recall(recall) => recall.answer(cx.shard, state, present, &mut actions),
+            RuleMessage::Recall(recall) => recall.answer(
+                cx.shard,
+                |cell, since| state.has_permitted_since(cell, since),
+                present,
+                &mut actions,
+            ),
         }
         perform_apart(cx, schedule, actions, false);
     }
@@ -231,7 +241,9 @@ pub(super) fn perform(
                 let word = ToKeeper::Return { pass, from: from.0, used, commands_last };
                 perform(cx, schedule, [Action::Vouch(pass.shard, RuleMessage::ToKeeper(word))], to_all);
             }
-            Action::Record(op) => cx.log.append(op),
+            Action::Permit(cell, shards) => cx.log.append(Op::Guard(GuardChange::Permitted { cell, shards })),
+            Action::Withdraw(cell) => cx.state().withdrawals(cell).for_each(|op| cx.log.record(op)),
+            Action::RecordNothing => cx.log.append(Op::Nothing),
             Action::Held(number, reason) => {
                 if let Some(item) = schedule.get_mut(number) {
                     let is_news = item.held_by.as_deref().is_some_and(|known| *known != reason);

@@ -80,7 +80,7 @@ pub(in crate::leader) fn sweep_guards(cx: &mut Context) {
     for command in expired.take(FORGOTTEN_MAX).collect::<Vec<_>>() {
         cx.log.record(Op::Guard(GuardChange::Forget(command)));
     }
-    for op in lapsed(&cx.state().added.permitted, cx.now).take(FORGOTTEN_MAX).collect::<Vec<_>>() {
-        cx.log.record(op);
+    for cell in lapsed(&cx.state().added.permitted, cx.now).take(FORGOTTEN_MAX).collect::<Vec<_>>() {
+        cx.log.record(Op::Guard(GuardChange::Permitted { cell, shards: Vec::new() }));
     }
 }

@@ -10,7 +10,7 @@ use super::{
     shares::OWED,
     worker::{Shift, WorkerId},
 };
-use crate::{Instant, Part, Span, Timeline, UpperTime, large_turns::PiecePace};
+use crate::{Instant, Part, Span, Timeline, UpperTime, job::large_turns::PiecePace};
 
 /// A long turn does not pass more rigid bookings than this, whatever they are.
 const PASSED_MAX: usize = 256;

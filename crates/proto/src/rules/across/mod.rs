@@ -15,13 +15,14 @@ mod recalls;
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
+use super::{Change, OVERHEAD, Poll, Timing, Touch};
+use crate::{ActorId, LowerTime, Moment, Reason, ShardId, Span, Term, UpperTime};
+
 pub(crate) use self::{
     claims::{Claims, Standing},
     keeper::{Keeper, Kept},
     recalls::{Permitted, Recall, lapsed},
 };
-use super::{Change, OVERHEAD, Poll, Timing, Touch};
-use crate::{ActorId, Moment, Reason, ShardId, Span, Term, UpperTime, state::Op};
 
 /// What has had no answer for this long is said again.
 pub(crate) const REPEAT: Span = Span::millis(10);
@@ -138,7 +139,11 @@ pub(crate) enum Action {
     Use(Serial, Option<Timing>),
     /// Vouch for the return of a pass, with its turn's times if it was used.
     Return(Serial, Option<Timing>),
-    Record(Op),
+    /// Log which shards' commands may rest on this cell, and until when.
+    Permit(u64, Vec<(ShardId, LowerTime)>),
+    /// Log the withdrawal of the commands that rest on this cell.
+    Withdraw(u64),
+    RecordNothing,
     Held(u64, Reason),
     /// The message has its passes.
     Wake(u64),
@@ -151,7 +156,7 @@ impl Action {
         match self {
             Self::Lend(_, loan) => OVERHEAD + serialized_size(loan).unwrap_or(0),
             Self::Use(..) | Self::Join(..) => OVERHEAD,
-            Self::Record(op) => op.bytes(),
+            Self::Permit(_, shards) => 64 + shards.len() * 16,
             _ => 0,
         }
     }

@@ -15,10 +15,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Action, Kept, Loan, Present, RuleMessage, Serial, ToKeeper};
-use crate::{
-    LowerTime, Moment, ShardId, Span,
-    state::{GuardChange, Op, State},
-};
+use crate::{LowerTime, Moment, ShardId, Span, UpperTime};
 
 /// By a cell's fingerprint: the shards whose commands may rest on it, and when those will surely have expired.
 pub(crate) type Permitted = FxHashMap<u64, Vec<(ShardId, LowerTime)>>;
@@ -60,15 +57,21 @@ impl Loan {
 
 impl Recall {
     /// At the shard that is recalled.
-    pub(crate) fn answer(self, from: ShardId, state: &State, present: Present, out: &mut Vec<Action>) {
+    pub(crate) fn answer(
+        self,
+        from: ShardId,
+        has_permitted_since: impl Fn(u64, UpperTime) -> bool,
+        present: Present,
+        out: &mut Vec<Action>,
+    ) {
         // A later turn shows that the loan is over, and its commands are good.
         let age = present.theirs.since(self.lent).least;
-        if self.cells.iter().any(|&cell| state.has_permitted_since(cell, present.ours.upper - age)) {
+        if self.cells.iter().any(|&cell| has_permitted_since(cell, present.ours.upper - age)) {
             return;
         }
-        out.extend(self.cells.iter().flat_map(|&cell| state.withdrawals(cell)).map(Action::Record));
+        out.extend(self.cells.iter().copied().map(Action::Withdraw));
         // A deposed leader might not know of a command, but it cannot commit even nothing.
-        out.push(Action::Record(Op::Nothing));
+        out.push(Action::RecordNothing);
         let keeper = self.pass.shard;
         out.push(Action::Vouch(keeper, RuleMessage::ToKeeper(ToKeeper::Recalled { recall: self, from })));
     }
@@ -91,10 +94,10 @@ impl Recall {
     }
 }
 
-/// The changes that forget cells whose commands have all expired.
-pub(crate) fn lapsed(permitted: &Permitted, now: Moment) -> impl Iterator<Item = Op> {
+/// The cells whose commands have all expired.
+pub(crate) fn lapsed(permitted: &Permitted, now: Moment) -> impl Iterator<Item = u64> {
     let lapsed = permitted.keys().filter(move |&&cell| standing(permitted, cell, now).next().is_none());
-    lapsed.map(|&cell| Op::Guard(GuardChange::Permitted { cell, shards: Vec::new() }))
+    lapsed.copied()
 }
 
 fn standing(permitted: &Permitted, cell: u64, now: Moment) -> impl Iterator<Item = (ShardId, LowerTime)> {
@@ -102,5 +105,5 @@ fn standing(permitted: &Permitted, cell: u64, now: Moment) -> impl Iterator<Item
 }
 
 fn set(cell: u64, shards: impl IntoIterator<Item = (ShardId, LowerTime)>) -> Action {
-    Action::Record(Op::Guard(GuardChange::Permitted { cell, shards: shards.into_iter().collect() }))
+    Action::Permit(cell, shards.into_iter().collect())
 }

@@ -1,8 +1,13 @@
 //! The part of the follower that is behind.
 
-use super::{Chore, ChoreDone, Edition, FRESH_FOR, Offered, Standing, Transfer, assembly::Assembly};
+use super::{Edition, FRESH_FOR, Offered, Standing, Transfer};
 use crate::{
-    Instant, Output, Priority, Snapshot, Span, host::Host, room::DISK_SHORT, shard::Shard, state::State,
+    Instant, Output, Priority, Snapshot, Span,
+    host::Host,
+    reassembly::{Chore, ChoreDone, assembly::Assembly},
+    room::DISK_SHORT,
+    shard::Shard,
+    state::State,
 };
 
 /// With no chunk for this long, a follower takes another snapshot if it is offered one.

@@ -10,23 +10,20 @@
 //! under another leader than the one that made it. Chunks name the one encoding that they are from. Entries that
 //! are asked for come as ordinary appends.
 
-mod assembly;
-mod blocks;
-mod chores;
 mod intake;
 mod source;
 mod stash;
 
-use serde::{Deserialize, Serialize};
+pub(crate) use crate::wire::{Edition, Offered, Standing, Transfer};
 
-pub(crate) use self::chores::{Chore, ChoreDone};
 use self::{intake::Intake, source::Offer, stash::Stash};
 use super::Shard;
 use crate::{
-    Blob, Instant, Lane, NodeId, Peer, Position, Priority, Snapshot, Span, Term,
+    Instant, Lane, NodeId, Peer, Priority, Snapshot, Span,
     host::Host,
     job::Task,
-    net::frame::{Frame, Stamp},
+    net::frame::Frame,
+    reassembly::{Chore, ChoreDone},
 };
 
 const TELL_EVERY: Span = Span::millis(40);
@@ -34,89 +31,6 @@ const TELL_EVERY: Span = Span::millis(40);
 const FRESH_FOR: Span = Span::millis(500);
 /// A snapshot and the log after it are kept this long for a follower that has fallen silent.
 const RESUMABLE_FOR: Span = Span::secs(60);
-
-/// What replicas say to each other about catching up.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Transfer {
-    /// The leader has no entries up to `base`, so the follower should fetch this.
-    Offer {
-        offered: Offered,
-        base: u64,
-        index_bytes: Option<u64>,
-    },
-    WantsIndex(Edition),
-    Fetch {
-        edition: Edition,
-        ticket: u64,
-        offset: u64,
-        bytes: u32,
-    },
-    /// If it `is_pressing`, the log that is kept for the follower grows faster than the fetch goes on.
-    Chunk {
-        edition: Edition,
-        ticket: u64,
-        offset: u64,
-        bytes: Blob,
-        is_pressing: bool,
-    },
-    /// Answers a fetch of what is not on offer any more.
-    Withdrawn {
-        edition: Edition,
-        ticket: u64,
-    },
-    /// The leader sends entries only when it is asked.
-    Behind,
-    Pull {
-        ticket: u64,
-        bytes: u32,
-    },
-    /// Follows the entries. `largest` is about the least that an answer can hold, and `grown` is what
-    /// has been logged since the last.
-    Pulled {
-        ticket: u64,
-        largest: u32,
-        grown: u32,
-        is_behind: bool,
-    },
-    Standing(Standing),
-}
-
-impl Transfer {
-    pub(crate) fn stamp_mut(&mut self) -> Option<&mut Stamp> {
-        if let Self::Offer { offered, .. } = self { Some(&mut offered.stamp) } else { None }
-    }
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Offered {
-    edition: Edition,
-    bytes: u64,
-    term: Term,
-    stamp: Stamp,
-}
-
-/// One encoding of a snapshot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Edition {
-    source: NodeId,
-    position: Position,
-    /// On its source's clock.
-    made: Instant,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Standing {
-    /// It is catching up, and will need the entries after this one.
-    after: Option<u64>,
-    fetches: Option<Edition>,
-    is_stalled: bool,
-    /// The lowest priority that its disk has room for.
-    affords: Priority,
-}
-
-impl Standing {
-    const WELL: Self = Self { after: None, fetches: None, is_stalled: false, affords: Priority::Bulk };
-}
 
 pub(super) struct Transfers {
     intake: Intake,

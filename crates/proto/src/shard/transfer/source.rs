@@ -1,10 +1,11 @@
 //! The part of the leader, and of the replica whose snapshot is fetched.
 
-use super::{Chore, Edition, FRESH_FOR, Offered, Standing, Transfer, Transfers};
+use super::{Edition, FRESH_FOR, Offered, Standing, Transfer, Transfers};
 use crate::{
     Instant, Lane, NodeId, Pool, Priority, Rope, Snapshot,
     host::Host,
     net::{download::CHUNK_BYTES, frame::Stamp},
+    reassembly::Chore,
     replication::{BATCH_BYTES_MAX, Message},
     room::lowest_within,
     shard::Shard,

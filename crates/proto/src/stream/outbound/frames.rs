@@ -7,7 +7,6 @@ use smallvec::SmallVec;
 use super::Outbound;
 use crate::{
     Lane, Priority, Span, UpperTime,
-    brake::{DEFAULT_STOP, DEFAULT_STOP_PATIENCE},
     cache::AHEAD_MAX,
     net::{
         Net, Rank, SendBy, Step,
@@ -17,6 +16,7 @@ use crate::{
         Gathering, INLINE_BYTES_MAX, MESSAGE_OVERHEAD, Party, StreamKey, Track,
         outflow::{BackedUp, Outflow},
     },
+    wire::line::{DEFAULT_STOP, DEFAULT_STOP_PATIENCE},
 };
 
 const FRAME_BYTES_MAX: usize = 24 << 10;

@@ -11,6 +11,7 @@ use super::{
     Epoch, Gathering, Message, MessageId, Party, Room, Share, Status, StreamKey, Track,
     echo::Echoes,
     outflow::{Flight, Outflow, Told},
+    send_budget::SendBudget,
     throttle::Refusers,
 };
 use crate::{
@@ -20,8 +21,7 @@ use crate::{
         Net, Step,
         frame::{Leadership, Path},
     },
-    send_budget::SendBudget,
-    state::DirectMap,
+    tables::direct::DirectMap,
 };
 
 /// About what it takes to send one frame and read its receipts.

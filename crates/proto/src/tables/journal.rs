@@ -8,15 +8,10 @@ use std::{collections::VecDeque, hash::Hash};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{DirectMap, Numbered, Unreadable};
-use crate::{
-    UpperTime,
-    cache::fetch_after,
-    rules::{Cell, CellKey, Cells},
-    stream::SEQ_MAX,
-};
+use super::direct::{DirectMap, Numbered};
+use crate::{cache::fetch_after, wire::SEQ_MAX};
 
-pub(super) trait Journaled {
+pub(crate) trait Journaled {
     /// Undoes the changes of the entries after `index`.
     fn undo(&mut self, index: u64);
     /// Makes the changes up to `index` permanent.
@@ -25,34 +20,34 @@ pub(super) trait Journaled {
 
 /// Changes with the index of their entry.
 #[derive(Clone, Debug)]
-pub(super) struct Journal<U> {
+pub(crate) struct Journal<U> {
     changes: VecDeque<(u64, U)>,
     /// An entry that is committed before it is applied needs no way back.
     committed: u64,
 }
 
 impl<U> Journal<U> {
-    pub(super) fn needs(&self, index: u64) -> bool {
+    pub(crate) fn needs(&self, index: u64) -> bool {
         index > self.committed
     }
 
-    pub(super) fn note(&mut self, index: u64, change: impl FnOnce() -> U) {
+    pub(crate) fn note(&mut self, index: u64, change: impl FnOnce() -> U) {
         if self.needs(index) {
             fetch_after(self.changes.push_back_mut((index, change())), 2);
         }
     }
 
     /// The latest change, if it belongs to this entry.
-    pub(super) fn last_of(&mut self, index: u64) -> Option<&mut U> {
+    pub(crate) fn last_of(&mut self, index: u64) -> Option<&mut U> {
         self.changes.back_mut().filter(|(at, _)| *at == index).map(|(_, change)| change)
     }
 
-    pub(super) fn pop_after(&mut self, index: u64) -> Option<U> {
+    pub(crate) fn pop_after(&mut self, index: u64) -> Option<U> {
         self.committed = self.committed.min(index);
         self.changes.pop_back_if(|(at, _)| *at > index).map(|(_, change)| change)
     }
 
-    pub(super) fn commit(&mut self, index: u64, mut forget: impl FnMut(U)) {
+    pub(crate) fn commit(&mut self, index: u64, mut forget: impl FnMut(U)) {
         self.committed = index;
         self.changes.front().into_iter().for_each(|first| (1..4).for_each(|at| fetch_after(first, at)));
         while let Some((_, change)) = self.changes.pop_front_if(|(at, _)| *at <= index) {
@@ -63,7 +58,7 @@ impl<U> Journal<U> {
 }
 
 /// Gives the row that was there.
-pub(super) fn put<K: Hash + Eq, V>(rows: &mut FxHashMap<K, V>, key: K, value: Option<V>) -> Option<V> {
+pub(crate) fn put<K: Hash + Eq, V>(rows: &mut FxHashMap<K, V>, key: K, value: Option<V>) -> Option<V> {
     match value {
         Some(value) => rows.insert(key, value),
         None => rows.remove(&key),
@@ -144,7 +139,7 @@ impl<K, V, M> std::ops::Deref for Table<K, V, M> {
 }
 
 impl<K: Clone, V, M: Map<K, V>> Table<K, V, M> {
-    pub(super) fn set(&mut self, index: u64, key: K, value: Option<V>) {
+    pub(crate) fn set(&mut self, index: u64, key: K, value: Option<V>) {
         let old = self.rows.put(key.clone(), value);
         self.journal.note(index, || (key, old));
     }
@@ -163,50 +158,8 @@ impl<K, V, M: Map<K, V>> Journaled for Table<K, V, M> {
     }
 }
 
-/// The rules' cells, of which there can be too many for a [`Table`] to copy or grow in one step.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct CellTable {
-    cells: Cells,
-    #[serde(skip)]
-    journal: Journal<(CellKey, Option<Cell>)>,
-}
-
-impl std::ops::Deref for CellTable {
-    type Target = Cells;
-    fn deref(&self) -> &Cells {
-        &self.cells
-    }
-}
-
-impl CellTable {
-    pub(super) fn set(&mut self, index: u64, key: CellKey, cell: Option<Cell>) {
-        let old = self.cells.put(key.clone(), cell);
-        self.journal.note(index, || (key, old));
-    }
-
-    pub(super) fn doubt(&mut self, outages: super::Outages) {
-        self.cells.doubt(outages);
-    }
-
-    pub(crate) fn take_due(&mut self, now: UpperTime) -> Vec<CellKey> {
-        self.cells.take_due(now)
-    }
-}
-
-impl Journaled for CellTable {
-    fn undo(&mut self, index: u64) {
-        while let Some((key, old)) = self.journal.pop_after(index) {
-            self.cells.put(key, old);
-        }
-    }
-
-    fn commit(&mut self, index: u64) {
-        self.journal.commit(index, drop);
-    }
-}
-
 /// Reads a number that is counted up from there, and so must leave room.
-pub(super) fn counted<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+pub(crate) fn counted<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
     let number = u64::deserialize(deserializer)?;
-    (number < SEQ_MAX).then_some(number).ok_or_else(|| serde::de::Error::custom(Unreadable::out_of_range()))
+    (number < SEQ_MAX).then_some(number).ok_or_else(|| serde::de::Error::custom("a number is out of range"))
 }

@@ -8,12 +8,11 @@ use std::hash::Hash;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
 
-use super::{FragmentQueue, shrink};
+use super::journal::shrink;
 use crate::{
     Peer,
-    brake::Line,
     cache::fetch,
-    stream::{Party, StreamKey},
+    wire::{Party, StreamKey, line::Line},
 };
 
 /// Marks a key that has no row. Smaller keys are indexed, so no row has this place.
@@ -27,7 +26,6 @@ pub(crate) trait Numbered: Copy + Eq + Hash {
 }
 
 impl Numbered for Line {}
-impl Numbered for FragmentQueue {}
 
 impl Numbered for u32 {
     #[inline]

@@ -1,10 +1,13 @@
 //! What all the shards on one node share.
 
+mod clocks;
+mod observing;
+mod owner;
 mod speed;
 
+pub(crate) use self::owner::Owner;
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc};
 
-pub(crate) use self::speed::HandlerSpeed;
 use crate::{
     Boot, ClientId, Counters, Job, Lane, NodeId, Peer, Program, ShardId,
     disk_watch::{DISK_HUNG, DiskWatch},
@@ -14,41 +17,43 @@ use crate::{
         frame::{Frame, Note, Replicate},
     },
     observe::{Observer, Trouble},
-    operations::{Newcomer, Operation},
+    operations::{Build, Newcomer, Operation},
     permits::{Permit, Permits},
     register::Register,
     replication::Message,
     room::{DISK_SHORT, Room},
     rules::Rules,
-    shard::Build,
     stream::StreamKey,
     writes::Writes,
 };
+
+pub(crate) use self::speed::HandlerSpeed;
 
 const SLOW_HANDLERS: Trouble = Trouble::condition(
     "slow_handlers",
     "check this machine's processor; if all nodes say so, raise the handlers' budgets",
 );
 
+/// Shards may use its public parts. The rest they can only read, since it changes through [`Owner`].
 pub(crate) struct Host {
-    pub id: NodeId,
+    id: NodeId,
     pub net: Net,
-    pub rules: Arc<Rules>,
-    pub program: Arc<dyn Program>,
+    rules: Arc<Rules>,
+    program: Arc<dyn Program>,
     pub jobs: VecDeque<Job>,
     pub writes: Writes,
-    pub disk: DiskWatch,
+    disk: DiskWatch,
     pub room: Room,
     pub pacer: Pacer,
-    pub register: Register,
-    pub boot: Option<Boot>,
+    register: Register,
+    boot: Option<Boot>,
     pub counters: Counters,
     pub observer: Observer,
-    pub permits: Permits,
+    permits: Permits,
     pub handlers: HandlerSpeed,
-    pub resigned: bool,
+    resigned: bool,
     /// Of the nodes, only to tell clients.
-    pub addresses: Vec<SocketAddr>,
+    addresses: Vec<SocketAddr>,
 }
 
 /// What a leader may use of its node. It cannot reach the disk, nor change who may do what.
@@ -79,6 +84,30 @@ impl Services<'_> {
 }
 
 impl Host {
+    pub(crate) fn id(&self) -> NodeId {
+        self.id
+    }
+
+    pub(crate) fn rules(&self) -> &Arc<Rules> {
+        &self.rules
+    }
+
+    pub(crate) fn program(&self) -> &Arc<dyn Program> {
+        &self.program
+    }
+
+    pub(crate) fn permits(&self) -> &Permits {
+        &self.permits
+    }
+
+    pub(crate) fn boot(&self) -> Option<Boot> {
+        self.boot
+    }
+
+    pub(crate) fn disk(&self) -> &DiskWatch {
+        &self.disk
+    }
+
     #[inline]
     pub(crate) fn services(&mut self) -> Services<'_> {
         let Self { net, jobs, counters, observer, handlers, rules, program, permits, room, .. } = self;

@@ -1,7 +1,7 @@
 //! Tells the operator which links' clocks disagree.
 
-use super::Trouble;
-use crate::{Peer, host::Host};
+use super::Host;
+use crate::{Peer, observe::Trouble};
 
 const CLOCKS_APART: Trouble = Trouble::condition(
     "clocks_apart",
@@ -9,7 +9,7 @@ const CLOCKS_APART: Trouble = Trouble::condition(
 );
 
 impl Host {
-    pub(super) fn report_clocks(&mut self) {
+    pub(crate) fn report_clocks(&mut self) {
         let peers = self.net.clocks_apart();
         if peers.is_empty() {
             return;

@@ -1,9 +1,13 @@
 //! A transfer's work on whole snapshots, which is too long for the node's own thread.
 
-use super::{Edition, assembly::Assembly, blocks};
+pub(crate) mod assembly;
+pub(crate) mod blocks;
+
+use self::assembly::Assembly;
 use crate::{
     Rope,
     state::{State, Unreadable},
+    wire::Edition,
 };
 
 pub(crate) enum Chore {

@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::net::frame::Run;
+use super::Run;
 
 /// Clients, which are never restored, have the default. So has what was stored before there were epochs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

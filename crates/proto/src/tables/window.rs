@@ -12,8 +12,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    DirectMap, Numbered,
     chunks::Chunks,
+    direct::{DirectMap, Numbered},
     journal::{Journal, Journaled, counted, shrink_queue},
 };
 use crate::cache::Prefetch;
@@ -163,13 +163,13 @@ impl<K: Numbered, T: Clone> Windows<K, T> {
     }
 
     #[inline]
-    pub(super) fn edit(&mut self, index: u64, key: K) -> Editor<'_, K, T> {
+    pub(crate) fn edit(&mut self, index: u64, key: K) -> Editor<'_, K, T> {
         let Self { windows, journal, displaced } = self;
         Editor { window: windows.get_or_insert_with(key, Window::default), journal, displaced, index, key }
     }
 
     /// An absent window is the same as an empty one that starts at zero.
-    pub(super) fn remove(&mut self, index: u64, key: K) {
+    pub(crate) fn remove(&mut self, index: u64, key: K) {
         let mut editor = self.edit(index, key);
         editor.drop_aside(0..u64::MAX, |_, _| true);
         editor.pop_while(|_, _| true);
@@ -177,13 +177,13 @@ impl<K: Numbered, T: Clone> Windows<K, T> {
         self.windows.remove(&key);
     }
 
-    pub(super) fn all_aside(&self) -> FxHashMap<K, &BTreeMap<u64, T>> {
+    pub(crate) fn all_aside(&self) -> FxHashMap<K, &BTreeMap<u64, T>> {
         let some = self.windows.iter().filter(|(_, window)| !window.aside.is_empty());
         some.map(|(&key, window)| (key, &window.aside)).collect()
     }
 
     /// For a snapshot that is being read.
-    pub(super) fn restore_aside(&mut self, all: FxHashMap<K, BTreeMap<u64, T>>) {
+    pub(crate) fn restore_aside(&mut self, all: FxHashMap<K, BTreeMap<u64, T>>) {
         all.into_iter()
             .for_each(|(key, aside)| self.windows.get_or_insert_with(key, Window::default).aside = aside);
     }
@@ -232,7 +232,7 @@ impl<K: Numbered, T: Clone + Prefetch> Journaled for Windows<K, T> {
     }
 }
 
-pub(super) struct Editor<'a, K, T> {
+pub(crate) struct Editor<'a, K, T> {
     window: &'a mut Window<T>,
     journal: &'a mut Journal<(K, Change)>,
     displaced: &'a mut VecDeque<T>,
@@ -250,7 +250,7 @@ impl<K, T> std::ops::Deref for Editor<'_, K, T> {
 impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
     /// Gives the new item's number.
     #[inline]
-    pub(super) fn push(&mut self, item: T) -> u64 {
+    pub(crate) fn push(&mut self, item: T) -> u64 {
         if self.window.pushed.0 != self.index {
             self.window.pushed = (self.index, self.window.end());
         }
@@ -260,7 +260,7 @@ impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
     }
 
     /// Replaces the items in this range, but for those that `new` leaves alone.
-    pub(super) fn replace(&mut self, range: Range<u64>, mut new: impl FnMut(u64, &T) -> Option<T>) {
+    pub(crate) fn replace(&mut self, range: Range<u64>, mut new: impl FnMut(u64, &T) -> Option<T>) {
         let Self { window, journal, displaced, index, key } = self;
         // Undoing an item's own entry removes it, whatever it has become.
         let older = if window.pushed.0 == *index { window.pushed.1 } else { u64::MAX };
@@ -282,7 +282,7 @@ impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
         }
     }
 
-    pub(super) fn pop_while(&mut self, done: impl Fn(u64, &T) -> bool) {
+    pub(crate) fn pop_while(&mut self, done: impl Fn(u64, &T) -> bool) {
         let (base, keeps) = (self.window.base, self.journal.needs(self.index));
         let Window { base: next, items, .. } = self.window;
         let wanted = |item: &T| {
@@ -301,7 +301,7 @@ impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
     }
 
     /// Moves the window up to `base`, and sets aside what it passes that is still `needed`.
-    pub(super) fn move_to(&mut self, base: u64, needed: impl Fn(u64, &T) -> bool) {
+    pub(crate) fn move_to(&mut self, base: u64, needed: impl Fn(u64, &T) -> bool) {
         let passed = self.window.range(self.window.base..base).filter(|(seq, item)| needed(*seq, item));
         let passed: Vec<_> = passed.map(|(seq, item)| (seq, item.clone())).collect();
         self.pop_while(|seq, _| seq < base);
@@ -314,7 +314,7 @@ impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
         }
     }
 
-    pub(super) fn drop_aside(&mut self, range: Range<u64>, done: impl Fn(u64, &T) -> bool) {
+    pub(crate) fn drop_aside(&mut self, range: Range<u64>, done: impl Fn(u64, &T) -> bool) {
         if self.window.aside.is_empty() {
             return;
         }
@@ -328,7 +328,7 @@ impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
     }
 
     /// Renumbers an empty window.
-    pub(super) fn rebase(&mut self, base: u64) {
+    pub(crate) fn rebase(&mut self, base: u64) {
         assert!(self.window.items.is_empty());
         let old = std::mem::replace(&mut self.window.base, base);
         self.note(Change::Rebased(old));

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::{Freshness, Inquiry, NoReply, Reply, Response, Topic};
 use crate::{
     Instant, Lane, NodeId, Peer, ShardId, Span,
+    inquiry::{Freshness, Inquiry, NoReply, Reply, Response, Topic},
     net::{Net, frame::Frame},
     operations::Operation,
-    stream::Party,
+    wire::Party,
 };
 
 /// Their answers must fit the socket's buffer together.

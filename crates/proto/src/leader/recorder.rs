@@ -10,20 +10,21 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use super::{Contents, Ending, Happened, Ring, Source};
+use super::LogWriter;
 use crate::{
     ActorId, Address, Blob, ClientId, EndpointId, FIRST_SPAWNED_SLOT, Instant, Kind, Part, Priority, Reason,
-    Span,
-    brake::{DEFAULT_STOP_SENDER, GO_SAFE, Line},
-    codec,
+    Span, codec,
+    history::{Contents, Ending, Happened, Ring, Source},
     host::Services,
     job::Cause,
-    leader::LogWriter,
     name_hash,
     rules::{Rules, Ties},
     sets::as_written,
     state::{Latching, Note, Op, State, Told},
-    stream::{Message, MessageId, Party, Status},
+    wire::{
+        Message, MessageId, Party, Status,
+        line::{DEFAULT_STOP_SENDER, GO_SAFE, Line},
+    },
 };
 
 const PAYLOAD_BYTES_MAX: usize = 256;

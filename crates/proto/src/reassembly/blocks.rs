@@ -31,7 +31,7 @@ fn name_of(block: &[u8]) -> Name {
     name
 }
 
-pub(super) fn index(snapshot: &Rope) -> Vec<u8> {
+pub(crate) fn index(snapshot: &Rope) -> Vec<u8> {
     let (mut index, mut offset) = (Vec::new(), 0);
     while offset < snapshot.len() {
         // A block that begins later might be cut short by the stretch's end.
@@ -48,7 +48,7 @@ pub(super) fn index(snapshot: &Rope) -> Vec<u8> {
 }
 
 /// Fills in each block of the index that is among the earlier bytes.
-pub(super) fn reuse(assembly: &mut Assembly, index: &[u8], earlier: &[u8]) {
+pub(crate) fn reuse(assembly: &mut Assembly, index: &[u8], earlier: &[u8]) {
     let known: FxHashMap<_, _> = blocks(earlier).map(|block| (name_of(block), block)).collect();
     let (names, mut offset): (&[Name], _) = (index.as_chunks().0, 0);
     for name in names {

@@ -3,7 +3,8 @@
 //! A turn of megabytes is logged in pieces, and until the last of them none of its sends can leave and its actor
 //! can hear no report. A send that cannot outlast that is refused straight after the turn, and never logged.
 
-use crate::{Clock, Instant, Reason, Span, job::Batch, program::Effect};
+use super::Batch;
+use crate::{Clock, Instant, Reason, Span, program::Effect};
 
 /// How long a shard's log takes over large turns, as a batch starts.
 #[derive(Clone, Copy, Debug)]

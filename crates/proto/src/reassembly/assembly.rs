@@ -19,7 +19,7 @@ pub(crate) struct Assembly {
 
 impl Assembly {
     /// `None` if there is no memory for it.
-    pub(super) fn new(total: usize) -> Option<Self> {
+    pub(crate) fn new(total: usize) -> Option<Self> {
         let mut bytes = Vec::new();
         bytes.try_reserve_exact(total).ok()?;
         let unasked = (total > 0).then_some(0..total).into_iter().collect();
@@ -27,7 +27,7 @@ impl Assembly {
     }
 
     /// Takes bytes that need not be fetched. They come in order, and before any request.
-    pub(super) fn reuse(&mut self, offset: usize, known: &[u8]) {
+    pub(crate) fn reuse(&mut self, offset: usize, known: &[u8]) {
         let end = offset + known.len();
         let Some(rest) = self.unasked.pop_back_if(|rest| rest.start <= offset && end <= rest.end) else {
             return;
@@ -37,7 +37,7 @@ impl Assembly {
     }
 
     /// The next request, if `ask` allows one: its ticket and its bytes.
-    pub(super) fn next(
+    pub(crate) fn next(
         &mut self,
         pacer: &mut Pacer,
         ask: impl FnOnce(&mut Pacer) -> Option<(u64, usize)>,
@@ -58,7 +58,7 @@ impl Assembly {
     }
 
     /// Also takes one that had been given up.
-    pub(super) fn handle_chunk(&mut self, offset: usize, chunk: &[u8]) {
+    pub(crate) fn handle_chunk(&mut self, offset: usize, chunk: &[u8]) {
         let (before, end) = (self.asked.len(), offset.saturating_add(chunk.len()));
         if end <= self.total {
             self.asked.retain(|(_, range)| range.start < offset || range.end > end);
@@ -76,16 +76,16 @@ impl Assembly {
     }
 
     /// Up to the first byte that is missing.
-    pub(super) fn whole_part(&self) -> &[u8] {
+    pub(crate) fn whole_part(&self) -> &[u8] {
         let missing = self.asked.iter().map(|(_, range)| range).chain(self.unasked.front());
         &self.bytes[..missing.map(|range| range.start).min().unwrap_or(self.total)]
     }
 
-    pub(super) fn is_whole(&self) -> bool {
+    pub(crate) fn is_whole(&self) -> bool {
         self.asked.is_empty() && self.unasked.is_empty()
     }
 
-    pub(super) fn into_bytes(self) -> Vec<u8> {
+    pub(crate) fn into_bytes(self) -> Vec<u8> {
         self.bytes
     }
 }

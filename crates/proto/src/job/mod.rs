@@ -3,6 +3,10 @@
 //! A job owns copies of all that it needs and changes nothing else, so one that hangs, or whose leader
 //! has been replaced, can simply be forgotten.
 
+pub(crate) mod large_turns;
+mod shedding;
+
+pub(crate) use crate::program::guarded;
 use std::{
     fmt,
     ops::Range,
@@ -13,23 +17,19 @@ use std::{
     },
 };
 
+use self::large_turns::PiecePace;
 use crate::{
     ActorId, ActorType, Address, BYTES_MAX, Blob, Clock, Input, Instant, Kind, LATCH_BYTES_MAX, Lane, Live,
     Part, Position, Priority, Program, Report, ShardId, Snapshot, Span, Term, Timeline, Turn, UpperTime,
     cache::fetch,
-    large_turns::PiecePace,
-    program::Effect,
+    program::{Effect, SlotAllocator},
+    reassembly::{Chore, ChoreDone},
     rules::Fields,
-    send_budget::SendBudget,
-    shard::{Chore, ChoreDone},
-    spawning::SlotAllocator,
     state::{Delta, State},
-    stream::{Inbound, StreamKey},
+    stream::{Inbound, StreamKey, send_budget::SendBudget},
     timer_lists::{TIMERS_AT_ONCE, list_timers},
 };
 
-/// A reason quotes no more of a handler's error than this.
-const ERROR_CHARS_MAX: usize = 120;
 const TURNS_AHEAD: usize = 2;
 /// Most states fit, and then the buffer that they are saved to need not grow.
 const SCRATCH_BYTES: usize = 2 << 10;
@@ -456,16 +456,6 @@ impl BatchActor {
         }
         Ok(())
     }
-}
-
-/// Runs the user's code, and turns a panic into an error.
-pub(crate) fn guarded<T>(run: impl FnOnce() -> Result<T, String>) -> Result<T, Box<str>> {
-    let result = catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
-        let text =
-            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        Err(format!("panicked: {}", text.unwrap_or("with no message")))
-    });
-    result.map_err(|error| error.chars().take(ERROR_CHARS_MAX).collect())
 }
 
 impl fmt::Debug for Job {

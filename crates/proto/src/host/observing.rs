@@ -1,0 +1,86 @@
+//! Tells operators how this node is doing.
+
+use std::fmt::Display;
+
+use super::Host;
+use crate::{
+    Lane, NodeStatus, Peer, Role, ShardStatus, Span,
+    net::frame::Frame,
+    observe::{Answer, Happening, Observation, Question, Trouble},
+};
+
+impl Host {
+    pub(crate) fn observation(&self, shards: &[ShardStatus]) -> Observation {
+        let (observer, now) = (&self.observer, self.net.now());
+        let mut silent: Vec<_> = shards.iter().flat_map(|shard| shard.members).collect();
+        silent.retain(|&node| node != self.id && now - self.net.heard(node) > SILENT_AFTER);
+        silent.sort_unstable();
+        silent.dedup();
+        Observation {
+            started: observer.started,
+            now,
+            failures: observer.failures.counts(),
+            stops: observer.stops.clone(),
+            events: observer.events.latest(),
+            troubles: observer.troubles.reports(now),
+            silent,
+            clock_is_suspect: self.net.clock_is_suspect(),
+            resigned: self.resigned,
+        }
+    }
+
+    pub(crate) fn note(&mut self, what: Happening) {
+        self.observer.events.push(self.net.now(), what);
+    }
+
+    pub(crate) fn report_trouble(&mut self, trouble: Trouble, detail: impl Display) {
+        self.observer.report_trouble(self.net.now(), trouble, detail);
+    }
+
+    /// Call it on each tick. It notes what has changed, and answers one question.
+    pub(crate) fn tend_observers(
+        &mut self,
+        roles: impl Iterator<Item = (crate::ShardId, Role)>,
+        status: impl FnOnce(&Self) -> NodeStatus,
+    ) {
+        let (now, events) = (self.net.now(), &mut self.observer.events);
+        roles.for_each(|(shard, role)| events.watch_recovery(now, shard, role == Role::Recovering));
+        events.watch_clock(now, self.net.contradictions, self.net.clock_is_suspect());
+        self.report_clocks();
+        self.report_slow_handlers();
+        if let Some((fate, reason)) = self.observer.failures.take_failed_stop() {
+            let fate: &str = fate.into();
+            self.report_trouble(STOP_FAILED, format_args!("a safety message was {fate} (reason: {reason})"));
+        }
+
+        let Some((client, question)) = self.observer.questions.pop_front() else { return };
+        let Some(permit) = self.permits.get(&client) else { return };
+        let answer = match question {
+            Question::Status => {
+                let status = status(self);
+                let observation = self.observation(&status.shards);
+                Answer::Status(Box::new((status, observation)))
+            }
+            Question::Failures(filter) => {
+                Answer::Failures(self.observer.failures.latest(now, &filter, permit))
+            }
+            Question::StopFailed(actor) => {
+                let cluster = self.net.cluster.clone();
+                let spec = cluster.shard(actor.shard).and_then(|shard| shard.actors.get(actor.slot as usize));
+                let name = spec.map_or("an actor", |spec| &spec.name);
+                self.report_trouble(
+                    STOP_FAILED,
+                    format_args!("a client says that its safety message to {name} failed"),
+                );
+                Answer::Noted(actor)
+            }
+        };
+        self.net.send(Peer::Client(client), self.net.step.at_once(Lane::Lazy), Frame::Answer(answer));
+    }
+}
+
+/// Idle links are pinged every two seconds.
+pub(crate) const SILENT_AFTER: Span = Span::secs(3);
+
+pub(crate) const STOP_FAILED: Trouble =
+    Trouble::event("stop_failed", "see `explain --priority safety`, and the sender's own reports");

@@ -1,0 +1,100 @@
+//! What only the node may do to its [`Host`]. A shard is lent the host alone.
+
+use std::{
+    collections::VecDeque,
+    net::SocketAddr,
+    ops::{Deref, DerefMut},
+    sync::Arc,
+};
+
+use super::Host;
+use crate::{
+    Boot, Cluster, Counters, Instant, NodeId, Output, Peer, Program,
+    disk_watch::DiskWatch,
+    net::{Net, download::Pacer},
+    observe::Observer,
+    permits::Permits,
+    register::Register,
+    room::Room,
+    rules::Rules,
+    writes::Writes,
+};
+
+pub(crate) struct Owner(Host);
+
+impl Deref for Owner {
+    type Target = Host;
+
+    fn deref(&self) -> &Host {
+        &self.0
+    }
+}
+
+impl DerefMut for Owner {
+    fn deref_mut(&mut self) -> &mut Host {
+        &mut self.0
+    }
+}
+
+impl Owner {
+    pub(crate) fn new(
+        now: Instant,
+        id: NodeId,
+        cluster: Arc<Cluster>,
+        rules: Arc<Rules>,
+        program: Arc<dyn Program>,
+        register: Register,
+    ) -> Self {
+        Self(Host {
+            id,
+            net: Net::new(now, Peer::Node(id), cluster),
+            rules,
+            program,
+            jobs: VecDeque::new(),
+            writes: Writes::default(),
+            disk: DiskWatch::new(now),
+            room: Room::default(),
+            pacer: Pacer::default(),
+            register,
+            boot: None,
+            counters: Counters::default(),
+            observer: Observer::new(now),
+            permits: Permits::default(),
+            handlers: Default::default(),
+            resigned: false,
+            addresses: Vec::new(),
+        })
+    }
+
+    pub(crate) fn permits_mut(&mut self) -> &mut Permits {
+        &mut self.0.permits
+    }
+
+    pub(crate) fn disk_mut(&mut self) -> &mut DiskWatch {
+        &mut self.0.disk
+    }
+
+    pub(crate) fn register_mut(&mut self) -> &mut Register {
+        &mut self.0.register
+    }
+
+    /// Gives the one before.
+    pub(crate) fn set_boot(&mut self, boot: Boot) -> Option<Boot> {
+        self.0.boot.replace(boot)
+    }
+
+    pub(crate) fn list_nodes(&mut self, cluster: Arc<Cluster>, addresses: Vec<SocketAddr>) {
+        (self.0.net.cluster, self.0.addresses) = (cluster, addresses);
+    }
+
+    pub(crate) fn resign(&mut self) {
+        self.0.resigned = true;
+    }
+
+    /// The next write or job.
+    pub(crate) fn poll_work(&mut self) -> Option<Output> {
+        let Host { net, writes, disk, jobs, .. } = &mut self.0;
+        let write = writes.poll(net.now()).inspect(|write| disk.handle_output(net.now(), write));
+        write.or_else(|| jobs.pop_front().map(Output::Job))
+    }
+}

@@ -1,0 +1,143 @@
+//! Reads what an inquiry asks of one actor, from a copy of its shard's state.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+
+use super::history;
+use crate::{
+    ActorId, ActorType, Address, ClientId, Cluster, EndpointId, Moment, Part, Priority, Program, SetId,
+    Shown,
+    history::Source,
+    inquiry::{Inspection, Membership, Pending, TimerView},
+    program::guarded,
+    rules::{Gate, RuleId, RuleView, Rules, Subject, Ties},
+    state::{Standing, State, Timers},
+    stream::{Inbound, Slot},
+};
+
+/// Of timers, and of waiting messages: those that are due first.
+pub(crate) const LISTED_MAX: usize = 100;
+
+pub(crate) const STATE_TEXT_MAX: usize = 16 << 20;
+
+/// The name of each client's key.
+pub(crate) type Names = FxHashMap<ClientId, Arc<str>>;
+
+/// Owns all that it reads, so that it can work on another thread.
+pub(crate) struct Inspector {
+    /// Only what is committed.
+    pub state: State,
+    pub now: Moment,
+    pub program: Arc<dyn Program>,
+    pub rules: Arc<Rules>,
+    pub cluster: Arc<Cluster>,
+    pub names: Names,
+}
+
+impl Inspector {
+    pub(crate) fn inspect(&self, id: ActorId) -> Option<Inspection> {
+        let actor = self.state.actors.get(&id.slot)?;
+        let show = |part: Part| {
+            let load = || self.program.load(id, actor.actor_type, part, &actor.saved[part as usize]);
+            let text = guarded(|| load()?.show())?;
+            if text.len() > STATE_TEXT_MAX { Err("as text it is over 16 MiB".into()) } else { Ok(text) }
+        };
+        let own = (0..).map(EndpointId).zip(&self.cluster.endpoints).filter(|(_, it)| it.actor == Some(id));
+        let gateway = |endpoint| self.state.attached(endpoint).map(|(client, _)| self.key_name(client));
+        let pages = self.state.added.rulebook.pages();
+        let rules = self.rules.concerning(pages, id, actor.actor_type, &self.state);
+        Some(Inspection {
+            parts: [Part::Body, Part::Latch].map(show),
+            saved_bytes: actor.saved.each_ref().map(|saved| saved.len()),
+            stops: history::stops(&self.state.added.history, &*self.program, Some(id.slot)),
+            timers: self.timers(id.slot),
+            waiting: self.waiting(id, actor.actor_type),
+            sets: self.sets(id),
+            endpoints: own.map(|(endpoint, _)| (endpoint, gateway(endpoint))).collect(),
+            rules: rules.map(|rule| rule.view(&*self.program, &self.state.cells, id, self.now)).collect(),
+        })
+    }
+
+    pub(crate) fn shared_rules(&self, actor: ActorId, wanted: &[RuleId]) -> Vec<RuleView> {
+        let known = self.rules.in_book(self.state.added.rulebook.pages());
+        let rules = known.filter(|rule| rule.is_shared() && wanted.contains(&rule.id));
+        rules.map(|rule| rule.view(&*self.program, &self.state.cells, actor, self.now)).collect()
+    }
+
+    pub(crate) fn timers(&self, slot: u32) -> (Vec<TimerView>, usize) {
+        let all = (0..Timers::BUCKETS).flat_map(|at| self.state.timers.bucket(at));
+        let mut own: Vec<_> = all.filter(|(id, _)| id.0 == slot).collect();
+        own.sort_by_key(|(id, timer)| (timer.due, **id));
+        let views = own.iter().take(LISTED_MAX).map(|(_, timer)| TimerView {
+            shown: Shown::of(&*self.program, timer.kind, Some(&timer.payload)),
+            due_in: timer.due - self.now.lower,
+        });
+        (views.collect(), own.len())
+    }
+
+    pub(crate) fn waiting(&self, to: ActorId, actor_type: ActorType) -> (Vec<Pending>, usize) {
+        let mut own = Vec::new();
+        for (stream, inbox) in self.state.inbox.iter() {
+            for (_, slot) in inbox.iter() {
+                if let Slot::Pending { inbound, arrival, .. } = slot
+                    && inbound.message.target == to.slot
+                {
+                    let from = stream.party.address(inbound.message.sender);
+                    own.push(((inbound.message.expires(), *arrival), from, inbound.clone()));
+                }
+            }
+        }
+        own.sort_by_key(|(order, ..)| *order);
+        let first = own.iter().take(LISTED_MAX);
+        (first.map(|(_, from, inbound)| self.pending(*from, to, actor_type, inbound)).collect(), own.len())
+    }
+
+    pub(crate) fn pending(
+        &self,
+        from: Address,
+        to: ActorId,
+        actor_type: ActorType,
+        inbound: &Inbound,
+    ) -> Pending {
+        let (message, priority) = (&inbound.message, inbound.priority);
+        let (kind, payload, sent, deadline) =
+            (message.kind, &*message.payload, message.sent, message.deadline);
+        let subject =
+            Subject { from, to, actor_type, kind, payload, sent, deadline, ties: &self.state, fields: None };
+        let footprint = self.rules.footprint(&*self.program, &subject);
+        Pending {
+            from: match from {
+                Address::Actor(actor) => Source::Actor(actor),
+                Address::Client { client, .. } => Source::Key(self.key_name(client)),
+                Address::Endpoint(endpoint) => Source::Key(format!("endpoint {}", endpoint.0).into()),
+            },
+            shown: Shown::of(&*self.program, kind, Some(payload)),
+            priority,
+            released_in: message.opens().max(self.now.lower) - self.now.lower,
+            expires_in: message.expires() - self.now.upper,
+            held: match self.rules.gate(&self.state.cells, &subject, &footprint, self.now) {
+                Gate::Closed { reason, .. } if priority != Priority::Safety => Some(reason),
+                _ => None,
+            },
+        }
+    }
+
+    pub(crate) fn sets(&self, actor: ActorId) -> Vec<(SetId, Membership)> {
+        let membership = |set, is_founder: bool| match self.state.place(actor.slot, set) {
+            None => is_founder.then_some(Membership::Member),
+            Some(place) if self.state.is_joining(actor.slot, &place) => Some(Membership::Joining),
+            Some(place) if place.wanted => Some(Membership::Member),
+            Some(place) => {
+                matches!(place.standing, Standing::In | Standing::Entering).then_some(Membership::Leaving)
+            }
+        };
+        let sets = self.cluster.changing_sets.iter();
+        sets.filter_map(|(&set, spec)| Some((set, membership(set, spec.is_founder(actor))?))).collect()
+    }
+
+    pub(crate) fn key_name(&self, client: ClientId) -> Box<str> {
+        let name = self.names.get(&client).map(|name| &**name).or_else(|| self.state.key_name(client));
+        name.map_or_else(|| format!("{:x}", client.0).into(), Into::into)
+    }
+}

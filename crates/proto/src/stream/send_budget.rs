@@ -1,0 +1,71 @@
+//! What a shard can still send, for a job to refuse the rest by.
+
+use super::{check_terms, throttle::Refusers};
+use crate::{
+    Address, Priority, Reason, Span,
+    program::Effect,
+    wire::{MESSAGE_OVERHEAD, StreamKey},
+};
+
+/// What a shard could still send when a batch started. Whatever passes is judged again as it is logged.
+#[derive(Debug)]
+pub(crate) struct SendBudget {
+    /// The least urgent priority that there is processor time for.
+    pub affordable: Priority,
+    /// While the link is short or loses much, how many more bytes of control, normal and bulk messages it takes.
+    pub bytes: Option<[usize; 3]>,
+    /// And how much time a message needs to get out. Its payload would otherwise be logged only to be refused.
+    pub shortest: Option<Span>,
+    /// How many more messages each throttled stream takes for the actors that are refusing.
+    pub streams: Vec<(StreamKey, u64, Refusers)>,
+    pub retry_after: Span,
+    pub shards: u32,
+}
+
+impl SendBudget {
+    /// `tried` has the full streams that this actor has had its one try at. A modest sender may pass there.
+    pub(crate) fn refuses(&mut self, effect: &Effect, tried: &mut Vec<StreamKey>) -> bool {
+        let Effect::Send { letter, terms, .. } = effect else { return false };
+        let Address::Actor(to) = letter.to else { return false };
+        let checked = check_terms(letter, terms, Span::ZERO);
+        // A sender that has fallen behind sends much that is overdue already.
+        let is_sound = matches!(checked, Ok(()) | Err(Reason::DeadlineTooShort { .. }));
+        if to.shard.0 >= self.shards || !is_sound {
+            return false;
+        } else if terms.priority > self.affordable {
+            return true;
+        } else if terms.priority == Priority::Safety {
+            return false;
+        } else if self
+            .shortest
+            .is_some_and(|it| terms.backdate > Span::ZERO && terms.deadline - terms.backdate < it)
+        {
+            return true;
+        } else if checked.is_err() {
+            return false;
+        }
+        if let Some(bytes) = &mut self.bytes {
+            if bytes[terms.priority as usize - 1] == 0 {
+                return true;
+            }
+            // No lower priority takes what a higher one has left.
+            for left in &mut bytes[terms.priority.min(Priority::Normal) as usize - 1..] {
+                *left = left.saturating_sub(letter.payload.len() + MESSAGE_OVERHEAD);
+            }
+        }
+        let stream = StreamKey::to_actor(to, letter, terms);
+        let Some((_, room, _)) = self.streams.iter_mut().find(|it| it.0 == stream && it.2.include(to.slot))
+        else {
+            return false;
+        };
+        if *room > 0 {
+            *room -= 1;
+            return false;
+        }
+        let has_tried = tried.contains(&stream);
+        if !has_tried {
+            tried.push(stream);
+        }
+        has_tried
+    }
+}

@@ -1,0 +1,46 @@
+//! The times on which two processes must agree, and those that follow from the [`Settings`]. A wait that only its own
+//! component depends on stands beside that component.
+
+use crate::{Settings, Span};
+
+/// How long after its deadline a stop's command may still be on its way. For this long replicas press a gateway to go
+/// safe, and the gateway waits for that before it asks for the default stop.
+pub(crate) const COMMAND_GRACE: Span = Span::millis(50);
+
+/// The furthest that a deadline may lie ahead.
+pub const HORIZON: Span = Span::secs(24 * 3600);
+
+/// A message with a longer deadline goes on a track of its own, so that it does not hold back the floor.
+pub(crate) const SHORT_DEADLINE_MAX: Span = Span::secs(10);
+
+/// Once on its way, a command expires within this time. It bounds what a replaced gateway can still be handed.
+pub const COMMAND_LIFE_MAX: Span = Span::secs(10);
+
+/// A trip that is surely older is ignored, so that it need not be remembered for ever.
+pub(crate) const TRIP_AGE_MAX: Span = Span::secs(10);
+
+/// Of the stop that a gateway asks for when a trip has had no command.
+pub(crate) const DEFAULT_STOP_DEADLINE: Span = Span::secs(1);
+
+/// How long a client may rely on a roll, on its own clock.
+pub(crate) const LEASE: Span = Span::secs(1);
+
+/// An idle leader is heard this often, so its followers wait longer for it.
+pub(crate) const IDLE_HEARTBEAT: Span = Span::millis(50);
+
+impl Settings {
+    /// When a sender that was refused as overloaded should try again.
+    pub(crate) fn retry_after(&self) -> Span {
+        self.tick * 2
+    }
+
+    /// How long after the deadline a sender asks for an outcome that has not come.
+    pub(crate) fn ask_after(&self) -> Span {
+        self.report_bound * 3 / 10
+    }
+
+    /// How long after the deadline it reports `Unconfirmed`. The rest of the bound is for logging that.
+    pub(crate) fn give_up_after(&self) -> Span {
+        self.report_bound * 6 / 10
+    }
+}

@@ -1,0 +1,103 @@
+//! What replicas and gateways say to each other.
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    MessageId, Run, Stamp,
+    line::{Epoch, Stop},
+};
+use crate::{Address, Blob, ClientId, EndpointId, Kind, LowerTime, Moment, ShardId, Term, Ticket, UpperTime};
+
+/// A word between one shard and one gateway. Its times are on the timeline of its stamp.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Addressed<Word> {
+    pub shard: ShardId,
+    pub client: ClientId,
+    pub endpoint: EndpointId,
+    pub stamp: Stamp,
+    /// To a gateway: this has been sent before. From one: it has lately needed such a repeat.
+    pub is_repeat: bool,
+    pub word: Word,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum FromGateway {
+    /// It names the epoch that it was told of. So only a gateway that can hear, and still wants to, displaces another.
+    /// `attempt` counts this client's attachments.
+    Attach { attempt: u32, replaces: Option<Epoch> },
+    /// Keeps the path open, and asks whether it still counts.
+    Here { epoch: Epoch },
+    /// It hands over nothing more. With `clean`, no trip was open.
+    Leave { epoch: Epoch, clean: bool },
+    /// These trips have been handed over.
+    Tripped { ids: Vec<MessageId>, epoch: Option<Epoch> },
+    /// It has a line's commands up to this number, and these are their outcomes so far.
+    Received { slot: u32, epoch: Epoch, number: u64, outcomes: Vec<Run> },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ToGateway {
+    /// The epoch that an attachment must name.
+    Occupied {
+        epoch: Epoch,
+    },
+    Attached {
+        attempt: u32,
+        welcome: Welcome,
+    },
+    /// The answer to [`FromGateway::Here`].
+    Heard,
+    /// This epoch is over. With none, the key does not allow it.
+    Detached {
+        epoch: Option<Epoch>,
+    },
+    Trips(Vec<TripWord>),
+    Commands(Commands),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Welcome {
+    pub epoch: Epoch,
+    /// By then all that was sent to earlier gateways has expired.
+    pub clear_at: LowerTime,
+    /// The latest safety command, and the slot of the actor that sent it.
+    pub latest: Option<(u32, Kind, Blob)>,
+    /// The stops that its predecessor may have been handed, and owed. Each with its actor's slot.
+    pub owed: Vec<(u32, Kind)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct TripWord {
+    pub id: MessageId,
+    pub slot: u32,
+    pub kind: Kind,
+    pub from: Address,
+    pub ticket: Ticket,
+    pub sent: Moment,
+    pub expires: UpperTime,
+}
+
+/// Consecutive safety commands of one line. Any before them that the gateway lacks have expired.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Commands {
+    pub slot: u32,
+    pub epoch: Epoch,
+    /// They are only synced by one replica in this term. A second replica's word makes them committed.
+    pub vouched: Option<Term>,
+    /// The shard needs no outcome below this number.
+    pub floor: u64,
+    pub first: u64,
+    pub commands: Vec<CommandWord>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct CommandWord {
+    pub kind: Kind,
+    pub payload: Blob,
+    pub expires: UpperTime,
+    /// When its turn ended.
+    pub ended: Moment,
+    pub stop: Option<Stop>,
+    /// Those before it were for earlier gateways.
+    pub opens_epoch: bool,
+}

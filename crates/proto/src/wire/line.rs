@@ -1,0 +1,72 @@
+//! The numbers and marks that order commands to equipment. [`brake`](crate::brake) says how.
+
+use serde::{Deserialize, Serialize};
+
+use super::MessageId;
+use crate::{Blob, EndpointId, Kind, Span, name_hash};
+
+/// Stands for a safety command that its turn did not send, or could not.
+pub(crate) const GO_SAFE: Kind = Kind(name_hash("tidegate/go-safe"));
+
+/// A gateway's request for a default stop. Its payload is the endpoint and the stop's kind.
+pub(crate) const DEFAULT_STOP: Kind = Kind(name_hash("tidegate/default-stop"));
+
+/// A default stop's machine has braked already. One late stop brings one from each of its machines, so they wait this
+/// long for a repeat or a takeover, or they would keep a slow cluster slow.
+pub(crate) const DEFAULT_STOP_PATIENCE: Span = Span::millis(100);
+
+/// Default stops have a sender of their own, so that they wait behind nothing. To rules it is nobody.
+pub(crate) const DEFAULT_STOP_SENDER: u32 = u32::MAX >> 1;
+
+/// An ordinary command. Its payload starts with a [`Mark`] and the true kind.
+pub(crate) const MARKED: Kind = Kind(name_hash("tidegate/command"));
+
+/// What a mark adds to a payload, at most.
+pub(crate) const MARK_BYTES_MAX: usize = 32;
+
+/// One actor of a shard and one endpoint. Its safety commands are numbered from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Line {
+    pub endpoint: EndpointId,
+    pub slot: u32,
+}
+
+/// Marks a command of a turn whose message is a declared trip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Stop {
+    /// As the actor's shard names the message. A timer has no name, and was no trip.
+    pub id: Option<MessageId>,
+}
+
+impl Stop {
+    /// Whether the replicas that received the message have passed it on.
+    pub(crate) fn is_tripped(self) -> bool {
+        self.id.is_some_and(|id| id.stream.track.is_safety())
+    }
+}
+
+/// What an ordinary command's turn had seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    pub epoch: Epoch,
+    /// Of its line's last safety command in that epoch, or zero.
+    pub number: u64,
+}
+
+impl Mark {
+    pub(crate) fn put(self, kind: Kind, payload: &[u8]) -> (Kind, Blob) {
+        let mut bytes = Vec::with_capacity(MARK_BYTES_MAX + payload.len());
+        crate::codec::append(&(self, kind), &mut bytes);
+        bytes.extend_from_slice(payload);
+        (MARKED, bytes.into())
+    }
+
+    /// The mark, kind and payload of an ordinary command.
+    pub(crate) fn read(kind: Kind, payload: &[u8]) -> Option<(Self, Kind, &[u8])> {
+        let ((mark, kind), rest) = postcard::take_from_bytes((kind == MARKED).then_some(payload)?).ok()?;
+        Some((mark, kind, rest))
+    }
+}
+
+/// Counts a shard's attachments to one endpoint, from 1.
+pub(crate) type Epoch = u64;
