@@ -4,7 +4,10 @@
 
 One node is offered six cores of bulk. It must hold 50,000 accepted messages, miss none, and land every stop.
 
-## Decisions
+It must also keep its word under any other traffic. The sections below are in the order in which things were learnt, and
+[the last three](#a-plan-for-each-worker) describe what is built.
+
+## First decisions
 
 - **Demand in buckets whose width grows with distance.** A tree over exact deadlines is O(log n), but a few dozen
   buckets in one array are quicker, and rounding down errs on the safe side by at most a sixteenth of the slack.
@@ -120,8 +123,95 @@ workers a long turn is booked as if they could share it, so among short ones tha
 Of 1,000 random workloads that had not been used for any fix, two had a miss and one had needless refusals. They were not traced:
 swarm seeds 2000010459, 2000010572 and 2000010389. Nor were 2000003014 and 2000003211. Seed 2000002908 seems to be the shared long turn.
 
+## A plan for each worker
+
+The six seeds above had one cause. The sums treated several workers, and the threads for long turns, as one faster worker, and no
+order of turns need exist that does what such a sum promises. Each fix added a special case. So each actor now has a *home*, each
+worker has its own plan, and the test in `schedule/plan.rs` is the only one. All six seeds passed at the first run.
+
+In a model of one node, with 400 random workloads each, this design had no miss and fixed shares had one in 278. We left the model in three places:
+
+- **Homes follow the work, not the type.** The model keeps every actor that declares a long turn on the workers for long turns. With
+  one type of planner, its control messages would then wait behind other actors' 200 ms turns, or bar them all. Here an actor moves
+  there only while it has a long turn, and its short turns are *guests* of a short worker while that one is busy.
+- **Only rigid bookings are in the tree.** The rest stay in buckets, and the first 0.5 ms in one sum. The two are combined exactly: for
+  each later bucket, the tree gives the latest start of what follows it. Held messages used to be in the buckets too, where one
+  held for two minutes seemed due up to 2 s early.
+- **A turn costs the longer of its time and its log time,** not their sum, since the log works while the next batch runs. That holds only
+  if a batch is small beside the log's allowance. Our first version let one batch write 1.5 MB, and 3 to 9 of 880 accepted messages missed.
+
+**Bytes.** A handler declares them, with 512 as the default. Programs that declare nothing still need a plan, so the bytes are also learnt. One turn
+can raise the estimate about ninefold, so a handler that is always large is known after four turns, and a rare large turn does not make its kind long.
+
+**Late reports after a large turn** could not be cured by planning. A turn that sends 20 MB takes longer to log than its sends' deadlines, and
+a refusal in its record would log the payload too. So such sends are refused in the job. `large-turn-late-report` went from 50 late reports to none.
+
+**A send's report** is not booked for each send, which would cost a look-up when it leaves and another when it settles. Sends count towards the
+reserve for what is owed. A report that does fall due takes the first place that breaks no promise, as a timer does. Mixed workloads showed that
+timers can use up that reserve, and a 2 µs report then waited 110 ms. So reports also have a 32nd of each worker, out of the eighth that every plan adds.
+
+**Stops cost other messages time.** A stop undoes its actor's turns in the running batch if one began after it. With 6 ms deadlines at 91% of a worker,
+7 accepted messages missed for that. A backlog now leaves room to run one batch again.
+
+**The price.** Instructions for a twentieth of `peak`, simulated for 1 s without link-time optimisation, with other work on the data path in between:
+
+| million instructions, for 20,300 messages | before | after |
+|---|---|---|
+| the test | 20.0 | 14.0 |
+| logging and scheduling what is accepted | 60.5 | 46.5 |
+| filling batches | 77.8 | 68.7 |
+
+## One level of load
+
+Five signals (crowding, level, harm, wariness, saturation) tried to tell a full machine from a noisy one by how late wake-ups were. We tried the mean
+lateness alone, and it cannot be done. A tenth of `peak`, simulated, needs 1.5 cores:
+
+| refuse while the mean wait is over | two cores: bulk carried | one core: 50 ms control on time |
+|---|---|---|
+| 0.5 ms | 29%, with a third of the cores idle | 99.4% |
+| 1 ms | 95% | 98.1% |
+| 1.5 ms | not run | 91.1% |
+| the old signals | 100% | 97.1% |
+
+So the node asks the kernel for the idle time of its cores, but only while its wake-ups are late. With that, two cores carry 99.6% of bulk, and one keeps 99.0% of control.
+The spare that it aims for grows with the root of the number of cores, as the room that a queue needs does. A quarter of `peak` needs about 3.9 cores, and on three:
+
+| | control, 50 ms | normal | bulk |
+|---|---|---|---|
+| spare of 0.1 √cores | 99.23% | 99% | 10% |
+| 0.2 | 99.38% | 96% | 7% |
+| **0.3** | 99.85% | 95% | 1% |
+| 0.45 | 99.84% | 19% | 0% |
+| 0.3, with late control sent promptly | 99.88% | 69% | 2% |
+| 0.3, batching only once normal is refused | 99.67% | 62% | 3% |
+
+Every stop and lift was on time in all six. On two cores every stop was too, but only 92% of that control. All bulk and normal traffic was refused there,
+and control with the nodes' ticks still filled both cores. No policy of refusal can mend that. We had expected shedding to free more: most of the cost is in wake-ups, which it leaves.
+
+## What each mechanism was worth
+
+One run each. "Real" is 20 processes on a machine that others kept full, so only large differences mean anything.
+
+| deleted | by itself it was worth |
+|---|---|
+| pacing of piled-up bulk, at 60,000 a second | nothing at `overload`. At ten times that flood, a fifth to a quarter more of it was delivered, simulated and real, and stops were the same |
+| pausing that intake when a batch came back | nothing that we could measure, in either |
+| refusing control with little time under strain | harm: on one core it refused 977 of 47,938, and it refused lifts' commands |
+| the 3% draw, 82/74/62%, the tempo's second memory and its 62% for equipment | not measured apart. No test or seed needed them once the plans were exact. `overload` holds 52,500 messages, down from 61,400 |
+| a batch's share of the actors, and each actor's own plan | replaced by homes |
+
+| kept | without it |
+|---|---|
+| admitting one batch's worth in a step | real `plain` at 400,000 a second delivered a quarter less, and sent 28% more bytes |
+| a sender leaves a sixteenth of its backlog free | a modest sender beside a greedy one got 85 of 100. We had deleted the old modest share, and this is its simpler heir |
+| stretching plans by the time lost | a shard with half a core misses what it accepts. Lost time counts three times: at twice, with a longer memory, real `plain` beside other work missed five times as many as the old code. At three times it still missed more, and none in two quiet runs |
+| guests, the way back, bars, pressure, shares that follow demand, the guard on long turns, resting a patient burst | each has a planted fault in `crates/sim/mutants.toml`, and a test that finds it |
+| quotas of outcomes | they bound a broken client's memory, and are no tuning |
+
 ## Still there
 
 - The p99.9 of stops is 3 to 5 ms above that of `two-zones`. The slowest stops seem to be those that meet a takeover.
-- About one message with 50 ms in 10,000 is refused as too late, flood or no flood. That is the rate at which packets are lost.
+- A held message that is waitlisted is planned from its release, with no allowance for waking. No seed has shown it to delay an accepted one.
+- Near its limit on a crowded machine, `plain` has more accepted messages miss than it had: 5,900 of 1.2 million in one run, against 200 to 1,600 in five. Runs vary too much there to find why.
+- A large turn that declares nothing is over its budget, and its own sender's next messages can miss until its size is learnt.
 - Memory rises for about 12 s after the backlog is full, to 220 to 340 MB, and then stays. The cause was not traced.

@@ -101,10 +101,14 @@ impl Load {
         if self.workers > 1 || self.timer_us() > SHORT_US_MAX || !self.flows.iter().all(is_plain) {
             return None;
         }
+        // A sender also calls it overload when its messages keep coming too late, which is no want of a worker.
+        let has_time = |it: &Flow| it.window_ms >= WINDOW_MS_MIN;
         let (mut refusals, mut turns) = (<[Vec<Nanos>; 3]>::default(), Vec::new());
         for record in records.iter().filter_map(Packed::unpack) {
             match record.event {
-                Event::Report { message, outcome: Outcome::Refused(Why::Overloaded), .. } => {
+                Event::Report { message, outcome: Outcome::Refused(Why::Overloaded), .. }
+                    if self.flows.get(message.traffic()).is_some_and(has_time) =>
+                {
                     refusals
                         .iter_mut()
                         .skip(self.flows.get(message.traffic())?.priority + 1)

@@ -23,6 +23,8 @@ const RATE_MAX: i64 = 4_000;
 /// These keep a seed cheap.
 const BYTES_PER_S_MAX: i64 = 6 << 20;
 const GROUPS_PER_S_MAX: i64 = 500;
+/// An actor hears nothing during its own turn, so one that outlasted the bound on reports would make its own late.
+const TIMER_US_MAX: i64 = 40_000;
 /// A flood is not refused before its first messages have been, so the first second is not judged for refusals.
 const HEAD: &str = "warmup = \"1s\"\nduration = \"1500ms\"\n";
 
@@ -77,7 +79,7 @@ impl Flow {
 
     fn vary(&mut self, rng: &mut Rng, to: &'static str, targets: u32) {
         match rng.u32(..10) {
-            0 | 1 => (self.from, self.timer_us) = (to, between(rng, 1, self.work_us * 2)),
+            0 | 1 => (self.from, self.timer_us) = (to, between(rng, 1, (self.work_us * 2).min(TIMER_US_MAX))),
             2 | 3 => {
                 let members = between(rng, 2, 8).min(targets.into());
                 self.group = Some((["group", "sequence"][rng.usize(..2)], members));
