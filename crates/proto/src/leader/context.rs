@@ -1,5 +1,5 @@
-//! What a leader lends a component for one call. None of it is another component's state: one that needs that is
-//! given it by name.
+//! What a leader lends a component for one call: the log, the node's services, and where to note what happened. One
+//! that needs another component is given that by name.
 
 use super::{
     LogWriter,

@@ -1,4 +1,4 @@
-//! A new leader puts its predecessor's backlog on its own agenda, a slice at a time.
+//! A new leader puts its predecessor's backlog on its own schedule, a slice at a time.
 //!
 //! Fifty thousand messages take tens of milliseconds, and the stop that caused the takeover cannot wait for
 //! that. Order only binds messages from one sender, so a stop needs its party's backlog only if its own
@@ -33,7 +33,7 @@ const DONE_PER_SLOT: usize = 64;
 
 type Streams = Vec<(StreamKey, Range<u64>)>;
 
-/// What one party has in the inbox and not yet on the agenda.
+/// What one party has in the inbox and not yet on the schedule.
 #[derive(Debug, Default)]
 struct Unresumed {
     streams: Streams,

@@ -1,6 +1,6 @@
 //! Messages that were waiting when the shard lost the time, until their senders have said how old they are.
 //!
-//! Such a message looks expired. Its sender may have run on, so it is kept off the agenda and the sender is asked.
+//! Such a message looks expired. Its sender may have run on, so it is kept off the schedule and the sender is asked.
 //! An answer is logged as a new time of sending. A message that gets none is missed, with the time lost.
 //!
 //! # Why it is safe
