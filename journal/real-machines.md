@@ -121,3 +121,43 @@ Ten four-core machines with data on a loop device, and `peak` at a fifth of its 
 | 1bcd75a | 98.1%, 47.3%, 56.4% | 3 missed acceptances; 20 late reports; none |
 
 Each pair gained, but only the first is near the target. From the fourth run on, both versions also lost a tenth of their other traffic, so the machines had probably become slower.
+
+## Late confirmations with gateways, hop by hop
+
+Forty two-core machines ran a fifth of `peak-equipment`, with data on a loop device. A scratch build wrote down each safety frame,
+each stop's sync, and each cycle over 3 ms. One run has 684 stops, so a share of late ones says little, and the stages say more.
+
+| stage, ms | any shard: p50, p99 | a stop's slowest shard: p50, p99 |
+|---|---|---|
+| to the leader's thread | 1.2, 4.9 | 1.7, 7.0 |
+| from there until its entry is sent | 0.9, 3.5 | 1.3, 7.2 |
+| to a follower's thread | 1.4, 3.7 | 1.8, 5.6 |
+| that follower's sync | 1.4, 5.8 | 2.2, 8.3 |
+| back to the sender | 1.1, 4.1 | 1.4, 4.5 |
+
+Of the first ten late stops, five had the same story. The leader's thread was kept from its core for 5 to 8 ms, a follower bid at 6 to 10 ms,
+and the old leader's entry came a millisecond after the vote. The takeover ended an attempt that would have landed at about 14 ms, and itself landed at 20 to 23.
+A third of all watches also forwarded the stop, and each forward drew the entry again.
+
+| change | by itself |
+|---|---|
+| A follower measures how long its leader's entry takes, and waits for the mean and six deviations, up to 45% of the deadline. The old estimate saw only the network, and this wait is mostly the leader's queue for a core. | With the next two: forwards 4,819 to 2,102 and 2,224, votes 241 to 118 and 117. |
+| The second follower's trips leave behind the entries of the shard that its node leads. The first's still leave before any handler runs, so a handler that ends the process cannot keep a trip back. | No gain that we could see: that stage stayed at 0.9 ms. |
+| A leader does not send an entry again that is younger than a round trip. | Not measured apart. |
+| A gateway calls its link lossy only if the first copy never comes. A repeat through another replica can overtake it, and a minute of repeats every 3 ms followed. | One run had 29,432 repeats before, but another 4,280; after, 5,538 and 4,347. |
+
+Late stops did not fall: 10 and 4 before, 8 and 9 after. We had expected a third fewer. With takeovers out of the way, the same stops were late for the
+cause behind them, cycles of 5 to 14 ms on a thread that was not raised. So one run changed the priorities every 1.7 s, on the same hosts, for 150 s:
+
+| the node's I/O thread | gateways' threads | stops | over 15 ms | over 20 ms | p99 until the entry is sent, ms |
+|---|---|---|---|---|---|
+| ordinary | real time | 566 | 31 | 5 | 3.7 |
+| nice -15 | real time | 551 | 35 | 3 | 3.4 |
+| nice -15 | ordinary | 542 | 25 | 0 | 3.5 |
+| **real time for a stop** | real time | 555 | 15 | 2 | 1.8 |
+| real time for a stop | ordinary | 566 | 14 | 3 | 1.7 |
+
+The thread that syncs was raised in none. So a node that has its host to itself raises its I/O thread on such a disk after all, and only nodes that share a host do not.
+That whole run braked 99.90% and confirmed 99.48%, where the probe had 99.68% and 99.75%.
+
+The drill did not measure stalls of the network, so it called every miss that one caused a broken admission. Hosts now send each other pulses.

@@ -53,7 +53,7 @@ One `ppoll` a cycle. The set of sockets changes from cycle to cycle, since the l
 
 ## Injected delay
 
-Holding a datagram at its sender costs a timer wake-up each. Stamping it with a due time changes the wire format, and fails between hosts. So the receiver holds it, counting from the kernel's time of arrival. On the lazy lane that is free. An urgent datagram wakes its receiver twice, on arrival and when due, so a drill overstates what stops cost.
+Holding a datagram at its sender costs a timer wake-up each. Stamping it with a due time changes the wire format, and fails between hosts. So the receiver holds it, counting from the kernel's time of arrival. On the lazy lane that is free. An urgent datagram wakes its receiver twice, on arrival and when due, so a drill overstated what stops cost. Urgent lanes are [now delayed at the sender](wake-ups-and-profiles.md#what-gateways-cost).
 
 ## Real-time priority, read against sched(7)
 

@@ -95,3 +95,49 @@ gain from laying out code, this suggests that a cold node waits for instructions
   oversleeps would then wake its standby for nothing, just when the machine is full.
 - **Passing on a datagram that is due already**, instead of copying it into the drill's queue, about 1%. Jitter would
   then no longer reorder lazy packets, and the drill would test less.
+
+## What gateways cost
+
+A tenth of `peak-equipment` took 3.32 cores, of which the gateways' processes had 0.50. Side by side, these took it to 3.04, and the gateways to 0.32.
+On the quiet 32-core machine the gateways went from 4.8 cores to 3.3, and idle from 0.95 to 0.71. They were not measured apart.
+
+| change | why |
+|---|---|
+| A gateway answers a trip and its command on the lazy lane. The replica reads all its answers at one timer, 2.5 ms later. | Each answer had woken the node and its watcher. A stop reaches a gateway three times over, so nothing waits for an answer. One to a repeat, or on a link that loses, is still urgent. |
+| A gateway pings once a second, and asks for an answer only from a replica that has been quiet. | It had sent six datagrams a second and drawn three. |
+| The drill delays urgent packets at their sender, and lets a burst share one wake-up, up to 250 µs late. | This is the drill's own cost, and no gain for users. At the receiver each packet woke it twice. Cycles fell by a quarter. |
+
+Without the timer, answers waited for the tick, and a sender heard of the brake after up to 10 ms instead of 5. Two tests said so, and the timer costs one wake-up a stop.
+
+### Gateways kept the nodes from starting
+
+On a busy host the full drill sometimes ended with "the cluster did not become ready". Confined to six cores, a quarter of it always did, and 87% of the samples
+were the gateways'. One that was not attached, or had a trip open, ticked 100 times a second at real-time priority, and 1,260 of them want about ten cores.
+The same loop kept a cluster from recovering: a late stop opens 63 trips, and each asked for a default stop every 5 ms at all three replicas. In one run the gateways took 9.2 cores.
+A gateway now wakes only by its timers, and a default stop waits 100 ms for a repeat or a takeover. The quarter then started on six cores.
+
+### What a full peak's datagrams are
+
+Counted in the simulator at 6ea7671, in thousands a second.
+
+| | |
+|---|---|
+| lazy, between a zone's nodes that share no shard | 112 |
+| lazy, between replicas | 70 |
+| lazy, across zones | 83 |
+| trips, commands and their answers | 54 |
+| prompt, between nodes; nearly all for 155 groups a second | 35 |
+| twenty clients' clock samples | 19 |
+| stops, their entries and their receipts | 14 |
+
+### Shedding frees little, and nothing cheap frees more
+
+With all bulk and normal traffic refused, a quarter of the peak took 5.2 cores, and with 77% delivered 5.7. Its profile had the same shape.
+So most of a tick's cost is in running each piece of code once, cold, however few messages pass. These were tried against that, side by side on a tenth:
+
+| tried | cores | |
+|---|---|---|
+| `opt-level = "s"` | 2.81, 2.65 for 2.44, 2.30 | Less code, but more calls. |
+| Ticks every 15 ms, with all traffic batched | 2.62, 2.52 for 2.82, 2.73 | Datagrams fell by only 4%, for a cause that we did not find, and 5% of the 50 ms messages failed. |
+| A `tick` of 14 or 20 ms | 3.67, 4.89 for 2.56 | The 50 ms messages then go unbatched. |
+| The same code addresses in every process | 2.23, 2.05 for 2.43, 2.10 | Nodes on one core share its branch predictors. It would flatter only the drill, and gives up a defence, so it is not done. |
