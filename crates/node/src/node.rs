@@ -107,6 +107,9 @@ impl Starting {
         let set_aside =
             |unread: Unread| Some(Reading { restorer: node.set_aside(unread.outline().shard)?, unread });
         let readings = unread.into_iter().filter_map(set_aside).collect();
+        node.publish_layout(
+            crate::Published::encode(&identity.cluster, &cluster, wire.link.network()).into(),
+        );
         node.list_nodes(cluster, wire.link.network().nodes.clone());
         host::tell_boot(&mut node, &wire.clock);
         Ok((Self { id, node, wire, opening, readings, damaged: Vec::new(), data_dir }, checked))

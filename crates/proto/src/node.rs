@@ -119,6 +119,12 @@ impl Node {
         }
     }
 
+    /// What to give clients that ask for the layout.
+    pub fn publish_layout(&mut self, layout: crate::Blob) {
+        let now = self.host.net.now();
+        self.host.observer.handout.set(now, layout);
+    }
+
     /// The wall clock only dates the history. Until it is told, a node dates by its own.
     pub fn handle_wall_clock(&mut self, now: Instant, since_1970: Span) {
         self.host.observer.set_wall_clock(now, since_1970);
@@ -414,7 +420,7 @@ impl Node {
             Frame::FromGateway(said) => Party::Shard(said.shard),
             Frame::ToGateway(said) => return (**said).clone().send(net),
             &Frame::Where(shard) => return net.send_route(from, shard),
-            Frame::Question(question) => return self.host.observer.take_question(from, (**question).clone()),
+            Frame::Question(question) => return self.host.handle_question(from, (**question).clone()),
             &Frame::Census { known } => return self.host.answer_census(from, known),
             Frame::Introduce { client, name, grant } => {
                 let (now, cluster) = (net.now(), net.cluster.clone());

@@ -90,6 +90,9 @@ pub enum Reason {
     TimeLost,
     #[error("its sender was restored from an older backup than its target; send it again")]
     Restored,
+    /// A reason of a later release, in its words. A peer that may not know a reason is given this one.
+    #[error("{0}")]
+    Other(Box<str>),
 }
 
 impl Reason {

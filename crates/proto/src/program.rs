@@ -58,6 +58,11 @@ pub trait Program: Send + Sync {
         saved: &[u8],
     ) -> Result<Box<dyn Live>, String>;
 
+    /// Tells people one binary from another.
+    fn build(&self) -> &str {
+        ""
+    }
+
     /// What people call a kind.
     fn kind_name(&self, _kind: Kind) -> Option<&str> {
         None

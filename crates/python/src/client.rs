@@ -10,9 +10,7 @@ use std::{
 
 use futures_lite::FutureExt;
 use pyo3::prelude::*;
-use tidegate::{
-    Address, AskError, Attachment, Broadcast, ClientKey, ClusterFile, Group, Json, Signal, plain,
-};
+use tidegate::{Address, AskError, Attachment, Broadcast, Group, Json, Signal, plain};
 
 use crate::{
     encode::encode,
@@ -75,9 +73,7 @@ fn closed() -> PyErr {
 
 #[pyfunction]
 pub(crate) fn connect(cluster: PathBuf, key: PathBuf) -> Wait {
-    let connect = async move {
-        tidegate::Client::connect(&ClusterFile::load(cluster)?.layout, ClientKey::load(&key)?).await
-    };
+    let connect = async move { tidegate::Client::open_async(&cluster, &key).await };
     Wait::new(async {
         let client =
             connect.await.map_err(|why: tidegate::Error| errors::ConnectError::new_err(why.to_string()))?;

@@ -30,6 +30,7 @@ pub struct App {
     defs: FxHashMap<ActorType, Arc<dyn AnyDef>>,
     catalogue: Catalogue,
     resources: Vec<Arc<dyn Any + Send + Sync>>,
+    version: Option<String>,
     starter: Option<(&'static str, &'static str)>,
     /// The first mistake, kept so that building an app can be one expression.
     mistake: Option<AppError>,
@@ -83,6 +84,19 @@ impl App {
         self
     }
 
+    /// Your program's own version, such as `env!("CARGO_PKG_VERSION")`. `status` shows it for each node.
+    pub fn version(self, version: impl Into<String>) -> Self {
+        Self { version: Some(version.into()), ..self }
+    }
+
+    /// With Tidegate's version and the start of the linker's build id, which differs for any change of code.
+    fn build(&self) -> String {
+        let own = self.version.as_ref().map(|version| format!("{version:.40} on ")).unwrap_or_default();
+        let id: String =
+            buildid::build_id().into_iter().flatten().take(4).map(|byte| format!("{byte:02x}")).collect();
+        format!("{own}{} {id}", env!("CARGO_PKG_VERSION")).trim_end().into()
+    }
+
     pub(crate) fn starter_files(&self) -> Option<(&'static str, &'static str)> {
         self.starter
     }
@@ -117,6 +131,7 @@ impl App {
             .iter()
             .for_each(|info| names.entry(info.rust_type).or_default().push(info.kind()));
         Ok(Arc::new(Bound {
+            build: self.build(),
             manifest,
             handlers,
             kinds: self.catalogue.kinds.iter().map(|info| (info.kind(), info.clone())).collect(),
@@ -180,6 +195,7 @@ fn clash(what: &str, first: &str, second: &str) -> String {
 
 /// An app in a cluster, with its types erased.
 struct Bound {
+    build: String,
     manifest: Manifest,
     handlers: FxHashMap<(ActorType, Kind), (HandlerSpec, usize)>,
     kinds: FxHashMap<Kind, KindInfo>,
@@ -189,6 +205,10 @@ struct Bound {
 impl Program for Bound {
     fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    fn build(&self) -> &str {
+        &self.build
     }
 
     fn kind_name(&self, kind: Kind) -> Option<&str> {

@@ -1,5 +1,7 @@
 //! The standard commands, run as processes.
 
+#[path = "commands/deploying.rs"]
+mod deploying;
 #[path = "commands/guarding.rs"]
 mod guarding;
 #[path = "commands/looking_back.rs"]
@@ -26,6 +28,7 @@ use std::{
     time::Instant,
 };
 
+use deploying::*;
 use guarding::*;
 use libtest_mimic::{Arguments, Trial};
 use looking_back::*;
@@ -39,7 +42,7 @@ const AS_BINARY: &str = "TIDEGATE_TEST_AS_BINARY";
 
 fn main() -> ExitCode {
     if let Ok(name) = env::var(AS_BINARY) {
-        let usual = || terminal::app().starter(terminal::ENTRIES, terminal::RULES);
+        let usual = || terminal::app().version("7.1").starter(terminal::ENTRIES, terminal::RULES);
         return tidegate::main(
             guarding::app(&name)
                 .or_else(|| looking_back::app(&name))
@@ -78,6 +81,8 @@ fn main() -> ExitCode {
         reading_needs_the_right_and_bad_input_changes_nothing,
         a_stop_a_withheld_lift_and_a_resume_are_told_after_a_rolling_restart,
         a_follower_that_is_killed_three_times_has_every_event_once_and_in_order,
+        a_service_manager_hears_of_readiness_only_once_the_node_can_serve,
+        nodes_go_by_host_names_and_clients_by_a_few_addresses,
         rules_are_replaced_while_running,
         a_program_is_upgraded_under_load_while_nodes_are_killed,
         a_refused_start_changes_no_file,

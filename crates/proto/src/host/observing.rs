@@ -26,6 +26,16 @@ impl Host {
             silent,
             clock_is_suspect: self.net.clock_is_suspect(),
             resigned: self.resigned,
+            build: self.program.build().into(),
+        }
+    }
+
+    pub(crate) fn handle_question(&mut self, from: Peer, question: Question) {
+        let Question::Layout { offset } = question else {
+            return self.observer.take_question(from, question);
+        };
+        if let Some(part) = self.observer.handout.part(self.net.now(), offset) {
+            self.net.send(from, self.net.step.at_once(Lane::Lazy), Frame::Answer(part));
         }
     }
 
@@ -64,6 +74,7 @@ impl Host {
             Question::Failures(filter) => {
                 Answer::Failures(self.observer.failures.latest(now, &filter, permit))
             }
+            Question::Layout { .. } => return,
             Question::StopFailed(actor) => {
                 let cluster = self.net.cluster.clone();
                 let spec = cluster.shard(actor.shard).and_then(|shard| shard.actors.get(actor.slot as usize));

@@ -2,6 +2,7 @@
 
 mod events;
 mod failures;
+mod handout;
 mod stops;
 mod troubles;
 
@@ -29,6 +30,10 @@ pub enum Question {
     Failures(Filter),
     /// The asker's safety message to this actor failed.
     StopFailed(ActorId),
+    /// From this byte on.
+    Layout {
+        offset: usize,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +42,11 @@ pub enum Answer {
     /// The newest first.
     Failures(Vec<Failure>),
     Noted(ActorId),
+    Layout {
+        offset: usize,
+        total: usize,
+        bytes: crate::Blob,
+    },
 }
 
 /// What has happened at a node since it started.
@@ -54,6 +64,7 @@ pub struct Observation {
     pub silent: Vec<NodeId>,
     pub clock_is_suspect: bool,
     pub resigned: bool,
+    pub build: String,
 }
 
 pub(crate) struct Observer {
@@ -64,6 +75,7 @@ pub(crate) struct Observer {
     pub stops: StopTimes,
     pub events: Events,
     pub troubles: Troubles,
+    pub handout: handout::Handout,
     pub questions: VecDeque<(ClientId, Question)>,
 }
 
@@ -73,6 +85,7 @@ impl Observer {
         Self {
             started,
             wall_ahead: Span::ZERO,
+            handout: Default::default(),
             failures,
             stops,
             events: Events::default(),

@@ -29,7 +29,9 @@ use tidegate_node::{
 use tidegate_proto::{self as proto, Lane};
 
 use self::hub::Hub;
-use crate::{ClusterFile, Command, Directory, Endpoint, Error, Layout, Session, millis, secs};
+use crate::{
+    ClusterFile, Command, Directory, Endpoint, Error, Layout, Session, layout::seeds_in, millis, secs,
+};
 
 /// How long `connect` waits for its first node.
 const FIRST_NODE: Duration = secs(5);
@@ -78,9 +80,20 @@ impl Connection {
 }
 
 impl Client {
-    /// Reads a cluster file and a key file, and [connects](Self::blocking_connect).
-    pub fn open(cluster_file: impl AsRef<Path>, key_file: impl AsRef<Path>) -> Result<Self, Error> {
-        Self::blocking_connect(&ClusterFile::load(cluster_file)?.layout, ClientKey::load(key_file.as_ref())?)
+    /// Reads a key file and [a cluster file or some nodes' addresses](Layout::open), and [connects](Self::blocking_connect).
+    pub fn open(cluster: impl AsRef<Path>, key_file: impl AsRef<Path>) -> Result<Self, Error> {
+        block_on(Self::open_async(cluster.as_ref(), key_file.as_ref()))
+    }
+
+    /// Like [`open`](Self::open), but blocks only to read the files and look host names up.
+    pub async fn open_async(cluster: &Path, key_file: &Path) -> Result<Self, Error> {
+        // A missing cluster file says more than the missing key beside it.
+        let file = seeds_in(cluster).is_none().then(|| ClusterFile::load(cluster)).transpose()?;
+        let key = ClientKey::load(key_file)?;
+        match file {
+            Some(file) => Self::connect(&file.layout, key).await,
+            None => Self::connect(&Layout::open(cluster, &key).await?, key).await,
+        }
     }
 
     /// Returns when every node that answers is connected, and fails if none does within five seconds, or all refuse.

@@ -274,6 +274,10 @@ fn open_archive(path: &Path, cursor: &mut Cursor) -> miette::Result<File> {
         if !line.ends_with(b"\n") && (line.starts_with(START) || START.starts_with(&line)) {
             break;
         }
+        if line.ends_with(b"\n") && line.trim_ascii().is_empty() {
+            whole += line.len() as u64;
+            continue;
+        }
         let read = serde_json::from_slice(&line).ok().filter(|_| line.ends_with(b"\n"));
         let passed = read.and_then(|Line { id }| cursor.pass(id).ok());
         ensure!(passed.is_some(), "line {number} is not an event that `history` wrote");

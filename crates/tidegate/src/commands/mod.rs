@@ -107,7 +107,7 @@ impl Standard {
 /// The `--cluster` option.
 #[derive(Debug, Args)]
 pub struct ClusterOption {
-    /// The cluster file
+    /// The cluster file. A client may give some nodes instead: tidegate://HOST:PORT,HOST:PORT
     #[arg(short = 'c', long = "cluster", value_name = "FILE", default_value = "cluster.toml", global = true)]
     pub path: PathBuf,
 }
@@ -124,13 +124,17 @@ impl ClusterOption {
 struct Access {
     #[command(flatten)]
     cluster: ClusterOption,
-    /// The client's key [default: operator.key, beside the nodes' key file]
+    /// The client's key [default: operator.key, beside the nodes' key file or in keys/]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
 }
 
 impl Access {
     fn load(&self) -> Result<(Layout, ClientKey), Error> {
+        if crate::layout::seeds_in(&self.cluster.path).is_some() {
+            let key = ClientKey::load(self.key.as_deref().unwrap_or("keys/operator.key".as_ref()))?;
+            return Ok((futures_lite::future::block_on(Layout::open(&self.cluster.path, &key))?, key));
+        }
         let file = self.cluster.load()?;
         let key = self.key.clone().unwrap_or_else(|| file.keys.with_file_name("operator.key"));
         Ok((file.layout, ClientKey::load(&key)?))

@@ -10,6 +10,7 @@ use std::{
 };
 
 use miette::IntoDiagnostic;
+use sd_notify::NotifyState;
 use signal_hook::{
     consts::{SIGHUP, SIGINT, SIGTERM},
     iterator::Signals,
@@ -101,9 +102,17 @@ impl Node {
             });
         }
         if becomes_ready(&node, file.layout.cluster()) {
+            tell_service_manager(&[NotifyState::Ready, NotifyState::Status("serving")]);
             say!("{} is ready", self.name);
         }
         Ok(node.wait()?)
+    }
+}
+
+/// Does nothing unless systemd, or another that sets `NOTIFY_SOCKET`, has started the node.
+fn tell_service_manager(state: &[NotifyState<'_>]) {
+    if let Err(why) = sd_notify::notify(state) {
+        tracing::warn!(%why, "cannot tell the service manager how the node is");
     }
 }
 
@@ -115,6 +124,7 @@ fn obey(mut signals: Signals, node: &NodeHandle, mut reload: impl FnMut()) {
     for signal in &mut signals {
         if signal != SIGHUP {
             tracing::info!("handing over, then stopping");
+            tell_service_manager(&[NotifyState::Stopping]);
             // The main thread reports how the node ended.
             _ = node.shutdown();
             return;
@@ -148,6 +158,7 @@ fn becomes_ready(node: &NodeHandle, cluster: &Cluster) -> bool {
         }
         if reminded.elapsed() > REMINDER {
             reminded = Instant::now();
+            tell_service_manager(&[NotifyState::Status(&hindrances.join("; "))]);
             for why in hindrances {
                 tracing::warn!(event = "not_ready", why, "not ready; `status` says what to do");
             }

@@ -10,8 +10,8 @@ use humantime_serde::re::humantime::parse_duration;
 use miette::IntoDiagnostic;
 use serde::Serialize;
 
-use super::ClusterOption;
-use crate::{Client, ClientKey, Error, Signal, observe::printable_json, plain::PlainCommand};
+use super::{Access, ClusterOption};
+use crate::{Client, Error, Signal, observe::printable_json, plain::PlainCommand};
 
 #[derive(Debug, clap::Args)]
 pub struct Watch {
@@ -44,9 +44,9 @@ enum Event<'a> {
 
 impl Watch {
     pub(super) fn run(self) -> miette::Result<()> {
-        let layout = self.cluster.load()?.layout;
+        let (layout, key) = Access { cluster: self.cluster, key: Some(self.key) }.load()?;
         let endpoint = layout.directory().endpoint(&self.endpoint).map_err(Error::from)?;
-        let client = Client::blocking_connect(&layout, ClientKey::load(&self.key).map_err(Error::from)?)?;
+        let client = Client::blocking_connect(&layout, key)?;
         let attachment = client.attach(endpoint);
         attachment.blocking_attached().into_diagnostic()?;
         let mut attachment = attachment.silence_after(self.silence_after.unwrap_or(Duration::MAX));

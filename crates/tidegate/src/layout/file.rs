@@ -38,6 +38,14 @@ impl ClusterFile {
     /// Reads a cluster file.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let path = path.as_ref();
+        if let Some(seeds) = super::seeds_in(path) {
+            let source = Source { name: seeds, text: "" };
+            return Err(source.error(
+                None,
+                "this needs the cluster file, and not a node's address",
+                "give the file's path",
+            ));
+        }
         Self::parse(path, &file_error::read(path, "make one with `init`, or name it with `--cluster`")?)
     }
 

@@ -22,6 +22,7 @@ mod file;
 mod placement;
 mod plan;
 pub(crate) mod record;
+mod seeds;
 
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
@@ -30,6 +31,7 @@ pub use file::ClusterFile;
 pub use placement::Placement;
 pub use plan::{Actors, Endpoints, Members, Node, Plan, PlanError};
 pub use record::RecordError;
+pub(crate) use seeds::seeds_in;
 use tidegate_node::link::{Digest, Network};
 use tidegate_proto::{Cluster, NodeId};
 

@@ -67,6 +67,8 @@ pub struct NodeView {
     pub state: NodeState,
     /// Why it is waiting.
     pub hindrances: Vec<String>,
+    /// The [version](crate::App::version) of its program and of Tidegate, and the start of its binary's build id.
+    pub build: String,
     /// Since it started.
     pub uptime_s: f64,
     /// The shards that it leads.
@@ -228,6 +230,7 @@ fn node_view(cluster: &Cluster, id: usize, reading: Option<&Reading>) -> NodeVie
             Some(_) => NodeState::Waiting,
         },
         hindrances: hindrances.unwrap_or_default(),
+        build: observation.build.clone(),
         uptime_s: seconds(observation.now - observation.started),
         leads: status.shards.iter().filter(|shard| shard.role == Role::Leader).count(),
         holds: status.shards.len(),

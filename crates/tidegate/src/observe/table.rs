@@ -52,18 +52,23 @@ impl fmt::Display for Overview {
 
         let nodes = self.nodes.iter().map(|node| {
             let state = match node.state {
-                NodeState::Silent => return format!("{}\t{}\t-\t-\t-\t-\t-\tsilent", node.name, node.zone),
+                NodeState::Silent => {
+                    return format!("{}\t{}\t-\t-\t-\t-\t-\t-\tsilent", node.name, node.zone);
+                }
                 NodeState::Ready => "ready",
                 NodeState::Waiting => &node.hindrances[0],
             };
             let (up, clock) = (time(node.uptime_s * 1e3), time(node.clock_bound_ms));
             let (leads, backlog) = (format!("{} of {}", node.leads, node.holds), node.backlog);
             format!(
-                "{}\t{}\t{up}\t{leads}\t{backlog}\t{clock}\t{}\t{state}",
-                node.name, node.zone, node.takeovers
+                "{}\t{}\t{up}\t{leads}\t{backlog}\t{clock}\t{}\t{}\t{state}",
+                node.name,
+                node.zone,
+                node.takeovers,
+                printable(&node.build)
             )
         });
-        section(f, "NODE\tZONE\tUP\tLEADS\tBACKLOG\tCLOCK BOUND\tTAKEOVERS\tSTATE", nodes)?;
+        section(f, "NODE\tZONE\tUP\tLEADS\tBACKLOG\tCLOCK BOUND\tTAKEOVERS\tBUILD\tSTATE", nodes)?;
 
         let zones = self
             .zones

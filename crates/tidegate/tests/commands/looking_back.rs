@@ -235,6 +235,8 @@ pub(crate) fn reading_needs_the_right_and_bad_input_changes_nothing(_: &Site) {
     site.fails("history --cursor rules.toml", "not a cursor");
     site.fails("history --append rules.toml", "line 1 is not an event");
     assert_eq!(fs::read(site.path("rules.toml")).unwrap(), rules);
+    fs::write(site.path("blank.jsonl"), "\n \r\n").unwrap();
+    site.run("history --append blank.jsonl").unwrap();
     fs::write(site.path("cursor"), "tidegate-1,abc,end").unwrap();
     site.fails("history --cursor cursor", "another cluster's");
     fs::write(site.path("rules.toml"), RULES.replace("[\"count\"]", "[\"cuont\"]")).unwrap();

@@ -134,7 +134,9 @@ impl Compiler<'_> {
             if part == Part::Latch || recorder::is_recorded(cx.host.rules, &turn.cause) {
                 let (whose, age) =
                     ((batch_actor.actor, part == Part::Latch), |it: &Message| ended.since(it.sent).most);
-                unit.ops.extend(recorder::note_turn(&cx.host, cx.state(), whose, &turn.cause, age));
+                // A cause is told before the commands that it led to.
+                let record = recorder::note_turn(&cx.host, cx.state(), whose, &turn.cause, age);
+                unit.ops.splice(first_op..first_op, record);
             }
             if batch_actor.retires && effects.iter().any(|effect| matches!(effect, Effect::Retire)) {
                 unit.ops.push(Op::Life { slot, life: Life::Retire });
