@@ -17,12 +17,19 @@ const DATAGRAM_OVERHEAD: usize = 60;
 /// What is assumed until probes have shown more, and the least that is ever assumed.
 const FIRST_RATE: Rate = Rate::datagrams_per_second(3_000.0);
 const LEAST_RATE: Rate = Rate::datagrams_per_second(100.0);
+/// About 230 Mbit/s. What seems to limit a faster link is mostly the sender's own thread, which pacing would only
+/// hold up further.
+const FAST_RATE: Rate = Rate::datagrams_per_second(20_000.0);
 /// A delay is measured from the best recent one, which includes a small datagram's own time.
 const DELAY_UNSEEN: Span = Span::micros(250);
 /// A shorter queue is lost in the noise, and says nothing of whether the link is the limit.
 const TELLING_QUEUE: Span = Span::micros(1200);
 /// A probe is late if it takes this much longer than expected. So many in a row lower the rate.
 const LATE_BY: Span = Span::millis(1);
+/// Or this, on a link that is not known to be the limit. A busy sender is less late, and a flooded link far more.
+const FAR_LATE_BY: Span = Span::millis(10);
+/// So many probes in a row that meet no queue where one was expected double the rate.
+const EARLY_PROBES: u32 = 4;
 const LATE_PROBES: u32 = 4;
 /// Busy hosts hold up every packet now and then, whatever is sent. Lateness must outlast that.
 const SPELL_MAX: Span = Span::millis(200);
@@ -122,6 +129,7 @@ pub(super) struct Gauge {
     /// What the last few probes showed.
     shown: [Rate; 3],
     late: Option<Late>,
+    early: u32,
     probes: VecDeque<(u32, Probe)>,
     numbers: u32,
 }
@@ -129,7 +137,7 @@ pub(super) struct Gauge {
 impl Default for Gauge {
     fn default() -> Self {
         let (rate, probes) = (FIRST_RATE, VecDeque::new());
-        Self { rate, limit: None, shown: [LEAST_RATE; 3], late: None, probes, numbers: 0 }
+        Self { rate, limit: None, shown: [LEAST_RATE; 3], late: None, early: 0, probes, numbers: 0 }
     }
 }
 
@@ -139,9 +147,13 @@ impl Gauge {
         self.rate.times(USED_SHARE)
     }
 
-    /// Whether bursts do queue as that rate says. Otherwise the link may be far faster.
+    /// Whether bursts do queue as that rate says, and it is slow. Otherwise the link may be far faster.
     pub(super) fn is_limit(&self) -> bool {
-        self.limit.is_some()
+        self.limit.is_some() && self.is_slow()
+    }
+
+    pub(super) fn is_slow(&self) -> bool {
+        self.rate.byte > FAST_RATE.byte
     }
 
     pub(super) fn is_late(&self) -> bool {
@@ -184,8 +196,16 @@ impl Gauge {
         } else {
             self.limit.take_if(|limit| self.rate.time(burst) * 3 < limit.time(burst) * 2);
         }
+        if expected >= TELLING_QUEUE {
+            // Steady traffic with no bursts shows no more than its own rate, however much more would fit.
+            self.early = if delay < TELLING_QUEUE / 4 { self.early + 1 } else { 0 };
+            if self.early == EARLY_PROBES {
+                (self.rate, self.limit, self.early) = (self.rate.times(2.0), None, 0);
+            }
+        }
         // The window's forecast is set right by each late probe, so the next is less late though nothing has changed.
         let late_by = if self.late.is_some() { LATE_BY / 4 } else { LATE_BY };
+        let late_by = if self.is_limit() { late_by } else { FAR_LATE_BY };
         self.late = (delay > expected + late_by).then(|| match self.late {
             None => Late { since: sent_at, left: (left, total), count: 1, best: shown },
             Some(late) => Late { count: late.count + 1, best: late.best.best(shown), ..late },

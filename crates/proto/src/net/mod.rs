@@ -31,6 +31,7 @@ use self::{
     hiccups::Hiccups,
     link::Link,
     lossy::Lossy,
+    pacing::Part,
     sampling::WARM_FOR,
     strain::Strain,
     window::Window,
@@ -87,7 +88,7 @@ pub(crate) struct Net {
     /// Those whose frames are due and wait for the window, each with the tick in which they began to.
     held: VecDeque<(Peer, Instant)>,
     /// What has been sealed and waits for the window. All that is large has asked it for room first.
-    parts: VecDeque<Transmit>,
+    parts: VecDeque<Part>,
     /// Of payloads that peers have asked for.
     chunks: VecDeque<(Peer, Frame)>,
     /// Whether the last of `transmits` is to carry a probe.
@@ -235,7 +236,7 @@ impl Net {
     fn forget_envelopes(&mut self, peer: Peer) {
         self.lossy.forget(peer);
         self.chunks.retain(|(to, _)| *to != peer);
-        self.parts.retain(|part| !matches!(part, Transmit::Envelope { to, .. } if *to == peer));
+        self.parts.retain(|part| part.to != peer);
     }
 
     /// Puts an envelope's frames in an empty list, with their stamps moved to this clock.

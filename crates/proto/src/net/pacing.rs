@@ -1,11 +1,22 @@
 //! How envelopes leave: through the [window](super::window), with a probe behind a burst now and then.
 
-use super::{CONNECT_EVERY, Net, SendBy, Step, frame::Frame, sampling::FRESH_FOR, slices::WHOLE_BYTES_MAX};
+use super::{
+    CONNECT_EVERY, Net, SendBy, Step, frame::Frame, sampling::FRESH_FOR, slices::WHOLE_BYTES_MAX,
+    window::TICK_MIN,
+};
 use crate::{ENVELOPE_BYTES_MAX, Instant, Lane, Peer, Span, Transmit, cache::fetch};
 
-const PARTS_MAX: usize = 512;
+const PART_TICKS_MAX: i64 = 2;
 const PROBE_BYTES_MAX: usize = 20;
 const CARRIER_BYTES_MAX: usize = 12 << 10;
+
+/// An envelope, or a slice of one, that waits for the window.
+pub(super) struct Part {
+    pub to: Peer,
+    lane: Lane,
+    bytes: Vec<u8>,
+    since: Instant,
+}
 
 impl Net {
     /// The window has let these bytes into frames for a peer.
@@ -45,7 +56,8 @@ impl Net {
         if lazy || self.flush_at <= step.now {
             self.flush_links(step);
         }
-        if self.window.time_for_frames().is_some() || !self.held.is_empty() || !self.parts.is_empty() {
+        let is_risky = |bytes| self.window.is_risky(bytes);
+        if self.is_paced() || !self.held.is_empty() || self.transmits.iter().filter_map(size).any(is_risky) {
             self.pace();
         }
         if !self.transmits.is_empty() && self.window.wants_probe(self.transmits.iter().filter_map(size)) {
@@ -53,9 +65,12 @@ impl Net {
         }
     }
 
+    fn is_paced(&self) -> bool {
+        self.window.is_limit() || !self.parts.is_empty()
+    }
+
     fn flush_links(&mut self, step: Step) {
-        let (first, drift_ppm, is_paced) =
-            (self.transmits.len(), self.drift_ppm(), self.window.time_for_frames().is_some());
+        let (first, drift_ppm, is_paced) = (self.transmits.len(), self.drift_ppm(), self.is_paced());
         self.flush_at = Instant::NEVER;
         self.waiting.iter().filter_map(|to| self.links.get(to)).for_each(fetch);
         self.waiting.retain(|&to| {
@@ -92,7 +107,7 @@ impl Net {
     /// then what is large. No peer's envelopes overtake each other.
     fn pace(&mut self) {
         let (now, drift_ppm) = (self.now(), self.drift_ppm());
-        let mut time = self.window.time_for_frames().unwrap_or(Span::secs(1));
+        let mut time = self.window.time_for_frames();
         for transmit in std::mem::take(&mut self.transmits) {
             match transmit {
                 Transmit::Envelope { to, lane, bytes } if lane != Lane::Safety => {
@@ -110,10 +125,7 @@ impl Net {
         for lane in [Lane::Prompt, Lane::Lazy] {
             held.retain(|&(to, since)| {
                 let Some(link) = self.links.get_mut(&to).filter(|link| link.is_held()) else { return false };
-                let is_behind = self
-                    .parts
-                    .iter()
-                    .any(|part| matches!(part, Transmit::Envelope { to: it, .. } if *it == to));
+                let is_behind = self.parts.iter().any(|part| part.to == to);
                 let is_its_turn = time > Span::ZERO && (lane == Lane::Lazy || link.holds_prompt());
                 if is_behind || !(is_its_turn || now - since >= tick) {
                     return true;
@@ -132,22 +144,25 @@ impl Net {
             });
         }
         self.held = held;
-        while let Some(part) = self.parts.pop_front_if(|_| time > Span::ZERO) {
-            time = time - self.window.time_of(size(&part).unwrap_or(0));
-            self.transmits.push_back(part);
+        // Nor may it let a queue grow here, where no sender would see it. What leaves too soon shows the true rate.
+        let mut bytes: usize = self.parts.iter().map(|part| part.bytes.len()).sum();
+        while let Some(part) = self.parts.pop_front_if(|part| {
+            let is_too_long =
+                (now - part.since).max(self.window.time_of(bytes)) > tick.max(TICK_MIN) * PART_TICKS_MAX;
+            time > Span::ZERO || is_too_long
+        }) {
+            (time, bytes) = (time - self.window.time_of(part.bytes.len()), bytes - part.bytes.len());
+            self.transmits.push_back(Transmit::Envelope { to: part.to, lane: part.lane, bytes: part.bytes });
         }
         if !self.parts.is_empty() || !self.held.is_empty() {
-            self.window.hold_frames(self.parts.iter().filter_map(size).sum());
+            self.window.hold_frames(bytes);
         }
     }
 
     /// A stop must not wait for the whole of an envelope that is larger than the window. Only nodes may send slices.
     fn add_parts(&mut self, to: Peer, lane: Lane, bytes: Vec<u8>) {
-        let envelope = |bytes| Transmit::Envelope { to, lane, bytes };
-        if self.parts.len() >= PARTS_MAX {
-            // As the host would drop it, whose queue this stands for.
-            return;
-        }
+        let since = self.now();
+        let envelope = |bytes| Part { to, lane, bytes, since };
         if bytes.len() <= self.window.size().max(WHOLE_BYTES_MAX) || matches!(self.me, Peer::Client(_)) {
             self.parts.push_back(envelope(bytes));
         } else {

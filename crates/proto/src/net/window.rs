@@ -25,7 +25,7 @@ const SHORT_FOR: Span = Span::millis(500);
 const SHORT_AFTER_TICKS: i64 = 2;
 
 /// A shorter tick counts as this long here, or any burst would seem a flood.
-const TICK_MIN: Span = Span::millis(10);
+pub(super) const TICK_MIN: Span = Span::millis(10);
 /// While it is short, control, normal and bulk are taken on only until all traffic fills this much of it, in percent.
 const SHARES: [i64; 3] = [100, 80, 64];
 
@@ -181,9 +181,14 @@ impl Window {
         self.has_granted && (self.waiting.first.is_some() || self.waited.first.is_some() || self.is_short())
     }
 
-    /// How long the link may be kept busy by small frames now, if it is the limit.
-    pub(super) fn time_for_frames(&self) -> Option<Span> {
-        (self.gauge.is_limit()).then(|| TARGET - (self.clear_at - self.now).max(Span::ZERO))
+    /// How long the link may be kept busy by what else waits now.
+    pub(super) fn time_for_frames(&self) -> Span {
+        TARGET * if self.is_limit() { 1 } else { 2 } - (self.clear_at - self.now).max(Span::ZERO)
+    }
+
+    /// Whether an envelope would hold a stop up for long, unless the link is far faster than it has yet shown.
+    pub(super) fn is_risky(&self, bytes: usize) -> bool {
+        self.gauge.is_slow() && bytes > self.size * TRIAL_SIZES
     }
 
     pub(super) fn time_of(&self, bytes: usize) -> Span {
