@@ -61,10 +61,44 @@ The fault was older, and lay in catching up. One lost datagram makes a follower 
 
 `narrow-links` keeps 634 of 634 stops, and the case with 20% loss 318 of 318, though with 1.4% of its bulk against 4.6%. These drills were not run on real processes, where a follower that catches up may now read more each second.
 
-## Not done
+## Why it failed on real processes
 
-On real processes, on one crowded host, `narrow-links` had 20% of stops and 74% of control messages in a run of 5 s, and 16.561% and 75.158% in one of 15 s. Without the bulk every stop was on time there. This has not been traced. Suspects are a probe that overtakes its burst, since the prompt lane is flushed first, and late readers that make the rate seem low.
+With that design `narrow-links` had 17% to 28% of its stops on real processes, and every stop in the simulator. We suspected late readers. Giving the simulator
+[processor time](../docs/simulation.md#processors) did not reproduce it. A trace of every probe did: on a link of 40 Mbit/s, samples showed up to 919.
 
-**With bulk in the stops' own logs, a link of 30 Mbit/s misses stops.** The test for this first asked for every stop. It was lowered to 95% when builds gave 97.5% to 100%, and that hides a fault: it shows only that one seed does not collapse. Its own seed had 122 of 122, but seeds 1 to 12 had 74.5% to 97.7%, six of them under 95%, with 8 to 36 takeovers in 2 s and no node at fault. Seed 10 also broke a promise: as the flood began, one accepted control message expired. On seeds 1, 5 and 9 every stop was on time without the bulk, and with the same bulk sent to planners. The cause has not been traced. The test should ask for every stop on several seeds once it has.
+The probe was a packet of its own on the prompt lane. The shell holds lazy packets back while it runs a job, so the probe overtook the burst that it was
+meant to follow. The window then let out 40 ms of queue at once. A fair queue in a real host would do the same.
 
-The streams' throttle, jam and echo, the retry allowance and the credit for resends remain. They guard against receivers that are short of processor time, which the window does not see.
+Now the probe is a frame at the end of the burst's last envelope, and the kernel's stamp takes out the time for which that lay unread. It needs no packet or
+wake-up of its own. On a tenth of `peak`, simulated, that took datagrams a message from 1.087 to 1.082.
+
+| step | real `narrow-links`: stops, control | simulated, bulk in the stops' own logs: stops late of 401, at 30 Mbit/s and at 3,000 packets a second |
+|---|---|---|
+| before | 28%, 80% | 21, 92 |
+| probes end a burst; small frames wait for the window too | 97.6%, 99.98% | 31, 95 |
+| large envelopes in slices; lone turns refuse their excess in the job | | 5, 22 |
+| log every turn over 8 KiB in paced pieces (dropped) | | 0, 6, but 22% to 82% of control |
+| budgets as soon as the link is the limit; run arrivals at once, so that no entry carries them | | 0, 0 to 2 |
+| use 90% of the rate, and lower it by a fifth at most | 100%, 99.99% | 0, 0 |
+
+The real runs took 4 s each, on a host with a load of 30 to 65.
+
+- A turn that ran alone had no budget, and its refused sends were logged with their payloads. An actor that was behind therefore logged 100 KB of overdue messages, and fell further behind.
+  The same spiral made reports late under loss on a starved core: about 1,800 of them in one of two runs before, and 0, 0 and 7 in three after.
+- Pieces hold their actor. That protected the link, and starved the control messages for the same planners.
+- A probe in an envelope that had waited for the window counted that wait as the link's, and the rate collapsed. It now carries its own time.
+- A rate that was 7% too high let the queue creep up. The gauge then halved it, grew back, took that growth for a new link, and stopped pacing.
+
+## Pacing what was not narrow
+
+Pacing every lane made a wrong rate dangerous, and two cases found one.
+
+- `plain` has a client whose thread is nearly full. Its packets leave milliseconds after they are stamped, which looks like a queue. Pacing held them up further, and runs fell to under 2% on time for good.
+  Bounding the wait did not cure that. So a link that has shown 230 Mbit/s is not paced at all, and lateness under 10 ms does not lower its rate. Four runs then had 60% to 100%, at a load of 66.
+  Ignoring late probes while the process waits for a core made no difference that we could measure, and was dropped.
+- With a tick of 100 µs, traffic has no bursts. It showed only its own rate, 90% of which was always too little, so one slow moment closed the window for good. Probes that meet no queue now double the rate.
+
+## Slack
+
+A message of 25 ms was repeated after 35 ms at the earliest. Asking for a prompt receipt costs a packet and two wake-ups, and so does a second copy, which needs no timeout. So messages under 45 ms are sent twice, and not batched.
+The limit leaves out the 50 ms messages of `peak`. Simulated with 0.02% loss, none of 400,000 was late at 20,000 a second. With 0.5% loss none of about 2,100 was, at under one a second. The price is 2.3 datagrams a message at that rate.
