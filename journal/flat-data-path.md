@@ -1,6 +1,6 @@
 # The flat data path
 
-Leaders, frames and followers cost 24 µs a message where a probe of the same shape costs 2, and the peak with gateways no longer fitted 32 cores. The aim was half the protocol's instructions and cache misses on `peak`, and three times the rate on `plain`. **Neither was reached.** Instructions fell by a fifth and misses by a sixth. This entry has what each step gained, and why the rest is not where we looked for it.
+Leaders, frames and followers cost 24 µs a message where a probe of the same shape costs 2, and the peak with gateways no longer fitted 32 cores. The aim was half the protocol's instructions and cache misses on `peak`, and three times the rate on `plain`. **Neither was reached.** With all the other work of the same hours, instructions on `peak` fell by a fifth and misses by a tenth, and a real tenth takes about 4% less. This entry has what each step gained, and why the rest is not where we looked for it.
 
 ## How it was measured
 
@@ -30,8 +30,9 @@ For one message of `peak`. Other work landed between the steps, and is in these 
 | 3. Changes are encoded as they are logged; with the new schedule | 42,500 | 285 | 650 | |
 | 4. Lingering links are left alone, and a frame's rows are fetched together | 42,900 | 255 | 630 | 12.8 |
 | 5. A window's items are changed in runs; with the new groups | 43,500 | 258 | 640 | 13.0 |
+| at 6f12ee8, with the new admission, pacing and executor | 43,100 | 271 | 650 | 12.4 |
 
-For `plain`, instructions went from 23,200 to 19,700 after step 3, 20,200 after step 4 and 19,700 after step 5. Misses went from 113 to 96.
+For `plain`, instructions went from 23,200 to 19,700 after step 3, 20,200 after step 4 and 19,700 after step 5. Misses went from 113 to 96. At 6f12ee8 it has 18,500 instructions and 72 misses.
 
 1. **Gathering** ([`stream/gathering.rs`](../crates/proto/src/stream/gathering.rs)). Lazy frames already lingered on their link, which saves packets but no frame. Now a busy shard spends three quarters of that time, and at most eight ticks, before the frame is made. `Submit`s fell by 19% and receipts by 20%. We had hoped for half, but control messages have no tick to spare. The price is latency that nobody was promised: the median of bulk went from 62 ms to 101, and of normal from 44 to 52. Its first form failed a burst whose stream was limited by its window, because the sender judges a jam by the pace of receipts. Such a priority now rests from gathering.
 2. **The reader** ([`codec/reader.rs`](../crates/proto/src/codec/reader.rs)) reads postcard's bytes, so nothing stored changed. A bad number sets a flag and counts as zero, which lets the compiler drop an error path from every field. Writing numbers fell from 3,950 instructions to 1,640, only by testing for one byte first where the type is nearly always small.
@@ -40,6 +41,8 @@ For `plain`, instructions went from 23,200 to 19,700 after step 3, 20,200 after 
 
 After step 3, the whole peak in the simulator took 29.2 µs of protocol a message against 32.6 with huge pages, and 38.4 against 45.6 without. **The real tenth hardly moved:** 100,400 samples against 102,800. Its followers fell from 4.9% to 4.0% and its frames from 12.3% to 11.1%, and logging turns rose from 6.5% to 7.1%.
 
+At 6f12ee8, three pairs side by side at a load of 80 gave the I/O threads 29,541, 30,634 and 31,446 samples for 30,684, 31,761 and 32,738, each sorted by size. That includes everything else that changed meanwhile.
+
 On real `plain` at 350,000 a second, three rounds side by side at a load of 77, the nodes' I/O threads had these samples. Every build lost messages, so the figures are rough.
 
 | | samples | thousands on time a second |
@@ -47,6 +50,8 @@ On real `plain` at 350,000 a second, three rounds side by side at a load of 77, 
 | 0.3.0, with fat LTO | 6,017, 7,491, 7,556 | 173, 308, 349 |
 | before, with thin LTO and frame pointers | 7,884, 9,252, 9,268 | 230, 315, 314 |
 | after step 5, likewise | 8,231, 9,207, 9,455 | 344, 216, 333 |
+
+At 700,000 a second, which is past what those nodes could carry, 0.3.0 had 586,000 and 631,000 on time. In runs between them, 8474889 had 511,000 and 573,000, and broke admission 22,014 and 49,473 times. The cause of that was not traced here.
 
 ## What did not help
 
