@@ -104,6 +104,13 @@ pub(crate) enum GroupMessage {
     Call(Box<Call>),
     /// For a client: every member of the group that it sent with this ticket is booked.
     Accepted(Ticket),
+    /// For the sender of a group, whose decider has heard only from these shards.
+    Incomplete {
+        ticket: Ticket,
+        heard: Vec<ShardId>,
+    },
+    /// For a follower of the shard that says it.
+    Vouched(Box<Vouched>),
     /// A shard has logged the commit, and will never ask again.
     Applied {
         group: GroupId,
@@ -130,7 +137,25 @@ impl Verdict {
     }
 }
 
+/// A word that rests on the entries up to `index`, for which its leader vouches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Vouched {
+    pub index: u64,
+    pub to: ShardId,
+    pub word: Word,
+    pub leader: Leadership,
+    pub stamp: Stamp,
+}
+
 impl GroupMessage {
+    pub(crate) fn of(word: Word, leader: Leadership, stamp: Stamp) -> Self {
+        match word {
+            Word::Vote(vote) => Self::Vote { vote: Box::new(vote), leader, stamp },
+            Word::Call(call) => Self::Call(Box::new(call)),
+            Word::Applied { group, shard } => Self::Applied { group, shard },
+        }
+    }
+
     /// For a follower that passes it on.
     pub(crate) fn lane(&self) -> Lane {
         if matches!(self, Self::Vote { vote, .. } if vote.patient) { Lane::Lazy } else { Lane::Prompt }
@@ -141,6 +166,7 @@ impl GroupMessage {
             Self::Vote { stamp, .. }
             | Self::Rule { stamp, .. }
             | Self::SetStop(StopWord::News { stamp, .. }) => Some(stamp),
+            Self::Vouched(vouched) => Some(&mut vouched.stamp),
             _ => None,
         }
     }

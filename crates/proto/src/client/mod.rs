@@ -377,6 +377,9 @@ impl Client {
                 self.commands.handle_submit(&mut self.net, submit);
             }
             Frame::Group { message: GroupMessage::Accepted(ticket), .. } => self.events.accept_group(ticket),
+            Frame::Group { message: GroupMessage::Incomplete { ticket, heard }, .. } => {
+                self.outbound.repeat_members(&mut self.net, ticket, &heard)
+            }
             Frame::Route { shard, leader, seats } => self.net.learn_route(shard, leader, seats),
             Frame::Answer(Answer::Noted(actor)) => self.events.failed_stops.handle_noted(actor),
             Frame::Answer(answer) => {

@@ -19,7 +19,7 @@ pub struct Attempt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Booking {
     pub start: Span,
-    /// From the last grant until the verdict has come.
+    /// From the word to go until the verdict has come.
     pub length: Span,
     /// The part of that which allows for holds having lately been longer than worked out.
     pub overrun: Span,
@@ -59,9 +59,9 @@ impl Speeds {
         self.repeat() * 2
     }
 
-    /// A grant, the word to go, the turns, a commit, a vote, a commit and the verdict.
+    /// The word to go, the turns, a commit, a vote, a commit and the verdict. The grants come during the hold before.
     pub(crate) fn hold(self, turns: Span) -> Span {
-        self.hop * 4 + self.commit * 2 + turns + self.overrun
+        self.hop * 3 + self.commit * 2 + turns + self.overrun
     }
 
     pub(crate) fn slowest(self, other: Self) -> Self {
@@ -133,6 +133,8 @@ pub enum Ballot {
         next: u16,
         /// An earlier leader ran them, so nobody knows on whose word.
         is_inherited: bool,
+        /// Another group waits for one of their actors.
+        is_awaited: bool,
     },
     /// It asks for a new round, which frees all the group's actors.
     GiveWay,
@@ -188,7 +190,7 @@ pub enum Order {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Hash)]
+#[derive(Clone, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub enum Word {
     Vote(Vote),
     Call(Call),

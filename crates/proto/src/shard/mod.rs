@@ -20,6 +20,7 @@ mod snapshots;
 mod stuck;
 mod succession;
 mod transfer;
+mod vouched;
 mod watching;
 
 pub use self::restoring::{Restored, Restorer, StartError};
@@ -32,6 +33,7 @@ use crate::{
     Instant, Lane, NodeId, Output, Peer, Pool, Position, Priority, Role, ShardId, ShardSpec, ShardStatus,
     Span, StoredShard, Timeline,
     brake::{answers::Answers, courier::Courier, relay::Relay},
+    group::GroupMessage,
     host::Host,
     job::{Done, Task},
     leader::{Context, Leader, LogTail, Router},
@@ -58,6 +60,7 @@ pub(crate) struct Shard {
     timeline: Option<Timeline>,
     marks: Marks,
     parting: Parting,
+    vouched: vouched::VouchedWords,
     leader: Option<Box<Leader>>,
     /// Empty unless it leads.
     tail: LogTail,
@@ -103,6 +106,7 @@ impl Shard {
             timeline: None,
             marks: Marks::default(),
             parting: Parting::default(),
+            vouched: Default::default(),
             leader: None,
             tail: LogTail::new(spec.pool),
             feed: Feed::default(),
@@ -147,6 +151,9 @@ impl Shard {
                 self.handle_operation(host, from, *what);
             }
             (Peer::Node(node), Frame::Transfer { what, .. }) => self.handle_transfer(host, node, *what),
+            (_, Frame::Group { message: GroupMessage::Vouched(vouched), .. }) if self.leader.is_none() => {
+                self.vouched.add(*vouched, &self.replica, &mut host.net)
+            }
             (_, frame) if self.leader.is_some() => {
                 if let (Peer::Node(node), Frame::Submit(submit)) = (from, &frame)
                     && submit.path == Path::Forwarded
@@ -177,6 +184,7 @@ impl Shard {
         {
             router.vouch_after(cx, before);
         }
+        self.vouched.pass_on(&self.replica, &mut host.net);
         self.following.synced();
         self.settle(host, Lane::Prompt);
     }

@@ -78,3 +78,113 @@ fn too_many_groups_are_refused_and_the_rest_go_on_being_delivered() {
         assert!(delivered.iter().all(|&count| count > 250), "{deadline_ms} ms: {delivered:?}");
     }
 }
+
+/// What a sender has been told of one send, in order.
+fn told(lab: &mut Lab, sender: ClientId, ticket: Ticket) -> Vec<Outcome> {
+    let journal = lab.journal(sender);
+    let reports = journal.reports.iter().filter(|(_, it)| it.ticket == ticket);
+    reports.map(|(_, it)| it.outcome.clone()).collect()
+}
+
+fn is_broken(told: &[Outcome]) -> bool {
+    told.iter().any(|outcome| matches!(outcome, Outcome::Missed(_)))
+        || told.contains(&Outcome::Accepted)
+            && told.iter().any(|outcome| matches!(outcome, Outcome::Refused(_)))
+}
+
+/// Whenever the decider is behind the cut, the actor stays held until that heals.
+#[test]
+fn nothing_is_accepted_for_an_actor_whose_verdict_is_overdue() {
+    let refused = std::cell::Cell::new(0);
+    in_lab(|lab| {
+        let other = lab.add_client(Grant::everything());
+        for _ in 0..4 {
+            lab.await_settled(Span::secs(3));
+            let (letters, (ran, has_run)) =
+                ([0, 4].map(|home| lab.note(carrier(home, 0))), std::sync::mpsc::channel());
+            lab.script(&letters[0], move |_, _| _ = ran.send(()));
+            lab.send_all(letters.to_vec(), Together::Atomic, window(40, 150));
+            assert!(lab.run_until(ms(150), |_| has_run.try_recv().is_ok()));
+            let cut = lab.partition([3, 4, 5].map(node));
+            lab.run_for(ms(60));
+            let note = lab.note(carrier(0, 0));
+            let ticket = World::send(lab, other, [note], Together::Independent, control(500));
+            lab.run_for(ms(700));
+            let told = told(lab, other, ticket);
+            assert!(!told.is_empty() && !is_broken(&told), "{told:?}");
+            refused.set(refused.get() + usize::from(is_refused(&told)));
+            lab.heal(cut);
+            lab.run_for(Span::secs(1));
+        }
+    });
+    assert!(refused.get() > 0, "the decider was never behind the cut");
+}
+
+/// Wide, ordered and small groups from three senders keep 24 actors held for most of the time.
+#[test]
+fn groups_of_every_kind_that_cross_are_delivered_or_refused() {
+    Lab::new(1, |_| {}).run(|lab| {
+        let senders = [(); 3].map(|()| lab.add_client(Grant::everything()));
+        lab.await_settled(Span::secs(1));
+        let mut sent = Vec::new();
+        for at in 0..900u32 {
+            let (kind, size, together, terms) = match at % 9 {
+                0 => (0, 18, Together::Atomic, window(25, 100)),
+                1 | 5 => (1, 7, Together::Ordered, window(10, 110)),
+                _ => (2, 3, Together::Atomic, window(10, 55)),
+            };
+            let first = at.wrapping_mul(2_654_435_761) >> 16;
+            let actors = (0..size).map(|member| (first + member * 5) % 24);
+            let letters: Vec<_> = actors.map(|it| lab.note(carrier(it % NODES, it / NODES))).collect();
+            sent.push((kind, World::send(lab, senders[kind], letters, together, terms)));
+            lab.run_for(ms(3));
+        }
+        lab.run_for(ms(300));
+        let mut delivered = [0; 3];
+        for (kind, ticket) in sent {
+            let told = told(lab, senders[kind], ticket);
+            assert!(!is_broken(&told), "{told:?}");
+            delivered[kind] += usize::from(matches!(told.last(), Some(Outcome::Delivered(_))));
+        }
+        assert!(delivered[0] >= 50 && delivered[1] >= 100 && delivered[2] >= 300, "{delivered:?}");
+    });
+}
+
+#[test]
+fn a_message_is_not_accepted_behind_a_member_however_many_wait_between_them() {
+    in_lab(|lab| {
+        // The member is released at once, but another shard's cannot be booked for half a second.
+        let first = lab.send_note(carrier(1, 0), window(500, 900));
+        let letters = [0, 1].map(|home| lab.note(carrier(home, 0))).to_vec();
+        let group = lab.send_all(letters, Together::Atomic, control(900));
+        let between: Vec<_> = (0..100).map(|_| lab.send_note(carrier(0, 0), control(1_000))).collect();
+        let behind = lab.send_note(carrier(0, 0), control(200));
+        assert!(matches!(lab.outcome(&behind), Outcome::Refused(_)), "{:?}", lab.outcome(&behind));
+        [first, group].iter().chain(&between).for_each(|sent| lab.expect_delivered(sent));
+    });
+}
+
+#[test]
+fn a_long_turn_of_another_actor_makes_no_accepted_group_miss() {
+    in_lab(|lab| {
+        let other = lab.add_client(Grant::everything());
+        lab.await_settled(Span::secs(1));
+        let mut delivered = 0;
+        for gap_ms in (0..70).step_by(7) {
+            let mut letters = vec![lab.work(carrier(0, 0), ms(3), ms(3)), lab.note(carrier(1, 0))];
+            letters.push(lab.note(carrier(2, 0)));
+            let group = lab.send_all(letters, Together::Ordered, window(70, 110));
+            lab.run_for(ms(gap_ms));
+            let long = lab.work(carrier(0, 1), ms(60), ms(60));
+            let ticket = World::send(lab, other, [long], Together::Independent, control(400));
+            let outcomes = lab.outcomes(&group);
+            lab.run_for(ms(500));
+            assert!(
+                !is_broken(&outcomes) && !is_broken(&told(lab, other, ticket)),
+                "{gap_ms} ms: {outcomes:?}"
+            );
+            delivered += usize::from(is_delivered(&outcomes));
+        }
+        assert!(delivered >= 5, "{delivered}");
+    });
+}

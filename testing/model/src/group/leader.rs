@@ -69,6 +69,10 @@ impl Surroundings for Around {
         Span::millis(1)
     }
 
+    fn first_room(&self, _: u64, from: UpperTime, _: Span) -> UpperTime {
+        from
+    }
+
     fn outlook(&self, _: u64) -> Outlook {
         Outlook { promises: self.0.into_iter().collect(), ..Outlook::default() }
     }
@@ -201,7 +205,7 @@ impl Leader {
 
     fn release(&mut self, committed: Committed, at: &Present, effects: &mut Effects) {
         match committed {
-            Committed::Say(said) => effects.said.push(said),
+            Committed::Say(said) | Committed::Vouch(said) => effects.said.push(said),
             // The decider has no member here, through which it would tell the client.
             Committed::Fact(group, Fact::Accepted) => effects.accepted[group.ticket.0 as usize] = true,
             Committed::Fact(group, fact) => self.participant.handle_committed(group, fact, at),

@@ -47,6 +47,7 @@ pub enum Rule {
 impl Rule {
     fn behind(committed: &Committed) -> Self {
         match committed {
+            Committed::Vouch(said) => Self::behind(&Committed::Say(said.clone())),
             Committed::Fact(_, Fact::Admitted { .. }) => Self::BookingsWaitForCommit,
             Committed::Fact(_, Fact::Accepted) => Self::AcceptanceWaitsForCommit,
             Committed::Fact(_, Fact::Ran { .. }) | Committed::Say(Said { word: Word::Vote(_), .. }) => {

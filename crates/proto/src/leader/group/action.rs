@@ -40,6 +40,11 @@ pub enum Action {
     Expire(u64),
     /// Tell the client that sent this member that its whole group is accepted.
     Accept(u64),
+    /// Tell the group's sender that only these shards have its members.
+    Remind {
+        group: GroupId,
+        heard: Vec<ShardId>,
+    },
     EndEra(u32),
 }
 
@@ -70,6 +75,8 @@ impl Post {
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub enum Committed {
     Say(Said),
+    /// It will be said anyway, but is worth a packet to have it heard sooner, as soon as two replicas vouch for it.
+    Vouch(Said),
     /// For the participant.
     Fact(GroupId, Fact),
 }

@@ -62,6 +62,10 @@ pub(super) struct Claim {
     pub spare: Span,
     pub standoff: Span,
     pub is_slow: bool,
+    /// The decider may have been told of the booking. Until then its sender's earlier groups can take its time.
+    pub is_firm: bool,
+    /// When it was booked here.
+    pub booked_at: UpperTime,
 }
 
 impl Claim {
@@ -72,6 +76,8 @@ impl Claim {
         spare: Span::ZERO,
         standoff: Span::ZERO,
         is_slow: false,
+        is_firm: false,
+        booked_at: UpperTime::LONG_AGO,
     };
 
     pub(super) fn end(&self) -> UpperTime {
@@ -111,6 +117,7 @@ struct Entry {
     group: GroupId,
     member: u64,
     sender: Option<Address>,
+    expires: UpperTime,
     /// The last earlier member from the same sender, which must run first.
     after: Option<u64>,
     claim: Claim,
@@ -158,14 +165,21 @@ impl Calendar {
         self.position(member).ok().map(|at| self.entries[at].claim)
     }
 
-    pub(super) fn insert(&mut self, group: GroupId, member: u64, sender: Option<Address>, now: UpperTime) {
+    pub(super) fn insert(
+        &mut self,
+        group: GroupId,
+        member: u64,
+        sender: Option<Address>,
+        expires: UpperTime,
+        now: UpperTime,
+    ) {
         let Err(at) = self.position(member) else { return };
         let is_own = |it: &Entry| sender.is_some() && it.sender == sender;
         let after = self.entries[..at].iter().rfind(|it| is_own(it)).map(|it| it.member);
         if let Some(next) = self.entries[at..].iter_mut().find(|it| is_own(it)) {
             next.after = Some(member);
         }
-        self.entries.insert(at, Entry { group, member, sender, after, claim: Claim::NEW });
+        self.entries.insert(at, Entry { group, member, sender, expires, after, claim: Claim::NEW });
         let until = self.busy_until.map_or(now, |until| until.max(now)) + COUNTED_OVER / QUIET_MAX;
         self.busy_until = Some(until.min(now + COUNTED_OVER * 2));
     }
@@ -207,6 +221,17 @@ impl Calendar {
             && now < self.overdue_at()
     }
 
+    /// Since when its sender's group before it has been firmly booked, or `NEVER` if it is not yet. `None` if that no
+    /// longer ends by `start`.
+    pub(super) fn follows_since(&self, member: u64, start: UpperTime) -> Option<UpperTime> {
+        match self.position(member).ok().and_then(|at| self.before(&self.entries[at])) {
+            Some(before) if before.is_begun() => Some(UpperTime::LONG_AGO),
+            Some(before) if before.end() > start => None,
+            Some(before) => Some(if before.is_firm { before.booked_at } else { UpperTime::NEVER }),
+            None => Some(UpperTime::LONG_AGO),
+        }
+    }
+
     pub(super) fn has_rival(&self, member: u64) -> bool {
         self.entries.iter().any(|it| it.member != member && it.claim.is_booked())
     }
@@ -240,6 +265,7 @@ impl Calendar {
         let is_concerned = |it: &&Entry| match it.claim.standing {
             Standing::Queued if self.follows_a_booking(it) => true,
             Standing::Granted | Standing::Begun { .. } => true,
+            _ if it.claim.is_booked() && !it.claim.is_firm && it.after.is_some() => true,
             _ => Some(it.member) == first || it.claim.lapses() <= now,
         };
         self.entries.iter().filter(is_concerned).map(|it| it.group).collect()
@@ -256,6 +282,7 @@ impl Calendar {
             }
             match (sender.is_some() && *from == sender, *other < member) {
                 (true, true) => room.from = room.from.max(claim.end()),
+                (true, false) if !claim.is_firm => continue,
                 (true, false) => room.until = room.until.min(claim.start),
                 (false, _) => {}
             }
@@ -267,10 +294,8 @@ impl Calendar {
         }
     }
 
-    /// How many of this sender's members are still to be booked.
-    pub(super) fn unbooked(&self, sender: Address) -> usize {
-        let is_unbooked = |it: &&Entry| !it.claim.is_booked() && !it.claim.is_begun();
-        self.entries.iter().filter(|it| it.sender == Some(sender)).filter(is_unbooked).count()
+    pub(super) fn last_deadline(&self, sender: Address) -> Option<UpperTime> {
+        self.entries.iter().filter(|it| it.sender == Some(sender)).map(|it| it.expires).max()
     }
 
     /// How much of a message's window the holds, apart from one member's, may take. `None` if nobody can say.
@@ -317,10 +342,11 @@ impl Calendar {
     pub(super) fn check_invariants(&self) {
         let taken = self.entries.iter().filter(|it| it.claim.standing == Standing::Granted);
         assert!(taken.count() <= 1, "an actor is granted twice: {self:?}");
-        let mut booked: Vec<_> =
-            self.entries.iter().filter(|it| it.claim.is_booked()).map(|it| it.claim).collect();
-        booked.sort_unstable_by_key(|it| it.start);
-        assert!(booked.windows(2).all(|it| it[0].end() <= it[1].start), "bookings overlap: {self:?}");
+        let mut booked: Vec<_> = self.entries.iter().filter(|it| it.claim.is_booked()).collect();
+        booked.sort_unstable_by_key(|it| it.claim.start);
+        // A faulty client may name an actor twice in one group.
+        let is_apart = |it: &[&Entry]| it[0].claim.end() <= it[1].claim.start || it[0].group == it[1].group;
+        assert!(booked.windows(2).all(is_apart), "bookings overlap: {self:?}");
         assert!(self.entries.iter().all(|it| it.after.is_none() || self.before(it).is_some()), "{self:?}");
     }
 }

@@ -65,13 +65,18 @@ impl<'a, Offers: Iterator<Item = &'a Offer> + Clone> Request<'a, Offers> {
     pub(super) fn choose(&self) -> Choice {
         let offers = || self.offers.clone();
         let most = |of: fn(&Offer) -> Span| offers().map(of).max().unwrap_or_default();
-        let speeds = offers().fold(Speeds::default(), |all, it| all.slowest(it.speeds));
-        let (work, spare) = (most(|it| it.work), speeds.spare());
+        let mut speeds = offers().fold(Speeds::default(), |all, it| all.slowest(it.speeds));
+        // It waits for the slowest member's commit, and then for any one shard's.
+        let commits = offers().fold(Span::ZERO, |sum, it| sum + it.speeds.commit);
+        speeds.commit = (speeds.commit + commits / offers().count().max(1) as i64) / 2;
+        let (work, doubt) = (most(|it| it.work), most(|it| it.doubt));
+        let spare = speeds.spare() + doubt;
         let turns = match self.ordered {
             true => offers().fold(speeds.hop * (i64::from(self.size) - 1), |sum, it| sum + it.work),
             false => work,
         };
-        let length = speeds.hold(turns) + most(|it| it.doubt);
+        // Shards that misplace a booking still agree on its order.
+        let length = speeds.hold(turns).max(doubt * 2);
         let limit = offers().map(|it| it.until).fold(self.deadline, Span::min) - spare;
         let (opens, from) = (most(|it| it.opens).max(self.now + speeds.hop), most(|it| it.from));
         let priority = offers().map(|it| it.priority).min().unwrap_or(crate::Priority::Bulk);
@@ -81,7 +86,7 @@ impl<'a, Offers: Iterator<Item = &'a Offer> + Clone> Request<'a, Offers> {
         let book = |earliest: Span, length: Span, is_slow: bool| {
             // A slow hold leaves room for a quick one on either side instead, and does not begin early.
             let (standoff, margin) = match is_slow {
-                true => (Span::ZERO, (speeds.hold(Span::ZERO) + most(|it| it.doubt)) * 3 / 2),
+                true => (Span::ZERO, speeds.hold(doubt) * 3 / 2),
                 false => (standoff(priority, self.deadline - spare - length - opens), Span::ZERO),
             };
             let start =
@@ -99,10 +104,12 @@ impl<'a, Offers: Iterator<Item = &'a Offer> + Clone> Request<'a, Offers> {
         };
         let ahead = self.now + length.min(speeds.hold(speeds.spare())) * self.lead;
         let is_passable = self.size >= WIDE && offers().all(|it| it.can_be_passed);
-        // The booking and the grant may each wait for a tick, and in a slow hold the word to go and the verdict.
+        // The booking and the grant may each wait for a tick. In a slow hold every step but the decider's commit does.
         let ticks = self.tick.map(|tick| tick * 5 / 2);
         let wishes = [
-            ticks.filter(|_| is_passable).map(|ticks| (ahead.max(opens + ticks), length + ticks, true)),
+            ticks
+                .filter(|_| is_passable)
+                .map(|ticks| (ahead.max(opens + ticks), length + ticks * 9 / 5, true)),
             ticks.map(|ticks| (ahead.max(opens + ticks), length, false)),
             (ahead > opens).then_some((ahead, length, false)),
         ];

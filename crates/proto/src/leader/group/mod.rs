@@ -31,15 +31,16 @@ mod coordinator;
 mod pace;
 mod participant;
 pub(super) mod surroundings;
+mod vouching;
 pub(super) mod wide_sends;
 
-pub(super) use self::calendar::CHEAP;
 pub use self::{
     action::{Action, Committed, Fact, Post, Said},
     calendar::Promise,
     coordinator::Coordinator,
     participant::{Joiner, Outlook, Participant, Surroundings},
 };
+pub(super) use self::{calendar::CHEAP, vouching::vouch_after};
 use crate::{LowerTime, Moment, Reason, Span, UpperTime, time::parting};
 
 /// The time, and what else of the node both components need.

@@ -1,6 +1,6 @@
 //! What the rest of a leader means for its groups: the members' workers, and their actors' accepted messages.
 
-use super::{CHEAP, Joiner, Outlook, Participant, Present, Promise, Surroundings};
+use super::{Joiner, Outlook, Participant, Present, Promise, Surroundings};
 use crate::{
     Job, Part, ShardId, Span, UpperTime,
     group::{GroupId, GroupMembership},
@@ -131,15 +131,11 @@ impl Around<'_> {
         let queue = Queue::Channel { party: id.stream.party, sender: message.sender, slot, part: Part::Body };
         let earlier = self.promises(slot, None).take_while(|(_, it)| it.expires <= expires);
         let own = earlier.last().map_or(Span::ZERO, |(_, it)| it.own) + cost;
-        let mut opens = self.at.upper(message.opens());
-        for (count, (_, item)) in self.schedule.backwards(queue).take(LOOKED_AT_MAX).enumerate() {
-            // A booking can move until its group is accepted, so only the deadline bounds the wait for one.
-            opens = opens.max(match item.message().filter(|(_, it)| it.message.group.is_some()) {
-                Some((_, member)) => member.message.expires() + VERDICT_WAIT,
-                None if count == 0 => item.opens(),
-                None => opens,
-            });
-        }
+        let last =
+            self.schedule.backwards(queue).next().map_or(UpperTime::LONG_AGO, |(_, last)| last.opens());
+        // A booking can move until its group is accepted, so only the deadline bounds the wait for one.
+        let members = participant.last_deadline(slot, id.stream.party.address(message.sender));
+        let opens = self.at.upper(message.opens()).max(last).max(members + VERDICT_WAIT);
         let (work, can_pass) = (
             (self.schedule.work_due_by(slot, expires) + cost).max(own),
             self.can_pass(slot, Some(queue), cost),
@@ -152,9 +148,14 @@ impl Around<'_> {
     pub(in crate::leader) fn yields_until(
         &self,
         participant: &Participant,
+        number: u64,
         item: &Item,
     ) -> Option<UpperTime> {
-        let over = participant.in_the_way(item.slot, item.cost, self.at.now.upper)?;
+        let (now, shares_worker) =
+            (self.at.now.upper, |member| self.schedule.share_a_worker([member, number]));
+        let over = participant
+            .in_the_way(item.slot, item.cost, now)
+            .or_else(|| item.is_long().then(|| participant.expected_until(shares_worker, now))?)?;
         (over + self.schedule.work_due_by(item.slot, item.due).max(item.cost) <= item.due).then_some(over)
     }
 }
@@ -162,6 +163,10 @@ impl Around<'_> {
 impl Surroundings for Around<'_> {
     fn round_trip(&self, shard: ShardId) -> Span {
         self.net.round_trip(Party::Shard(shard))
+    }
+
+    fn first_room(&self, member: u64, from: UpperTime, width: Span) -> UpperTime {
+        self.schedule.first_room(self.at.now.upper, member, from, width)
     }
 
     fn outlook(&self, member: u64) -> Outlook {
@@ -174,15 +179,11 @@ impl Surroundings for Around<'_> {
             (ahead, is_behind) = (ahead + earlier.cost, true);
             wait = wait.max(earlier.opens().max(now) + ahead - now);
         }
-        let takes = item.takes() + ahead;
-        if takes > CHEAP {
-            wait = wait.max(schedule.first_room(now, item.slot, takes).min(item.due) - takes - now);
-        }
         let busy = schedule.busy_until(item.slot).max(now) - now;
         let is_held = item.is_held_by_rule()
             || item.queue().and_then(|it| schedule.first_of(it)).is_some_and(Item::is_held_by_rule);
         Outlook {
-            wait: if busy > LONG_TURN * 2 { wait.max(busy) } else { wait },
+            wait,
             start_up: (schedule.backlog_at_most(item.slot) - item.takes() * 2).clamp(Span::ZERO, LONG_TURN),
             is_blocked: is_behind
                 || is_held

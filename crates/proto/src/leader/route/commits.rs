@@ -39,6 +39,9 @@ impl Router {
 
     pub(crate) fn vouch_after(&mut self, cx: &mut Context, index: u64) {
         self.receipts.vouch_after(&cx.log, cx.host.net, index);
+        if !self.participant.is_idle() || !self.coordinator.is_empty() {
+            crate::leader::group::vouch_after(&cx.log, cx.host.net, (cx.shard, cx.leadership), index);
+        }
     }
 
     pub(super) fn tend_sends(&mut self, cx: &mut Context) {

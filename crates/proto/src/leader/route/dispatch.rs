@@ -160,10 +160,7 @@ impl Router {
             return None;
         };
         let round = if is_member { Some(self.clear_member(number)?) } else { None };
-        if !is_member
-            && part == Part::Body
-            && self.participant.has_groups(slot)
-            && self.yields_to_group(cx, number)
+        if !is_member && part == Part::Body && !self.participant.is_idle() && self.yields_to_group(cx, number)
         {
             return None;
         }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use super::Router;
 use crate::{
-    Lane, Reason, ShardId, Span, UpperTime,
-    group::{GroupMessage, Vote, Word},
+    Address, Lane, Reason, ShardId, Span, UpperTime,
+    group::{GroupMessage, Vote},
     leader::{
         commits::AfterCommit,
         context::Context,
@@ -138,7 +138,7 @@ impl Router {
     pub(super) fn yields_to_group(&mut self, cx: &mut Context, number: u64) -> bool {
         let item = self.schedule.get(number).filter(|item| item.cost > CHEAP);
         let Some((slot, until)) =
-            item.and_then(|it| Some((it.slot, self.around(cx).yields_until(&self.participant, it)?)))
+            item.and_then(|it| Some((it.slot, self.around(cx).yields_until(&self.participant, number, it)?)))
         else {
             return false;
         };
@@ -175,6 +175,7 @@ impl Router {
         let at = present(cx);
         match committed {
             Committed::Say(said) => self.send_word(cx, said),
+            Committed::Vouch(_) => {}
             Committed::Fact(group, fact) => self.participant.handle_committed(group, fact, &at),
         }
     }
@@ -212,15 +213,15 @@ impl Router {
                 Action::Seal { at_once: false } => cx.log.seal_by(step.within(Span::ZERO)),
                 Action::Record(group, decision) => self.record(cx, Op::Decision { group, decision }),
                 Action::RecordNothing => self.record(cx, Op::Nothing),
-                Action::Reserve { member, until, .. } => {
+                Action::Reserve { member, from, until } => {
                     cx.urgency.hurry_if(self.schedule.get(member).is_some_and(|it| it.previous.is_some()));
-                    self.schedule.lend(now, Some(member), until);
+                    self.schedule.pin(now, member, from, until);
                 }
                 Action::Expect => self.executor.expect_pressing(step.now),
                 Action::Run(member) => {
                     let Some(&Item { slot, cost, .. }) = self.schedule.get(member) else { continue };
                     self.let_pass(cx, slot);
-                    self.schedule.lend(now, Some(member), now + cost + DUE_IN);
+                    self.schedule.pin(now, member, now, now + cost + DUE_IN);
                     self.schedule.wake(member);
                     self.executor.press(cx);
                 }
@@ -237,6 +238,17 @@ impl Router {
                     };
                     let accepted = Frame::group(cx.shard, GroupMessage::Accepted(group.ticket));
                     cx.host.net.send_to(id.stream.party, step.at_once(Lane::Lazy), accepted);
+                }
+                Action::Remind { group, heard } => {
+                    let sender = match group.from {
+                        Address::Actor(sender) => Party::Shard(sender.shard),
+                        Address::Client { client, .. } => Party::Client(client),
+                        Address::Endpoint(_) => continue,
+                    };
+                    let to = if let Party::Shard(shard) = sender { shard } else { cx.shard };
+                    let incomplete =
+                        Frame::group(to, GroupMessage::Incomplete { ticket: group.ticket, heard });
+                    cx.host.net.send_to(sender, step.at_once(Lane::Prompt), incomplete);
                 }
                 Action::EndEra(era) => cx.host.net.end_era(era),
             }
@@ -298,15 +310,7 @@ impl Router {
 
     fn send_word(&mut self, cx: &mut Context, Said { to, word, post }: Said) {
         let (net, leader) = (&mut *cx.host.net, cx.leadership);
-        let message = match word {
-            Word::Vote(vote) => GroupMessage::Vote {
-                vote: Box::new(vote),
-                leader,
-                stamp: Stamp { at: net.now(), moment: cx.now },
-            },
-            Word::Call(call) => GroupMessage::Call(Box::new(call)),
-            Word::Applied { group, shard } => GroupMessage::Applied { group, shard },
-        };
+        let message = GroupMessage::of(word, leader, Stamp { at: net.now(), moment: cx.now });
         match post {
             Post::WithTick => {
                 net.send_to(Party::Shard(to), net.step.at_once(Lane::Lazy), Frame::group(to, message))

@@ -178,7 +178,10 @@ impl Router {
                 GroupMessage::Vote { vote, stamp, .. } => self.handle_vote(cx, *vote, stamp),
                 GroupMessage::Applied { group, shard } => self.coordinator.handle_applied(group, shard),
                 GroupMessage::Call(call) => self.handle_call(cx, *call),
-                GroupMessage::Accepted(_) => {}
+                GroupMessage::Incomplete { ticket, heard } => {
+                    self.outbound.repeat_members(cx.host.net, ticket, &heard)
+                }
+                GroupMessage::Accepted(_) | GroupMessage::Vouched(_) => {}
             },
             Frame::Fetch { what: what @ Download::Payload { stream, seq }, offset } => {
                 if let Some(flight) = self.outbound.flight(MessageId { stream: stream.at_sender(), seq }) {

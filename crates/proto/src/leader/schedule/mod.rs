@@ -13,6 +13,7 @@ mod demand;
 mod homes;
 mod item;
 mod lines;
+mod members;
 mod placing;
 mod plan;
 mod rigid;

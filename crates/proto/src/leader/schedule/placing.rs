@@ -196,15 +196,6 @@ impl Schedule {
         Place { worker, takes, is_long, guest_until: None, rigidity }
     }
 
-    /// About the first deadline by which this actor's worker can do one more turn, and make nothing late.
-    pub(in crate::leader) fn first_room(&self, now: UpperTime, slot: u32, takes: Span) -> UpperTime {
-        first_fit(
-            self.worker_of(slot),
-            now,
-            Need { rank: OWED, due: now, takes, ahead: Span::ZERO, rigid: None },
-        )
-    }
-
     /// Lends a queue this deadline, if that breaks no promise.
     pub(in crate::leader) fn hurry(&mut self, now: UpperTime, queue: Queue, due: UpperTime) {
         let later = self.backwards(queue).take_while(|(_, item)| item.due > due).take(HURRIED_MAX);

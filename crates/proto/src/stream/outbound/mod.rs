@@ -2,6 +2,7 @@
 
 mod chores;
 mod frames;
+mod members;
 mod news;
 
 use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};

@@ -32,7 +32,11 @@ impl<S: Surroundings> Reviewing<'_, S> {
         if let Some(booking) = self.part.proposed.take() {
             self.book(booking);
         }
-        if !matches!(self.part.stage, Stage::Begun { .. }) && self.has_lapsed() {
+        let is_loose = self.part.booking.is_some()
+            && !self.part.is_firm
+            && !matches!(self.part.stage, Stage::Begun { .. });
+        let firm_at = if is_loose { self.firm_at() } else { Some(UpperTime::LONG_AGO) };
+        if firm_at.is_none() || !matches!(self.part.stage, Stage::Begun { .. }) && self.has_lapsed() {
             self.part.booking = None;
             if self.part.stage != Stage::Offered {
                 self.part.stage = Stage::Queued;
@@ -45,6 +49,10 @@ impl<S: Surroundings> Reviewing<'_, S> {
         {
             self.part.stage = Stage::Offered;
         }
+        if self.part.stage == Stage::Booked && firm_at.is_some_and(|at| !self.is_due(at, false)) {
+            return self.part.claim_as(Standing::Away);
+        }
+        self.part.is_firm |= self.part.stage == Stage::Booked;
         let standing = match self.part.stage {
             Stage::Queued => self.queue(),
             Stage::Offered | Stage::Unbooked => Standing::Offered,
@@ -209,10 +217,13 @@ impl<S: Surroundings> Reviewing<'_, S> {
     /// Until when a hold could be begun without making an accepted message miss.
     fn free_until(&self, claim: &Claim) -> UpperTime {
         let now = self.at.now.upper;
+        // Ahead of its booking, its workers must have time for it.
+        if now < claim.start && self.first_room(now) > now + claim.spare {
+            return UpperTime::LONG_AGO;
+        }
         let of_member = |member: &super::Member| {
             let outlook = self.around.outlook(member.number);
-            // Ahead of its booking, its worker must have time for it.
-            if outlook.is_blocked || outlook.wait > claim.spare && now < claim.start {
+            if outlook.is_blocked {
                 return UpperTime::LONG_AGO;
             }
             let waiting = outlook.promises.iter().filter(|it| !it.goes_first(now));
@@ -225,7 +236,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
     fn hold(&mut self, since: UpperTime) -> Standing {
         let (part, now, spare) = (&*self.part, self.at.now.upper, self.speeds.spare());
         // Nothing is known of a hold that an earlier leader began.
-        let ends = part.booking.map_or(since, |booking| since + booking.length - self.speeds.hop * 2);
+        let ends = part.booking.map_or(since, |booking| since + booking.length - self.speeds.hop);
         let held = part.members.iter().filter(|it| it.turn != Turn::None);
         let promises = held.flat_map(|it| self.around.outlook(it.number).promises).filter(|it| !it.can_pass);
         let last_call =
@@ -242,14 +253,15 @@ impl<S: Surroundings> Reviewing<'_, S> {
             )));
         }
         // The next group's grant and word to go take no longer than this one's vote and verdict.
-        let part = &*self.part;
-        let is_brief = !part.membership.ordered && ends - now <= self.speeds.commit + self.speeds.hop * 4;
-        let is_ending =
-            part.has_voted() && is_brief && part.booking.is_some() && !self.is_due(ends + spare, true);
+        let may_end =
+            self.part.has_voted() && self.part.booking.is_some_and(|it| !it.is_slow) && self.has_rival();
+        let is_ending = may_end
+            && self.is_due(ends - self.speeds.commit - self.speeds.hop * 4, false)
+            && !self.is_due(ends + spare, true);
         Standing::Begun { ends, is_ending }
     }
 
-    fn is_quiet(&self) -> bool {
+    pub(super) fn is_quiet(&self) -> bool {
         let is_quiet = |it: &super::Member| {
             self.calendars.get(&it.actor).is_none_or(|it| it.is_quiet(self.at.now.upper))
         };
@@ -271,7 +283,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
             Stage::Booked => self.is_quiet() && now + tick * 5 / 4 < start,
             Stage::Granted => self.is_quiet() && now + tick * 5 / 4 < start && !self.has_later_rival(),
             Stage::Queued | Stage::Offered | Stage::Unbooked | Stage::Recalled { .. } => false,
-            Stage::Begun { .. } => part.booking.is_some_and(|it| it.is_slow),
+            Stage::Begun { .. } => part.is_slow(),
         }
     }
 
@@ -290,7 +302,12 @@ impl<S: Surroundings> Reviewing<'_, S> {
             Stage::Booked => Ballot::Booked,
             Stage::Recalled { .. } => Ballot::Recall,
             Stage::Begun { is_inherited, .. } if let Some(last) = committed().map(|it| it.index).max() => {
-                Ballot::Yes { count: committed().count() as u16, next: last + 1, is_inherited }
+                Ballot::Yes {
+                    count: committed().count() as u16,
+                    next: last + 1,
+                    is_inherited,
+                    is_awaited: self.has_rival(),
+                }
             }
             Stage::Granted | Stage::Begun { .. } => Ballot::Granted,
         }
@@ -301,11 +318,18 @@ impl<S: Surroundings> Reviewing<'_, S> {
         let (now, tick, is_patient) = (self.at.now.upper, self.at.tick, self.is_patient());
         let part = &*self.part;
         if part.stage == Stage::Booked && !part.members.iter().all(|it| it.is_committed) {
+            // Their entry may have left already, by ticks. The next takes it along.
+            if !is_patient && !std::mem::replace(&mut self.part.has_hurried, true) {
+                self.actions.push_back(Action::RecordNothing);
+            }
+            if is_patient {
+                self.is_due(self.part.claim_as(Standing::Away).start - tick * 5 / 4, false);
+            }
             return self.actions.push_back(Action::Seal { at_once: !is_patient });
         }
         // One word can say that it is booked and granted.
         let stands_at = self.at.upper(part.opens).max(self.wanted_from());
-        let is_opening = now < stands_at && stands_at < now + tick * 5 / 2;
+        let is_opening = part.attempt.number == 1 && now < stands_at && stands_at < now + tick * 5 / 2;
         let awaits_grant = part.stage == Stage::Booked
             && (is_patient && is_opening
                 || part.opens <= self.at.now.lower
@@ -314,12 +338,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
         let is_repeat = !part.has_news && part.repeat_at <= now;
         if part.has_news && !awaits_grant || is_repeat {
             let repeats = if is_repeat { part.repeats + 1 } else { 0 };
-            let post = match part.stage {
-                _ if repeats > 1 => Post::ToAll,
-                // A vote that waited for a tick would make even a slow hold too long.
-                Stage::Begun { .. } if !is_repeat => Post::Prompt,
-                _ => Post::of(is_patient),
-            };
+            let post = if repeats > 1 { Post::ToAll } else { Post::of(is_patient) };
             self.part.serial += 1;
             self.actions.push_back(Action::Say(self.part.vote(self.me, self.ballot(), post, is_patient)));
             self.part.was_booked |= self.part.booking.is_some();

@@ -9,6 +9,7 @@
 //!
 //! Inputs only note facts. [`Participant::advance`] then brings each group that they concern up to date.
 
+mod following;
 mod holding;
 mod offering;
 
@@ -25,14 +26,15 @@ use super::{
 };
 use crate::{
     ActorId, Address, LowerTime, Moment, Priority, Reason, ShardId, Span, Term, UpperTime,
-    group::{
-        Attempt, Ballot, Booking, Call, GroupId, GroupMembership, Order, Speeds, Verdict, Vote, Word, scatter,
-    },
+    group::{Attempt, Ballot, Booking, GroupId, GroupMembership, Speeds, Vote, Word},
     stream::Status,
 };
 
 /// Groups with turns that are not cheap also book the worker, as if it were an actor.
 const WORKER: u32 = u32::MAX;
+/// A window of fewer ticks has no room beside a slow hold.
+const NARROW_TICKS: i64 = 10;
+const HURRIED_FOR: Span = Span::secs(10);
 
 /// A message that belongs to a group.
 #[derive(Clone, Copy, Debug)]
@@ -58,7 +60,7 @@ pub struct Joiner {
 /// What the rest of the shard means for one member.
 #[derive(Clone, Debug, Default)]
 pub struct Outlook {
-    /// How long until its worker has time for it, and its sender's earlier messages have run.
+    /// How long until its sender's earlier messages have run.
     pub wait: Span,
     /// How long its turn may then take to get a worker.
     pub start_up: Span,
@@ -73,6 +75,8 @@ pub struct Outlook {
 
 pub trait Surroundings {
     fn round_trip(&self, shard: ShardId) -> Span;
+    /// The first time from `from` on, within `width` of which its worker has time for it.
+    fn first_room(&self, member: u64, from: UpperTime, width: Span) -> UpperTime;
     fn outlook(&self, member: u64) -> Outlook;
 }
 
@@ -135,15 +139,20 @@ struct Part {
     attempt: Attempt,
     stage: Stage,
     booking: Option<Booking>,
+    booked_at: UpperTime,
+    /// The decider may have been told of the booking.
+    is_firm: bool,
     /// Its offer is also a grant, for a hold of this length with this spare.
     unbooked_grant: Option<(Span, Span)>,
     /// One that the decider has asked for, and that has not been looked at.
     proposed: Option<Booking>,
     /// In an ordered group, the members up to this one may run in this attempt.
     cleared: (Attempt, u16),
-    /// After a new round, other work gets the actors first.
+    /// After a new round other work gets the actors first, and a worker may have no time before then.
     not_before: UpperTime,
     is_blocked: bool,
+    /// It has asked for its members to be committed at once.
+    has_hurried: bool,
     /// As its actors' calendars have it.
     claim: Claim,
 
@@ -165,6 +174,8 @@ pub struct Participant {
     parts: BTreeMap<GroupId, Part>,
     calendars: BTreeMap<u32, Calendar>,
     pace: Pace,
+    /// Until then no hold is slow, since a group has come whose window one would fill.
+    hurried_until: UpperTime,
     /// Groups to bring up to date, and actors whose calendars have changed.
     stale: BTreeSet<GroupId>,
     stirred: BTreeSet<u32>,
@@ -181,6 +192,7 @@ struct Reviewing<'a, S> {
     calendars: &'a BTreeMap<u32, Calendar>,
     actions: &'a mut VecDeque<Action>,
     speeds: Speeds,
+    may_dawdle: bool,
     around: &'a S,
     at: &'a Present,
     alarm: Alarm,
@@ -189,7 +201,19 @@ struct Reviewing<'a, S> {
 impl Participant {
     pub fn new(shard: ShardId, term: Term) -> Self {
         let (parts, calendars, pace, stale, stirred, blocked, alarms, actions) = Default::default();
-        Self { shard, term, parts, calendars, pace, stale, stirred, blocked, alarms, actions }
+        Self {
+            shard,
+            term,
+            parts,
+            calendars,
+            pace,
+            hurried_until: UpperTime::LONG_AGO,
+            stale,
+            stirred,
+            blocked,
+            alarms,
+            actions,
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -201,6 +225,11 @@ impl Participant {
     }
 
     pub fn join(&mut self, new: Joiner, at: &Present) {
+        if new.expires - new.sent.upper - (new.opens - new.sent.lower).max(Span::ZERO)
+            < at.tick * NARROW_TICKS
+        {
+            self.hurried_until = at.now.upper + HURRIED_FOR;
+        }
         let part = self.parts.entry(new.group).or_insert_with(|| Part::new(&new, at.now));
         // Nobody is told that an actor's group is accepted, so its booking need not outlast this leader.
         let is_committed = new.is_promised || matches!(new.group.from, Address::Actor(_));
@@ -225,7 +254,7 @@ impl Participant {
         }
         for (actor, member, sender) in part.places().filter(|_| part.stage != Stage::Unbooked) {
             let calendar = self.calendars.entry(actor).or_default();
-            calendar.insert(new.group, member, sender, at.now.upper);
+            calendar.insert(new.group, member, sender, part.expires, at.now.upper);
             calendar.set(member, if part.stage == Stage::Queued { Claim::NEW } else { part.claim });
             self.stirred.insert(actor);
         }
@@ -265,7 +294,7 @@ impl Participant {
             part.places().filter(|it| it.0 == WORKER && part.stage != Stage::Unbooked)
         {
             let calendar = self.calendars.entry(actor).or_default();
-            calendar.insert(group, member, sender, at.now.upper);
+            calendar.insert(group, member, sender, part.expires, at.now.upper);
             calendar.set(member, part.claim);
         }
         if part.members.is_empty() {
@@ -291,159 +320,6 @@ impl Participant {
     pub fn clearance(&self, group: GroupId, number: u64) -> Option<u32> {
         let part = self.parts.get(&group)?;
         part.cleared_members().any(|it| it == number).then_some(part.round)
-    }
-
-    /// A member's provisional turn of this round is in the log, by this leader's doing or an earlier one's.
-    pub fn handle_turn(&mut self, group: GroupId, number: u64, round: u32, at: &Present) {
-        let Some(part) = self.parts.get_mut(&group) else { return };
-        let Some(member) = part.members.iter_mut().find(|it| it.number == number) else { return };
-        member.turn = Turn::Logged { at: at.now.upper };
-        match (part.stage, member.next) {
-            (Stage::Begun { is_inherited: false, .. }, Some(to)) => {
-                let what = Order::HandOn { attempt: part.attempt, index: member.index + 1 };
-                let word = Word::Call(Call { group, round, what });
-                self.actions.push_back(Action::Say(Said { to, word, post: Post::Prompt }));
-            }
-            (Stage::Begun { .. }, _) => {}
-            _ => (part.stage, part.round) = (Stage::Begun { since: at.now.upper, is_inherited: true }, round),
-        }
-        // The actor is held until the verdict, so nothing on the way to that may linger.
-        let ran = Committed::Fact(group, Fact::Ran { member: number, round });
-        self.actions.extend([Action::Seal { at_once: true }, Action::AfterCommit(ran)]);
-        self.stale.insert(group);
-    }
-
-    pub fn handle_committed(&mut self, group: GroupId, fact: Fact, at: &Present) {
-        let Some(part) = self.parts.get_mut(&group) else { return };
-        let number = match fact {
-            Fact::Accepted => {
-                part.accepts_at = Some((at.now.upper, at.now.upper));
-                self.stale.insert(group);
-                return;
-            }
-            Fact::Ran { round, .. } if round != part.round => return,
-            Fact::Admitted { member } | Fact::Ran { member, .. } => member,
-        };
-        let Some(member) = part.members.iter_mut().find(|it| it.number == number) else { return };
-        member.is_committed = true;
-        if let (Fact::Ran { .. }, Turn::Logged { at: logged }) = (fact, member.turn) {
-            member.turn = Turn::Committed;
-            if !matches!(part.stage, Stage::Begun { is_inherited: true, .. }) {
-                self.pace.observe_commit(at.now.upper, at.now.upper - logged);
-            }
-            part.has_news |= part.membership.ordered || part.has_voted();
-        }
-        self.stale.insert(group);
-    }
-
-    pub fn handle_call(&mut self, Call { group, round, what }: Call, at: &Present) {
-        if let Order::Verdict { decider, verdict } = what {
-            return self.follow(group, decider, round, verdict, at);
-        }
-        let Some(part) = self.parts.get_mut(&group).filter(|part| part.round == round) else { return };
-        let is_begun = matches!(part.stage, Stage::Begun { .. });
-        self.stale.insert(group);
-        match what {
-            _ if part.stage == Stage::Unbooked => {}
-            // An earlier leader of the decider said go, and this one knows nothing of that.
-            Order::Offer(attempt) | Order::Book(attempt, _) if is_begun => {
-                let give_way =
-                    || Action::Say(part.vote((self.shard, self.term), Ballot::GiveWay, Post::Prompt, false));
-                self.actions.extend((attempt > part.attempt).then(give_way));
-            }
-            Order::Offer(attempt) if attempt > part.attempt => {
-                (part.attempt, part.stage, part.proposed) = (attempt, Stage::Queued, None);
-            }
-            Order::Book(attempt, booking) if attempt > part.attempt => {
-                (part.attempt, part.stage, part.proposed) = (attempt, Stage::Queued, Some(booking));
-            }
-            Order::Offer(attempt) | Order::Book(attempt, _) => part.has_news |= attempt == part.attempt,
-            Order::Return { said }
-                if matches!(part.stage, Stage::Recalled { .. }) && said == (self.term, part.serial) =>
-            {
-                part.stage = Stage::Booked
-            }
-            Order::Go { attempt, booking, to, index } if attempt >= part.attempt && to == self.term => {
-                let is_free = |(actor, member, _)| self.calendars[&actor].is_free_for(member);
-                let may_begin = match attempt == part.attempt {
-                    true => part.booking.is_some() && part.stage != Stage::Queued,
-                    false => {
-                        matches!(part.stage, Stage::Granted | Stage::Recalled { .. })
-                            && part.booking.is_none()
-                    }
-                };
-                if is_begun && attempt == part.attempt {
-                    part.has_news |= part.members.iter().any(|it| it.turn == Turn::Committed);
-                } else if may_begin && part.places().all(is_free) {
-                    (part.attempt, part.booking, part.was_booked) = (attempt, Some(booking), true);
-                    (part.stage, part.repeats) =
-                        (Stage::Begun { since: at.now.upper, is_inherited: false }, 0);
-                    part.repeat_at = UpperTime::NEVER;
-                } else {
-                    // It has taken its grant back without an answer.
-                    let said = part.vote((self.shard, self.term), Ballot::GiveWay, Post::Prompt, false);
-                    return self.actions.push_back(Action::Say(said));
-                }
-                part.cleared = part.cleared.max((attempt, index));
-                self.actions.extend(part.cleared_members().map(Action::Run));
-            }
-            // It may come before the word to go.
-            Order::HandOn { attempt, index } => {
-                part.cleared = part.cleared.max((attempt, index));
-                self.actions.extend(part.cleared_members().map(Action::Run));
-            }
-            Order::Unbook if !is_begun => {
-                (part.stage, part.booking, part.proposed) = (Stage::Unbooked, None, None);
-                for (actor, member, _) in part.places() {
-                    self.calendars.entry(actor).or_default().remove(member);
-                    self.stirred.insert(actor);
-                }
-            }
-            _ => {}
-        }
-    }
-
-    fn follow(&mut self, group: GroupId, decider: ShardId, round: u32, verdict: Verdict, at: &Present) {
-        if let Verdict::WideCommit { era } = verdict {
-            self.actions.push_back(Action::EndEra(era));
-        }
-        let (now, counts) = (at.now.upper, verdict.commits());
-        if let Some(part) =
-            self.parts.get_mut(&group).filter(|it| verdict != Verdict::Retry || it.round < round)
-        {
-            if let (Stage::Begun { since, is_inherited: false }, Some(booking)) = (part.stage, &part.booking)
-            {
-                // The grant and the word to go came before.
-                self.pace.observe_hold(now, &part.membership, booking, now - since + booking.spare / 3);
-            }
-            for member in part.members.iter_mut().filter(|it| it.turn != Turn::None) {
-                member.turn = Turn::None;
-                self.actions.push_back(Action::Resolve { member: member.number, counts });
-            }
-            if let Verdict::Abort(status) = &verdict {
-                let status = match status {
-                    // By now the decider may have forgotten that it accepted the group.
-                    Status::Refused(why) if part.was_booked && part.expires <= now => {
-                        Status::Missed(why.clone())
-                    }
-                    _ => status.clone(),
-                };
-                self.actions.extend(part.members.iter().map(|it| Action::End(it.number, status.clone())));
-            } else if !counts && part.stage != Stage::Unbooked {
-                // One that keeps failing leaves its actors to others for longer.
-                let pause = Span::micros(3_000 + scatter((group, round), 8_000) as i64);
-                (part.stage, part.booking, part.proposed) = (Stage::Queued, None, None);
-                (part.round, part.not_before) = (round, if round > 1 { now + pause } else { now });
-                (part.was_booked, part.gave_way_at) = (true, UpperTime::LONG_AGO);
-                self.stale.insert(group);
-            }
-        }
-        if counts {
-            // A deposed leader might merely not know of the turns, but it cannot commit even nothing.
-            let applied =
-                Said { to: decider, word: Word::Applied { group, shard: self.shard }, post: Post::WithTick };
-            self.actions.extend([Action::RecordNothing, Action::AfterCommit(Committed::Say(applied))]);
-        }
     }
 
     /// A shard's new leader has heard no votes.
@@ -475,6 +351,20 @@ impl Participant {
     pub fn in_the_way(&self, actor: u32, cost: Span, now: UpperTime) -> Option<UpperTime> {
         let calendar = self.calendars.get(&actor).filter(|_| cost > CHEAP)?;
         calendar.in_the_way(now + cost - CHEAP).filter(|&over| now < over)
+    }
+
+    /// If one of these members may be told to go at any moment, or has been and has not run, when to look again.
+    pub(crate) fn expected_until(&self, is_meant: impl Fn(u64) -> bool, now: UpperTime) -> Option<UpperTime> {
+        let is_expected = |part: &&Part| {
+            matches!(part.stage, Stage::Granted | Stage::Recalled { .. } | Stage::Begun { .. })
+                && part.members.iter().any(|it| it.turn == Turn::None && is_meant(it.number))
+        };
+        self.parts.values().filter(is_expected).map(|part| now + part.claim.length + part.claim.spare).min()
+    }
+
+    /// Of one sender's members for an actor.
+    pub(crate) fn last_deadline(&self, actor: u32, sender: Address) -> UpperTime {
+        self.calendars.get(&actor).and_then(|it| it.last_deadline(sender)).unwrap_or(UpperTime::LONG_AGO)
     }
 
     /// Brings every group up to date that has news, or whose time has come.
@@ -536,8 +426,17 @@ impl Participant {
         let speeds =
             self.pace.speeds(at.now.upper, &part.membership, around.round_trip(part.membership.decider));
         let (me, calendars, actions) = ((self.shard, self.term), &self.calendars, &mut self.actions);
-        let mut reviewing =
-            Reviewing { part, me, calendars, actions, speeds, around, at, alarm: Alarm::NONE };
+        let mut reviewing = Reviewing {
+            part,
+            me,
+            calendars,
+            actions,
+            speeds,
+            may_dawdle: self.hurried_until < at.now.upper,
+            around,
+            at,
+            alarm: Alarm::NONE,
+        };
         let claim = reviewing.review();
         let alarm = reviewing.alarm;
         self.alarms.replace(group, &mut part.alarm, alarm);
@@ -574,11 +473,14 @@ impl Part {
             attempt: Attempt::default(),
             stage: Stage::Queued,
             booking: None,
+            booked_at: UpperTime::LONG_AGO,
+            is_firm: false,
             unbooked_grant: None,
             proposed: None,
             cleared: Default::default(),
             not_before: UpperTime::LONG_AGO,
             is_blocked: false,
+            has_hurried: false,
             claim: Claim::NEW,
             serial: 0,
             has_news: false,
@@ -600,6 +502,10 @@ impl Part {
         self.members.iter().fold(Span::ZERO, |sum, it| sum + it.cost)
     }
 
+    fn is_slow(&self) -> bool {
+        self.booking.is_some_and(|it| it.is_slow)
+    }
+
     fn has_voted(&self) -> bool {
         self.members.iter().all(|it| it.turn == Turn::Committed)
     }
@@ -619,7 +525,16 @@ impl Part {
             let (length, spare) = self.unbooked_grant.unwrap_or_default();
             return Claim { standing, length, spare, ..Claim::NEW };
         };
-        Claim { standing, start: self.origin + start, length, spare, standoff, is_slow }
+        Claim {
+            standing,
+            start: self.origin + start,
+            length,
+            spare,
+            standoff,
+            is_slow,
+            is_firm: self.is_firm,
+            booked_at: self.booked_at,
+        }
     }
 
     fn vote(&self, (shard, term): (ShardId, Term), ballot: Ballot, post: Post, patient: bool) -> Said {

@@ -7,7 +7,7 @@ use crate::{
     leader::group::{
         Present,
         action::Action,
-        calendar::Room,
+        calendar::{Room, Standing},
         choice::{Lack, first_gap, standoff},
     },
 };
@@ -38,8 +38,7 @@ impl Participant {
             let mut room = Room::all(now);
             calendar.narrow(&mut room, u64::MAX, Some(new.sender), now);
             let start = room.from.max(opens + standoff(new.priority, slack));
-            let queue = length * calendar.unbooked(new.sender) as i64;
-            start + queue + room.lag(new.priority) > opens + slack || calendar.len() >= GROUPS_MAX
+            start + room.lag(new.priority) > opens + slack || calendar.len() >= GROUPS_MAX
         });
         let lack = if slack < Span::ZERO {
             Some(Lack::Time(Span::ZERO - slack))
@@ -86,7 +85,8 @@ impl<S: Surroundings> Reviewing<'_, S> {
         let taken = |from, until, bears| Busy { from: part.offset(from), until: part.offset(until), bears };
         let mut busy: Vec<_> =
             room.booked.iter().map(|&(from, until)| taken(from, until, Span::ZERO)).collect();
-        let (mut from, mut start_up, mut can_be_passed) = (room.free.max(part.not_before), Span::ZERO, true);
+        let (mut from, mut start_up, mut can_be_passed) =
+            (room.free.max(part.not_before), Span::ZERO, self.may_dawdle);
         for member in &part.members {
             let outlook = self.around.outlook(member.number);
             (from, start_up) = (from.max(now + outlook.wait), start_up.max(outlook.start_up));
@@ -118,6 +118,12 @@ impl<S: Surroundings> Reviewing<'_, S> {
         }
     }
 
+    /// The first time from this one on at which its workers have time for its turns.
+    pub(super) fn first_room(&self, from: UpperTime) -> UpperTime {
+        let width = self.part.work() * 9 / 8 + self.speeds.spare();
+        self.part.members.iter().fold(from, |from, it| self.around.first_room(it.number, from, width))
+    }
+
     pub(super) fn offer(&self) -> Box<Offer> {
         let room = self.room();
         let mut offer = self.full_offer(&room);
@@ -125,12 +131,23 @@ impl<S: Surroundings> Reviewing<'_, S> {
             // Another group may be granted an actor while this is on its way.
             offer.from += self.speeds.hop * 2;
         }
-        offer.from = offer.from.max(self.part.offset(room.from));
+        let from = room.from.max(self.part.origin + offer.from.max(offer.opens));
+        offer.from = self.part.offset(self.first_room(from));
         let is_in_reach = |it: &Busy| it.until > offer.from.max(offer.opens);
         let (hard, soft) =
             offer.busy.iter().copied().filter(is_in_reach).partition(|it| it.bears == Span::ZERO);
         offer.busy = [shorten(hard, self.speeds.hold(offer.work)), shorten(soft, Span::ZERO)].concat();
         Box::new(offer)
+    }
+
+    /// From when it may tell the decider of its booking. Its sender's earlier groups must first have had time to clash,
+    /// since they could not move past a firm one. `None` if one has.
+    pub(super) fn firm_at(&self) -> Option<UpperTime> {
+        let (part, start) = (&*self.part, self.part.claim_as(Standing::Away).start);
+        let mut since =
+            part.places().map(|(actor, member, _)| self.calendars[&actor].follows_since(member, start));
+        let since = since.try_fold(UpperTime::LONG_AGO, |latest, it| Some(latest.max(it?)))?;
+        Some(since + self.speeds.spare() + if self.is_quiet() { self.at.tick } else { Span::ZERO })
     }
 
     /// Takes the decider's choice, unless something else has come in its way.
@@ -142,13 +159,20 @@ impl<S: Surroundings> Reviewing<'_, S> {
             && first_gap(&offer.busy, booking.start, booking.length) == booking.start
             && room.from <= start
             && (start + booking.length <= room.until || booking.is_owed);
+        let worker_free = self.first_room(start);
+        if worker_free > start + booking.spare / 2 {
+            self.part.not_before = worker_free;
+        }
+        let fits = fits && worker_free <= start + booking.spare / 2;
         self.part.booking = fits.then_some(booking);
         if !fits {
             return;
         }
         (self.part.stage, self.part.has_news) = (Stage::Booked, true);
+        (self.part.booked_at, self.part.is_firm) = (self.at.now.upper, false);
         // Its turns must end in time for two commits and two hops.
-        let until = start + (booking.length - self.speeds.commit * 2 - self.speeds.hop * 2).max(offer.work);
+        let until = start
+            + (booking.length - self.speeds.commit * 2 - self.speeds.hop * 2).max(offer.work + booking.spare);
         let reserve = |it: &super::Member| Action::Reserve { member: it.number, from: start, until };
         self.actions.extend(self.part.members.iter().map(reserve));
     }

@@ -1,0 +1,311 @@
+//! The shard that decides a group: it books it, accepts it, says go, and logs one verdict.
+//!
+//! **Why a group is whole.** A commit needs a yes for every member in the present round, and a yes rests on a
+//! committed turn that only a verdict or a later round removes. Verdicts and rounds are logged, never changed, and
+//! told only once committed. A commit is kept until every voter has logged it, and any record until no vote is in
+//! time, so a forgotten group can only abort.
+//!
+//! **Why an ordered group keeps its order**, although members hand on before they commit. Go is said once in an
+//! attempt, and names one leader of each shard, which runs a member at most once. A yes counts only if it is that
+//! leader's, in that attempt. So the turns that count are the ones that handed on.
+//!
+//! **Why what is accepted is never refused.** A client is told only once a record is committed, and any record
+//! short of a verdict means that the group is accepted.
+//!
+//! Votes are kept in memory, since members repeat them.
+
+mod booking;
+mod voting;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::{
+    Present,
+    action::Action,
+    alarms::{Alarm, Alarms},
+};
+use crate::{
+    Age, HORIZON, LowerTime, ShardId, Span, Term, UpperTime,
+    group::{Attempt, Ballot, Booking, GroupId, Offer, Verdict, Vote},
+    state::Decision,
+};
+
+/// Turns must end inside the window, but their votes may come this much later.
+const VOTE_GRACE: Span = Span::millis(25);
+/// A group that is not accepted this long before its deadline is refused, so that its members hear in time.
+const REFUSE_BEFORE: Span = Span::millis(5);
+const REMIND_EVERY: Span = Span::millis(500);
+
+/// How far a shard has got in the present attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Progress {
+    Heard,
+    Offered,
+    /// It has answered the booking with a fresh offer.
+    Clashed,
+    Booked,
+    Granted,
+}
+
+#[derive(Clone, Debug, Hash)]
+struct Voter {
+    said: (Term, u32),
+    count: u16,
+    progress: Progress,
+    offer: Option<Box<Offer>>,
+    yes: u16,
+    /// Another group waits for this one's verdict there.
+    is_awaited: bool,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Plan {
+    booking: Booking,
+    repeat: Span,
+    /// From the word to go, or from one vote, until the next vote.
+    vote_takes: Span,
+}
+
+#[derive(Clone, Debug, Hash)]
+enum Phase {
+    /// It needs every shard's offer from this attempt on.
+    Gathering(Attempt),
+    Booking(Plan),
+    /// An ordered group has got as far as `index`.
+    Going {
+        plan: Plan,
+        index: u16,
+    },
+    /// An earlier leader said go.
+    Counting,
+    /// After a commit, `voters` has those that have not applied it.
+    Decided(Verdict),
+}
+
+#[derive(Clone, Debug, Hash)]
+struct Tally {
+    size: u16,
+    ordered: bool,
+    deadline: Span,
+    phase: Phase,
+    round: u32,
+    attempt: Attempt,
+    voters: BTreeMap<ShardId, Voter>,
+    is_accepted: bool,
+    is_logged: bool,
+    is_patient: bool,
+    /// When its window began, as nearly as is known, and when it may have ended.
+    origin: UpperTime,
+    expires: UpperTime,
+    keep: LowerTime,
+    /// When to repeat itself, and how often it has.
+    ask_at: UpperTime,
+    asks: u32,
+    stalls_at: UpperTime,
+    decided_at: UpperTime,
+    alarm: Alarm,
+}
+
+#[derive(Clone, Debug, Hash)]
+pub struct Coordinator {
+    shard: ShardId,
+    term: Term,
+    tallies: BTreeMap<GroupId, Tally>,
+    alarms: Alarms,
+    actions: VecDeque<Action>,
+}
+
+/// One group, while the coordinator works on it.
+struct Deciding<'a> {
+    group: GroupId,
+    shard: ShardId,
+    tally: &'a mut Tally,
+    actions: &'a mut VecDeque<Action>,
+    at: &'a Present,
+}
+
+impl Coordinator {
+    pub fn new(shard: ShardId, term: Term) -> Self {
+        Self { shard, term, tallies: BTreeMap::new(), alarms: Alarms::default(), actions: VecDeque::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tallies.is_empty()
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.tallies.len()
+    }
+
+    /// Takes on what an earlier leader has logged.
+    pub fn resume(&mut self, group: GroupId, decision: &Decision, at: &Present) {
+        let mut tally = Tally::new(self.term, decision.keep);
+        (tally.round, tally.is_logged, tally.is_accepted) = (decision.round, true, true);
+        tally.voters = decision.voters.iter().map(|&shard| (shard, Voter::NEW)).collect();
+        if decision.verdict != Verdict::Retry {
+            (tally.phase, tally.ask_at) =
+                (Phase::Decided(decision.verdict.clone()), at.now.upper + REMIND_EVERY);
+        }
+        self.tallies.insert(group, tally);
+        self.work_on(group, at, |_| {});
+    }
+
+    /// `age` is that of the group's window.
+    pub fn handle_vote(&mut self, vote: Vote, age: Age, at: &Present) {
+        // It has crossed a link that was long quiet, and may only seem late. Its repeat will follow a sample.
+        let seems_late = age.least <= vote.deadline && age.most > vote.deadline + VOTE_GRACE / 4;
+        let is_vague =
+            seems_late && age.width() > vote.deadline / 2 && !matches!(vote.ballot, Ballot::No { .. });
+        let sent = at.now.before(age);
+        // No member with a deadline further off is admitted.
+        let keep = (sent.lower + vote.deadline + VOTE_GRACE).min(at.now.lower + HORIZON * 2);
+        let tally = self.tallies.entry(vote.group).or_insert_with(|| Tally::new(self.term, keep));
+        if !is_vague {
+            (tally.size, tally.ordered, tally.deadline) = (vote.size, vote.ordered, vote.deadline);
+            (tally.origin, tally.expires) = (sent.upper + age.width() / 2, sent.upper + vote.deadline);
+        }
+        self.work_on(vote.group, at, |it| it.hear(vote, is_vague));
+    }
+
+    pub fn handle_applied(&mut self, group: GroupId, shard: ShardId) {
+        let is_committed =
+            |it: &&mut Tally| matches!(&it.phase, Phase::Decided(verdict) if verdict.commits());
+        if let Some(tally) = self.tallies.get_mut(&group).filter(is_committed) {
+            tally.voters.remove(&shard);
+        }
+    }
+
+    /// Does what has come due.
+    pub fn advance(&mut self, at: &Present) {
+        while let Some(group) = self.alarms.ringing(at.now.upper) {
+            let tally = self.tallies.get_mut(&group).expect("an alarm has its tally");
+            if !tally.is_awaited() && tally.keep <= at.now.lower {
+                self.alarms.replace(group, &mut tally.alarm, Alarm::NONE);
+                self.actions.extend(tally.is_logged.then_some(Action::Record(group, None)));
+                self.tallies.remove(&group);
+            } else {
+                self.work_on(group, at, |it| it.ring());
+            }
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// The next time that is worth a wake-up, or with `is_patient` the next that is not.
+    pub fn next_alarm(&self, is_patient: bool) -> UpperTime {
+        self.alarms.next(is_patient)
+    }
+
+    /// `logged` gives the shard's record of a group.
+    pub fn check_invariants<'a>(&self, logged: impl Fn(GroupId) -> Option<&'a Decision>) {
+        for (&group, tally) in &self.tallies {
+            let (record, verdict) = (logged(group), tally.verdict());
+            assert!(
+                tally.alarm != Alarm::NONE && self.alarms.has(group, tally.alarm),
+                "{tally:?} is forgotten"
+            );
+            assert_eq!(record.is_some(), tally.is_logged, "{tally:?}");
+            assert_eq!(
+                record.map_or((0, &Verdict::Retry), |it| (it.round, &it.verdict)),
+                (tally.round, &verdict)
+            );
+            assert!(
+                tally.is_accepted || !matches!(tally.phase, Phase::Going { .. }),
+                "{tally:?} goes unbooked"
+            );
+        }
+    }
+
+    fn work_on(&mut self, group: GroupId, at: &Present, work: impl FnOnce(&mut Deciding<'_>)) {
+        let tally = self.tallies.get_mut(&group).expect("the caller has found it");
+        work(&mut Deciding { group, shard: self.shard, tally, actions: &mut self.actions, at });
+        let alarm = tally.next_alarm(at);
+        self.alarms.replace(group, &mut tally.alarm, alarm);
+    }
+}
+
+impl Voter {
+    const NEW: Self = Self {
+        said: (Term(0), 0),
+        count: 0,
+        progress: Progress::Heard,
+        offer: None,
+        yes: 0,
+        is_awaited: false,
+    };
+}
+
+impl Tally {
+    fn new(term: Term, keep: LowerTime) -> Self {
+        Self {
+            size: 0,
+            ordered: false,
+            deadline: Span::ZERO,
+            phase: Phase::Gathering(Attempt::default()),
+            round: 0,
+            attempt: Attempt { term, number: 0 },
+            voters: BTreeMap::new(),
+            is_accepted: false,
+            is_logged: false,
+            is_patient: true,
+            origin: UpperTime::NEVER,
+            expires: UpperTime::NEVER,
+            keep,
+            ask_at: UpperTime::NEVER,
+            asks: 0,
+            stalls_at: UpperTime::NEVER,
+            decided_at: UpperTime::LONG_AGO,
+            alarm: Alarm::NONE,
+        }
+    }
+
+    fn verdict(&self) -> Verdict {
+        if let Phase::Decided(verdict) = &self.phase { verdict.clone() } else { Verdict::Retry }
+    }
+
+    /// Whether a member may be waiting with a turn that counts, or for a new round.
+    fn is_awaited(&self) -> bool {
+        match &self.phase {
+            Phase::Decided(verdict) => verdict.commits() && !self.voters.is_empty(),
+            _ => self.stalls_at != UpperTime::NEVER,
+        }
+    }
+
+    fn refuses_at(&self) -> UpperTime {
+        let is_open = !self.is_accepted && !matches!(self.phase, Phase::Decided(_));
+        if is_open && self.expires != UpperTime::NEVER {
+            self.expires - REFUSE_BEFORE
+        } else {
+            UpperTime::NEVER
+        }
+    }
+
+    fn all(&self, progress: Progress) -> bool {
+        self.voters.values().all(|it| it.progress >= progress)
+            && self.sum(|it| it.count) == u32::from(self.size)
+    }
+
+    fn sum(&self, of: impl Fn(&Voter) -> u16) -> u32 {
+        self.voters.values().map(|it| u32::from(of(it))).sum()
+    }
+
+    fn next_alarm(&self, at: &Present) -> Alarm {
+        let mut alarm = Alarm::NONE;
+        let is_slow = match self.phase {
+            Phase::Going { plan, .. } => plan.booking.is_slow,
+            Phase::Booking(plan) => {
+                self.ask_at + at.tick < self.origin + plan.booking.start && self.is_patient
+            }
+            Phase::Gathering(_) => self.is_patient,
+            _ => true,
+        };
+        alarm.add(self.ask_at, is_slow);
+        alarm.add(self.stalls_at.min(self.refuses_at()), false);
+        if !self.is_awaited() {
+            alarm.add(at.now.upper + (self.keep - at.now.lower).max(Span::ZERO) + at.tick, true);
+        }
+        alarm
+    }
+}

@@ -1,0 +1,252 @@
+//! The decider's answer to each vote, and its way from the word to go to the verdict.
+
+use super::{Deciding, Phase, Plan, Progress, REMIND_EVERY, VOTE_GRACE, Voter};
+use crate::{
+    Reason, ShardId, Span, UpperTime,
+    group::{Attempt, Ballot, Call, Order, Verdict, Vote, WIDE, Word},
+    leader::group::{
+        action::{Action, Committed, Post, Said},
+        votes_missing,
+    },
+    state::Decision,
+    stream::Status,
+};
+
+/// If a hold lasts this much longer than its booking and two repeats, the members' actors are let go.
+const STALL: Span = Span::millis(10);
+/// If more answers are late, the cause is not loss.
+const STRAGGLERS_MAX: usize = 8;
+const CROSSES_WITHIN: Span = Span::millis(1);
+
+impl Deciding<'_> {
+    pub(super) fn hear(&mut self, vote: Vote, is_vague: bool) {
+        let (tally, is_no) = (&mut *self.tally, matches!(vote.ballot, Ballot::No { .. }));
+        if matches!(tally.phase, Phase::Decided(_)) || vote.round < tally.round && !is_no {
+            if matches!(vote.ballot, Ballot::Yes { .. })
+                && self.at.now.upper < tally.decided_at + CROSSES_WITHIN
+            {
+                // It was vouched for first, or has crossed the verdict.
+                return;
+            }
+            // The answer waits for the open entry, which may be a lazy one.
+            self.actions.push_back(Action::Seal { at_once: !vote.patient });
+            return self.announce([vote.shard], Post::of(vote.patient));
+        } else if is_vague {
+            return;
+        }
+        // Whoever has spoken is told the verdict.
+        let voter = tally.voters.entry(vote.shard).or_insert(Voter::NEW);
+        let (is_news, has_new_leader) = (vote.said >= voter.said, vote.said.0 != voter.said.0);
+        tally.is_patient &= vote.patient;
+        match vote.ballot {
+            Ballot::No { member, why, refused } => {
+                self.abort(Reason::GroupAborted { member: Some(member), why: Box::new(why) }, refused)
+            }
+            // A round above the record's means that this group was aborted and forgotten long ago.
+            _ if tally.expires + VOTE_GRACE <= self.at.now.upper || vote.round > tally.round => {
+                self.abort(votes_missing(), false)
+            }
+            Ballot::GiveWay => self.retry(),
+            Ballot::Yes { count, next, is_inherited, is_awaited } => {
+                voter.is_awaited |= is_awaited;
+                self.count(&vote, count, next, is_inherited)
+            }
+            _ if !is_news || vote.attempt > tally.attempt => {}
+            ref ballot
+                if matches!(tally.phase, Phase::Going { .. }) && !has_new_leader && ballot.may_go() =>
+            {
+                self.prompt(vote.shard, Post::of(vote.patient))
+            }
+            // Others may have run, and this shard will not.
+            _ if matches!(tally.phase, Phase::Going { .. } | Phase::Counting) => self.retry(),
+            _ => {
+                (voter.said, voter.count) = (vote.said, vote.count);
+                self.book(vote, has_new_leader);
+            }
+        }
+    }
+
+    pub(super) fn go(&mut self, plan: Plan) {
+        let (tally, now) = (&mut *self.tally, self.at.now.upper);
+        (tally.phase, tally.ask_at, tally.asks) =
+            (Phase::Going { plan, index: 0 }, now + plan.vote_takes + plan.repeat, 0);
+        // A handler that takes longer than its budget gets more time in each round.
+        self.stall_after((plan.booking.length + plan.booking.spare + STALL) * (1 << self.tally.round.min(3)));
+        self.prompt_all(Post::of(plan.booking.is_slow));
+    }
+
+    fn stall_after(&mut self, wait: Span) {
+        // Messages behind the members count on a verdict soon after the deadline.
+        self.tally.stalls_at = (self.at.now.upper + wait).min(self.tally.expires + VOTE_GRACE / 2);
+    }
+
+    fn count(&mut self, vote: &Vote, count: u16, next: u16, is_inherited: bool) {
+        let (tally, now) = (&mut *self.tally, self.at.now.upper);
+        let is_going = matches!(tally.phase, Phase::Going { .. });
+        let is_on_its_word = is_going && vote.attempt == tally.attempt && !is_inherited;
+        let is_booking = !matches!(tally.phase, Phase::Going { .. } | Phase::Counting)
+            && tally.voters.values().any(|it| it.count > 0);
+        tally.is_accepted = true;
+        if vote.ordered && !is_on_its_word || is_booking {
+            return self.retry();
+        }
+        let voter = tally.voters.get_mut(&vote.shard).expect("it has spoken");
+        let is_news = count > voter.yes;
+        (voter.yes, voter.said.1) = (voter.yes.max(count), voter.said.1.max(vote.said.1));
+        if tally.sum(|it| it.yes) == u32::from(vote.size) {
+            // The votes have brought the era of every member.
+            self.decide(if vote.size >= WIDE {
+                Verdict::WideCommit { era: self.at.era }
+            } else {
+                Verdict::Commit
+            });
+        } else if let Phase::Going { plan, index } = &mut tally.phase {
+            *index = next.max(*index);
+            if is_news {
+                tally.stalls_at = tally.stalls_at.max((now + STALL).min(tally.expires));
+            }
+            if is_news && vote.ordered {
+                (tally.ask_at, tally.asks) = (now + plan.vote_takes + plan.repeat, 0);
+            }
+        } else if is_news {
+            tally.phase = Phase::Counting;
+            self.stall_after(STALL * 3);
+        }
+    }
+
+    pub(super) fn ring(&mut self) {
+        let (tally, now) = (&mut *self.tally, self.at.now.upper);
+        if tally.refuses_at() <= now {
+            self.abort(votes_missing(), true);
+        } else if tally.stalls_at <= now {
+            self.retry();
+        } else if tally.ask_at <= now {
+            if let Phase::Gathering(_) = tally.phase {
+                (tally.ask_at, tally.asks) = (UpperTime::NEVER, 1);
+                let is_lacking = !tally.is_accepted && tally.sum(|it| it.count) < u32::from(tally.size);
+                let remind =
+                    || Action::Remind { group: self.group, heard: tally.voters.keys().copied().collect() };
+                return self.actions.extend(is_lacking.then(remind));
+            } else if let Phase::Booking(plan) = tally.phase {
+                if tally.all(Progress::Granted) {
+                    return self.go(plan);
+                } else if tally.voters.values().any(|it| it.progress == Progress::Clashed) {
+                    return self.book_again(plan);
+                }
+            }
+            let is_late = |it: &Voter| match tally.phase {
+                Phase::Booking(plan) if now < tally.origin + plan.booking.start => {
+                    it.progress < Progress::Booked
+                }
+                Phase::Booking(_) => it.progress < Progress::Granted,
+                _ => it.yes < it.count,
+            };
+            let late = tally.voters.iter().filter(|(_, it)| is_late(it)).map(|(&shard, _)| shard);
+            let (late, asks): (Vec<_>, _) = (late.collect(), tally.asks);
+            let (Phase::Booking(plan) | Phase::Going { plan, .. }) = tally.phase else {
+                let shards: Vec<_> = tally.voters.keys().copied().collect();
+                tally.ask_at = if shards.is_empty() { UpperTime::NEVER } else { now + REMIND_EVERY };
+                return self.announce(shards, Post::ToAll);
+            };
+            (tally.ask_at, tally.asks) =
+                (now + (plan.repeat * (1 << asks.min(8))).min(REMIND_EVERY), asks + 1);
+            if late.len() <= STRAGGLERS_MAX << asks.saturating_sub(1).min(8) {
+                // The first repeats are for a lost packet, and the later ones for a lost leader.
+                let post = if asks < 2 { Post::Prompt } else { Post::ToAll };
+                late.into_iter().for_each(|shard| self.prompt(shard, post));
+            }
+        }
+    }
+
+    pub(super) fn prompt_all(&mut self, post: Post) {
+        for shard in self.tally.voters.keys().copied().collect::<Vec<_>>() {
+            self.prompt(shard, post);
+        }
+    }
+
+    /// Tells a shard what is wanted of it now. It has voted in this round, so the round's record is committed.
+    pub(super) fn prompt(&mut self, shard: ShardId, post: Post) {
+        let attempt = self.tally.attempt;
+        let order = match self.tally.phase {
+            Phase::Gathering(_) => Order::Offer(attempt),
+            Phase::Booking(plan) => Order::Book(attempt, plan.booking),
+            Phase::Going { index, plan } => {
+                Order::Go { attempt, booking: plan.booking, to: self.tally.voters[&shard].said.0, index }
+            }
+            Phase::Counting | Phase::Decided(_) => return,
+        };
+        self.call(shard, order, post);
+    }
+
+    pub(super) fn call(&mut self, to: ShardId, what: Order, post: Post) {
+        self.actions.push_back(Action::Say(self.said(to, what, post)));
+    }
+
+    fn said(&self, to: ShardId, what: Order, post: Post) -> Said {
+        Said { to, word: Word::Call(Call { group: self.group, round: self.tally.round, what }), post }
+    }
+
+    fn retry(&mut self) {
+        self.tally.is_accepted = true;
+        if self.tally.expires <= self.at.now.upper {
+            return self.abort(votes_missing(), false);
+        }
+        self.tally.round += 1;
+        self.decide(Verdict::Retry);
+    }
+
+    pub(super) fn abort(&mut self, reason: Reason, refused: bool) {
+        let is_refused = refused && !self.tally.is_accepted;
+        if is_refused && !self.tally.is_patient {
+            let shards: Vec<_> = self.tally.voters.keys().copied().collect();
+            shards.into_iter().for_each(|shard| self.call(shard, Order::Unbook, Post::Prompt));
+        }
+        self.decide(Verdict::Abort(if is_refused {
+            Status::refused(reason)
+        } else {
+            Status::missed(reason)
+        }));
+    }
+
+    fn decide(&mut self, verdict: Verdict) {
+        let tally = &mut *self.tally;
+        let is_slow = matches!(tally.phase, Phase::Going { plan, .. } if plan.booking.is_slow);
+        let (shards, commits): (Vec<_>, _) = (tally.voters.keys().copied().collect(), verdict.commits());
+        tally.voters.retain(|_, voter| {
+            voter.offer = None;
+            commits
+        });
+        tally.ask_at = if commits { self.at.now.upper + REMIND_EVERY } else { UpperTime::NEVER };
+        (tally.stalls_at, tally.is_patient) = (UpperTime::NEVER, false);
+        tally.phase = match verdict {
+            Verdict::Retry => Phase::Gathering(Attempt::default()),
+            verdict => Phase::Decided(verdict),
+        };
+        tally.decided_at = if commits { self.at.now.upper } else { UpperTime::LONG_AGO };
+        self.record(if commits { shards.clone() } else { Vec::new() }, true);
+        self.announce(shards, Post::of(is_slow && commits));
+        for (&shard, _) in self.tally.voters.iter().filter(|(_, it)| it.is_awaited && !is_slow) {
+            let said = self.said(
+                shard,
+                Order::Verdict { decider: self.shard, verdict: self.tally.verdict() },
+                Post::Prompt,
+            );
+            self.actions.push_back(Action::AfterCommit(Committed::Vouch(said)));
+        }
+    }
+
+    pub(super) fn record(&mut self, voters: Vec<ShardId>, at_once: bool) {
+        let tally = &mut *self.tally;
+        let decision = Decision { round: tally.round, verdict: tally.verdict(), voters, keep: tally.keep };
+        tally.is_logged = true;
+        self.actions.extend([Action::Record(self.group, Some(decision)), Action::Seal { at_once }]);
+    }
+
+    fn announce(&mut self, shards: impl IntoIterator<Item = ShardId>, post: Post) {
+        for shard in shards {
+            let said =
+                self.said(shard, Order::Verdict { decider: self.shard, verdict: self.tally.verdict() }, post);
+            self.actions.push_back(Action::AfterCommit(Committed::Say(said)));
+        }
+    }
+}

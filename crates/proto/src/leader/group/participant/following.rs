@@ -1,0 +1,177 @@
+//! What a shard does with its members' turns, its commits, and the decider's calls.
+
+use super::{Participant, Stage, Turn};
+use crate::{
+    ShardId, Span, UpperTime,
+    group::{Ballot, Call, GroupId, Order, Verdict, Word, scatter},
+    leader::group::{
+        Present,
+        action::{Action, Committed, Fact, Post, Said},
+    },
+    stream::Status,
+};
+
+impl Participant {
+    /// A member's provisional turn of this round is in the log, by this leader's doing or an earlier one's.
+    pub fn handle_turn(&mut self, group: GroupId, number: u64, round: u32, at: &Present) {
+        let Some(part) = self.parts.get_mut(&group) else { return };
+        let Some(member) = part.members.iter_mut().find(|it| it.number == number) else { return };
+        member.turn = Turn::Logged { at: at.now.upper };
+        match (part.stage, member.next) {
+            (Stage::Begun { is_inherited: false, .. }, Some(to)) => {
+                let what = Order::HandOn { attempt: part.attempt, index: member.index + 1 };
+                let word = Word::Call(Call { group, round, what });
+                self.actions.push_back(Action::Say(Said { to, word, post: Post::Prompt }));
+            }
+            (Stage::Begun { .. }, _) => {}
+            _ => (part.stage, part.round) = (Stage::Begun { since: at.now.upper, is_inherited: true }, round),
+        }
+        // Unless other turns can go ahead, the actor is held until the verdict, and nothing on the way may linger.
+        let ran = Committed::Fact(group, Fact::Ran { member: number, round });
+        self.actions.extend([Action::Seal { at_once: !part.is_slow() }, Action::AfterCommit(ran)]);
+        let is_awaited = part
+            .places()
+            .any(|(actor, member, _)| self.calendars.get(&actor).is_some_and(|it| it.has_rival(member)));
+        let is_own = matches!(part.stage, Stage::Begun { is_inherited: false, .. });
+        if is_awaited && is_own && !part.is_slow() && part.members.iter().all(|it| it.turn != Turn::None) {
+            let yes =
+                Ballot::Yes { count: part.members.len() as u16, next: 0, is_inherited: false, is_awaited };
+            let said = part.vote((self.shard, self.term), yes, Post::Prompt, false);
+            self.actions.push_back(Action::AfterCommit(Committed::Vouch(said)));
+        }
+        self.stale.insert(group);
+    }
+
+    pub fn handle_committed(&mut self, group: GroupId, fact: Fact, at: &Present) {
+        let Some(part) = self.parts.get_mut(&group) else { return };
+        let number = match fact {
+            Fact::Accepted => {
+                part.accepts_at = Some((at.now.upper, at.now.upper));
+                self.stale.insert(group);
+                return;
+            }
+            Fact::Ran { round, .. } if round != part.round => return,
+            Fact::Admitted { member } | Fact::Ran { member, .. } => member,
+        };
+        let Some(member) = part.members.iter_mut().find(|it| it.number == number) else { return };
+        member.is_committed = true;
+        if let (Fact::Ran { .. }, Turn::Logged { at: logged }) = (fact, member.turn) {
+            member.turn = Turn::Committed;
+            if !matches!(part.stage, Stage::Begun { is_inherited: true, .. }) && !part.is_slow() {
+                self.pace.observe_commit(at.now.upper, at.now.upper - logged);
+            }
+            part.has_news |= part.membership.ordered || part.has_voted();
+        }
+        self.stale.insert(group);
+    }
+
+    pub fn handle_call(&mut self, Call { group, round, what }: Call, at: &Present) {
+        if let Order::Verdict { decider, verdict } = what {
+            return self.follow(group, decider, round, verdict, at);
+        }
+        let Some(part) = self.parts.get_mut(&group).filter(|part| part.round == round) else { return };
+        let is_begun = matches!(part.stage, Stage::Begun { .. });
+        self.stale.insert(group);
+        match what {
+            _ if part.stage == Stage::Unbooked => {}
+            // An earlier leader of the decider said go, and this one knows nothing of that.
+            Order::Offer(attempt) | Order::Book(attempt, _) if is_begun => {
+                let give_way =
+                    || Action::Say(part.vote((self.shard, self.term), Ballot::GiveWay, Post::Prompt, false));
+                self.actions.extend((attempt > part.attempt).then(give_way));
+            }
+            Order::Offer(attempt) if attempt > part.attempt => {
+                (part.attempt, part.stage, part.proposed) = (attempt, Stage::Queued, None);
+            }
+            Order::Book(attempt, booking) if attempt > part.attempt => {
+                (part.attempt, part.stage, part.proposed) = (attempt, Stage::Queued, Some(booking));
+            }
+            Order::Offer(attempt) | Order::Book(attempt, _) => part.has_news |= attempt == part.attempt,
+            Order::Return { said }
+                if matches!(part.stage, Stage::Recalled { .. }) && said == (self.term, part.serial) =>
+            {
+                part.stage = Stage::Booked
+            }
+            Order::Go { attempt, booking, to, index } if attempt >= part.attempt && to == self.term => {
+                let is_free = |(actor, member, _)| self.calendars[&actor].is_free_for(member);
+                let may_begin = match attempt == part.attempt {
+                    true => part.booking.is_some() && part.stage != Stage::Queued,
+                    false => {
+                        matches!(part.stage, Stage::Granted | Stage::Recalled { .. })
+                            && part.booking.is_none()
+                    }
+                };
+                if is_begun && attempt == part.attempt {
+                    part.has_news |= part.members.iter().any(|it| it.turn == Turn::Committed);
+                } else if may_begin && part.places().all(is_free) {
+                    (part.attempt, part.booking, part.was_booked) = (attempt, Some(booking), true);
+                    (part.stage, part.repeats) =
+                        (Stage::Begun { since: at.now.upper, is_inherited: false }, 0);
+                    part.repeat_at = UpperTime::NEVER;
+                } else {
+                    // It has taken its grant back without an answer.
+                    let said = part.vote((self.shard, self.term), Ballot::GiveWay, Post::Prompt, false);
+                    return self.actions.push_back(Action::Say(said));
+                }
+                part.cleared = part.cleared.max((attempt, index));
+                self.actions.extend(part.cleared_members().map(Action::Run));
+            }
+            // It may come before the word to go.
+            Order::HandOn { attempt, index } => {
+                part.cleared = part.cleared.max((attempt, index));
+                self.actions.extend(part.cleared_members().map(Action::Run));
+            }
+            Order::Unbook if !is_begun => {
+                (part.stage, part.booking, part.proposed) = (Stage::Unbooked, None, None);
+                for (actor, member, _) in part.places() {
+                    self.calendars.entry(actor).or_default().remove(member);
+                    self.stirred.insert(actor);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn follow(&mut self, group: GroupId, decider: ShardId, round: u32, verdict: Verdict, at: &Present) {
+        if let Verdict::WideCommit { era } = verdict {
+            self.actions.push_back(Action::EndEra(era));
+        }
+        let (now, counts) = (at.now.upper, verdict.commits());
+        if let Some(part) =
+            self.parts.get_mut(&group).filter(|it| verdict != Verdict::Retry || it.round < round)
+        {
+            if let (Stage::Begun { since, is_inherited: false }, Some(booking)) = (part.stage, &part.booking)
+            {
+                // The word to go came before.
+                self.pace.observe_hold(now, &part.membership, booking, now - since + booking.spare / 6);
+            }
+            for member in part.members.iter_mut().filter(|it| it.turn != Turn::None) {
+                member.turn = Turn::None;
+                self.actions.push_back(Action::Resolve { member: member.number, counts });
+            }
+            if let Verdict::Abort(status) = &verdict {
+                let status = match status {
+                    // By now the decider may have forgotten that it accepted the group.
+                    Status::Refused(why) if part.was_booked && part.expires <= now => {
+                        Status::Missed(why.clone())
+                    }
+                    _ => status.clone(),
+                };
+                self.actions.extend(part.members.iter().map(|it| Action::End(it.number, status.clone())));
+            } else if !counts && part.stage != Stage::Unbooked {
+                // One that keeps failing leaves its actors to others for longer.
+                let pause = Span::micros(3_000 + scatter((group, round), 8_000) as i64);
+                (part.stage, part.booking, part.proposed) = (Stage::Queued, None, None);
+                (part.round, part.not_before) = (round, if round > 1 { now + pause } else { now });
+                (part.was_booked, part.gave_way_at) = (true, UpperTime::LONG_AGO);
+                self.stale.insert(group);
+            }
+        }
+        if counts {
+            // A deposed leader might merely not know of the turns, but it cannot commit even nothing.
+            let applied =
+                Said { to: decider, word: Word::Applied { group, shard: self.shard }, post: Post::WithTick };
+            self.actions.extend([Action::RecordNothing, Action::AfterCommit(Committed::Say(applied))]);
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! A group's member needs its worker within its booking, and no long turn may begin just before that.
+
+use super::{Schedule, item::Rigidity, plan::Need, shares::OWED};
+use crate::{Span, UpperTime};
+
+/// Each try is twice as much later as the last.
+const TRIES_MAX: u32 = 16;
+
+impl Schedule {
+    /// About the first time from `from` on, within `width` of which a member's turn makes nothing late.
+    pub(in crate::leader) fn first_room(
+        &self,
+        now: UpperTime,
+        number: u64,
+        from: UpperTime,
+        width: Span,
+    ) -> UpperTime {
+        let Some(item) = self.get(number) else { return from };
+        let (worker, takes) = (&self.workers[item.place.worker.at()], item.place.takes);
+        let fits = |&start: &UpperTime| {
+            let due = start + width.max(worker.plan.stretched(takes));
+            // It is booked already, and counts again only where it would move ahead.
+            let takes = if due + takes * 2 < item.due { takes } else { Span::ZERO };
+            // The word to go may come at the last moment.
+            let rigid =
+                self.homes.is_some().then(|| (due - worker.plan.stretched(item.place.takes), Span::ZERO));
+            item.due <= due || worker.fits(now, &Need { rank: OWED, due, takes, ahead: Span::ZERO, rigid })
+        };
+        let mut starts = (0..TRIES_MAX).map(|tries| from + Span::millis((1 << tries) - 1));
+        starts.find(fits).map_or(from, |start| start.min(item.due - width).max(from))
+    }
+
+    /// Moves a member's claim on its worker into this time.
+    pub(in crate::leader) fn pin(&mut self, now: UpperTime, number: u64, from: UpperTime, until: UpperTime) {
+        if let Some(item) = self.items.get_mut(number).filter(|_| self.homes.is_some()) {
+            let worker = &mut self.workers[item.place.worker.at()];
+            let was_booked = worker.cancel(number, item);
+            let has_long = item.place.rigidity.as_ref().is_some_and(|it| it.has_long);
+            let opens = from.min(item.due - item.place.takes);
+            item.place.rigidity = Some(Box::new(Rigidity { opens, alarm: None, has_long }));
+            if was_booked {
+                worker.book(now, number, item);
+            }
+        }
+        self.lend(now, Some(number), until);
+    }
+
+    pub(in crate::leader) fn share_a_worker(&self, numbers: [u64; 2]) -> bool {
+        let [one, other] = numbers.map(|number| self.get(number).map(|item| item.place.worker));
+        one == other
+    }
+}

@@ -1,0 +1,35 @@
+//! A group's decider notices a lost member long before its sender would, whose receipts wait for company.
+
+use super::Outbound;
+use crate::{
+    Lane, ShardId, Ticket,
+    net::{Net, frame::Path},
+    stream::Party,
+};
+
+/// Of each stream, only so many of the latest messages are looked at.
+const LOOKED_AT_MAX: u64 = 64;
+
+impl Outbound {
+    /// Sends a group's members again, apart from those for the shards in `heard`, which is sorted.
+    pub(crate) fn repeat_members(&mut self, net: &mut Net, ticket: Ticket, heard: &[ShardId]) {
+        let mut lost = Vec::new();
+        for (&stream, flow) in self.flows.iter() {
+            if matches!(stream.party, Party::Shard(shard) if heard.binary_search(&shard).is_err()) {
+                let is_member = |&seq: &u64| {
+                    flow.flight(seq)
+                        .is_some_and(|it| it.message.group.as_ref().is_some_and(|it| it.ticket == ticket))
+                };
+                let mut members = (flow.unanswered.max(flow.sent.saturating_sub(LOOKED_AT_MAX))..flow.sent)
+                    .filter(is_member);
+                lost.extend(
+                    members.next().map(|first| (stream, first..members.next_back().unwrap_or(first) + 1)),
+                );
+            }
+        }
+        for (stream, range) in lost {
+            net.retransmissions += 1;
+            self.submit(net, stream, range, net.step.at_once(Lane::Prompt), Path::Leader, Vec::new());
+        }
+    }
+}
