@@ -155,7 +155,6 @@ pub(super) fn uncommitted_bytes(replica: &Replica) -> usize {
     replica.log().bytes_after(replica.committed())
 }
 
-#[allow(dead_code, reason = "not every component uses it yet")]
 impl LogWriter<'_> {
     pub(crate) fn state(&self) -> &State {
         self.state

@@ -62,7 +62,7 @@ pub(in crate::leader) struct Obstacles {
 
 impl Executor {
     pub(super) fn occupancy(&mut self, slot: u32) -> &mut Occupancy {
-        self.actors.entry(slot).or_default()
+        self.actors.get_or_insert_with(slot, Occupancy::default)
     }
 
     #[inline]

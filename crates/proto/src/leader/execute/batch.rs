@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::{
     Executor,
+    actors::Occupancy,
     jobs::{Class, Running},
 };
 use crate::{
@@ -339,7 +340,8 @@ impl Executor {
     }
 
     fn batch_actor(&mut self, view: View, slot: u32, part: Part, job: u64, at: usize) -> BatchActor {
-        let (stored, actor) = (&view.state.actors[&slot], self.actors.entry(slot).or_default());
+        let (stored, actor) =
+            (&view.state.actors[&slot], self.actors.get_or_insert_with(slot, Occupancy::default));
         let (saved, version) = (stored.saved[part as usize].clone(), stored.version(part));
         (actor.job[part as usize], actor.batch_actor) = (Some(job), at);
         actor.stopped_at = (part == Part::Latch).then(|| actor.stopped_at.unwrap_or(view.host.net.now()));

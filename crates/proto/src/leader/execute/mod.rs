@@ -23,8 +23,6 @@ pub(super) use self::{
 
 use std::sync::{Arc, atomic::AtomicU32};
 
-use rustc_hash::FxHashMap;
-
 use self::{actors::Occupancy, crashes::Crashes, jobs::Running};
 use super::{
     group::{Participant, surroundings::group_of_item},
@@ -32,12 +30,12 @@ use super::{
     schedule::{Schedule, Stage},
     staged::Staging,
 };
-use crate::{Instant, Reason, invariants::Check, state::State};
+use crate::{Instant, Reason, invariants::Check, state::State, tables::direct::DirectMap};
 
 pub(super) struct Executor {
     jobs: Vec<Running>,
     jobs_started: u64,
-    actors: FxHashMap<u32, Occupancy>,
+    actors: DirectMap<u32, Occupancy>,
     crashes: Crashes,
     /// When work last came that could not wait for a tick.
     pressed_at: Instant,
