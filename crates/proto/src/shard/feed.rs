@@ -197,7 +197,8 @@ impl Shard {
         if gap.0 != matched {
             (*gap, *resent) = ((matched, now), false);
         }
-        if *resent && now - gap.1 >= round_trip {
+        // One that waits for a snapshot has the same gap until that has come, on any link.
+        if *resent && now - gap.1 >= round_trip && matched >= log.base().index.max(1) {
             host.net.note_lossy(node);
             if halts && self.feed.halted_at.replace(committed) != Some(committed) {
                 host.net.halts.note(now);
