@@ -2,6 +2,8 @@
 
 All real-process figures here are from a 32-core machine with a load average of 50 to 85, with data on tmpfs unless a disk is named. Counts of late stops are therefore high, with or without a fault.
 
+[recovery.md](recovery.md) takes up what this left unmet.
+
 ## The problems, in 0.3.0
 
 - Nodes that ran in 100 MB needed 2 GB to start. The log was replayed as uncommitted, and each change of length kept the actor's whole old state.

@@ -44,7 +44,7 @@ What remains is processor time. While other work took the load average past 130,
 | A ballast file that is deleted when the disk is full | The filler takes all of it at once |
 | A reserve that gives each write what it needs, and takes back what is freed | Chosen |
 
-Against a program that refilled the disk every 10 ms, the first version left a node dead in two of 33 runs. Its log was not kept, so the cause is inferred. A start removed its old drafts without taking their space back, and then drew 16 MiB for one write, which the filler could win. A simulated disk that is robbed every 50 calls shows that.
+Against a program that refilled the disk every 10 ms, the first version left a node dead in two of 33 runs. Its log was not kept, so the cause is inferred. A start removed its old drafts without taking their space back, and then drew 16 MiB for one write, which the filler could win. A simulated disk that is robbed every 50 calls still won a whole draft, between its removal and the reserve's growth. So a draft now goes back 128 KiB at a time. 20 further runs had no failure.
 
 ## The end of a catch-up on a narrow link
 
@@ -55,6 +55,8 @@ At 20 Mbit/s, two of three runs collapsed, with a quarter of all stops late and 
 - Leaders repeated all uncommitted entries every 3 ms. Charging those repeats by the byte did not stop the failures, and added nothing once the [send window](send-window.md) paced by rate.
 
 The first change and the new window were tried together, so their shares are not known. Eight simulated wipes then had one late stop in all, against 5 to 18 each.
+
+The node still received 1.30 to 1.35 times its 6 MB with no other traffic. Wrong guess: headers on small chunks, but chunks of twice the size gave 1.30. A capture showed slices with parity. A follower that waits for a snapshot reports the same gap again and again, which the leader took for a lossy link. Without that it is 1.12.
 
 ## Handlers that turn slow
 

@@ -98,7 +98,9 @@ class Cluster:
         run(f"{self.program} init {self.home}")
         nodes = (f'[[node]]\nname = "node-{n}"\naddress = "{Network.address(n)}:7400"\n' for n in NODES)
         actors = ACTORS.format(planners=options.state * MB // PLANNER_BYTES)
-        (self.home / "cluster.toml").write_text(f'name = "recovery"\nrules = "rules.toml"\n{"".join(nodes)}{actors}')
+        (self.home / "cluster.toml").write_text(
+            f'name = "recovery"\nrules = "rules.toml"\n{"".join(nodes)}{actors}'
+        )
         (self.home / "rules.toml").write_text(RULES)
         for node in NODES if options.trial == "full-disk" else []:
             self.data(node).mkdir(parents=True)
@@ -214,7 +216,9 @@ def catch_up(cluster: Cluster, options: argparse.Namespace) -> Figures:
         crossings.append(round((cluster.network.received(node) - before) / options.state / MB, 2))
         before = cluster.network.received(node)
         cluster.wait(3)
-        usual.append(round((cluster.network.received(node) - before) / 3 * seconds[-1] / options.state / MB, 2))
+        usual.append(
+            round((cluster.network.received(node) - before) / 3 * seconds[-1] / options.state / MB, 2)
+        )
     return {"ready after s": seconds, "states received": crossings, "usual traffic in that time": usual}
 
 
@@ -233,7 +237,9 @@ def heavy(cluster: Cluster, options: argparse.Namespace) -> Figures:
         seconds.append(cluster.await_ready(node))
         if options.verbose:
             peaks = cluster.peak_memory, cluster.peak_disk
-            print(f"{time.time():.1f} node-{node} killed at {killed:.1f}", seconds[-1], *peaks, file=sys.stderr)
+            print(
+                f"{time.time():.1f} node-{node} killed at {killed:.1f}", seconds[-1], *peaks, file=sys.stderr
+            )
 
 
 def blackout(cluster: Cluster, options: argparse.Namespace, load: Load) -> Figures:
@@ -293,7 +299,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("program", type=Path)
     parser.add_argument("trial", choices=["catch-up", "heavy", "blackout", "full-disk", "logged"])
-    parser.add_argument("--state", type=int, default=30, help="the planners' MB, all of which each node holds")
+    parser.add_argument(
+        "--state", type=int, default=30, help="the planners' MB, all of which each node holds"
+    )
     parser.add_argument("--stops", type=float, default=50, help="a second, each to all six cranes")
     parser.add_argument("--writes", type=float, default=100, help="a second, each to a random planner")
     parser.add_argument("--bytes", type=int, default=200, help="that a write changes")
