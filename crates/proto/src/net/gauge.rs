@@ -152,6 +152,11 @@ impl Gauge {
         self.limit.is_some() && self.is_slow()
     }
 
+    /// Whether bursts queue as that rate says, however fast it is.
+    pub(super) fn has_queued(&self) -> bool {
+        self.limit.is_some()
+    }
+
     pub(super) fn is_slow(&self) -> bool {
         self.rate.byte > FAST_RATE.byte
     }

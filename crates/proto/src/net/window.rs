@@ -151,7 +151,7 @@ impl Window {
         }
         let queued =
             if self.clear_at > self.now { self.gauge.rate().bytes_in(self.clear_at - self.now) } else { 0 };
-        let size = self.size * if self.gauge.is_limit() { 1 } else { TRIAL_SIZES };
+        let size = self.size * if self.gauge.has_queued() { 1 } else { TRIAL_SIZES };
         // A sliver would cost a frame of its own, and a receiver would not take it for part of a burst.
         Some(size.saturating_sub(queued + self.granted)).filter(|&room| room > size / 4).unwrap_or(0)
     }
