@@ -204,7 +204,7 @@ One run each. "Real" is 20 processes on a machine that others kept full, so only
 |---|---|
 | admitting one batch's worth in a step | real `plain` at 400,000 a second delivered a quarter less, and sent 28% more bytes |
 | a sender leaves a sixteenth of its backlog free | a modest sender beside a greedy one got 85 of 100. We had deleted the old modest share, and this is its simpler heir |
-| stretching plans by the time lost | a shard with half a core misses what it accepts. Lost time counts three times: at twice, with a longer memory, real `plain` beside other work missed five times as many as the old code. At three times it still missed more, and none in two quiet runs |
+| stretching plans by the time lost | a shard with half a core misses what it accepts. All time but the handlers' counts three times. While only the time beyond the plan did, real `plain` at 700,000 a second had up to 49,000 accepted messages miss on a crowded machine |
 | guests, the way back, bars, pressure, shares that follow demand, the guard on long turns, resting a patient burst | each has a planted fault in `crates/sim/mutants.toml`, and a test that finds it |
 | quotas of outcomes | they bound a broken client's memory, and are no tuning |
 
@@ -212,6 +212,6 @@ One run each. "Real" is 20 processes on a machine that others kept full, so only
 
 - The p99.9 of stops is 3 to 5 ms above that of `two-zones`. The slowest stops seem to be those that meet a takeover.
 - A held message that is waitlisted is planned from its release, with no allowance for waking. No seed has shown it to delay an accepted one.
-- Near its limit on a crowded machine, `plain` has more accepted messages miss than it had: 5,900 of 1.2 million in one run, against 200 to 1,600 in five. Runs vary too much there to find why.
+- Past its limit on a crowded machine, real `plain` still has accepted messages miss: 81 and 498 of 2.1 million in two runs, against 133 and 212 before this work.
 - A large turn that declares nothing is over its budget, and its own sender's next messages can miss until its size is learnt.
 - Memory rises for about 12 s after the backlog is full, to 220 to 340 MB, and then stays. The cause was not traced.

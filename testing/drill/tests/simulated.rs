@@ -148,7 +148,10 @@ fn the_first_seeds_of_the_swarm_pass_and_so_do_those_that_once_failed() {
 fn random_workloads_miss_nothing_that_was_accepted_and_are_not_refused_needlessly() {
     // These once failed.
     let seeds = (0..24).chain([38, 48, 151, 212, 266, 282, 362, 824, 836, 1560, 1727, 1857, 2431, 2907]);
-    let failed = swarm::search(seeds.map(|seed| swarm::LOADS_FROM + seed), |_| {});
+    let seeds =
+        seeds.chain([574, 852, 2908, 3014, 3211, 10389, 10459, 10572]).map(|seed| swarm::LOADS_FROM + seed);
+    let failed =
+        swarm::search(seeds.chain((0..12).chain([230, 813]).map(|seed| swarm::MIXED_FROM + seed)), |_| {});
     assert!(failed.is_empty(), "{}", failed.iter().map(ToString::to_string).collect::<String>());
 }
 

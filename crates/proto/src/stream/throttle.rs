@@ -10,7 +10,7 @@ use crate::{Instant, Priority, Span};
 /// How long a refusal holds back bulk.
 pub(super) const THROTTLE_LASTS: Span = Span::millis(300);
 /// Its receiver keeps lower priorities out for 100 ms, and a higher one must not be refused here for longer.
-const LASTS_ABOVE_BULK: Span = Span::millis(70);
+const LASTS_ABOVE_BULK: Span = Span::millis(50);
 /// By priority, a window that is never too much. One refusal must not cost a modest stream many more.
 const WINDOW_MIN: [u64; 4] = [32, 32, 16, 1];
 

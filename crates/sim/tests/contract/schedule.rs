@@ -52,12 +52,12 @@ fn an_actor_goes_back_to_the_short_turns_after_its_long_one() {
         let long = lab.work(planner(0, 0), ms(20), ms(20));
         let sent = lab.send(&long, control(100));
         lab.expect_delivered(&sent);
+        // Among the long turns, this would leave no room for the next.
+        let short = lab.send_note(planner(0, 0), window(250, 270));
+        lab.run_for(ms(30));
         let long = lab.work(planner(0, 1), ms(500), ms(500));
-        send_as(lab, other, &long, control(700));
-        lab.run_for(ms(200));
-        let short = lab.note(planner(0, 0));
-        let sent = lab.send(&short, window(250, 320));
-        lab.expect_delivered(&sent);
+        let long = lab.send(&long, control(700));
+        [short, long].iter().for_each(|sent| lab.expect_delivered(sent));
     });
 }
 

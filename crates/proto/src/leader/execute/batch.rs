@@ -238,7 +238,7 @@ impl Executor {
             schedule.occupy(
                 cx.now.upper,
                 worker,
-                Shift { job, takes: draft.takes, long_turn_of, is_backlog },
+                Shift { job, takes: draft.takes, cost: draft.cost, long_turn_of, is_backlog },
             );
         }
         draft.cost += draft.saving;

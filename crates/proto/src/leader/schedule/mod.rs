@@ -59,8 +59,9 @@ const BATCH_MIN: Span = Span::micros(500);
 pub(super) const WAKE_UP: Span = Span(BATCH_MIN.0 + LONG_TURN.0);
 /// Messages are numbered by arrival; the schedule numbers other work from here.
 const INTERNAL: u64 = 1 << 63;
-/// Shares and speeds are brought up to date this often.
-const FADE_EVERY: Span = Span::millis(8);
+/// Shares and speeds are brought up to date this often, and this often while there is a backlog.
+const FADE_EVERY: Span = Span::millis(36);
+const FADE_SOON: Span = Span::millis(8);
 
 /// A queue's first and last items.
 #[derive(Debug)]
@@ -413,12 +414,12 @@ impl Schedule {
     /// Call it on each tick, and before the first item.
     pub(super) fn fade(&mut self, now: UpperTime, log: impl FnOnce() -> LogSpeed) {
         let elapsed = now - self.faded_at;
-        if elapsed >= FADE_EVERY {
+        if elapsed >= if self.speed.has_news() { FADE_SOON } else { FADE_EVERY } {
             (self.faded_at, self.speed.log) = (now, log());
             self.speed.fade(elapsed);
             // Safety's batches do not wait for the others'.
-            for worker in &mut self.workers[WorkerId::FIRST.at()..] {
-                worker.plan.shares.fade(elapsed, self.speed.stretch());
+            for id in self.workers_of(Part::Body) {
+                self.workers[id.at()].plan.shares.fade(elapsed, self.speed.stretch());
             }
         }
     }

@@ -4,7 +4,7 @@ use super::{
     LONG_TURN, START_UP, Schedule,
     bars::is_barred,
     costs::Cost,
-    item::{Item, Place, Queue, Rigidity},
+    item::{Item, Place, Queue, Rigidity, Work},
     plan::Need,
     shares::OWED,
     speed::STRETCH_MIN,
@@ -222,7 +222,9 @@ impl Schedule {
         let wanted = last.filter(|_| !is_overdue).map_or(item.due, |last| last.due.max(item.due));
         let opens = opens.filter(|&(at, _)| at > now);
         for (id, until) in self.choices(now, item.slot, (is_long, may_visit), |_| true) {
-            let worker = &self.workers[id.at()];
+            let worker = &mut self.workers[id.at()];
+            let goes_first =
+                is_overdue || matches!(item.work, Work::PendingReport { .. }) && worker.has_kept(now, takes);
             let is_rigid = is_long || opens.is_some() && !worker.plan.has_room_at_once(takes);
             let rigidity = is_rigid.then(|| Rigidity {
                 opens: opens.map_or(now, |(at, _)| at),
@@ -231,11 +233,11 @@ impl Schedule {
                 has_long: is_long,
             });
             // However much is owed, it leaves others every second moment.
-            let wanted = if is_overdue { wanted } else { wanted.max(now + worker.plan.owed * 2) };
+            let wanted = if goes_first { wanted } else { wanted.max(now + worker.plan.owed * 2) };
             let rigid = rigidity.map(|it| (it.surely_starts(wanted), Span::ZERO));
             let need = Need { rank: OWED, due: wanted, takes, ahead: Span::ZERO, rigid };
             let due =
-                if is_overdue || self.speed.is_failing() { wanted } else { first_fit(worker, now, need) };
+                if goes_first || self.speed.is_failing() { wanted } else { first_fit(worker, now, need) };
             if until.is_none_or(|until| due <= until) {
                 item.due = due;
                 item.place = Place {

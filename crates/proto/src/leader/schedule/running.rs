@@ -103,8 +103,8 @@ impl Schedule {
     /// Its turn did not count, and may be tried again.
     pub(in crate::leader) fn put_back(&mut self, now: UpperTime, number: u64) {
         let Some(item) = self.items.get(number).filter(|item| !item.is_waiting()) else { return };
-        if let Some((_, planned)) = &mut self.workers[item.place.worker.at()].backlog {
-            *planned = (*planned - item.place.takes).max(Span::ZERO);
+        if let Some((_, shift)) = &mut self.workers[item.place.worker.at()].backlog {
+            shift.takes = (shift.takes - item.place.takes).max(Span::ZERO);
         }
         let item = self.items.get_mut(number).expect("it was just there");
         let worker = &mut self.workers[item.place.worker.at()];
@@ -127,9 +127,9 @@ impl Schedule {
     /// A free worker starts a batch.
     pub(in crate::leader) fn occupy(&mut self, now: UpperTime, id: WorkerId, shift: Shift) {
         let worker = &mut self.workers[id.at()];
-        let backlog = (shift.is_backlog && id != WorkerId::SAFETY).then_some((now, shift.takes));
-        if let Some((began, planned)) = std::mem::replace(&mut worker.backlog, backlog) {
-            self.speed.observe(planned, now - began);
+        let backlog = (shift.is_backlog && id != WorkerId::SAFETY).then_some((now, shift));
+        if let Some((began, last)) = std::mem::replace(&mut worker.backlog, backlog) {
+            self.speed.observe(last.takes, last.cost, now - began);
         }
         (worker.job, worker.logging, worker.long_turn_of) = (Some(shift.job), None, shift.long_turn_of);
         worker.busy_until = now + worker.plan.stretched(shift.takes);

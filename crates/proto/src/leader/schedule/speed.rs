@@ -11,7 +11,7 @@ const THREAD_PER_TURN: Span = Span::micros(2);
 /// A batch of a millisecond is handed over twice, and then its states are saved.
 pub(super) const STRETCH_MIN: Pad = Pad(WHOLE * 9 / 8);
 /// Half of that allowance is for chance, so it grows once the other half is used up.
-const OVERRUN_USUAL: i64 = WHOLE * 17 / 16;
+const OVERRUN_USUAL: Pad = Pad(WHOLE * 17 / 16);
 /// This much work is taken to have gone to plan, so that one batch says little.
 const ASSUMED: Span = Span::millis(10);
 /// A batch that is later than this has met a stall, which says little of what is to come.
@@ -32,16 +32,20 @@ pub(super) struct Speed {
     /// They share the node's own thread and the log equally.
     workers: i64,
     pub log: LogSpeed,
-    /// Of recent batches that had more work waiting behind them: their cost, and the time until the next began.
+    /// Of recent batches that had more work waiting behind them: what they were to take, their handlers' part of that,
+    /// and the time until the next began.
     planned: Span,
+    handlers: Span,
     took: Span,
     stretch: Pad,
+    /// It has observed a batch since it last faded.
+    has_news: bool,
 }
 
 impl Speed {
     pub(super) fn new(workers: usize) -> Self {
-        let (log, planned, took) = Default::default();
-        Self { workers: workers as i64, log, planned, took, stretch: STRETCH_MIN }
+        let (log, planned, handlers, took) = Default::default();
+        Self { workers: workers as i64, log, planned, handlers, took, stretch: STRETCH_MIN, has_news: false }
     }
 
     /// For how long a turn keeps its worker from the next.
@@ -69,19 +73,30 @@ impl Speed {
 
     /// Whether the workers are so far behind their plan that accepted work may be lost anyway.
     pub(super) fn is_failing(&self) -> bool {
-        self.stretch.0 > WHOLE * 2
+        (self.took + ASSUMED) * 3 > (self.planned + ASSUMED) * 4
     }
 
-    pub(super) fn observe(&mut self, planned: Span, took: Span) {
+    pub(super) fn observe(&mut self, planned: Span, handlers: Span, took: Span) {
+        self.has_news = true;
         self.planned += planned;
+        self.handlers += handlers.min(planned);
         self.took += took.min(planned * 2 + STALL);
     }
 
+    pub(super) fn has_news(&self) -> bool {
+        self.has_news
+    }
+
     pub(super) fn fade(&mut self, elapsed: Span) {
-        let overrun = (self.took + ASSUMED).0 * WHOLE / (self.planned + ASSUMED).0;
-        // Lost time counts three times, since a pace that has begun to fall may go on falling.
-        self.stretch = Pad(STRETCH_MIN.0 + 3 * (overrun - OVERRUN_USUAL).max(0));
-        (self.planned, self.took) = (faded(self.planned, elapsed), faded(self.took, elapsed));
+        self.has_news = false;
+        // Handlers keep to their budgets. All other time counts three times, since it varies widely with what else the
+        // node's own thread has to do, and a pace that has begun to fall may go on falling.
+        let other = (self.took - OVERRUN_USUAL.of(self.handlers)).max(Span::ZERO);
+        let allowed = STRETCH_MIN.of(self.handlers + ASSUMED) + other * 3;
+        self.stretch = Pad((allowed.0 * WHOLE / (self.planned + ASSUMED).0).max(STRETCH_MIN.0));
+        for sum in [&mut self.planned, &mut self.handlers, &mut self.took] {
+            *sum = faded(*sum, elapsed);
+        }
     }
 }
 
@@ -93,7 +108,7 @@ mod tests {
     fn after(took_ms: impl IntoIterator<Item = i64>) -> Speed {
         let mut speed = Speed::new(1);
         for took in took_ms.into_iter().map(Span::millis) {
-            speed.observe(Span::millis(1), took);
+            speed.observe(Span::millis(1), Span::millis(1), took);
             speed.fade(took.min(STALL));
         }
         speed
@@ -104,8 +119,18 @@ mod tests {
         assert_eq!(after([1; 20]).stretch(), STRETCH_MIN);
         let mut speed = after([4; 60]);
         assert!(speed.stretch().0 > WHOLE * 4);
-        (0..150).for_each(|_| speed.fade(Span::millis(10)));
+        (0..400).for_each(|_| speed.fade(Span::millis(10)));
         assert_eq!(speed.stretch(), STRETCH_MIN);
+    }
+
+    #[test]
+    fn tiny_turns_that_only_just_keep_to_their_plan_are_given_much_more() {
+        let mut speed = Speed::new(1);
+        for _ in 0..200 {
+            speed.observe(Span::millis(1), Span::micros(250), Span::millis(1));
+            speed.fade(Span::millis(1));
+        }
+        assert!(speed.stretch().0 > WHOLE * 2 && !speed.is_failing());
     }
 
     #[test]

@@ -11,6 +11,12 @@ use super::{
 };
 use crate::{Span, UpperTime};
 
+/// A stop undoes its actor's turns in a batch that began one after it, so a backlog leaves time to run those again.
+const UNDONE_MAX: Span = Span::micros(1_250);
+/// Of the eighth that every plan adds, this part of a worker is kept for reports, and saved up for this long.
+const REPORTS_ONE_IN: i64 = 32;
+const REPORTS_SAVED_FOR: Span = Span::millis(16);
+
 /// Safety's worker is the first. Then come those for short turns, and as many for long ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(in crate::leader) struct WorkerId(pub(super) u32);
@@ -30,6 +36,8 @@ impl WorkerId {
 pub(in crate::leader) struct Shift {
     pub job: u64,
     pub takes: Span,
+    /// Its handlers' part of that.
+    pub cost: Span,
     /// The actor, if it is one long turn.
     pub long_turn_of: Option<u32>,
     /// It is full, and more work waits behind it or has yet to be admitted.
@@ -49,8 +57,10 @@ pub(super) struct Worker {
     /// How many of its actors' items are with other workers, and until when it waits for them.
     pub guests: u32,
     pub guests_until: UpperTime,
-    /// When its last batch began and what that was to take, if more work was waiting behind it.
-    pub backlog: Option<(UpperTime, Span)>,
+    /// When its last batch began and what that was, if more work was waiting behind it.
+    pub backlog: Option<(UpperTime, Shift)>,
+    /// When the time that it keeps for reports will be whole again.
+    reports_until: UpperTime,
     /// By priority.
     pub narrowest: [Narrowest; 4],
 }
@@ -60,13 +70,35 @@ impl Worker {
         let (ready, job, logging, long_turn_of, guests, backlog, narrowest) = Default::default();
         let (plan, busy_until, guests_until) =
             (Plan::new(STRETCH_MIN), UpperTime::LONG_AGO, UpperTime::LONG_AGO);
-        Self { plan, ready, job, logging, long_turn_of, busy_until, guests, guests_until, backlog, narrowest }
+        Self {
+            plan,
+            reports_until: UpperTime::LONG_AGO,
+            ready,
+            job,
+            logging,
+            long_turn_of,
+            busy_until,
+            guests,
+            guests_until,
+            backlog,
+            narrowest,
+        }
     }
 
     /// When it is sure to be able to start another turn.
     #[inline(always)]
     pub(super) fn free_at(&self, now: UpperTime) -> UpperTime {
-        now.max(self.busy_until).max(self.guests_until) + START_UP
+        now.max(self.busy_until).max(self.guests_until) + START_UP + self.plan.total().min(UNDONE_MAX)
+    }
+
+    /// Whether a report fits the time that is kept for them, and so needs no test. It then takes its part.
+    pub(super) fn has_kept(&mut self, now: UpperTime, takes: Span) -> bool {
+        let until = now.max(self.reports_until) + takes * REPORTS_ONE_IN;
+        let fits = until <= now + REPORTS_SAVED_FOR;
+        if fits {
+            self.reports_until = until;
+        }
+        fits
     }
 
     pub(super) fn fits(&self, now: UpperTime, need: &Need) -> bool {
