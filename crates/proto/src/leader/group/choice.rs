@@ -2,11 +2,15 @@
 
 use crate::{
     Reason, Span,
-    group::{Booking, Busy, Offer, Speeds, WIDE},
+    group::{Booking, Busy, Offer, Speeds},
 };
 
 /// By priority, the percentage of its slack that a group leaves to higher ones. It usually runs long before.
 const STANDOFF: [i64; 4] = [0, 0, 33, 50];
+
+/// Only so large a group may have a slow hold. Smaller ones often run side by side, and once one commits no message
+/// can pass the others.
+pub(super) const SLOW_FROM: u16 = 64;
 
 /// What is to be booked.
 pub(super) struct Request<'a, Offers: Iterator<Item = &'a Offer> + Clone> {
@@ -103,7 +107,7 @@ impl<'a, Offers: Iterator<Item = &'a Offer> + Clone> Request<'a, Offers> {
             }
         };
         let ahead = self.now + length.min(speeds.hold(speeds.spare())) * self.lead;
-        let is_passable = self.size >= WIDE && offers().all(|it| it.can_be_passed);
+        let is_passable = self.size >= SLOW_FROM && offers().all(|it| it.can_be_passed);
         // The booking and the grant may each wait for a tick. In a slow hold every step but the decider's commit does.
         let ticks = self.tick.map(|tick| tick * 5 / 2);
         let wishes = [

@@ -7,6 +7,7 @@ use crate::{
     leader::group::{
         action::{Action, Post},
         calendar::{Claim, Standing},
+        choice::SLOW_FROM,
         votes_missing,
     },
     stream::Status,
@@ -18,6 +19,8 @@ const PATIENT_TICKS: i64 = 8;
 const ASK_AFTER: Span = Span::millis(6);
 const ASK_PER_MEMBER: Span = Span::micros(50);
 const ASK_WAIT_MAX: Span = Span::millis(200);
+/// While an accepted message waits for a verdict, that is asked for so often without backing off.
+const PRESSING_REPEATS_MAX: u32 = 8;
 
 impl<S: Surroundings> Reviewing<'_, S> {
     /// Gives its claim on its actors.
@@ -143,7 +146,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
         let part = &*self.part;
         part.round == 0
             && part.attempt == Attempt::default()
-            && !(part.membership.is_wide() && self.is_patient())
+            && !(part.membership.size >= SLOW_FROM && self.is_patient())
             && part.places().all(|(actor, ..)| self.calendars[&actor].len() == 1)
     }
 
@@ -242,6 +245,12 @@ impl<S: Surroundings> Reviewing<'_, S> {
         let last_call =
             |free_by: UpperTime| if free_by < ends { free_by - spare } else { ends.max(free_by - spare) };
         let last_call = promises.map(|it| last_call(it.free_by())).min().unwrap_or(UpperTime::NEVER);
+        self.part.is_pressing = last_call != UpperTime::NEVER && self.part.has_voted();
+        if self.part.is_pressing && self.part.repeats < PRESSING_REPEATS_MAX {
+            // A message that cannot pass a slow hold has mostly been overtaken by news of its commit.
+            let due = if self.part.is_slow() { now } else { ends };
+            self.part.repeat_at = self.part.repeat_at.min(due.max(self.part.said_at + self.speeds.repeat()));
+        }
         if self.is_due(last_call.max(self.part.gave_way_at + spare), false) {
             self.part.gave_way_at = now;
             self.alarm.add(now + spare, false);
@@ -283,7 +292,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
             Stage::Booked => self.is_quiet() && now + tick * 5 / 4 < start,
             Stage::Granted => self.is_quiet() && now + tick * 5 / 4 < start && !self.has_later_rival(),
             Stage::Queued | Stage::Offered | Stage::Unbooked | Stage::Recalled { .. } => false,
-            Stage::Begun { .. } => part.is_slow(),
+            Stage::Begun { .. } => part.is_slow() && !part.is_pressing,
         }
     }
 
@@ -342,13 +351,14 @@ impl<S: Surroundings> Reviewing<'_, S> {
             self.part.serial += 1;
             self.actions.push_back(Action::Say(self.part.vote(self.me, self.ballot(), post, is_patient)));
             self.part.was_booked |= self.part.booking.is_some();
-            (self.part.has_news, self.part.repeats) = (false, repeats);
+            (self.part.has_news, self.part.repeats, self.part.said_at) = (false, repeats, now);
             self.part.repeat_at = self.answer_due(is_patient);
         } else if part.repeat_at == UpperTime::NEVER && matches!(part.stage, Stage::Begun { .. }) {
             self.part.repeat_at = self.answer_due(is_patient);
         }
         if !self.part.has_news {
-            self.alarm.add(self.part.repeat_at, is_patient || self.part.repeats > 1);
+            self.alarm
+                .add(self.part.repeat_at, is_patient || self.part.repeats > 1 && !self.part.is_pressing);
         }
     }
 
@@ -361,6 +371,11 @@ impl<S: Surroundings> Reviewing<'_, S> {
             (Stage::Queued, _) => now + ASK_WAIT_MAX,
             (Stage::Booked, Some(booking)) => now.max(part.origin + booking.start) + wait,
             (Stage::Recalled { .. }, _) => now + speeds.repeat(),
+            (Stage::Begun { .. }, _)
+                if part.is_pressing && (1..PRESSING_REPEATS_MAX).contains(&part.repeats) =>
+            {
+                now + speeds.repeat()
+            }
             (Stage::Begun { since, .. }, Some(booking)) if part.repeats == 0 => {
                 (since + booking.length).max(now + speeds.commit + speeds.repeat())
             }

@@ -159,6 +159,9 @@ struct Part {
     serial: u32,
     /// The decider has not been told how things stand.
     has_news: bool,
+    said_at: UpperTime,
+    /// An accepted message waits for its verdict.
+    is_pressing: bool,
     repeat_at: UpperTime,
     repeats: u32,
     gave_way_at: UpperTime,
@@ -484,6 +487,8 @@ impl Part {
             claim: Claim::NEW,
             serial: 0,
             has_news: false,
+            said_at: UpperTime::LONG_AGO,
+            is_pressing: false,
             repeat_at: UpperTime::NEVER,
             repeats: 0,
             gave_way_at: UpperTime::LONG_AGO,
