@@ -197,7 +197,7 @@ fn a_narrow_link_delays_stops_and_a_radio_delays_only_gateways() {
         report.verdict.traffic["stop"].latency.p50_ms.unwrap_or(f64::INFINITY)
     };
     // Each of a stop's three hops takes 1.25 ms more, even with no queue.
-    assert!(median(100_000) < 3.0 && median(800) > 4.5);
+    assert!(median(100_000) < 3.0 && median(800) > 4.5 && median(200) > 15.0);
 
     let radio = run("planners = 12 }", "planners = 12, gateways = true }\nradio = { delay = \"6ms\" }");
     let stops = &radio.verdict.traffic["stop"];

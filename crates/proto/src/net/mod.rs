@@ -4,11 +4,11 @@ mod clock_bound;
 mod clock_watch;
 mod cold;
 mod copies;
+mod delay;
 pub(crate) mod download;
 pub(crate) mod frame;
 mod gauge;
 mod halts;
-mod hiccups;
 mod link;
 mod lossy;
 mod pacing;
@@ -16,7 +16,6 @@ mod sampling;
 mod seats;
 mod send_by;
 mod slices;
-mod strain;
 mod window;
 
 use std::{collections::VecDeque, sync::Arc};
@@ -26,18 +25,17 @@ use smallvec::SmallVec;
 use self::{
     clock_bound::ClockBound,
     clock_watch::{Disagreements, RateWatch},
+    delay::Delay,
     frame::{Frame, Header, Leadership},
     halts::Halts,
-    hiccups::Hiccups,
     link::Link,
     lossy::Lossy,
     pacing::Part,
     sampling::WARM_FOR,
-    strain::Strain,
     window::Window,
 };
 use crate::{
-    Cluster, Instant, Lane, NodeId, Peer, Priority, ShardId, Span, Term, Transmit, cache::fetch, load::Load,
+    Cluster, Instant, Lane, NodeId, Peer, ShardId, Span, Term, Transmit, cache::fetch, load::Load,
     replication::Seats, tables::direct::DirectMap, wire::Party,
 };
 
@@ -47,9 +45,8 @@ pub(crate) use self::{
 };
 
 const CONNECT_EVERY: Span = Span::millis(50);
-/// When every stream is overdue at once, the cause is not loss, and retries must not add to it.
-const RETRIES_PER_TICK: u32 = 4;
-const RETRIES_SAVED_MAX: u32 = 128;
+/// Of an ordinary message, its receipt and their commits.
+const ORDINARY_HOPS: i64 = 8;
 const ROUND_TRIP_GUESS: Span = Span::millis(1);
 
 #[derive(Clone, Copy, Debug)]
@@ -72,13 +69,12 @@ pub(crate) struct Net {
     /// When lazy frames last left.
     pub flushed_at: Instant,
     next_tick: Instant,
-    strain: Strain,
     pub load: Load,
     pub window: Window,
     pub halts: Halts,
-    hiccups: Hiccups,
+    pub delay: Delay,
+    ticked_at: Instant,
     lossy: Lossy,
-    retries_left: u32,
     links: DirectMap<Peer, Link>,
     waiting: Vec<Peer>,
     /// Links that have only lazy frames, and need no look until then. Some have left sooner.
@@ -117,13 +113,12 @@ impl Net {
             era: 0,
             flushed_at: now,
             next_tick: now,
-            strain: Strain::default(),
             load: Load::default(),
             window: Window::new(now, cluster.settings.tick),
             halts: Halts::default(),
-            hiccups: Hiccups::default(),
+            delay: Delay::default(),
+            ticked_at: now,
             lossy: Lossy::default(),
-            retries_left: RETRIES_SAVED_MAX,
             links: DirectMap::default(),
             waiting: Vec::new(),
             lingering: Vec::new(),
@@ -162,12 +157,10 @@ impl Net {
         if self.next_tick <= now {
             self.step.on_tick = true;
 
-            self.strain.observe_tick(now - self.next_tick, self.step.tick);
-            self.hiccups.fade(now - self.next_tick + self.step.tick);
+            let elapsed = now - std::mem::replace(&mut self.ticked_at, now);
+            self.delay.observe_tick(now - self.next_tick, elapsed, self.step.tick);
             self.load.observe_tick(now - self.next_tick);
             self.step.strained = self.load.is_waiting() || self.window.overrun() > Span::ZERO;
-            let share = if self.step.strained { 4 } else { 1 };
-            self.retries_left = (self.retries_left + RETRIES_PER_TICK / share).min(RETRIES_SAVED_MAX / share);
             // Keeping the phase keeps nodes that were paused together from ticking together.
             self.next_tick += self.step.tick * ((now - self.next_tick).0 / self.step.tick.0 + 1);
             for (node, bytes) in self.lossy.tidy(now) {
@@ -296,8 +289,9 @@ impl Net {
                     (link.pinged, link.offered) = (Instant::LONG_AGO, Instant::LONG_AGO);
                 }
             }
-            if header.lane == Lane::Safety {
-                self.hiccups.observe(now, age.least);
+            if let Peer::Node(node) = from {
+                let may_rest = if header.lane == Lane::Lazy { unread } else { Span::ZERO };
+                self.delay.observe_envelope(node, age.least - may_rest);
             }
         }
         if link.holds_stop() {
@@ -495,26 +489,14 @@ impl Net {
         self.peer_of(party).and_then(|peer| self.width(peer)).unwrap_or(ROUND_TRIP_GUESS) + self.lag()
     }
 
-    /// Whether an ordinary stream may be retried now. Bulk leaves some of the allowance to the rest.
-    pub(crate) fn may_retry(&mut self, priority: Priority) -> bool {
-        let allowed = self.retries_left > if priority == Priority::Bulk { RETRIES_SAVED_MAX / 8 } else { 0 };
-        self.retries_left -= u32::from(allowed);
-        allowed
-    }
-
     /// What to add to any wait for an answer.
     pub(crate) fn lag(&self) -> Span {
-        self.strain.lag(self.step.tick)
-    }
-
-    /// What to add to a wait for a stop's answer, where the network often holds packets up.
-    pub(crate) fn hiccups(&self) -> Span {
-        self.hiccups.allowance()
+        self.delay.lag(self.step.tick)
     }
 
     /// What to add besides, where only ordinary traffic waits.
     pub(crate) fn unease(&self) -> Span {
-        self.strain.unease(self.step.tick) + self.window.overrun()
+        self.delay.hop(self.step.tick) * ORDINARY_HOPS + self.window.overrun()
     }
 
     pub(crate) fn route(&self, shard: ShardId) -> Option<Route> {

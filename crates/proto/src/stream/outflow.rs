@@ -13,8 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::{Epoch, Message, Party, Room, Share, Sieve, Status, StreamKey, Track, throttle::Throttle};
 use crate::{
-    Instant, LowerTime, NodeId, Settings, Span, Term, Ticket, UpperTime, net::SendBy,
-    tables::journal::shrink_queue,
+    Instant, LowerTime, NodeId, Settings, Span, Term, Ticket, net::SendBy, tables::journal::shrink_queue,
 };
 
 /// The most messages that one frame asks about.
@@ -111,8 +110,6 @@ pub(super) struct Outflow {
     latest: FxHashMap<(u32, u32), u64>,
     indexed: u64,
     pub throttle: Option<Throttle>,
-    /// Until then, the receiver is taken to have no use for a message whose time is nearly up.
-    pub sheds_until: UpperTime,
     pub send_by: SendBy,
     pub listed: bool,
     /// No open flight's outcome is overdue before this.
@@ -161,7 +158,6 @@ impl Outflow {
             latest: FxHashMap::default(),
             indexed: base,
             throttle: None,
-            sheds_until: UpperTime::LONG_AGO,
             send_by: SendBy::NONE,
             listed: false,
             review_at: LowerTime::NEVER,

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use crate::{Instant, Priority, Span};
 
 /// How long a refusal holds back bulk.
-pub(super) const THROTTLE_LASTS: Span = Span::millis(300);
+const THROTTLE_LASTS: Span = Span::millis(300);
 /// Its receiver keeps lower priorities out for 100 ms, and a higher one must not be refused here for longer.
 const LASTS_ABOVE_BULK: Span = Span::millis(50);
 /// By priority, a window that is never too much. One refusal must not cost a modest stream many more.

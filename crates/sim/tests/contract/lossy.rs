@@ -91,3 +91,24 @@ fn nodes_that_are_short_of_processor_time_still_commit_and_report_large_turns() 
         });
     }
 }
+
+/// A sender that is slow to hand its packets over looks the same.
+#[test]
+fn a_path_that_grows_longer_is_not_paced_as_if_it_were_narrow() {
+    let mut lab = Lab::new(1, |_| {});
+    let (client, mut sends) = (lab.client, Vec::new());
+    let longer = Conditions { delay: ms(8), ..Conditions::PERFECT };
+    for round in 0..1_500 {
+        if round == 200 {
+            lab.impair(Ends::only([Peer::Client(client)]), Ends::all(), true, longer);
+        }
+        for slot in 0..4 {
+            let letter =
+                lab.letter(Address::Actor(planner(0, slot)), kind_with_budget(Span::micros(5)), 8_000);
+            sends.push(lab.send(&letter, control(200)));
+        }
+        lab.run_for(ms(1));
+    }
+    let delivered = sends.iter().filter(|sent| matches!(lab.outcome(sent), Outcome::Delivered(_))).count();
+    assert_eq!(delivered, sends.len());
+}

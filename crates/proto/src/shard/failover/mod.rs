@@ -36,7 +36,6 @@ use crate::{
 /// Waits for silence are counted in ticks of at least this, since a packet can take longer than a short one.
 pub(super) const PATIENCE_MIN: Span = Span::millis(2);
 const WATCHES_MAX: usize = 256;
-const COOLING: Span = Span::millis(200);
 /// A longer `takeover_delay` is patience with a leader, and must not keep a shard that has none from voting.
 const VOTE_TAKES: Span = Span::millis(4);
 const PROBE_EVERY: Span = Span::millis(40);
@@ -104,10 +103,6 @@ pub(super) struct Failover {
     progressed: Instant,
     /// Terms since anything was committed. Takeovers that do not help come less and less often.
     fruitless: u32,
-    /// Each term adds [`COOLING`] to this. When all three nodes are short of processor time, takeovers only
-    /// add to the load, so they come less often while it lies far ahead.
-    cool_at: Instant,
-    heat: u32,
     probe_at: Instant,
     rest: Span,
     rested_at: Instant,
@@ -129,8 +124,6 @@ impl Failover {
             committed: 0,
             progressed: now,
             fruitless: 0,
-            cool_at: now,
-            heat: 0,
             probe_at: now,
             rest: Span::ZERO,
             rested_at: now,
@@ -180,7 +173,6 @@ impl Failover {
         (self.heard, self.progressed, self.idle) = (now, now, false);
         (self.term_began, self.bidding_since) = (now, Instant::LONG_AGO);
         self.fruitless += 1;
-        self.cool_at = (self.cool_at.max(now) + COOLING).min(now + COOLING * 8);
         // An election of all three needs a sync on each, and a probe would start another.
         self.probe_at = now + PROBE_EVERY * (1 << self.fruitless.min(4));
         for watch in &mut self.watches {
@@ -241,7 +233,7 @@ impl Failover {
     }
 
     fn backed_off(&self, wait: Span) -> Span {
-        wait * (1 << self.fruitless.max(self.heat).saturating_sub(2).min(5))
+        wait * (1 << self.fruitless.saturating_sub(2).min(5))
     }
 
     /// Takes a frame that was meant for the leader.
@@ -285,7 +277,6 @@ impl Failover {
     /// Begins a follower's step. Gives whether [`advance`](Self::advance) has anything to do.
     pub(super) fn begin_step(&mut self, step: Step, role: Role) -> bool {
         self.wake = Instant::NEVER;
-        self.heat = ((self.cool_at - step.now).0 / COOLING.0).max(0) as u32;
         self.is_watching() || role == Role::Recovering || self.misses_leader(step)
     }
 
@@ -388,7 +379,7 @@ impl Failover {
         } else {
             view.net.step.tick.max(PATIENCE_MIN) * 3 / 2
         };
-        (self.heard + self.backed_off(heartbeat + view.round_trip) + view.net.unease() + view.net.hiccups())
+        (self.heard + self.backed_off(heartbeat + view.round_trip) + view.net.unease())
             .min(self.progressed + self.backed_off(STALLED_AFTER))
     }
 

@@ -30,6 +30,8 @@ const ECHO_AFTER: Span = Span::micros(2500);
 const ECHO_BYTES_MAX: usize = 4 << 10;
 /// So many unsent messages have a say in whether a silent link is sampled first.
 const SLACKS_MAX: usize = 256;
+/// However slow the network, a stop of 20 ms is repeated while that can still save it.
+const STOP_HOP_MAX: Span = Span::millis(4);
 /// Beyond a round trip. If the sample has not come by then, it is asked for again.
 const SAMPLE_WAIT: Span = Span::millis(1);
 
@@ -201,7 +203,11 @@ impl Outbound {
         asks: Vec<Range<u64>>,
     ) -> u64 {
         let stamp = Stamp::of(&self.timeline, net.now());
-        let unease = if stream.track.is_safety() { net.hiccups() / 3 } else { net.unease() / 2 };
+        let unease = if stream.track.is_safety() {
+            net.delay.hop(net.step.tick).min(STOP_HOP_MAX)
+        } else {
+            net.unease() / 2
+        };
         let round_trip = net.round_trip(stream.party) + unease;
         let Some(flow) = self.flows.get_mut(&stream) else { return range.end };
         let first = range.start.max(flow.closed);

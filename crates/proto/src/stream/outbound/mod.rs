@@ -31,6 +31,8 @@ const STREAM_COST: Span = Span::micros(25);
 const WIDE_STOP_STREAMS: usize = 32;
 /// That queue is taken to be read once none has come for this long.
 const RECEIPTS_PAUSE: Span = Span::millis(1);
+/// The first messages of a stream that decide whether it is overdue.
+const LOOKED_AT_MAX: usize = 256;
 const RETRY_WAIT_MAX: Span = Span::millis(200);
 
 pub(crate) struct Outbound {
@@ -114,10 +116,6 @@ impl Outbound {
             return overloaded;
         }
         let Some(flow) = self.flows.get_mut(&stream) else { return Ok(()) };
-        // A sender that has fallen behind catches up only by skipping what would come too late anyway.
-        if now < flow.sheds_until && message.expires() - now < (message.deadline / 2).min(settings.tick * 2) {
-            return overloaded;
-        }
         // It would wait behind messages that have already waited too long for the window to open.
         let stuck_for = flow.stuck_since(stream.track, self.me).map(|since| message.sent.lower - since);
         if stuck_for.is_some_and(|waited| waited > message.deadline / 4)
@@ -358,9 +356,8 @@ impl Outbound {
             // A client's lateness may be its own program's doing, and says nothing of the cluster.
             self.affordable = net.load.affordable();
         }
-        self.head_start = (net.lag() * 3)
-            .max(net.unease() / 4 - net.step.tick / 2)
-            .min(net.cluster.settings.give_up_after() * 5 / 6);
+        self.head_start =
+            net.delay.head_start(net.step.tick).min(net.cluster.settings.give_up_after() * 5 / 6);
         while (net.step.on_tick || self.echoes.next_wake() <= net.now())
             && let Some((wakes, stream, range)) = self.echoes.poll(net.now())
         {
@@ -428,21 +425,38 @@ impl Outbound {
         }
         let resend = flow.resend_at <= local;
         let unheard = flow.take_unheard(local, now.lower, patience_for_outcomes(self.me));
-        let (due, safety) = ((ask || resend) && flow.quiet_until <= local, stream.track.is_safety());
-        // Asking the followers as well costs eight packets. On a busy machine the leader is probably just slow.
+        let (mut due, safety) = ((ask || resend) && flow.quiet_until <= local, stream.track.is_safety());
         let is_alive = || net.has_heard(stream.party, net.unease() + net.step.tick * 4);
+        // Where everything is slow, so is the answer. A report may not wait for it, but a question would not bring it.
+        let slower = net.lag() + net.unease() / 2;
+        let is_overdue = |(_, flight): (u64, &Flight)| {
+            flight.told != Told::Final
+                && flight.message.expired() + net.cluster.settings.ask_after() + slower <= now.lower
+        };
+        if due
+            && !safety
+            && !resend
+            && slower > Span::ZERO
+            && is_alive()
+            && !flow.iter().take(LOOKED_AT_MAX).any(is_overdue)
+        {
+            (due, flow.quiet_until) = (false, local + net.step.tick);
+        }
+        // Asking the followers as well costs eight packets. On a busy machine the leader is probably just slow.
         let spares_followers =
             !safety && (net.step.strained || net.window.is_short()) && (flow.tries < 2 || is_alive());
         let is_paced = room != usize::MAX && (room == 0 || net.window.is_short());
         let path = if due && spares_followers { Path::Leader } else { Path::Again };
-        if due && !safety && !net.may_retry(stream.track.priority()) {
-            flow.quiet_until = local + net.step.tick * 2 + net.unease() / 2;
-        } else if due && safety && local - self.wide_receipt_at < RECEIPTS_PAUSE {
+        if due && safety && local - self.wide_receipt_at < RECEIPTS_PAUSE {
             // Its receipt is probably unread, and each repeat would put three more in front of the rest.
             flow.quiet_until = self.wide_receipt_at + RECEIPTS_PAUSE;
         } else if due {
             let wait = net.round_trip(stream.party)
-                + if safety { Span::millis(2) } else { net.step.tick + net.unease() / 4 };
+                + if safety {
+                    Span::millis(2) + net.delay.hop(net.step.tick)
+                } else {
+                    net.step.tick + net.unease() / 4
+                };
             flow.quiet_until = local + (wait * (1 << (flow.tries / 2).min(8))).min(RETRY_WAIT_MAX.max(wait));
             if flow.tries == 0 && resend && !safety {
                 self.echoes.note_loss();

@@ -11,7 +11,7 @@ use crate::{
     stream::{
         Epoch, MessageId, Status,
         outflow::{Flight, Told},
-        throttle::{THROTTLE_LASTS, Throttle},
+        throttle::Throttle,
     },
 };
 
@@ -44,11 +44,6 @@ impl Outbound {
                 refused = refused.max(Some(range.end));
                 let flights = flow.numbers(range.clone()).filter_map(|seq| flow.flight(seq));
                 refusers.extend(flights.map(|flight| flight.message.target));
-            }
-            if matches!(&run.status, Status::Refused(reason) if matches!(**reason, Reason::DeadlineTooShort { .. }))
-                && !stream.track.is_safety()
-            {
-                flow.sheds_until = now.upper + THROTTLE_LASTS;
             }
             for seq in flow.numbers(range.start..range.end.min(flow.published)) {
                 let flight = flow.flight_mut(seq).expect("it has that number");
