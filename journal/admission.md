@@ -188,6 +188,21 @@ The spare that it aims for grows with the root of the number of cores, as the ro
 Every stop and lift was on time in all six. On two cores every stop was too, but only 92% of that control. All bulk and normal traffic was refused there,
 and control with the nodes' ticks still filled both cores. No policy of refusal can mend that. We had expected shedding to free more: most of the cost is in wake-ups, which it leaves.
 
+Real processes are worse. A tenth of `peak` needed 3.2 cores, and was confined to cores that other work also used. Each figure is one run of 5 s:
+
+| cores | stops, before and after | 50 ms control, before and after |
+|---|---|---|
+| 3 | 40 and 36 of 40 | 92% and 91% |
+| 2 | 13 and 20 of 40, and 1 in another run after | 12% and 54%, and 16% in that run |
+
+On two cores, 1 report came late before, and 4 and 47 after. So half of the cores do not keep the stops.
+
+## Random workloads
+
+5,000 seeds of single messages pass, at 0.15 core-seconds each. Of the first 1,000 with groups, timers, stops and large payloads, 12 failed at first and
+one still does: in 2000100847, accepted groups miss. Those 1,000 were used for fixes, and two checks were narrowed on them. A timer's turn is now at
+most 40 ms, since a longer one outlasts the bound on its own sends' reports. Flows with windows under 25 ms no longer count as refused for want of a worker.
+
 ## What each mechanism was worth
 
 One run each. "Real" is 20 processes on a machine that others kept full, so only large differences mean anything.
