@@ -100,8 +100,8 @@ of the drill's 12 simulated tests. Unit tests, the API's tests and real drills w
 | `Net::hiccups` | 0 | 0 |
 | echoes once a link is lossy | 0 | 0 |
 | gathering writes on a slow disk | 0 | 0 |
-| failover's `heat` | 0 | not run |
+| failover's `heat` | 0 | 0 |
 | the modest share of a client's quota | 0 | not run |
 
-So seven still need a test or removal. They were kept, since passing in the simulator does not show that a starved
+`hiccups` has since gone. Six still need a test or removal. They were kept, since passing in the simulator does not show that a starved
 real machine can do without them.
