@@ -179,7 +179,6 @@ impl Surroundings for Around<'_> {
             (ahead, is_behind) = (ahead + earlier.cost, true);
             wait = wait.max(earlier.opens().max(now) + ahead - now);
         }
-        let busy = schedule.busy_until(item.slot).max(now) - now;
         let is_held = item.is_held_by_rule()
             || item.queue().and_then(|it| schedule.first_of(it)).is_some_and(Item::is_held_by_rule);
         Outlook {
@@ -187,7 +186,7 @@ impl Surroundings for Around<'_> {
             start_up: (schedule.backlog_at_most(item.slot) - item.takes() * 2).clamp(Span::ZERO, LONG_TURN),
             is_blocked: is_behind
                 || is_held
-                || busy > LONG_TURN * 2
+                || schedule.long_turn_until(member) > now + LONG_TURN
                 || self.staging.wants_actor(item.slot)
                 || self.state.actors.get(&item.slot).is_none_or(|actor| !actor.started),
             is_held_by_rule: is_held,

@@ -45,6 +45,12 @@ impl Schedule {
         self.lend(now, Some(number), until);
     }
 
+    /// Until when a long turn keeps a member's worker. A batch of short ones can be cut short.
+    pub(in crate::leader) fn long_turn_until(&self, number: u64) -> UpperTime {
+        let worker = self.get(number).map(|item| &self.workers[item.place.worker.at()]);
+        worker.filter(|it| it.long_turn_of.is_some()).map_or(UpperTime::LONG_AGO, |it| it.busy_until)
+    }
+
     pub(in crate::leader) fn share_a_worker(&self, numbers: [u64; 2]) -> bool {
         let [one, other] = numbers.map(|number| self.get(number).map(|item| item.place.worker));
         one == other

@@ -182,6 +182,8 @@ impl<S: Surroundings> Reviewing<'_, S> {
         let free_until =
             if first_until.is_some() || is_away { self.free_until(&claim) } else { UpperTime::NEVER };
         self.part.is_blocked = free_until <= now;
+        // It may be waiting for a long batch, and the next should be short.
+        self.actions.extend(self.part.is_blocked.then_some(Action::Expect));
         let is_wanted = first_until.is_some_and(|until| !self.is_due(until.min(free_until), false));
         let is_free = self.part.places().all(|(actor, member, _)| self.calendars[&actor].is_free_for(member));
         match self.part.stage {
