@@ -224,7 +224,15 @@ impl Calendar {
     /// Since when its sender's group before it has been firmly booked, or `NEVER` if it is not yet. `None` if that no
     /// longer ends by `start`.
     pub(super) fn follows_since(&self, member: u64, start: UpperTime) -> Option<UpperTime> {
-        match self.position(member).ok().and_then(|at| self.before(&self.entries[at])) {
+        let Ok(at) = self.position(member) else { return Some(UpperTime::LONG_AGO) };
+        let entry = &self.entries[at];
+        // After a fault, its sender's groups need not be booked in their order.
+        let is_later =
+            |it: &Entry| it.sender == entry.sender && it.claim.is_booked() && it.claim.end() > start;
+        if entry.after.is_some() && self.entries[..at].iter().any(is_later) {
+            return None;
+        }
+        match self.before(entry) {
             Some(before) if before.is_begun() => Some(UpperTime::LONG_AGO),
             Some(before) if before.end() > start => None,
             Some(before) => Some(if before.is_firm { before.booked_at } else { UpperTime::NEVER }),
