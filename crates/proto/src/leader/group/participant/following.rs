@@ -151,6 +151,8 @@ impl Participant {
             }
             if let Verdict::Abort(status) = &verdict {
                 let status = match status {
+                    // It was accepted by itself, and the decider may not have heard that.
+                    Status::Refused(why) if part.is_promised => Status::Missed(why.clone()),
                     // By now the decider may have forgotten that it accepted the group.
                     Status::Refused(why) if part.was_booked && part.expires <= now => {
                         Status::Missed(why.clone())
@@ -173,5 +175,52 @@ impl Participant {
                 Said { to: decider, word: Word::Applied { group, shard: self.shard }, post: Post::WithTick };
             self.actions.extend([Action::RecordNothing, Action::AfterCommit(Committed::Say(applied))]);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        ActorId, Address, LowerTime, Moment, Priority, Term, Ticket,
+        group::GroupMembership,
+        leader::group::{Joiner, votes_missing},
+    };
+
+    #[test]
+    fn a_member_that_was_accepted_by_itself_is_never_refused() {
+        let (now, tick, decider) = (Moment::default(), Span::millis(10), ShardId(1));
+        let at = Present { now, tick, drift_ppm: 0, is_strained: false, era: 0, retry_after: tick };
+        let (sender, deadline) = (Address::Actor(ActorId { shard: ShardId(2), slot: 0 }), Span::millis(70));
+        let formed = Some((Term(1), now));
+        let membership = GroupMembership {
+            ticket: Ticket(0),
+            decider,
+            index: 0,
+            size: 2,
+            ordered: false,
+            next: None,
+            deadline,
+            formed,
+        };
+        let (group, mut participant) = (membership.group(sender), Participant::new(ShardId(0), Term(1)));
+        let joiner = Joiner {
+            group,
+            membership,
+            number: 7,
+            actor: 0,
+            sender,
+            priority: Priority::Control,
+            cost: Span::ZERO,
+            sent: now,
+            opens: LowerTime::LONG_AGO,
+            expires: now.upper + deadline,
+            is_promised: true,
+            is_inherited: false,
+        };
+        participant.join(joiner, &at);
+        let verdict = Verdict::Abort(Status::refused(votes_missing()));
+        participant.handle_call(Call { group, round: 0, what: Order::Verdict { decider, verdict } }, &at);
+        assert_eq!(participant.poll(), Some(Action::End(7, Status::missed(votes_missing()))));
     }
 }
