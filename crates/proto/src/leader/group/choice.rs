@@ -88,9 +88,9 @@ impl<'a, Offers: Iterator<Item = &'a Offer> + Clone> Request<'a, Offers> {
         busy.sort_unstable();
 
         let book = |earliest: Span, length: Span, is_slow: bool| {
-            // A slow hold leaves room for a quick one on either side instead, and does not begin early.
+            // A slow hold leaves room for a few quick ones on either side instead, and does not begin early.
             let (standoff, margin) = match is_slow {
-                true => (Span::ZERO, speeds.hold(doubt) * 3 / 2),
+                true => (Span::ZERO, speeds.hold(doubt) * 3),
                 false => (standoff(priority, self.deadline - spare - length - opens), Span::ZERO),
             };
             let start =

@@ -8,7 +8,6 @@ use crate::{
         admission::claims::VERDICT_WAIT,
         execute::Executor,
         schedule::{Item, LONG_TURN, Queue, Schedule},
-        staged::Staging,
     },
     net::Net,
     rules::Rules,
@@ -62,7 +61,6 @@ pub(in crate::leader) struct Around<'a> {
     pub executor: &'a Executor,
 
     pub rules: &'a Rules,
-    pub staging: &'a Staging,
 
     pub state: &'a State,
     pub net: &'a Net,
@@ -187,7 +185,6 @@ impl Surroundings for Around<'_> {
             is_blocked: is_behind
                 || is_held
                 || schedule.long_turn_until(member) > now + LONG_TURN
-                || self.staging.wants_actor(item.slot)
                 || self.state.actors.get(&item.slot).is_none_or(|actor| !actor.started),
             is_held_by_rule: is_held,
             can_be_passed: self.is_redoable(item),

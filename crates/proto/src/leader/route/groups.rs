@@ -35,7 +35,6 @@ macro_rules! around {
             executor: &$this.executor,
 
             rules: &$this.rules,
-            staging: &$this.staging,
 
             state: $cx.state(),
             net: &$cx.host.net,

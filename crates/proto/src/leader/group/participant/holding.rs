@@ -241,7 +241,11 @@ impl<S: Surroundings> Reviewing<'_, S> {
     fn hold(&mut self, since: UpperTime) -> Standing {
         let (part, now, spare) = (&*self.part, self.at.now.upper, self.speeds.spare());
         // Nothing is known of a hold that an earlier leader began.
-        let ends = part.booking.map_or(since, |booking| since + booking.length - self.speeds.hop);
+        let ends = part.booking.map_or(since, |booking| match booking.is_slow {
+            // The word to go has already waited for a tick, or part of one.
+            true => (part.origin + booking.start).max(since - self.at.tick) + booking.length,
+            false => since + booking.length - self.speeds.hop,
+        });
         let held = part.members.iter().filter(|it| it.turn != Turn::None);
         let promises = held.flat_map(|it| self.around.outlook(it.number).promises).filter(|it| !it.can_pass);
         let last_call =
