@@ -1,4 +1,6 @@
-# Groups take turns, and are booked
+# Groups take turns, on a forecast
+
+This design lost to [bookings](group-bookings.md), which replaced it. Commit a434918 has it.
 
 ## The problem
 

@@ -27,7 +27,7 @@ about two round trips in which a cut can still hold an actor. Stops are never he
 
 ## Overlapping groups
 
-This was the design until 0.3.0. Rounds remain; the waits were replaced by [rosters](group-rosters.md).
+This was the design until 0.3.0. Rounds remain; the waits were replaced by [rosters](group-rosters.md), and those by [bookings](group-bookings.md), which also replace the next two sections' 30 ms.
 
 The plan was one agreed order. But there is no common clock to order by, and a random order makes a group wait
 for one whose window has not opened. Instead the decider can log a new *round*, which voids all votes and frees the
@@ -46,7 +46,7 @@ usually waiting elsewhere (`heavy-groups`, simulated, three seeds):
 | **only one that has begun** | 100%, 100%, 98.3% |
 
 The rules that keep this safe (what must be committed before each message, how long a verdict is kept) are in
-model-check.md. The ready step came later and is not in that model; it only delays turns.
+model-check.md.
 
 ## Messages that wait for a verdict
 

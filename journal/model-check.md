@@ -12,7 +12,7 @@ cargo run --release -p tidegate-model -- deep     # about 13 minutes on six
 
 ## Choices
 
-**The real code, or a model of it.** `Replica` can be cloned and hashed and has no timers, so the check drives the real code. The group rules are spread through a leader that cannot be copied, so they are restated in `testing/model/src/group`, which was compared with `leader/members.rs` and `leader/decider.rs` by reading. Nothing keeps those two in step.
+**The real code, or a model of it.** `Replica` can be cloned and hashed and has no timers, so the check drives the real code. So can the groups' `Coordinator` and `Participant`. They have timers, so time stands still apart from a few jumps to the next alarm. Until they were components, their rules were restated in the model, which knew neither grants nor a second group.
 
 **A search of our own, not stateright.** One step here contains many choices: each envelope that it causes may arrive, be lost or be delayed. Straight-line code that asks for each choice, under an odometer that tries every answer, avoids storing the states in between. The same code takes random walks. stateright was not tried.
 
@@ -41,10 +41,15 @@ No violation remains in these. The flags are those of `tidegate-model replicatio
 
 | Group | States |
 |---|---|
-| `--retries 2 --takeovers 1` | 11,916,171 |
-| `--retries 2 --takeovers 1 --ordered` | 4,179,374 |
+| `--held` | 79,374 |
+| `--takeovers 1 --ordered` | 149,935 |
+| `--retries 1 --failures 1` | 148,797 |
+| walks with two groups, recalls, rounds, three takeovers and deposed leaders that run on | 1.6 million steps |
 
-The counts are of 397f9dc, where a repeated bid names the same term. A run that was cut short had suggested that this made the states endless. It does not: no count grew by more than a sixth, and the suite took 755 s on six busy cores. Half of that goes to the two largest checks of replication. A profile of a smaller one showed no hot spot.
+Those counts are of the first version of the components. Each further bound makes too many states, so most of the check is walks. Its three finds are in [group-bookings.md](group-bookings.md).
+
+
+Replication's counts are of 397f9dc, where a repeated bid names the same term. A run that was cut short had suggested that this made the states endless. It does not: no count grew by more than a sixth, and the suite took 755 s on six busy cores. Half of that goes to the two largest checks of replication. A profile of a smaller one showed no hot spot.
 
 The check found one bug. A healthy replica that could not vote, because its new epoch was not yet synced, answered a bid with a bid of its own. Two such replicas outbid each other without end until a sync finished. It now stays silent (`on_bid`).
 
@@ -52,8 +57,9 @@ It also showed a duty of the timers. A replica that probes after an election of 
 
 ## Teeth
 
-- The tests drop each of replication's three assumptions (one bad disk at a time, and the two duties of the link layer) and each of eleven group rules, and require a counterexample.
+- The tests drop each of replication's three assumptions (one bad disk at a time, and the two duties of the link layer) and each of the five things that a group's leader must hold back until a commit, and require a counterexample.
 - `testing/model/mutants.toml` disables 24 rules in the real replication code. The quick suite catches 23. "An election of all three needs all three" takes the deep one.
+- It also disables ten rules in the real group code, and the quick suite catches all ten. Three more edits gave no counterexample and are not in that file: counting an ordered group's yes from another attempt, obeying a hand-on from another attempt, and letting the decider refuse an accepted group. Other rules seem to cover for each, but the safety arguments use them.
 - Two more edits gave no counterexample in 180,000 walks each, and are not in that file: letting a replica acknowledge while it catches up, and letting an election of all three go on after a voter restarts. Both rules seem to be caution that safety does not need. They stay.
 
 ## What is not checked
@@ -63,5 +69,5 @@ It also showed a duty of the timers. A replica that probes after an election of 
 - More than one bad disk among *all* nodes, former members included, and so when a shard may start with empty replicas. Scripted tests found two bugs there.
 - When a shard changes its members. The change itself is checked: see [membership.md](membership.md).
 - Contents of snapshots, and the undoing of entries in a shard's state.
-- Group timing: windows, and the conversion of times that decides when a vote is late. The model assumes that a forgotten group's votes are all late.
-- Several groups at once, and so deadlock between them.
+- Clock error in groups: every shard has the same time. The calendar's arithmetic for ordinary messages, and running a wide group's member again, are left to the simulator.
+- More than two groups at once, and any state of two except by walks.
