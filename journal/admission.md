@@ -203,6 +203,9 @@ On two cores, 1 report came late before, and 4 and 47 after. So half of the core
 one still does: in 2000100847, accepted groups miss. Those 1,000 were used for fixes, and two checks were narrowed on them. A timer's turn is now at
 most 40 ms, since a longer one outlasts the bound on its own sends' reports. Flows with windows under 25 ms no longer count as refused for want of a worker.
 
+Of about 450 further seeds that no fix had seen, four failed, and none was traced. In 2000101330 and 2000101360 accepted groups miss. In 2000101311 and 2000101432
+one and two single messages do. In both of those the target shard's own actors send from timers, so look first at how timers are placed.
+
 ## What each mechanism was worth
 
 One run each. "Real" is 20 processes on a machine that others kept full, so only large differences mean anything.
