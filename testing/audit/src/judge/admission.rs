@@ -11,6 +11,7 @@ use std::collections::HashMap;
 
 /// A node that loses this much of a message's time has not had a processor for each busy thread.
 const STARVED: i64 = 20 * MS;
+pub(super) const DOUBTFUL: &str = "accepted sends that missed, excused only by a sum of short stalls";
 /// Allowed for the clocks' doubt about whether a resume was sent after a stop.
 const DOUBT: i64 = 250 * MS;
 
@@ -23,7 +24,8 @@ pub(super) fn check(history: &History, processes: &[Vec<Event>], verdict: &mut V
 
 fn no_accepted_message_misses(history: &History, processes: &[Vec<Event>], verdict: &mut Verdict) {
     let nodes = processes.iter().enumerate().filter(|(process, _)| !history.sessions.contains_key(process));
-    let starved = |message: &Message| {
+    // The most that one node lost of a message's time, with its stalls put together by `join`.
+    let most_lost = |message: &Message, join: fn(i64, i64) -> i64| {
         let lost = |event: &Event| match *event {
             Event::Stalled { from, to, lost }
                 if !history.clocks.before(message.due(), from)
@@ -33,14 +35,16 @@ fn no_accepted_message_misses(history: &History, processes: &[Vec<Event>], verdi
             }
             _ => 0,
         };
-        nodes.clone().any(|(_, events)| events.iter().map(lost).sum::<i64>() >= STARVED)
+        nodes.clone().map(|(_, events)| events.iter().map(lost).fold(0, join)).max().unwrap_or(0)
     };
     for send in history.messages.chunk_by(|a, b| a.order.id == b.order.id) {
         let message = &send[0];
         if message.told.iter().any(|told| told.word == Word::Accepted) {
             let missed = message.told.iter().any(|told| matches!(told.word, Word::Missed(_)));
-            let excused = missed && starved(message);
+            let excused = missed && most_lost(message, i64::saturating_add) >= STARVED;
             verdict.count("accepted sends that missed, excused since a node was not running", excused.into());
+            // On a busy machine short stalls add up in any long window, and can hide a real fault.
+            verdict.count(DOUBTFUL, (excused && most_lost(message, i64::max) < STARVED).into());
             verdict.check(Check::AcceptedMissed, !missed || excused, || {
                 format!("{message:?} of {}", send.len())
             });

@@ -457,6 +457,16 @@ fn a_message_that_never_ran_may_be_called_only_missed_once_accepted() {
 }
 
 #[test]
+fn a_miss_that_only_short_stalls_excuse_is_counted_apart() {
+    for (stalls, doubtful) in [([11, 11], 1), ([2, 20], 0)] {
+        let mut story = story(Check::AcceptedMissed, true);
+        story.node = stalls.map(|ms| Event::Stalled { from: at(150), to: at(190), lost: ms * MS }).into();
+        let verdict = judge(&story.record());
+        assert_eq!((verdict.broken(), verdict.counts[super::admission::DOUBTFUL]), (vec![], doubtful));
+    }
+}
+
+#[test]
 fn lateness_on_another_clock_is_found_through_beacons() {
     let elsewhere = |ms: i64| Stamp { clock: 1, ns: (ms - 70_000) * MS };
     for (ms, broken) in [(200, 0), (202, 1)] {
