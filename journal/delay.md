@@ -43,3 +43,6 @@ Remembering the worst for 2 s instead of 0.64 s gained nothing.
 
 At 20% loss beside a flood, followers still take over about sixteen times a run, and one such run had one report 12 ms late.
 A simulated host with far too few cores for its gateways loses every stop, whatever is repeated.
+
+The limit after halts outlasted the loss by up to 4 s, and refused bulk on a healed network. It now ends with the last gap. Counting gaps alone gave 11 late reports on a starved core,
+probably because parity hides the loss, so what parity saves counts too. At 15% loss, one of 40 runs then had a late report, against none of 40 before.

@@ -81,10 +81,10 @@ wake-up of its own. On a tenth of `peak`, simulated, that took datagrams a messa
 | budgets as soon as the link is the limit; run arrivals at once, so that no entry carries them | | 0, 0 to 2 |
 | use 90% of the rate, and lower it by a fifth at most | 100%, 99.99% | 0, 0 |
 
-The real runs took 4 s each, on a host with a load of 30 to 65.
+The real runs took 4 s each, on a host with a load of 30 to 65. A later one of 15 s had 633 of 634 stops, 99.99% of control messages and no late report.
 
 - A turn that ran alone had no budget, and its refused sends were logged with their payloads. An actor that was behind therefore logged 100 KB of overdue messages, and fell further behind.
-  The same spiral made reports late under loss on a starved core: about 1,800 of them in one of two runs before, and 0, 0 and 7 in three after.
+  The same spiral made reports late under loss on a starved core: about 1,800 of them in one of two runs before, and 0, 0, 7, 77 and 132 in five after.
 - Pieces hold their actor. That protected the link, and starved the control messages for the same planners.
 - A probe in an envelope that had waited for the window counted that wait as the link's, and the rate collapsed. It now carries its own time.
 - A rate that was 7% too high let the queue creep up. The gauge then halved it, grew back, took that growth for a new link, and stopped pacing.

@@ -463,6 +463,7 @@ impl Net {
     }
 
     pub(crate) fn note_saved(&mut self, peer: Peer, bytes: u32) {
+        self.halts.note_gap(self.step.now);
         self.lossy.confirm(self.step.now, peer, bytes);
     }
 

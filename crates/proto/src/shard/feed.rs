@@ -194,6 +194,7 @@ impl Shard {
         let bytes =
             log.bytes_after(matched.max(progress.matched)).saturating_sub(log.bytes_after(progress.sent));
         let Follower { resends_paid_at: paid_at, gap, resent, .. } = &mut self.feed.followers[rank];
+        host.net.halts.note_gap(now);
         if gap.0 != matched {
             (*gap, *resent) = ((matched, now), false);
         }
