@@ -120,7 +120,10 @@ impl Upsets {
         }
         let mut members = Vec::new();
         plan.targets(*group, &mut members);
-        meets(&zones_of(plan, *group, members.into_iter()), &self.faults, hold.start..deadline)
+        let zones = zones_of(plan, *group, members.into_iter());
+        // An idle actor stands still too, so the fault must reach back to the group's own time and last until now.
+        let undecided = hold.start..deadline.min(hold.start + plan.deadline(*group));
+        meets(&zones, &self.faults, undecided) && meets(&zones, &self.faults, deadline..deadline)
     }
 
     pub(crate) fn judge(&self, plan: &Plan, run: &Run, miss: &Miss, tally: &mut Tally) {

@@ -77,13 +77,13 @@ fn a_neighbour_s_large_entries_do_not_keep_an_actor_from_its_reports() {
 /// Whole envelopes of this size hardly ever arrive, so without slices each leader is deposed for committing nothing.
 #[test]
 fn nodes_that_are_short_of_processor_time_still_commit_and_report_large_turns() {
-    for seed in 1..=10 {
+    // With 20 ms the sends are refused in their turns, and with 900 ms they are logged.
+    for (seed, deadline_ms) in (1..=10).flat_map(|seed| [(seed, 20), (seed, 900)]) {
         Lab::new(seed, |setup| setup.hardware.wake_latency = ms(3)).run(|lab| {
             let loss = Conditions { loss: 0.1, ..Conditions::PERFECT };
             let lossy = lab.impair(Ends::all(), Ends::all(), false, loss);
-            // With less time they would be refused in their turns, and never be logged.
             let sends: Vec<_> =
-                (0..8).map(|_| send_doomed_within(lab, carrier(0, 0), 250_000, 900)).collect();
+                (0..8).map(|_| send_doomed_within(lab, carrier(0, 0), 250_000, deadline_ms)).collect();
             lab.run_for(Span::secs(3));
             // Only so that the history can be read.
             lab.heal(lossy);

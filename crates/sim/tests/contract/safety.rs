@@ -126,15 +126,17 @@ fn a_stop_does_not_wait_for_a_hung_turn() {
 
 #[test]
 fn a_stop_does_not_wait_for_a_provisional_turn_whose_go_never_follows_the_brake() {
-    in_lab(|lab| {
-        let gateway = lab.attach_gateway();
-        let (drive, stop, notes) = go_and_brake(lab, ms(1), Span::ZERO);
-        let slow_member = lab.work(planner(4, 0), ms(40), ms(38));
-        let group = lab.send_all(vec![drive, slow_member], Together::Atomic, window(50, 400));
-        lab.run_for(ms(80));
-        expect_brake_last(lab, gateway, &stop, notes);
-        lab.expect_delivered(&group);
-    });
+    for stop_at in [ms(65), ms(80)] {
+        in_lab(|lab| {
+            let gateway = lab.attach_gateway();
+            let (drive, stop, notes) = go_and_brake(lab, ms(1), Span::ZERO);
+            let slow_member = lab.work(planner(4, 0), ms(40), ms(38));
+            let group = lab.send_all(vec![drive, slow_member], Together::Atomic, window(50, 400));
+            lab.run_for(stop_at);
+            expect_brake_last(lab, gateway, &stop, notes);
+            lab.expect_delivered(&group);
+        });
+    }
 }
 
 #[test]

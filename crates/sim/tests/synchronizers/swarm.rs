@@ -9,7 +9,7 @@ use crate::{
     cast::Mix,
     judge::{DOUBT, History},
     located, machines,
-    record::{NEVER, Post, Run, Tally, Way, check},
+    record::{NEVER, Run, Tally, Way, check},
     spec::{self, Shape, Spec},
     stage::{JOIN, LEAVE, RESUME, STOP},
     trial::Trial,
@@ -115,11 +115,14 @@ fn check_joiners(spec: &Spec, books: &Books<'_>, tally: &mut Tally) {
         let posts =
             |kind| books.posts().filter(move |(_, it)| it.kind == kind && it.way == Way::Broadcast(join.key));
         let resumed = posts(RESUME).map(|(_, post)| post.sent).max().unwrap_or_default();
-        let has_run = |note| books.turns_of(note).iter().any(|run| run.precedes(join));
-        let stands =
-            |(note, post): &(u32, &Post)| resumed < post.sent && post.sent < join.started && has_run(*note);
-        let Some((_, stop)) = posts(STOP).find(stands) else { continue };
-        let is_stopped = later().any(|run| run.is(STOP) && run.precedes(joined));
+        let standing = |turn: &Run| {
+            let has_run = |note| books.turns_of(note).iter().any(|run| run.precedes(turn));
+            posts(STOP).find(|(note, post)| resumed < post.sent && post.sent < join.started && has_run(*note))
+        };
+        let Some((_, stop)) = standing(joined) else { continue };
+        // A fault may keep a stop from its first member until the keeper has asked.
+        let may_follow = standing(join).is_none() && books.record.is_upset(stop.sent, joined.started);
+        let is_stopped = later().any(|run| run.is(STOP) && (run.precedes(joined) || may_follow));
         check!(tally, "a joiner is stopped", is_stopped, "{join:?}, {joined:?}, {stop:?}");
     }
 }

@@ -73,7 +73,8 @@ fn what_accounts_for_one_member_accounts_for_its_group() {
 
 #[test]
 fn a_fault_in_another_zone_accounts_for_a_miss_only_while_its_group_holds_the_actor() {
-    for (has_fault, is_held, broken) in [(true, true, 0), (true, false, 1), (false, true, 1)] {
+    let cases = [(true, 5, true, 0), (true, 2000, false, 1), (true, 2000, true, 1), (false, 5, true, 1)];
+    for (has_fault, ran_ms_before, is_held, broken) in cases {
         let (mut drill, id, due, home) = missing("order", Why::Expired);
         let mut targets = Vec::new();
         drill.plan.targets(id, &mut targets);
@@ -84,7 +85,7 @@ fn a_fault_in_another_zone_accounts_for_a_miss_only_while_its_group_holds_the_ac
             drill.plan.roster.home(drill.plan.sender(group.id).unwrap()) / 3 == other_zone / 3
         };
         let message = operations(&drill.plan, "group").iter().find(is_foreign).unwrap().id;
-        let ran = due - if is_held { 5 * MS } else { 2000 * MS };
+        let ran = due - ran_ms_before * MS;
         for (draft, order) in drill
             .drafts
             .iter_mut()
@@ -99,6 +100,10 @@ fn a_fault_in_another_zone_accounts_for_a_miss_only_while_its_group_holds_the_ac
         if has_fault {
             drill.fault(Effect::Pause, &[other_zone], due - 10 * MS, due + 200 * MS);
         }
-        assert_eq!(drill.verdict().violations[&BrokenAdmission], broken, "{has_fault} {is_held}");
+        assert_eq!(
+            drill.verdict().violations[&BrokenAdmission],
+            broken,
+            "{has_fault} {ran_ms_before} {is_held}"
+        );
     }
 }

@@ -143,7 +143,7 @@ pub fn search(seeds: impl Iterator<Item = u64> + Send, watch: impl Fn(&Trial) + 
 }
 
 fn bear(scenario: &str, load: &Load) -> Ran {
-    let mut stage = Stage::new(&Scenario::parse("load", scenario)?, |setup| setup.compares_replicas = false)?;
+    let mut stage = Stage::new(&Scenario::parse("load", scenario)?, |_| {})?;
     let (report, records) = stage.finish();
     let waitlisted =
         stage.world.nodes().filter_map(|node| stage.world.status(node)).map(|it| it.counters.waitlisted);

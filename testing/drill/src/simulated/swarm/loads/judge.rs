@@ -10,6 +10,8 @@ const TURNS_IN_WINDOW_MIN: i64 = 10;
 const WINDOW_MS_MIN: i64 = 25;
 /// About what the simulated log takes over a microsecond, if it has to log it in pieces.
 const BYTES_PER_US: i64 = 16;
+/// Up to this size, a message is owed its place whatever it takes to log.
+const SMALL_BYTES_MAX: i64 = 2_000;
 /// About how long a group holds its actors beyond its turns, and a sequence for each member.
 const HOLD_US: i64 = 5_000;
 const HAND_ON_US: i64 = 2_000;
@@ -21,7 +23,7 @@ const REFUSALS_GAP_MAX: Nanos = 50 * MILLISECOND;
 impl Flow {
     /// For how long one operation keeps an actor from all else.
     fn holds_us(&self) -> i64 {
-        let turn = self.work_us + self.bytes / BYTES_PER_US;
+        let turn = self.work_us + if self.bytes > SMALL_BYTES_MAX { self.bytes / BYTES_PER_US } else { 0 };
         match self.group {
             None => turn,
             Some(("group", members)) => turn * members + HOLD_US,
@@ -52,8 +54,8 @@ impl Load {
             other.from == it.from
                 && it.from != "client"
                 && (other.priority > it.priority
-                    || other.release_ms > it.release_ms
-                    || other.bytes > it.bytes.max(2_000))
+                    || (std::ptr::eq(it, flow) && other.release_ms > it.release_ms)
+                    || other.bytes > it.bytes.max(SMALL_BYTES_MAX))
         };
         let is_steady =
             |it: &Flow| it.burst == 1 && !it.is_sudden && !self.flows.iter().any(|other| holds_up(other, it));
@@ -97,7 +99,8 @@ impl Load {
     /// A message that was sent, accepted and run while a higher priority was being refused as overloaded. It is looked
     /// for only where all have the same worker, and no refusal can have been for another resource.
     fn inversion(&self, records: &[Packed]) -> Option<String> {
-        let is_plain = |it: &Flow| it.group.is_none() && it.work_us <= SHORT_US_MAX && it.bytes <= 2_000;
+        let is_plain =
+            |it: &Flow| it.group.is_none() && it.work_us <= SHORT_US_MAX && it.bytes <= SMALL_BYTES_MAX;
         if self.workers > 1 || self.timer_us() > SHORT_US_MAX || !self.flows.iter().all(is_plain) {
             return None;
         }
