@@ -188,3 +188,20 @@ fn a_long_turn_of_another_actor_makes_no_accepted_group_miss() {
         assert!(delivered >= 5, "{delivered}");
     });
 }
+
+/// The flood is admitted by its budget, and then turns out to leave no slack.
+#[test]
+fn a_flood_that_comes_later_does_not_take_a_group_s_booking() {
+    in_lab(|lab| {
+        let other = lab.add_client(Grant::everything());
+        lab.await_settled(Span::secs(1));
+        let letters = [0, 1].map(|home| lab.note(carrier(home, 0))).to_vec();
+        let group = lab.send_all(letters, Together::Atomic, window(150, 250));
+        lab.await_acceptance(&group);
+        let flood: Vec<_> =
+            (0..1_200).map(|_| lab.work(carrier(0, 0), Span::micros(200), Span::micros(390))).collect();
+        World::send(lab, other, flood, Together::Independent, control(400));
+        lab.expect_delivered(&group);
+        lab.run_for(ms(500));
+    });
+}

@@ -215,8 +215,14 @@ impl Leader {
     /// Does all that follows from an input, in one entry. With `is_pressed`, a message cannot wait for a verdict.
     pub(super) fn work(&mut self, model: &Group, at: &Present, is_pressed: bool, effects: &mut Effects) {
         let (Moment { upper: now, .. }, cost) = (at.now, Span::millis(1));
-        let promise =
-            Promise { opens: now, expires: now + cost, cost, own: cost, work: cost, can_pass: false };
+        let promise = Promise {
+            opens: now + cost,
+            expires: now + cost * 2,
+            cost,
+            own: cost,
+            work: cost,
+            can_pass: false,
+        };
         CAST.iter().filter(|_| is_pressed).for_each(|it| self.participant.stir(it.actor));
         self.carry_out(model, at, effects);
         for member in (0..MEMBERS).filter(|_| UpperTime(0) + DEADLINE <= now) {

@@ -6,6 +6,8 @@ use crate::{Address, Span, UpperTime, group::GroupId};
 
 /// So little work goes ahead of a group without making it late.
 pub(crate) const CHEAP: Span = Span::micros(500);
+/// With more work than this due by its deadline, a message is short of time because of that work.
+const BACKLOG: Span = Span::millis(4);
 /// An actor's groups are counted over about this long.
 const COUNTED_OVER: Span = Span::secs(1);
 /// With more than so many in that time, waits for ticks would add up.
@@ -28,6 +30,11 @@ pub struct Promise {
 impl Promise {
     pub(super) fn free_by(&self) -> UpperTime {
         self.expires - self.work
+    }
+
+    /// It could be running, and was admitted so as to leave the booked holds their time.
+    pub(super) fn is_backlog(&self, now: UpperTime) -> bool {
+        self.opens <= now && (self.own > CHEAP || self.work > BACKLOG)
     }
 
     /// It runs before any hold that has not begun.

@@ -173,9 +173,14 @@ impl Surroundings for Around<'_> {
         let before =
             std::iter::successors(Some(item), |it| schedule.get(it.previous?)).skip(1).take(LOOKED_AT_MAX);
         let (mut wait, mut ahead, mut is_behind) = (Span::ZERO, Span::ZERO, false);
+        let is_cut_short = before.clone().count() == LOOKED_AT_MAX;
         for earlier in before.filter(|it| group_of_item(it).is_none()) {
             (ahead, is_behind) = (ahead + earlier.cost, true);
             wait = wait.max(earlier.opens().max(now) + ahead - now);
+        }
+        if is_behind && is_cut_short {
+            // All that are ahead of it are due no later than it is.
+            wait = wait.max(schedule.work_due_by(item.slot, item.due));
         }
         let is_held = item.is_held_by_rule()
             || item.queue().and_then(|it| schedule.first_of(it)).is_some_and(Item::is_held_by_rule);

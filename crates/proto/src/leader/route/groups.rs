@@ -269,7 +269,11 @@ impl Router {
         };
         let parked = self.executor.parked(slot);
         for number in promised.chain(parked.filter(is_cheap)).collect::<Vec<_>>() {
-            self.schedule.lend(now, Some(number), now);
+            // It would take all its predecessors along, however many.
+            let previous = self.schedule.get(number).and_then(|item| self.schedule.get(item.previous?));
+            if previous.is_none_or(|previous| previous.due <= now) {
+                self.schedule.lend(now, Some(number), now);
+            }
         }
     }
 

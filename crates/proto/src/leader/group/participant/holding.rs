@@ -6,7 +6,7 @@ use crate::{
     group::{Attempt, Ballot},
     leader::group::{
         action::{Action, Post},
-        calendar::{Claim, Standing},
+        calendar::{Claim, Promise, Standing},
         choice::SLOW_FROM,
         votes_missing,
     },
@@ -226,12 +226,17 @@ impl<S: Surroundings> Reviewing<'_, S> {
         if now < claim.start && self.first_room(now) > now + claim.spare {
             return UpperTime::LONG_AGO;
         }
+        // However a backlog has fallen behind, this time is not its own.
+        let is_booked_now = claim.start - claim.spare <= now && now <= claim.lapses();
         let of_member = |member: &super::Member| {
             let outlook = self.around.outlook(member.number);
             if outlook.is_blocked {
                 return UpperTime::LONG_AGO;
             }
-            let waiting = outlook.promises.iter().filter(|it| !it.goes_first(now));
+            let waiting = outlook
+                .promises
+                .iter()
+                .filter(|it| !(it.goes_first(now) || is_booked_now && it.is_backlog(now)));
             waiting.map(|it| it.free_by() - claim.length - claim.spare).min().unwrap_or(UpperTime::NEVER)
         };
         self.part.members.iter().map(of_member).min().unwrap_or(UpperTime::NEVER)
@@ -248,9 +253,12 @@ impl<S: Surroundings> Reviewing<'_, S> {
         });
         let held = part.members.iter().filter(|it| it.turn != Turn::None);
         let promises = held.flat_map(|it| self.around.outlook(it.number).promises).filter(|it| !it.can_pass);
-        let last_call =
-            |free_by: UpperTime| if free_by < ends { free_by - spare } else { ends.max(free_by - spare) };
-        let last_call = promises.map(|it| last_call(it.free_by())).min().unwrap_or(UpperTime::NEVER);
+        let last_call = |promise: Promise| match promise.free_by() {
+            free_by if promise.is_backlog(now) => (ends + spare * 2).max(free_by - spare),
+            free_by if free_by < ends => free_by - spare,
+            free_by => ends.max(free_by - spare),
+        };
+        let last_call = promises.map(last_call).min().unwrap_or(UpperTime::NEVER);
         self.part.is_pressing = last_call != UpperTime::NEVER && self.part.has_voted();
         if self.part.is_pressing && self.part.repeats < PRESSING_REPEATS_MAX {
             // A message that cannot pass a slow hold has mostly been overtaken by news of its commit.

@@ -96,7 +96,13 @@ impl<S: Surroundings> Reviewing<'_, S> {
                     self.calendars[&member.actor].delay(promise, Some(member.number), now, self.at.tick);
                 let slack = promise.free_by() - promise.opens.max(now) - delay.unwrap_or_default();
                 // A turn that is not cheap cannot use the time just before the hold.
-                let bears = (slack - spare - promise.cost).max(Span::ZERO);
+                let is_owed = part.round > 0 && promise.is_backlog(now);
+                // An accepted group that has lost a round may still have one short hold.
+                let bears = (slack - spare - promise.cost).max(if is_owed {
+                    self.speeds.hold(spare)
+                } else {
+                    Span::ZERO
+                });
                 if bears < part.membership.deadline {
                     busy.push(taken(promise.opens.max(now) - spare, promise.expires, bears));
                 }
