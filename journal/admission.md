@@ -5,7 +5,7 @@
 One node is offered six cores of bulk. It must hold 50,000 accepted messages, miss none, and land every stop.
 
 It must also keep its word under any other traffic. The sections below are in the order in which things were learnt, and
-[the last three](#a-plan-for-each-worker) describe what is built.
+those from [A plan for each worker](#a-plan-for-each-worker) on describe what is built.
 
 ## First decisions
 
@@ -200,7 +200,7 @@ On two cores, 1 report came late before, and 4 and 47 after. So half of the core
 ## Random workloads
 
 5,000 seeds of single messages pass, at 0.15 core-seconds each. Of the first 1,000 with groups, timers, stops and large payloads, 12 failed at first and
-one still does: in 2000100847, accepted groups miss. Those 1,000 were used for fixes, and two checks were narrowed on them. A timer's turn is now at
+one still did at c94dcbf: in 2000100847, accepted groups missed. It passes at 3c4b4bf. Those 1,000 were used for fixes, and two checks were narrowed on them. A timer's turn is now at
 most 40 ms, since a longer one outlasts the bound on its own sends' reports. Flows with windows under 25 ms no longer count as refused for want of a worker.
 
 Of about 450 further seeds that no fix had seen, four failed, and none was traced. In 2000101330 and 2000101360 accepted groups miss. In 2000101311 and 2000101432

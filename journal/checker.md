@@ -133,7 +133,7 @@ Three of six wide seeds with `broken_admission` were the checker's error, and ea
 | What happened | What now accounts for it |
 |---|---|
 | One member of a group waited behind its sender's lift, which a rule held. The others missed as `votes_missing`. | A rule or a stop that accounts for one member accounts for its group. |
-| A group held an actor of a healthy zone while a fault in another kept it from its verdict. Other messages to that actor missed. | That fault, if the records show the member's turn there and then none until the deadline. Digests have no undone turns, so across hosts it still counts. |
+| A group held an actor of a healthy zone while a fault in another kept it from its verdict. Other messages to that actor missed. | That fault, if the records show the member's turn there and then none until the deadline. An idle actor has no turn either, so the fault must also reach from the group's own time to that deadline. Digests have no undone turns, so across hosts it still counts. |
 
 Excusing every zone that shares a group with a faulty one would have been simpler, and would have hidden most real misses in a storm.
 

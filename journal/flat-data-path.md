@@ -1,6 +1,6 @@
 # The flat data path
 
-Leaders, frames and followers cost 24 µs a message where a probe of the same shape costs 2, and the peak with gateways no longer fitted 32 cores. The aim was half the protocol's instructions and cache misses on `peak`, and three times the rate on `plain`. **Neither was reached.** With all the other work of the same hours, instructions on `peak` fell by a fifth and misses by a tenth, and a real tenth takes about 4% less. This entry has what each step gained, and why the rest is not where we looked for it.
+Leaders, frames and followers cost 24 µs a message where a probe of the same shape costs 2, and the peak with gateways no longer fitted 32 cores. The aim was half the protocol's instructions and cache misses on `peak`, and three times the rate on `plain`. **Neither was reached.** With all the other changes of that time, instructions on `peak` fell by a fifth and misses by a tenth, and a real tenth takes about 4% less. This entry has what each step gained, and why the rest is not where we looked for it.
 
 ## How it was measured
 

@@ -24,7 +24,7 @@ Drills of 4 s after 1 s of warm-up, on 32-core AMD EPYC virtual machines, with e
 
 There were three causes.
 
-1. Admission planned 0.9 µs a turn, the worker's share, but the node's own thread needs more. So it accepted until every message waited out its deadline. `leader/tempo.rs` learns the difference from full batches that follow each other.
+1. Admission planned 0.9 µs a turn, the worker's share, but the node's own thread needs more. So it accepted until every message waited out its deadline. The *tempo* (now the stretch in `leader/schedule/speed.rs`) learns the difference from full batches that follow each other.
 2. Each `DeadlineTooShort` named another `shortest`, so no two refusals shared a record, and refusing cost about as much as delivering. The figure is now rounded up.
 3. A sender that had fallen behind sent messages with no time left. For 300 ms after such a refusal, it now refuses ordinary ones that have less than half their deadline, and less than two ticks, to go.
 

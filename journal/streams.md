@@ -49,7 +49,7 @@ Dropping that end too was considered, with one mark for the shard below which no
 
 Giving up waited for a tick, so a tick of 50 ms broke the 50 ms bound, and the default left 10 ms to spare. Refusing long ticks was the smaller change, but nothing about them makes the bound impossible. Giving up now has an exact alarm, set only once a message is overdue, on a grid of a twentieth of the bound so that a dead zone does not wake its senders for each message. The latest report moved from 40 to 32.5 ms after the deadline.
 
-After a blackout that lost the time, a sender cannot know that a deadline has passed, and `Unconfirmed` says that the message can no longer start. Reporting on time would risk a false report, so that one is late by the outage, and the contract says so.
+After a blackout that lost the time, a sender cannot know that a deadline has passed, and `Unconfirmed` says that the message can no longer start. Reporting on time would risk a false report, so that one is late by the outage, and the contract says so. The target's word usually ends the wait sooner. In one wide seed that word was lost, and the report was late although the target could be heard. The checker counts that as `late_report`, and no test covers it.
 
 A burst that a rule held was called `expired`, since only a message's direct predecessor was asked for the reason. It is now the first of its queue, which hands the reason on when it expires.
 

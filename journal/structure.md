@@ -103,5 +103,5 @@ of the drill's 12 simulated tests. Unit tests, the API's tests and real drills w
 | failover's `heat` | 0 | 0 |
 | the modest share of a client's quota | 0 | not run |
 
-`hiccups` has since gone. Six still need a test or removal. They were kept, since passing in the simulator does not show that a starved
+`hiccups` and `heat` have since gone, and [delay.md](delay.md) measures some of the others. Those were kept, since passing in the simulator does not show that a starved
 real machine can do without them.
