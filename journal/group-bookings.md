@@ -84,6 +84,7 @@ Tests, seeds and the audit found these:
 - Another actor's long turn began just before a member's booking. The member is now pinned in its worker's plan.
 - A member did not grant its actor while that was about to log a large turn. Beside a flood it always was, and accepted groups missed. Our first guess, long batches, was wrong.
 - The audit saw a gathered member refused after it had been accepted by itself. Its decider had heard no offer, and so not that.
+- The audit saw accepted groups miss beside a later flood. One that ran slower than planned seemed to have no time for any hold, so a booking now stands against a backlog. And hurrying one cheap message ahead of a member hurried all its predecessors too.
 - A message was accepted behind its sender's member, because more than 64 others stood between them.
 
 ## What is left
