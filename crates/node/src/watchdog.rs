@@ -16,6 +16,8 @@ use crate::{Error, clock::timespec};
 
 /// A wake-up later than this had several threads ahead of it.
 const PILED_UP: Span = Span::micros(1500);
+/// Late wake-ups that come closer together mean that every core is full, and a move would only cost its cache.
+const CALM_BEFORE_MOVE: Span = Span::millis(200);
 /// With fewer, the other cores are probably as full, or the delay was a virtual machine's host's.
 const CORES_MIN: u32 = 4;
 /// How long the timer runs after such a wake-up.
@@ -46,8 +48,10 @@ impl Watchdog {
     /// For the I/O thread to call after each wait.
     pub(crate) fn feed(&mut self, now: Instant, overslept: Span) {
         if overslept > PILED_UP {
+            if self.wary_until.is_none_or(|until| now - (until - WARY_FOR) > CALM_BEFORE_MOVE) {
+                leave_core();
+            }
             self.wary_until = Some(now + WARY_FOR);
-            leave_core();
         }
         if self.wary_until.is_some() && now - self.put_off_at > self.tick * 3 / 4 {
             (self.put_off_at, self.wary_until) = (now, self.wary_until.filter(|&until| now < until));
