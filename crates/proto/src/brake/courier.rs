@@ -7,7 +7,7 @@
 use rustc_hash::FxHashMap;
 
 use super::{
-    Addressed, CommandWord, Commands, Line, Stop, ToGateway,
+    Addressed, CommandWord, Commands, Line, ToGateway,
     answers::{Answers, SLOWLY, Sent},
 };
 use crate::{
@@ -123,7 +123,9 @@ impl Delivery {
         // An overruled entry takes its numbers with it.
         (self.sent, self.synced) = (self.sent.min(committed), self.synced.min(synced));
         let are_tripped = |numbers| {
-            window.range(numbers).all(|(_, issued)| issued.command.stop.is_some_and(Stop::is_tripped))
+            window
+                .range(numbers)
+                .all(|(_, issued)| issued.command.stop.is_some_and(|stop| stop.is_tripped(client)))
         };
         if self.sent < committed {
             let is_timed = standing.leads && !are_tripped(self.sent..committed);

@@ -8,7 +8,7 @@ use crate::{
     ActorId, Address, ClientEvent, ClientId, Command, EndpointId, Instant, Kind, Lane, Moment, NodeId, Peer,
     Priority, ShardId, Span, Timeline,
     brake::{
-        Addressed, CommandWord, Epoch, FromGateway, GO_SAFE, GoSafe, Mark, Signal, Stop, ToGateway, Trip,
+        Addressed, CommandWord, Epoch, FromGateway, GO_SAFE, GoSafe, Mark, Signal, ToGateway, Trip,
         answers::Losses,
         gate::{Gate, Handed, Outcomes, Passage, TRIP_AGE_MAX, Waiting},
     },
@@ -225,7 +225,8 @@ impl Endpoints {
                 let attachment = self.attachments.get_mut(&endpoint)?;
                 let from = ActorId { shard, slot: commands.slot };
                 let is_voucher = commands.vouched.is_some();
-                let are_tripped = commands.commands.iter().all(|it| it.stop.is_some_and(Stop::is_tripped));
+                let are_tripped =
+                    commands.commands.iter().all(|it| it.stop.is_some_and(|stop| stop.is_tripped(self.me)));
                 attachment.is_awaited |= is_repeat || !are_tripped;
                 let (receipt, before) =
                     (attachment.receipts.entry(from).or_default(), attachment.gate.received(from));

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::MessageId;
-use crate::{Blob, EndpointId, Kind, Span, name_hash};
+use super::{MessageId, Party};
+use crate::{Blob, ClientId, EndpointId, Kind, Span, name_hash};
 
 /// Stands for a safety command that its turn did not send, or could not.
 pub(crate) const GO_SAFE: Kind = Kind(name_hash("tidegate/go-safe"));
@@ -39,9 +39,9 @@ pub(crate) struct Stop {
 }
 
 impl Stop {
-    /// Whether the replicas that received the message have passed it on.
-    pub(crate) fn is_tripped(self) -> bool {
-        self.id.is_some_and(|id| id.stream.track.is_safety())
+    /// Whether the replicas that received the message have passed it on. A gateway's own default stop is not.
+    pub(crate) fn is_tripped(self, gateway: ClientId) -> bool {
+        self.id.is_some_and(|id| id.stream.track.is_safety() && id.stream.party != Party::Client(gateway))
     }
 }
 

@@ -428,7 +428,8 @@ impl Failover {
         }
         // A node that is short of processor time waits longer, but never so long that the stop is lost.
         let mut delay = view.takeover_delay().min(view.least_delay().max(watch.affords));
-        if is_default_stop(&watch.submit) {
+        // Once its turn has run, its command is owed as soon as any other.
+        if log_progress == LogProgress::Unseen && is_default_stop(&watch.submit) {
             delay = delay.max(DEFAULT_STOP_PATIENCE);
         }
         let in_line = self.backed_off(delay) * 6 / 10 * self.place_in_line(view);
