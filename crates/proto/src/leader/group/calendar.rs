@@ -7,7 +7,7 @@ use crate::{Address, Span, UpperTime, group::GroupId};
 /// So little work goes ahead of a group without making it late.
 pub(crate) const CHEAP: Span = Span::micros(500);
 /// With more work than this due by its deadline, a message is short of time because of that work.
-const BACKLOG: Span = Span::millis(4);
+pub(super) const BACKLOG: Span = Span::millis(4);
 /// An actor's groups are counted over about this long.
 const COUNTED_OVER: Span = Span::secs(1);
 /// With more than so many in that time, waits for ticks would add up.

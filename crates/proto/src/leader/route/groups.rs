@@ -269,9 +269,7 @@ impl Router {
         };
         let parked = self.executor.parked(slot);
         for number in promised.chain(parked.filter(is_cheap)).collect::<Vec<_>>() {
-            // It would take all its predecessors along, however many.
-            let previous = self.schedule.get(number).and_then(|item| self.schedule.get(item.previous?));
-            if previous.is_none_or(|previous| previous.due <= now) {
+            if !self.around(cx).is_behind_a_backlog(number) {
                 self.schedule.lend(now, Some(number), now);
             }
         }
