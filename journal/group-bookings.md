@@ -85,6 +85,7 @@ Tests, seeds and the audit found these:
 - A member did not grant its actor while that was about to log a large turn. Beside a flood it always was, and accepted groups missed. Our first guess, long batches, was wrong.
 - The audit saw a gathered member refused after it had been accepted by itself. Its decider had heard no offer, and so not that.
 - The audit saw accepted groups miss beside a later flood. One that ran slower than planned seemed to have no time for any hold, so a booking now stands against a backlog. And hurrying one cheap message ahead of a member hurried all its predecessors too.
+- Our first cure for that hurried no message that had a predecessor. But a cheap accepted message is admitted on the promise that it runs before the next hold, so five with 6 ms deadlines expired in seed 2000100813. We blamed the standing booking, and switching off each of the five changes in turn showed otherwise. Now only more than 4 ms of waiting predecessors keeps a message back.
 - A message was accepted behind its sender's member, because more than 64 others stood between them.
 
 ## What is left

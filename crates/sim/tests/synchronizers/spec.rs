@@ -246,6 +246,11 @@ pub(crate) fn draw_with_brakes(rng: &mut Rng, roaming: bool) -> Vec<Spec> {
     specs
 }
 
+/// Gives every actor a trip.
+pub(crate) fn trips_for_all(rng: &mut Rng) -> Spec {
+    Spec { scope: (0..ACTORS).collect(), ..Spec::draw(rng, 0).tripping() }
+}
+
 pub(crate) fn draw_one(rng: &mut Rng, number: u32, roaming: bool) -> Spec {
     let spec = Spec::draw(rng, number);
     if roaming && rng.u8(..4) > 0 { spec.roaming(rng) } else { spec }

@@ -11,7 +11,7 @@ use crate::{
     located, machines,
     record::{NEVER, Run, Tally, Way, check},
     spec::{self, Shape, Spec},
-    stage::{JOIN, LEAVE, RESUME, STOP},
+    stage::{ACTORS, JOIN, LEAVE, RESUME, STOP, founds},
     trial::Trial,
     trials,
 };
@@ -155,12 +155,34 @@ fn trial(seed: u64, tally: &mut Tally) {
         *tally.entry("edits").or_default() += 1;
     }
     trial.traffic(&all, if roaming { STORM * 2 } else { STORM / 6 }, true);
+    judge(trial, &specs, &all, tally);
+}
 
+/// Random traffic nearly always resumes a zone before anyone joins it.
+fn join_a_stopped_zone(seed: u64, tally: &mut Tally) {
+    let rng = &mut Rng::with_seed(seed);
+    let (specs, zone) = ([spec::trips_for_all(rng)], rng.u32(..2));
+    let mut trial = Trial::new(seed, spec::compile(&specs).unwrap());
+    trial.start_gateways();
+    trial.world.run_for(Span::millis(100));
+    trial.post_as(0, Way::Broadcast(zone), vec![(0, STOP, 0)], (0, 100));
+    for outsider in (0..ACTORS).filter(|&actor| !founds(zone, actor)) {
+        trial.world.run_for(up_to(rng, Span::millis(50)));
+        if rng.u8(..8) == 0 {
+            trial.strike_nodes(up_to(rng, Span::millis(400)));
+        }
+        trial.send(outsider, JOIN, zone, Span::millis(300));
+    }
+    judge(trial, &specs, &specs, tally);
+}
+
+/// `specs` must hold in their eras, and `all` are the rules of every file.
+fn judge(mut trial: Trial, specs: &[Spec], all: &[Spec], tally: &mut Tally) {
     let record = trial.finish();
     let turns = record.turns();
     let turns = located(&turns, &turns, NEVER);
     let books = Books::new(&record, &turns);
-    for spec in &specs {
+    for spec in specs {
         // Another rule may hold an ordinary alarm for good.
         if spec.alarm().is_none_or(|alarm| alarm == STOP || all.iter().all(|other| other.b != alarm)) {
             let broken = History { runs: &turns }.violation(spec);
@@ -178,12 +200,15 @@ fn trial(seed: u64, tally: &mut Tally) {
         check_joiners(spec, &books, tally);
     }
     books.check(tally);
-    machines::check(&books, &specs, tally);
+    machines::check(&books, specs, tally);
 }
 
 #[test]
 fn every_rule_holds_for_every_source_of_turns() {
-    let tally = trials(trial);
+    let tally = trials(|seed, tally| {
+        trial(seed, tally);
+        join_a_stopped_zone(seed, tally);
+    });
     // Fewer seeds, chosen to look into a failure, need not reach every check.
     if crate::seeds().count() >= 40 {
         assert!(tally.values().all(|&count| count > 0));
