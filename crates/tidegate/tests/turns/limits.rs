@@ -131,11 +131,11 @@ fn no_command_of_an_earlier_turn_follows_an_alarms_stop_to_the_motor() {
     let rule = "demand = [{ after = 'permit', expect = 'permit', within = '40ms', \
                 otherwise = { send = 'stop', to = 'motor/0', priority = 'safety', deadline = '20ms' } }]";
     // A pause may have the group run again. Slow disks only hold its verdict back.
-    let slowed = (0..45).map(|after| {
+    let slowed = (0..45).flat_map(|after| [1, 3, 6].map(|sync| (after, sync))).map(|(after, sync)| {
         let mut site = Site::with("machine/0", rule, Defects::default());
         site.sim.send(site.at[0], &Permit::default(), control(20));
         site.sim.run_for(millis(after));
-        (0..3).for_each(|node| site.sim.world().slow_disk(tidegate::NodeId(node), Span::millis(3)));
+        (0..3).for_each(|node| site.sim.world().slow_disk(tidegate::NodeId(node), Span::millis(sync)));
         send_group(&mut site);
         site
     });
