@@ -33,6 +33,49 @@ fn a_turn_that_ends_after_its_deadline_does_not_count() {
 }
 
 #[test]
+fn a_handler_that_runs_far_over_its_budget_and_past_the_deadline_has_failed() {
+    for takes in [ms(52), Span::secs(36_000)] {
+        in_lab(|lab| {
+            let late = lab.work(planner(0, 0), ms(1), takes);
+            let sent = lab.send(&late, control(50));
+            assert!(matches!(lab.failure(&sent), Reason::HandlerFailed(_)));
+        });
+    }
+}
+
+/// The distinct misses among more brief turns than fit in the deadline, which falls in one of them.
+fn misses_among_brief_turns(lab: &mut Lab, deadline_ms: i64) -> Vec<Outcome> {
+    let letters: Vec<_> =
+        (0..200).map(|_| lab.work(planner(0, 0), Span::micros(10), Span::micros(400))).collect();
+    let sends: Vec<_> = letters.iter().map(|letter| lab.send(letter, control(deadline_ms))).collect();
+    let mut missed: Vec<_> = sends.iter().map(|sent| lab.outcome(sent)).collect();
+    missed.retain(|outcome| matches!(outcome, Outcome::Missed(_)));
+    missed.dedup();
+    missed
+}
+
+#[test]
+fn a_brief_turn_that_the_deadline_happens_to_fall_in_has_expired() {
+    in_lab(|lab| assert_eq!(misses_among_brief_turns(lab, 30), [Outcome::Missed(Reason::Expired)]));
+}
+
+#[test]
+fn a_brief_turn_that_was_promised_nothing_and_ends_too_late_is_no_miss() {
+    in_lab(|lab| assert_eq!(misses_among_brief_turns(lab, 5), []));
+}
+
+#[test]
+fn a_turn_that_starts_too_late_and_keeps_to_its_budget_has_expired() {
+    in_lab(|lab| {
+        let (ahead, behind) =
+            (lab.work(planner(0, 0), ms(1), ms(90)), lab.work(planner(0, 0), ms(50), ms(50)));
+        let (ahead, behind) = (lab.send(&ahead, control(100)), lab.send(&behind, control(100)));
+        lab.expect_delivered(&ahead);
+        assert_eq!(lab.outcome(&behind), Outcome::Missed(Reason::Expired));
+    });
+}
+
+#[test]
 fn a_hung_handler_costs_its_neighbours_nothing_lasting() {
     in_lab(|lab| {
         for shard in [planner, carrier] {

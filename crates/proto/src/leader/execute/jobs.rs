@@ -21,6 +21,11 @@ const HUNG_AFTER: [Span; 2] = [Span::secs(10), Span::millis(100)];
 /// A longer gap between two steps is the node's own pause, and not a handler's hang.
 const STEP_TICKS_MAX: i64 = 3;
 
+/// Whether a handler can be blamed for taking this long. An interrupt alone makes a tiny turn take many times its cost.
+pub(super) fn is_overrun(took: Span, cost: Span) -> bool {
+    took > cost * 2 + LONG_TURN
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Class {
     Safety,
@@ -102,8 +107,9 @@ impl Executor {
         self.jobs.iter().filter(lasts).for_each(|job| job.cancelled.store(true, Ordering::Relaxed));
     }
 
-    pub(in crate::leader) fn runs_alone(&self, item: u64) -> bool {
-        self.jobs.iter().any(|job| job.items == [item])
+    /// Whether an item has a job to itself, which has been out for far longer than it was planned to.
+    pub(in crate::leader) fn overruns_alone(&self, item: u64, now: Instant) -> bool {
+        self.jobs.iter().any(|job| job.items == [item] && is_overrun(now - job.started, job.cost))
     }
 
     /// The next job that is not worth waiting for.

@@ -265,7 +265,9 @@ pub(in crate::leader) fn review_turn(
         TurnEnd::NotRun | TurnEnd::Ran { .. } => None,
         TurnEnd::Overran { took } => {
             let is_to_blame = |item: &Item| match item.message() {
-                Some((_, inbound)) => turn.until == inbound.message.expires() && *took > item.cost * 2,
+                Some((_, inbound)) => {
+                    turn.until == inbound.message.expires() && jobs::is_overrun(*took, item.cost)
+                }
                 // It would be given a fresh deadline at once, and overrun that too.
                 None => matches!(item.work, Work::Alarm { .. }),
             };

@@ -149,8 +149,15 @@ impl Router {
                     self.schedule.set_alarm(number, step.now + step.tick / 2, false)
                 }
                 // An alarm that rings much later says that the whole node stood still.
-                Stage::Running if late_by < step.tick * 5 / 2 && self.executor.runs_alone(number) => self
-                    .miss(cx, number, Reason::HandlerFailed("it was still running at the deadline".into())),
+                Stage::Running
+                    if late_by < step.tick * 5 / 2 && self.executor.overruns_alone(number, step.now) =>
+                {
+                    self.miss(
+                        cx,
+                        number,
+                        Reason::HandlerFailed("it was still running at the deadline".into()),
+                    )
+                }
                 _ => {
                     if exact {
                         self.executor.press(cx);
