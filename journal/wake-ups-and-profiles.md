@@ -141,3 +141,20 @@ So most of a tick's cost is in running each piece of code once, cold, however fe
 | Ticks every 15 ms, with all traffic batched | 2.62, 2.52 for 2.82, 2.73 | Datagrams fell by only 4%, for a cause that we did not find, and 5% of the 50 ms messages failed. |
 | A `tick` of 14 or 20 ms | 3.67, 4.89 for 2.56 | The 50 ms messages then go unbatched. |
 | The same code addresses in every process | 2.23, 2.05 for 2.43, 2.10 | Nodes on one core share its branch predictors. It would flatter only the drill, and gives up a defence, so it is not done. |
+
+### On a full machine
+
+Full `peak-equipment` for 6 s at about 526f20d, two rounds on one 32-core host. The host withheld cores in the first round, and every run had 52 to 173 late reports.
+
+| | lifts, % | 50 ms control, % | thousands on time a second |
+|---|---|---|---|
+| as it was | 86.4, 95.6 | 48.7, 79.6 | 149, 210 |
+| shedding until five cores are idle, not 1.7 | 76.9, 96.6 | 28.9, 86.0 | 122, 187 |
+| that, and no thread leaves its core | 88.7, 97.5 | 59.1, 91.4 | 154, 198 |
+| that shedding, and ticks a quarter longer | 86.6, 96.4 | 49.9, 80.9 | 145, 188 |
+
+Leaving a core helps only if another is free, so a thread now moves only after 200 ms with no late wake-up. That form was not measured.
+Shedding harder would cost `peak`, which fits, much of its bulk, and was left.
+
+The lost brakes on a full machine were default stops. A follower took their commands for those of trips, and did not vouch for them, and
+the new patience held back the takeover that would have sent them. Both are changed, with no test of their own. Runs on 200 machines still lost some afterwards.
