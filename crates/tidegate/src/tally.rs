@@ -77,20 +77,23 @@ fn stages_passed(report: &Report) -> usize {
 /// Folds the reports that a [`Session`](crate::Session) gets on each member of a group into reports
 /// for the whole.
 ///
-/// The group is `Accepted` or `Delivered` when every member is. It has failed as soon as a report
-/// names the cause, which is then the group's report.
+/// The group is `Accepted` or `Delivered` when every member is. If a member makes it fail, the group's
+/// report is that member's, even if another's comes first.
 #[derive(Debug)]
 pub struct GroupTally {
     members: Ledger,
     /// The earliest and the latest time at which a member's turn may have run.
     turns: (Instant, Instant),
+    /// The member at fault and the group's failure, as another member has told of them.
+    blamed: Option<(Address, Outcome)>,
     settled: bool,
 }
 
 impl GroupTally {
     /// For a group of `size` messages.
     pub fn new(size: usize) -> Self {
-        Self { members: Ledger::new(size), turns: (Instant::NEVER, Instant::LONG_AGO), settled: false }
+        let turns = (Instant::NEVER, Instant::LONG_AGO);
+        Self { members: Ledger::new(size), turns, blamed: None, settled: false }
     }
 
     /// Takes one member's report, and gives the group's if that has changed.
@@ -101,14 +104,27 @@ impl GroupTally {
         if let Outcome::Delivered(age) = report.outcome {
             self.turns = (self.turns.0.min(now - age.most), self.turns.1.max(now - age.least));
         }
+        if let Some(&Reason::GroupAborted { member: Some(member), .. }) = report.failure() {
+            self.blamed.get_or_insert_with(|| (Address::Actor(member), report.outcome.clone()));
+        }
         let whole = match report.failure() {
-            None | Some(Reason::GroupAborted { member: None, .. }) => {
-                self.members.record(now, report).then(|| self.conclude(now))??
+            None | Some(Reason::GroupAborted { .. }) => {
+                let has_advanced = self.members.record(now, report);
+                self.report_of_blamed().or_else(|| has_advanced.then(|| self.conclude(now))?)?
             }
             Some(_) => report,
         };
         self.settled = whole.outcome.is_final();
         Some(whole)
+    }
+
+    /// Only its own report has its kind and its message. That may be `Unconfirmed`, but the group's fate is known.
+    fn report_of_blamed(&self) -> Option<Report> {
+        let ((member, failure), latest) = (self.blamed.as_ref()?, &self.members.latest);
+        let own = &latest[latest.binary_search_by_key(member, |it| it.to).ok()?];
+        let mut report = (own.outcome != Outcome::Accepted).then(|| own.clone())?;
+        report.outcome = failure.clone();
+        Some(report)
     }
 
     /// Every member has reached a further stage.
@@ -129,5 +145,56 @@ impl GroupTally {
             }
         };
         Some(report)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_proto::{self as proto, ActorId, Kind, ShardId, Span, Ticket};
+
+    use super::*;
+
+    fn member(slot: u32) -> ActorId {
+        ActorId { shard: ShardId(0), slot }
+    }
+
+    fn report(slot: u32, outcome: Outcome) -> Report {
+        let (to, kind) = (Address::Actor(member(slot)), Kind(slot));
+        proto::Report { ticket: Ticket(0), to, kind, outcome, payload: None, held: Span::ZERO }.into()
+    }
+
+    fn aborted_by(slot: Option<u32>) -> Outcome {
+        Outcome::Missed(Reason::GroupAborted { member: slot.map(member), why: Box::new(Reason::Expired) })
+    }
+
+    fn failures(reports: impl IntoIterator<Item = Report>) -> Vec<Report> {
+        let mut tally = GroupTally::new(3);
+        let wholes = reports.into_iter().filter_map(|it| tally.record(Instant::LONG_AGO, it));
+        wholes.filter(|it| it.failure().is_some()).collect()
+    }
+
+    #[test]
+    fn the_member_at_fault_is_named_in_whatever_order_the_reports_come() {
+        let own = Outcome::Missed(Reason::HandlerFailed("jammed".into()));
+        for (said, expected) in [
+            (own.clone(), own),
+            (aborted_by(Some(2)), aborted_by(Some(2))),
+            (aborted_by(None), aborted_by(Some(2))),
+            (Outcome::Unconfirmed { last: false }, aborted_by(Some(2))),
+        ] {
+            let reports = [report(0, aborted_by(None)), report(1, aborted_by(Some(2))), report(2, said)];
+            for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+                let accepted = (0..3).map(|slot| report(slot, Outcome::Accepted));
+                let wholes = failures(accepted.chain(order.map(|at| reports[at].clone())));
+                assert_eq!(wholes, [report(2, expected.clone())], "{order:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_failure_does_not_wait_for_an_unconfirmed_member_to_settle() {
+        let doubts = (0..3).map(|slot| report(slot, Outcome::Unconfirmed { last: false }));
+        let wholes = failures(doubts.chain([report(1, aborted_by(Some(2)))]));
+        assert_eq!(wholes, [report(2, aborted_by(Some(2)))]);
     }
 }
