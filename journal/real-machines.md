@@ -142,7 +142,7 @@ A third of all watches also forwarded the stop, and each forward drew the entry 
 | change | by itself |
 |---|---|
 | A follower measures how long its leader's entry takes, and waits for the mean and six deviations, up to 45% of the deadline. The old estimate saw only the network, and this wait is mostly the leader's queue for a core. | With the next two: forwards 4,819 to 2,102 and 2,224, votes 241 to 118 and 117. |
-| The second follower's trips leave behind the entries of the shard that its node leads. The first's still leave before any handler runs, so a handler that ends the process cannot keep a trip back. | No gain that we could see: that stage stayed at 0.9 ms. |
+| The second follower's trips leave behind the entries of the shard that its node leads. The first's still leave before any handler runs, so a handler that ends the process cannot keep a trip back. | No gain that we could see: that stage stayed at 0.9 ms. The delay is 1 µs, and a real clock has probably moved further than that before the first step, so the order may never have changed. |
 | A leader does not send an entry again that is younger than a round trip. | Not measured apart. |
 | A gateway calls its link lossy only if the first copy never comes. A repeat through another replica can overtake it, and a minute of repeats every 3 ms followed. | One run had 29,432 repeats before, but another 4,280; after, 5,538 and 4,347. |
 
