@@ -173,10 +173,10 @@ pub(super) fn is_resume(view: View, slot: u32, kind: Kind) -> bool {
 }
 
 /// Whether this is a resume whose sender may not have known of its actor's latest stop.
-pub(super) fn crosses_stop(view: View, message: &Message) -> bool {
+pub(super) fn crosses_stop(view: View, message: &Message, origin: Moment) -> bool {
     let stopped = view.state.added.stopped.get(&message.target);
     stopped.is_some_and(|&ended| {
-        is_resume(view, message.target, message.kind) && sent_before(message.sent, ended, view.now)
+        is_resume(view, message.target, message.kind) && sent_before(origin, ended, view.now)
     })
 }
 

@@ -68,6 +68,9 @@ added! {
     22 => guards: crate::tables::journal::Table<super::guards::Guarded, super::guards::Guard>,
     23 => timer_lists: crate::tables::journal::Table<u32, crate::timer_lists::TimerList>,
     24 => permitted: crate::tables::journal::Table<u64, Vec<(crate::ShardId, crate::LowerTime)>>,
+    140 => alarm_origins: crate::tables::journal::Table<u64, super::alarms::Origin>,
+    141 => adoptions: crate::tables::journal::Table<u64, super::Adoption>,
+    142 => line_causes: crate::tables::journal::Table<crate::wire::line::Line, UpperTime>,
     /// Each with the entry that put it here.
     40 => gateways: super::Table<crate::EndpointId, (u64, super::Gateway)>,
     41 => commands: super::Windows<crate::wire::line::Line, super::Issued>,

@@ -1,14 +1,18 @@
 //! The alarms that a shard owes: one for each recipient, from the lapse of a demand until its turn counts.
 //!
 //! An alarm for an actor of another shard is *handed over*: that shard logs it as its own to owe, and only then
-//! is it forgotten here. So at every moment some log holds it.
+//! is it forgotten here. So at every moment some log holds it. The time of its raising goes with it, and no try
+//! changes that.
 
 use serde::{Deserialize, Serialize};
 
-use super::{Event, Events, PendingReport, State};
+use super::{Event, Events, Op, PendingReport, State};
 use crate::{
-    ActorId, Address, Blob, ClientId, Kind, Priority, Reason, SetId, Span, Ticket, rules::RuleId,
-    stream::Status, wire::line::DEFAULT_STOP_SENDER,
+    ActorId, Address, Blob, ClientId, Kind, Moment, Priority, Reason, SetId, ShardId, Span, Ticket,
+    UpperTime,
+    rules::RuleId,
+    stream::Status,
+    wire::line::{DEFAULT_STOP_SENDER, Line},
 };
 
 /// Tickets from here on name an alarm. No actor's own sends get this far.
@@ -40,13 +44,51 @@ pub(crate) struct OwedAlarm {
     pub out: u32,
 }
 
+/// When an alarm was raised, once or more.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Raisings {
+    pub first: Moment,
+    pub last: Moment,
+    pub times: u32,
+}
+
+impl Raisings {
+    pub(crate) fn once(at: Moment) -> Self {
+        Self { first: at, last: at, times: 1 }
+    }
+}
+
+/// Goes with a row of alarms. One that an earlier release raised has the default, and so is older than any stop.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    /// Tells the row from earlier ones with its key.
+    pub born: UpperTime,
+    /// How many of its times have been settled since.
+    pub settled: u64,
+    pub first: Moment,
+    pub last: Moment,
+}
+
+/// How many times of another shard's row this one has taken over.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Adoption {
+    pub from: ShardId,
+    pub born: UpperTime,
+    pub count: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum AlarmChange {
+    /// Only in the logs of state versions up to 4.
     Raise(Box<Alarm>),
     /// The same entry sends it.
     Out(u64),
     /// One of its times is settled.
     Done(u64),
+    RaiseAt(Box<(Alarm, Raisings)>),
+    Adopted(u64, Option<Adoption>),
+    /// An alarm's safety command is about to hide the line's last. Those raised before then may no longer follow.
+    Ordered(Line, UpperTime),
 }
 
 impl Alarm {
@@ -58,7 +100,11 @@ impl Alarm {
         }
     }
 
-    fn key(&self) -> u64 {
+    pub(crate) fn raise(self, raisings: Raisings) -> Op {
+        Op::Alarm(AlarmChange::RaiseAt(Box::new((self, raisings))))
+    }
+
+    pub(crate) fn key(&self) -> u64 {
         RuleId::of(self).0 % KEYS
     }
 
@@ -85,15 +131,39 @@ impl Alarm {
 }
 
 impl State {
+    pub(crate) fn alarm_origin(&self, key: u64) -> Origin {
+        self.added.alarm_origins.get(&key).copied().unwrap_or_default()
+    }
+
+    /// When the next of its times to be tried was raised, at the earliest.
+    pub(crate) fn raised(&self, key: u64) -> Moment {
+        let is_last =
+            self.added.alarms.get(&key).is_some_and(|owed| owed.times <= owed.out.saturating_add(1));
+        if is_last { self.alarm_origin(key).last } else { self.alarm_origin(key).first }
+    }
+
+    /// When the cause of a line's latest safety command came: the end of a turn, or the raising of an alarm.
+    pub(crate) fn last_cause(&self, line: Line) -> UpperTime {
+        let last = self.last_issued(line).map(|(_, issued)| &issued.command);
+        let turn = last.filter(|it| Alarm::key_of(it.outgoing.ticket).is_none()).map(|it| it.ended.upper);
+        turn.max(self.added.line_causes.get(&line).copied()).unwrap_or(UpperTime::LONG_AGO)
+    }
+
     pub(super) fn apply_alarm(&mut self, index: u64, change: &AlarmChange, events: &mut Events<'_>) {
         match *change {
-            AlarmChange::Raise(ref alarm) => {
+            AlarmChange::Raise(ref alarm) => self.raise_alarm(index, alarm, 1, events),
+            AlarmChange::RaiseAt(ref raised) => {
+                let (ref alarm, Raisings { first, last, times }) = **raised;
                 let key = alarm.key();
-                let old = self.added.alarms.get(&key);
-                let (times, out) = old.map_or((1, 0), |old| (old.times.saturating_add(1), old.out));
-                self.added.alarms.set(index, key, Some(OwedAlarm { alarm: (**alarm).clone(), times, out }));
-                events.emit(|| Event::AlarmOwed { key, failed: false });
+                let origin = match self.added.alarms.contains_key(&key) {
+                    true => Origin { last, ..self.alarm_origin(key) },
+                    false => Origin { born: first.upper, settled: 0, first, last },
+                };
+                self.added.alarm_origins.set(index, key, Some(origin));
+                self.raise_alarm(index, alarm, times, events);
             }
+            AlarmChange::Adopted(key, adoption) => self.added.adoptions.set(index, key, adoption),
+            AlarmChange::Ordered(line, cause) => self.added.line_causes.set(index, line, Some(cause)),
             AlarmChange::Out(key) => {
                 self.edit_alarm(index, key, |owed| owed.out = owed.out.saturating_add(1))
             }
@@ -101,9 +171,25 @@ impl State {
                 self.edit_alarm(index, key, |owed| {
                     (owed.times, owed.out) = (owed.times - 1, owed.out.saturating_sub(1))
                 });
+                if let Some(&origin) = self.added.alarm_origins.get(&key) {
+                    let left = Origin { settled: origin.settled + 1, ..origin };
+                    self.added.alarm_origins.set(
+                        index,
+                        key,
+                        self.added.alarms.contains_key(&key).then_some(left),
+                    );
+                }
                 events.emit(|| Event::AlarmDone { key });
             }
         }
+    }
+
+    fn raise_alarm(&mut self, index: u64, alarm: &Alarm, more: u32, events: &mut Events<'_>) {
+        let key = alarm.key();
+        let old = self.added.alarms.get(&key);
+        let (times, out) = old.map_or((more, 0), |old| (old.times.saturating_add(more), old.out));
+        self.added.alarms.set(index, key, Some(OwedAlarm { alarm: alarm.clone(), times, out }));
+        events.emit(|| Event::AlarmOwed { key, failed: false });
     }
 
     /// Takes the outcome of an alarm that was out.

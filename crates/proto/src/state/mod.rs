@@ -53,7 +53,7 @@ use crate::{
 
 pub(crate) use self::{
     actors::Actor,
-    alarms::{Alarm, AlarmChange},
+    alarms::{Adoption, Alarm, AlarmChange, Raisings},
     delta::Delta,
     event::{Event, Events},
     guards::GuardChange,

@@ -2,6 +2,7 @@
 
 mod alarms;
 mod limits;
+mod origins;
 mod owed;
 mod site;
 mod storm;

@@ -3,7 +3,10 @@
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
-use tidegate::{Command, NodeId, QuestionId, Span, Time, prelude::*, proto::Peer, testing::Simulation};
+use tidegate::{
+    ClusterFile, Command, Deployment, NodeId, QuestionId, Span, Time, prelude::*, proto::Peer,
+    testing::Simulation,
+};
 
 const ENTRIES: &str = "
     actors = [{ type = 'machine', count = 3, equipment = true }]
@@ -262,6 +265,26 @@ pub(crate) fn app(defects: &Defects) -> App {
     App::new().actor(machine.spawnable()).provide(defects.clone())
 }
 
+/// `machine/0` is in a zone of nodes 0 to 2, and the others in one of nodes 3 to 5.
+fn two_zones(rules: &str, defects: &Defects) -> Deployment {
+    let node =
+        |n: u16| format!("{{ name = 'n{n}', address = '127.0.0.1:{}', zone = 'z{}' }},", 1 + 3 * n, n / 3);
+    let file = format!(
+        "node = [{}]
+         actors = [{{ type = 'machine', count = 1, equipment = true, zone = 'z0' }},
+                   {{ type = 'machine', count = 2, equipment = true, zone = 'z1' }}]
+         endpoint = [{{ name = 'motor', each = 'machine' }}]
+         settings = {{ settle_within = '2s' }}",
+        (0..6).map(node).collect::<String>()
+    );
+    Deployment::new(ClusterFile::parse("c.toml", &file).unwrap().layout, &app(defects), rules).unwrap()
+}
+
+/// A synchronizer for these actors.
+pub(crate) fn synchronizer(name: &str, scope: &str, rules: &str) -> String {
+    format!("[[synchronizer]]\nname = '{name}'\nscope = ['{scope}']\n{rules}\n")
+}
+
 pub(crate) struct Site {
     pub(crate) sim: Simulation,
     pub(crate) at: [Addr<Machine>; 3],
@@ -275,9 +298,17 @@ impl Site {
     }
 
     pub(crate) fn with(scope: &str, rules: &str, defects: Defects) -> Self {
-        let file = format!("[[synchronizer]]\nname = 'site'\nscope = ['{scope}']\n{rules}");
-        let mut sim =
-            Simulation::new(&app(&defects), ENTRIES, if rules.is_empty() { "" } else { &file }).unwrap();
+        let file = if rules.is_empty() { String::new() } else { synchronizer("site", scope, rules) };
+        Self::of(Simulation::new(&app(&defects), ENTRIES, &file).unwrap(), defects)
+    }
+
+    /// In [two zones](two_zones), under a whole rules file.
+    pub(crate) fn apart(file: &str) -> Self {
+        let defects = Defects::default();
+        Self::of(Simulation::of(&two_zones(file, &defects), 0), defects)
+    }
+
+    fn of(mut sim: Simulation, defects: Defects) -> Self {
         sim.run_for(secs(1));
         let at = [0, 1, 2].map(|number| sim.find(&format!("machine/{number}")));
         Self { sim, at, defects }

@@ -2,27 +2,25 @@
 
 use std::sync::Arc;
 
-use super::{Debt, Owed};
+use super::{
+    Debt, Owed,
+    hand_over::{HAND_OVER, HANDED_BY},
+};
 use crate::{
-    Address, HORIZON, Kind, Letter, Part, Priority, Reason, Span, Terms, UpperTime, codec,
+    Address, HORIZON, Letter, Part, Priority, Reason, Span, Terms, UpperTime,
+    brake::Line,
     leader::{
-        self,
         context::{Context, View},
         effects, gateways,
         rules::{self, RuleGate},
         schedule::{Carried, Costs, Item, Schedule, Work},
     },
-    name_hash,
     observe::Trouble,
     program::Effect,
     state::{Alarm, AlarmChange, Author, Delta, Op},
-    stream::{Message, MessageId, Outbound, Party, Status},
+    stream::Outbound,
 };
 
-/// The message that hands an alarm to its recipient's shard. It is from no actor, so it has no place in any
-/// actor's send order.
-const HAND_OVER: Kind = Kind(name_hash("tidegate/alarm"));
-const HANDED_BY: u32 = u32::MAX - 1;
 /// A hand-over that keeps failing gets up to this much more time, in case its deadline is too short for the way.
 const LENIENCE_MAX: Span = Span::millis(500);
 
@@ -99,6 +97,11 @@ impl Owed {
         let Some(alarm) = cx.state().added.alarms.get(&key).map(|owed| owed.alarm.clone()) else {
             return false;
         };
+        if let Address::Endpoint(endpoint) = alarm.to
+            && !self.may_command(cx, schedule, number, key, Line { endpoint, slot: alarm.from.slot })
+        {
+            return false;
+        }
         let Some(item) = schedule.get(number) else { return false };
         let Some(Carried { from, message, .. }) = item.work.carried() else { return false };
         // Only a message can be a member of a group.
@@ -121,6 +124,31 @@ impl Owed {
         true
     }
 
+    /// An alarm to equipment is ordered like a turn at the time of its raising. So it ends if a safety command has
+    /// had a later cause.
+    fn may_command(
+        &self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        number: u64,
+        key: u64,
+        line: Line,
+    ) -> bool {
+        let is_safety = schedule.get(number).is_some_and(|item| item.part == Part::Latch);
+        let (raised, state) = (cx.state().raised(key).upper, cx.state());
+        let is_in_order = rival_lines(cx.view(), line).into_iter().all(|it| state.last_cause(it) <= raised);
+        if !is_in_order {
+            // A safety command never vanishes, and this one may not have been tried.
+            if is_safety && self.ledger.failures(Debt::Alarm { key }) == 0 {
+                cx.log.record(gateways::go_safe(line, Author::Rule, cx.now));
+            }
+            super::give_up(cx, schedule, number, Reason::Superseded);
+        } else if is_safety {
+            cx.log.record(Op::Alarm(AlarmChange::Ordered(line, raised)));
+        }
+        is_in_order
+    }
+
     fn send_alarm(
         &mut self,
         cx: &mut Context,
@@ -138,7 +166,9 @@ impl Owed {
                 sender = if from.shard == to.shard { from.slot } else { HANDED_BY }
             }
             (Address::Actor(_), _) => {
-                (letter.kind, letter.payload, sender) = (HAND_OVER, codec::exactly(&alarm), HANDED_BY);
+                let times = cx.state().added.alarms.get(&key).map_or(1, |owed| owed.times);
+                letter.payload = self.hand_overs.payload(cx.view(), key, &alarm, times);
+                (letter.kind, sender) = (HAND_OVER, HANDED_BY);
                 let failures = self.ledger.failures(Debt::Alarm { key });
                 deadline = (deadline + (deadline * failures.into()).min(LENIENCE_MAX)).min(HORIZON);
             }
@@ -197,27 +227,11 @@ pub(super) fn on_alarm_failed(cx: &mut Context, key: u64, failures: u32) {
     }
 }
 
-pub(in crate::leader) fn is_hand_over(id: MessageId, message: &Message) -> bool {
-    message.sender == HANDED_BY && message.kind == HAND_OVER && !matches!(id.stream.party, Party::Client(_))
-}
-
-/// Takes over the alarm of a hand-over. It is never refused for load.
-pub(in crate::leader) fn take_over_alarm(
-    cx: &mut Context,
-    id: MessageId,
-    message: &Message,
-) -> Result<(), Reason> {
-    let alarm = postcard::from_bytes::<Alarm>(&message.payload).ok();
-    let alarm = alarm.filter(|alarm| rules::own_recipient(cx.view(), alarm) == Some(message.target));
-    let Some(alarm) = alarm.filter(|_| cx.state().actors.contains_key(&message.target)) else {
-        return Err(cx.state().absence(message.target));
-    };
-    let status = Status::Delivered { from: cx.now.upper, until: cx.now.lower };
-    let mut ops = vec![Op::Reject { stream: id.stream, count: 1, status }];
-    if alarm.member_of.is_none_or(|set| leader::sets::is_member(cx.view(), set, message)) {
-        ops.push(Op::Alarm(AlarmChange::Raise(Box::new(alarm))));
+/// The lines to an endpoint whose safety commands order this one's.
+fn rival_lines(view: View, line: Line) -> Vec<Line> {
+    let spec = view.host.net.cluster.endpoints.get(line.endpoint.0 as usize);
+    if spec.is_some_and(|spec| spec.actor == Some(view.actor(line.slot))) {
+        return vec![line];
     }
-    cx.log.append_together(ops, 0);
-    cx.log.report(id.stream, id.seq..id.seq + 1, cx.outcome_needed(message.expires()));
-    Ok(())
+    view.state.added.commands.keys().filter(|it| it.endpoint == line.endpoint).copied().collect()
 }

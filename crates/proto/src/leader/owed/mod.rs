@@ -17,10 +17,11 @@
 //! lose one or settle one twice, and a new leader starts from the log alone.
 
 mod alarms;
+mod hand_over;
 mod ledger;
 mod timers;
 
-use self::ledger::Ledger;
+use self::{hand_over::HandOvers, ledger::Ledger};
 use super::{
     context::{Context, View},
     rules::{A_PASS, RuleGate},
@@ -32,11 +33,11 @@ use crate::{
     job::Cause,
     observe::Trouble,
     state::{AlarmChange, Op, PendingReport, State},
-    stream::Status,
+    stream::{Message, MessageId, Status},
 };
 
 pub(super) use self::{
-    alarms::{is_hand_over, take_over_alarm},
+    hand_over::is_hand_over,
     ledger::Debt,
     timers::{set_listed_timers, take_timer},
 };
@@ -74,13 +75,14 @@ impl Item {
 #[derive(Debug, Default)]
 pub(super) struct Owed {
     ledger: Ledger,
+    hand_overs: HandOvers,
     /// The time of the last entry of earlier terms.
     inherited: Moment,
 }
 
 impl Owed {
     pub(super) fn new(inherited: Moment) -> Self {
-        Self { ledger: Ledger::default(), inherited }
+        Self { inherited, ..Self::default() }
     }
 
     /// Whether this actor's ordinary turns wait for a safety alarm.
@@ -101,6 +103,20 @@ impl Owed {
     /// Actors have retired, and may have left timers.
     pub(super) fn reread(&mut self) {
         self.ledger.reread();
+    }
+
+    pub(super) fn take_over_alarm(
+        &mut self,
+        cx: &mut Context,
+        id: MessageId,
+        message: &Message,
+    ) -> Result<(), Reason> {
+        self.hand_overs.take_over(cx, id, message)
+    }
+
+    /// Forgets what can no longer matter.
+    pub(super) fn sweep(&mut self, cx: &mut Context) {
+        self.hand_overs.sweep(cx);
     }
 
     pub(super) fn next_wake(&self) -> Option<LowerTime> {
@@ -248,6 +264,16 @@ pub(super) fn cause_of(view: View, schedule: &Schedule, number: u64, slot: u32, 
     })
 }
 
+/// The earliest time at which its cause can have come, which no try changes: the sending of a message, or
+/// the raising of an alarm.
+pub(super) fn origin_of(view: View, work: &Work) -> Option<Moment> {
+    match *work {
+        Work::Message { ref inbound, .. } => Some(inbound.message.sent),
+        Work::Alarm { key, .. } => Some(view.state.raised(key)),
+        _ => None,
+    }
+}
+
 /// The change that ends a debt.
 pub(super) fn settling(debt: Debt) -> Op {
     match debt {
@@ -259,7 +285,7 @@ pub(super) fn settling(debt: Debt) -> Op {
 }
 
 /// Ends an owed item with a report instead of a turn. Both are in one entry.
-fn give_up(cx: &mut Context, schedule: &mut Schedule, number: u64, reason: Reason) {
+pub(super) fn give_up(cx: &mut Context, schedule: &mut Schedule, number: u64, reason: Reason) {
     let Some(item) = schedule.get_mut(number) else { return };
     let (slot, Some(debt)) = (item.slot, item.debt()) else { return };
     item.ran = None;
@@ -268,7 +294,12 @@ fn give_up(cx: &mut Context, schedule: &mut Schedule, number: u64, reason: Reaso
         let shard = cx.shard.0;
         cx.host.report_trouble(REPORT_FAILED, format_args!("actor {shard}.{slot}"));
     }
-    let ops = telling(cx.view(), debt, reason).into_iter().chain([settling(debt)]).collect();
+    let mut ops: Vec<_> = telling(cx.view(), debt, reason).into_iter().collect();
+    if let Debt::Alarm { key } = debt {
+        // Settling takes one off those that are out, which this one was not.
+        ops.push(Op::Alarm(AlarmChange::Out(key)));
+    }
+    ops.push(settling(debt));
     cx.log.append_together(ops, 0);
 }
 
@@ -280,9 +311,7 @@ fn telling(view: View, debt: Debt, reason: Reason) -> Option<Op> {
         Debt::Timer(id) => view.state.timers.get(&id).map(|it| (id.0, it.kind, it.payload.clone()))?,
         Debt::PendingReport { .. } => return None,
         Debt::Alarm { key } => {
-            let alarm = &view.state.added.alarms.get(&key)?.alarm;
-            let is_ours = alarm.from.shard == view.shard;
-            return is_ours.then(|| Op::Notify { slot: alarm.from.slot, notice: alarm.notice(status) });
+            return Some(hand_over::tell_raiser(view, &view.state.added.alarms.get(&key)?.alarm, status));
         }
     };
     let notice = PendingReport {

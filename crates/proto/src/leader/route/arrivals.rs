@@ -355,7 +355,7 @@ impl Router {
     /// Takes over the alarm that this message hands over, if it is such a message.
     fn adopt_alarm(&mut self, cx: &mut Context, id: MessageId, message: &Message) -> bool {
         let is_alarm = owed::is_hand_over(id, message);
-        if is_alarm && let Err(reason) = self.call(cx, |_, cx| owed::take_over_alarm(cx, id, message)) {
+        if is_alarm && let Err(reason) = self.call(cx, |it, cx| it.owed.take_over_alarm(cx, id, message)) {
             self.refuse(cx, id, message, reason);
         }
         is_alarm

@@ -88,6 +88,15 @@ impl Router {
         }
     }
 
+    /// Ends an item that may never run, and tells whom that concerns.
+    pub(super) fn end_unrun(&mut self, cx: &mut Context, number: u64, reason: Reason) {
+        if self.schedule.get(number).and_then(Item::debt).is_none() {
+            return self.miss(cx, number, reason);
+        }
+        owed::give_up(cx, &mut self.schedule, number, reason);
+        self.route(cx);
+    }
+
     pub(super) fn fail_turn(&mut self, cx: &mut Context, number: u64, reason: Reason, again: Again) {
         self.owed.fail_turn(cx, &mut self.schedule, &mut self.rules, number, reason, again);
         self.route(cx);

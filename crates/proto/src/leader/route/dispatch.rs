@@ -5,7 +5,7 @@ use crate::{
     LowerTime, Part, Reason, UpperTime,
     leader::{
         admission,
-        context::Context,
+        context::{Context, View},
         execute::{Circumstances, Cleared, Draft},
         gateways, link_share, owed,
         rules::Passage,
@@ -105,13 +105,14 @@ impl Router {
                 let retried = self.round_of(number).is_some_and(|round| round > 0);
                 self.miss(cx, number, if retried { Reason::VotesMissing } else { Reason::Superseded });
                 return None;
-            } else if part == Part::Latch && gateways::crosses_stop(cx.view(), &inbound.message) {
-                self.miss(cx, number, Reason::Superseded);
-                return None;
             } else if !behind && inbound.message.opens() > cx.now.lower {
                 self.wake_at(cx, number, inbound.message.opens(), inbound.message.expires());
                 return None;
             }
+        }
+        if part == Part::Latch && crosses_stop(cx.view(), &work) {
+            self.end_unrun(cx, number, Reason::Superseded);
+            return None;
         }
         if behind || self.call(cx, |it, cx| it.executor.is_paused_for_crashes(cx, &mut it.schedule, number)) {
             return None;
@@ -210,4 +211,10 @@ impl Router {
         self.schedule.get(number).is_some_and(|item| self.owed.holds(item.slot))
             && self.call(cx, |it, cx| it.rules.must_follow_alarm(cx, &it.schedule, number))
     }
+}
+
+/// Whether it is a resume that may have been caused before its actor's latest stop, however it has come.
+fn crosses_stop(view: View, work: &Work) -> bool {
+    let caused = work.seen().zip(owed::origin_of(view, work));
+    caused.is_some_and(|((_, message), origin)| gateways::crosses_stop(view, message, origin))
 }

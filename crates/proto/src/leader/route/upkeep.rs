@@ -71,6 +71,7 @@ impl Router {
         }
         ops.into_iter().for_each(|op| self.record(cx, op));
         rules::sweep_guards(cx);
+        self.owed.sweep(cx);
         self.route(cx);
         self.rules.forget_ended(&self.schedule);
         self.admission.count_afresh();

@@ -4,7 +4,7 @@ use crate::{
     ActorId, Address, HORIZON, Priority, Span,
     leader::{self, context::View},
     rules::{Change, Recipient},
-    state::{Alarm, AlarmChange, Op},
+    state::{Alarm, Op, Raisings},
     stream::Message,
 };
 
@@ -44,7 +44,7 @@ pub(in crate::leader) fn compile_alarm(view: View, change: Change, ops: &mut Vec
     if let (Recipient::Members(set), Priority::Safety) = (to, priority) {
         ops.extend(leader::sets::set_news(view, set, kind, view.now));
     }
-    ops.extend(wanted.map(|alarm| Op::Alarm(AlarmChange::Raise(Box::new(alarm)))));
+    ops.extend(wanted.map(|alarm| alarm.raise(Raisings::once(view.now))));
 }
 
 /// Whether it is for a member of a set, and this shard knows that its recipient is none.

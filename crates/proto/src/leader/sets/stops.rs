@@ -20,7 +20,7 @@ use crate::{
     },
     net::frame::Stamp,
     sets::{self, CanvassId, StopWord, sent_before},
-    state::{Alarm, AlarmChange, Chore, Fact, Op, SetChange},
+    state::{Alarm, Chore, Fact, Op, Raisings, SetChange},
     stream::{Message, MessageId, Party},
 };
 
@@ -184,7 +184,7 @@ pub(super) fn stop_joiner(cx: &mut Context, actor: ActorId, stops: &[Kind]) {
             deadline: STOP_WITHIN,
             is_default_stop: true,
         };
-        cx.log.record(Op::Alarm(AlarmChange::Raise(Box::new(alarm))));
+        cx.log.record(alarm.raise(Raisings::once(cx.now)));
     }
 }
 

@@ -1,0 +1,90 @@
+//! An alarm keeps the time of its raising and its raiser, through every try and hand-over.
+
+use tidegate::prelude::*;
+
+use crate::site::*;
+
+const TRIP: &str = "trips = [{ message = 'stop', resume = 'resume' }]";
+
+fn watchdog(otherwise: &str) -> String {
+    format!(
+        "demand = [{{ after = 'permit', expect = 'permit', within = '200ms', otherwise = {{ {otherwise} }} }}]"
+    )
+}
+
+/// How often `machine/2`'s motor is told to drive, if its link fades over a silence and maybe a stop.
+fn drives_after_fade(rules: &str, stops: bool) -> (usize, Vec<String>) {
+    let mut site = Site::with("machine/2", rules, Defects::default());
+    assert!(site.passes(2, &Permit::default()));
+    if stops {
+        site.run(2, &[Step::StopIn(900)]);
+    }
+    let cut = site.sim.world().partition((0..3).map(node));
+    site.sim.run_for(millis(1500));
+    site.sim.world().heal(cut);
+    let drives =
+        site.watch(2, 4000).iter().filter(|(_, command)| command.message::<Drive>().is_some()).count();
+    assert_eq!(site.latch(2).stopped, stops);
+    (drives, timer_reports(&site.state(2)))
+}
+
+#[test]
+fn an_alarms_command_does_not_follow_a_later_stop() {
+    for (priority, trip) in [("control", TRIP), ("control", ""), ("safety", TRIP), ("safety", "")] {
+        let alarm =
+            watchdog(&format!("send = 'drive', to = 'motor/2', priority = '{priority}', deadline = '100ms'"));
+        let rules = format!("{alarm}\n{trip}");
+        assert_eq!(drives_after_fade(&rules, false), (1, vec![]), "{rules}");
+        assert_eq!(drives_after_fade(&rules, true), (0, vec!["superseded".into()]), "{rules}");
+    }
+}
+
+#[test]
+fn an_alarms_resume_undoes_only_a_stop_that_came_before_its_raising() {
+    let alarm = watchdog("send = 'resume', to = 'machine/1', deadline = '50ms'");
+    for stops_later in [false, true] {
+        let mut site = Site::apart(
+            &(synchronizer("brake", "machine", TRIP) + &synchronizer("curtain", "machine/0", &alarm)),
+        );
+        assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+        site.sim.run_for(secs(1));
+        assert!(site.passes(0, &Permit::default()));
+        let cut = site.sim.world().partition((0..3).map(node));
+        site.sim.run_for(secs(3));
+        assert!(!stops_later || site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+        site.sim.world().heal(cut);
+        site.sim.run_for(secs(5));
+        assert_eq!(site.latch(1).stopped, stops_later);
+        assert_eq!(timer_reports(&site.state(0)), vec!["superseded"; stops_later.into()]);
+    }
+}
+
+#[test]
+fn each_silence_counts_once_at_a_zone_that_cannot_answer() {
+    let alarm = watchdog("send = 'park', to = 'machine/1', deadline = '200ms'");
+    let mut site = Site::apart(&synchronizer("site", "machine/0", &alarm));
+    site.run(0, &[Step::Tell { to: 1, release: 0, limited: false }]);
+    assert!(site.passes(0, &Permit { steps: vec![later("permit", 3000, 0, &[])] }));
+    site.sim.run_for(millis(100));
+    let cut = site.sim.world().mute((3..6).map(node));
+    site.sim.run_for(secs(12));
+    site.sim.world().heal(cut);
+    site.sim.run_for(secs(15));
+    assert_eq!(site.state(1).count("park"), 2);
+    assert!(site.passes(0, &Permit::default()));
+    site.sim.run_for(secs(1));
+    assert_eq!(site.state(1).count("park"), 3);
+}
+
+#[test]
+fn the_raiser_hears_that_a_recipient_in_another_shard_has_retired_meanwhile() {
+    let interlock = "interlock = [{ message = 'drive', after = 'stop', until = 'resume' }]";
+    let alarm = watchdog("send = 'drive', to = 'machine/1', deadline = '50ms'");
+    let mut site = Site::new(&format!("{alarm}\n{interlock}"));
+    assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+    assert!(site.passes(0, &Permit::default()));
+    site.sim.run_for(secs(1));
+    site.run(1, &[Step::Retire]);
+    site.sim.run_for(secs(1));
+    assert_eq!(timer_reports(&site.state(0)), ["retired"]);
+}
