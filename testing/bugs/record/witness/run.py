@@ -1,0 +1,320 @@
+#!/usr/bin/env python3
+"""Runs Tidegate under load and random faults, and exits with 0 only if every promise held.
+
+Needs root (for its own network namespace), nft and tc. A failed run keeps its records in shared memory."""
+
+import argparse
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+sys.dont_write_bytecode = True
+import judge
+from cluster import NODES, Cluster, between, now
+
+EVERYONE = [*NODES, "client-0", "client-1", "flood"]
+DISK, MOVES = {"wipe", "rollback", "corrupt"}, {"drain", "replace", "move", "outage"}
+ALONE = {"blackout", "full_stop", "power_cut", "cell_power_cut", "wiped_move", "kill_two", "new_rules"}
+MIX = "basic,basic,basic,basic,basic,basic,timers,failures,asks,far,large,slow,rules,brakes,tangle"
+# At most one fault of each of these sets is in a round. For the first two, that is the docs' fault model.
+EXCLUSIVE = [DISK, MOVES | {"rollback"}, {"pause_client", "kill_client", "swap_gateway", "long_pause"}]
+
+
+class Faults:
+    """Each public method is a fault, and undoes itself before it returns."""
+
+    def __init__(self, cluster):
+        self.c, self.copies, self.spare, self.seats = cluster, {}, NODES[-1], cluster.healthy()
+
+    def _shards(self, node):
+        return {shard for shard, (_, members) in enumerate(self.seats) if node in members}
+
+    def _down(self, node, seconds, signal=9, meanwhile=lambda: None):
+        self.c.stop(node, signal=signal)
+        meanwhile()
+        time.sleep(seconds)
+        self.c.start(node)
+
+    def _frozen(self, name, seconds, meanwhile=lambda: None):
+        with self.c.frozen(name):
+            time.sleep(seconds)
+            meanwhile()
+
+    def _cut(self, rng, links, percent=100):
+        with self.c.cut(links, percent):
+            time.sleep(rng.uniform(0.05, 2.5))
+
+    def _copy(self, node):
+        self.copies[node] = (self._shards(node), self.c.save(node))
+
+    def _operate(self, *args):
+        code, text = self.c.command(*args, "--timeout", "40")
+        if code:
+            self.c.note("trouble", check="recovery", text=f"{args}: {text}")
+
+    def kill(self, rng, node):
+        self._down(node, rng.uniform(0, 2.5))
+
+    def terminate(self, rng, node):
+        self._down(node, rng.uniform(0, 1), 15, lambda: self._copy(node))
+
+    def outage(self, rng, node):
+        self._down(node, rng.uniform(5, 7))  # Past replace_after.
+
+    def pause(self, rng, node):
+        self._frozen(node, rng.choice([0.01, 0.03, 0.1, 0.3, 1, 2.5]))
+
+    def stutter(self, rng, node):
+        for _ in range(20):
+            self._frozen(node, rng.uniform(0.002, 0.1))
+            time.sleep(rng.uniform(0.001, 0.1))
+
+    def isolate(self, rng, node):
+        self._cut(rng, between([node], EVERYONE))
+
+    def deaf(self, rng, node):
+        self._cut(rng, [(other, node) for other in EVERYONE])
+
+    def mute(self, rng, node):
+        self._cut(rng, [(node, other) for other in EVERYONE])
+
+    def split(self, rng, _):
+        side = rng.sample(EVERYONE, rng.randint(2, 5))
+        self._cut(
+            rng, between(side, [e for e in EVERYONE if e not in side])[:: rng.choice([1, 2])]
+        )  # Or one-way.
+
+    def links(self, rng, _):
+        for _ in range(2):
+            self._cut(rng, rng.sample(between(EVERYONE, EVERYONE), 40))
+
+    def loss(self, rng, node):
+        self._cut(rng, between([node], EVERYONE), rng.choice([3, 10, 30]))
+
+    def congest(self, rng, _):
+        """Every packet queues for up to 40 ms, and the excess is lost."""
+        limit = f"tbf rate {rng.choice([10, 15, 25])}mbit burst 16k latency {rng.choice([3, 10, 40])}ms"
+        subprocess.run(f"tc qdisc add dev lo root {limit}".split(), check=True)
+        time.sleep(rng.uniform(1, 2.5))
+        subprocess.run(["tc", "qdisc", "del", "dev", "lo", "root"], check=True)
+
+    def wipe(self, rng, node):
+        self._down(node, rng.uniform(0, 1), meanwhile=lambda: self.c.restore(node, {}))
+
+    def rollback(self, rng, node):
+        if node not in self.copies or not self.copies[node][0] <= self._shards(
+            node
+        ):  # Never a former member.
+            self._frozen(node, 0.02, lambda: self._copy(node))
+            time.sleep(rng.uniform(0.1, 1.5))
+        self._down(node, rng.uniform(0, 0.5), meanwhile=lambda: self.c.restore(node, self.copies[node][1]))
+
+    def corrupt(self, rng, node):
+        def flip():
+            files = [path for path in sorted(self.c.data(node).glob("*/*")) if path.stat().st_size]
+            for path in rng.sample(files, min(len(files), 5)):
+                content = bytearray(path.read_bytes())
+                for _ in range(20):
+                    content[rng.randrange(len(content))] ^= 0x55
+                path.write_bytes(content)
+
+        self._down(node, 0, meanwhile=flip)
+
+    def drain(self, rng, node):
+        self._operate("drain", node)
+        time.sleep(rng.uniform(0, 1))
+        self._operate("undrain", node)
+
+    def replace(self, _, node):
+        if node != self.spare:
+            self._operate("replace", node, "--with", self.spare)
+            self._operate("undrain", node)
+            self.spare = node
+
+    def move(self, rng, node):
+        self._operate("move", f"{rng.choice(['account', 'crane'])}/{rng.randrange(3)}", "--to", node)
+
+    def blackout(self, rng, _, signal=9):
+        self.c.stop(*NODES, signal=signal)
+        for node in rng.sample(NODES, len(NODES)):
+            time.sleep(rng.uniform(0, 0.3))
+            self.c.start(node)
+
+    def full_stop(self, rng, node):
+        self.blackout(rng, node, 15)
+
+    def reboot(self, rng, node):
+        self._down(node, rng.uniform(0, 2.5), meanwhile=lambda: self.c.reboot(node))
+
+    def power_cut(self, rng, _, nodes=NODES):
+        self.c.stop(*nodes)
+        self.c.reboot(*nodes)
+        time.sleep(rng.uniform(0, 1.5))
+        self.c.start(*nodes)
+
+    def cell_power_cut(self, rng, node):
+        self.power_cut(rng, node, NODES[:3] if node in NODES[:3] else NODES[3:6])
+
+    def wiped_move(self, rng, node):
+        """A shard moves to the spare, and one of its nodes loses its disk meanwhile."""
+        actor, spare = f"{rng.choice(['account', 'crane'])}/{rng.randrange(6)}", self.spare
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(self._operate, "move", actor, "--to", spare)
+            time.sleep(rng.uniform(0, 0.4))
+            self.wipe(rng, rng.choice([node, spare]))
+
+    def kill_two(self, rng, node):
+        both = rng.sample(NODES[:3] if node in NODES[:3] else NODES[3:6], 2)
+        self.c.stop(*both)
+        for node in both:
+            time.sleep(rng.uniform(0, 1.5))
+            self.c.start(node)
+
+    def long_pause(self, rng, node):
+        """Longer than a command or a trip lives."""
+        self._frozen(rng.choice([node, "client-0"]), 11)
+
+    def new_rules(self, rng, _):
+        """Two rolling restarts bring in a file with one more rule, which holds nothing back."""
+        file, number = self.c.dir / "cluster.toml", next(self.c.numbers)
+        first, rest = file.read_text().split('rules = "', 1)
+        old, rest = rest.split('"', 1)
+        rule = f'[[synchronizer]]\nname = "n{number}"\nscope = ["crane"]\ndeadline = [{{ message = "beat", within = "9s" }}]\n'
+        (self.c.dir / f"{number}.toml").write_text((self.c.dir / "rules.toml").read_text() + rule)
+        for line in [f'rules = "{old}"\nnext_rules = "{number}.toml"', f'rules = "{number}.toml"']:
+            file.write_text(first + line + rest)
+            for node in rng.sample(NODES, len(NODES)):
+                self._down(node, 0, 15)
+                self.c.healthy()
+
+    def lossy(self, rng, _):
+        with self.c.cut(between(EVERYONE, EVERYONE), rng.choice([1, 3, 10, 20])):
+            time.sleep(rng.uniform(1, 3))
+
+    def jitter(self, rng, _):
+        self.c.wire(rng.choice([0, 500, 3000]), rng.choice([1000, 5000, 30_000]), rng.choice([0, 10, 100]))
+        time.sleep(rng.uniform(1, 3))
+        self.c.wire(*self.usual_wire)
+        time.sleep(0.1)
+
+    def swap_gateway(self, rng, _):
+        hoists = rng.sample(range(12), 4)
+        for away in (1, 0):
+            for hoist in hoists:
+                self.c.attach(f"client-{(hoist + away) % 2}", hoist, rng.choice([0, 0, 10]) * away)
+            time.sleep(rng.uniform(0.01, 1.5))
+
+    def kill_history(self, rng, _):
+        self.c.stop("history")
+        time.sleep(rng.uniform(0, 1))
+        self.c.follow_history()
+
+    def pause_client(self, rng, _):
+        self._frozen(f"client-{rng.randrange(2)}", rng.choice([0.05, 0.2, 1.5]))
+
+    def kill_client(self, rng, _):
+        self.c.stop("client-1")
+        self.c.start_client("client-1", rng.getrandbits(32), self.rate)
+
+    def flood(self, rng, _):
+        """Two and a half workers' worth of bulk for one shard, and a tenth of one each of normal and control."""
+        self.c.start_client("flood")
+        accounts = range(rng.randrange(6), 48, 6)
+        for _ in range(rng.choice([50, 200])):
+            to = [f"account/{rng.choice(accounts)}"]
+            for priority, times in [("bulk", 250), ("normal", 10), ("control", 10)]:
+                self.c.send("flood", priority, times, to=to, kind="work", priority=priority, within=2000)
+            time.sleep(0.01)
+        self.c.finish("flood")
+
+
+FAULTS = [name for name in vars(Faults) if not name.startswith("_")]
+
+
+def one_round(faults, rng, deck, names, most):
+    """Deals one fault or several at once, each to a node of its own, and waits until all is well again."""
+    if not deck:
+        deck += rng.sample(names, len(names))
+    chosen = [deck.pop()]
+    for name in rng.sample(names, len(names)) if rng.random() < 0.6 else []:
+        clash = any(name in group and group & {*chosen} for group in EXCLUSIVE) or ALONE & {name, *chosen}
+        if len(chosen) < most and not clash and name not in chosen:
+            chosen.append(name)
+    dealt, start = list(zip(chosen, rng.sample(NODES, len(chosen)))), now()
+
+    def inflict(name, node, own):
+        time.sleep(own.uniform(0, 0.5))
+        since = now()
+        getattr(faults, name)(own, node)
+        faults.c.note("fault", name=name, node=node, since=since)
+
+    with ThreadPoolExecutor(most) as pool:
+        for job in [pool.submit(inflict, name, node, random.Random(rng.random())) for name, node in dealt]:
+            job.result()
+    for wait in [0.3, 2.5, 2.5, 0]:  # Shards return to a node that has been back for 2 s.
+        before, faults.seats = faults.seats, faults.c.healthy()
+        if not faults.seats or (faults.seats == before and wait != 0.3):
+            break
+        time.sleep(wait)
+    faults.c.note("round", faults=dealt, since=start)
+    print(f"{(now() - start) / 1e9:5.1f} s", *[f"{name}({node})" for name, node in dealt], flush=True)
+    time.sleep(0.4)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--faults", default=",".join(FAULTS), help="'none', or some of: %(default)s")
+    parser.add_argument("--at-once", type=int, default=3, help="the most faults in a round")
+    parser.add_argument("--rate", type=int, default=600, help="draws a second, for each of two clients")
+    parser.add_argument("--mix", default=MIX, help="of the kinds of load in src/load.rs: %(default)s")
+    parser.add_argument(
+        "--delay", type=int, default=0, help="µs each way for every packet, and up to as much again"
+    )
+    parser.add_argument(
+        "--set", action="append", default=[], help="a line for the cluster file, such as mtu=576"
+    )
+    parser.add_argument("--prove", action="store_true", help="then corrupt a record for each check")
+    parser.add_argument(
+        "--strict", action="store_true", help="fail on what is expected but not promised, too"
+    )
+    parser.add_argument("--keep", action="store_true", help="keep the records of a run that passed")
+    args = parser.parse_args()
+    names = [name for name in args.faults.split(",") if name != "none"]
+    if unknown := {*names} - {*FAULTS}:
+        parser.error(f"no such fault: {unknown}")
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    with Cluster(f"seed-{args.seed}", settings=args.set) as cluster:
+        cluster.reboot(*NODES)
+        cluster.start(*NODES)
+        faults, rng, deck = Faults(cluster), random.Random(args.seed), []
+        faults.rate, faults.usual_wire, cluster.mix = args.rate, (args.delay, args.delay), args.mix
+        if args.delay:
+            cluster.wire(args.delay, args.delay)
+        cluster.follow_history()
+        for n in range(2):
+            cluster.start_client(f"client-{n}", args.seed * 2 + n, args.rate)
+        end = time.monotonic() + args.seconds
+        time.sleep(20 if args.prove else 2)
+        while names and faults.seats and time.monotonic() < end:
+            one_round(faults, rng, deck, names, args.at_once)
+        time.sleep(max(0.5, end - time.monotonic()))
+        cluster.conclude()
+    print("records:", cluster.dir, flush=True)
+    os.sched_setaffinity(
+        0, range(os.cpu_count())
+    )  # The judge is in no hurry, and leaves the cluster's cores.
+    os.nice(19)
+    held = judge.main(cluster.dir, args.prove, args.strict)
+    shutil.rmtree(cluster.dir if held and not args.keep else cluster.dir / "data")
+    return 0 if held else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

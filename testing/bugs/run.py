@@ -1,0 +1,117 @@
+#!/usr/bin/env python3
+"""Runs the scripts that bugs.toml lists. Start it as root, from the root of a checkout with a release build.
+
+  run                 every one
+  run brakes disks-2  those of one folder, and one bug
+  run --control ...   each with its trigger left out, which must pass
+  run --open          those of the open bugs, which are expected to fail
+
+Folders run side by side, each on four or more cores of its own, so leave the machine idle or narrow it with `taskset`.
+Those that load the cluster heavily then run, on eight or more each. Prints a line for each script. Exits with 1 unless all pass.
+With --open it exits with 1 if the README lists other bugs, or if none shows: some do so only now and then.
+Their output goes to target/bugs/.
+"""
+
+import os
+import queue
+import re
+import shlex
+import signal
+import subprocess
+import sys
+import time
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+LIMIT_S = 900  # The first script of each folder also builds its program.
+WORDS = {0: "passes", 1: "BUG"}
+HEAVY = {"overload", "record", "backlogs"}
+
+
+BUGS = tomllib.loads((HERE / "bugs.toml").read_text())["bug"]
+
+
+def check_readme():
+    section = Path("README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    listed = set(re.findall(r"journal/bugs/([a-z]+-\d+)\.md", section))
+    differing = listed ^ {bug["names"][0] for bug in BUGS if bug.get("open")}
+    if differing:
+        sys.exit(f"the README's known issues and bugs.toml differ in: {' '.join(sorted(differing))}")
+
+
+def run(command, flags, cores):
+    script, *arguments = shlex.split(command)
+    log = Path("target/bugs", re.sub(r"\W+", "-", " ".join([command, *flags])) + ".log")
+    log.parent.mkdir(parents=True, exist_ok=True)
+    environment = os.environ | {"PYTHONDONTWRITEBYTECODE": "1"}
+    with log.open("w") as out:
+        child = subprocess.Popen(
+            ["taskset", "-c", ",".join(map(str, cores)), sys.executable, HERE / script, *arguments, *flags],
+            stdin=subprocess.DEVNULL,
+            stdout=out,
+            stderr=out,
+            env=environment,
+            start_new_session=True,
+        )
+        try:
+            return child.wait(LIMIT_S)
+        except subprocess.TimeoutExpired:
+            return 2
+        finally:
+            if child.poll() is None:
+                os.killpg(child.pid, signal.SIGKILL)
+
+
+def side_by_side(folders, least_cores, flags):
+    """Runs each folder's cases in turn, on a share of the cores, and returns all exit codes."""
+    cores = sorted(os.sched_getaffinity(0))
+    lanes = max(1, min(len(folders), len(cores) // least_cores))
+    shares = queue.Queue()
+    for lane in range(lanes):
+        shares.put(cores[lane * len(cores) // lanes : (lane + 1) * len(cores) // lanes])
+
+    def in_turn(folder):
+        share, codes = shares.get(), []
+        for name, command in folder:
+            start = time.monotonic()
+            codes.append(run(command, flags, share))
+            print(
+                f"{WORDS.get(codes[-1], 'could not run'):13} {name:12} {time.monotonic() - start:4.0f} s  {command}\n",
+                end="",
+                flush=True,
+            )
+        shares.put(share)
+        return codes
+
+    with ThreadPoolExecutor(lanes) as pool:
+        return [code for codes in pool.map(in_turn, sorted(folders, key=len, reverse=True)) for code in codes]
+
+
+def main():
+    flags = [it for it in sys.argv[1:] if it == "--control"]
+    only_open = "--open" in sys.argv
+    wanted = {it for it in sys.argv[1:] if not it.startswith("--")}
+    if only_open:
+        check_readme()
+    chosen = [
+        (bug["names"][0], command)
+        for bug in BUGS
+        if bug.get("open") or not only_open
+        for command in bug["scripts"]
+        if not wanted or wanted & {*bug["names"], command.split("/")[0]}
+    ]
+    chosen = [it for it in chosen if not (flags and it[1].startswith("earlier/"))]  # These have no control.
+    if not chosen or not Path("target/release/tidegate").exists():
+        sys.exit(__doc__)
+    folders = {}
+    for name, command in chosen:
+        folders.setdefault(command.split("/")[0], []).append((name, command))
+    codes = side_by_side([it for name, it in folders.items() if name not in HEAVY], 4, flags)
+    codes += side_by_side([it for name, it in folders.items() if name in HEAVY], 8, flags)
+    print(f"{codes.count(0)} of {len(codes)} pass; {codes.count(1)} show their bug")
+    sys.exit(1 not in codes if only_open else any(codes))
+
+
+main()
