@@ -29,7 +29,7 @@ impl Load {
                     Err(tidegate::Error::Unreachable(_)) => sleep(100 * MS).await,
                     connected => {
                         record(&Event::Connected { may_stop });
-                        self.stay(Rc::new(Senders::new(connected?, connection)), &tasks).await?;
+                        self.stay(Rc::new(Senders::new(connected?, connection)), &tasks, began).await?;
                     }
                 }
             }
@@ -38,7 +38,13 @@ impl Load {
         }))
     }
 
-    async fn stay(&self, senders: Rc<Senders>, tasks: &LocalExecutor<'_>) -> anyhow::Result<()> {
+    async fn stay(
+        &self,
+        senders: Rc<Senders>,
+        tasks: &LocalExecutor<'_>,
+        began: Stamp,
+    ) -> anyhow::Result<()> {
+        let end = began.ns + self.seconds * SECOND;
         let mix = Mix::even(Site::of(senders.client.directory()));
         let listen = |sender| {
             let senders = senders.clone();
@@ -47,7 +53,8 @@ impl Load {
         let mut waits: Vec<_> = (0..SENDERS).map(listen).collect();
         let mut pending = Vec::new();
         let mut start = |scripts| {
-            for step in (0..scripts).flat_map(|_| timetable(mix.script())) {
+            // The loads time their closing reads from the end, and cannot wait for this process.
+            for step in (0..scripts).filter(|_| now().ns < end).flat_map(|_| timetable(mix.script())) {
                 let senders = senders.clone();
                 pending.push(tasks.spawn(async move { perform(&senders, step).await }));
             }
