@@ -65,6 +65,7 @@ def test_a_script_that_sends_and_ends_loses_nothing(client: Client, site: Site) 
     [
         "child = multiprocessing.get_context('fork').Process(target=work); child.start(); child.join()",
         "import tidegate; os.wait() if os.fork() else (work(), os._exit(0))",
+        "os.wait() if os.fork() else (work(), os._exit(0))",
     ],
 )
 def test_a_forked_worker_that_sends_and_ends_loses_nothing(client: Client, site: Site, start: str) -> None:
@@ -99,6 +100,37 @@ def test_a_forked_child_is_told_and_the_parent_goes_on(site: Site) -> None:
     """
     output = subprocess.check_output(script(text), cwd=site.directory, text=True)
     assert output.split() == ["Closed", "ConnectError", "0", "status"]
+
+
+def test_a_forked_child_of_a_busy_gateway_exits(site: Site) -> None:
+    text = """
+    import signal
+    hoist = client.attach("hoist/0")
+    for _ in range(300):
+        for _ in range(50):
+            client.send("carrier/0", "where", None, tidegate.Terms("bulk", within_ms=2_000))
+        if os.fork() == 0:
+            signal.alarm(20)
+            del hoist
+            os._exit(0)
+        assert os.wait()[1] == 0
+    """
+    subprocess.run(script(text), cwd=site.directory, check=True)
+
+
+def test_connecting_lets_other_threads_run(idle_site: Site) -> None:
+    # Opening a pipe waits for its writer, as a look-up waits for a name server.
+    text = """
+    import os, threading, tidegate
+    os.mkfifo("slow.toml")
+    threading.Timer(0.5, lambda: open("slow.toml", "w").close()).start()
+    try:
+        tidegate.connect("slow.toml", "keys/operator.key")
+    except tidegate.ConnectError:
+        pass
+    """
+    command = [sys.executable, "-c", textwrap.dedent(text)]
+    subprocess.run(command, cwd=idle_site.directory, check=True, timeout=60)
 
 
 def test_ctrl_c_interrupts_a_wait(site: Site) -> None:

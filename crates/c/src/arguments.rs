@@ -5,10 +5,12 @@ use std::{
     mem::MaybeUninit,
     os::unix::ffi::OsStrExt,
     path::Path,
+    pin::pin,
+    task::{Context, Poll, Waker},
     time::{Duration, Instant},
 };
 
-use futures_lite::{FutureExt, future::block_on};
+use futures_lite::FutureExt;
 
 use crate::{
     TIDEGATE_FOREVER,
@@ -77,5 +79,17 @@ impl Timeout {
             timer.await;
             Err(timed_out())
         }))
+    }
+}
+
+/// Those of libraries keep a thread-local, which an exit handler no longer has.
+fn block_on<T>(work: impl Future<Output = T>) -> T {
+    let ((parker, unparker), mut work) = (parking::pair(), pin!(work));
+    let waker = Waker::from(unparker);
+    loop {
+        match work.as_mut().poll(&mut Context::from_waker(&waker)) {
+            Poll::Ready(result) => return result,
+            Poll::Pending => parker.park(),
+        }
     }
 }

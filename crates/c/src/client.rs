@@ -1,7 +1,8 @@
 //! Connecting and closing.
 
-use std::{ffi::c_char, mem::MaybeUninit, ptr, thread};
+use std::{ffi::c_char, mem::MaybeUninit, ops::Deref, ptr, thread};
 
+use parking_lot::RwLock;
 use tidegate::Client;
 
 use crate::{
@@ -11,8 +12,21 @@ use crate::{
     tidegate_client, tidegate_status,
 };
 
-impl Object for Client {
+pub(crate) struct Connection {
+    client: Client,
+    /// Shared by sends, and taken whole to close. So a send is made with its ticket before the close, or not at all.
+    pub open: RwLock<()>,
+}
+
+impl Object for Connection {
     const NAME: &str = "client";
+}
+
+impl Deref for Connection {
+    type Target = Client;
+    fn deref(&self) -> &Client {
+        &self.client
+    }
 }
 
 /// Reads a cluster file and a key file, and connects. It fails if no node answers within five seconds.
@@ -29,7 +43,8 @@ pub unsafe extern "C" fn tidegate_connect(
         let opened = without_signals(|| Client::open(cluster, key))?;
         let opened =
             opened.map_err(|why| Failure(tidegate_status::TIDEGATE_CANNOT_CONNECT, why.to_string()))?;
-        client.id = handles::insert(None, opened)?;
+        opened.take_no_replies();
+        client.id = handles::insert(None, Connection { client: opened, open: RwLock::default() })?;
         Ok(())
     })
 }
@@ -61,7 +76,7 @@ pub unsafe extern "C" fn tidegate_nodes_connected(
 ) -> tidegate_status {
     call(|| {
         let count = unsafe { output("count", count, 0) }?;
-        *count = handles::get::<Client>(client.id)?.nodes_connected();
+        *count = handles::get::<Connection>(client.id)?.nodes_connected();
         Ok(())
     })
 }
@@ -72,7 +87,10 @@ pub unsafe extern "C" fn tidegate_nodes_connected(
 pub extern "C" fn tidegate_close(client: tidegate_client, timeout_us: i64) -> tidegate_status {
     call(|| {
         let timeout = Timeout::after(timeout_us)?;
-        let connection = handles::remove::<Client>(client.id)?;
+        let connection = handles::get::<Connection>(client.id)?;
+        let closing = connection.open.write();
+        handles::remove::<Connection>(client.id)?;
+        drop(closing);
         let flushed = timeout.wait(connection.flush());
         let ended = connection.disconnect().map_err(failed);
         handles::remove_belongings(client).and(ended).and(flushed)

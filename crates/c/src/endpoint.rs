@@ -1,7 +1,6 @@
 //! Standing for a machine.
 
 use std::{
-    cell::RefCell,
     ffi::{c_char, c_int},
     os::fd::{AsRawFd, OwnedFd},
     sync::Arc,
@@ -21,9 +20,10 @@ use tidegate_node::host_now;
 use self::tidegate_signal_type::*;
 use crate::{
     arguments::{Timeout, items, limit, output, text},
+    client::Connection,
     handles::{self, Object},
+    own::{Own, with_own},
     status::{Failure, Result, call, failed, timed_out},
-    texts::Texts,
     tidegate_client, tidegate_endpoint, tidegate_status,
 };
 
@@ -87,10 +87,9 @@ impl tidegate_signal {
     }
 
     fn of(r#type: tidegate_signal_type, command: &Command, client: &Client) -> Self {
-        thread_local!(static TEXTS: RefCell<Texts> = RefCell::default());
         let from = client.directory().name(tidegate::Address::Actor(command.from));
         let (kind, json) = command.json().unwrap_or_default();
-        TEXTS.with_borrow_mut(|texts| {
+        with_own(|Own { signal: texts, .. }| {
             texts.clear();
             Self {
                 is_safety: command.priority == Priority::Safety,
@@ -135,7 +134,7 @@ impl Bell {
 
 /// Signals are taken only while a caller polls, so each is checked for its expiry as it is handed over.
 struct Machine {
-    client: Arc<Client>,
+    client: Arc<Connection>,
     signals: Mutex<stream::Boxed<Signal>>,
     bell: Arc<Bell>,
 }
@@ -177,7 +176,8 @@ pub unsafe extern "C" fn tidegate_attach(
     call(|| {
         let endpoint = unsafe { output("endpoint", endpoint, tidegate_endpoint::default()) }?;
         let (name, timeout) = (unsafe { text("name", name) }?, Timeout::after(timeout_us)?);
-        let (silence, connection) = (limit("silence_us", silence_us)?, handles::get::<Client>(client.id)?);
+        let (silence, connection) =
+            (limit("silence_us", silence_us)?, handles::get::<Connection>(client.id)?);
         let bell = Bell(eventfd(1, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(failed)?);
         let mut attachment = connection.attach(connection.directory().endpoint(name)?);
         timeout.wait(attachment.attached())??;

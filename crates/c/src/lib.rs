@@ -13,6 +13,7 @@ mod arguments;
 mod client;
 mod endpoint;
 mod handles;
+mod own;
 mod reports;
 mod sending;
 mod status;

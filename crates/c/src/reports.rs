@@ -1,13 +1,15 @@
 //! What became of a send.
 
-use std::{cell::RefCell, ffi::c_char, ptr, sync::Arc};
+use std::{ffi::c_char, ptr, sync::Arc};
 
 use tidegate::{Broadcast, Client, Outcome, Reason, Report, plain::PlainReport};
 
 use self::{tidegate_outcome::*, tidegate_stage::*};
 use crate::{
     arguments::{Timeout, output},
+    client::Connection,
     handles::{self, Object},
+    own::{Own, with_own},
     status::{call, invalid},
     texts::Texts,
     tidegate_status, tidegate_ticket,
@@ -15,7 +17,7 @@ use crate::{
 
 pub(crate) struct Open {
     pub sent: Broadcast,
-    pub client: Arc<Client>,
+    pub client: Arc<Connection>,
 }
 
 impl Object for Open {
@@ -105,7 +107,6 @@ pub unsafe extern "C" fn tidegate_wait(
     reports: *mut *const tidegate_report,
     count: *mut usize,
 ) -> tidegate_status {
-    thread_local!(static LENT: RefCell<(Vec<tidegate_report>, Texts)> = RefCell::default());
     call(|| {
         let (count, reports) =
             unsafe { (output("count", count, 0), output("reports", reports, ptr::null())) };
@@ -117,7 +118,7 @@ pub unsafe extern "C" fn tidegate_wait(
             _ if stage == TIDEGATE_UNTIL_SETTLED as u32 => timeout.wait(sent.settled()),
             _ => Err(invalid(format_args!("{stage} is no stage"))),
         }?;
-        LENT.with_borrow_mut(|(lent, texts)| {
+        with_own(|Own { reports: (lent, texts), .. }| {
             texts.clear();
             *lent = found.iter().map(|report| tidegate_report::new(report, client, texts)).collect();
             (*reports, *count) = (lent.as_ptr(), lent.len());
@@ -136,13 +137,12 @@ pub unsafe extern "C" fn tidegate_not_braked(
     names: *mut *const *const c_char,
     count: *mut usize,
 ) -> tidegate_status {
-    thread_local!(static LENT: RefCell<(Vec<*const c_char>, Texts)> = RefCell::default());
     call(|| {
         let (count, names) = unsafe { (output("count", count, 0), output("names", names, ptr::null())) };
         let (count, names, timeout) = (count?, names?, Timeout::after(timeout_us)?);
         let Open { sent, client } = &*handles::get(ticket.id)?;
         let found = timeout.wait(sent.not_braked())?;
-        LENT.with_borrow_mut(|(lent, texts)| {
+        with_own(|Own { names: (lent, texts), .. }| {
             texts.clear();
             let name = |to| client.directory().name(to).unwrap_or_default();
             *lent = found.into_iter().map(|to| texts.lend(name(to))).collect();

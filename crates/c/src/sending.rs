@@ -2,11 +2,12 @@
 
 use std::ffi::c_char;
 
-use tidegate::{Address, Broadcast, Client, CodecError, Group, Json, Priority, Terms};
+use tidegate::{Address, Broadcast, CodecError, Directory, Group, Json, Priority, Sender, Terms};
 
 use self::{tidegate_group::*, tidegate_priority::*};
 use crate::{
     arguments::{duration, items, output, text},
+    client::Connection,
     handles,
     reports::Open,
     status::{Result, call, invalid},
@@ -85,14 +86,17 @@ unsafe fn post<T: Into<Broadcast>>(
     client: tidegate_client,
     terms: tidegate_terms,
     ticket: *mut tidegate_ticket,
-    send: impl FnOnce(&Client, Terms) -> Result<std::result::Result<T, CodecError>>,
+    send: impl FnOnce(&Sender, &Directory, Terms) -> Result<std::result::Result<T, CodecError>>,
 ) -> tidegate_status {
     call(|| {
         let ticket = (!ticket.is_null()).then(|| unsafe { output("ticket", ticket, Default::default()) });
-        let (ticket, connection) = (ticket.transpose()?, handles::get::<Client>(client.id)?);
-        let sent = send(&connection, terms.read()?)?.map_err(invalid)?.into();
+        let (ticket, connection) = (ticket.transpose()?, handles::get::<Connection>(client.id)?);
+        let (sender, _open) = (connection.timed_from_now(), connection.open.read());
+        // It may have been closed meanwhile.
+        handles::get::<Connection>(client.id)?;
+        let sent = send(&sender, connection.directory(), terms.read()?)?.map_err(invalid)?.into();
         if let Some(ticket) = ticket {
-            ticket.id = handles::insert(Some(client), Open { sent, client: connection })?;
+            ticket.id = handles::insert(Some(client), Open { sent, client: connection.clone() })?;
         }
         Ok(())
     })
@@ -110,9 +114,9 @@ pub unsafe extern "C" fn tidegate_send(
     ticket: *mut tidegate_ticket,
 ) -> tidegate_status {
     unsafe {
-        post(client, terms, ticket, |client, terms| {
-            let to = Address::Actor(client.directory().actor(text("to", to)?)?);
-            Ok(client.send_json(to, message(kind, json)?, terms))
+        post(client, terms, ticket, |sender, directory, terms| {
+            let to = Address::Actor(directory.actor(text("to", to)?)?);
+            Ok(sender.send_json(to, message(kind, json)?, terms))
         })
     }
 }
@@ -128,9 +132,9 @@ pub unsafe extern "C" fn tidegate_broadcast(
     ticket: *mut tidegate_ticket,
 ) -> tidegate_status {
     unsafe {
-        post(client, terms, ticket, |client, terms| {
-            let set = client.directory().set(text("set", set)?)?;
-            Ok(client.broadcast_json(set, message(kind, json)?, terms))
+        post(client, terms, ticket, |sender, directory, terms| {
+            let set = directory.set(text("set", set)?)?;
+            Ok(sender.broadcast_json(set, message(kind, json)?, terms))
         })
     }
 }
@@ -147,7 +151,7 @@ pub unsafe extern "C" fn tidegate_send_group(
     ticket: *mut tidegate_ticket,
 ) -> tidegate_status {
     unsafe {
-        post(client, terms, ticket, |client, terms| {
+        post(client, terms, ticket, |sender, directory, terms| {
             let mut group = match group {
                 _ if group == TIDEGATE_ATOMIC as u32 => Group::atomic(),
                 _ if group == TIDEGATE_ORDERED as u32 => Group::ordered(),
@@ -157,10 +161,10 @@ pub unsafe extern "C" fn tidegate_send_group(
                 return Err(invalid(format_args!("`count` must be from 1 to {MEMBERS_MAX}, not {count}")));
             }
             for member in items("members", members, count)? {
-                let to = client.directory().actor(text("to", member.to)?)?;
+                let to = directory.actor(text("to", member.to)?)?;
                 group = group.with_json(to, message(member.kind, member.json)?);
             }
-            Ok(client.send_group(group, terms))
+            Ok(sender.send_group(group, terms))
         })
     }
 }

@@ -1,13 +1,12 @@
 //! How a call ends. No panic gets past here.
 
 use std::{
-    cell::RefCell,
-    ffi::{CString, c_char},
+    ffi::c_char,
     panic::{AssertUnwindSafe, catch_unwind},
 };
 
 use self::tidegate_status::*;
-use crate::texts::c_text;
+use crate::{own::with_own, texts::c_text};
 
 /// How a call ended. `tidegate_error` has the words for all but the first.
 #[repr(C)]
@@ -56,8 +55,6 @@ impl From<tidegate::Detached> for Failure {
     }
 }
 
-thread_local!(static ERROR: RefCell<CString> = RefCell::default());
-
 /// The body of every function that can fail.
 pub(crate) fn call(work: impl FnOnce() -> Result<()>) -> tidegate_status {
     let result = catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
@@ -66,8 +63,7 @@ pub(crate) fn call(work: impl FnOnce() -> Result<()>) -> tidegate_status {
     });
     result.map_or_else(
         |Failure(status, why)| {
-            // It is gone if the thread is ending.
-            _ = ERROR.try_with(|error| error.replace(c_text(&why)));
+            with_own(|own| own.error = c_text(&why));
             status
         },
         |()| TIDEGATE_OK,
@@ -77,7 +73,7 @@ pub(crate) fn call(work: impl FnOnce() -> Result<()>) -> tidegate_status {
 /// Why this thread's last failed call failed. It is never null, and lasts until the thread's next failure.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidegate_error() -> *const c_char {
-    ERROR.try_with(|error| error.borrow().as_ptr()).unwrap_or(c"".as_ptr())
+    with_own(|own| own.error.as_ptr())
 }
 
 /// The library's version, such as "0.4.0".
@@ -94,6 +90,6 @@ mod tests {
     fn a_panic_becomes_a_status_with_its_text() {
         assert_eq!(call(|| panic!("a bug\0in {}", 7)), TIDEGATE_FAILED);
         assert_eq!(call(|| Ok(())), TIDEGATE_OK);
-        ERROR.with_borrow(|error| assert_eq!(error.to_str(), Ok("the library panicked: a bug\u{fffd}in 7")));
+        with_own(|own| assert_eq!(own.error.to_str(), Ok("the library panicked: a bug\u{fffd}in 7")));
     }
 }

@@ -274,6 +274,42 @@ static void signals_and_forks_stay_the_programs_own(void) {
     OK(tidegate_close(client, PATIENCE));
 }
 
+static void *closes(void *client) {
+    OK(tidegate_close(*(tidegate_client *)client, PATIENCE));
+    return NULL;
+}
+
+static void a_send_beside_a_close_is_made_whole_or_not_at_all(void) {
+    // A long text keeps a send busy while the other thread closes.
+    static char json[200000];
+    memset(json, ' ', sizeof json - 1);
+    memcpy(json, "null", 4);
+    for (int round = 0; round < 20; round++) {
+        tidegate_client client = connected();
+        tidegate_ticket ticket;
+        tidegate_status status;
+        pthread_t closer;
+        CHECK(pthread_create(&closer, NULL, closes, &client) == 0);
+        do {
+            status = tidegate_send(client, "crane/1", "where", json, CONTROL, &ticket);
+        } while (status == TIDEGATE_OK);
+        // Any later refusal would be of a message that has left.
+        INVALID(status, "is not an open client");
+        pthread_join(closer, NULL);
+    }
+}
+
+static tidegate_client last;
+
+static void calls_work_in_an_exit_handler(void) {
+    tidegate_ticket ticket;
+    INVALID(tidegate_send(last, NULL, "where", NULL, CONTROL, NULL), "`to` is null");
+    OK(tidegate_send(last, "crane/1", "where", NULL, CONTROL, &ticket));
+    outcomes(ticket, 1);
+    OK(tidegate_close(last, PATIENCE));
+    printf("libtidegate_c %s passed\n", tidegate_version());
+}
+
 int main(void) {
     alarm(120);
     bad_arguments_are_named_and_send_nothing();
@@ -283,5 +319,7 @@ int main(void) {
     silence_is_told_once();
     a_wait_ends_when_its_endpoint_does();
     signals_and_forks_stay_the_programs_own();
-    printf("libtidegate_c %s passed\n", tidegate_version());
+    a_send_beside_a_close_is_made_whole_or_not_at_all();
+    last = connected();
+    atexit(calls_work_in_an_exit_handler);
 }

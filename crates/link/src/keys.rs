@@ -16,6 +16,7 @@ use crate::crypto::{Key, Purpose};
 const FILE_VERSION: u32 = 1;
 const GRANT_VERSION: u8 = 2;
 const READS: u8 = 3;
+const ENDPOINT_NAMES: u8 = 4;
 /// A client's name and grant travel in its first datagram.
 const CLAIM_BYTES_MAX: usize = 1024;
 
@@ -67,7 +68,7 @@ impl Claim {
     /// What the key is derived from. The first version of a grant ended before `kinds`. A later part is
     /// there only if it is not the default, so old keys stay valid, and no part can be put on or taken off.
     fn encode(&self) -> Vec<u8> {
-        let Grant { priority, targets, endpoints, operator, kinds, reads } = &self.grant;
+        let Grant { priority, targets, endpoints, operator, kinds, reads, endpoint_names } = &self.grant;
         let first = (&self.name, priority, targets, endpoints, operator);
         let mut bytes = match kinds {
             Kinds::All => postcard::to_stdvec(&first),
@@ -75,6 +76,10 @@ impl Claim {
         }
         .expect("a claim is plain data");
         bytes.extend(reads.then_some(READS));
+        if !endpoint_names.is_empty() {
+            bytes =
+                postcard::to_extend(&(ENDPOINT_NAMES, endpoint_names), bytes).expect("names are plain data");
+        }
         bytes
     }
 }

@@ -49,6 +49,7 @@ pub struct ClientSetup {
 /// A running client. Dropping this [stops](Self::stop) it.
 pub struct ClientHandle<T> {
     id: ClientId,
+    process: u32,
     state: Arc<Mutex<State<T>>>,
     clock: LocalClock,
     alarm: Arc<Alarm>,
@@ -93,7 +94,14 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
         task.end(client, clock.now());
         driven.unwrap_or_else(|why| panic::resume_unwind(why));
     })?;
-    Ok(ClientHandle { id, state, clock, alarm, thread: Mutex::new(Some(thread)) })
+    Ok(ClientHandle {
+        id,
+        process: std::process::id(),
+        state,
+        clock,
+        alarm,
+        thread: Mutex::new(Some(thread)),
+    })
 }
 
 /// A client of a cluster on this machine opens no port to the network.
@@ -180,6 +188,11 @@ impl<T> ClientHandle<T> {
         self.id
     }
 
+    /// A forked child has no I/O thread, and the client's lock may be held there for ever.
+    pub fn is_forked(&self) -> bool {
+        self.process != std::process::id()
+    }
+
     pub fn now(&self) -> Instant {
         self.clock.now()
     }
@@ -225,7 +238,12 @@ impl<T> ClientHandle<T> {
 
 impl<T> Drop for ClientHandle<T> {
     fn drop(&mut self) {
-        // A panic has been printed.
-        let _ = self.stop();
+        if self.is_forked() {
+            // Its thread is not this process's to join or detach.
+            std::mem::forget(self.thread.get_mut().take());
+        } else {
+            // A panic has been printed.
+            let _ = self.stop();
+        }
     }
 }

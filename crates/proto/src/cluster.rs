@@ -134,7 +134,7 @@ pub struct Grant {
     pub priority: Priority,
     /// Names of the sets, actors or actor types that it may send to. `None` allows all.
     pub targets: Option<Vec<String>>,
-    /// The endpoints that it may attach as. `None` allows all.
+    /// The endpoints that it may attach as, by number. `None` allows all.
     pub endpoints: Option<Vec<EndpointId>>,
     /// Whether it may change the cluster.
     pub operator: bool,
@@ -144,6 +144,9 @@ pub struct Grant {
     /// Whether it may read every actor's state and the history, as an operator may.
     #[serde(default)]
     pub reads: bool,
+    /// Further endpoints that it may attach as. Unlike numbers, names mean the same after any edit of the file.
+    #[serde(default)]
+    pub endpoint_names: Vec<String>,
 }
 
 /// Kinds of message, by name.
@@ -180,7 +183,15 @@ impl Grant {
             operator: true,
             kinds: Kinds::All,
             reads: false,
+            endpoint_names: Vec::new(),
         }
+    }
+
+    /// The endpoints that it may attach as. `None` allows all.
+    pub(crate) fn endpoints_in(&self, cluster: &Cluster) -> Option<Vec<EndpointId>> {
+        let named =
+            (0..).zip(&cluster.endpoints).filter(|(_, spec)| self.endpoint_names.contains(&spec.name));
+        Some(self.endpoints.clone()?.into_iter().chain(named.map(|(id, _)| EndpointId(id))).collect())
     }
 
     pub fn may_read(&self) -> bool {

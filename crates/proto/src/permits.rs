@@ -79,6 +79,8 @@ pub(crate) struct Permit {
     /// Of its key.
     pub name: Arc<str>,
     pub grant: Grant,
+    /// `None` allows all.
+    pub endpoints: Option<Vec<EndpointId>>,
     actors: FxHashSet<ActorId>,
     types: Vec<ActorType>,
     /// It may also send to whoever is in one of these at the time.
@@ -102,7 +104,7 @@ impl Permit {
         let types = types.map(|name| ActorType(name_hash(name))).collect();
         let named = cluster.changing_sets.iter().filter(|(_, spec)| names.contains(&spec.name));
         let changing_sets = named.map(|(&set, _)| set).collect();
-        Self { name, grant, actors, types, changing_sets }
+        Self { name, endpoints: grant.endpoints_in(cluster), grant, actors, types, changing_sets }
     }
 
     pub(crate) fn may_send(
@@ -122,6 +124,6 @@ impl Permit {
     }
 
     pub(crate) fn may_attach(&self, endpoint: EndpointId) -> bool {
-        self.grant.endpoints.as_ref().is_none_or(|endpoints| endpoints.contains(&endpoint))
+        self.endpoints.as_ref().is_none_or(|endpoints| endpoints.contains(&endpoint))
     }
 }

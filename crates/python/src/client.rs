@@ -1,12 +1,6 @@
 //! The Rust client's handles, addressed by name.
 
-use std::{
-    path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-};
+use std::{path::PathBuf, sync::Arc};
 
 use futures_lite::FutureExt;
 use pyo3::prelude::*;
@@ -30,8 +24,6 @@ pub(crate) struct Shared {
     pub(crate) client: tidegate::Client,
     /// Carries nothing. Closing it ends every wait.
     open: (async_channel::Sender<()>, async_channel::Receiver<()>),
-    /// Set in a forked child, which has no I/O thread, and in which the client's lock may be held for ever.
-    abandoned: AtomicBool,
 }
 
 impl Shared {
@@ -72,13 +64,15 @@ fn closed() -> PyErr {
 }
 
 #[pyfunction]
-pub(crate) fn connect(cluster: PathBuf, key: PathBuf) -> Wait {
-    let connect = async move { tidegate::Client::open_async(&cluster, &key).await };
-    Wait::new(async {
-        let client =
-            connect.await.map_err(|why: tidegate::Error| errors::ConnectError::new_err(why.to_string()))?;
-        Ok(Connection(Arc::new(Shared { client, open: async_channel::bounded(1), abandoned: false.into() })))
-    })
+pub(crate) fn connect(cluster: PathBuf, key: PathBuf) -> PyResult<Wait> {
+    // Files and names can take seconds, and a wait is polled with the interpreter's lock held.
+    let (done, opened) = async_channel::bounded(1);
+    std::thread::Builder::new().spawn(move || _ = done.try_send(tidegate::Client::open(&cluster, &key)))?;
+    Ok(Wait::new(async move {
+        let opened = opened.recv().await.map_err(|_| closed())?;
+        let client = opened.map_err(|why| errors::ConnectError::new_err(why.to_string()))?;
+        Ok(Connection(Arc::new(Shared { client, open: async_channel::bounded(1) })))
+    }))
 }
 
 #[pyclass(frozen, module = "tidegate._native")]
@@ -149,7 +143,6 @@ impl Connection {
     }
 
     fn abandon(&self) {
-        self.0.abandoned.store(true, Relaxed);
         self.0.open.0.close();
         std::mem::forget(self.0.clone());
     }
@@ -159,14 +152,6 @@ impl Connection {
 pub(crate) struct Sender {
     shared: Arc<Shared>,
     sender: tidegate::Sender,
-}
-
-impl Drop for Sender {
-    fn drop(&mut self) {
-        if self.shared.abandoned.load(Relaxed) {
-            std::mem::forget(self.sender.clone());
-        }
-    }
 }
 
 impl Sender {
@@ -192,9 +177,10 @@ impl Sender {
         message: &Bound<'_, PyAny>,
         terms: &Terms,
     ) -> PyResult<Ticket> {
+        let sender = self.sender.timed_from_now();
         let to = Address::Actor(self.shared.actor(to)?);
         let text = &encode(message)?;
-        self.post(py, text.len(), || self.sender.send_json(to, Json { kind, text }, terms.0))
+        self.post(py, text.len(), || sender.send_json(to, Json { kind, text }, terms.0))
     }
 
     fn broadcast(
@@ -205,9 +191,10 @@ impl Sender {
         message: &Bound<'_, PyAny>,
         terms: &Terms,
     ) -> PyResult<Ticket> {
+        let sender = self.sender.timed_from_now();
         let set = self.shared.client.directory().set(set).map_err(unknown)?;
         let text = &encode(message)?;
-        self.post(py, text.len(), || self.sender.broadcast_json(set, Json { kind, text }, terms.0))
+        self.post(py, text.len(), || sender.broadcast_json(set, Json { kind, text }, terms.0))
     }
 
     fn send_group(
@@ -217,17 +204,19 @@ impl Sender {
         terms: &Terms,
         ordered: bool,
     ) -> PyResult<Ticket> {
+        let sender = self.sender.timed_from_now();
         let mut group = if ordered { Group::ordered() } else { Group::atomic() };
         for (to, kind, message) in &members {
             group = group.with_json(self.shared.actor(to)?, Json { kind, text: &encode(message)? });
         }
-        self.post(py, 0, || self.sender.send_group(group, terms.0))
+        self.post(py, 0, || sender.send_group(group, terms.0))
     }
 
     fn ask(&self, to: &str, kind: String, message: &Bound<'_, PyAny>, terms: &Terms) -> PyResult<Wait> {
+        let sender = self.sender.timed_from_now();
         self.shared.check_open()?;
         let text = encode(message)?;
-        let (to, sender, terms) = (Address::Actor(self.shared.actor(to)?), self.sender.clone(), terms.0);
+        let (to, terms) = (Address::Actor(self.shared.actor(to)?), terms.0);
         Ok(self.shared.wait(|shared| async move {
             match sender.ask_json(to, Json { kind: &kind, text: &text }, terms).await {
                 Ok(answer) => Command::new(shared, answer),

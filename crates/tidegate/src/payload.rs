@@ -197,8 +197,16 @@ fn read_json<M: Message>(payload: &[u8]) -> Result<(M, Option<Thread>), String> 
         serde_json::from_slice(payload).map_err(|why| why.to_string())?;
     let decoded = serde_json::from_str(message.get()).or_else(|why| {
         // Serde spells a struct without fields `null`; people spell it `{}`.
-        let empty = message.get().split_whitespace().collect::<String>() == "{}";
-        serde_json::from_str("null").ok().filter(|_| empty).ok_or(why)
+        #[derive(Deserialize)]
+        struct Bare;
+        let is_bare = || Shape::cached::<M>().fingerprint == Shape::cached::<Bare>().fingerprint;
+        let is_empty = || message.get().split_whitespace().collect::<String>() == "{}";
+        match message.get().as_bytes()[0] {
+            b'n' => serde_json::from_str("{}").ok(),
+            b'{' => serde_json::from_str("null").ok().filter(|_| is_empty() || is_bare()),
+            _ => None,
+        }
+        .ok_or(why)
     });
     Ok((decoded.map_err(|why| why.to_string())?, thread))
 }

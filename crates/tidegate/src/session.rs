@@ -30,6 +30,8 @@ pub struct Session<'a> {
     client: &'a mut proto::Client,
     directory: &'a Directory,
     now: Instant,
+    /// When its sends count as made.
+    called: Instant,
     sender: u32,
     /// If given, each send gets a ledger here.
     ledgers: Option<&'a mut FxHashMap<Ticket, Ledger>>,
@@ -37,18 +39,23 @@ pub struct Session<'a> {
 
 impl Outlet for Session<'_> {
     fn letters(&mut self, letters: impl Iterator<Item = Letter>, together: Together, terms: Terms) -> Ticket {
-        self.client.send(self.now, self.sender, letters, together, terms.0)
+        self.client.send_called(self.now, self.called, self.sender, letters, together, terms.0)
     }
 
     fn members(&mut self, set: SetId, kind: Kind, payload: &[u8], terms: Terms) -> Ticket {
-        self.client.broadcast(self.now, self.sender, set, (kind, payload), terms.0)
+        self.client.broadcast(self.now, self.called, self.sender, set, (kind, payload), terms.0)
     }
 }
 
 impl<'a> Session<'a> {
     /// Sends as sender 0 at first.
     pub fn new(client: &'a mut proto::Client, directory: &'a Directory, now: Instant) -> Self {
-        Self { client, directory, now, sender: 0, ledgers: None }
+        Self { client, directory, now, called: now, sender: 0, ledgers: None }
+    }
+
+    pub(crate) fn called(&mut self, called: Instant) -> &mut Self {
+        self.called = called;
+        self
     }
 
     #[cfg(feature = "testing")]

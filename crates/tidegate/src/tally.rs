@@ -1,6 +1,6 @@
 //! Gathering the reports that a client gets on the several recipients of one send.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tidegate_proto::{Address, Age, Instant, Outcome, Reason};
 
 use crate::Report;
@@ -9,8 +9,9 @@ use crate::Report;
 #[derive(Debug)]
 pub(crate) struct Ledger {
     size: usize,
-    /// In order of address.
     latest: Vec<Report>,
+    /// Each recipient's place in `latest`, unless there is only one.
+    places: FxHashMap<Address, usize>,
     /// How many recipients have been heard of, have an outcome, and have a final one.
     reached: [usize; 3],
     /// Makes a group look like one recipient.
@@ -19,7 +20,8 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub(crate) fn new(size: usize) -> Self {
-        Self { size, latest: Vec::with_capacity(size), reached: [0; 3], group: None }
+        let places = FxHashMap::with_capacity_and_hasher(if size > 1 { size } else { 0 }, Default::default());
+        Self { size, latest: Vec::with_capacity(size), places, reached: [0; 3], group: None }
     }
 
     pub(crate) fn for_group(size: usize) -> Self {
@@ -28,21 +30,27 @@ impl Ledger {
 
     /// Returns whether the last recipient has just reached some stage.
     pub(crate) fn record(&mut self, now: Instant, report: Report) -> bool {
-        let (place, report) = match &mut self.group {
-            None => (self.latest.binary_search_by_key(&report.to, |known| known.to), report),
-            Some(group) => {
-                let Some(whole) = group.record(now, report) else { return false };
-                (if self.latest.is_empty() { Err(0) } else { Ok(0) }, whole)
-            }
+        let report = match &mut self.group {
+            None => Some(report),
+            Some(group) => group.record(now, report),
         };
+        let Some(report) = report else { return false };
+        let place = self.place(report.to);
         let stages = place.map_or(0, |at| stages_passed(&self.latest[at]))..stages_passed(&report);
         let Some(newly_reached) = self.reached.get_mut(stages) else { return false };
         match place {
-            Ok(at) => self.latest[at] = report,
-            Err(at) => self.latest.insert(at, report),
+            Some(at) => self.latest[at] = report,
+            None => {
+                self.places.extend((self.size > 1).then_some((report.to, self.latest.len())));
+                self.latest.push(report);
+            }
         }
         newly_reached.iter_mut().for_each(|count| *count += 1);
         newly_reached.contains(&self.size)
+    }
+
+    fn place(&self, to: Address) -> Option<usize> {
+        if self.size > 1 { self.places.get(&to).copied() } else { self.latest.first().map(|_| 0) }
     }
 
     /// Whether every recipient is surely among these.
@@ -64,9 +72,12 @@ impl Ledger {
         self.reached[2] >= self.size
     }
 
-    /// Leaves out those who turned out not to be in the set.
+    /// In order of address. Leaves out those who turned out not to be in the set.
     pub(crate) fn reports(&self) -> Vec<Report> {
-        self.latest.iter().filter(|report| report.failure() != Some(&Reason::NotAMember)).cloned().collect()
+        let members = self.latest.iter().filter(|report| report.failure() != Some(&Reason::NotAMember));
+        let mut reports: Vec<_> = members.cloned().collect();
+        reports.sort_unstable_by_key(|report| report.to);
+        reports
     }
 }
 
@@ -120,8 +131,8 @@ impl GroupTally {
 
     /// Only its own report has its kind and its message. That may be `Unconfirmed`, but the group's fate is known.
     fn report_of_blamed(&self) -> Option<Report> {
-        let ((member, failure), latest) = (self.blamed.as_ref()?, &self.members.latest);
-        let own = &latest[latest.binary_search_by_key(member, |it| it.to).ok()?];
+        let (member, failure) = self.blamed.as_ref()?;
+        let own = &self.members.latest[self.members.place(*member)?];
         let mut report = (own.outcome != Outcome::Accepted).then(|| own.clone())?;
         report.outcome = failure.clone();
         Some(report)
@@ -130,10 +141,11 @@ impl GroupTally {
     /// Every member has reached a further stage.
     fn conclude(&self, now: Instant) -> Option<Report> {
         let members = &self.members;
-        let failed = members.latest.iter().find(|report| report.failure().is_some());
-        let doubted =
-            members.latest.iter().find(|report| matches!(report.outcome, Outcome::Unconfirmed { .. }));
-        let mut report = failed.or(doubted).unwrap_or(&members.latest[0]).clone();
+        let first =
+            |is_wanted: fn(&&Report) -> bool| members.latest.iter().filter(is_wanted).min_by_key(|it| it.to);
+        let failed = first(|report| report.failure().is_some());
+        let doubted = first(|report| matches!(report.outcome, Outcome::Unconfirmed { .. }));
+        let mut report = failed.or(doubted).or_else(|| first(|_| true))?.clone();
         report.outcome = match (members.all_reported(), failed, doubted) {
             (false, None, None) => Outcome::Accepted,
             // A member that has not had its say may yet name the cause.

@@ -1,11 +1,15 @@
 //! The standard commands, run as processes.
 
+#[path = "commands/calling.rs"]
+mod calling;
 #[path = "commands/deploying.rs"]
 mod deploying;
 #[path = "commands/guarding.rs"]
 mod guarding;
 #[path = "commands/looking_back.rs"]
 mod looking_back;
+#[path = "commands/outlasting.rs"]
+mod outlasting;
 #[path = "api/ports.rs"]
 mod ports;
 #[path = "api/releases.rs"]
@@ -28,10 +32,12 @@ use std::{
     time::Instant,
 };
 
+use calling::*;
 use deploying::*;
 use guarding::*;
 use libtest_mimic::{Arguments, Trial};
 use looking_back::*;
+use outlasting::*;
 use rustix::process::{Pid, Signal, kill_process};
 use seeing::*;
 use terminal::{Crane, Note, Notes, Query, lift, locked};
@@ -45,6 +51,7 @@ fn main() -> ExitCode {
         let usual = || terminal::app().version("7.1").starter(terminal::ENTRIES, terminal::RULES);
         return tidegate::main(
             guarding::app(&name)
+                .or_else(|| calling::app(&name))
                 .or_else(|| looking_back::app(&name))
                 .or_else(|| releases::release(&name))
                 .unwrap_or_else(usual),
@@ -65,6 +72,20 @@ fn main() -> ExitCode {
         a_stop_button_cannot_resume_unless_its_key_says_so,
         a_panic_cannot_forge_a_line_of_the_log,
         a_revocation_that_a_node_cannot_read_is_a_trouble_until_it_can,
+        the_time_to_encode_a_message_counts_against_its_deadline,
+        a_stop_that_is_late_before_it_leaves_still_trips,
+        send_prints_every_reply_that_counts_as_delivered,
+        replies_to_a_binding_that_cannot_read_them_are_missed,
+        a_message_without_fields_is_any_object_or_null,
+        a_rotated_history_goes_on_in_the_new_file,
+        a_follower_outlasts_an_outage_that_it_cannot_tell_of,
+        a_command_fails_if_its_output_is_lost,
+        a_node_that_has_failed_exits_though_nobody_reads_its_log,
+        an_older_key_file_undoes_no_revocation,
+        a_binary_that_cannot_read_the_rules_issues_no_default_safety_key,
+        a_key_keeps_to_its_endpoint_when_endpoints_are_numbered_anew,
+        a_key_may_name_a_type_that_the_cluster_file_does_not_list,
+        a_cluster_file_that_is_slow_to_read_holds_up_no_signal,
         git_leaves_the_keys_out,
         check_refuses_addresses_on_which_no_node_can_listen,
         status_and_readiness_name_the_replica_that_is_missing,

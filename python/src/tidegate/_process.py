@@ -2,7 +2,7 @@
 
 import atexit
 import os
-import sys
+from pathlib import Path
 from typing import NoReturn, TypeAlias
 
 from . import _native
@@ -13,7 +13,8 @@ FilePath: TypeAlias = str | os.PathLike[str]
 connections: set[_native.Connection] = set()
 # The native half's timer thread is started once, and a fork does not copy it.
 _timers_process: int | None = None
-_is_forked = False
+# Linux's PF_FORKNOEXEC.
+_FORKED_FLAG = 0x40
 _exit_at_once = os._exit
 
 
@@ -37,9 +38,9 @@ def _flush_all() -> None:
 
 
 def _is_worker() -> bool:
-    """A worker may have been forked before it imported this package."""
-    processes = sys.modules.get("multiprocessing")
-    return _is_forked or (processes is not None and processes.parent_process() is not None)
+    """Only the kernel knows of a fork from before this package was imported."""
+    after_name = Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()
+    return bool(int(after_name[6]) & _FORKED_FLAG)
 
 
 def _flush_and_exit(status: int) -> NoReturn:
@@ -51,8 +52,6 @@ def _flush_and_exit(status: int) -> NoReturn:
 
 
 def _abandon_all() -> None:
-    global _is_forked
-    _is_forked = True
     while connections:
         connections.pop().abandon()
 

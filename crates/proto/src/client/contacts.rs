@@ -34,7 +34,8 @@ pub(super) struct Contacts {
 
 impl Contacts {
     pub(super) fn new(now: Instant, grant: &Grant, cluster: &Cluster) -> Self {
-        let specs = grant.endpoints.iter().flatten().filter_map(|id| cluster.endpoints.get(id.0 as usize));
+        let endpoints = grant.endpoints_in(cluster);
+        let specs = endpoints.iter().flatten().filter_map(|id| cluster.endpoints.get(id.0 as usize));
         Self {
             granted: granted(grant, cluster),
             attachable: specs.flat_map(|spec| spec.shards.iter().copied()).collect(),

@@ -102,7 +102,21 @@ impl Client {
         together: Together,
         terms: Terms,
     ) -> Ticket {
+        self.send_called(now, now, sender, letters, together, terms)
+    }
+
+    /// For a send that was `called` before `now`. Its times run from then, and a stop leaves even if it is too late.
+    pub fn send_called(
+        &mut self,
+        now: Instant,
+        called: Instant,
+        sender: u32,
+        letters: impl IntoIterator<Item = Letter>,
+        together: Together,
+        terms: Terms,
+    ) -> Ticket {
         self.net.set_now(now);
+        let at = self.timeline.at(if called < now { called } else { self.net.now() });
         self.contacts.note_send();
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
@@ -110,7 +124,7 @@ impl Client {
             letters.into_iter().for_each(|letter| self.refuse(ticket, letter, Reason::Disconnected));
         } else if together == Together::Independent {
             for letter in letters {
-                match self.poster(sender).letter(&letter, &terms) {
+                match self.poster(sender, at).letter(&letter, &terms) {
                     Ok(posting) => _ = post(&self.net, &mut self.outbound, ticket, posting),
                     Err(reason) => {
                         if terms.priority == crate::Priority::Safety {
@@ -122,7 +136,7 @@ impl Client {
             }
         } else {
             let letters: Vec<_> = letters.into_iter().collect();
-            match self.poster(sender).group(ticket, &letters, together == Together::Ordered, &terms) {
+            match self.poster(sender, at).group(ticket, &letters, together == Together::Ordered, &terms) {
                 Ok(postings) => {
                     self.events.expect_group(ticket, &letters);
                     postings
@@ -348,8 +362,8 @@ impl Client {
         );
     }
 
-    fn poster(&mut self, sender: u32) -> Poster<'_> {
-        let (from, at) = (Address::Client { client: self.id, sender }, self.timeline.at(self.net.now()));
+    fn poster(&mut self, sender: u32, at: Moment) -> Poster<'_> {
+        let from = Address::Client { client: self.id, sender };
         Poster { from, at, cluster: &self.net.cluster, outbound: &mut self.outbound, attached: &|_| None }
     }
 

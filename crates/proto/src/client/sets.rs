@@ -68,14 +68,16 @@ impl Client {
     pub fn broadcast(
         &mut self,
         now: Instant,
+        called: Instant,
         sender: u32,
         set: SetId,
         (kind, payload): (Kind, &[u8]),
         terms: Terms,
     ) -> Ticket {
         let (wrapped, to) = (sets::wrap(set, kind, payload), self.recipients(now, set).to_vec());
-        self.send(
+        self.send_called(
             now,
+            called,
             sender,
             to.into_iter().map(|to| sets::letter(to, &wrapped)),
             Together::Independent,

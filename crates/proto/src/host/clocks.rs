@@ -20,7 +20,7 @@ impl Host {
                 None => format!("node number {}", node.0),
             },
             Peer::Client(client) => {
-                let endpoint = self.permit(client).and_then(|it| it.grant.endpoints.as_ref()?.first());
+                let endpoint = self.permit(client).and_then(|it| it.endpoints.as_ref()?.first());
                 match endpoint.and_then(|endpoint| self.net.cluster.endpoints.get(endpoint.0 as usize)) {
                     Some(spec) => format!("the gateway of {}", spec.name),
                     None => format!("client {:x}", client.0),

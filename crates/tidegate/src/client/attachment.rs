@@ -161,7 +161,7 @@ impl Attachment {
 
 impl Drop for Attachment {
     fn drop(&mut self) {
-        self.connection.with(Lane::Prompt, |hub, session| {
+        self.connection.release(Lane::Prompt, |hub, session| {
             if hub.endpoints.get(&self.endpoint).is_some_and(|post| Arc::ptr_eq(post, &self.post)) {
                 hub.endpoints.remove(&self.endpoint);
                 session.detach(self.endpoint);

@@ -90,7 +90,7 @@ impl Hub {
 
     /// A reply for which there is no room is left to expire, so that its sender hears of it.
     fn take_replies(&self, session: &mut Session<'_>, sender: u32) {
-        let Some(replies) = self.replies.get(&sender) else { return };
+        let Some(replies) = self.replies.get(&sender).filter(|queue| !queue.is_closed()) else { return };
         while !replies.is_full()
             && let Some(reply) = session.sender(sender).take_reply()
         {

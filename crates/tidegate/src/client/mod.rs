@@ -77,6 +77,13 @@ impl Connection {
         self.handle
             .with(lane, |hub, client, now| act(hub, &mut Session::new(client, self.layout.directory(), now)))
     }
+
+    /// [`with`](Self::with), for a handle that is dropped. A forked child has nothing to give up.
+    fn release(&self, lane: Lane, act: impl FnOnce(&mut Hub, &mut Session<'_>)) {
+        if !self.handle.is_forked() {
+            self.with(lane, act);
+        }
+    }
 }
 
 impl Client {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures_lite::{FutureExt, future::block_on};
-use tidegate_proto::{Address, HORIZON, Lane, Priority};
+use tidegate_proto::{Address, HORIZON, Instant, Lane, Priority};
 
 use super::{Broadcast, Connection, Sent, sent::Progress};
 use crate::{
@@ -37,7 +37,11 @@ pub struct Disconnected;
 ///
 /// A send fails at once only if its message cannot be encoded. Refusals come through the ticket.
 #[derive(Clone)]
-pub struct Sender(Arc<Identity>);
+pub struct Sender {
+    identity: Arc<Identity>,
+    /// Set if its sends count as called at an earlier time.
+    called: Option<Instant>,
+}
 
 struct Identity {
     connection: Arc<Connection>,
@@ -47,7 +51,7 @@ struct Identity {
 
 impl Drop for Identity {
     fn drop(&mut self) {
-        self.connection.with(Lane::Lazy, |hub, _| hub.replies.remove(&self.number));
+        self.connection.release(Lane::Lazy, |hub, _| _ = hub.replies.remove(&self.number));
     }
 }
 
@@ -62,11 +66,28 @@ impl Sender {
             }
             number
         });
-        Self(Arc::new(Identity { connection, number, replies }))
+        Self { identity: Arc::new(Identity { connection, number, replies }), called: None }
+    }
+
+    /// The same sender, whose sends count as called now. For a binding that has a message to encode first.
+    #[doc(hidden)]
+    pub fn timed_from_now(&self) -> Self {
+        Self { identity: self.identity.clone(), called: Some(self.called()) }
+    }
+
+    /// For a binding that cannot read replies. They are missed, where they would count as delivered.
+    #[doc(hidden)]
+    pub fn take_no_replies(&self) {
+        self.identity.replies.close();
+    }
+
+    /// Read before anything else, since encoding and the client's lock take from the deadline too.
+    fn called(&self) -> Instant {
+        self.called.unwrap_or_else(|| self.connection().handle.now())
     }
 
     pub(super) fn connection(&self) -> &Arc<Connection> {
-        &self.0.connection
+        &self.identity.connection
     }
 
     /// Sends one message.
@@ -76,12 +97,12 @@ impl Sender {
         message: &M,
         terms: Terms,
     ) -> Result<Sent, CodecError> {
-        Ok(Sent(self.post(Parcel::one(to.into(), message, None)?, terms)))
+        Ok(Sent(self.post(self.called(), Parcel::one(to.into(), message, None)?, terms)))
     }
 
     /// Sends one message that is given as JSON.
     pub fn send_json(&self, to: Address, message: Json<'_>, terms: Terms) -> Result<Sent, CodecError> {
-        Ok(Sent(self.post(Parcel::json(to, message, None)?, terms)))
+        Ok(Sent(self.post(self.called(), Parcel::json(to, message, None)?, terms)))
     }
 
     /// Sends a message to each member of a set. One that fails never holds back the others.
@@ -91,17 +112,25 @@ impl Sender {
         message: &M,
         terms: Terms,
     ) -> Result<Broadcast, CodecError> {
-        Ok(self.post(Parcel::broadcast(self.connection().layout.directory(), set, message)?, terms))
+        Ok(self.post(
+            self.called(),
+            Parcel::broadcast(self.connection().layout.directory(), set, message)?,
+            terms,
+        ))
     }
 
     /// Broadcasts a message that is given as JSON.
     pub fn broadcast_json(&self, set: Set, message: Json<'_>, terms: Terms) -> Result<Broadcast, CodecError> {
-        Ok(self.post(Parcel::broadcast_json(self.connection().layout.directory(), set, message)?, terms))
+        Ok(self.post(
+            self.called(),
+            Parcel::broadcast_json(self.connection().layout.directory(), set, message)?,
+            terms,
+        ))
     }
 
     /// Sends a group. It has one outcome, which on failure is that of the member that caused it.
     pub fn send_group(&self, group: Group, terms: Terms) -> Result<Sent, CodecError> {
-        Ok(Sent(self.post(Parcel::group(group)?, terms)))
+        Ok(Sent(self.post(self.called(), Parcel::group(group)?, terms)))
     }
 
     /// Sends a question, and returns what the recipient [`answer`](crate::Turn::answer)s. The question
@@ -138,7 +167,7 @@ impl Sender {
     ///
     /// It fails once the connection has ended and all are read.
     pub async fn next_reply(&self) -> Result<Command, Disconnected> {
-        self.0.replies.recv().await.map_err(|_| Disconnected)
+        self.identity.replies.recv().await.map_err(|_| Disconnected)
     }
 
     /// [`next_reply`](Self::next_reply) as an `Option`.
@@ -156,10 +185,12 @@ impl Sender {
         question: impl FnOnce(Thread) -> Result<Parcel<'static>, CodecError>,
         terms: Terms,
     ) -> Result<Command, AskError> {
-        let deadline = async_io::Timer::after((terms.0.deadline - terms.0.backdate).to_duration());
+        let called = self.called();
+        let left = terms.0.deadline - terms.0.backdate - (self.connection().handle.now() - called);
+        let deadline = async_io::Timer::after(left.to_duration());
         let open = OpenQuestion::new(self.connection());
         let (thread, outward) = Thread::question(open.id, terms);
-        let sent = Sent(self.post(question(thread)?, outward));
+        let sent = Sent(self.post(called, question(thread)?, outward));
         let answered = async { open.answer.recv().await.map_err(|_| AskError::Unanswered) };
         let failed = async {
             match sent.settled().await {
@@ -175,7 +206,7 @@ impl Sender {
     }
 
     /// The parcel is already encoded, so a large one does not hold the lock against a stop.
-    fn post(&self, parcel: Parcel<'_>, terms: Terms) -> Broadcast {
+    fn post(&self, called: Instant, parcel: Parcel<'_>, terms: Terms) -> Broadcast {
         let connection = self.connection().clone();
         let can_wait = terms.0.deadline - terms.0.backdate > connection.layout.cluster().settings.tick * 10;
         let lane = match terms.0.priority {
@@ -187,9 +218,10 @@ impl Sender {
             let ledger = session.ledger(&parcel);
             let awaits_reports = !ledger.all_settled();
             let progress = Progress::new(ledger);
-            let ticket = session.sender(self.0.number).post(parcel, terms);
+            let ticket = session.sender(self.identity.number).called(called).post(parcel, terms);
             if lane == Lane::Safety {
-                progress.expect_brakes((terms.0.deadline - terms.0.backdate).min(HORIZON).to_duration());
+                let left = (terms.0.deadline - terms.0.backdate).min(HORIZON) - (session.now() - called);
+                progress.expect_brakes(left.to_duration());
                 hub.note_stop(ticket, &progress);
             }
             if awaits_reports {
@@ -225,6 +257,6 @@ impl<'a> OpenQuestion<'a> {
 
 impl Drop for OpenQuestion<'_> {
     fn drop(&mut self) {
-        self.connection.with(Lane::Lazy, |hub, _| hub.questions.remove(&self.id));
+        self.connection.release(Lane::Lazy, |hub, _| _ = hub.questions.remove(&self.id));
     }
 }

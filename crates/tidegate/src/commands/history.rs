@@ -2,8 +2,8 @@
 
 use std::{
     collections::VecDeque,
-    fs::{self, File},
-    io::{self, BufRead, BufReader, BufWriter, Write},
+    fs,
+    io::{self, Write},
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -13,7 +13,7 @@ use humantime_serde::re::humantime::parse_duration;
 use jiff::{Timestamp, ToSpan, ZonedDateTime, civil, tz::TimeZone};
 use miette::{IntoDiagnostic, WrapErr, ensure, miette};
 
-use super::{Access, say};
+use super::{Access, archive::Archive, remark, say};
 use crate::{
     Client, Error, ReadError,
     history::{self, Cursor, Event, Filter},
@@ -138,12 +138,12 @@ impl History {
         let archive = self
             .append
             .as_deref()
-            .map(|path| open_archive(path, &mut cursor).wrap_err_with(|| cannot("use", path)));
+            .map(|path| Archive::open(path, &mut cursor).wrap_err_with(|| cannot("use", path)));
         let archive = archive.transpose()?;
         let filter = Filter { actor: self.actor.clone(), since: self.since, until: self.until };
         let history = client.history(&filter, cursor)?;
         let mut history = if self.follow { history.follow() } else { history };
-        match self.copy(&client, &mut history, archive.as_ref()) {
+        match self.copy(&client, &mut history, archive) {
             // As under `| head`.
             Err(why) if why.downcast_ref::<ReaderGone>().is_some() => return Ok(()),
             copied => copied?,
@@ -158,10 +158,9 @@ impl History {
         &self,
         client: &Client,
         history: &mut history::History,
-        archive: Option<&File>,
+        mut archive: Option<Archive>,
     ) -> miette::Result<()> {
-        let mut out: BufWriter<Box<dyn Write>> =
-            BufWriter::new(archive.map_or(Box::new(io::stdout()), |file| Box::new(file) as Box<dyn Write>));
+        let mut out = Vec::new();
         let (mut latest, mut unsaved, mut warned) = (VecDeque::new(), 0, Vec::new());
         loop {
             let quiet = async {
@@ -181,7 +180,11 @@ impl History {
                 }
             }
             if has_ended || unsaved >= SAVE_EVERY || unsaved > 0 && !history.is_ready() {
-                out.flush().and_then(|()| archive.map_or(Ok(()), File::sync_data)).map_err(write_error)?;
+                match &mut archive {
+                    Some(archive) => archive.append(&out).wrap_err("cannot write the events")?,
+                    None => io::stdout().write_all(&out).map_err(write_error)?,
+                }
+                out.clear();
                 self.cursor.iter().try_for_each(|path| save_cursor(path, history.cursor()))?;
                 unsaved = 0;
             }
@@ -191,8 +194,8 @@ impl History {
                 warned = history.unreached();
                 match client.refusal().filter(|_| client.nodes_connected() == 0) {
                     Some(refusal) => return Err(Error::unreachable(Some(refusal)).into()),
-                    None if warned.is_empty() => eprintln!("Every shard answers again."),
-                    None => eprintln!("{}", lacking(&warned)),
+                    None if warned.is_empty() => remark("Every shard answers again."),
+                    None => remark(lacking(&warned)),
                 }
             }
         }
@@ -255,36 +258,6 @@ fn save_cursor(path: &Path, cursor: &Cursor) -> miette::Result<()> {
         io::Result::Ok(file.persist(path)?)
     };
     save().map(drop).into_diagnostic().wrap_err_with(|| cannot("write", path))
-}
-
-/// Moves the cursor past the file's events, and cuts off a last line that was written in part.
-fn open_archive(path: &Path, cursor: &mut Cursor) -> miette::Result<File> {
-    const START: &[u8] = br#"{"id":""#;
-    #[derive(serde::Deserialize)]
-    struct Line<'a> {
-        id: &'a str,
-    }
-    let file = File::options().read(true).append(true).create(true).open(path).into_diagnostic()?;
-    ensure!(file.metadata().into_diagnostic()?.is_file(), "it is not a plain file; use --json and --cursor");
-    ensure!(file.try_lock().is_ok(), "another `history` is writing to it");
-    let (mut reader, mut line, mut whole) = (BufReader::new(&file), Vec::new(), 0);
-    for number in 1.. {
-        line.clear();
-        reader.read_until(b'\n', &mut line).into_diagnostic()?;
-        if !line.ends_with(b"\n") && (line.starts_with(START) || START.starts_with(&line)) {
-            break;
-        }
-        if line.ends_with(b"\n") && line.trim_ascii().is_empty() {
-            whole += line.len() as u64;
-            continue;
-        }
-        let read = serde_json::from_slice(&line).ok().filter(|_| line.ends_with(b"\n"));
-        let passed = read.and_then(|Line { id }| cursor.pass(id).ok());
-        ensure!(passed.is_some(), "line {number} is not an event that `history` wrote");
-        whole += line.len() as u64;
-    }
-    file.set_len(whole).into_diagnostic()?;
-    Ok(file)
 }
 
 #[cfg(test)]

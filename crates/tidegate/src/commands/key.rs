@@ -2,7 +2,7 @@
 
 use std::{fs::File, path::PathBuf};
 
-use miette::{IntoDiagnostic, ensure};
+use miette::{IntoDiagnostic, ensure, miette};
 use tidegate_node::link::{NodeKeys, Secret};
 use tidegate_proto::{Grant, Kinds, Priority, name_hash};
 
@@ -125,10 +125,8 @@ fn rotate(secrets: &mut Vec<Secret>, step: Step) -> miette::Result<&'static str>
 }
 
 /// The kinds that are known to undo a stop: by their name, or because a trip says so.
-fn resumes(file: &ClusterFile, app: &App) -> Vec<String> {
-    let deployment = Deployment::from_file(file, app);
-    let declared: Vec<_> =
-        deployment.iter().flat_map(|it| it.rules().trips().iter()).map(|trip| trip.resume.0).collect();
+fn resumes(deployment: &Deployment, app: &App) -> Vec<String> {
+    let declared: Vec<_> = deployment.rules().trips().iter().map(|trip| trip.resume.0).collect();
     let names = app.catalogue().kinds.iter().map(|kind| &*kind.name);
     let others = names.filter(|&name| name != RESUME && declared.contains(&name_hash(name)));
     others.chain([RESUME]).map(String::from).collect()
@@ -153,7 +151,7 @@ impl Issue {
         let path = self.out.clone().unwrap_or_else(|| default_path(file, &self.name));
         let help = "delete it first, or use --out";
         ensure!(path.symlink_metadata().is_err(), help = help, "{} already exists", path.display());
-        let grant = self.grant(file.layout.directory(), self.kinds(file, app)?).map_err(Error::from)?;
+        let grant = self.grant(file.layout.directory(), app, self.kinds(file, app)?).map_err(Error::from)?;
         keys.issue(&self.name, grant.clone()).and_then(|key| key.save(&path)).map_err(Error::from)?;
         say!("Wrote {}. Nodes accept it at once.", path.display());
         if let Kinds::AllBut(barred) = grant.kinds {
@@ -178,7 +176,14 @@ impl Issue {
         if self.any_kind || self.operator || self.priority != Priority::Safety || !sends {
             return Ok(Kinds::All);
         }
-        let resumes = resumes(file, app);
+        let deployment = Deployment::from_file(file, app).map_err(|why| {
+            miette!(
+                help =
+                    "use the nodes' own binary, name what the key may send with --kind, or give --any-kind",
+                "this binary cannot tell which messages undo a stop: {why}"
+            )
+        })?;
+        let resumes = resumes(&deployment, app);
         for ActorInfo { name, handlers, .. } in catalogue.iter().flat_map(|it| &it.actors) {
             let left = handlers.iter().filter(|it| it.safety && !resumes.contains(&it.kind));
             let left: Vec<_> = left.map(|it| &*it.kind).collect();
@@ -192,21 +197,23 @@ impl Issue {
         Ok(Kinds::AllBut(resumes))
     }
 
-    fn grant(&self, directory: &Directory, kinds: Kinds) -> Result<Grant, Unknown> {
+    fn grant(&self, directory: &Directory, app: &App, kinds: Kinds) -> Result<Grant, Unknown> {
         for target in &self.targets {
             let is_type = || {
-                actors_of(directory.cluster())
-                    .any(|(_, actor)| crate::directory::type_in(&actor.name) == target)
+                app.catalogue().actors.iter().any(|it| it.name == *target)
+                    || actors_of(directory.cluster())
+                        .any(|(_, actor)| crate::directory::type_in(&actor.name) == target)
             };
             if directory.actor(target).is_err() && directory.set(target).is_err() && !is_type() {
                 return Err(Unknown::new("set, actor or actor type", target));
             }
         }
-        let endpoints = self.endpoints.iter().map(|name| Ok(directory.endpoint(name)?.0));
+        self.endpoints.iter().try_for_each(|name| directory.endpoint(name).map(drop))?;
         Ok(Grant {
             priority: self.priority,
             targets: (!self.any_target).then(|| self.targets.clone()),
-            endpoints: Some(endpoints.collect::<Result<_, _>>()?),
+            endpoints: Some(Vec::new()),
+            endpoint_names: self.endpoints.clone(),
             operator: self.operator,
             kinds,
             reads: self.read,

@@ -1,5 +1,6 @@
 //! The standard commands of a node binary.
 
+mod archive;
 mod check;
 mod code;
 mod history;
@@ -8,6 +9,8 @@ mod key;
 mod node;
 mod observe;
 mod operate;
+mod output;
+mod revocations;
 mod send;
 mod up;
 mod watch;
@@ -16,6 +19,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use clap::{Args, Parser, Subcommand};
 
+use self::output::{remark, say};
 use crate::{App, ClientKey, ClusterFile, Error, FileError, Layout};
 
 /// Runs the command line of a node binary, with the [`Standard`] commands.
@@ -94,13 +98,7 @@ impl Standard {
             Self::Send(command) => command.run(),
             Self::Watch(command) => command.run(),
         };
-        result.map_or_else(
-            |why| {
-                eprintln!("{why:?}");
-                ExitCode::FAILURE
-            },
-            |()| ExitCode::SUCCESS,
-        )
+        output::conclude(result)
     }
 }
 
@@ -140,12 +138,3 @@ impl Access {
         Ok((file.layout, ClientKey::load(&key)?))
     }
 }
-
-/// Prints a line. Unlike `println!`, it survives a reader that has gone, as under `| head`.
-macro_rules! say {
-    ($($text:tt)*) => {{
-        use std::io::Write;
-        _ = writeln!(std::io::stdout(), $($text)*)
-    }};
-}
-use say;

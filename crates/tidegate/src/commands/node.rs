@@ -15,10 +15,10 @@ use signal_hook::{
     consts::{SIGHUP, SIGINT, SIGTERM},
     iterator::Signals,
 };
-use tidegate_node::{NodeHandle, NodeSetup, link::NodeKeys};
+use tidegate_node::{NodeHandle, NodeSetup};
 use tidegate_proto::{Cluster, observe::Trouble};
 
-use super::{ClusterOption, say};
+use super::{ClusterOption, revocations::Revocations, say};
 use crate::{
     App, Deployment, Error, millis,
     observe::{hindrances, serve_metrics},
@@ -66,7 +66,8 @@ impl Node {
         let id = file.layout.node(&self.name)?;
         let data = self.data.unwrap_or_else(|| file.data.join(&self.name));
         let mut deployment = Deployment::from_file(&file, app)?;
-        let setup = deployment.node_setup(id, NodeKeys::load(&file.keys)?, &data);
+        let mut revocations = Revocations::read(&data)?;
+        let setup = deployment.node_setup(id, revocations.load_keys(&file.keys)?, &data);
         if let Some(address) = self.metrics {
             // Tried first, so that a start that is refused for it has changed no file.
             std::net::TcpListener::bind(address).map_err(|cause| Error::Serve { address, cause })?;
@@ -81,18 +82,22 @@ impl Node {
                 .ok(),
         };
         let ((ask_for_keys, asked), keyed, key_file) = (mpsc::channel(), node.clone(), file.keys.clone());
-        thread::spawn(move || reload_keys(&keyed, &key_file, &asked));
-        let (signalled, cluster) = (node.clone(), self.cluster);
+        thread::spawn(move || reload_keys(&keyed, &key_file, revocations, &asked));
+        // Looking names up can take many seconds, for which no revocation or stop may wait.
+        let ((ask_for_nodes, asked), growing, cluster) = (mpsc::sync_channel(1), node.clone(), self.cluster);
         thread::spawn(move || {
-            obey(signals, &signalled, || {
-                _ = ask_for_keys.send(());
+            for () in asked {
                 let file = cluster.load().map_err(Error::from);
-                match file.and_then(|file| deployment.add_nodes(&signalled, &data, file.layout)) {
+                match file.and_then(|file| deployment.add_nodes(&growing, &data, file.layout)) {
                     Ok(0) => {}
                     Ok(count) => tracing::info!(event = "nodes_added", count, "the cluster has new nodes"),
                     Err(why) => tracing::error!(%why, "keeping the old cluster file"),
                 }
-            })
+            }
+        });
+        let signalled = node.clone();
+        thread::spawn(move || {
+            obey(signals, &signalled, || _ = (ask_for_keys.send(()), ask_for_nodes.try_send(())))
         });
         if self.until_stdin_closes {
             let orphan = node.clone();
@@ -103,7 +108,8 @@ impl Node {
         }
         if becomes_ready(&node, file.layout.cluster()) {
             tell_service_manager(&[NotifyState::Ready, NotifyState::Status("serving")]);
-            say!("{} is ready", self.name);
+            // Its reader may be stuck, and this thread has yet to see the node end.
+            thread::spawn(move || say!("{} is ready", self.name));
         }
         Ok(node.wait()?)
     }
@@ -133,19 +139,27 @@ fn obey(mut signals: Signals, node: &NodeHandle, mut reload: impl FnMut()) {
     }
 }
 
-/// Reloads the keys whenever it is asked. After a failure a revoked key may still work, so it says so and
-/// tries again.
-fn reload_keys(node: &NodeHandle, key_file: &Path, asked: &mpsc::Receiver<()>) {
-    let reload = || NodeKeys::load(key_file).map_err(Error::from).and_then(|keys| Ok(node.set_keys(keys)?));
-    for () in asked {
+/// Reloads the keys whenever it is asked. After a failure a revoked key may still work, now or after a restart, so
+/// it says so and tries again.
+fn reload_keys(node: &NodeHandle, key_file: &Path, mut revocations: Revocations, asked: &mpsc::Receiver<()>) {
+    let insist = |revocations: &mut Revocations| {
+        let mut reload = || {
+            node.set_keys(revocations.load_keys(key_file)?)?;
+            Ok::<_, Error>(revocations.save()?)
+        };
         let mut result = reload().inspect_err(|why| tracing::error!(%why, "keeping the old keys"));
         while result.is_err() {
-            node.report_trouble(KEYS_STALE, "its key file cannot be read, so it keeps the old keys".into());
+            let detail = "its key file cannot be read, or its revocations cannot be saved";
+            node.report_trouble(KEYS_STALE, detail.into());
             thread::sleep(millis(500));
             result = reload();
         }
         tracing::info!("reloaded the keys");
+    };
+    if revocations.save().is_err() {
+        insist(&mut revocations);
     }
+    asked.iter().for_each(|()| insist(&mut revocations));
 }
 
 /// Waits until the node can serve. Returns false if it stops first.

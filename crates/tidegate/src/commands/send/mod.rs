@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 
 use self::request::{Request, Response};
-use super::{Access, say};
+use super::Access;
 use crate::{
     Client, Priority,
     observe::printable_json,
@@ -114,7 +114,7 @@ impl Send {
         let (layout, key) = self.access.load()?;
         let client = Client::blocking_connect(&layout, key)?;
         let listener = client.clone();
-        thread::spawn(move || print_replies(&listener));
+        let replies = thread::spawn(move || print_replies(&listener));
 
         let ((opened, open), (close, closed)) = (mpsc::channel(), mpsc::channel());
         let window = Window { opened, closed, lines_left: self.window, bytes: 0 };
@@ -124,8 +124,12 @@ impl Send {
         });
         // Sends are still open if nobody reads the output.
         client.blocking_flush();
+        // The replies that wait count as delivered, so all are printed, and no more are taken.
+        client.disconnect()?;
+        let replied = replies.join().expect("printing does not panic");
         read?;
         let (sends, failed) = printed.into_diagnostic().wrap_err("cannot write the outcomes")?;
+        replied.into_diagnostic().wrap_err("cannot write the replies")?;
         ensure!(failed == 0, "not delivered: {failed} of {sends}");
         Ok(())
     }
@@ -133,7 +137,7 @@ impl Send {
     fn post_all(&self, client: &Client, mut window: Window) -> miette::Result<()> {
         if let (Some(to), Some(kind)) = (&self.to, &self.kind) {
             let request = Request::one(to, kind, &self.message, self.broadcast, self.ask);
-            let response = request.post(client, &self.terms).map_err(miette::Report::msg)?;
+            let response = request.post(client, client, &self.terms).map_err(miette::Report::msg)?;
             window.push(Open { line: 1, bytes: 0, response });
             return Ok(());
         }
@@ -141,12 +145,13 @@ impl Send {
         for number in 1.. {
             let read =
                 read_line(&mut input, &mut line).into_diagnostic().wrap_err("cannot read the input")?;
+            let sender = client.timed_from_now();
             let text = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&line).trim_ascii();
             let posted = match read {
                 0 => break,
                 LINE_BYTES_MAX.. => Err(format!("the line is longer than {LINE_BYTES_MAX} bytes").into()),
                 _ if text.is_empty() => continue,
-                _ => Request::parse(text).and_then(|request| request.post(client, &self.terms)),
+                _ => Request::parse(text).and_then(|request| request.post(client, &sender, &self.terms)),
             };
             let response = posted.unwrap_or_else(|why| Box::pin(future::ready(Response::Error(why))));
             if window.push(Open { line: number, bytes: text.len(), response }).is_none() {
@@ -237,10 +242,12 @@ fn write_response(output: &mut Vec<u8>, client: &Client, line: u64, response: Re
     }
 }
 
-fn print_replies(client: &Client) {
+fn print_replies(client: &Client) -> io::Result<()> {
     while let Ok(reply) = client.blocking_next_reply() {
         let entry =
             PlainCommand::new(&reply, client).map_or_else(|why| Entry::Error(why.to_string()), Entry::Reply);
-        say!("{}", printable_json(&serde_json::to_string(&entry).expect("an entry is plain data")));
+        writeln!(io::stdout(), "{}", printable_json(&serde_json::to_string(&entry)?))
+            .inspect_err(|_| client.take_no_replies())?;
     }
+    Ok(())
 }

@@ -7,7 +7,9 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::DefaultTerms;
-use crate::{Address, AskError, Broadcast, Client, Command, Group, Json, Priority, Report, Terms, plain};
+use crate::{
+    Address, AskError, Broadcast, Client, Command, Group, Json, Priority, Report, Sender, Terms, plain,
+};
 
 type Mistake = Box<dyn std::error::Error + Send + Sync>;
 
@@ -69,24 +71,25 @@ impl<'a> Request<'a> {
     pub(super) fn post(
         &self,
         client: &Client,
+        sender: &Sender,
         defaults: &DefaultTerms,
     ) -> Result<future::Boxed<Response>, Mistake> {
         let (terms, directory) = (self.terms(defaults)?, client.directory());
         let sent: Broadcast = match (&self.to, &self.broadcast, &self.ask, &self.atomic, &self.ordered) {
             (Some(to), None, None, None, None) => {
-                client.send_json(Address::Actor(directory.actor(to)?), self.json()?, terms)?.into()
+                sender.send_json(Address::Actor(directory.actor(to)?), self.json()?, terms)?.into()
             }
             (None, Some(set), None, None, None) => {
-                client.broadcast_json(directory.set(set)?, self.json()?, terms)?
+                sender.broadcast_json(directory.set(set)?, self.json()?, terms)?
             }
             (None, None, Some(to), None, None) => {
-                return Ok(ask(client.clone(), Address::Actor(directory.actor(to)?), self.json()?, terms));
+                return Ok(ask(sender.clone(), Address::Actor(directory.actor(to)?), self.json()?, terms));
             }
             (None, None, None, Some(members), None) => {
-                client.send_group(self.group(Group::atomic(), members, client)?, terms)?.into()
+                sender.send_group(self.group(Group::atomic(), members, client)?, terms)?.into()
             }
             (None, None, None, None, Some(members)) => {
-                client.send_group(self.group(Group::ordered(), members, client)?, terms)?.into()
+                sender.send_group(self.group(Group::ordered(), members, client)?, terms)?.into()
             }
             _ => return Err("give exactly one of `to`, `broadcast`, `ask`, `atomic` and `ordered`".into()),
         };
@@ -126,10 +129,10 @@ fn json<'a>(kind: &'a str, message: Option<&'a RawValue>) -> Json<'a> {
     Json { kind, text: message.map_or("null", RawValue::get) }
 }
 
-fn ask(client: Client, to: Address, question: Json<'_>, terms: Terms) -> future::Boxed<Response> {
+fn ask(sender: Sender, to: Address, question: Json<'_>, terms: Terms) -> future::Boxed<Response> {
     let (kind, text) = (question.kind.to_owned(), question.text.to_owned());
     let mut response = Box::pin(async move {
-        match client.ask_json(to, Json { kind: &kind, text: &text }, terms).await {
+        match sender.ask_json(to, Json { kind: &kind, text: &text }, terms).await {
             Ok(answer) => Response::Answer(answer),
             Err(AskError::NotDelivered(report)) => Response::Reports(vec![*report]),
             Err(why) => Response::Error(why.into()),
