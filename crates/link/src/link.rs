@@ -87,6 +87,8 @@ pub struct Link {
     outboxes: [Outbox; 3],
     counters: Counters,
     refusal: Option<Refusal>,
+    /// The nodes that have refused this end for a reason that lasts, since they were last taken.
+    refusers: Vec<NodeId>,
     narrow_path: Option<NarrowPath>,
     next_stranger_answer: Box<[Instant; STRANGER_SLOTS]>,
     /// Nodes with names that have called from another address than the one that is known.
@@ -126,6 +128,7 @@ impl Link {
             outboxes: Default::default(),
             counters: Counters::default(),
             refusal: None,
+            refusers: Vec::new(),
             narrow_path: None,
             next_stranger_answer: Box::new([Instant::LONG_AGO; STRANGER_SLOTS]),
             strayed: Vec::new(),
@@ -187,6 +190,11 @@ impl Link {
     /// Why a node last turned this end away.
     pub fn refusal(&self) -> Option<Refusal> {
         self.refusal
+    }
+
+    /// The nodes that have turned this end away since the last call, and will until it or they are changed.
+    pub fn take_refusers(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.refusers)
     }
 
     /// The latest finding. It comes again every few seconds, while large envelopes go that way.
@@ -404,6 +412,9 @@ impl Link {
     fn on_refusal(&mut self, now: Instant, id: SessionId, datagram: &[u8]) -> Result<(), Dropped> {
         let node = self.peers.attempt(id).ok_or(Dropped::NoSession)?.to;
         let refusal = *self.refusal.insert(Refusal::decode(datagram)?);
+        if refusal != Refusal::Full && !self.refusers.contains(&node) {
+            self.refusers.push(node);
+        }
         if is_due(&mut self.next_warning, now, WARNING_GAP) {
             tracing::warn!(
                 "the node at {} refused a session: {refusal}",

@@ -122,6 +122,9 @@ fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
         if locked.is_stopping {
             locked.client.detach_all(clock.now());
         }
+        for node in wire.link.take_refusers() {
+            locked.client.handle_refusal(clock.now(), node);
+        }
         let wake = locked.advance(&clock);
         let flushes = std::mem::take(&mut locked.flushes);
         if locked.is_stopping || !flushes.is_empty() {

@@ -16,11 +16,19 @@ pub(crate) const SHORT_DEADLINE_MAX: Span = Span::secs(10);
 /// Once on its way, a command expires within this time. It bounds what a replaced gateway can still be handed.
 pub const COMMAND_LIFE_MAX: Span = Span::secs(10);
 
+/// A gateway hands an ordinary command over only this soon after its turn began, or after its shard last said that it
+/// still stands. That bounds how long one can outlive a stop or its rule, in a gateway that cannot hear of either.
+pub(crate) const STANDS_FOR: Span = Span::millis(100);
+
 /// A trip that is surely older is ignored, so that it need not be remembered for ever.
 pub(crate) const TRIP_AGE_MAX: Span = Span::secs(10);
 
 /// Of the stop that a gateway asks for when a trip has had no command.
 pub(crate) const DEFAULT_STOP_DEADLINE: Span = Span::secs(1);
+
+/// How long followers wait for a default stop's entry, since its machine has braked already. Its turn may have run, with
+/// the entry only slow, so even the second in line must take over before that turn's command is overdue.
+pub(crate) const DEFAULT_STOP_UNSEEN_MAX: Span = Span(COMMAND_GRACE.0 / 2);
 
 /// How long a client may rely on a roll, on its own clock.
 pub(crate) const LEASE: Span = Span::secs(1);

@@ -2,7 +2,8 @@
 //!
 //! The leader sends each as it commits. A replica that has synced one and hears of no commit vouches for it, as it
 //! does to the stop's sender. So whenever a sender can be told `Delivered`, the gateway can be handed the command,
-//! with no takeover in between.
+//! with no takeover in between. A replica that is left with no leader may know neither the time nor of the commit, and
+//! its voucher may be the only one. It tells the gateway to go safe, which needs neither.
 
 use rustc_hash::FxHashMap;
 
@@ -11,7 +12,7 @@ use super::{
     answers::{Answers, SLOWLY, Sent},
 };
 use crate::{
-    Instant, Lane, ShardId, Span, Term, Timeline, UpperTime,
+    Instant, Lane, Moment, ShardId, Span, Term, Timeline, UpperTime,
     net::{Net, frame::Stamp},
     state::{Issued, State, Told, Window},
     stream::Party,
@@ -41,7 +42,7 @@ pub(crate) struct Standing {
 pub(crate) struct View<'a> {
     pub shard: ShardId,
     pub state: &'a State,
-    pub timeline: Timeline,
+    pub timeline: Option<Timeline>,
     pub standing: Standing,
     /// To the nearer of the other replicas.
     pub round_trip: Span,
@@ -67,6 +68,8 @@ pub(crate) struct Courier {
     deliveries: FxHashMap<Line, Delivery>,
     seen: Standing,
     wake: Option<Instant>,
+    /// When a follower next looks for commands that it cannot send.
+    warn_at: Option<Instant>,
 }
 
 impl Courier {
@@ -98,13 +101,19 @@ impl Courier {
             self.deliveries.values_mut().for_each(|delivery| delivery.due = net.now());
         }
         self.deliveries.retain(|line, _| open.contains_key(line));
-        (self.seen, self.wake) = (view.standing, None);
+        let is_follower = !view.standing.leads && !open.is_empty();
+        let warns = self.warn_at.take_if(|at| *at <= net.now() || !is_follower).is_some() && is_follower;
+        self.warn_at = is_follower.then(|| self.warn_at.unwrap_or(net.now() + SLOWLY));
+        (self.seen, self.wake) = (view.standing, self.warn_at);
         for (&line, &logged) in open.iter() {
             let fresh =
                 Delivery { received: 0, sent: 0, synced: 0, due: Instant::NEVER, tries: 0, sent_at: None };
             let delivery = self.deliveries.entry(line).or_insert(fresh);
             delivery.received = delivery.received.max(logged);
             delivery.advance(net, view, line);
+            if warns {
+                delivery.warn(net, view, line);
+            }
             self.wake = Some(self.wake.map_or(delivery.due, |wake| wake.min(delivery.due)));
         }
     }
@@ -113,10 +122,10 @@ impl Courier {
 impl Delivery {
     fn advance(&mut self, net: &mut Net, view: &View<'_>, line: Line) {
         let (now, standing) = (net.now(), view.standing);
-        let (Some(window), Some((client, epoch))) =
-            (view.state.added.commands.get(&line), view.state.attached(line.endpoint))
+        let (Some(window), Some((client, epoch)), Some(timeline)) =
+            (view.state.added.commands.get(&line), view.state.attached(line.endpoint), view.timeline)
         else {
-            return self.due = Instant::NEVER;
+            return (self.sent, self.synced, self.due) = (0, 0, Instant::NEVER);
         };
         let committed = end_at(window, standing.committed);
         let synced = standing.vouched.map_or(0, |(_, index)| end_at(window, index)).max(committed);
@@ -144,7 +153,7 @@ impl Delivery {
         if now < self.due {
             return;
         }
-        let moment = view.timeline.at(now);
+        let moment = timeline.at(now);
         let expires = window.get(synced.saturating_sub(1)).map(|it| it.command.outgoing.message.expires());
         let can_be_on_time = expires > Some(moment.upper);
         let mut send = |end: u64, vouched: Option<Term>, by_all: bool| {
@@ -162,8 +171,8 @@ impl Delivery {
             }
         };
         let lacks = |end: u64| self.received + 1 < end;
-        let stands_in = now - view.leader_heard > SLOWLY * 2 && lacks(committed);
-        let awaits_outcome = || window.range(0..committed).any(|(_, issued)| issued.told != Told::Final);
+        let stands_in = view.is_leaderless(now) && lacks(committed);
+        let awaits_outcome = || first_unsettled(window, epoch) < committed;
         if standing.leads && (lacks(committed) || awaits_outcome()) || stands_in {
             send(committed, None, standing.leads && self.tries > 0);
         }
@@ -183,6 +192,37 @@ impl Delivery {
         (self.due, self.tries) =
             (now + if lacks(synced) { wait } else { wait.max(ASK_EVERY) }, self.tries + 1);
     }
+
+    fn warn(&self, net: &mut Net, view: &View<'_>, line: Line) {
+        let (now, Line { endpoint, slot }) = (net.now(), line);
+        let (Some((number, last)), Some((client, epoch))) =
+            (view.state.last_issued(line), view.state.attached(endpoint))
+        else {
+            return;
+        };
+        let cannot_send = view.timeline.is_none_or(|timeline| {
+            view.is_leaderless(now)
+                && last.index > view.standing.committed
+                && last.command.outgoing.message.expires() <= timeline.at(now).upper
+        });
+        if cannot_send && self.received < number && last.epoch == Some(epoch) {
+            let word = ToGateway::GoSafe { slot, epoch, number, ended: last.command.ended.upper };
+            let stamp = Stamp { at: now, moment: Moment::default() };
+            Addressed { shard: view.shard, client, endpoint, stamp, is_repeat: false, word }.send(net);
+        }
+    }
+}
+
+impl View<'_> {
+    fn is_leaderless(&self, now: Instant) -> bool {
+        now - self.leader_heard > SLOWLY * 2
+    }
+}
+
+/// The first command whose outcome this gateway still owes. What its predecessors never reported on is not its to tell.
+fn first_unsettled(window: &Window<Issued>, epoch: u64) -> u64 {
+    let owed = window.iter().find(|(_, issued)| issued.epoch == Some(epoch) && issued.told != Told::Final);
+    owed.map_or(window.end(), |(number, _)| number)
 }
 
 /// The number after the last command that is in the log up to this entry.
@@ -221,5 +261,5 @@ fn word(
             opens_epoch: *opens_epoch,
         });
     }
-    Commands { slot, epoch, vouched, floor: window.base, first, commands }
+    Commands { slot, epoch, vouched, floor: first_unsettled(window, epoch), first, commands }
 }

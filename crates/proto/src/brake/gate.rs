@@ -28,6 +28,8 @@ const REMEMBERED_FOR: Span = Span::secs(20);
 const REMEMBERED_MIN: usize = 256;
 /// Beyond this many that a program has not taken, trips and late commands merge.
 const WAITING_MAX: usize = 64;
+/// The sender of a "go safe" that stands for no command.
+const NOBODY: ActorId = ActorId { shard: ShardId(u32::MAX), slot: 0 };
 
 /// What an endpoint is handed.
 #[derive(Debug)]
@@ -89,6 +91,8 @@ pub(crate) struct Waiting {
     stop: Option<Stop>,
     /// Its outcome has been given.
     is_late: bool,
+    /// Another actor's command came first, and may be the later one.
+    is_overtaken: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -96,6 +100,10 @@ struct Progress {
     received: u64,
     /// When the turn of the last one received ended.
     ended: Option<Moment>,
+    /// What that one said.
+    said: Option<(Kind, Blob)>,
+    /// Names the latest that it has gone safe for without receiving it.
+    warned_of: Option<UpperTime>,
     /// One replica has synced the commands below this number.
     voucher: Option<(Term, NodeId, u64)>,
 }
@@ -104,6 +112,8 @@ struct Progress {
 struct Known {
     id: (ShardId, MessageId),
     sender: Option<(Address, Ticket)>,
+    /// The program has taken it, or its stop's command.
+    is_handed: bool,
     forget_at: LowerTime,
 }
 
@@ -118,6 +128,7 @@ struct Debt {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Gate {
+    has_begun: bool,
     epochs: BTreeMap<ShardId, Epoch>,
     /// Until then, an earlier gateway may still be handed something.
     clear_at: Option<LowerTime>,
@@ -167,7 +178,43 @@ impl Gate {
 
     /// Whether this trip needs no further copy.
     pub(crate) fn has_handed(&self, shard: ShardId, id: MessageId) -> bool {
-        self.find(shard, id).is_some() && !self.trips.iter().any(|(of, trip)| (*of, trip.id) == (shard, id))
+        self.find(shard, id).is_some_and(|known| known.is_handed)
+    }
+
+    /// The trips of this shard that it remembers handing over, the latest first.
+    pub(crate) fn handed(&self, shard: ShardId) -> impl Iterator<Item = MessageId> {
+        self.known.iter().rev().filter(move |it| it.is_handed && it.id.0 == shard).map(|it| it.id.1)
+    }
+
+    /// Whether the "go safe" that begins an attachment has been taken.
+    pub(crate) fn has_begun(&self) -> bool {
+        self.has_begun
+    }
+
+    /// The program that now takes its signals has seen none of the earlier ones.
+    pub(crate) fn begin_again(&mut self) {
+        if std::mem::take(&mut self.has_begun) {
+            self.commands.push_front(Waiting::go_safe(NOBODY, GO_SAFE, Blob::default()));
+        }
+    }
+
+    /// Another gateway has had this shard. Nothing of it is handed over until it has welcomed this one again.
+    pub(crate) fn lose(&mut self, shard: ShardId) {
+        self.epochs.remove(&shard);
+        self.commands.retain(|waiting| waiting.from.shard != shard);
+        for (_, line) in self.lines.iter_mut().filter(|(from, _)| from.shard == shard) {
+            (line.received, line.voucher) = (0, None);
+        }
+        self.go_safe(NOBODY, GO_SAFE, Blob::default());
+    }
+
+    /// A replica has this line's command, whose turn ended then on its shard's timeline, and cannot send it.
+    pub(crate) fn handle_warning(&mut self, from: ActorId, number: u64, ended: UpperTime) {
+        let line = self.lines.entry(from).or_default();
+        if line.received < number && line.warned_of < Some(ended) {
+            line.warned_of = Some(ended);
+            self.go_safe(from, GO_SAFE, Blob::default());
+        }
     }
 
     pub(crate) fn handle_welcome(&mut self, shard: ShardId, welcome: Welcome, shift: Shift) {
@@ -223,7 +270,10 @@ impl Gate {
             }
             let CommandWord { kind, payload, expires, ended, stop, opens_epoch } = command;
             let lost = line.received + 1..number;
-            (line.received, line.ended) = (number, Some(shift.moment(ended)));
+            let (ended, said) = (shift.moment(ended), Some((kind, payload.clone())));
+            (line.received, line.ended, line.said) = (number, Some(ended), said.clone());
+            // Where two say the same, as at a zone's stop, their order does not matter.
+            let is_overtaken = self.may_follow(from, ended, shift.ours).any(|line| line.said != said);
             if !lost.is_empty() && !opens_epoch {
                 let first = lost.start.max(word.floor).min(lost.end);
                 let count = (lost.end - first) as u32;
@@ -231,14 +281,31 @@ impl Gate {
                 self.go_safe(from, GO_SAFE, Blob::default());
             }
             let (expires, closed, is_late) = (shift.upper(expires), None, false);
-            self.commands.push_back(Waiting { from, kind, payload, expires, closed, number, stop, is_late });
+            self.commands.push_back(Waiting {
+                from,
+                kind,
+                payload,
+                expires,
+                closed,
+                number,
+                stop,
+                is_late,
+                is_overtaken,
+            });
         }
     }
 
-    /// Trips go first. Neighbouring commands that are late, or barred, become one "go safe".
+    /// After the first "go safe", trips go first. Neighbouring commands that are late, or barred, become one "go safe".
     pub(crate) fn take(&mut self, now: Moment, outcomes: &mut Outcomes) -> Option<Handed> {
+        if !self.has_begun && self.has_signal() {
+            self.has_begun = true;
+            let welcome = self.commands.pop_front_if(|waiting| waiting.number == 0);
+            let first = welcome.unwrap_or_else(|| Waiting::go_safe(NOBODY, GO_SAFE, Blob::default()));
+            return Some(Handed::GoSafe(first));
+        }
         while let Some((shard, trip)) = self.trips.pop_front() {
             if now.since(trip.sent).least <= TRIP_AGE_MAX {
+                self.note_handed(shard, trip.id, now);
                 return Some(Handed::Trip(trip));
             }
             // It has grown too old while it waited here, but it is open, so the machine must still brake first.
@@ -249,7 +316,7 @@ impl Gate {
         while let Some(next) = self.commands.front() {
             let status = if next.is_late || next.expires <= now.upper || next.kind == GO_SAFE {
                 Status::missed(Reason::Expired)
-            } else if next.stop.is_none() && self.is_barred(now) {
+            } else if next.stop.is_none() && (next.is_overtaken || self.is_barred(now)) {
                 Status::missed(Reason::Superseded)
             } else if go_safe.is_none() {
                 Status::Delivered { from: now.upper, until: now.lower }
@@ -272,11 +339,8 @@ impl Gate {
     /// For an ordinary command, whose turn began no earlier than `sent`.
     pub(crate) fn passage(&self, from: ActorId, mark: Mark, sent: Moment, now: Moment) -> Passage {
         let Some(epoch) = self.epoch(from.shard) else { return Passage::Later };
-        // Another actor's numbers say nothing, so there the clocks decide.
-        let may_precede = |(actor, line): (&ActorId, &Progress)| {
-            *actor != from && line.ended.is_some_and(|ended| sent_before(sent, ended, now))
-        };
-        if mark.epoch != epoch || mark.number < self.received(from) || self.lines.iter().any(may_precede) {
+        let is_overtaken = || self.may_follow(from, sent, now).next().is_some();
+        if mark.epoch != epoch || mark.number < self.received(from) || is_overtaken() {
             Passage::Never
         } else if mark.number > self.received(from) || self.has_signal() || self.is_barred(now) {
             Passage::Later
@@ -332,9 +396,14 @@ impl Gate {
     }
 
     /// Queues a "go safe" that stands for this command.
-    pub(crate) fn go_safe(&mut self, from: ActorId, kind: Kind, payload: Blob) {
-        let (expires, closed, number, stop, is_late) = (UpperTime::LONG_AGO, None, 0, None, true);
-        self.commands.push_back(Waiting { from, kind, payload, expires, closed, number, stop, is_late });
+    fn go_safe(&mut self, from: ActorId, kind: Kind, payload: Blob) {
+        self.commands.push_back(Waiting::go_safe(from, kind, payload));
+    }
+
+    /// The other actors' lines whose last command may be from after this time. Their numbers say nothing of that.
+    fn may_follow(&self, from: ActorId, time: Moment, now: Moment) -> impl Iterator<Item = &Progress> {
+        let others = self.lines.iter().filter(move |(actor, _)| **actor != from).map(|(_, line)| line);
+        others.filter(move |line| line.ended.is_some_and(|ended| sent_before(time, ended, now)))
     }
 
     fn is_barred(&self, now: Moment) -> bool {
@@ -353,11 +422,17 @@ impl Gate {
             debt.last.take_if(|(last, _)| actor == from && *last == id);
             actor != from || !debt.asked.contains(&id)
         });
-        let known = self.find(from.shard, id).copied();
-        if known.is_none() {
-            self.remember(from.shard, id, None, now);
+        self.note_handed(from.shard, id, now);
+        self.find(from.shard, id)?.sender
+    }
+
+    fn note_handed(&mut self, shard: ShardId, id: MessageId, now: Moment) {
+        if self.find(shard, id).is_none() {
+            self.remember(shard, id, None, now);
         }
-        known?.sender
+        if let Some(known) = self.known.iter_mut().rfind(|known| known.id == (shard, id)) {
+            known.is_handed = true;
+        }
     }
 
     fn find(&self, shard: ShardId, id: MessageId) -> Option<&Known> {
@@ -368,11 +443,21 @@ impl Gate {
         while self.known.len() > REMEMBERED_MIN && self.known[0].forget_at <= now.lower {
             self.known.pop_front();
         }
-        self.known.push_back(Known { id: (shard, id), sender, forget_at: now.lower + REMEMBERED_FOR });
+        self.known.push_back(Known {
+            id: (shard, id),
+            sender,
+            is_handed: false,
+            forget_at: now.lower + REMEMBERED_FOR,
+        });
     }
 }
 
 impl Waiting {
+    fn go_safe(from: ActorId, kind: Kind, payload: Blob) -> Self {
+        let (expires, closed, number, stop) = (UpperTime::LONG_AGO, None, 0, None);
+        Self { from, kind, payload, expires, closed, number, stop, is_late: true, is_overtaken: false }
+    }
+
     fn settle(&mut self, status: Status, outcomes: &mut Outcomes) {
         if !std::mem::replace(&mut self.is_late, true) {
             outcomes.push((self.from, Run { first: self.number, count: 1, status }));

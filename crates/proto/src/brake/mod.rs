@@ -19,9 +19,7 @@ mod stories;
 mod words;
 
 pub(crate) use crate::wire::line::Epoch;
-pub(crate) use crate::wire::line::{
-    DEFAULT_STOP, DEFAULT_STOP_PATIENCE, DEFAULT_STOP_SENDER, GO_SAFE, Line, Mark, Stop,
-};
+pub(crate) use crate::wire::line::{DEFAULT_STOP, DEFAULT_STOP_SENDER, GO_SAFE, Line, Mark, Stop};
 pub use gate::{Command, GoSafe, Signal, Trip};
 
 pub(crate) use words::*;

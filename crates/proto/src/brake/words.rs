@@ -66,7 +66,8 @@ impl FromGateway {
 impl Addressed<ToGateway> {
     /// Sends it over this node's own link.
     pub(crate) fn send(self, net: &mut Net) {
-        let is_urgent = matches!(self.word, ToGateway::Trips(_) | ToGateway::Commands(_));
+        let is_urgent =
+            matches!(self.word, ToGateway::Trips(_) | ToGateway::Commands(_) | ToGateway::GoSafe { .. });
         let (to, send_by) = (crate::Peer::Client(self.client), net.step.at_once(lane(is_urgent)));
         net.send(to, send_by, Frame::ToGateway(Box::new(self)));
     }

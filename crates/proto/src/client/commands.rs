@@ -1,20 +1,20 @@
 //! What actors send to a client: in order, at most once, and checked against its deadline at hand-over.
 //!
 //! A stream is bound to one run of a client, so nothing that was on its way to a client that died is ever
-//! handed to its successor.
+//! handed to its successor. A command that has waited is handed over only once its shard has said that it still stands.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::{Range, RangeBounds},
     sync::Arc,
 };
 
 use rustc_hash::FxHashMap;
 
-use super::endpoints::Endpoints;
+use super::{confirmations::Confirmations, endpoints::Endpoints};
 use crate::{
-    Address, Blob, ClientId, Command, Instant, Moment, Reason, Span, Timeline,
-    brake::{Mark, gate::Passage},
+    Address, Blob, ClientId, Command, EndpointId, Instant, Lane, Moment, Reason, ShardId, Span, Timeline,
+    brake::{Addressed, FromGateway, Mark, gate::Passage},
     net::{
         Net, SendBy,
         frame::{Download, Frame, Receipt, Stamp, StreamId, Submit},
@@ -23,9 +23,14 @@ use crate::{
     state::{Channel, Window},
     stream::{
         Arrival, Epochs, Inbound, Intake, Message, MessageId, Party, REJECTED_MAX, SEQ_MAX, Seen, Slot,
-        Status, StreamKey, forgotten, runs,
+        Status, StreamKey, Track, forgotten, runs,
     },
+    timeouts::STANDS_FOR,
+    wire::line::WITHDRAWN,
 };
+
+/// While commands wait, it looks this often for those that stand for less than twice as long.
+const ASK_EVERY: Span = Span(STANDS_FOR.0 / 4);
 
 pub(super) struct Commands {
     me: Party,
@@ -39,6 +44,10 @@ pub(super) struct Commands {
     fences: FxHashMap<Channel, u64>,
     unreported: Vec<(StreamKey, Range<u64>)>,
     send_by: SendBy,
+    confirmations: Confirmations,
+    ask_at: Instant,
+    /// Word of these has overtaken them.
+    withdrawn: BTreeSet<MessageId>,
 }
 
 impl Commands {
@@ -54,6 +63,9 @@ impl Commands {
             fences,
             unreported,
             send_by: SendBy::NONE,
+            confirmations: Confirmations::default(),
+            ask_at: Instant::NEVER,
+            withdrawn: BTreeSet::new(),
         }
     }
 
@@ -66,7 +78,7 @@ impl Commands {
     }
 
     pub(super) fn next_wake(&self) -> Instant {
-        self.send_by.wake()
+        self.send_by.wake().min(if self.addresses().next().is_some() { self.ask_at } else { Instant::NEVER })
     }
 
     pub(super) fn handle_submit(&mut self, net: &mut Net, mut submit: Submit) {
@@ -96,6 +108,25 @@ impl Commands {
         self.intake.handle_chunk(now, what, offset, bytes);
     }
 
+    /// `as_of` is on this client's timeline.
+    pub(super) fn handle_standing(
+        &mut self,
+        net: &Net,
+        (endpoint, shard): (EndpointId, ShardId),
+        withdrawn: &[(Track, u64)],
+        as_of: Option<Moment>,
+    ) {
+        let id = |&(track, seq)| MessageId { stream: StreamKey { party: Party::Shard(shard), track }, seq };
+        let (mut withdrawn, to) =
+            (withdrawn.iter().map(id).collect::<BTreeSet<_>>(), Address::Endpoint(endpoint));
+        self.drop_waiting(net, to..=to, Reason::Superseded, |id, _| withdrawn.contains(&id));
+        self.withdrawn.append(&mut withdrawn);
+        self.withdrawn.retain(|id| id.seq >= self.inbox.get(&id.stream).map_or(0, Window::end));
+        if let Some(as_of) = as_of {
+            self.confirmations.note((endpoint, shard), as_of, self.timeline.at(net.now()));
+        }
+    }
+
     pub(super) fn take(&mut self, net: &Net, to: Address, endpoints: &Endpoints) -> Option<Command> {
         let now = self.timeline.at(net.now());
         let passage = |id: MessageId, message: &Message| match (to, id.stream.party.address(message.sender)) {
@@ -109,14 +140,18 @@ impl Commands {
         let mut held = Vec::new();
         let ready = |(id, inbound): &(MessageId, Arc<Inbound>)| {
             let (message, sender) = (&inbound.message, (id.stream.party, inbound.message.sender));
-            let waits = || message.opens() > now.lower || passage(*id, message) == Passage::Later;
+            let waits = || {
+                message.opens() > now.lower
+                    || passage(*id, message) == Passage::Later
+                    || self.in_doubt(*id, message, now).is_some()
+            };
             if message.expires() > now.upper && waits() {
                 held.push(sender);
             }
             message.expires() > now.upper && !held.contains(&sender)
         };
-        let queue = self.waiting.get_mut(&to)?;
-        let (id, inbound) = queue.remove(queue.iter().position(ready)?)?;
+        let place = self.waiting.get(&to)?.iter().position(ready)?;
+        let (id, inbound) = self.waiting.get_mut(&to)?.remove(place)?;
         let message = &inbound.message;
         self.decide(
             net,
@@ -136,6 +171,9 @@ impl Commands {
         if net.step.on_tick {
             self.drop_waiting(net, .., Reason::Expired, |_, message| message.expires() <= now.upper);
             self.waiting.retain(|_, queue| !queue.is_empty());
+        }
+        if self.ask_at <= net.now() {
+            self.ask_what_stands(net, now);
         }
         if !net.step.is_due(self.send_by) {
             return;
@@ -169,6 +207,32 @@ impl Commands {
                 net.send_to(stream.party, send_by, Frame::Receipt(receipt));
             }
         }
+    }
+
+    /// The endpoint and shard of a command that may no longer stand at this time.
+    fn in_doubt(&self, id: MessageId, message: &Message, at: Moment) -> Option<(EndpointId, ShardId)> {
+        let (Address::Endpoint(to), Party::Shard(from)) = (self.me.address(message.target), id.stream.party)
+        else {
+            return None;
+        };
+        (self.confirmations.stands_until((to, from), message.sent) <= at.upper).then_some((to, from))
+    }
+
+    /// It asks ahead of need, so that neither a release nor a program that only looks now and then has to wait.
+    fn ask_what_stands(&mut self, net: &mut Net, now: Moment) {
+        let (Party::Client(client), soon) = (self.me, now + ASK_EVERY * 2) else { return };
+        let released = self.waiting.values().flatten().filter(|(_, it)| it.message.opens() <= soon.lower);
+        let doubts = released.filter_map(|(id, it)| self.in_doubt(*id, &it.message, soon));
+        for (endpoint, shard) in doubts.collect::<BTreeSet<_>>() {
+            let (stamp, word) = (Stamp { at: net.now(), moment: now }, FromGateway::Waiting);
+            let said = Addressed { shard, client, endpoint, stamp, is_repeat: false, word };
+            net.send_to(
+                Party::Shard(shard),
+                net.step.at_once(Lane::Prompt),
+                Frame::FromGateway(Box::new(said)),
+            );
+        }
+        self.ask_at = if self.addresses().next().is_some() { net.now() + ASK_EVERY } else { Instant::NEVER };
     }
 
     fn receive(&mut self, net: &mut Net) {
@@ -207,11 +271,9 @@ impl Commands {
         let (sender, target, slack) = (message.sender, message.target, message.expires() - now.upper);
         let inbound = Arc::new(Inbound { message, priority: id.stream.track.priority(), waitlisted: false });
         inbox.items.push_back(Slot::Pending { inbound: inbound.clone(), arrival: 0, index: 0 });
-        if self
-            .fences
-            .get(&Channel { stream: id.stream, sender, target })
-            .is_some_and(|&below| id.seq < below)
-        {
+        let fence = self.fences.get(&Channel { stream: id.stream, sender, target });
+        let is_withdrawn = self.withdrawn.remove(&id) || inbound.message.kind == WITHDRAWN;
+        if is_withdrawn || fence.is_some_and(|&below| id.seq < below) {
             return self.decide(net, id, Status::missed(Reason::Superseded), slack);
         }
         if id.stream.track.is_safety() {
@@ -227,6 +289,10 @@ impl Commands {
             self.drop_waiting(net, .., Reason::Superseded, |earlier, message| {
                 same(earlier, message) && message.opens() > now.lower
             });
+        }
+        if let Address::Endpoint(_) = self.me.address(target) {
+            let is_old = self.in_doubt(id, &inbound.message, now + ASK_EVERY).is_some();
+            self.ask_at = self.ask_at.min(net.now() + if is_old { Span::ZERO } else { ASK_EVERY });
         }
         self.waiting.entry(self.me.address(target)).or_default().push_back((id, inbound));
         // It is usually taken at once, and then one receipt does.

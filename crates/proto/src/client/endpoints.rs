@@ -19,11 +19,11 @@ use crate::{
     stream::{MessageId, Status},
 };
 
-/// A round is an empty envelope to each replica on the safety lane. It keeps firewalls open and clock bounds narrow.
-/// A replica that has been quiet for half a round must answer, which finds a node that has restarted.
+/// In a round a gateway asks each replica, on the safety lane, whether it still counts. That keeps firewalls open and
+/// clock bounds narrow, finds a node that has restarted, and makes up for lost word of a successor.
 const ROUND_EVERY: Span = Span::secs(1);
-/// A gateway asks this often whether it still counts, in case word of its successor was lost.
-const ROUNDS_PER_QUESTION: u32 = 5;
+/// A gateway that loses a shard this soon after gaining it may have started together with its rival.
+const CONTEST_LASTS: Span = Span::secs(2);
 const ASK_AGAIN_AFTER: Span = Span::millis(100);
 /// A gateway that leaves says so this many times, unless it is answered.
 const LEAVES_MAX: u32 = 10;
@@ -48,11 +48,12 @@ struct Bond {
     stage: Stage,
     /// The replicas that owe an answer to its word.
     silent: SmallVec<[NodeId; 3]>,
-    /// Those that owe any envelope. They are sent its word if none comes.
-    pinged: SmallVec<[NodeId; 3]>,
     round_at: Instant,
-    rounds: u32,
     again_at: Instant,
+    /// What the attachment that has ended still had to say. It goes ahead of each word until one is answered.
+    last_words: Vec<FromGateway>,
+    /// Since when replicas have refused its key with none of them being heard, and which have.
+    refused: Option<(Instant, SmallVec<[NodeId; 3]>)>,
 }
 
 /// What an actor is to be told of its safety commands.
@@ -71,7 +72,8 @@ struct Receipt {
 #[derive(Debug, Default)]
 struct Attachment {
     gate: Gate,
-    has_begun: bool,
+    /// When each shard first welcomed it.
+    welcomed: BTreeMap<ShardId, Instant>,
     receipts: BTreeMap<ActorId, Receipt>,
     /// Trips whose replicas wait to hear that they were handed over.
     unanswered: Vec<(ShardId, NodeId, MessageId)>,
@@ -131,17 +133,15 @@ impl Endpoints {
             return Some(ClientEvent::Detached(endpoint));
         };
         if let Some(attachment) = self.attachments.get_mut(&endpoint) {
-            // The program that now takes its signals has seen none of the earlier ones.
-            let from = ActorId { shard: spec.shards.first().copied().unwrap_or_default(), slot: 0 };
-            if std::mem::take(&mut attachment.has_begun) {
-                attachment.gate.go_safe(from, GO_SAFE, Default::default());
-            }
+            attachment.gate.begin_again();
         } else {
             self.attachments.insert(endpoint, Attachment::default());
             self.attempts += 1;
             let stage = Stage::Asking { attempt: self.attempts, replaces: None };
             for &shard in &spec.shards {
-                self.bonds.insert((endpoint, shard), Bond::new(stage, net.now()));
+                let earlier = self.bonds.remove(&(endpoint, shard));
+                let last_words = earlier.map_or_else(Vec::new, Bond::into_last_words);
+                self.bonds.insert((endpoint, shard), Bond { last_words, ..Bond::new(stage, net.now()) });
             }
             self.wake = net.now();
         }
@@ -150,16 +150,23 @@ impl Endpoints {
 
     /// Nothing more is handed over, and no request to attach is repeated.
     pub(super) fn detach(&mut self, now: Instant, endpoint: EndpointId) {
-        let Some(Attachment { gate, .. }) = self.attachments.remove(&endpoint) else { return };
-        self.bonds.retain(|&(of, _), bond| {
+        let Some(mut attachment) = self.attachments.remove(&endpoint) else { return };
+        self.bonds.retain(|&(of, shard), bond| {
             let (epoch, clean) = match bond.stage {
                 _ if of != endpoint => return true,
-                Stage::Attached(epoch) => (epoch, !gate.has_open_trip()),
+                Stage::Attached(epoch) => {
+                    bond.last_words = attachment.last_words(shard, epoch);
+                    (epoch, !attachment.gate.has_open_trip())
+                }
                 // Its request may have gone through, and it does not know what its predecessor owed.
                 Stage::Asking { replaces: Some(old), .. } => (old + 1, false),
-                _ => return false,
+                // An earlier attachment may not have left yet.
+                _ => match bond.last_words.pop() {
+                    Some(FromGateway::Leave { epoch, clean }) => (epoch, clean),
+                    _ => return false,
+                },
             };
-            *bond = Bond::new(Stage::Leaving { epoch, clean, tries: 0 }, now);
+            bond.enter(Stage::Leaving { epoch, clean, tries: 0 }, now);
             true
         });
         self.wake = now;
@@ -171,11 +178,27 @@ impl Endpoints {
         }
     }
 
-    pub(super) fn note_heard(&mut self, now: Instant, node: NodeId) {
-        for bond in self.bonds.values_mut().filter(|bond| bond.pinged.contains(&node)) {
-            bond.pinged.retain(|other| *other != node);
-            self.wake = now;
+    /// Ends the attachments whose replicas all refuse this client, or of which those that do not are silent.
+    pub(super) fn handle_refusal(&mut self, net: &Net, node: NodeId) -> Vec<ClientEvent> {
+        let (now, mut shut_out) = (net.now(), Vec::new());
+        for (&(endpoint, shard), bond) in &mut self.bonds {
+            let members = net.replicas(shard);
+            if !members.contains(&node) {
+                continue;
+            }
+            bond.refused.take_if(|(since, _)| members.iter().any(|&it| net.heard(it) > *since));
+            let (since, refusers) = bond.refused.get_or_insert((now, SmallVec::new()));
+            if !refusers.contains(&node) {
+                refusers.push(node);
+            }
+            if refusers.len() == members.len() || now - *since > ROUND_EVERY {
+                shut_out.push(endpoint);
+            }
         }
+        shut_out.dedup();
+        shut_out.retain(|endpoint| self.attachments.contains_key(endpoint));
+        shut_out.iter().for_each(|&endpoint| self.detach(now, endpoint));
+        shut_out.into_iter().map(ClientEvent::Detached).collect()
     }
 
     pub(super) fn handle(
@@ -194,13 +217,15 @@ impl Endpoints {
             (ToGateway::Occupied { epoch }, Stage::Asking { attempt, replaces })
                 if replaces != Some(epoch) =>
             {
-                *bond = Bond::new(Stage::Asking { attempt, replaces: Some(epoch) }, now);
+                bond.enter(Stage::Asking { attempt, replaces: Some(epoch) }, now);
             }
             (ToGateway::Attached { attempt: theirs, welcome }, Stage::Asking { attempt, .. })
                 if theirs == attempt =>
             {
                 *bond = Bond::new(Stage::Attached(welcome.epoch), now);
-                self.attachments.get_mut(&endpoint)?.gate.handle_welcome(shard, welcome, shift);
+                let attachment = self.attachments.get_mut(&endpoint)?;
+                attachment.welcomed.entry(shard).or_insert(now);
+                attachment.gate.handle_welcome(shard, welcome, shift);
                 return self.is_attached(endpoint).then_some(ClientEvent::Attached(endpoint));
             }
             (ToGateway::Detached { epoch: over }, Stage::Leaving { epoch, .. })
@@ -209,6 +234,21 @@ impl Endpoints {
                 self.bonds.remove(&(endpoint, shard));
             }
             (ToGateway::Detached { epoch }, stage) if epoch.is_none_or(|it| stage == Stage::Attached(it)) => {
+                let attachment = self.attachments.get_mut(&endpoint)?;
+                // Two that start together can each win a shard, so the endpoint's first shard decides between them.
+                let decides = net.cluster.endpoints[endpoint.0 as usize].shards.first() == Some(&shard);
+                if epoch.is_some()
+                    && !decides
+                    && attachment.welcomed.values().any(|&at| now - at < CONTEST_LASTS)
+                {
+                    attachment.gate.lose(shard);
+                    attachment.receipts.retain(|from, _| from.shard != shard);
+                    self.attempts += 1;
+                    // By then it has usually heard if it has lost that one too.
+                    let stage = Stage::Asking { attempt: self.attempts, replaces: None };
+                    bond.enter(stage, now + ASK_AGAIN_AFTER);
+                    return None;
+                }
                 self.bonds.remove(&(endpoint, shard));
                 self.detach(now, endpoint);
                 return Some(ClientEvent::Detached(endpoint));
@@ -220,6 +260,13 @@ impl Endpoints {
                     attachment.gate.handle_trip(shard, trip, shift);
                     self.losses.observe(now, attachment.ask(now, (shard, node, trip.id)), is_repeat);
                 }
+            }
+            (ToGateway::GoSafe { slot, epoch, number, ended }, stage) if stage == Stage::Attached(epoch) => {
+                self.attachments.get_mut(&endpoint)?.gate.handle_warning(
+                    ActorId { shard, slot },
+                    number,
+                    ended,
+                );
             }
             (ToGateway::Commands(commands), Stage::Attached(epoch)) if commands.epoch == epoch => {
                 let attachment = self.attachments.get_mut(&endpoint)?;
@@ -264,8 +311,8 @@ impl Endpoints {
     pub(super) fn take(&mut self, now: Instant, endpoint: EndpointId) -> Option<Signal> {
         let moment = self.timeline.at(now);
         let attachment = self.attachments.get_mut(&endpoint)?;
+        let is_first = !attachment.gate.has_begun();
         let handed = attachment.change(now, |gate, outcomes| gate.take(moment, outcomes))?;
-        let is_first = !std::mem::replace(&mut attachment.has_begun, true);
         self.wake = now;
         let command = |Waiting { from, kind, payload, expires, closed, .. }| Command {
             from,
@@ -372,8 +419,12 @@ impl Endpoints {
         self.bonds.retain(|&key, bond| {
             if bond.next_wake() <= now {
                 let word = bond.word();
+                let is_round = matches!(bond.stage, Stage::Attached(_)) && bond.round_at <= now;
+                let send_by = net.step.at_once(if is_round { Lane::Safety } else { word.lane() });
                 for node in bond.hearers(net, key.1) {
-                    let send_by = net.step.at_once(word.lane());
+                    for said in &bond.last_words {
+                        net.send(Peer::Node(node), send_by, frame(key, self.timeline.at(now), said.clone()));
+                    }
                     net.send(Peer::Node(node), send_by, frame(key, Moment::default(), word.clone()));
                 }
             }
@@ -399,6 +450,18 @@ impl Attachment {
         self.unanswered.drain(..self.unanswered.len().saturating_sub(OUTCOMES_SENT_MAX));
         self.unanswered.push(asked);
         answered.is_none()
+    }
+
+    /// What a shard's replicas may not have heard yet. They would repeat those trips to its successor.
+    fn last_words(&mut self, shard: ShardId, epoch: Epoch) -> Vec<FromGateway> {
+        let ids: Vec<_> = self.gate.handed(shard).take(OUTCOMES_SENT_MAX).collect();
+        let tripped = (!ids.is_empty()).then_some(FromGateway::Tripped { ids, epoch: Some(epoch) });
+        let receipts =
+            self.receipts.iter_mut().filter(|(from, _)| from.shard == shard).map(|(&from, receipt)| {
+                let (number, outcomes) = (self.gate.received(from), receipt.answer());
+                FromGateway::Received { slot: from.slot, epoch, number, outcomes }
+            });
+        tripped.into_iter().chain(receipts).collect()
     }
 
     /// Changes the gate, and has the outcomes that this gives reported at once.
@@ -438,13 +501,25 @@ impl Receipt {
 
 impl Bond {
     fn new(stage: Stage, now: Instant) -> Self {
-        let (silent, pinged) = Default::default();
-        Self { stage, silent, pinged, round_at: now, rounds: 0, again_at: Instant::NEVER }
+        let (silent, last_words, refused) = Default::default();
+        Self { stage, silent, round_at: now, again_at: Instant::NEVER, last_words, refused }
+    }
+
+    /// It first says so `at` this time.
+    fn enter(&mut self, stage: Stage, at: Instant) {
+        *self = Self { last_words: std::mem::take(&mut self.last_words), ..Self::new(stage, at) };
+    }
+
+    /// For the same client's next attachment. Without a clean leave, that would cost a resume.
+    fn into_last_words(mut self) -> Vec<FromGateway> {
+        if let Stage::Leaving { epoch, clean: true, .. } = self.stage {
+            self.last_words.push(FromGateway::Leave { epoch, clean: true });
+        }
+        self.last_words
     }
 
     fn next_wake(&self) -> Instant {
-        let is_content =
-            matches!(self.stage, Stage::Attached(_)) && self.silent.is_empty() && self.pinged.is_empty();
+        let is_content = matches!(self.stage, Stage::Attached(_)) && self.silent.is_empty();
         if is_content { self.round_at } else { self.round_at.min(self.again_at) }
     }
 
@@ -462,31 +537,12 @@ impl Bond {
     /// The nodes to speak to now.
     fn hearers(&mut self, net: &mut Net, shard: ShardId) -> SmallVec<[NodeId; 3]> {
         let (now, members) = (net.now(), net.replicas(shard));
-        self.silent = members
-            .iter()
-            .copied()
-            .filter(|it| self.silent.contains(it) || self.pinged.contains(it))
-            .collect();
-        self.pinged.clear();
+        self.silent.retain(|it| members.contains(it));
         if !self.silent.is_empty() {
             net.doubt_replicas(shard);
         }
-        if !matches!(self.stage, Stage::Attached(_)) {
+        if !matches!(self.stage, Stage::Attached(_)) || self.round_at <= now {
             (self.silent, self.round_at) = (members, now + ROUND_EVERY);
-        } else if self.round_at <= now {
-            let asks = self.rounds.is_multiple_of(ROUNDS_PER_QUESTION);
-            (self.rounds, self.round_at) = (self.rounds.wrapping_add(1), now + ROUND_EVERY);
-            if asks {
-                self.silent = members;
-            } else {
-                self.pinged =
-                    members.iter().copied().filter(|&node| now - net.heard(node) > ROUND_EVERY / 2).collect();
-                members.iter().for_each(|&node| net.show_safety_lane(node, self.pinged.contains(&node)));
-                // One that is spared now must not stay silent for longer than a round.
-                let spared = members.into_iter().filter(|node| !self.pinged.contains(node));
-                self.round_at =
-                    spared.map(|node| net.heard(node) + ROUND_EVERY).fold(self.round_at, Instant::min);
-            }
         }
         self.again_at = now + ASK_AGAIN_AFTER;
         self.silent.clone()

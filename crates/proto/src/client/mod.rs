@@ -3,6 +3,7 @@
 mod asker;
 mod census;
 mod commands;
+mod confirmations;
 mod contacts;
 mod endpoints;
 mod events;
@@ -22,7 +23,7 @@ use crate::{
     ActorId, Address, ClientId, Cluster, EndpointId, Grant, Instant, Lane, Letter, Moment, NodeId, Order,
     Outcome, Peer, Priority, Reason, Report, Seating, SetId, ShardId, Signal, Span, Terms, Ticket, Timeline,
     Together, Transmit,
-    brake::{DEFAULT_STOP, DEFAULT_STOP_SENDER, gate::DEFAULT_STOP_DEADLINE},
+    brake::{DEFAULT_STOP, DEFAULT_STOP_SENDER, ToGateway, gate::DEFAULT_STOP_DEADLINE},
     group::GroupMessage,
     inquiry::{Freshness, NoReply, Reply, Topic},
     net::{
@@ -261,9 +262,14 @@ impl Client {
         self.net.handle_session(Peer::Node(node), run);
     }
 
+    /// A node has refused it a session, for a reason that lasts.
+    pub fn handle_refusal(&mut self, now: Instant, node: NodeId) {
+        self.net.set_now(now);
+        self.events.queue.extend(self.endpoints.handle_refusal(&self.net, node));
+    }
+
     pub fn handle_envelope(&mut self, now: Instant, from: NodeId, bytes: &[u8], unread: Span) {
         self.net.set_now(now);
-        self.endpoints.note_heard(self.net.now(), from);
         let mut frames = Vec::new();
         // The frames before a malformed one are whole, and there is nobody to complain to.
         let _ = self.net.receive(Peer::Node(from), bytes, unread, &mut frames);
@@ -422,7 +428,11 @@ impl Client {
             Frame::Newcomer(newcomer) => self.handle_newcomer(newcomer.map(|boxed| *boxed)),
             Frame::Roll { set, asked, bits } => self.handle_roll(set, asked, &bits),
             Frame::ToGateway(said) => {
-                if let Peer::Node(node) = from {
+                if let ToGateway::Standing { ref withdrawn, as_of } = said.word {
+                    let shift = said.shift(&self.net, self.timeline.at(self.net.now()));
+                    let as_of = as_of.map(|as_of| shift.moment(as_of));
+                    self.commands.handle_standing(&self.net, (said.endpoint, said.shard), withdrawn, as_of);
+                } else if let Peer::Node(node) = from {
                     self.events.queue.extend(self.endpoints.handle(&self.net, node, *said));
                 }
             }

@@ -15,15 +15,14 @@ use super::{
 };
 use crate::{
     ActorId, Address, Blob, COMMAND_LIFE_MAX, ClientId, EndpointId, Kind, Lane, Letter, LowerTime, Moment,
-    Priority, Reason, SAFETY_BYTES_MAX, Span, Terms, Ticket,
-    brake::{Addressed, DEFAULT_STOP, Epoch, FromGateway, GO_SAFE, Line, Stop, ToGateway, Welcome},
+    Priority, Reason, SAFETY_BYTES_MAX, Settings, Span, Terms,
+    brake::{Addressed, DEFAULT_STOP, Epoch, FromGateway, GO_SAFE, Line, Mark, Stop, ToGateway, Welcome},
     invariants::Check,
     net::frame::{Run, Stamp},
     observe::Trouble,
     sets::sent_before,
-    state::{Author, Gateway, LineChange, Op, Outgoing, Reports, SafetyCommand, State, Told},
-    stream::{Message, MessageId, Party, Status, local_part},
-    timeouts::COMMAND_GRACE,
+    state::{Author, Gateway, LineChange, Op, Outgoing, SafetyCommand, State, Told},
+    stream::{Message, MessageId, Outbound, Party, Status, local_part},
 };
 
 /// An older request to attach may be from a program that has given up.
@@ -38,6 +37,7 @@ const LATE_AT_GATEWAY: Trouble = Trouble::event(
 pub(super) struct Gateways {
     /// When each line next has a report due.
     reviews: BTreeMap<Line, LowerTime>,
+    wake: Option<LowerTime>,
 }
 
 impl Gateways {
@@ -62,31 +62,60 @@ pub(super) fn is_safety_command(author: Author, letter: &Letter, terms: &Terms) 
 }
 
 pub(super) fn issue(line: Line, author: Author, outgoing: Outgoing, ended: Moment) -> Op {
-    let command = Arc::new(SafetyCommand { outgoing, ended, stop: None });
-    Op::Line(Box::new(LineChange::Issue { line, author, command }))
+    put_on(line, author, SafetyCommand { outgoing, ended, stop: None })
 }
 
 pub(super) fn go_safe(line: Line, author: Author, now: Moment) -> Op {
-    let message = Message {
-        sender: line.slot,
-        target: local_part(Address::Endpoint(line.endpoint)),
-        kind: GO_SAFE,
-        sent: now,
-        deadline: COMMAND_GRACE,
-        ..Message::tombstone()
-    };
-    issue(line, author, Outgoing { message, ticket: Ticket(0), reports: Reports::None }, now)
+    put_on(line, author, SafetyCommand::go_safe(line, now))
+}
+
+fn put_on(line: Line, author: Author, command: SafetyCommand) -> Op {
+    Op::Line(Box::new(LineChange::Issue { line, author, command: Arc::new(command) }))
+}
+
+/// Keeps the commands that a line's last one supersedes from leaving again.
+fn supersede_older(state: &State, outbound: &mut Outbound, line: Line) {
+    if let Some((number, issued)) = state.last_issued(line)
+        && let Some(epoch) = issued.epoch
+    {
+        outbound.supersede(line, Mark { epoch, number }, issued.command.ended.upper);
+    }
 }
 
 impl Gateways {
-    pub(super) fn on_issued(&mut self, cx: &mut Context, line: Line, expired: LowerTime) {
+    pub(super) fn on_issued(
+        &mut self,
+        cx: &mut Context,
+        outbound: &mut Outbound,
+        line: Line,
+        expired: LowerTime,
+    ) {
         cx.log.seal_by(cx.host.net.step.at_once(Lane::Safety));
+        supersede_older(cx.state(), outbound, line);
         let due = expired + cx.host.net.cluster.settings.give_up_after();
         self.reviews.entry(line).and_modify(|at| *at = due.min(*at)).or_insert(due);
+        self.wake_by(&cx.host.net.cluster.settings, due);
     }
 
-    pub(super) fn resume_lines(&mut self, view: View) {
+    pub(super) fn resume_lines(&mut self, view: View, outbound: &mut Outbound) {
         self.reviews = view.state.added.open_lines.keys().map(|&line| (line, LowerTime::LONG_AGO)).collect();
+        for &line in self.reviews.keys() {
+            supersede_older(view.state, outbound, line);
+        }
+        if !self.reviews.is_empty() {
+            self.wake_by(&view.host.net.cluster.settings, view.now.lower);
+        }
+    }
+
+    pub(super) fn next_wake(&self) -> Option<LowerTime> {
+        self.wake
+    }
+
+    /// A report waits for the next tick, unless that could use up what is left of its bound.
+    fn wake_by(&mut self, settings: &Settings, due: LowerTime) {
+        if settings.tick * 3 / 2 > settings.report_bound - settings.give_up_after() {
+            self.wake = Some(self.wake.map_or(due, |wake| wake.min(due)));
+        }
     }
 
     /// Reports the safety commands of which no gateway has said anything in time.
@@ -112,6 +141,10 @@ impl Gateways {
             }
             *at != LowerTime::NEVER
         });
+        self.wake = None;
+        if let Some(&due) = self.reviews.values().min() {
+            self.wake_by(settings, due);
+        }
         for (line, number, last) in overdue {
             record_report(cx, line, number..number + 1, Status::Unconfirmed { last });
         }
@@ -181,18 +214,38 @@ pub(super) fn crosses_stop(view: View, message: &Message, origin: Moment) -> boo
 }
 
 /// Makes the declared stop of a gateway's request for one. True if it was such a request, which needs no grant.
-pub(super) fn unwrap_default_stop(view: View, id: MessageId, message: &mut Message) -> Result<bool, Reason> {
+pub(super) fn unwrap_default_stop(
+    cx: &mut Context,
+    id: MessageId,
+    message: &mut Message,
+) -> Result<bool, Reason> {
     if message.kind != DEFAULT_STOP {
         return Ok(false);
     }
-    let (endpoint, kind) = postcard::from_bytes(&message.payload).map_err(|_| Reason::NoHandler)?;
-    let actor = ActorId { shard: view.shard, slot: message.target };
-    let spec = view.host.rules.trips().tripped_by(actor, kind).find(|spec| spec.endpoint == endpoint);
-    if view.state.attached(endpoint).is_none_or(|(client, _)| id.stream.party != Party::Client(client)) {
+    let (endpoint, kind): (_, Kind) =
+        postcard::from_bytes(&message.payload).map_err(|_| Reason::NoHandler)?;
+    if cx.state().attached(endpoint).is_none_or(|(client, _)| id.stream.party != Party::Client(client)) {
         return Err(Reason::Forbidden);
     }
-    (message.kind, message.payload) = (kind, spec.ok_or(Reason::NoHandler)?.default.clone());
-    Ok(true)
+    // The rules may have been edited since the trip. Then the stop that they now declare takes its place.
+    let trips = cx.host.rules.trips().of(ActorId { shard: cx.shard, slot: message.target });
+    let spec = trips.filter(|spec| spec.endpoint == endpoint).min_by_key(|spec| spec.stop != kind);
+    let absence =
+        (!cx.state().actors.contains_key(&message.target)).then(|| cx.state().absence(message.target));
+    if let (Some(spec), None) = (spec, &absence) {
+        (message.kind, message.payload) = (spec.stop, spec.default.clone());
+        return Ok(true);
+    }
+    // With no trip or no actor, no latch can follow the brake. Only a command that names the request ends the trip.
+    if absence != Some(Reason::NoSuchTarget) {
+        let (line, stop) = (Line { endpoint, slot: message.target }, Some(Stop { id: Some(id) }));
+        cx.log.record(put_on(
+            line,
+            Author::Rule,
+            SafetyCommand { stop, ..SafetyCommand::go_safe(line, cx.now) },
+        ));
+    }
+    Err(absence.unwrap_or(Reason::NoHandler))
 }
 
 pub(super) fn handle_gateway(cx: &mut Context, said: Addressed<FromGateway>) {

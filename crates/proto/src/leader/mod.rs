@@ -25,6 +25,7 @@ mod schedule;
 mod sending;
 mod sets;
 mod staged;
+mod standing;
 mod traces;
 mod waits;
 

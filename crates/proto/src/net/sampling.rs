@@ -45,15 +45,6 @@ impl Net {
         }
     }
 
-    /// Sends an empty envelope on the safety lane. A node learns from it where that lane is, and what the time is here.
-    pub(crate) fn show_safety_lane(&mut self, node: NodeId, wants_reply: bool) {
-        let (to, now) = (Peer::Node(node), self.step.at_once(Lane::Safety));
-        if let Some(link) = self.listed(to, now) {
-            link.wants_reply |= wants_reply;
-            link.schedule(now);
-        }
-    }
-
     /// Queues a lazy frame that wakes its receiver for no sample. The frame's times must bear an old sample.
     pub(crate) fn send_quietly(&mut self, node: NodeId, frame: &Frame) {
         let (to, step, drift_ppm) = (Peer::Node(node), self.step, self.drift_ppm());

@@ -1,6 +1,9 @@
 //! What a leader asks of the rules besides the gate: about a turn's limit, and about turns that are no message.
 
-use super::{Cell, Change, Footprint, Form, Match, Role, Rule, Rules, Subject, Timing, Touch, cells::Cells};
+use super::{
+    Cell, CellKey, Change, Footprint, Form, Match, Role, Rule, Rules, Subject, Timing, Touch, UNREADABLE,
+    cells::Cells,
+};
 use crate::{Kind, Moment, Reason, UpperTime};
 
 impl Rules {
@@ -50,7 +53,14 @@ impl Rules {
                 && rule.patterns.iter().any(|(role, _)| *role == closer)
                 && !touches.iter().any(|own| own.cell == touch.cell && own.role == closer)
         };
-        touches.iter().filter(is_closable).map(|touch| touch.cell.fingerprint()).collect()
+        let cells = touches.iter().filter(is_closable).flat_map(|Touch { cell, .. }| {
+            // A revocation whose key cannot be read closes only this one, and revokes every permit.
+            let is_revocable = |rule: &Rule| rule.sees_safety && matches!(rule.form, Form::Requires(_));
+            let blanket = || CellKey { key: UNREADABLE.clone(), ..*cell }.fingerprint();
+            std::iter::once(cell.fingerprint())
+                .chain(self.rule(cell.rule).is_some_and(is_revocable).then(blanket))
+        });
+        cells.collect()
     }
 
     /// Likewise for all of a turn's rules.

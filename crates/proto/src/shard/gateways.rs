@@ -79,7 +79,9 @@ impl Shard {
         if is_direct && !host.permits().get(&client).is_some_and(|permit| permit.may_attach(endpoint)) {
             return said.answer(&host.net, ToGateway::Detached { epoch: None }).send(&mut host.net);
         }
-        self.answers.note_link(endpoint, said.is_repeat);
+        if !matches!(said.word, FromGateway::Waiting) {
+            self.answers.note_link(endpoint, said.is_repeat);
+        }
         let (now, known) = (host.net.now(), self.state.gateway(endpoint));
         let is_over = |epoch| {
             known.is_some_and(|(index, gateway)| index <= self.replica.committed() && gateway.epoch > epoch)
@@ -113,7 +115,7 @@ impl Shard {
                 self.relay.unlisten(endpoint, client);
                 true
             }
-            FromGateway::Attach { .. } => true,
+            FromGateway::Attach { .. } | FromGateway::Waiting => true,
         };
         if !concerns_leader {
         } else if let Some((router, ref mut cx)) = self.lead(host) {
@@ -134,7 +136,6 @@ impl Shard {
         if !self.courier.is_due(host.net.now(), &self.state, standing) {
             return;
         }
-        let Some(timeline) = self.timeline else { return self.courier = Default::default() };
         if self.courier.next_wake() <= host.net.now() {
             self.catch_up();
         }
@@ -142,7 +143,8 @@ impl Shard {
             Some(leader) => host.net.heard(leader.node),
             None => crate::Instant::LONG_AGO,
         };
-        let (shard, state, round_trip) = (self.id, &self.state, self.round_trip(host));
+        let (shard, state, timeline, round_trip) =
+            (self.id, &self.state, self.timeline, self.round_trip(host));
         let view =
             View { shard, state, timeline, standing, round_trip, leader_heard, answers: &self.answers };
         self.courier.advance(&mut host.net, &view);

@@ -65,7 +65,7 @@ added! {
     1 => outages: super::Table<(), super::Outages>,
     20 => timer_terms: crate::tables::journal::Table<super::TimerId, super::TimerTerms>,
     21 => alarms: crate::tables::journal::Table<u64, super::alarms::OwedAlarm>,
-    22 => guards: crate::tables::journal::Table<super::guards::Guarded, super::guards::Guard>,
+    22 => guards: super::guards::Guards,
     23 => timer_lists: crate::tables::journal::Table<u32, crate::timer_lists::TimerList>,
     24 => permitted: crate::tables::journal::Table<u64, Vec<(crate::ShardId, crate::LowerTime)>>,
     140 => alarm_origins: crate::tables::journal::Table<u64, super::alarms::Origin>,

@@ -1,18 +1,22 @@
-//! Commands that a rule has permitted, for as long as they may not have left.
+//! Commands that a rule has permitted, for as long as they may not have been handed over.
 //!
 //! A turn can count long after it ran, when its group's verdict comes, and its commands can wait for a commit, a
 //! window or a new leader. If a rule that permitted the turn closes meanwhile, they are *withdrawn*: one that is not
-//! in an outbox yet never gets there, and of one that is, no further copy can be handed over.
+//! in an outbox yet never gets there, and of one that is, no further copy can be handed over, and its gateway is told.
 
-use std::collections::BTreeSet;
+mod rows;
 
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::rows::Guards;
 use super::{Event, Events, Op, Outgoing, State};
 use crate::{
     LowerTime, Reason, ShardId, Span, Ticket, UpperTime,
     stream::{MessageId, Party, Status},
 };
+
+/// A gateway's clock can let a command live a little longer than its leader's does.
+const EXPIRY_DOUBT: Span = Span::millis(100);
 
 /// The sender's slot, the ticket and when it was sent. A turn that is undone leaves its tickets to the next.
 pub(crate) type Guarded = (u32, Ticket, UpperTime);
@@ -33,7 +37,7 @@ pub(crate) enum GuardChange {
         cells: Vec<u64>,
         expires: UpperTime,
     },
-    /// This cell of the actor has closed.
+    /// This cell of the actor has closed. Written only by state versions up to 4.
     Withdraw {
         slot: u32,
         cell: u64,
@@ -45,12 +49,11 @@ pub(crate) enum GuardChange {
         cell: u64,
         shards: Vec<(ShardId, LowerTime)>,
     },
-}
-
-impl Guard {
-    fn rests_on(&self, cell: u64) -> bool {
-        !self.is_withdrawn && self.cells.contains(&cell)
-    }
+    /// This cell has closed. What expires before `from` is left alone, since a silent gateway leaves much of that.
+    Close {
+        cell: u64,
+        from: UpperTime,
+    },
 }
 
 impl Outgoing {
@@ -68,15 +71,13 @@ impl State {
                 guards.set(index, command, Some(guard));
             }
             GuardChange::Withdraw { slot, cell } => {
-                let hit = guards.iter().filter(|(command, guard)| command.0 == slot && guard.rests_on(cell));
-                for (command, guard) in
-                    hit.map(|(&command, guard)| (command, guard.clone())).collect::<Vec<_>>()
-                {
-                    if let Some(id) = guard.posted {
-                        events.emit(|| Event::Withdrawn { id });
-                    }
-                    guards.set(index, command, Some(Guard { is_withdrawn: true, ..guard }));
-                }
+                let hit = guards.resting_on(cell, UpperTime::LONG_AGO).filter(|command| command.0 == slot);
+                let hit = hit.collect();
+                self.withdraw(index, hit, events);
+            }
+            GuardChange::Close { cell, from } => {
+                let hit = guards.resting_on(cell, from).collect();
+                self.withdraw(index, hit, events);
             }
             GuardChange::Forget(command) => guards.set(index, command, None),
             GuardChange::Permitted { cell, ref shards } => {
@@ -85,31 +86,50 @@ impl State {
         }
     }
 
-    /// The changes that withdraw what rests on this cell.
-    pub(crate) fn withdrawals(&self, cell: u64) -> impl Iterator<Item = Op> + use<> {
-        let resting = self.added.guards.iter().filter(|(_, guard)| guard.rests_on(cell));
-        let slots: BTreeSet<_> = resting.map(|(command, _)| command.0).collect();
-        slots.into_iter().map(move |slot| Op::Guard(GuardChange::Withdraw { slot, cell }))
+    fn withdraw(&mut self, index: u64, commands: Vec<Guarded>, events: &mut Events<'_>) {
+        for command in commands {
+            let guard = self.added.guards[&command].clone();
+            if let Some(id) = guard.posted {
+                events.emit(|| Event::Withdrawn { id });
+            }
+            self.added.guards.set(index, command, Some(Guard { is_withdrawn: true, ..guard }));
+        }
+    }
+
+    /// The change that withdraws what rests on this cell, if anything does.
+    pub(crate) fn withdrawal(&self, cell: u64, now: UpperTime) -> Option<Op> {
+        let from = now - EXPIRY_DOUBT;
+        self.added.guards.resting_on(cell, from).next().map(|_| Op::Guard(GuardChange::Close { cell, from }))
+    }
+
+    /// The commands in outboxes that are withdrawn, or that no closing would withdraw any more.
+    pub(crate) fn void_commands(&self, now: UpperTime) -> impl Iterator<Item = MessageId> {
+        let void =
+            self.added.guards.values().filter(move |it| it.is_withdrawn || it.expires < now - EXPIRY_DOUBT);
+        void.filter_map(|guard| guard.posted)
     }
 
     /// Whether a command that was sent after this time rests on the cell.
     pub(crate) fn has_permitted_since(&self, cell: u64, time: UpperTime) -> bool {
-        self.added.guards.iter().any(|(command, guard)| command.2 > time && guard.rests_on(cell))
+        self.added.guards.resting_on(cell, time).any(|command| command.2 > time)
     }
 
-    /// For how long a command that was sent by then can still leave.
-    pub(crate) fn commands_last(&self, sent_by: UpperTime, now: UpperTime) -> Span {
-        let standing =
-            self.added.guards.iter().filter(|(command, it)| command.2 <= sent_by && !it.is_withdrawn);
-        standing.map(|(_, guard)| guard.expires - now).fold(Span::ZERO, Span::max)
+    /// For how long a command that rests on one of these cells can still be handed over. With none, on any cell.
+    pub(crate) fn commands_last(&self, cells: Option<&[u64]>, now: UpperTime) -> Span {
+        let guards = &self.added.guards;
+        let last = match cells {
+            Some(cells) => cells.iter().filter_map(|&cell| guards.last_expiry(cell)).max(),
+            None => guards.values().filter(|it| !it.is_withdrawn).map(|it| it.expires).max(),
+        };
+        last.map_or(Span::ZERO, |last| (last - now).max(Span::ZERO))
     }
 
     pub(super) fn is_withdrawn(&self, outgoing: &Outgoing) -> bool {
         self.added.guards.get(&outgoing.guarded()).is_some_and(|guard| guard.is_withdrawn)
     }
 
-    /// Drops the guards of these messages if that is their final outcome. One that was withdrawn looked expired to
-    /// its receiver, and is settled here as what it was.
+    /// Drops the guards of these messages if that is their final outcome. One that was withdrawn may have
+    /// expired before its receiver heard of that, and is settled here as what it was.
     pub(super) fn settle_withdrawn(
         &mut self,
         index: u64,
@@ -148,5 +168,36 @@ impl State {
             let guard = id.map(|id| Guard { posted: Some(id), ..guard.clone() });
             self.added.guards.set(index, command, guard);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_closing_touches_only_the_unexpired_commands_of_its_cell() {
+        let (mut state, at) = (State::default(), |secs| UpperTime(0) + Span::secs(secs));
+        let apply = |state: &mut State, index, op| state.apply(index, &op, &mut Events(None)).unwrap();
+        for second in 0..30 {
+            for cell in 0..60 {
+                let (command, expires) = ((cell as u32, Ticket(second as u64), at(second)), at(second + 1));
+                apply(&mut state, 1, Op::Guard(GuardChange::Set { command, cells: vec![cell], expires }));
+            }
+        }
+        let close = |mut state: State| {
+            let closing = state.withdrawal(7, at(30)).unwrap();
+            apply(&mut state, 2, closing);
+            let withdrawn = state.added.guards.iter().filter(|(_, guard)| guard.is_withdrawn);
+            assert_eq!(Vec::from_iter(withdrawn.map(|(command, _)| *command)), [(7, Ticket(29), at(29))]);
+            assert!(state.withdrawal(7, at(30)).is_none());
+            state
+        };
+        state = close(state);
+        // The index is not stored, and follows both an undo and a snapshot.
+        state.undo(1);
+        state.added.guards =
+            postcard::from_bytes(&crate::codec::exactly(&close(state.clone()).added.guards)).unwrap();
+        assert!(state.withdrawal(7, at(30)).is_none() && state.withdrawal(8, at(30)).is_some());
     }
 }

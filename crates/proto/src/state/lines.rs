@@ -6,10 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{Author, Event, Events, Outgoing, Reports, State, Unreadable};
 use crate::{
-    Address, ClientId, EndpointId, LowerTime, Moment, Reason,
+    Address, ClientId, EndpointId, LowerTime, Moment, Reason, Ticket,
     cache::Prefetch,
-    stream::{Party, Status, StreamKey, Track},
-    wire::line::{Epoch, Line, Mark, Stop},
+    stream::{Message, Party, Status, StreamKey, Track, local_part},
+    timeouts::COMMAND_GRACE,
+    wire::line::{Epoch, GO_SAFE, Line, Mark, Stop},
 };
 
 /// Beyond this many commands with no outcome on one line, the oldest stays `Unconfirmed` for good.
@@ -52,6 +53,22 @@ pub(crate) struct SafetyCommand {
     pub stop: Option<Stop>,
 }
 
+impl SafetyCommand {
+    /// Stands for one that its turn did not send, or could not.
+    pub(crate) fn go_safe(line: Line, now: Moment) -> Self {
+        let message = Message {
+            sender: line.slot,
+            target: local_part(Address::Endpoint(line.endpoint)),
+            kind: GO_SAFE,
+            sent: now,
+            deadline: COMMAND_GRACE,
+            ..Message::tombstone()
+        };
+        let outgoing = Outgoing { message, ticket: Ticket(0), reports: Reports::None };
+        Self { outgoing, ended: now, stop: None }
+    }
+}
+
 /// What its actor has been told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Told {
@@ -66,7 +83,8 @@ pub(crate) enum LineChange {
         endpoint: EndpointId,
         gateway: Gateway,
     },
-    Issue {
+    /// Written only by state versions up to 4. One that is overtaken leaves nothing on its line.
+    IssueOrDrop {
         line: Line,
         author: Author,
         command: Arc<SafetyCommand>,
@@ -80,6 +98,12 @@ pub(crate) enum LineChange {
     Received {
         line: Line,
         number: u64,
+    },
+    /// One that is overtaken leaves "go safe" in its place.
+    Issue {
+        line: Line,
+        author: Author,
+        command: Arc<SafetyCommand>,
     },
 }
 
@@ -126,8 +150,15 @@ impl State {
                 open.retain(|line| line.endpoint == endpoint);
                 open.into_iter().for_each(|line| self.tidy_line(index, line, u64::MAX));
             }
-            LineChange::Issue { line, author, ref command } => {
+            LineChange::IssueOrDrop { line, author, ref command } => {
                 self.issue(index, line, author, command, events)?
+            }
+            LineChange::Issue { line, author, ref command } => {
+                self.issue(index, line, author, command, events)?;
+                if self.is_overtaken(line.slot, author, Address::Endpoint(line.endpoint)) {
+                    let instead = Arc::new(SafetyCommand::go_safe(line, command.ended));
+                    self.issue(index, line, Author::Rule, &instead, events)?;
+                }
             }
             LineChange::Settle { line, ref numbers, ref status } => {
                 self.settle_line(index, line, numbers.clone(), status, events)
@@ -234,7 +265,9 @@ impl LineChange {
     /// No less than its encoded size, beyond [`Op::OVERHEAD`](super::Op::OVERHEAD).
     pub(super) fn bytes(&self) -> usize {
         match self {
-            Self::Issue { command, .. } => command.outgoing.message.bytes() + super::Op::OVERHEAD * 2,
+            Self::Issue { command, .. } | Self::IssueOrDrop { command, .. } => {
+                command.outgoing.message.bytes() + super::Op::OVERHEAD * 2
+            }
             _ => super::Op::OVERHEAD,
         }
     }

@@ -45,7 +45,7 @@ pub(crate) struct Flight {
     /// The receiver has logged it.
     pub(super) answered: bool,
     pub(super) told: Told,
-    /// Further copies say that it has expired. The receiver still knows the outcome of an earlier one.
+    /// Further copies say that it is withdrawn. The receiver still knows the outcome of an earlier one.
     pub(super) withdrawn: bool,
     /// A follower that has vouched for its outcome.
     pub(super) voucher: Option<(Term, NodeId)>,

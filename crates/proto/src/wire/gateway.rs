@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    MessageId, Run, Stamp,
+    MessageId, Run, Stamp, Track,
     line::{Epoch, Stop},
 };
 use crate::{Address, Blob, ClientId, EndpointId, Kind, LowerTime, Moment, ShardId, Term, Ticket, UpperTime};
@@ -33,6 +33,8 @@ pub(crate) enum FromGateway {
     Tripped { ids: Vec<MessageId>, epoch: Option<Epoch> },
     /// It has a line's commands up to this number, and these are their outcomes so far.
     Received { slot: u32, epoch: Epoch, number: u64, outcomes: Vec<Run> },
+    /// Ordinary commands wait in it, and it asks whether they still stand.
+    Waiting,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +55,18 @@ pub(crate) enum ToGateway {
     },
     Trips(Vec<TripWord>),
     Commands(Commands),
+    /// From a replica that cannot send the line's last command, which has this number. `ended` only names that one.
+    GoSafe {
+        slot: u32,
+        epoch: Epoch,
+        number: u64,
+        ended: UpperTime,
+    },
+    /// These ordinary commands are withdrawn. All others still stood at `as_of`.
+    Standing {
+        withdrawn: Vec<(Track, u64)>,
+        as_of: Option<Moment>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ pub(crate) const GO_SAFE: Kind = Kind(name_hash("tidegate/go-safe"));
 pub(crate) const DEFAULT_STOP: Kind = Kind(name_hash("tidegate/default-stop"));
 
 /// A default stop's machine has braked already. One late stop brings one from each of its machines, so they wait this
-/// long for a repeat or a takeover, or they would keep a slow cluster slow.
+/// long for a repeat, or they would keep a slow cluster slow.
 pub(crate) const DEFAULT_STOP_PATIENCE: Span = Span::millis(100);
 
 /// Default stops have a sender of their own, so that they wait behind nothing. To rules it is nobody.
@@ -20,6 +20,9 @@ pub(crate) const DEFAULT_STOP_SENDER: u32 = u32::MAX >> 1;
 
 /// An ordinary command. Its payload starts with a [`Mark`] and the true kind.
 pub(crate) const MARKED: Kind = Kind(name_hash("tidegate/command"));
+
+/// Takes the place of a command or reply that may no longer be handed over.
+pub(crate) const WITHDRAWN: Kind = Kind(name_hash("tidegate/withdrawn"));
 
 /// What a mark adds to a payload, at most.
 pub(crate) const MARK_BYTES_MAX: usize = 32;

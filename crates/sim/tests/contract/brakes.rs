@@ -7,21 +7,21 @@ use tidegate_sim::{Conditions, Ends, World};
 
 use crate::{lab::*, puppet::*};
 
-const MACHINE: ActorId = ActorId { shard: ShardId(0), slot: 0 };
+pub(crate) const MACHINE: ActorId = ActorId { shard: ShardId(0), slot: 0 };
 const DEFAULT_NOTE: u32 = 9_000_000;
-const BRAKE: Kind = Kind(21);
+pub(crate) const BRAKE: Kind = Kind(21);
 
 /// One machine, whose gateway is attached.
-struct Quay<'a> {
-    lab: &'a mut Lab,
-    gateway: ClientId,
+pub(crate) struct Quay<'a> {
+    pub(crate) lab: &'a mut Lab,
+    pub(crate) gateway: ClientId,
 }
 
-fn at_quay(seed: u64, trips: bool, test: impl FnOnce(&mut Quay<'_>)) {
+pub(crate) fn at_quay(seed: u64, trips: bool, test: impl FnOnce(&mut Quay<'_>)) {
     at_quay_with(Settings::default(), seed, trips, test);
 }
 
-fn at_quay_with(settings: Settings, seed: u64, trips: bool, test: impl FnOnce(&mut Quay<'_>)) {
+pub(crate) fn at_quay_with(settings: Settings, seed: u64, trips: bool, test: impl FnOnce(&mut Quay<'_>)) {
     let default =
         Letter { to: Address::Actor(MACHINE), kind: STOP, payload: DEFAULT_NOTE.to_le_bytes()[..].into() };
     let lab = Lab::new(seed, |setup| {
@@ -40,42 +40,42 @@ fn at_quay_with(settings: Settings, seed: u64, trips: bool, test: impl FnOnce(&m
     });
 }
 
-fn with_trips(test: impl Fn(&mut Quay<'_>)) {
+pub(crate) fn with_trips(test: impl Fn(&mut Quay<'_>)) {
     (1..=3).for_each(|seed| at_quay(seed, true, &test));
 }
 
-fn without_trips(test: impl Fn(&mut Quay<'_>)) {
+pub(crate) fn without_trips(test: impl Fn(&mut Quay<'_>)) {
     (1..=3).for_each(|seed| at_quay(seed, false, &test));
 }
 
 impl Quay<'_> {
     /// A safety message whose turn sends a command. Gives the send, and the command's note.
-    fn press(&mut self, kind: Kind) -> (Sent, u32) {
+    pub(crate) fn press(&mut self, kind: Kind) -> (Sent, u32) {
         let letter = self.lab.letter(Address::Actor(MACHINE), kind, 4);
         let command = self.lab.letter(Address::Endpoint(GATEWAY), BRAKE, 4);
         self.lab.relay(&letter, &command, terms(Priority::Safety, 20));
         (self.lab.send(&letter, terms(Priority::Safety, 20)), note_of(&command.payload))
     }
 
-    fn drive(&mut self, deadline_ms: i64) -> u32 {
+    pub(crate) fn drive(&mut self, deadline_ms: i64) -> u32 {
         let (trigger, command) = (self.lab.note(MACHINE), self.lab.command());
         self.lab.relay(&trigger, &command, control(deadline_ms));
         self.lab.send(&trigger, control(20));
         note_of(&command.payload)
     }
 
-    fn drives(&mut self) -> bool {
+    pub(crate) fn drives(&mut self) -> bool {
         let note = self.drive(100);
         self.lab.run_for(ms(150));
         self.handed().contains(&note)
     }
 
-    fn handed(&self) -> Vec<u32> {
+    pub(crate) fn handed(&self) -> Vec<u32> {
         self.lab.handed_to(self.gateway)
     }
 
     /// How long after this time the gateway was first handed a stop, a trip or a call to go safe.
-    fn braked_after(&self, at: Span) -> Option<Span> {
+    pub(crate) fn braked_after(&self, at: Span) -> Option<Span> {
         let journal = self.lab.journal(self.gateway);
         let commands = journal.commands.iter().filter(|(_, it)| it.kind == BRAKE).map(|(at, _)| *at);
         let others =
@@ -84,17 +84,17 @@ impl Quay<'_> {
     }
 
     /// What each call to go safe stood for.
-    fn went_safe_for(&self) -> Vec<Option<u32>> {
+    pub(crate) fn went_safe_for(&self) -> Vec<Option<u32>> {
         let journal = self.lab.journal(self.gateway);
         journal.go_safes.iter().map(|(_, it)| it.stands_for.as_ref().map(|it| note_of(&it.payload))).collect()
     }
 
-    fn hold(&mut self, holds: bool) {
+    pub(crate) fn hold(&mut self, holds: bool) {
         self.lab.journal(self.gateway).holds_commands = holds;
         self.lab.with_client(self.gateway, |_, _| ());
     }
 
-    fn default_stops(&mut self) -> usize {
+    pub(crate) fn default_stops(&mut self) -> usize {
         self.lab
             .history(MACHINE)
             .latch
@@ -103,7 +103,7 @@ impl Quay<'_> {
             .count()
     }
 
-    fn gateway_peer(&self) -> Peer {
+    pub(crate) fn gateway_peer(&self) -> Peer {
         Peer::Client(self.gateway)
     }
 }

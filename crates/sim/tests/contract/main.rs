@@ -1,5 +1,6 @@
 //! One scripted test for each behaviour that the runtime promises, on the production protocol code.
 
+mod attaching;
 mod backlogs;
 mod bookings;
 mod brakes;
@@ -10,6 +11,7 @@ mod endpoints;
 mod fuzz;
 mod gathering;
 mod groups;
+mod hand_overs;
 mod handlers;
 mod history;
 mod lab;

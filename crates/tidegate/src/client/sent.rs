@@ -25,7 +25,7 @@ struct Known {
     brakes: Option<Box<Brakes>>,
 }
 
-/// Whose gateways have been handed a safety send's trip.
+/// Whose gateways are known by its deadline to have been handed a safety send's trip.
 struct Brakes {
     handed: FxHashSet<Address>,
     deadline: std::time::Instant,
@@ -76,7 +76,9 @@ impl Progress {
 
     pub(super) fn record_brake(&self, actor: ActorId) {
         let Known { ledger, brakes, .. } = &mut *self.known();
+        // Later word would change the answer for whoever asks late.
         if let Some(brakes) = brakes
+            && std::time::Instant::now() < brakes.deadline
             && brakes.handed.insert(Address::Actor(actor))
             && ledger.is_covered_by(&brakes.handed)
         {

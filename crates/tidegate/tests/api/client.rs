@@ -33,11 +33,13 @@ struct Cluster {
 
 impl Cluster {
     fn start() -> (Self, Client) {
+        Self::start_with(&app(), &RULES.replace("150ms", "20s"))
+    }
+
+    fn start_with(app: &App, rules: &str) -> (Self, Client) {
         let ((text, _ports), _data) = (nodes_on_free_ports(), tempfile::tempdir().unwrap());
         let layout = ClusterFile::parse("cluster.toml", &(text + ENTRIES)).unwrap().layout;
-        let rules = RULES.replace("150ms", "20s");
-        let (deployment, keys) =
-            (Deployment::new(layout.clone(), &app(), &rules).unwrap(), NodeKeys::generate());
+        let (deployment, keys) = (Deployment::new(layout.clone(), app, rules).unwrap(), NodeKeys::generate());
         let start = |n: u32| deployment.start_node(NodeId(n), keys.clone(), _data.path().join(n.to_string()));
         let nodes = (0..3).map(|n| start(n).unwrap()).collect();
         let cluster = Self { nodes, layout, keys, _data, _ports };
@@ -137,6 +139,49 @@ fn an_endpoint_gets_commands_then_silence_and_yields_to_its_successor() {
     assert!(matches!(hoist.blocking_next(), Ok(Signal::Silence)));
     client.attach(endpoint).blocking_attached().unwrap();
     assert_eq!(hoist.blocking_next().err(), Some(Detached));
+}
+
+#[test]
+fn a_gateway_whose_key_the_nodes_no_longer_take_is_detached() {
+    let (mut cluster, client) = Cluster::start();
+    let mut hoist = client.attach(client.directory().endpoint("hoist/0").unwrap()).silence_after(secs(60));
+    assert!(matches!(hoist.blocking_next(), Ok(Signal::GoSafe(_))));
+    cluster.nodes.drain(..).for_each(|node| node.stop().unwrap());
+    let (deployment, keys) =
+        (Deployment::new(cluster.layout.clone(), &app(), RULES).unwrap(), NodeKeys::generate());
+    let data = tempfile::tempdir().unwrap();
+    let start = |n: u32| deployment.start_node(NodeId(n), keys.clone(), data.path().join(n.to_string()));
+    let _nodes: Vec<_> = (0..3).map(|n| start(n).unwrap()).collect();
+    assert_eq!(hoist.blocking_next().err(), Some(Detached));
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct GoOn;
+messages!(GoOn = "go_on");
+
+impl HandleSafety<GoOn> for Crane {
+    const BUDGET: Duration = micros(5);
+    fn handle(_: &mut Self::Latch, _: GoOn, _: &mut SafetyContext) -> Handled {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_brake_after_the_deadline_does_not_count_however_late_one_asks() {
+    let crane = ActorDef::<Crane>::default().handles_safety::<Stop>().handles_safety::<GoOn>();
+    let (cluster, client) = Cluster::start_with(
+        &App::new().actor(crane).actor(ActorDef::<Planner>::default()).provide(Port("Keelhaven")),
+        "[[synchronizer]]\nname = 'brake'\nscope = ['crane']\ntrips = [{ message = 'stop', resume = 'go_on' }]",
+    );
+    let mut hoist = client.attach(client.directory().endpoint("hoist/0").unwrap());
+    hoist.blocking_attached().unwrap();
+    let stop = |within| client.send(cluster.crane(0), &Stop, Terms::safety(within)).unwrap();
+    let late = stop(millis(200));
+    assert!(!late.blocking_braked());
+    // Replicas tell of trips in order, so word of the first has come with that of this one.
+    let patient = stop(secs(10));
+    while !matches!(hoist.blocking_next().unwrap(), Signal::Trip(trip) if trip.ticket == patient.ticket()) {}
+    assert!(patient.blocking_braked() && !late.blocking_braked());
 }
 
 #[test]

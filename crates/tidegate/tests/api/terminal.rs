@@ -47,7 +47,7 @@ pub(crate) fn app() -> App {
     App::new().actor(crane).actor(planner).provide(Port("Keelhaven"))
 }
 
-pub(crate) struct Port(&'static str);
+pub(crate) struct Port(pub(crate) &'static str);
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Locked {

@@ -7,3 +7,4 @@ mod owed;
 mod site;
 mod storm;
 mod timers;
+mod withdrawals;

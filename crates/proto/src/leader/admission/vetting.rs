@@ -34,7 +34,8 @@ pub(in crate::leader) fn vet(
     let view = cx.view();
     unwrap_for_member(view, message)?;
     message.kind = view.host.program.true_kind(message.kind, &message.payload);
-    let is_default_stop = unwrap_default_stop(view, id, message)?;
+    let is_default_stop = unwrap_default_stop(cx, id, message)?;
+    let view = cx.view();
     if !view.state.actors.contains_key(&message.target) {
         return Err(view.state.absence(message.target));
     }

@@ -74,7 +74,7 @@ impl Router {
                 &cx.host.net.cluster.settings,
                 id,
             ),
-            Event::Issued { line, expired } => self.gateways.on_issued(cx, line, expired),
+            Event::Issued { line, expired } => self.gateways.on_issued(cx, &mut self.outbound, line, expired),
             Event::Unattached { line, command } => {
                 let (command, status) = (&command.outgoing.message, &Status::refused(Reason::NotAttached));
                 cx.traces.note_unbraked(&cx.log, line, command, status);
@@ -105,7 +105,7 @@ impl Router {
                 self.route(cx);
             }
             Event::AlarmDone { key } => self.on_alarm_done(cx, key),
-            Event::Withdrawn { id } => self.outbound.withdraw(id),
+            Event::Withdrawn { id } => self.on_withdrawn(cx, id),
             Event::Restless { slot } => self.sets.stir(slot),
             Event::Spawned { slot } => {
                 self.owed.schedule_soon(cx.view(), &mut self.schedule, &mut self.costs, slot, None)
@@ -116,6 +116,11 @@ impl Router {
             }
             Event::Provisional { id } => self.on_provisional(cx, id),
         }
+    }
+
+    pub(super) fn on_withdrawn(&mut self, cx: &Context, id: MessageId) {
+        self.outbound.withdraw(id);
+        self.standing.on_withdrawn(cx.state(), cx.now.lower, id);
     }
 
     /// A message's time was reserved from now, however short of processor time the node is.

@@ -25,11 +25,12 @@ use super::{
     gateways::{self, Gateways},
     group::{Coordinator, Participant},
     owed::Owed,
-    rules::{self, RuleGate},
+    rules::RuleGate,
     schedule::{Costs, Schedule},
     sending::Sender,
     sets::{self, Sets},
     staged::Staging,
+    standing::Standing,
 };
 use crate::{
     Instant, Lane, Peer, ShardId, Timeline,
@@ -62,6 +63,7 @@ pub(crate) struct Router {
     upkeep: Upkeep,
     sets: Sets,
     gateways: Gateways,
+    standing: Standing,
     executor: Executor,
 }
 
@@ -85,6 +87,7 @@ impl Router {
             upkeep: Upkeep::default(),
             sets: Sets::default(),
             gateways: Gateways::default(),
+            standing: Standing::default(),
             executor: Executor::new(0),
         }
     }
@@ -111,8 +114,8 @@ impl Router {
         self.route(cx);
         self.sender.resume(&mut cx.log, &mut self.outbound, &cx.host.net.cluster.settings);
         self.route(cx);
-        self.gateways.resume_lines(cx.view());
-        rules::resume_guards(cx.view(), &mut self.outbound);
+        self.gateways.resume_lines(cx.view(), &mut self.outbound);
+        cx.state().void_commands(cx.now.upper).for_each(|id| self.on_withdrawn(cx, id));
         self.resume_groups(cx);
     }
 
@@ -126,7 +129,10 @@ impl Router {
     }
 
     pub(crate) fn handle_gateway(&mut self, cx: &mut Context, said: Addressed<FromGateway>) {
-        gateways::handle_gateway(cx, said);
+        match said.word {
+            FromGateway::Waiting => self.standing.confirm(cx, said.client, said.endpoint),
+            _ => gateways::handle_gateway(cx, said),
+        }
         self.route(cx);
     }
 
@@ -208,6 +214,8 @@ impl Router {
         if cx.host.net.step.on_tick {
             // Before the turns, so that no actor runs while a report that it is owed waits for the next tick.
             self.tend_sends(cx);
+        }
+        if cx.host.net.step.on_tick || self.gateways.next_wake().is_some_and(|at| at <= cx.now.lower) {
             self.gateways.review_lines(cx);
             self.route(cx);
         }
@@ -247,5 +255,6 @@ impl Router {
         self.tend_sends(cx);
         cx.log.seal_if_due();
         self.route(cx);
+        self.standing.tell_news(cx);
     }
 }

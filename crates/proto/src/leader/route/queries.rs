@@ -45,6 +45,7 @@ impl Router {
             .min(self.next_group_alarm(timeline))
             .min(self.executor.next_overdue_job())
             .min(self.owed.next_wake().map_or(Instant::NEVER, |at| timeline.when_lower(at)))
+            .min(self.gateways.next_wake().map_or(Instant::NEVER, |at| timeline.when_lower(at)))
     }
 
     /// A job of one stop that should have returned by now.

@@ -1,6 +1,6 @@
 //! A leader's part in rules across actors: it carries out what its claims and its keeper ask for.
 
-use super::{RuleGate, raise};
+use super::{RuleGate, guards, raise};
 use crate::{
     Address, Lane, ShardId, Span, Term, UpperTime,
     group::{GroupMembership, GroupMessage},
@@ -235,14 +235,14 @@ pub(super) fn perform(
                 cx.log.append_together(ops, 0);
             }
             Action::Use(pass, timing) => cx.log.append(Op::Use { pass, timing: timing.map(Box::new) }),
-            Action::Return(pass, used) => {
-                let lasts = |turn: Timing| cx.state().commands_last(turn.ended.upper, cx.now.upper);
+            Action::Return(pass, used, cells) => {
+                let lasts = |_| cx.state().commands_last(cells.as_deref(), cx.now.upper);
                 let commands_last = used.map_or(Span::ZERO, lasts);
                 let word = ToKeeper::Return { pass, from: from.0, used, commands_last };
                 perform(cx, schedule, [Action::Vouch(pass.shard, RuleMessage::ToKeeper(word))], to_all);
             }
             Action::Permit(cell, shards) => cx.log.append(Op::Guard(GuardChange::Permitted { cell, shards })),
-            Action::Withdraw(cell) => cx.state().withdrawals(cell).for_each(|op| cx.log.record(op)),
+            Action::Withdraw(cell) => guards::withdraw_resting(cx, cell),
             Action::RecordNothing => cx.log.append(Op::Nothing),
             Action::Held(number, reason) => {
                 if let Some(item) = schedule.get_mut(number) {

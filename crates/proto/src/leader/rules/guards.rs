@@ -13,7 +13,7 @@ use crate::{
     },
     rules::{Footprint, Touch, across::lapsed},
     state::{GuardChange, Op},
-    stream::{Outbound, Party},
+    stream::Party,
 };
 
 /// Guards that one sweep forgets.
@@ -47,7 +47,9 @@ impl RuleGate {
     /// A turn with this footprint has just been remembered, in the open entry. Keepers see to rules across actors.
     pub(super) fn withdraw_commands(&self, cx: &mut Context, footprint: &Footprint) {
         for cell in self.in_force.closed_by(&cx.state().cells, footprint, cx.now) {
-            cx.state().withdrawals(cell).for_each(|op| cx.log.append(op));
+            if let Some(op) = cx.state().withdrawal(cell, cx.now.upper) {
+                cx.log.append(op);
+            }
         }
     }
 
@@ -60,16 +62,15 @@ impl RuleGate {
 
 /// A rule has left the file. Its successor has other cells, so closing those would withdraw nothing.
 pub(super) fn withdraw_all_commands(cx: &mut Context) {
-    let standing = cx.state().added.guards.iter().filter(|(_, guard)| !guard.is_withdrawn);
-    let cells = standing.filter_map(|(command, guard)| Some((command.0, *guard.cells.first()?)));
-    for (slot, cell) in cells.collect::<BTreeSet<_>>() {
-        cx.log.record(Op::Guard(GuardChange::Withdraw { slot, cell }));
+    let standing = cx.state().added.guards.values().filter(|guard| !guard.is_withdrawn);
+    for cell in standing.filter_map(|guard| guard.cells.first().copied()).collect::<BTreeSet<_>>() {
+        withdraw_resting(cx, cell);
     }
 }
 
-pub(in crate::leader) fn resume_guards(view: View, outbound: &mut Outbound) {
-    for id in view.state.added.guards.values().filter(|it| it.is_withdrawn).filter_map(|it| it.posted) {
-        outbound.withdraw(id);
+pub(super) fn withdraw_resting(cx: &mut Context, cell: u64) {
+    if let Some(op) = cx.state().withdrawal(cell, cx.now.upper) {
+        cx.log.record(op);
     }
 }
 

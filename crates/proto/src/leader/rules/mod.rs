@@ -17,7 +17,7 @@ mod review;
 
 pub(super) use self::{
     across::A_PASS,
-    guards::{resume_guards, sweep_guards},
+    guards::sweep_guards,
     raise::{message_of, own_recipient},
 };
 

@@ -19,6 +19,8 @@ pub(crate) struct Claims {
     serial: Serial,
     claims: FxHashMap<u64, Claim>,
     messages: FxHashMap<Serial, u64>,
+    /// The cells of the passes that it has used, until their keepers confirm that.
+    spent: FxHashMap<Serial, Vec<u64>>,
 }
 
 struct Claim {
@@ -67,7 +69,7 @@ impl Claim {
         if let Some(&(keeper, _)) = self.asking() {
             out.push(Action::Say(keeper, RuleMessage::ToKeeper(ToKeeper::Withdraw { claim: self.id })));
         }
-        out.extend(self.passes.drain(..).map(|pass| Action::Return(pass, None)));
+        out.extend(self.passes.drain(..).map(|pass| Action::Return(pass, None, None)));
     }
 }
 
@@ -77,6 +79,7 @@ impl Claims {
             serial: Serial { shard, term, number: 0 },
             claims: FxHashMap::default(),
             messages: FxHashMap::default(),
+            spent: FxHashMap::default(),
         }
     }
 
@@ -144,9 +147,17 @@ impl Claims {
 
     /// The message's turn is being logged.
     pub(crate) fn spend(&mut self, message: u64, timing: Timing, out: &mut Vec<Action>) {
-        for pass in self.take(message).into_iter().flat_map(|claim| claim.passes) {
-            out.extend([Action::Use(pass, Some(timing)), Action::Return(pass, Some(timing))]);
+        let Some(claim) = self.take(message) else { return };
+        for pass in claim.passes {
+            let touches =
+                claim.keepers.iter().filter(|(keeper, _)| *keeper == pass.shard).flat_map(|it| &it.1);
+            self.spent.insert(pass, touches.map(|touch| touch.cell.fingerprint()).collect());
+            out.extend([Action::Use(pass, Some(timing)), self.give_back(pass, Some(timing))]);
         }
+    }
+
+    fn give_back(&self, pass: Serial, used: Option<Timing>) -> Action {
+        Action::Return(pass, used, self.spent.get(&pass).cloned())
     }
 
     fn take(&mut self, message: u64) -> Option<Claim> {
@@ -186,9 +197,12 @@ impl Claims {
                 }
                 // A later leader may have made the claim, and only that one can answer for it.
                 None if id.term > term => {}
-                None => out.push(Action::Return(pass, uses.get(&pass).map(|timing| **timing))),
+                None => out.push(self.give_back(pass, uses.get(&pass).map(|timing| **timing))),
             },
-            ToClaimant::Returned { pass } if uses.contains_key(&pass) => out.push(Action::Use(pass, None)),
+            ToClaimant::Returned { pass } if uses.contains_key(&pass) => {
+                self.spent.remove(&pass);
+                out.push(Action::Use(pass, None));
+            }
             ToClaimant::Returned { .. } => {}
             ToClaimant::Join { claim, mut place } => {
                 let Some((message, &mut Claim { since, .. })) = self.find(claim) else { return };
@@ -234,6 +248,6 @@ impl Claims {
             .filter(|claim| claim.repeat_at <= now.upper)
             .for_each(|claim| claim.ask(now.upper, out));
         let unconfirmed = uses.iter().filter(|(_, timing)| timing.ended.upper + REPEAT <= now.upper);
-        out.extend(unconfirmed.map(|(&pass, timing)| Action::Return(pass, Some(**timing))));
+        out.extend(unconfirmed.map(|(&pass, timing)| self.give_back(pass, Some(**timing))));
     }
 }

@@ -137,8 +137,8 @@ pub(crate) enum Action {
     /// The end of a loan and what its turn did to the cells, which count together or not at all.
     TakeBack(Serial, Vec<Change>),
     Use(Serial, Option<Timing>),
-    /// Vouch for the return of a pass, with its turn's times if it was used.
-    Return(Serial, Option<Timing>),
+    /// Vouch for the return of a pass, with its turn's times if it was used, and then its cells unless an earlier leader used it.
+    Return(Serial, Option<Timing>, Option<Vec<u64>>),
     /// Log which shards' commands may rest on this cell, and until when.
     Permit(u64, Vec<(ShardId, LowerTime)>),
     /// Log the withdrawal of the commands that rest on this cell.

@@ -24,13 +24,14 @@ use self::{pickup::Pickup, view::LogProgress};
 use super::feed::IDLE_HEARTBEAT;
 use crate::{
     Instant, NodeId, Position, Role, Span,
-    brake::{DEFAULT_STOP, DEFAULT_STOP_PATIENCE},
+    brake::DEFAULT_STOP,
     net::{
         Step,
         frame::{Note, Path, Receipt, Submit},
     },
     replication::Replica,
     stream::{Party, StreamKey},
+    timeouts::DEFAULT_STOP_UNSEEN_MAX,
 };
 
 /// Waits for silence are counted in ticks of at least this, since a packet can take longer than a short one.
@@ -430,7 +431,7 @@ impl Failover {
         let mut delay = view.takeover_delay().min(view.least_delay().max(watch.affords));
         // Once its turn has run, its command is owed as soon as any other.
         if log_progress == LogProgress::Unseen && is_default_stop(&watch.submit) {
-            delay = delay.max(DEFAULT_STOP_PATIENCE);
+            delay = delay.max(DEFAULT_STOP_UNSEEN_MAX);
         }
         let in_line = self.backed_off(delay) * 6 / 10 * self.place_in_line(view);
         // Where entries are often slow, it waits until a takeover can only just be in time.

@@ -16,7 +16,7 @@ use crate::{
         Gathering, INLINE_BYTES_MAX, MESSAGE_OVERHEAD, Party, StreamKey, Track,
         outflow::{BackedUp, Outflow},
     },
-    wire::line::{DEFAULT_STOP, DEFAULT_STOP_PATIENCE},
+    wire::line::{DEFAULT_STOP, DEFAULT_STOP_PATIENCE, WITHDRAWN},
 };
 
 const FRAME_BYTES_MAX: usize = 24 << 10;
@@ -218,7 +218,10 @@ impl Outbound {
             flow.range_mut(first..range.end.min(flow.sent)).take_while(|(_, it)| it.epoch == epoch)
         {
             let mut item = Item { message: flight.message.clone(), after: flight.after.clone(), large: 0 };
-            if flight.withdrawn {
+            if matches!(stream.party, Party::Client(_))
+                && (flight.withdrawn || self.stops.supersede(&flight.message))
+            {
+                item.message.kind = WITHDRAWN;
                 (item.message.deadline, item.message.payload) = Default::default();
             }
             if item.message.payload.len() > INLINE_BYTES_MAX {

@@ -4,10 +4,11 @@ mod chores;
 mod frames;
 mod members;
 mod news;
+mod stops;
 
 use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 
-use self::chores::Chores;
+use self::{chores::Chores, stops::Stops};
 use super::{
     Epoch, Gathering, Message, MessageId, Party, Room, Share, Status, StreamKey, Track,
     echo::Echoes,
@@ -23,6 +24,7 @@ use crate::{
         frame::{Leadership, Path},
     },
     tables::direct::DirectMap,
+    wire::line::{Line, Mark},
 };
 
 /// About what it takes to send one frame and read its receipts.
@@ -57,6 +59,7 @@ pub(crate) struct Outbound {
     checks: [BinaryHeap<Reverse<(Instant, StreamKey)>>; 2],
     room: Room,
     chores: Chores,
+    stops: Stops,
     /// Of new messages.
     epoch: Epoch,
     affordable: Priority,
@@ -88,6 +91,7 @@ impl Outbound {
             checks,
             room: Room::default(),
             chores: Chores::default(),
+            stops: Stops::default(),
             epoch: Epoch::default(),
             affordable: Priority::Bulk,
             head_start: Span::ZERO,
@@ -250,6 +254,11 @@ impl Outbound {
         if let Some(flight) = self.flows.get_mut(&id.stream).and_then(|flow| flow.flight_mut(id.seq)) {
             flight.withdrawn = true;
         }
+    }
+
+    /// Likewise for the ordinary commands that this safety command supersedes, whose turn ended then.
+    pub(crate) fn supersede(&mut self, line: Line, mark: Mark, ended: UpperTime) {
+        self.stops.note(line, mark, ended);
     }
 
     /// Lets the messages below `end` leave.

@@ -1,0 +1,172 @@
+//! Gateways that come, go and take each other's place.
+
+use tidegate_proto::{rules::Rules, *};
+use tidegate_sim::{Conditions, Ends, World};
+
+use crate::{brakes::*, lab::*, puppet::*};
+
+fn take(lab: &mut Lab, gateway: ClientId) -> Option<Signal> {
+    lab.with_client(gateway, |client, now| client.take_signal(now, Address::Endpoint(GATEWAY)))
+}
+
+#[test]
+fn a_gateway_that_was_replaced_in_a_short_fade_is_told_within_a_round() {
+    for moment in (0..5_000).step_by(700) {
+        at_quay(1, false, |quay| {
+            quay.lab.run_for(ms(moment));
+            let cut = quay.lab.partition([Peer::Client(quay.gateway)]);
+            quay.lab.attach_gateway();
+            quay.lab.heal(cut);
+            quay.lab.run_for(ms(1_010));
+            assert_eq!(quay.lab.journal(quay.gateway).detached.len(), 1, "at {moment} ms");
+        });
+    }
+}
+
+#[test]
+fn a_refusal_detaches_a_gateway_only_while_it_hears_no_replica() {
+    at_quay(1, false, |quay| {
+        let refuse_for_a_while = |quay: &mut Quay<'_>| {
+            for _ in 0..15 {
+                quay.lab.with_client(quay.gateway, |client, now| client.handle_refusal(now, NodeId(1)));
+                quay.lab.run_for(ms(200));
+            }
+            quay.lab.journal(quay.gateway).detached.len()
+        };
+        assert_eq!(refuse_for_a_while(quay), 0);
+        quay.lab.partition([Peer::Client(quay.gateway)]);
+        assert_eq!(refuse_for_a_while(quay), 1);
+    });
+}
+
+#[test]
+fn of_two_gateways_that_start_together_on_several_shards_one_stays() {
+    for (seed, lag) in (1..).zip((0..4_000).step_by(200)) {
+        Lab::new(seed, |_| {}).run(|lab| {
+            let pair = [(); 2].map(|()| lab.add_client(Grant::everything()));
+            lab.run_for(ms(300));
+            // Each is the slower one to another node.
+            for (gateway, far) in pair.into_iter().zip([0, 1]) {
+                let slow = Conditions { delay: Span::micros(lag), ..Conditions::PERFECT };
+                lab.impair(Ends::only([Peer::Client(gateway)]), Ends::only([node(far)]), false, slow);
+                lab.with_client(gateway, |client, now| client.attach(now, GATEWAY));
+            }
+            lab.run_for(Span::secs(3));
+            let stay: Vec<_> = pair.into_iter().filter(|&it| lab.journal(it).detached.is_empty()).collect();
+            let [gateway] = stay[..] else { panic!("{stay:?} with {lag} us") };
+            for home in 0..3 {
+                let (trigger, command) = (lab.note(carrier(home, 0)), lab.command());
+                lab.relay(&trigger, &command, control(100));
+                lab.send(&trigger, control(100));
+            }
+            lab.run_for(ms(300));
+            assert_eq!(lab.handed_to(gateway).len(), 3);
+        });
+    }
+}
+
+#[test]
+fn a_gateway_that_leaves_right_after_a_stop_gives_its_receipts_and_its_successor_no_trip() {
+    with_trips(|quay| {
+        quay.hold(true);
+        let (stop, command) = (quay.lab.stop(MACHINE), quay.lab.letter(Address::Endpoint(GATEWAY), BRAKE, 4));
+        quay.lab.relay(&stop, &command, terms(Priority::Safety, 500));
+        quay.lab.send(&stop, terms(Priority::Safety, 500));
+        quay.lab.run_for(ms(50));
+        quay.lab.with_client(quay.gateway, |client, now| {
+            let taken = std::iter::from_fn(|| client.take_signal(now, Address::Endpoint(GATEWAY)));
+            assert_eq!(taken.count(), 2);
+            client.detach(now, GATEWAY);
+        });
+        quay.lab.run_for(ms(100));
+        quay.gateway = quay.lab.attach_gateway();
+        quay.lab.run_for(Span::secs(2));
+        assert!(!quay.lab.journal(quay.lab.client).braked.is_empty());
+        assert_eq!((quay.default_stops(), quay.lab.reports_to(MACHINE)), (0, vec![]));
+    });
+}
+
+#[test]
+fn leaving_and_attaching_again_at_once_costs_no_stop() {
+    with_trips(|quay| {
+        for _ in 0..3 {
+            quay.lab.with_client(quay.gateway, |client, now| {
+                client.detach(now, GATEWAY);
+                client.attach(now, GATEWAY);
+            });
+            quay.lab.run_for(ms(500));
+        }
+        assert!(quay.drives() && quay.default_stops() == 0);
+    });
+}
+
+#[test]
+fn a_second_attachment_begins_with_go_safe_whatever_waits() {
+    for trips in [false, true] {
+        at_quay(1, trips, |quay| {
+            quay.hold(true);
+            quay.press(STOP);
+            quay.lab.run_for(ms(10));
+            quay.lab.with_client(quay.gateway, |client, now| client.attach(now, GATEWAY));
+            assert!(matches!(
+                take(quay.lab, quay.gateway),
+                Some(Signal::GoSafe(GoSafe { is_first: true, .. }))
+            ));
+            assert!(matches!(take(quay.lab, quay.gateway), Some(Signal::Trip(_) | Signal::Command(_))));
+        });
+    }
+}
+
+#[test]
+fn an_attachment_begins_with_go_safe_though_a_trip_comes_before_its_program_looks() {
+    with_trips(|quay| {
+        quay.gateway = quay.lab.add_client(Grant::everything());
+        quay.hold(true);
+        quay.lab.with_client(quay.gateway, |client, now| client.attach(now, GATEWAY));
+        quay.lab.run_for(ms(300));
+        quay.press(STOP);
+        quay.lab.run_for(ms(10));
+        assert!(matches!(take(quay.lab, quay.gateway), Some(Signal::GoSafe(GoSafe { is_first: true, .. }))));
+        assert!(matches!(take(quay.lab, quay.gateway), Some(Signal::Trip(_))));
+    });
+}
+
+#[test]
+fn a_gateway_that_owes_a_default_stop_is_not_barred_when_its_trip_is_edited() {
+    for is_renamed in [false, true] {
+        at_quay(1, true, |quay| {
+            (0..2).for_each(|number| quay.lab.terminate(NodeId(number)));
+            quay.lab.run_for(Span::secs(2));
+            quay.press(STOP);
+            quay.lab.run_for(ms(300));
+            assert_eq!(quay.lab.journal(quay.gateway).trips.len(), 1);
+            (0..NODES).for_each(|number| quay.lab.kill(node(number)));
+            let default = 77_777_u32.to_le_bytes()[..].into();
+            let spec = TripSpec { actor: MACHINE, endpoint: GATEWAY, stop: RESUME, default, resume: STOP };
+            quay.lab.set_rules(Rules::default().with_trips(is_renamed.then_some(spec).into_iter().collect()));
+            (0..NODES).for_each(|number| quay.lab.restart(NodeId(number)));
+            quay.lab.run_for(Span::secs(5));
+            assert!(quay.drives());
+            let latch = quay.lab.history(MACHINE).latch;
+            assert_eq!(latch.iter().any(|seen| seen.cause == Cause::Message(77_777)), is_renamed);
+        });
+    }
+}
+
+#[test]
+fn the_gateway_of_an_actor_that_has_retired_does_not_ask_for_default_stops_for_ever() {
+    at_quay(1, true, |quay| {
+        let (last, stop) = (quay.lab.note(MACHINE), quay.lab.stop(MACHINE));
+        quay.lab.script(&last, |turn, _| turn.retire());
+        let client = quay.lab.add_client(Grant::everything());
+        for (letter, terms) in [(last, control(500)), (stop, terms(Priority::Safety, 20))] {
+            quay.lab.run_for(ms(300));
+            World::send(quay.lab, client, [letter], Together::Independent, terms);
+        }
+        quay.lab.run_for(Span::secs(2));
+        let before = quay.lab.datagrams_of(quay.gateway_peer()).unwrap();
+        quay.lab.run_for(Span::secs(5));
+        let datagrams = quay.lab.datagrams_of(quay.gateway_peer()).unwrap() - before;
+        assert!(datagrams < 60, "{datagrams}");
+    });
+}
