@@ -20,6 +20,8 @@ use crate::{
 
 /// This many crashes of one source cause no pause.
 const TOLERATED: u32 = 2;
+/// Nor do the timers and reports of this many actors pause those of their neighbours.
+const ACTORS_TOLERATED: u32 = 8;
 const PAUSE: Span = Span::millis(250);
 /// By [`Part`].
 const PAUSE_MAX: [Span; 2] = [Span::secs(60), Span::secs(1)];
@@ -36,8 +38,21 @@ struct Source {
     actor_type: ActorType,
     kind: Option<Kind>,
     sender: Option<Party>,
-    /// One actor's safety handler is never paused for another's crash.
-    latch: Option<u32>,
+    part: Part,
+    /// Only ordinary messages are alike whichever actor they are for.
+    actor: Option<u32>,
+}
+
+impl Source {
+    fn new(actor_type: ActorType, kind: Option<Kind>, sender: Option<Party>, part: Part, slot: u32) -> Self {
+        let actor = (part == Part::Latch || sender.is_none()).then_some(slot);
+        Self { actor_type, kind, sender, part, actor }
+    }
+
+    /// The same ordinary work of all actors, whose crashes could wear a node out between them.
+    fn kin(self) -> Option<Self> {
+        (self.part == Part::Body && self.actor.is_some()).then_some(Self { actor: None, ..self })
+    }
 }
 
 struct Record {
@@ -51,15 +66,23 @@ pub(super) struct Crashes(FxHashMap<Source, Record>);
 impl Crashes {
     fn note(&mut self, now: Instant, source: Source) {
         self.0.retain(|_, record| now - record.paused_until < FORGOTTEN_AFTER);
+        if let Some(kin) = source.kin().filter(|_| !self.0.contains_key(&source)) {
+            self.count(now, kin, ACTORS_TOLERATED);
+        }
+        self.count(now, source, TOLERATED);
+    }
+
+    fn count(&mut self, now: Instant, source: Source, tolerated: u32) {
         let record = self.0.entry(source).or_insert(Record { crashes: 0, paused_until: now });
         record.crashes += 1;
         let pause =
-            record.crashes.checked_sub(TOLERATED + 1).map_or(Span::ZERO, |n| PAUSE * (1 << n.min(16)));
-        record.paused_until = now + pause.min(PAUSE_MAX[usize::from(source.latch.is_some())]);
+            record.crashes.checked_sub(tolerated + 1).map_or(Span::ZERO, |n| PAUSE * (1 << n.min(16)));
+        record.paused_until = now + pause.min(PAUSE_MAX[source.part as usize]);
     }
 
     fn paused_until(&self, now: Instant, source: Source) -> Option<Instant> {
-        self.0.get(&source).map(|record| record.paused_until).filter(|&until| now < until)
+        let records = source.kin().into_iter().chain([source]).filter_map(|it| self.0.get(&it));
+        records.map(|record| record.paused_until).max().filter(|&until| now < until)
     }
 }
 
@@ -141,14 +164,28 @@ fn source_of(view: View, schedule: &Schedule, number: u64) -> Option<(u32, Sourc
         ),
     };
     let actor_type = view.state.actors.get(&item.slot)?.actor_type;
-    Some((
-        item.slot,
-        Source { actor_type, kind, sender, latch: (item.part == Part::Latch).then_some(item.slot) },
-    ))
+    Some((item.slot, Source::new(actor_type, kind, sender, item.part, item.slot)))
 }
 
 fn name_of(view: View, slot: u32) -> String {
     let shard = view.shard;
     let spec = view.host.net.cluster.shard(shard).and_then(|spec| spec.actors.get(slot as usize));
     spec.map_or_else(|| format!("actor {}.{slot}", shard.0), |spec| spec.name.clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_actors_timers_are_paused_for_its_own_crashes_or_for_those_of_many_actors() {
+        let timer = |slot| Source::new(ActorType::default(), Some(Kind(1)), None, Part::Body, slot);
+        let (mut crashes, now) = (Crashes::default(), Instant(0));
+        (0..20).for_each(|_| crashes.note(now, timer(0)));
+        (1..ACTORS_TOLERATED).for_each(|slot| crashes.note(now, timer(slot)));
+        assert_eq!(crashes.paused_until(now, timer(0)), Some(now + PAUSE_MAX[0]));
+        assert_eq!(crashes.paused_until(now, timer(99)), None);
+        crashes.note(now, timer(ACTORS_TOLERATED));
+        assert_eq!(crashes.paused_until(now, timer(99)), Some(now + PAUSE));
+    }
 }
