@@ -1,5 +1,7 @@
 //! What a program offers for rules to name.
 
+use tidegate_proto::{Kind, name_hash};
+
 /// A program's actor types and message kinds. Ids are the `name_hash` of these names.
 #[derive(Clone, Debug, Default)]
 pub struct Catalogue {
@@ -28,6 +30,23 @@ pub struct KindInfo {
     pub key_type: fn(&str) -> KeyType,
     /// Makes the payload of a message that a rule sends, from the fields that the file gives it.
     pub encode: fn(toml::Table) -> Result<Vec<u8>, String>,
+    /// The kind that such a payload says it is, where one type has several names.
+    pub own_kind: fn(&[u8]) -> Option<Kind>,
+    /// What that is for a type that does not choose among its names.
+    pub nameless: Option<Kind>,
+}
+
+impl KindInfo {
+    /// The payload of a message that a rule sends under this name. Under another than its own it would fail every turn.
+    pub(crate) fn make(&self, fields: toml::Table) -> Result<Vec<u8>, String> {
+        let payload = (self.encode)(fields)?;
+        match (self.own_kind)(&payload) {
+            Some(own) if own != Kind(name_hash(&self.name)) && Some(own) != self.nameless => {
+                Err("these fields make it a message of another name".into())
+            }
+            _ => Ok(payload),
+        }
+    }
 }
 
 /// The values that a field can have, as far as keys tell them apart. An option or a newtype is like what it holds.

@@ -190,7 +190,7 @@ impl<'s> Reader<'_, 's> {
         let names = self.patterns.names;
         let kind = names.kind(table.need("send", "\"Stop\"")?)?;
         let fields = table.get("with").map(|value| value.decode("a table of fields")).transpose()?;
-        let payload = (kind.encode)(fields.unwrap_or_default()).map_err(|why| {
+        let payload = kind.make(fields.unwrap_or_default()).map_err(|why| {
             let fix = format!("give its fields in `with = {{ .. }}`: {}", kind.fields.join(", "));
             table.error(format!("a {} cannot be made: {why}", kind.name), fix)
         })?;

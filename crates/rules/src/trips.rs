@@ -28,7 +28,7 @@ pub(crate) fn read(
         return Err(table.error("a trip cannot be its own resume", "name the message that ends the stop"));
     }
     let fields = table.get("default").map(|value| value.decode("a table of fields")).transpose()?;
-    let default = (stop.encode)(fields.unwrap_or_default()).map_err(|why| {
+    let default = stop.make(fields.unwrap_or_default()).map_err(|why| {
         let fix = format!("give its fields in `default = {{ .. }}`: {}", stop.fields.join(", "));
         table.error(format!("a default {} cannot be made: {why}", stop.name), fix)
     })?;

@@ -64,6 +64,9 @@ pub struct KindInfo {
     pub fields: &'static [&'static str],
     #[serde(skip)]
     pub(crate) rust_type: TypeId,
+    /// The name that its type has of itself.
+    #[serde(skip)]
+    pub(crate) type_name: &'static str,
     /// Of its whole type. Programs exchange a typed message only if they agree on this.
     pub fingerprint: u32,
     #[serde(skip)]
@@ -95,6 +98,7 @@ impl KindInfo {
             name: name.into(),
             fields: reflect::field_names::<M>(),
             rust_type: TypeId::of::<M>(),
+            type_name: M::NAME,
             fingerprint: Shape::cached::<M>().fingerprint,
             read_key: keys::read::<M>,
             positions: Positions::of::<M>(),

@@ -260,6 +260,12 @@ fn for_rules(catalogue: &Catalogue) -> rules::Catalogue {
         name: kind.name.clone(),
         fields: kind.fields.iter().map(|&field| field.into()).collect(),
         encode: kind.encode_table,
+        own_kind: kind.own_kind,
+        nameless: (!catalogue
+            .kinds
+            .iter()
+            .any(|it| it.rust_type == kind.rust_type && it.name == kind.type_name))
+        .then(|| crate::Kind(tidegate_proto::name_hash(kind.type_name))),
         key_type: kind.key_type,
     });
     rules::Catalogue { actor_types: actor_types.collect(), kinds: kinds.collect() }

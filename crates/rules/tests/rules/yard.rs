@@ -12,6 +12,8 @@ fn kind(name: &str, fields: &[&str], encode: fn(toml::Table) -> Result<Vec<u8>, 
         fields: fields.iter().map(|&field| field.into()).collect(),
         key_type: |_| tidegate_rules::KeyType::Text,
         encode,
+        own_kind: |_| None,
+        nameless: None,
     }
 }
 

@@ -76,6 +76,8 @@ pub(crate) fn catalogue() -> Catalogue {
     let ordinary: Vec<String> = ORDINARY.into_iter().chain([MEMBER, ALARM]).map(String::from).collect();
     let safety = Vec::from(SAFETY.map(String::from));
     let kind = |name: &String| KindInfo {
+        own_kind: |_| None,
+        nameless: None,
         name: name.clone(),
         fields: vec!["note".into(), "key".into()],
         key_type: |_| tidegate_rules::KeyType::Text,

@@ -315,3 +315,17 @@ fn a_message_has_one_name_for_rules_timers_and_gateways() {
     assert_eq!(sim.state(gate).passed, 1);
     assert_eq!(sim.commands("arm/0")[0].json().unwrap().0, "raise");
 }
+
+#[test]
+fn an_alarm_whose_fields_choose_another_name_is_refused() {
+    let with = |verb: &str| {
+        let names = ["raise", "paid"].into_iter();
+        let def = names.fold(ActorDef::default(), |def, name| def.handles_as::<Verb>(name, micros(5)));
+        let alarm = format!("{{ send = 'raise', with = {{ verb = '{verb}' }}, deadline = '1s' }}");
+        let demand =
+            format!("demand = {{ after = 'paid', expect = 'paid', within = '1s', otherwise = {alarm} }}");
+        gates(def, &demand).err()
+    };
+    assert_eq!(with("raise"), None);
+    assert!(["paid", "other"].iter().all(|verb| with(verb).is_some_and(|why| why.contains("another name"))));
+}
