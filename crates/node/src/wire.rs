@@ -278,7 +278,7 @@ impl Wire {
         }
         let is_behind = self.ports.iter().any(|port| port.is_behind);
         let may_sleep = !is_behind && timeout > Span::ZERO && self.alarm.may_sleep(wake_for_lazy);
-        let timeout = if may_sleep { timeout.min(SLEEP_MAX) } else { Span::ZERO };
+        let timeout = if may_sleep { sleep_for(timeout, self.tick) } else { Span::ZERO };
 
         let [safety, prompt, lazy] =
             self.ports.each_ref().map(|port| PollFd::new(&port.socket, PollFlags::IN));
@@ -305,6 +305,12 @@ impl Wire {
     pub(crate) fn feed_watchdog(&mut self, overslept: Option<Span>) {
         self.watchdog.feed(self.woke, overslept.unwrap_or_default());
     }
+}
+
+/// The kernel times a sleep on a clock that a time daemon can slow by a tenth. So a long one ends early, and the next
+/// cycle sleeps for the rest.
+fn sleep_for(wait: Span, tick: Span) -> Span {
+    if wait > tick * TICKS_ASLEEP_MAX { (wait - wait / 8).min(SLEEP_MAX) } else { wait.min(SLEEP_MAX) }
 }
 
 #[cfg(test)]

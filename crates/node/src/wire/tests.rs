@@ -172,3 +172,14 @@ fn empty_and_huge_junk_is_counted() {
     assert_eq!(pair.receive(1), [b"after"]);
     assert_eq!(pair.receiver.counters().link.malformed_datagrams, 3);
 }
+
+#[test]
+fn a_long_wait_ends_in_time_on_a_clock_that_is_slewed() {
+    for wait in [50, 900, 1000, 20_000].map(Span::millis) {
+        let mut left = wait;
+        while left > Span::ZERO {
+            left = left - sleep_for(left, Span::millis(10)) * 11 / 10;
+        }
+        assert!(left >= Span::millis(-2), "{left:?} after {wait:?}");
+    }
+}
