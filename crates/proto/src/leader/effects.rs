@@ -6,10 +6,10 @@ use super::{
     rules::RuleGate,
 };
 use crate::{
-    Address, Letter, Moment, Reason, Span, Terms, Ticket, leader,
+    Address, Kind, Letter, Moment, Part, Reason, Span, Terms, Ticket, leader,
     program::Effect,
     sets,
-    state::{Author, Life, Op, Outgoing, PendingReport, Reports, Timer, TimerTerms},
+    state::{Author, Life, Op, Outgoing, PendingReport, Reports, Timer, TimerId, TimerNote, TimerTerms},
     stream::{Outbound, Party, Poster, Posting, Status, StreamKey},
     timer_lists::TimerList,
 };
@@ -88,10 +88,16 @@ pub(super) fn compile_effect(
                 }
             }
         }
-        Effect::SetTimer { .. } | Effect::TimerList(_) => {
-            compile_timer(cx.view(), rules, slot, effect, at, ops)
+        Effect::TimerList(bytes) => {
+            ops.push(Op::TimerList { slot, list: TimerList { at, bytes: bytes.clone(), read: 0 } })
         }
-        Effect::CancelTimer { key } => ops.push(Op::Timer { slot, key: *key, timer: None }),
+        &Effect::SetTimer { key, kind, .. } if is_safety_kind(cx.view(), slot, kind) => ops.extend(
+            set_timer(cx.view(), rules, slot, effect, at).map(|op| in_order((slot, key), author, op)),
+        ),
+        Effect::SetTimer { .. } => ops.extend(set_timer(cx.view(), rules, slot, effect, at)),
+        &Effect::CancelTimer { key } => {
+            ops.push(in_order((slot, key), author, Op::Timer { slot, key, timer: None }))
+        }
         Effect::Spawn { slot, actor_type, saved } => ops.push(Op::Life {
             slot: *slot,
             life: Life::Spawn { actor_type: *actor_type, saved: saved.clone() },
@@ -112,28 +118,39 @@ pub(super) fn compile_effect(
     }
 }
 
-/// The changes that set a timer in a turn that started then.
-pub(super) fn compile_timer(
-    view: View,
-    rules: &RuleGate,
-    slot: u32,
-    effect: &Effect,
-    at: Moment,
-    ops: &mut Vec<Op>,
-) {
-    if let Effect::TimerList(bytes) = effect {
-        return ops.push(Op::TimerList { slot, list: TimerList { at, bytes: bytes.clone(), read: 0 } });
-    }
-    let &Effect::SetTimer { key, after, slack, deadline, kind, ref payload } = effect else { return };
+/// The change that sets a timer in a turn that started then.
+pub(super) fn set_timer(view: View, rules: &RuleGate, slot: u32, effect: &Effect, at: Moment) -> Option<Op> {
+    let &Effect::SetTimer { key, after, slack, deadline, kind, ref payload } = effect else { return None };
     let timer = Timer { due: at.lower + after, slack: slack.max(Span::ZERO), kind, payload: payload.clone() };
-    let waited =
-        if rules.has_terms(kind) || gateways::is_resume(view, slot, kind) { after } else { Span::ZERO };
-    let terms = TimerTerms { deadline, waited };
-    ops.push(if terms == TimerTerms::default() {
-        Op::Timer { slot, key, timer: Some(timer) }
+    // Any safety message may yet be declared a resume.
+    Some(if deadline.is_some() || rules.has_terms(kind) || is_safety_kind(view, slot, kind) {
+        Op::TimerWithTerms { slot, key, timer, terms: TimerTerms { deadline, waited: after.max(Span(1)) } }
     } else {
-        Op::TimerWithTerms { slot, key, timer, terms }
-    });
+        Op::Timer { slot, key, timer: Some(timer) }
+    })
+}
+
+/// Keeps an ordinary turn's change to a timer from undoing that of a safety turn which it did not see.
+fn in_order(id: TimerId, author: Author, change: Op) -> Op {
+    match author {
+        Author::Body { saw } => Op::UnlessTouched { id, saw, change: Box::new(change) },
+        Author::Latch | Author::Rule => change,
+    }
+}
+
+/// The notes of the timers that a safety turn has set or cancelled. Its own timer is left out, or an ordinary turn
+/// could never end one that renews itself.
+pub(super) fn touched_timers(slot: u32, effects: &[Effect], own: Option<u64>) -> impl Iterator<Item = Op> {
+    effects.iter().filter_map(move |effect| match *effect {
+        Effect::SetTimer { key, .. } | Effect::CancelTimer { key } if Some(key) != own => {
+            Some(Op::TimerNote { id: (slot, key), note: TimerNote::Touched })
+        }
+        _ => None,
+    })
+}
+
+fn is_safety_kind(view: View, slot: u32, kind: Kind) -> bool {
+    view.host.program.handler(view.state.actor_type(slot), kind).is_some_and(|it| it.part == Part::Latch)
 }
 
 fn post(Posting { stream, message }: Posting, ticket: Ticket, reports: Reports) -> (StreamKey, Outgoing) {

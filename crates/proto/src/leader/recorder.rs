@@ -325,7 +325,7 @@ fn ending(status: &Status) -> Ending {
 }
 
 fn source(host: &Services, state: &State, from: Address) -> Source {
-    match from {
+    match state.true_sender(from) {
         Address::Actor(actor) => Source::Actor(actor),
         Address::Client { client, sender: DEFAULT_STOP_SENDER } => {
             Source::DefaultStop(key_name(host, state, client))

@@ -203,6 +203,8 @@ pub enum Change {
         payload: Blob,
         priority: Priority,
         deadline: Span,
+        /// When its demand's time was up. After an outage that can be long ago.
+        lapsed: UpperTime,
     },
 }
 
@@ -374,7 +376,7 @@ impl Rules {
         let updated = rule.review(cell, now);
         let mut changes = vec![Change::Set(key.clone(), updated.cell)];
         if updated.alarm {
-            changes.extend(rule.alarms(key.actor()));
+            changes.extend(rule.alarms(key.actor(), cell.due()));
         }
         changes
     }
@@ -481,7 +483,7 @@ impl Rules {
                 // A pass can come back after a blackout, with a turn from before it.
                 cell = updated.cell.map(|cell| rule.overdue(&cell, cells).unwrap_or(cell));
                 if updated.alarm {
-                    changes.extend(rule.alarms(key.actor()));
+                    changes.extend(rule.alarms(key.actor(), before.map_or(timing.started.upper, Cell::due)));
                 }
             }
             if cell.as_ref() != before {
@@ -523,7 +525,7 @@ impl Rule {
         Reason::Constraint { rule: self.name.as_str().into(), waited_for: waited_for.into() }
     }
 
-    fn alarms(&self, actor: ActorId) -> Vec<Change> {
+    fn alarms(&self, actor: ActorId, lapsed: UpperTime) -> Vec<Change> {
         let Form::Demand { otherwise, .. } = &self.form else { return Vec::new() };
         let Alarm { kind, priority, deadline, .. } = *otherwise;
         let own = (otherwise.to.is_empty() && otherwise.sets.is_empty()).then_some(Address::Actor(actor));
@@ -534,6 +536,7 @@ impl Rule {
             payload: otherwise.payload.clone(),
             priority,
             deadline,
+            lapsed,
         };
         let members = otherwise.sets.iter().map(|&(set, _)| Recipient::Members(set));
         otherwise.to.iter().copied().chain(own).map(Recipient::One).chain(members).map(send).collect()

@@ -38,11 +38,17 @@ impl Rules {
 
     /// Whether the message opens an interlock of its actor, and closes none.
     pub(crate) fn resumes(&self, subject: &Subject<'_>) -> bool {
-        let plays = |wanted| {
-            self.matching(&self.local, subject)
-                .any(|Match { rule, role, .. }| role == wanted && matches!(rule.form, Form::Interlock { .. }))
-        };
-        plays(Role::Ends) && !plays(Role::Starts)
+        self.plays(subject, Role::Ends) && !self.plays(subject, Role::Starts)
+    }
+
+    /// Whether it closes one, and opens none.
+    pub(crate) fn stops(&self, subject: &Subject<'_>) -> bool {
+        self.plays(subject, Role::Starts) && !self.plays(subject, Role::Ends)
+    }
+
+    fn plays(&self, subject: &Subject<'_>, wanted: Role) -> bool {
+        self.matching(&self.local, subject)
+            .any(|Match { rule, role, .. }| role == wanted && matches!(rule.form, Form::Interlock { .. }))
     }
 
     /// The cells that permitted a turn, and that a later one can close. A place that it took itself stays its own.
@@ -80,6 +86,25 @@ impl Rules {
     pub(crate) fn closed_by(&self, cells: &Cells, footprint: &Footprint, now: Moment) -> Vec<u64> {
         let closes = |touch: &&Touch| self.has_closed(touch, cells.get(&touch.cell), now);
         footprint.binding.iter().filter(closes).map(|touch| touch.cell.fingerprint()).collect()
+    }
+
+    /// The closed cells that a turn with these touches may open.
+    pub(crate) fn may_open(&self, cells: &Cells, touches: &[Touch], now: Moment) -> Vec<u64> {
+        let opens = |touch: &&Touch| {
+            let gated = Touch { role: Role::Gated, ..Touch::clone(touch) };
+            self.closer(touch).is_some_and(|(rule, closer)| {
+                ![Role::Gated, closer].contains(&touch.role)
+                    && rule.verdict(cells.get(&touch.cell), &gated, now).is_err()
+            })
+        };
+        touches.iter().filter(opens).map(|touch| touch.cell.fingerprint()).collect()
+    }
+
+    /// The first of these rules that can be opened, and for whose cell `was_opened` holds.
+    pub(crate) fn opened(&self, touches: &[Touch], was_opened: impl Fn(u64) -> bool) -> Option<Reason> {
+        let mut opened =
+            touches.iter().filter(|it| it.role == Role::Gated && was_opened(it.cell.fingerprint()));
+        opened.find_map(|touch| Some(self.closer(touch)?.0.reason(&touch.cell.key)))
     }
 
     /// The cells that a turn would close if it ran now.

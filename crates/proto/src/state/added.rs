@@ -71,6 +71,11 @@ added! {
     140 => alarm_origins: crate::tables::journal::Table<u64, super::alarms::Origin>,
     141 => adoptions: crate::tables::journal::Table<u64, super::Adoption>,
     142 => line_causes: crate::tables::journal::Table<crate::wire::line::Line, UpperTime>,
+    /// With the version of the latch that last set or cancelled each.
+    143 => touched_timers: crate::tables::journal::Table<super::TimerId, u64>,
+    144 => told_timers: crate::tables::journal::Table<super::TimerId, ()>,
+    145 => stand_ins: crate::tables::journal::Table<u32, super::stand_ins::StandIn>,
+    146 => stood_in: crate::tables::journal::Table<super::Owing, u32>,
     /// Each with the entry that put it here.
     40 => gateways: super::Table<crate::EndpointId, (u64, super::Gateway)>,
     41 => commands: super::Windows<crate::wire::line::Line, super::Issued>,

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, Events, Op, PendingReport, State};
 use crate::{
-    ActorId, Address, Blob, ClientId, Kind, Moment, Priority, Reason, SetId, ShardId, Span, Ticket,
-    UpperTime,
+    ActorId, Address, Blob, ClientId, Kind, LowerTime, Moment, Priority, Reason, SetId, ShardId, Span,
+    Ticket, UpperTime,
     rules::RuleId,
     stream::Status,
     wire::line::{DEFAULT_STOP_SENDER, Line},
@@ -44,7 +44,7 @@ pub(crate) struct OwedAlarm {
     pub out: u32,
 }
 
-/// When an alarm was raised, once or more.
+/// When an alarm was raised, once or more. The upper clock has its demand's lapse, and the lower one its logging.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Raisings {
     pub first: Moment,
@@ -62,7 +62,7 @@ impl Raisings {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Origin {
     /// Tells the row from earlier ones with its key.
-    pub born: UpperTime,
+    pub born: LowerTime,
     /// How many of its times have been settled since.
     pub settled: u64,
     pub first: Moment,
@@ -73,7 +73,7 @@ pub(crate) struct Origin {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Adoption {
     pub from: ShardId,
-    pub born: UpperTime,
+    pub born: LowerTime,
     pub count: u64,
 }
 
@@ -157,7 +157,7 @@ impl State {
                 let key = alarm.key();
                 let origin = match self.added.alarms.contains_key(&key) {
                     true => Origin { last, ..self.alarm_origin(key) },
-                    false => Origin { born: first.upper, settled: 0, first, last },
+                    false => Origin { born: first.lower, settled: 0, first, last },
                 };
                 self.added.alarm_origins.set(index, key, Some(origin));
                 self.raise_alarm(index, alarm, times, events);
@@ -179,6 +179,7 @@ impl State {
                         self.added.alarms.contains_key(&key).then_some(left),
                     );
                 }
+                self.disown_stand_in(index, super::Owing::Alarm(key));
                 events.emit(|| Event::AlarmDone { key });
             }
         }

@@ -31,7 +31,7 @@ impl Commits {
 
     /// The commit that all must hear of before this change, so that they keep no needless way back.
     pub(super) fn prepare(&mut self, index: u64, op: &Op) -> Option<u64> {
-        use Op::{Admit, Decide, Floor, Nothing, Reject, Send, Settle, State, Timer};
+        use Op::{Admit, Decide, Floor, Nothing, Reject, Send, Settle, State, Timer, UnlessTouched};
         if let Admit { .. }
         | Decide { .. }
         | Reject { .. }
@@ -40,6 +40,7 @@ impl Commits {
         | Settle { .. }
         | State { .. }
         | Timer { .. }
+        | UnlessTouched { .. }
         | Nothing = op
         {
             return None;

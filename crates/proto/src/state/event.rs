@@ -60,6 +60,10 @@ pub(crate) enum Event {
     AlarmDone {
         key: u64,
     },
+    /// A message has been admitted in the place of a timer or an alarm.
+    StandsIn {
+        id: MessageId,
+    },
     /// No further copy of this command may be handed over.
     Withdrawn {
         id: MessageId,

@@ -24,6 +24,7 @@ mod rulebook;
 mod sends;
 mod sets;
 mod single;
+mod stand_ins;
 mod streams;
 mod timers;
 mod witness;
@@ -66,8 +67,9 @@ pub(crate) use self::{
     rulebook::RulebookChange,
     sends::Unsettled,
     sets::{Chore, Enrolment, Fact, Place, SetChange, Standing},
+    stand_ins::{Owing, StandInChange},
     streams::{Horizon, StreamChange},
-    timers::{TimerId, TimerTerms, Timers},
+    timers::{TimerId, TimerNote, TimerTerms, Timers},
 };
 pub use self::{digest::Digest, op::Decision, witness::Sample};
 pub(crate) use crate::tables::{
@@ -296,6 +298,10 @@ impl State {
             }
             Op::TimerList { slot, ref list } => self.added.timer_lists.set(index, slot, Some(list.clone())),
             Op::TimerListRead { slot, read } => self.read_timer_list(index, slot, read),
+            Op::TimerNote { id, ref note } => self.note_timer(index, id, note),
+            Op::UnlessTouched { id, saw, .. } if self.is_touched_since(id, saw) => {}
+            Op::UnlessTouched { ref change, .. } => self.apply(index, change, events)?,
+            Op::StandIn(ref change) => self.apply_stand_in(index, change, events)?,
             Op::Alarm(ref change) => self.apply_alarm(index, change, events),
             Op::Guard(ref change) => self.apply_guard(index, change, events),
             Op::Cell { ref key, ref cell } => {

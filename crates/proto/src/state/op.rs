@@ -198,6 +198,17 @@ pub(crate) enum Op {
         read: usize,
     },
     History(Box<super::Note>),
+    TimerNote {
+        id: super::TimerId,
+        note: super::TimerNote,
+    },
+    /// An ordinary turn's change to a timer. It is ordered before the safety turns that it did not see, so theirs hold.
+    UnlessTouched {
+        id: super::TimerId,
+        saw: u64,
+        change: Box<Op>,
+    },
+    StandIn(Box<super::StandInChange>),
 }
 
 impl Record {
@@ -245,6 +256,7 @@ impl Op {
                 }
                 Self::Notify { notice, .. } => notice.payload.len() + MESSAGE_OVERHEAD / 2,
                 Self::Timer { timer, .. } => timer.as_ref().map_or(0, |timer| timer.payload.len()),
+                Self::UnlessTouched { change, .. } => change.bytes(),
                 Self::TimerList { list, .. } => list.bytes.len(),
                 Self::TimerWithTerms { timer, .. } => timer.payload.len() + Self::OVERHEAD / 2,
                 Self::Provisional { turn, .. } => {
@@ -264,6 +276,7 @@ impl Op {
                 | Self::Rulebook(_)
                 | Self::Adopt(_)
                 | Self::Alarm(_)
+                | Self::StandIn(_)
                 | Self::Guard(_)
                 | Self::Outages(_)
                 | Self::Retime { .. }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
 
-use super::{Event, Events, State, Timer};
+use super::{Event, Events, Owing, State, Timer};
 use crate::{
     Span,
     group::scatter,
@@ -28,8 +28,18 @@ const SPILL_BUCKETS: usize = 512;
 pub(crate) struct TimerTerms {
     /// Its turn must end within this of its falling due.
     pub deadline: Option<Span>,
-    /// How long before that it was set. Only kept for a resume, or if a rule changes its terms.
+    /// How long before that it was set. Zero if that is not known.
     pub waited: Span,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum TimerNote {
+    /// A safety turn has set or cancelled it, while an ordinary turn of its actor had yet to count.
+    Touched,
+    /// No such turn is left.
+    Untouched,
+    /// Its actor has been told that its turn has failed.
+    Told,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -103,6 +113,24 @@ impl State {
         if self.added.timer_terms.contains_key(&id) {
             self.added.timer_terms.set(index, id, None);
         }
+        if self.added.told_timers.contains_key(&id) {
+            self.added.told_timers.set(index, id, None);
+        }
+        self.disown_stand_in(index, Owing::Timer(id));
+    }
+
+    pub(super) fn note_timer(&mut self, index: u64, id: TimerId, note: &TimerNote) {
+        let version = self.actors.get(&id.0).map(|actor| actor.latch_version);
+        match note {
+            TimerNote::Touched => self.added.touched_timers.set(index, id, version),
+            TimerNote::Untouched => self.added.touched_timers.set(index, id, None),
+            TimerNote::Told => self.added.told_timers.set(index, id, Some(())),
+        }
+    }
+
+    /// Whether a safety turn has set or cancelled it since this version of the latch.
+    pub(super) fn is_touched_since(&self, id: TimerId, saw: u64) -> bool {
+        self.added.touched_timers.get(&id).is_some_and(|&version| saw < version)
     }
 }
 

@@ -355,6 +355,8 @@ impl<'a, A: Actor> Context<'a, A> {
         let (thread, outward) = Thread::question(id, terms);
         self.post(Parcel::one(to.into(), question, Some(thread)), outward);
         let timer = Timer::after((terms.0.deadline - terms.0.backdate).to_duration()).key(id.0);
+        // Whoever asks has said how long it can wait.
+        let timer = timer.slack(Duration::ZERO);
         self.raw.borrow_mut().set_timer(UNANSWERED, timer, Blob::from(&id.0.to_le_bytes()[..]));
         id
     }

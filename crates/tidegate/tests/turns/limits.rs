@@ -184,3 +184,15 @@ fn a_lost_command_is_not_repeated_once_another_shard_has_closed_its_rule() {
         assert_eq!(site.state(0).reports, if is_closed { vec![SUPERSEDED] } else { Vec::new() }, "{rule}");
     }
 }
+
+#[test]
+fn a_reports_command_is_not_withdrawn_with_those_of_the_turn_that_sent() {
+    let mut site = Site::new("interlock = [{ message = 'drive', after = 'revoke', until = 'permit' }]");
+    let heavy = later("drive", 100, 0, &[Step::Weigh(2_000_000), Step::CommandOnRefusal]);
+    site.run(0, &[heavy, later("revoke", 500, 0, &[])]);
+    let cut = site.sim.world().partition((0..3).map(node).collect::<Vec<Peer>>());
+    site.sim.run_for(millis(600));
+    site.sim.world().heal(cut);
+    assert_eq!(site.watch(0, 1000).len(), 1);
+    assert_eq!(site.state(0).count("revoke"), 1);
+}

@@ -1,10 +1,13 @@
 //! Where rules, groups and faults meet the turns that the runtime owes, and what those turns send.
 
 mod alarms;
+mod gathered;
 mod limits;
 mod origins;
 mod owed;
+mod resetting;
 mod site;
 mod storm;
 mod timers;
+mod timing;
 mod withdrawals;

@@ -42,7 +42,7 @@ fn an_alarms_command_does_not_follow_a_later_stop() {
 #[test]
 fn an_alarms_resume_undoes_only_a_stop_that_came_before_its_raising() {
     let alarm = watchdog("send = 'resume', to = 'machine/1', deadline = '50ms'");
-    for stops_later in [false, true] {
+    for (stops_later, is_paused) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut site = Site::apart(
             &(synchronizer("brake", "machine", TRIP) + &synchronizer("curtain", "machine/0", &alarm)),
         );
@@ -50,9 +50,12 @@ fn an_alarms_resume_undoes_only_a_stop_that_came_before_its_raising() {
         site.sim.run_for(secs(1));
         assert!(site.passes(0, &Permit::default()));
         let cut = site.sim.world().partition((0..3).map(node));
+        (0..3).filter(|_| is_paused).for_each(|number| site.sim.world().pause(node(number)));
         site.sim.run_for(secs(3));
         assert!(!stops_later || site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+        site.sim.run_for(secs(1));
         site.sim.world().heal(cut);
+        (0..3).filter(|_| is_paused).for_each(|number| site.sim.world().resume(node(number)));
         site.sim.run_for(secs(5));
         assert_eq!(site.latch(1).stopped, stops_later);
         assert_eq!(timer_reports(&site.state(0)), vec!["superseded"; stops_later.into()]);

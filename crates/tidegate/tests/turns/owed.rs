@@ -132,3 +132,26 @@ fn a_crossing_that_is_called_off_leaves_its_actor_where_it_was() {
         assert_eq!(reached, wanted, "{steps:?} after {after} ms");
     }
 }
+
+#[test]
+fn a_new_leader_takes_on_owed_reports_in_slices_and_each_is_told_once() {
+    const REPORTS: usize = 3000;
+    let mut site = Site::new("");
+    site.run(1, &[Step::Retire]);
+    let mut steps = vec![Step::Tell { to: 1, release: 0, limited: false }; REPORTS];
+    // This turn keeps the actor from its reports.
+    steps.push(later("park", 0, 0, &[Step::Spend(900)]));
+    site.run(0, &steps);
+    site.sim.run_for(millis(500));
+    let world = site.sim.world();
+    world.kill(node(0));
+    let (mut before, mut rises, end) = (world.footprint(), Vec::new(), world.now() + Span::millis(500));
+    while world.step(end) {
+        let after = world.footprint();
+        rises.extend(after.growth_since(&before).get("scheduled reports"));
+        before = after;
+    }
+    assert!(rises.iter().sum::<u64>() > 2000 && rises.iter().all(|&rise| rise <= 1024), "{rises:?}");
+    site.sim.run_for(secs(3));
+    assert_eq!(site.state(0).reports.len(), REPORTS);
+}

@@ -21,6 +21,8 @@ pub(crate) enum Step {
     /// Sends [`Run`] to its motor, with a deadline of a second.
     Command,
     Reply,
+    /// Makes a send that is refused, and has the turn of that report command its motor.
+    CommandOnRefusal,
     /// Sends [`Chat`] to another machine.
     Tell {
         to: u32,
@@ -44,7 +46,13 @@ pub(crate) enum Step {
     Every(u64),
     /// Cancels the one with this key.
     Cancel(u32),
+    /// Cancels the one for [`Drive`] with this key.
+    CancelDrive(u32),
     StopIn(u64),
+    /// Cancels that timer.
+    CallOff,
+    /// Sets a timer for its own [`Stop`].
+    OwnStopIn(u64),
     ResumeIn(u64),
     Ask(u32),
     Join(String),
@@ -69,6 +77,9 @@ pub(crate) struct Machine {
     pub(crate) timers_set: u32,
     pub(crate) timers_run: u32,
     pub(crate) drove_while_stopped: bool,
+    /// How many turns for [`Arm`] its last turn had seen.
+    pub(crate) arms_seen: u32,
+    commands_on_report: bool,
     load: String,
 }
 
@@ -76,6 +87,7 @@ pub(crate) struct Machine {
 pub(crate) struct Latch {
     pub(crate) stopped: bool,
     pub(crate) stops: u32,
+    arms: u32,
 }
 
 /// The handlers and hooks that fail, each with how many more times it will.
@@ -110,7 +122,13 @@ pub(crate) struct Resume {}
 /// A safety message that has its machine stop `machine/2`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Shout {}
-messages!(Run = "run", Stop = "stop", Resume = "resume", Shout = "shout");
+/// A safety message that sets the timer for [`Shout`], or with no time cancels it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Arm(pub(crate) Option<u64>);
+/// A safety message that takes this long.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Linger(pub(crate) u64);
+messages!(Linger = "linger", Arm = "arm", Run = "run", Stop = "stop", Resume = "resume", Shout = "shout");
 
 macro_rules! ordinary {
     ($($kind:ident = $name:literal),*) => {
@@ -157,6 +175,7 @@ impl Machine {
         let is_own = cx.sender().is_none_or(|sender| sender == cx.me().into());
         self.timers_run += u32::from(is_own && matches!(kind, "permit" | "revoke" | "drive" | "park"));
         self.drove_while_stopped |= kind == "drive" && cx.latch()?.stopped;
+        self.arms_seen = cx.latch()?.arms;
         match kind {
             "chat" => {
                 cx.spend(micros(20));
@@ -171,6 +190,10 @@ impl Machine {
         let directory = cx.directory();
         match step {
             Step::Command => _ = cx.send(cx.own_endpoint("motor")?, &Run(cx.now()), control(1000)),
+            Step::CommandOnRefusal => {
+                self.commands_on_report = true;
+                cx.send(directory.nth::<Self>(1)?, &Chat::default(), control(0));
+            }
             Step::Reply => _ = cx.reply(&Run(cx.now()), control(1000))?,
             Step::Tell { to, release, limited } => {
                 let terms = control(release + 1000).release(millis(release));
@@ -186,8 +209,11 @@ impl Machine {
                 .for_each(|key| cx.set_timer(Timer::after(millis(after)).key(key), &Chat::default())),
             Step::Every(period) => cx.set_timer(Timer::after(millis(period)), &Tick { steps: vec![step] }),
             Step::StopIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Shout {}),
+            Step::CallOff => cx.cancel_safety_timer::<Self, Shout>(0),
+            Step::OwnStopIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Stop {}),
             Step::ResumeIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Resume {}),
             Step::Cancel(key) => cx.cancel_timer::<Chat>(key),
+            Step::CancelDrive(key) => cx.cancel_timer::<Drive>(key),
             Step::Ask(whom) => _ = cx.ask(directory.nth::<Self>(whom)?, &Chat::default(), control(100)),
             Step::Join(set) => cx.join(directory.set(&set)?)?,
             Step::Leave(set) => cx.leave(directory.set(&set)?)?,
@@ -209,6 +235,9 @@ impl Actor for Machine {
 
     fn outcome(&mut self, report: Report, cx: &mut Context<Self>) -> Handled {
         self.reports.push((report.is_timer(), report.outcome));
+        if std::mem::take(&mut self.commands_on_report) {
+            self.act(Step::Command, cx)?;
+        }
         cx.resource::<Defects>()?.check("outcome")
     }
 
@@ -224,7 +253,7 @@ impl Actor for Machine {
 impl HandleSafety<Stop> for Machine {
     const BUDGET: Duration = micros(5);
     fn handle(latch: &mut Latch, _: Stop, cx: &mut SafetyContext) -> Handled {
-        *latch = Latch { stopped: true, stops: latch.stops + 1 };
+        *latch = Latch { stopped: true, stops: latch.stops + 1, ..*latch };
         if cx.index() == 2 {
             cx.send(cx.own_endpoint("motor")?, &Stop {}, safety());
         }
@@ -248,6 +277,26 @@ impl HandleSafety<Shout> for Machine {
     }
 }
 
+impl HandleSafety<Arm> for Machine {
+    const BUDGET: Duration = micros(5);
+    fn handle(latch: &mut Latch, Arm(after): Arm, cx: &mut SafetyContext) -> Handled {
+        latch.arms += 1;
+        match after {
+            Some(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Shout {}),
+            None => cx.cancel_safety_timer::<Self, Shout>(0),
+        }
+        Ok(())
+    }
+}
+
+impl HandleSafety<Linger> for Machine {
+    const BUDGET: Duration = micros(5);
+    fn handle(_: &mut Latch, Linger(work): Linger, cx: &mut SafetyContext) -> Handled {
+        cx.spend(millis(work));
+        Ok(())
+    }
+}
+
 pub(crate) fn control(ms: u64) -> Terms {
     Terms::control(millis(ms))
 }
@@ -262,7 +311,9 @@ pub(crate) fn node(number: u32) -> Peer {
 
 pub(crate) fn app(defects: &Defects) -> App {
     let machine = machine().handles_safety::<Stop>().handles_safety::<Resume>().handles_safety::<Shout>();
-    App::new().actor(machine.spawnable()).provide(defects.clone())
+    App::new()
+        .actor(machine.handles_safety::<Arm>().handles_safety::<Linger>().spawnable())
+        .provide(defects.clone())
 }
 
 /// `machine/0` is in a zone of nodes 0 to 2, and the others in one of nodes 3 to 5.
@@ -353,6 +404,20 @@ impl Site {
         [1, 2].into_iter().for_each(|number| self.sim.world().pause(node(number)));
         self.sim.run_for(lasts);
         [1, 2].into_iter().for_each(|number| self.sim.world().resume(node(number)));
+    }
+
+    /// Restarts all nodes, which takes under a second, with these rules for every machine and these in a file besides.
+    pub(crate) fn edit_rules(&mut self, rules: &str, besides: &str) {
+        let nodes = (0..3).map(|n| format!("{{ name = 'node-{n}', address = '127.0.0.1:{}' }},", 1 + 3 * n));
+        let file = format!("node = [{}]\n{ENTRIES}", nodes.collect::<String>());
+        let layout = ClusterFile::parse("c.toml", &file).unwrap().layout;
+        let rules = synchronizer("site", "machine", rules) + besides;
+        self.sim.world().set_rules(
+            Deployment::new(layout, &app(&self.defects), &rules).unwrap().rules().as_ref().clone(),
+        );
+        (0..3).for_each(|number| self.sim.world().kill(node(number)));
+        (0..3).for_each(|number| self.sim.world().restart(NodeId(number)));
+        self.sim.run_for(secs(1));
     }
 
     pub(crate) fn black_out(&mut self, lasts: Duration) {

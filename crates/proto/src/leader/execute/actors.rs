@@ -85,6 +85,11 @@ impl Executor {
         self.has(slot, |actor| actor.job[part as usize].is_some())
     }
 
+    /// Whether an ordinary turn of it has begun, and may yet count.
+    pub(in crate::leader) fn has_open_turn(&self, slot: u32) -> bool {
+        self.has(slot, |actor| actor.job[Part::Body as usize].is_some() || actor.provisional.is_some())
+    }
+
     /// Whether a job or a group has it.
     pub(in crate::leader) fn is_busy(&self, slot: u32) -> bool {
         self.has(slot, |actor| actor.job.iter().any(Option::is_some) || actor.provisional.is_some())

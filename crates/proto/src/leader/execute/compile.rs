@@ -9,7 +9,7 @@ use crate::{
     leader::{
         self,
         context::Context,
-        effects::compile_effect,
+        effects::{compile_effect, touched_timers},
         gateways::finish_commands,
         group::Participant,
         log::UNIT_BYTES_MAX,
@@ -109,24 +109,36 @@ impl Compiler<'_> {
             unit.ops.extend(leader::sets::call_off(slot, effects));
             match item.work {
                 Work::Message { id, .. } => {
-                    unit.delivered.push((id, Status::Delivered { from: started.upper, until: ended.lower }))
+                    unit.delivered.push((id, Status::Delivered { from: started.upper, until: ended.lower }));
+                    unit.ops.extend(owed::stood_in_for(cx.state(), &item.work).map(owed::settling));
                 }
                 Work::Timer { key, .. } if renews(key) => {}
                 _ => unit.ops.extend(item.debt().map(owed::settling)),
+            }
+            if part == Part::Latch && self.executor.has_open_turn(slot) {
+                let own = if let Work::Timer { key, .. } = item.work { Some(key) } else { None };
+                unit.ops.extend(touched_timers(slot, effects, own));
             }
             let (mut at, first_op, is_ruled) = (started, unit.ops.len(), item.footprint.is_some());
             if is_ruled && matches!(unit.ops.last(), Some(Op::Send { .. })) {
                 // Keeps its sends apart from those of the turn before.
                 unit.ops.push(Op::Nothing);
             }
+            let mut own_end = None;
             for effect in effects {
                 if let Effect::NextTurn { started } = effect {
                     at = cx.timeline.at(*started);
+                    if is_ruled && own_end.is_none() {
+                        // No rule permitted a report's turn, so its sends are kept apart.
+                        own_end = Some(unit.ops.len());
+                        unit.ops.push(Op::Nothing);
+                    }
                 }
                 compile_effect(cx, self.rules, self.outbound, effect, (slot, author), at, &mut unit.ops);
             }
             if is_ruled {
-                self.rules.guard_commands(cx, self.schedule, turn.item, &unit.ops[first_op..]);
+                let own = &unit.ops[first_op..own_end.unwrap_or(unit.ops.len())];
+                self.rules.guard_commands(cx, self.schedule, turn.item, own);
             }
             if part == Part::Latch || batch_actor.sends_stop {
                 finish_commands(cx.view(), self.schedule.get(turn.item)?, author, &mut unit.ops, first_op);

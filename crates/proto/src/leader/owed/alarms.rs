@@ -104,10 +104,7 @@ impl Owed {
         }
         let Some(item) = schedule.get(number) else { return false };
         let Some(Carried { from, message, .. }) = item.work.carried() else { return false };
-        // Only a message can be a member of a group.
-        let gathers =
-            || item.part == Part::Body && rules.gathers(&rules.subject_from(cx.view(), *from, message));
-        if rules::own_recipient(cx.view(), &alarm).is_none() || gathers() {
+        if rules::own_recipient(cx.view(), &alarm).is_none() {
             schedule.remove(number);
             self.ledger.place(Debt::Alarm { key }, None);
             self.send_alarm(cx, rules, outbound, key, alarm);
@@ -162,9 +159,6 @@ impl Owed {
             (vec![Op::Alarm(AlarmChange::Out(key))], Letter { to, kind, payload: alarm.payload.clone() });
         let (mut sender, mut author) = (from.slot, Author::Rule);
         match (to, cx.state().actors.get(&from.slot)) {
-            (Address::Actor(to), _) if to.shard == cx.shard => {
-                sender = if from.shard == to.shard { from.slot } else { HANDED_BY }
-            }
             (Address::Actor(_), _) => {
                 let times = cx.state().added.alarms.get(&key).map_or(1, |owed| owed.times);
                 letter.payload = self.hand_overs.payload(cx.view(), key, &alarm, times);

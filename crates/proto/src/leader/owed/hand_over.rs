@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Age, Blob, Kind, Moment, Priority, Reason, ShardId, Span, UpperTime, codec,
+    Address, Age, Blob, Kind, LowerTime, Moment, Priority, Reason, ShardId, Span, codec,
     leader::{
         self,
         context::{Context, View},
@@ -28,8 +28,6 @@ pub(super) const HANDED_BY: u32 = u32::MAX - 1;
 /// An alarm whose payload is the report of another's failure, for the actor that raised that.
 const FAILED: Kind = Kind(name_hash("tidegate/alarm-failed"));
 const FAILED_WITHIN: Span = Span::millis(100);
-/// Adoptions that one sweep forgets.
-const FORGOTTEN_MAX: usize = 4096;
 
 /// Follows the alarm in a hand-over. One that an earlier release left in an outbox has none.
 #[derive(Serialize, Deserialize)]
@@ -37,15 +35,15 @@ struct Dated {
     adoption: Adoption,
     /// Of its first and last raising, when this was sent.
     ages: [Age; 2],
-    floor: UpperTime,
+    floor: LowerTime,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct HandOvers {
     /// This shard owes no other an alarm whose row was made before then.
-    floor: UpperTime,
+    floor: LowerTime,
     /// What other shards last said of theirs.
-    floors: FxHashMap<ShardId, UpperTime>,
+    floors: FxHashMap<ShardId, LowerTime>,
 }
 
 impl HandOvers {
@@ -98,10 +96,10 @@ impl HandOvers {
     pub(super) fn sweep(&mut self, cx: &mut Context) {
         let (view, added) = (cx.view(), &cx.state().added);
         let leaving = added.alarms.iter().filter(|(_, owed)| is_handed_over(view, &owed.alarm));
-        self.floor = leaving.map(|(&key, _)| view.state.alarm_origin(key).born).fold(cx.now.upper, Ord::min);
+        self.floor = leaving.map(|(&key, _)| view.state.alarm_origin(key).born).fold(cx.now.lower, Ord::min);
         let is_over = |it: &Adoption| self.floors.get(&it.from).is_some_and(|&floor| it.born < floor);
         let over = added.adoptions.iter().filter(|(_, it)| is_over(it)).map(|(&key, _)| key);
-        for key in over.take(FORGOTTEN_MAX).collect::<Vec<_>>() {
+        for key in over.take(super::FORGOTTEN_MAX).collect::<Vec<_>>() {
             cx.log.record(Op::Alarm(AlarmChange::Adopted(key, None)));
         }
     }

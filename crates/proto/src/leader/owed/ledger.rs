@@ -114,6 +114,10 @@ impl Ledger {
         (*failures, (FIRST_RETRY * (1 << (*failures - 1).min(20))).min(RETRY_MAX[part as usize]))
     }
 
+    pub(super) fn reports(&self) -> usize {
+        self.entries.keys().filter(|debt| matches!(debt, Debt::PendingReport { .. })).count()
+    }
+
     pub(super) fn failures(&self, debt: Debt) -> u32 {
         self.entries.get(&debt).map_or(0, |entry| entry.failures)
     }

@@ -19,31 +19,42 @@
 mod alarms;
 mod hand_over;
 mod ledger;
+mod stand_ins;
 mod timers;
+mod unread;
 
-use self::{hand_over::HandOvers, ledger::Ledger};
+use std::sync::Arc;
+
+use self::{hand_over::HandOvers, ledger::Ledger, unread::Unread};
 use super::{
     context::{Context, View},
     rules::{A_PASS, RuleGate},
-    schedule::{Costs, Item, Schedule, Stage, Work},
+    schedule::{Carried, Costs, Item, Schedule, Stage, Work},
 };
 use crate::{
     ActorId, Address, Blob, LowerTime, Moment, Part, Reason, Report, START, Span, Ticket, UpperTime,
     invariants::Check,
     job::Cause,
     observe::Trouble,
-    state::{AlarmChange, Op, PendingReport, State},
+    state::{AlarmChange, Op, PendingReport, State, TimerNote},
     stream::{Message, MessageId, Status},
 };
 
 pub(super) use self::{
     hand_over::is_hand_over,
     ledger::Debt,
+    stand_ins::{forget_stand_in, stand_in, stand_in_of, stood_in_for},
     timers::{set_listed_timers, take_timer},
 };
 
 /// How soon an actor should see an outcome, or have its first turn.
 const REPORT_WITHIN: Span = Span::millis(5);
+/// Inherited reports and first turns that one step reads.
+const UNREAD_SLICE: usize = 512;
+/// The wait after a group that failed through no fault of this member.
+const REGROUP_AFTER: Span = Span::millis(10);
+/// Rows of one table that a sweep forgets.
+const FORGOTTEN_MAX: usize = 4096;
 const START_TRIES: u32 = 4;
 const REPORT_TRIES: u32 = 10;
 
@@ -76,6 +87,7 @@ impl Item {
 pub(super) struct Owed {
     ledger: Ledger,
     hand_overs: HandOvers,
+    unread: Unread,
     /// The time of the last entry of earlier terms.
     inherited: Moment,
 }
@@ -114,9 +126,18 @@ impl Owed {
         self.hand_overs.take_over(cx, id, message)
     }
 
-    /// Forgets what can no longer matter.
-    pub(super) fn sweep(&mut self, cx: &mut Context) {
+    /// Forgets what can no longer matter. `has_open_turn` says whether an actor's ordinary turn may yet count.
+    pub(super) fn sweep(&mut self, cx: &mut Context, has_open_turn: impl Fn(u32) -> bool) {
         self.hand_overs.sweep(cx);
+        stand_ins::sweep(cx);
+        let touched = cx.state().added.touched_timers.keys().filter(|id| !has_open_turn(id.0));
+        for id in touched.take(FORGOTTEN_MAX).copied().collect::<Vec<_>>() {
+            cx.log.record(Op::TimerNote { id, note: TimerNote::Untouched });
+        }
+    }
+
+    pub(super) fn scheduled_reports(&self) -> usize {
+        self.ledger.reports()
     }
 
     pub(super) fn next_wake(&self) -> Option<LowerTime> {
@@ -129,7 +150,7 @@ impl Owed {
 }
 
 impl Owed {
-    /// Takes on what earlier leaders left owing. Timers follow in slices.
+    /// Takes on what earlier leaders left owing. All but alarms follow in slices.
     pub(super) fn resume_owed(
         &mut self,
         cx: &mut Context,
@@ -137,16 +158,35 @@ impl Owed {
         costs: &mut Costs,
         rules: &RuleGate,
     ) {
-        let state = cx.state();
-        let notices = state.notices.iter().flat_map(|(&slot, notices)| {
-            notices.iter().filter(|(_, notice)| notice.is_some()).map(move |(seq, _)| (slot, Some(seq)))
-        });
-        let starts = state.actors.iter().filter(|(_, actor)| !actor.started).map(|(&slot, _)| (slot, None));
-        for (slot, notice) in notices.chain(starts).collect::<Vec<_>>() {
-            self.schedule_soon(cx.view(), schedule, costs, slot, notice);
-        }
+        self.unread = Unread::of(cx.state());
+        self.read_inherited(cx, schedule, costs);
         for key in cx.state().added.alarms.keys().copied().collect::<Vec<_>>() {
             self.schedule_alarm(cx, schedule, costs, rules, key);
+        }
+    }
+
+    pub(super) fn read_inherited(&mut self, cx: &mut Context, schedule: &mut Schedule, costs: &mut Costs) {
+        for _ in 0..UNREAD_SLICE {
+            if self.unread.is_empty() {
+                return;
+            } else if let Some((slot, notice)) = self.unread.read(cx.state()) {
+                self.schedule_soon(cx.view(), schedule, costs, slot, notice);
+            }
+        }
+        cx.urgency.again();
+    }
+
+    /// Schedules a new report, unless older ones of its actor have yet to be read.
+    pub(super) fn on_noticed(
+        &mut self,
+        view: View,
+        schedule: &mut Schedule,
+        costs: &mut Costs,
+        slot: u32,
+        seq: u64,
+    ) {
+        if !self.unread.has_reports(slot) {
+            self.schedule_soon(view, schedule, costs, slot, Some(seq));
         }
     }
 
@@ -197,6 +237,11 @@ impl Owed {
     ) {
         let Some(item) = schedule.get(number) else { return };
         let (part, Some(debt)) = (item.part, item.debt()) else {
+            // A turn that took a node down is not tried again, whatever it stood in for.
+            let debt = stood_in_for(cx.state(), &item.work).filter(|_| again == Again::Never);
+            if let Some(owed) = debt.and_then(|debt| self.ledger.number(debt)) {
+                self.fail_turn(cx, schedule, rules, owed, reason.clone(), again);
+            }
             return cx.miss(schedule, number, reason);
         };
         let (failures, wait) = self.ledger.fail(debt, part);
@@ -214,8 +259,10 @@ impl Owed {
         }
         note_owed_failure(cx, schedule, number, &reason);
         match debt {
-            Debt::Timer(_) if failures == 1 => {
-                cx.log.append_together(telling(cx.view(), debt, reason).into_iter().collect(), 0)
+            Debt::Timer(id) if !cx.state().added.told_timers.contains_key(&id) => {
+                let told = Op::TimerNote { id, note: TimerNote::Told };
+                cx.log
+                    .append_together(telling(cx.view(), debt, reason).into_iter().chain([told]).collect(), 0)
             }
             // The failure counts for observers once some entry does.
             _ => cx.log.record(Op::Nothing),
@@ -229,7 +276,32 @@ impl Owed {
         self.retry_after(cx.view(), schedule, item.again(cx.now.upper), wait);
     }
 
+    /// The stand-in for a debt has ended without a turn that counts.
+    pub(super) fn on_stand_in_failed(
+        &mut self,
+        cx: &mut Context,
+        schedule: &mut Schedule,
+        rules: &mut RuleGate,
+        debt: Debt,
+        status: &Status,
+    ) {
+        let Some(number) = self.ledger.number(debt) else { return };
+        if let Status::Missed(reason) = status
+            && let Reason::HandlerFailed(_) = **reason
+        {
+            self.fail_turn(cx, schedule, rules, number, Reason::clone(reason), Again::Later);
+        } else if let Some(item) = schedule.remove(number) {
+            self.retry_after(cx.view(), schedule, item.again(cx.now.upper), REGROUP_AFTER);
+        }
+    }
+
     fn retry_after(&mut self, view: View, schedule: &mut Schedule, mut item: Item, wait: Span) {
+        if let Work::Timer { carried: Some(carried), .. } = &mut item.work {
+            // Each try needs an answer of its own from a keeper.
+            let Carried { from, ref message, gives_up: [slack_ends, answered] } = **carried;
+            let gives_up = [slack_ends, answered.max(view.now.upper + wait + timers::ANSWER_WITHIN)];
+            *carried = Arc::new(Carried { from, message: message.clone(), gives_up });
+        }
         // Failing work must not press on that which is sound.
         item.due = view.now.upper + wait * 2;
         let exact = item.part == Part::Latch;
@@ -242,6 +314,17 @@ impl Owed {
 /// What its turn is run for.
 pub(super) fn cause_of(view: View, schedule: &Schedule, number: u64, slot: u32, work: Work) -> Option<Cause> {
     Some(match work {
+        Work::Message { .. } if let Some(debt) = stood_in_for(view.state, &work) => match debt {
+            Debt::Timer((_, key)) => {
+                cause_of(view, schedule, number, slot, Work::Timer { key, carried: None })?
+            }
+            _ => {
+                let (from, message) = work.seen()?;
+                let (from, kind, payload) =
+                    (view.state.true_sender(from), message.kind, message.payload.clone());
+                Cause::Alarm { from, kind, payload }
+            }
+        },
         Work::Message { id, inbound } => {
             Cause::Message { from: id.stream.party.address(inbound.message.sender), inbound }
         }
@@ -351,10 +434,14 @@ pub(super) fn forgo(cx: &mut Context, schedule: &mut Schedule, number: u64, debt
 }
 
 /// A rule holds an owed item. A timer that is still held at `gives_up` is missed.
-pub(super) fn hold_owed(cx: &mut Context, schedule: &mut Schedule, number: u64) {
+pub(super) fn hold_owed(cx: &mut Context, schedule: &mut Schedule, rules: &RuleGate, number: u64) {
     let Some(item) = schedule.get(number) else { return };
     let (Some(carried), Some(reason)) = (item.work.carried(), item.held_by.as_deref()) else { return };
-    let waits_for_pass = matches!(reason, Reason::Constraint { waited_for, .. } if **waited_for == *A_PASS);
+    let subject = rules.subject_from(cx.view(), carried.from, &carried.message);
+    let gathering = rules.shared_rule(&subject, "").filter(|_| rules.gathers(&subject));
+    // For a keeper's answer, or for the other members of its group.
+    let waits_for_pass = matches!(reason, Reason::Constraint { rule, waited_for }
+        if **waited_for == *A_PASS || matches!(&gathering, Some(Reason::Constraint { rule: its, .. }) if its == rule));
     let gives_up = carried.gives_up[usize::from(waits_for_pass)].min(carried.message.expires());
     if cx.now.upper >= gives_up && matches!(item.work, Work::Timer { .. }) {
         return give_up(cx, schedule, number, reason.clone());

@@ -4,16 +4,15 @@ use std::sync::Arc;
 
 use super::{Debt, Owed};
 use crate::{
-    HORIZON, Instant, Lane, Letter, LowerTime, Part, Priority, Reason, Span, Terms, Ticket, UpperTime,
+    Instant, Lane, LowerTime, Part, Reason, Span,
     leader::{
         context::{Context, View},
         effects, gateways,
         rules::RuleGate,
         schedule::{Carried, Costs, Item, Schedule, Work},
     },
-    program::Effect,
-    state::{Author, Op, Timer, TimerId, TimerTerms},
-    stream::{Message, Outbound},
+    state::{Op, Timer, TimerId, TimerTerms},
+    stream::Message,
     timer_lists::TIMERS_AT_ONCE,
 };
 
@@ -24,16 +23,15 @@ const LISTED_BYTES: usize = 16 << 10;
 /// A timer reaches the schedule this many ticks before it rings at the latest.
 const LEAD_TICKS: i64 = 4;
 /// What a timer is given to get an answer from the keeper of a rule across actors, however little slack it has.
-const ANSWER_WITHIN: Span = Span::millis(250);
+pub(super) const ANSWER_WITHIN: Span = Span::millis(250);
 /// The deadline of a timer that names none.
 const ENDLESS: Span = Span(i64::MAX / 2);
 
 impl Owed {
     /// Takes a timer that the log no longer has off the calendar.
-    pub(in crate::leader) fn strike_timer(&mut self, view: View, rules: &RuleGate, id: TimerId, old: &Timer) {
+    pub(in crate::leader) fn strike_timer(&mut self, view: View, id: TimerId, old: &Timer) {
         for part in [Part::Body, Part::Latch] {
-            // With a deadline it was entered for when it was due.
-            for at in [old.due, rings(view, rules, old, None)] {
+            for at in [old.due, end_of_slack(view, old)] {
                 self.ledger.strike(part, at, id);
             }
         }
@@ -56,7 +54,7 @@ impl Owed {
                 left = left.saturating_sub(1);
                 if !cx.state().actors.contains_key(&id.0) {
                     cx.log.record(super::settling(Debt::Timer(id)));
-                } else if self.ledger.number(Debt::Timer(id)).is_none() {
+                } else {
                     self.enter_timer(cx.view(), schedule, costs, rules, id);
                 }
             }
@@ -70,6 +68,7 @@ impl Owed {
         }
     }
 
+    /// Does nothing if it is on the schedule already.
     pub(in crate::leader) fn enter_timer(
         &mut self,
         view: View,
@@ -78,10 +77,10 @@ impl Owed {
         rules: &RuleGate,
         id: TimerId,
     ) {
-        let Some(timer) = view.state.timers.get(&id) else { return };
-        let (rings, kind) = (rings(view, rules, timer, view.state.added.timer_terms.get(&id)), timer.kind);
-        let part =
-            costs.plan(&**view.host.program, view.state.actor_type(id.0), kind).0.unwrap_or(Part::Body);
+        let Some(timer) = self.unscheduled(view, id) else { return };
+        let part = costs.plan(&**view.host.program, view.state.actor_type(id.0), timer.kind).0;
+        let part = part.unwrap_or(Part::Body);
+        let rings = rings(view, rules, timer, part, view.state.added.timer_terms.get(&id));
         let owed = &self.ledger;
         let is_next = rings <= horizon(view) && owed.first(part).is_none_or(|first| rings < first);
         if is_next && owed.has_room(part, rings, view.now.lower) {
@@ -89,6 +88,11 @@ impl Owed {
         } else {
             self.ledger.enter(part, rings, id);
         }
+    }
+
+    /// A turn's changes can all be applied before any is routed, so one timer can be heard of many times.
+    fn unscheduled<'a>(&self, view: View<'a>, id: TimerId) -> Option<&'a Timer> {
+        view.state.timers.get(&id).filter(|_| self.ledger.number(Debt::Timer(id)).is_none())
     }
 
     fn schedule_timer(
@@ -99,7 +103,7 @@ impl Owed {
         rules: &RuleGate,
         id @ (slot, key): TimerId,
     ) {
-        let Some(timer) = view.state.timers.get(&id).cloned() else { return };
+        let Some(timer) = self.unscheduled(view, id).cloned() else { return };
         let (terms, step) = (view.state.added.timer_terms.get(&id).copied(), view.host.net.step);
         let (part, cost) = costs.plan(&**view.host.program, view.state.actor_type(slot), timer.kind);
         let part = part.unwrap_or(Part::Body);
@@ -111,11 +115,7 @@ impl Owed {
 
         // Timers on a common grid share a batch.
         let (exact, due) = (left < step.tick || part == Part::Latch, view.timeline.when_lower(timer.due));
-        let spare = if part == Part::Latch {
-            Span::ZERO
-        } else {
-            rings(view, rules, &timer, terms.as_ref()) - timer.due
-        };
+        let spare = rings(view, rules, &timer, part, terms.as_ref()) - timer.due;
         let tick = step.tick.0;
         let grid = if exact { 1 << spare.0.max(1).ilog2() } else { (tick * (spare.0 / tick).min(2)).max(1) };
         let at = Instant((due + spare).0 - (due + spare).0.rem_euclid(grid));
@@ -152,7 +152,11 @@ impl Owed {
         if part == Part::Body {
             let tightened = rules.tighten(&rules.subject_from(view, from, &message));
             message.deadline = deadline.min(tightened.deadline.unwrap_or(deadline));
-            message.release = tightened.release.map_or(release, |release| release - terms.waited);
+            // One whose wait was not logged is older than this leader's rules.
+            let waited = if terms.waited > Span::ZERO { terms.waited } else { timer.due - inherited.lower };
+            // Where the rules follow a set, the gate adds their release.
+            let held = tightened.release.filter(|_| !rules.follow_sets(kind));
+            message.release = held.unwrap_or(release) - waited.max(Span::ZERO);
         }
         let slack_ends = sent.upper + timer.slack;
         Carried {
@@ -178,7 +182,7 @@ pub(in crate::leader) fn set_listed_timers(cx: &mut Context, rules: &RuleGate) -
         && list.read < until
         && let Some(timer) = list.next()
     {
-        effects::compile_timer(cx.view(), rules, slot, &timer, list.at, &mut ops);
+        ops.extend(effects::set_timer(cx.view(), rules, slot, &timer, list.at));
     }
     ops.push(Op::TimerListRead { slot, read: list.read });
     cx.log.append_together(ops, 0);
@@ -191,37 +195,46 @@ fn horizon(view: View) -> LowerTime {
     view.now.lower + view.host.net.step.tick * LEAD_TICKS
 }
 
-/// Ringing as late as its slack allows lets one turn do more. One that can be missed needs all of its time.
-fn rings(view: View, rules: &RuleGate, timer: &Timer, terms: Option<&TimerTerms>) -> LowerTime {
-    let tick = view.host.net.step.tick;
-    if terms.is_some() || rules.watches(timer.kind) {
+/// Ringing as late as its slack allows lets one turn do more. One that can be missed needs all of its time, and a
+/// safety timer waits for nothing.
+fn rings(view: View, rules: &RuleGate, timer: &Timer, part: Part, terms: Option<&TimerTerms>) -> LowerTime {
+    if part == Part::Latch || terms.is_some() || rules.sees(timer.kind) {
         timer.due
     } else {
-        timer.due + if timer.slack < tick { timer.slack * 3 / 4 } else { timer.slack - tick }
+        end_of_slack(view, timer)
     }
 }
 
-/// Whether it would undo a stop that the turn which set it did not follow.
+fn end_of_slack(view: View, timer: &Timer) -> LowerTime {
+    let tick = view.host.net.step.tick;
+    timer.due + if timer.slack < tick { timer.slack * 3 / 4 } else { timer.slack - tick }
+}
+
+/// Whether it would undo a stop that the turn which set it may not have followed.
 fn is_stale_resume(view: View, id: TimerId) -> bool {
     let Some((timer, stopped)) = view.state.timers.get(&id).zip(view.state.added.stopped.get(&id.0)) else {
         return false;
     };
-    let waited = view.state.added.timer_terms.get(&id).map_or(Span::ZERO, |terms| terms.waited);
-    gateways::is_resume(view, id.0, timer.kind) && timer.due - waited <= stopped.lower
+    let waited =
+        view.state.added.timer_terms.get(&id).map(|terms| terms.waited).filter(|&it| it > Span::ZERO);
+    gateways::is_resume(view, id.0, timer.kind)
+        && waited.is_none_or(|waited| timer.due - waited <= stopped.lower)
 }
 
-/// Whether a timer that dispatch has taken is for a turn of its own. Otherwise it is ended.
+/// Whether a timer that dispatch has taken may go on to the gate. Otherwise it is ended.
 pub(in crate::leader) fn take_timer(
     cx: &mut Context,
     schedule: &mut Schedule,
     rules: &RuleGate,
-    outbound: &mut Outbound,
     number: u64,
-    id @ (slot, _): TimerId,
+    id @ (slot, key): TimerId,
 ) -> bool {
     let Some(item) = schedule.get(number) else { return false };
-    let Some(Carried { from, message, gives_up }) = item.work.carried() else { return true };
-    let subject = rules.subject_from(cx.view(), *from, message);
+    let Some(&Carried { from, ref message, gives_up }) = item.work.carried() else { return true };
+    let is_stop = || {
+        rules.trips().tripped_by(cx.view().actor(slot), message.kind).next().is_some()
+            || rules.stops(&rules.subject_from(cx.view(), from, message))
+    };
     if message.expires() <= cx.now.upper {
         let reason = item.held_by.as_deref().cloned().unwrap_or(Reason::Expired);
         super::give_up(cx, schedule, number, reason);
@@ -229,24 +242,11 @@ pub(in crate::leader) fn take_timer(
     } else if is_stale_resume(cx.view(), id) {
         super::give_up(cx, schedule, number, Reason::Superseded);
         return false;
-    } else if item.part == Part::Latch || !rules.gathers(&subject) {
-        return true;
+    } else if item.part == Part::Latch && rules.has_terms(message.kind) && is_stop() {
+        // A late stop is better than none, so a rule's deadline runs from this try.
+        let message = Message { sent: cx.now, deadline: message.expires() - cx.now.upper, ..message.clone() };
+        schedule
+            .amend(number, Work::Timer { key, carried: Some(Arc::new(Carried { from, message, gives_up })) });
     }
-    // Only a message can be a member of a group. As one, it has a report if it fails.
-    let ends: UpperTime = gives_up[1].max(cx.now.upper + ANSWER_WITHIN).min(message.expires());
-    let (priority, deadline) = (Priority::Control, (ends - cx.now.upper).min(HORIZON));
-    let terms = Terms {
-        priority,
-        deadline,
-        release: Span::ZERO,
-        backdate: Span::ZERO,
-        report_success: false,
-        unbatched: false,
-    };
-    let letter = Letter { to: *from, kind: message.kind, payload: message.payload.clone() };
-    let mut ops = item.debt().map(super::settling).into_iter().collect();
-    let send = Effect::Send { ticket: Ticket::RUNTIME, letter, terms };
-    effects::compile_effect(cx, rules, outbound, &send, (slot, Author::Rule), cx.now, &mut ops);
-    cx.log.append_together(ops, 0);
-    false
+    true
 }

@@ -184,8 +184,14 @@ impl Router {
         )
     }
 
-    /// For a message that an earlier leader accepted.
-    fn schedule_message(&mut self, cx: &mut Context, id: MessageId, inbound: Arc<Inbound>, arrival: u64) {
+    /// For a message that an earlier leader accepted, or a stand-in.
+    pub(super) fn schedule_message(
+        &mut self,
+        cx: &mut Context,
+        id: MessageId,
+        inbound: Arc<Inbound>,
+        arrival: u64,
+    ) {
         let (message, priority) = (&inbound.message, inbound.priority);
         let cost = self.cost_of(cx, message.target, message.kind).1;
         let claim = claims::claim(

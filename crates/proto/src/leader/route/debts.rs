@@ -6,9 +6,11 @@ use crate::{
     leader::{
         context::Context,
         owed::{self, Again, Debt},
-        schedule::Item,
+        rules,
+        schedule::{Item, Stage},
     },
     state::{Timer, TimerId},
+    stream::{MessageId, Slot, Status},
 };
 
 impl Router {
@@ -35,7 +37,7 @@ impl Router {
         if let Some(old) = old
             && !self.on_settled(cx, Debt::Timer(id))
         {
-            self.owed.strike_timer(cx.view(), &self.rules, id, &old);
+            self.owed.strike_timer(cx.view(), id, &old);
         }
         self.owed.enter_timer(cx.view(), &mut self.schedule, &mut self.costs, &self.rules, id);
     }
@@ -46,6 +48,7 @@ impl Router {
         {
             self.executor.unpark(cx, &mut self.schedule, slot);
         }
+        self.owed.read_inherited(cx, &mut self.schedule, &mut self.costs);
         self.owed.advance_timers(cx, &mut self.schedule, &mut self.costs, &self.rules);
         self.route(cx);
     }
@@ -53,6 +56,10 @@ impl Router {
     /// Whether an owed item that dispatch has taken is ready for a turn here.
     pub(super) fn take_owed(&mut self, cx: &mut Context, number: u64, debt: Debt) -> bool {
         self.owed.seen(debt);
+        if debt.has_stand_in(cx.state()) {
+            self.schedule.start(number, Stage::Blocked);
+            return false;
+        }
         match debt {
             Debt::Alarm { key } => {
                 let is_ready = self.owed.take_alarm(
@@ -69,11 +76,32 @@ impl Router {
                 }
                 is_ready
             }
-            Debt::Timer(id) => self.call(cx, |it, cx| {
-                owed::take_timer(cx, &mut it.schedule, &it.rules, &mut it.outbound, number, id)
-            }),
+            Debt::Timer(id) => {
+                self.call(cx, |it, cx| owed::take_timer(cx, &mut it.schedule, &it.rules, number, id))
+            }
             Debt::Start { .. } | Debt::PendingReport { .. } => true,
         }
+    }
+
+    pub(super) fn on_stands_in(&mut self, cx: &mut Context, id: MessageId) {
+        let Some(Slot::Pending { inbound, arrival, .. }) = cx.state().inbox.item(id.stream, id.seq) else {
+            return;
+        };
+        let (inbound, number) = (inbound.clone(), *arrival);
+        self.admission.count_assembled(id.stream);
+        self.schedule_message(cx, id, inbound, number);
+        rules::wake_now(cx, &mut self.schedule, number);
+    }
+
+    /// A message has been decided. If it stood in for what is still owed, that is tried again.
+    #[inline]
+    pub(super) fn end_stand_in(&mut self, cx: &mut Context, item: &Item, status: &Status) {
+        let Some(sender) = owed::stand_in_of(cx.state(), &item.work) else { return };
+        if let Some(debt) = owed::stood_in_for(cx.state(), &item.work) {
+            self.owed.on_stand_in_failed(cx, &mut self.schedule, &mut self.rules, debt, status);
+        }
+        owed::forget_stand_in(cx, sender);
+        self.route(cx);
     }
 
     /// Ends an item whose actor has retired.

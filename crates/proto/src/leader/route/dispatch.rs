@@ -110,7 +110,9 @@ impl Router {
                 return None;
             }
         }
-        if part == Part::Latch && crosses_stop(cx.view(), &work) {
+        let is_called_off =
+            owed::stand_in_of(cx.state(), &work).is_some() && owed::stood_in_for(cx.state(), &work).is_none();
+        if is_called_off || part == Part::Latch && crosses_stop(cx.view(), &work) {
             self.end_unrun(cx, number, Reason::Superseded);
             return None;
         }
@@ -197,12 +199,18 @@ impl Router {
         let Some((from, message)) = work.seen() else { return Some(UpperTime::NEVER) };
         match self.call(cx, |it, cx| it.rules.pass(cx, &mut it.schedule, number, part, work)) {
             Passage::Open { until } => {
-                return Some(until.min(self.rules.standing_limit(cx.view(), from, message)));
+                let standing = self.rules.standing_limit(cx.view(), from, message);
+                if cx.now.upper < standing {
+                    return Some(until.min(standing));
+                }
+                // No job would start it, and it would be first again for ever.
+                self.end_unrun(cx, number, Reason::Expired);
+                return None;
             }
             Passage::Closed { retry } => self.wake_at(cx, number, retry, message.expires()),
             Passage::Waiting => {}
         }
-        owed::hold_owed(cx, &mut self.schedule, number);
+        owed::hold_owed(cx, &mut self.schedule, &self.rules, number);
         self.route(cx);
         None
     }

@@ -84,7 +84,7 @@ impl Router {
             }
             Event::OutboxFloor { stream, floor } => cx.log.after_commit(AfterCommit::Floor { stream, floor }),
             Event::Noticed { slot, seq } => {
-                self.owed.schedule_soon(cx.view(), &mut self.schedule, &mut self.costs, slot, Some(seq));
+                self.owed.on_noticed(cx.view(), &mut self.schedule, &mut self.costs, slot, seq);
                 let (step, settings) = (cx.host.net.step, &cx.host.net.cluster.settings);
                 // The news may have come at the last moment. A tick for the turn and one for its entry must still fit.
                 if step.tick * 2 > settings.report_bound - settings.give_up_after() {
@@ -106,6 +106,7 @@ impl Router {
             }
             Event::AlarmDone { key } => self.on_alarm_done(cx, key),
             Event::Withdrawn { id } => self.on_withdrawn(cx, id),
+            Event::StandsIn { id } => self.on_stands_in(cx, id),
             Event::Restless { slot } => self.sets.stir(slot),
             Event::Spawned { slot } => {
                 self.owed.schedule_soon(cx.view(), &mut self.schedule, &mut self.costs, slot, None)
@@ -235,6 +236,7 @@ impl Router {
             self.leave_group(cx, id, message, arrival, status);
         }
         self.conclude(cx, arrival, &item, delivered);
+        self.end_stand_in(cx, &item, status);
     }
 
     fn note_decided(&mut self, cx: &mut Context, arrival: u64, item: &Item, status: &Status) {

@@ -94,7 +94,8 @@ impl Router {
 
     /// Opens the term, and takes on all that earlier leaders left unfinished.
     pub(crate) fn begin(&mut self, cx: &mut Context, lane: Lane) {
-        self.owed = Owed::new(cx.state().time());
+        let inherited = cx.state().time();
+        self.owed = Owed::new(inherited);
         self.first_arrival = cx.state().next_arrival();
         self.begin_schedule(cx);
         cx.traces.begin(&cx.log);
@@ -102,7 +103,7 @@ impl Router {
         self.sender.begin_epoch(&mut cx.log, &mut self.outbound, cx.leadership);
         self.route(cx);
         cx.log.seal_by(cx.host.net.step.at_once(lane));
-        self.rules.resume_rules(cx);
+        self.rules.resume_rules(cx, inherited.upper);
         self.route(cx);
         self.executor = Executor::new(cx.state().first_free_slot());
         self.begin_backlog(cx);

@@ -80,6 +80,7 @@ impl Router {
 
     pub(crate) fn add_footprint(&self, to: &mut Footprint) {
         to.add("accepted", self.schedule.messages() as usize);
+        to.add("scheduled reports", self.owed.scheduled_reports());
         to.add("unsettled", self.outbound.messages());
         to.add(
             "client streams",

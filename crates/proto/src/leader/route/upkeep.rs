@@ -71,7 +71,7 @@ impl Router {
         }
         ops.into_iter().for_each(|op| self.record(cx, op));
         rules::sweep_guards(cx);
-        self.owed.sweep(cx);
+        self.owed.sweep(cx, |slot| self.executor.has_open_turn(slot));
         self.route(cx);
         self.rules.forget_ended(&self.schedule);
         self.admission.count_afresh();

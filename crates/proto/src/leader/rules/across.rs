@@ -7,7 +7,7 @@ use crate::{
     leader::{
         commits::AfterCommit,
         context::Context,
-        rules,
+        owed, rules,
         schedule::{Schedule, Stage},
     },
     net::frame::{Frame, Leadership, Stamp},
@@ -48,8 +48,8 @@ fn kept<'a>(rules: &'a Rules, state: &'a State) -> Kept<'a> {
 
 impl RuleGate {
     /// Takes over the passes that are out, and the shard's rules.
-    pub(in crate::leader) fn resume_rules(&mut self, cx: &mut Context) {
-        self.across.keeper.resume(&cx.state().loans);
+    pub(in crate::leader) fn resume_rules(&mut self, cx: &mut Context, inherited: UpperTime) {
+        self.across.keeper.resume(&cx.state().loans, inherited);
         self.take_up_rules(cx);
     }
 
@@ -95,7 +95,10 @@ impl RuleGate {
                 let mut actions =
                     vec![Action::Held(number, touches.as_ref().err().cloned().unwrap_or(reason))];
                 if let Ok(touches) = touches {
-                    self.across.claims.open(number, actor, message.expires(), &touches, now, &mut actions);
+                    let carried = schedule.get(number).and_then(|item| item.work.carried());
+                    let ends = carried.map_or([UpperTime::NEVER; 2], |it| it.gives_up);
+                    let ends = [ends[0], ends[1].min(message.expires())];
+                    self.across.claims.open(number, actor, ends, &touches, now, &mut actions);
                 }
                 perform(cx, schedule, actions, false);
             }
@@ -257,9 +260,14 @@ pub(super) fn perform(
             }
             Action::Wake(number) => rules::wake_now(cx, schedule, number),
             Action::Join(number, place) => {
-                if let Some((id, _)) = schedule.get(number).and_then(|item| item.message()) {
-                    cx.log.seal_by(prompt);
-                    cx.log.append(Op::Join { id, membership: Box::new(GroupMembership::gathered(place)) });
+                let (Some(item), membership) = (schedule.get(number), GroupMembership::gathered(place))
+                else {
+                    continue;
+                };
+                cx.log.seal_by(prompt);
+                match item.message() {
+                    Some((id, _)) => cx.log.append(Op::Join { id, membership: Box::new(membership) }),
+                    None => owed::stand_in(cx, item, membership),
                 }
             }
         }

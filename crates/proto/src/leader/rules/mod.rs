@@ -34,7 +34,7 @@ use super::{
     schedule::{Item, Schedule},
 };
 use crate::{
-    ActorId, Address, Instant, LowerTime, Part, Reason, ShardId, Span, Term, UpperTime,
+    ActorId, Address, Instant, LowerTime, Moment, Part, Reason, ShardId, Span, Term, UpperTime,
     invariants::Check,
     rules::{CellKey, Gate, Rules, Subject},
     state::State,
@@ -232,13 +232,15 @@ impl RuleGate {
         from: Address,
         message: &'a Message,
     ) -> Subject<'a> {
+        // A timer's release is negative, by the time that it had waited when it fell due.
+        let lower = message.sent.lower + message.release.min(Span::ZERO);
         Subject {
-            from,
+            from: view.state.true_sender(from),
             to: ActorId { shard: view.shard, slot: message.target },
             actor_type: view.state.actor_type(message.target),
             kind: message.kind,
             payload: &message.payload,
-            sent: message.sent,
+            sent: Moment { lower, ..message.sent },
             deadline: message.deadline,
             ties: view.state,
             fields: self.readings.of(message),

@@ -1,7 +1,7 @@
 //! Turns what rules have decided into changes: of cells, and the alarms that they raise.
 
 use crate::{
-    ActorId, Address, HORIZON, Priority, Span,
+    ActorId, Address, HORIZON, Moment, Priority, Span,
     leader::{self, context::View},
     rules::{Change, Recipient},
     state::{Alarm, Op, Raisings},
@@ -21,7 +21,9 @@ pub(super) fn compile_changes(view: View, changes: Vec<Change>) -> Vec<Op> {
 
 /// The changes that raise a rule's alarm, for each of its recipients.
 pub(in crate::leader) fn compile_alarm(view: View, change: Change, ops: &mut Vec<Op>) {
-    let Change::Send { slot, to, kind, payload, priority, deadline } = change else { return };
+    let Change::Send { slot, to, kind, payload, priority, deadline, lapsed } = change else { return };
+    // It is as old as the lapse, however late that was seen.
+    let raised = Moment { upper: lapsed.min(view.now.upper), ..view.now };
     let from = ActorId { shard: view.shard, slot };
     let alarm = |to, member_of| Alarm {
         from,
@@ -44,7 +46,7 @@ pub(in crate::leader) fn compile_alarm(view: View, change: Change, ops: &mut Vec
     if let (Recipient::Members(set), Priority::Safety) = (to, priority) {
         ops.extend(leader::sets::set_news(view, set, kind, view.now));
     }
-    ops.extend(wanted.map(|alarm| alarm.raise(Raisings::once(view.now))));
+    ops.extend(wanted.map(|alarm| alarm.raise(Raisings::once(raised))));
 }
 
 /// Whether it is for a member of a set, and this shard knows that its recipient is none.

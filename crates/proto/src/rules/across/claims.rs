@@ -27,6 +27,7 @@ struct Claim {
     id: Serial,
     actor: ActorId,
     deadline: UpperTime,
+    stale_at: UpperTime,
     /// In the order of their shards. Passes are taken in this order, so claims cannot wait in a circle.
     keepers: Vec<(ShardId, Vec<Touch>)>,
     passes: Vec<Serial>,
@@ -58,8 +59,8 @@ impl Claim {
     fn ask(&mut self, now: UpperTime, out: &mut Vec<Action>) {
         self.repeat_at = now + REPEAT;
         if let Some((keeper, touches)) = self.asking().cloned() {
-            let word =
-                ToKeeper::Claim { claim: self.id, actor: self.actor, touches, deadline: self.deadline };
+            let Self { id, actor, deadline, stale_at, .. } = *self;
+            let word = ToKeeper::Claim { claim: id, actor, touches, deadline, stale_at };
             let action = if std::mem::take(&mut self.answered) { Action::Say } else { Action::Insist };
             out.push(action(keeper, RuleMessage::ToKeeper(word)));
         }
@@ -92,7 +93,7 @@ impl Claims {
         &mut self,
         message: u64,
         actor: ActorId,
-        deadline: UpperTime,
+        [stale_at, deadline]: [UpperTime; 2],
         touches: &[Touch],
         now: UpperTime,
         out: &mut Vec<Action>,
@@ -104,6 +105,7 @@ impl Claims {
             id,
             actor,
             deadline,
+            stale_at,
             keepers,
             passes,
             watching: None,

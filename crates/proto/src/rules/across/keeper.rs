@@ -15,6 +15,9 @@ use crate::{
 /// A message with less time left than this would only abort the group that it was put in.
 const MARGIN: Span = Span::millis(2);
 
+/// The cells whose last opening is remembered.
+const OPENINGS_MAX: usize = 1 << 16;
+
 /// The logged passes that are out.
 pub(crate) type Loans = FxHashMap<Serial, Box<Loan>>;
 
@@ -37,12 +40,16 @@ pub(crate) struct Keeper {
     borrowers: FxHashSet<Serial>,
     /// Cells whose queues may be able to move.
     stirred: BTreeSet<CellKey>,
+    /// When each cell was last opened, by its fingerprint. Until `known_from`, any may have been.
+    openings: FxHashMap<u64, UpperTime>,
+    known_from: UpperTime,
 }
 
 struct Waiter {
     actor: ActorId,
     touches: Vec<Touch>,
     deadline: UpperTime,
+    stale_at: UpperTime,
     heard: UpperTime,
     retry: LowerTime,
     /// What it was told, to say again if it asks again.
@@ -107,10 +114,14 @@ impl Keeper {
             lent: FxHashSet::default(),
             borrowers: FxHashSet::default(),
             stirred: BTreeSet::new(),
+            openings: FxHashMap::default(),
+            known_from: UpperTime::LONG_AGO,
         }
     }
 
-    pub(crate) fn resume(&mut self, loans: &Loans) {
+    /// `inherited` is the time of the last entry of earlier terms.
+    pub(crate) fn resume(&mut self, loans: &Loans, inherited: UpperTime) {
+        self.known_from = inherited;
         loans.values().for_each(|loan| self.note(loan));
     }
 
@@ -132,7 +143,7 @@ impl Keeper {
         let Kept { rules, cells, loans, .. } = kept;
         match word {
             ToKeeper::Claim { claim, .. } if self.borrowers.contains(&claim) => {}
-            ToKeeper::Claim { claim, actor, touches, deadline } => {
+            ToKeeper::Claim { claim, actor, touches, deadline, stale_at } => {
                 let heard = present.ours.upper;
                 if let Some(waiter) = self.waiters.get_mut(&claim) {
                     waiter.heard = heard;
@@ -145,13 +156,14 @@ impl Keeper {
                     self.queues.entry(cell.clone()).or_default().push_back(claim);
                     self.stirred.insert(cell.clone());
                 }
-                let deadline = present.limit(deadline);
+                let [deadline, stale_at] = [deadline, stale_at].map(|it| present.limit(it));
                 self.waiters.insert(
                     claim,
                     Waiter {
                         actor,
                         touches,
                         deadline,
+                        stale_at,
                         heard,
                         retry: LowerTime::NEVER,
                         held: None,
@@ -178,6 +190,9 @@ impl Keeper {
                     let (timing, is_old) =
                         (used.map(|it| loan.timing(it, present, cells)), pass.term < self.serial.term);
                     let changes = timing.map(|timing| rules.record(cells, &loan.touches, &timing, is_old));
+                    if let Some(Timing { ended, .. }) = timing {
+                        self.note_openings(rules.may_open(cells, &loan.touches, present.ours), ended.upper);
+                    }
                     out.push(Action::TakeBack(pass, changes.unwrap_or_default()));
                     self.borrowers.remove(&loan.claim);
                     for cell in cells_of(&loan.touches) {
@@ -190,6 +205,13 @@ impl Keeper {
                 }
             }
         }
+    }
+
+    fn note_openings(&mut self, cells: Vec<u64>, at: UpperTime) {
+        if self.openings.len() >= OPENINGS_MAX {
+            self.known_from = self.openings.drain().map(|(_, at)| at).fold(self.known_from, Ord::max);
+        }
+        self.openings.extend(cells.into_iter().map(|cell| (cell, at)));
     }
 
     fn remove(&mut self, claim: Serial) -> Option<Waiter> {
@@ -222,7 +244,12 @@ impl Keeper {
     fn lend(&mut self, claim: Serial, kept: Kept<'_>, now: Moment, out: &mut Vec<Action>) -> bool {
         let free = |waiter: &&Waiter| !cells_of(&waiter.touches).any(|cell| self.lent.contains(cell));
         let Some(waiter) = self.waiters.get(&claim).filter(free) else { return false };
-        let until = match kept.rules.judge(kept.cells, &waiter.touches, now) {
+        let is_stale = |cell| waiter.stale_at <= self.openings.get(&cell).copied().unwrap_or(self.known_from);
+        let gate = match kept.rules.opened(&waiter.touches, is_stale) {
+            Some(reason) => Gate::Closed { retry: LowerTime::NEVER, reason },
+            None => kept.rules.judge(kept.cells, &waiter.touches, now),
+        };
+        let until = match gate {
             Gate::Open { until } => until,
             Gate::Closed { retry, reason } => {
                 self.hold(claim, retry, &reason, out);

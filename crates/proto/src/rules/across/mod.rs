@@ -60,6 +60,8 @@ pub(crate) enum ToKeeper {
         actor: ActorId,
         touches: Vec<Touch>,
         deadline: UpperTime,
+        /// A timer's slack ends then. It gets no pass if a rule has held it since.
+        stale_at: UpperTime,
     },
     Withdraw {
         claim: Serial,
