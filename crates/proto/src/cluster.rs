@@ -35,6 +35,10 @@ impl Cluster {
         self.shards.get(id.0 as usize)
     }
 
+    pub(crate) fn actor(&self, id: ActorId) -> Option<&ActorSpec> {
+        self.shard(id.shard)?.actors.get(id.slot as usize)
+    }
+
     /// The nodes in this node's zone, itself among them, without those that are retired.
     pub fn zone_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         let zone = self.nodes.get(node.0 as usize).map(|spec| &spec.zone);
@@ -220,6 +224,11 @@ impl ChangingSet {
     /// Where a client sends while the set is empty, since some shard must hear of a stop. The warden's own is best.
     pub(crate) fn witness(&self) -> Option<ActorId> {
         self.candidates.iter().copied().min_by_key(|actor| actor.shard != self.warden())
+    }
+
+    pub(crate) fn candidates_in(&self, shard: ShardId) -> &[ActorId] {
+        let first = self.candidates.partition_point(|actor| actor.shard < shard);
+        &self.candidates[first..self.candidates.partition_point(|actor| actor.shard <= shard)]
     }
 
     pub(crate) fn is_founder(&self, actor: ActorId) -> bool {

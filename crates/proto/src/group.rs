@@ -165,7 +165,7 @@ impl GroupMessage {
         match self {
             Self::Vote { stamp, .. }
             | Self::Rule { stamp, .. }
-            | Self::SetStop(StopWord::News { stamp, .. }) => Some(stamp),
+            | Self::SetStop(StopWord::News { stamp, .. } | StopWord::Seen { stamp, .. }) => Some(stamp),
             Self::Vouched(vouched) => Some(&mut vouched.stamp),
             _ => None,
         }

@@ -85,6 +85,8 @@ pub(crate) struct Permit {
     types: Vec<ActorType>,
     /// It may also send to whoever is in one of these at the time.
     changing_sets: Vec<SetId>,
+    /// It names all who may join these.
+    whole_sets: Vec<SetId>,
 }
 
 impl Permit {
@@ -101,10 +103,15 @@ impl Permit {
             cluster.sets.contains_key(name) || cluster.changing_sets.values().any(|spec| spec.name == *name)
         };
         let types = names.iter().filter(|name| !name.contains('/') && !is_set(name));
-        let types = types.map(|name| ActorType(name_hash(name))).collect();
+        let types: Vec<_> = types.map(|name| ActorType(name_hash(name))).collect();
         let named = cluster.changing_sets.iter().filter(|(_, spec)| names.contains(&spec.name));
         let changing_sets = named.map(|(&set, _)| set).collect();
-        Self { name, endpoints: grant.endpoints_in(cluster), grant, actors, types, changing_sets }
+        let is_named = |actor: &ActorId| {
+            actors.contains(actor) || cluster.actor(*actor).is_some_and(|it| types.contains(&it.actor_type))
+        };
+        let whole = cluster.changing_sets.iter().filter(|(_, spec)| spec.candidates.iter().all(is_named));
+        let whole_sets = whole.map(|(&set, _)| set).collect();
+        Self { name, endpoints: grant.endpoints_in(cluster), grant, actors, types, changing_sets, whole_sets }
     }
 
     pub(crate) fn may_send(
@@ -121,6 +128,11 @@ impl Permit {
                 || self.actors.contains(&to)
                 || self.types.contains(&actor_type)
                 || self.changing_sets.iter().copied().any(is_member))
+    }
+
+    /// Whether its targets include whoever is in this set, now or later.
+    pub(crate) fn covers(&self, set: SetId) -> bool {
+        self.grant.targets.is_none() || self.changing_sets.contains(&set) || self.whole_sets.contains(&set)
     }
 
     pub(crate) fn may_attach(&self, endpoint: EndpointId) -> bool {

@@ -7,6 +7,7 @@
 //! every older copy has run out. A broadcast therefore never waits for a keeper.
 
 mod canvass;
+mod untold;
 
 pub(crate) use crate::timeouts::LEASE;
 
@@ -15,23 +16,100 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ActorId, Address, Blob, Kind, Letter, Moment, SetId, ShardId, Term, Terms, Ticket, Turn, name_hash,
     program::Effect,
-    wire::{Stamp, line::Mark},
+    wire::{MessageId, Stamp, line::Mark},
 };
 
-pub(crate) use self::canvass::Canvasses;
+pub(crate) use self::{canvass::Canvasses, untold::Untold};
 
 /// The most actors that may join one set. A roll has a bit for each, and must fit a frame.
 pub const CANDIDATES_MAX: usize = 1 << 16;
 /// The timer that tells an actor that its join is confirmed. Its payload is the set's id, little-endian.
 pub const JOINED: Kind = Kind(name_hash("tidegate/joined"));
-/// A message for a member of a set. Its payload starts with the set and the true kind.
-pub const FOR_MEMBER: Kind = Kind(name_hash("tidegate/for-member"));
+/// The kinds of a message for a member of a set, one for each [`Listing`]. Its payload starts with the set and the
+/// true kind.
+pub const FOR_MEMBER: [Kind; 3] = [
+    Kind(name_hash("tidegate/for-member")),
+    Kind(name_hash("tidegate/for-listed")),
+    Kind(name_hash("tidegate/for-witness")),
+];
+
+/// What the sender of a broadcast knows of one recipient. A replica that is behind may know less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Listing {
+    Unknown,
+    /// It is on the sender's latest roll.
+    Listed,
+    /// The set is empty, by a roll that is still good.
+    Witness,
+}
+
+impl Listing {
+    pub(crate) fn of(kind: Kind) -> Option<Self> {
+        [Self::Unknown, Self::Listed, Self::Witness].into_iter().find(|&it| FOR_MEMBER[it as usize] == kind)
+    }
+}
+
+/// A stop that a set is under, with the fields of its latest broadcast if a joiner may need them.
+pub(crate) type StandingStop = (Kind, Option<Blob>);
 
 /// Between a member's shard and a keeper. Each is said only of what is committed.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum SetWord {
-    Enrol { set: SetId, actor: ActorId, version: u64, member: bool },
-    Enrolled { set: SetId, slot: u32, version: u64, keeper: ShardId },
+    Enrol {
+        set: SetId,
+        actor: ActorId,
+        version: u64,
+        member: bool,
+    },
+    /// With `outdone`, the keeper has this version from before a restore, and has not taken the news.
+    Enrolled {
+        set: SetId,
+        slot: u32,
+        version: u64,
+        keeper: ShardId,
+        outdone: Option<u64>,
+    },
+    /// A new leader's members and first members, from one part of its candidates.
+    Check {
+        set: SetId,
+        from: ShardId,
+        part: u32,
+        claims: Vec<Claim>,
+    },
+    Checked {
+        set: SetId,
+        keeper: ShardId,
+        part: u32,
+        lacking: Vec<Lack>,
+    },
+}
+
+/// Where an actor stands, by its own shard.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub slot: u32,
+    pub version: u64,
+    pub is_in: bool,
+}
+
+/// An actor that must enter a set, though it has not asked to.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Lack {
+    pub claim: Claim,
+    /// The keeper's version.
+    pub known: u64,
+    /// It has been added to the set's first members. Otherwise the roll has lost it.
+    pub is_added: bool,
+}
+
+/// A set's stop that a replica has received.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SeenStop {
+    pub id: MessageId,
+    pub slot: u32,
+    pub set: SetId,
+    pub kind: Kind,
+    pub sent: Moment,
 }
 
 /// To and from a set's warden, about its declared stops. Each is said only of what is committed.
@@ -39,10 +117,16 @@ pub(crate) enum SetWord {
 pub(crate) enum StopWord {
     /// All that a shard owes the warden of one set, with when each was sent.
     News {
-        chores: Vec<(Chore, Moment)>,
+        chores: Vec<(Chore, Moment, Option<Blob>)>,
         from: ShardId,
         stamp: Stamp,
-        answers: Option<CanvassId>,
+        /// Also gives the stops that its members are still under, each with the resume that they lack.
+        answers: Option<(CanvassId, Vec<(Kind, Kind)>)>,
+    },
+    /// From a replica to its own leader: the log lacks these. It rests on no commit.
+    Seen {
+        stops: Vec<SeenStop>,
+        stamp: Stamp,
     },
     Canvass(CanvassId),
     Ask {
@@ -54,12 +138,12 @@ pub(crate) enum StopWord {
         set: SetId,
         slot: u32,
         version: u64,
-        stops: Vec<Kind>,
+        stops: Vec<StandingStop>,
     },
     Recall {
         set: SetId,
         actor: ActorId,
-        stops: Vec<Kind>,
+        stops: Vec<StandingStop>,
         at: Moment,
     },
     /// Answers news or a recall, with the time that came with it.
@@ -102,15 +186,13 @@ pub(crate) fn wrap(set: SetId, kind: Kind, payload: &[u8]) -> Blob {
     [&set.0.to_le_bytes(), &kind.0.to_le_bytes(), payload].concat().into()
 }
 
-pub(crate) fn letter(to: ActorId, wrapped: &Blob) -> Letter {
-    Letter { to: Address::Actor(to), kind: FOR_MEMBER, payload: wrapped.clone() }
+pub(crate) fn letter(to: ActorId, listing: Listing, wrapped: &Blob) -> Letter {
+    Letter { to: Address::Actor(to), kind: FOR_MEMBER[listing as usize], payload: wrapped.clone() }
 }
 
 /// The set, kind and payload of a message for a member.
 pub(crate) fn unwrap(kind: Kind, payload: &[u8]) -> Option<(SetId, Kind, &[u8])> {
-    if kind != FOR_MEMBER {
-        return None;
-    }
+    Listing::of(kind)?;
     let (set, rest) = payload.split_first_chunk()?;
     let (kind, rest) = rest.split_first_chunk()?;
     Some((SetId(u32::from_le_bytes(*set)), Kind(u32::from_le_bytes(*kind)), rest))
@@ -133,8 +215,10 @@ pub(crate) fn sent_before(sent: Moment, left: Moment, now: Moment) -> bool {
 /// What a shard must tell another about a set's declared stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Chore {
-    /// The warden, of the latest such broadcast.
+    /// The warden, of the latest such stop, or of the latest such resume that has counted.
     Tell { set: SetId, kind: Kind, is_stop: bool },
     /// An actor, that the warden's answer was wrong.
     Recall { set: SetId, actor: ActorId },
+    /// The warden, of the latest such resume that found nobody to take it. It counts if the set had nobody.
+    Unheard { set: SetId, kind: Kind },
 }

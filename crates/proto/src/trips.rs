@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, Blob, EndpointId, Kind};
+use crate::{ActorId, Blob, EndpointId, Kind, SetId};
 
 /// A safety message that also goes straight to an endpoint, which only this actor commands.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,7 +15,11 @@ pub struct TripSpec {
     pub stop: Kind,
     /// The stop that a gateway asks for when the one that tripped it did not count.
     pub default: Blob,
+    /// The file gives the fields of that stop.
+    pub has_default: bool,
     pub resume: Kind,
+    /// The changing sets through which its scope names the actor, unless that names it outright.
+    pub sets: Vec<SetId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -23,18 +27,25 @@ pub struct Trips {
     by_actor: FxHashMap<ActorId, Vec<TripSpec>>,
     /// Each stop and its resume, whatever the actor.
     pairs: BTreeSet<(Kind, Kind)>,
+    /// The stops for which some set may have no default of its own.
+    without_default: BTreeSet<Kind>,
 }
 
 impl FromIterator<TripSpec> for Trips {
-    /// Of two for the same actor, endpoint and stop, the later holds.
+    /// Of two for the same actor, endpoint, stop and sets, the later holds.
     fn from_iter<I: IntoIterator<Item = TripSpec>>(specs: I) -> Self {
         let mut by_actor: FxHashMap<_, Vec<TripSpec>> = FxHashMap::default();
         for spec in specs {
             let own = by_actor.entry(spec.actor).or_default();
-            own.retain(|other| (other.endpoint, other.stop) != (spec.endpoint, spec.stop));
+            own.retain(|other| {
+                (other.endpoint, other.stop, &other.sets) != (spec.endpoint, spec.stop, &spec.sets)
+            });
             own.push(spec);
         }
-        Self { pairs: by_actor.values().flatten().map(|spec| (spec.stop, spec.resume)).collect(), by_actor }
+        let all = || by_actor.values().flatten();
+        let without_default =
+            all().filter(|it| !it.has_default || !it.sets.is_empty()).map(|it| it.stop).collect();
+        Self { pairs: all().map(|spec| (spec.stop, spec.resume)).collect(), without_default, by_actor }
     }
 }
 
@@ -55,12 +66,40 @@ impl Trips {
             .max()
     }
 
+    /// Whether a joiner may have to be given the fields of the set's own stop.
+    pub(crate) fn lacks_default(&self, stop: Kind) -> bool {
+        self.without_default.contains(&stop)
+    }
+
     pub(crate) fn of(&self, actor: ActorId) -> impl Iterator<Item = &TripSpec> {
         self.by_actor.get(&actor).into_iter().flatten()
     }
 
+    /// One for each endpoint.
     pub(crate) fn tripped_by(&self, actor: ActorId, kind: Kind) -> impl Iterator<Item = &TripSpec> {
-        self.of(actor).filter(move |spec| spec.stop == kind)
+        let all = move || self.of(actor).filter(move |spec| spec.stop == kind);
+        let is_last = move |at: usize, endpoint| all().skip(at + 1).all(|later| later.endpoint != endpoint);
+        all().enumerate().filter(move |(at, spec)| is_last(*at, spec.endpoint)).map(|(_, spec)| spec)
+    }
+
+    /// The trip that says what this stop is in the chosen sets: their own, or else one for no set, or else any.
+    pub(crate) fn in_set(
+        &self,
+        (actor, endpoint): (ActorId, Option<EndpointId>),
+        stop: Kind,
+        is_chosen: impl Fn(SetId) -> bool,
+    ) -> Option<&TripSpec> {
+        let all =
+            self.of(actor).filter(|it| it.stop == stop && endpoint.is_none_or(|own| own == it.endpoint));
+        all.max_by_key(|spec| (spec.sets.iter().any(|&set| is_chosen(set)), spec.sets.is_empty()))
+    }
+
+    /// An actor's stops, each with the resume that ends it in this set.
+    pub(crate) fn pairs_in(&self, set: SetId, actor: ActorId) -> impl Iterator<Item = (Kind, Kind)> {
+        let holds = move |spec: &&TripSpec| {
+            self.in_set((actor, Some(spec.endpoint)), spec.stop, |it| it == set) == Some(spec)
+        };
+        self.of(actor).filter(holds).map(|spec| (spec.stop, spec.resume))
     }
 
     pub(crate) fn is_resume(&self, actor: ActorId, kind: Kind) -> bool {

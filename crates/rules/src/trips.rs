@@ -53,7 +53,9 @@ pub(crate) fn read(
             endpoint,
             stop: kinds[0],
             default: default.clone(),
+            has_default: table.get("default").is_some(),
             resume: kinds[1],
+            sets: scope.roaming.get(&actor).into_iter().flatten().copied().collect(),
         })
         .collect();
     let covered: BTreeSet<_> = specs.iter().map(|spec| spec.actor).collect();

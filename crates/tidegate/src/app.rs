@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The runtime's own kinds.
-const RESERVED: &[Kind] = &[UNANSWERED, JOINED, FOR_MEMBER];
+const RESERVED: &[Kind] = &[UNANSWERED, JOINED, FOR_MEMBER[0], FOR_MEMBER[1], FOR_MEMBER[2]];
 
 /// An app is inconsistent, or does not fit the cluster.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]

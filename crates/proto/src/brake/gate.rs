@@ -13,12 +13,12 @@ use std::{
 use super::Shift;
 use crate::{
     ActorId, Address, Blob, COMMAND_LIFE_MAX, Instant, Kind, LowerTime, Moment, NodeId, Priority, Reason,
-    ShardId, Span, Term, Ticket, Timeline, UpperTime,
+    SetId, ShardId, Span, Term, Ticket, Timeline, UpperTime,
     sets::sent_before,
     timeouts::COMMAND_GRACE,
     wire::{
         MessageId, Run, Status,
-        gateway::{CommandWord, Commands, TripWord, Welcome},
+        gateway::{CommandWord, Commands, DefaultStop, TripWord, Welcome},
         line::{Epoch, GO_SAFE, Mark, Stop},
     },
 };
@@ -120,6 +120,8 @@ struct Known {
 /// Trips that were traded for a default stop.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Debt {
+    /// When the latest of them was sent.
+    sent: Moment,
     /// The default stops that were asked for since. Any of them pays it.
     asked: Vec<MessageId>,
     /// The one that is outstanding, and when to ask again.
@@ -138,7 +140,7 @@ pub(crate) struct Gate {
     trips: VecDeque<(ShardId, TripWord)>,
     open: Vec<(ShardId, TripWord)>,
     known: VecDeque<Known>,
-    debts: BTreeMap<(ActorId, Kind), Debt>,
+    debts: BTreeMap<(ActorId, Kind, Option<SetId>), Debt>,
 }
 
 /// Where a gate leaves the outcomes of safety commands.
@@ -167,7 +169,7 @@ impl Gate {
         let commands =
             self.commands.iter().filter(|waiting| !waiting.is_late).map(|it| it.expires - now.upper);
         let trips = self.open.iter().map(|(_, trip)| trip.expires + COMMAND_GRACE - now.upper);
-        let debts = self.debts.iter().filter(|((actor, _), _)| self.epochs.contains_key(&actor.shard));
+        let debts = self.debts.iter().filter(|((actor, ..), _)| self.epochs.contains_key(&actor.shard));
         let debts = debts.map(|(_, debt)| debt.last.map_or(Span::ZERO, |(_, again_at)| again_at - now.lower));
         commands.chain(trips).chain(debts).min()
     }
@@ -222,7 +224,7 @@ impl Gate {
         self.epochs.insert(shard, welcome.epoch);
         self.clear_at = self.clear_at.max(Some(shift.lower(welcome.clear_at)));
         for (slot, kind) in welcome.owed {
-            self.owe(ActorId { shard, slot }, kind);
+            self.owe((ActorId { shard, slot }, kind, None), shift.ours);
         }
         if is_first || welcome.latest.is_some() {
             let (slot, kind, payload) = welcome.latest.unwrap_or((0, GO_SAFE, Blob::default()));
@@ -364,7 +366,7 @@ impl Gate {
             trip.expires + COMMAND_GRACE <= now.upper && !commands.iter().any(names_it)
         };
         for (shard, trip) in self.open.extract_if(.., is_overdue).collect::<Vec<_>>() {
-            self.owe(ActorId { shard, slot: trip.slot }, trip.kind);
+            self.owe((ActorId { shard, slot: trip.slot }, trip.kind, trip.set), trip.sent);
         }
     }
 
@@ -372,12 +374,13 @@ impl Gate {
     pub(crate) fn ask_default_stops(
         &mut self,
         now: Moment,
-        mut ask: impl FnMut(ActorId, Kind) -> Option<MessageId>,
+        mut ask: impl FnMut(ActorId, DefaultStop) -> Option<MessageId>,
     ) {
-        for (&(actor, kind), debt) in &mut self.debts {
+        for (&(actor, kind, set), debt) in &mut self.debts {
             if self.epochs.contains_key(&actor.shard)
                 && debt.last.is_none_or(|(_, again_at)| again_at <= now.lower)
-                && let Some(id) = ask(actor, kind)
+                && let Some(id) =
+                    ask(actor, DefaultStop { kind, set: set.map(|set| (set, now.since(debt.sent))) })
             {
                 if debt.asked.len() == WAITING_MAX {
                     debt.asked.remove(0);
@@ -411,14 +414,16 @@ impl Gate {
     }
 
     /// A default stop that was asked for before now may have run before the trip that this stands for.
-    fn owe(&mut self, actor: ActorId, kind: Kind) {
-        self.debts.entry((actor, kind)).or_insert(Debt { asked: Vec::new(), last: None }).asked.clear();
+    fn owe(&mut self, stop: (ActorId, Kind, Option<SetId>), sent: Moment) {
+        let debt = self.debts.entry(stop).or_insert(Debt { sent, asked: Vec::new(), last: None });
+        debt.sent.lower = debt.sent.lower.max(sent.lower);
+        debt.asked.clear();
     }
 
     /// A command of this stop's turn is being handed over.
     fn close(&mut self, from: ActorId, id: MessageId, now: Moment) -> Option<(Address, Ticket)> {
         self.open.retain(|(shard, trip)| (*shard, trip.id) != (from.shard, id));
-        self.debts.retain(|&(actor, _), debt| {
+        self.debts.retain(|&(actor, ..), debt| {
             debt.last.take_if(|(last, _)| actor == from && *last == id);
             actor != from || !debt.asked.contains(&id)
         });

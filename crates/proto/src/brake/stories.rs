@@ -144,8 +144,16 @@ impl World {
                 self.presses[stop].arrived.get_or_insert(self.asked.len());
                 let (id, sent) = (id(Turn::Stop(stop)).unwrap(), moment(self.presses[stop].at));
                 let (from, ticket) = (Address::Client { client: ClientId(0), sender: 0 }, Ticket(id.seq));
-                let trip =
-                    TripWord { id, slot: 0, kind: STOP, from, ticket, sent, expires: sent.upper + DEADLINE };
+                let trip = TripWord {
+                    id,
+                    slot: 0,
+                    kind: STOP,
+                    set: None,
+                    from,
+                    ticket,
+                    sent,
+                    expires: sent.upper + DEADLINE,
+                };
                 self.gate.handle_trip(ACTOR.shard, trip, self.shift());
             }
             Step::Commit(turn) => {

@@ -1,7 +1,7 @@
 //! What replicas and gateways say to each other. Any replica passes a word on, in either direction.
 
 pub(crate) use crate::wire::gateway::{
-    Addressed, CommandWord, Commands, FromGateway, ToGateway, TripWord, Welcome,
+    Addressed, CommandWord, Commands, DefaultStop, FromGateway, ToGateway, TripWord, Welcome,
 };
 
 use crate::{

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use smallvec::SmallVec;
 
 use crate::{
-    ActorId, Address, ClientEvent, ClientId, Command, EndpointId, Instant, Kind, Lane, Moment, NodeId, Peer,
+    ActorId, Address, ClientEvent, ClientId, Command, EndpointId, Instant, Lane, Moment, NodeId, Peer,
     Priority, ShardId, Span, Timeline,
     brake::{
-        Addressed, CommandWord, Epoch, FromGateway, GO_SAFE, GoSafe, Mark, Signal, ToGateway, Trip,
+        Addressed, CommandWord, DefaultStop, Epoch, FromGateway, GO_SAFE, GoSafe, Mark, Signal, ToGateway,
+        Trip,
         answers::Losses,
         gate::{Gate, Handed, Outcomes, Passage, TRIP_AGE_MAX, Waiting},
     },
@@ -350,7 +351,7 @@ impl Endpoints {
         &mut self,
         now: Instant,
         has_failed: bool,
-        mut ask: impl FnMut(EndpointId, ActorId, Kind) -> Option<MessageId>,
+        mut ask: impl FnMut(EndpointId, ActorId, DefaultStop) -> Option<MessageId>,
     ) {
         let moment = self.timeline.at(now);
         for (&endpoint, attachment) in self.attachments.iter_mut().filter(|(_, it)| it.gate.is_busy()) {
@@ -358,7 +359,7 @@ impl Endpoints {
             if has_failed {
                 attachment.gate.ask_again_by(moment.lower + ASK_AGAIN_AFTER);
             }
-            attachment.gate.ask_default_stops(moment, |actor, kind| ask(endpoint, actor, kind));
+            attachment.gate.ask_default_stops(moment, |actor, stop| ask(endpoint, actor, stop));
             self.wake = now;
         }
     }

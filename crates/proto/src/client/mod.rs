@@ -348,8 +348,8 @@ impl Client {
         self.endpoints.ask_default_stops(
             now,
             std::mem::take(&mut self.events.default_stop_failed),
-            |endpoint, actor, kind| {
-                let payload = crate::codec::exactly(&(endpoint, kind));
+            |endpoint, actor, stop| {
+                let payload = crate::codec::exactly(&(endpoint, stop));
                 let letter = Letter { to: Address::Actor(actor), kind: DEFAULT_STOP, payload };
                 let (priority, deadline, none) = (Priority::Safety, DEFAULT_STOP_DEADLINE, Span::ZERO);
                 let terms = Terms {

@@ -5,7 +5,7 @@ use crate::{
     ActorId, ChangingSet, ClientId, Instant, Kind, Lane, SetId, Span, Terms, Ticket, Together,
     group::scatter,
     net::frame::Frame,
-    sets::{self, LEASE},
+    sets::{self, LEASE, Listing},
 };
 
 const RENEW_AFTER: Span = Span::millis(250);
@@ -45,14 +45,16 @@ fn listed_first(spec: &ChangingSet, is_listed: impl Fn(usize) -> bool) -> (Vec<A
         let witness = spec.witness();
         candidates.sort_by_key(|&actor| Some(actor) != witness);
     }
-    (candidates, listed.len().max(1).min(spec.candidates.len()))
+    (candidates, listed.len())
 }
 
 impl Client {
     /// Where a [broadcast](Self::broadcast) would go now: to every member, and perhaps to other candidates.
     pub fn recipients(&self, now: Instant, set: SetId) -> &[ActorId] {
         match self.rolls.get(&set) {
-            Some(roll) if now.max(self.net.now()) < roll.good_until => &roll.candidates[..roll.listed],
+            Some(roll) if now.max(self.net.now()) < roll.good_until => {
+                &roll.candidates[..roll.listed.max(1).min(roll.candidates.len())]
+            }
             Some(roll) => &roll.candidates,
             None => &[],
         }
@@ -75,11 +77,17 @@ impl Client {
         terms: Terms,
     ) -> Ticket {
         let (wrapped, to) = (sets::wrap(set, kind, payload), self.recipients(now, set).to_vec());
+        // Before its first roll, a client knows only the first members, which may have left long ago.
+        let roll = self.rolls.get(&set).filter(|roll| roll.good_until != Instant::LONG_AGO);
+        let listed = roll.map_or(0, |roll| roll.listed);
+        let is_good = roll.is_some_and(|roll| now.max(self.net.now()) < roll.good_until);
+        let rest = if is_good { Listing::Witness } else { Listing::Unknown };
+        let letter = |(at, to)| sets::letter(to, if at < listed { Listing::Listed } else { rest }, &wrapped);
         self.send_called(
             now,
             called,
             sender,
-            to.into_iter().map(|to| sets::letter(to, &wrapped)),
+            to.into_iter().enumerate().map(letter),
             Together::Independent,
             terms,
         )

@@ -86,6 +86,8 @@ pub enum Source {
     Timer,
     /// A rule sent it, for a demand that this actor did not meet.
     Alarm(ActorId),
+    /// It is the default stop for an actor that joined a stopped set.
+    StoppedSet,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -103,18 +103,23 @@ pub(super) fn compile_effect(
             life: Life::Spawn { actor_type: *actor_type, saved: saved.clone() },
         }),
         Effect::Broadcast { ticket, set, payload, terms } => {
-            ops.extend(leader::sets::broadcast_news(cx.view(), payload, terms, at));
-            for to in leader::sets::recipients(cx.view(), *set, at) {
-                let send = Effect::Send { ticket: *ticket, letter: sets::letter(to, payload), terms: *terms };
+            let (all, listing) =
+                (leader::sets::recipients(cx.view(), *set, at), leader::sets::listing(cx.view(), *set));
+            leader::sets::broadcast_news(cx.view(), (payload, terms), at, all.is_empty(), ops);
+            for to in all {
+                let send = Effect::Send {
+                    ticket: *ticket,
+                    letter: sets::letter(to, listing, payload),
+                    terms: *terms,
+                };
                 compile_effect(cx, rules, outbound, &send, (slot, author), at, ops);
             }
         }
-        Effect::Membership { set, wanted } => ops.push(leader::sets::want(cx.view(), slot, *set, *wanted)),
         &Effect::Shed { to, kind, ref terms, ref reason } => {
             cx.traces.note_unsent(&cx.log, slot, (to, kind), terms, reason)
         }
-        // Retiring is logged after all else that the turn did.
-        Effect::Retire | Effect::NextTurn { .. } => {}
+        // Retiring is logged after all else that the turn did, and joining and leaving before.
+        Effect::Retire | Effect::Membership { .. } | Effect::NextTurn { .. } => {}
     }
 }
 

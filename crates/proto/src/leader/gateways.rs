@@ -16,7 +16,10 @@ use super::{
 use crate::{
     ActorId, Address, Blob, COMMAND_LIFE_MAX, ClientId, EndpointId, Kind, Lane, Letter, LowerTime, Moment,
     Priority, Reason, SAFETY_BYTES_MAX, Settings, Span, Terms,
-    brake::{Addressed, DEFAULT_STOP, Epoch, FromGateway, GO_SAFE, Line, Mark, Stop, ToGateway, Welcome},
+    brake::{
+        Addressed, DEFAULT_STOP, DefaultStop, Epoch, FromGateway, GO_SAFE, Line, Mark, Stop, ToGateway,
+        Welcome,
+    },
     invariants::Check,
     net::frame::{Run, Stamp},
     observe::Trouble,
@@ -222,18 +225,20 @@ pub(super) fn unwrap_default_stop(
     if message.kind != DEFAULT_STOP {
         return Ok(false);
     }
-    let (endpoint, kind): (_, Kind) =
+    let (endpoint, DefaultStop { kind, set }) =
         postcard::from_bytes(&message.payload).map_err(|_| Reason::NoHandler)?;
     if cx.state().attached(endpoint).is_none_or(|(client, _)| id.stream.party != Party::Client(client)) {
         return Err(Reason::Forbidden);
     }
     // The rules may have been edited since the trip. Then the stop that they now declare takes its place.
     let trips = cx.host.rules.trips().of(ActorId { shard: cx.shard, slot: message.target });
-    let spec = trips.filter(|spec| spec.endpoint == endpoint).min_by_key(|spec| spec.stop != kind);
+    let stops = trips.filter(|spec| spec.endpoint == endpoint).map(|spec| spec.stop);
+    let kind = stops.min_by_key(|&stop| stop != kind).unwrap_or(kind);
+    let payload = super::sets::default_stop(cx, endpoint, DefaultStop { kind, set }, message);
     let absence =
         (!cx.state().actors.contains_key(&message.target)).then(|| cx.state().absence(message.target));
-    if let (Some(spec), None) = (spec, &absence) {
-        (message.kind, message.payload) = (spec.stop, spec.default.clone());
+    if let (Some(payload), None) = (payload, &absence) {
+        (message.kind, message.payload) = (kind, payload);
         return Ok(true);
     }
     // With no trip or no actor, no latch can follow the brake. Only a command that names the request ends the trip.

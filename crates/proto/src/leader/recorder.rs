@@ -2,13 +2,16 @@
 //!
 //! # Why it is safe
 //!
-//! A record changes nothing that the protocol reads, and never makes an entry wait or leave early. That of a delivered
+//! A record never makes an entry wait or leave early, and the protocol reads only who is stopped, after an edit. That of a delivered
 //! turn is one of the turn's changes. Any other follows its event into the open entry, which has room beyond its usual
 //! size for that. Only if an entry is full of them does a record go into the next.
 //!
 //! A flood of failures must stay cheap. So those that nobody asked for are only counted, and the rest are rationed.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use super::LogWriter;
 use crate::{
@@ -48,6 +51,8 @@ pub(crate) struct Recorder {
     counting_since: Instant,
     /// They did not fit their events' entries.
     overflow: Vec<Op>,
+    /// Those for which stops of earlier terms wait.
+    inherited_resumes: Option<BTreeSet<Kind>>,
 }
 
 /// Whether an ordinary turn for this cause has a record. Asked for every turn.
@@ -58,6 +63,7 @@ pub(crate) fn is_recorded(rules: &Rules, cause: &Cause) -> bool {
 
 /// The record of a turn that counts, if it is to have one. `age` is the most since its message was sent.
 pub(crate) fn note_turn(
+    recorder: &mut Recorder,
     host: &Services,
     state: &State,
     (actor, is_safety): (ActorId, bool),
@@ -73,12 +79,12 @@ pub(crate) fn note_turn(
         Cause::Timer { kind, payload, .. } => {
             (Source::Timer, contents(*kind, unless_safety, payload), Span::ZERO)
         }
-        Cause::Alarm { from: Address::Actor(from), kind, payload } => {
-            (Source::Alarm(*from), contents(*kind, unless_safety, payload), Span::ZERO)
+        Cause::Alarm { from, kind, payload } => {
+            (alarm_source(*from), contents(*kind, unless_safety, payload), Span::ZERO)
         }
-        Cause::Alarm { .. } | Cause::Start | Cause::Report(_) => return None,
+        Cause::Start | Cause::Report(_) => return None,
     };
-    let latch = latching(host, actor, letter.kind).filter(|_| is_safety);
+    let latch = is_safety.then(|| latching(recorder, host, state, actor, letter.kind)).flatten();
     let what = Happened::Message { from, letter, ending: Ending::Delivered, took };
     Some(note(host, if is_safety { Ring::Safety } else { Ring::Other }, Some(actor.slot), &what, latch))
 }
@@ -133,9 +139,7 @@ impl Recorder {
         let priority = if part == Part::Latch { Priority::Safety } else { Priority::Control };
         let (from, kind, payload) = match cause {
             Cause::Timer { kind, payload, .. } => (Source::Timer, kind, payload),
-            Cause::Alarm { from: Address::Actor(from), kind, payload } => {
-                (Source::Alarm(*from), kind, payload)
-            }
+            Cause::Alarm { from, kind, payload } => (alarm_source(*from), kind, payload),
             _ => return,
         };
         if !self.take_ration(host, priority) {
@@ -294,14 +298,30 @@ fn is_decision(reason: &Reason) -> bool {
     }
 }
 
-fn latching(host: &Services, actor: ActorId, kind: Kind) -> Option<Latching> {
-    let pairs = || host.rules.trips().of(actor).map(|trip| (trip.stop, trip.resume));
+fn latching(
+    recorder: &mut Recorder,
+    host: &Services,
+    state: &State,
+    actor: ActorId,
+    kind: Kind,
+) -> Option<Latching> {
+    let declared = || host.rules.trips().of(actor).map(|trip| (trip.stop, trip.resume));
     // A spawned actor's stop would outlive it.
-    let usual = (pairs().next().is_none() && actor.slot < FIRST_SPAWNED_SLOT).then_some((STOP, RESUME));
-    pairs().chain(usual).find_map(|(stop, resume)| match kind {
-        _ if kind == stop => Some(Latching::Stop(resume)),
-        _ => (kind == resume).then_some(Latching::Resume(resume)),
-    })
+    let usual = (declared().next().is_none() && actor.slot < FIRST_SPAWNED_SLOT).then_some((STOP, RESUME));
+    let pairs = || declared().chain(usual);
+    if let Some((_, resume)) = pairs().find(|pair| pair.0 == kind) {
+        return Some(Latching::Stop(resume));
+    }
+    // An edit can leave a stop waiting for a resume that is none any more.
+    let history = &state.added.history;
+    let inherited = recorder.inherited_resumes.get_or_insert_with(|| history.awaited().collect());
+    let awaited = inherited.iter().copied().filter(|&resume| history.awaits(actor.slot, resume));
+    let mut ended: Vec<_> = awaited.filter(|&it| it == kind || pairs().all(|pair| pair.1 != it)).collect();
+    match pairs().any(|pair| pair.1 == kind) {
+        true => ended.push(kind),
+        false => ended.retain(|&it| it == kind),
+    }
+    (!ended.is_empty()).then_some(Latching::Resumes(ended))
 }
 
 fn note(host: &Services, ring: Ring, slot: Option<u32>, what: &Happened, latch: Option<Latching>) -> Op {
@@ -322,6 +342,10 @@ fn ending(status: &Status) -> Ending {
         Status::Missed(reason) => Ending::Missed(Reason::clone(reason)),
         _ => Ending::Unconfirmed,
     }
+}
+
+fn alarm_source(from: Address) -> Source {
+    if let Address::Actor(from) = from { Source::Alarm(from) } else { Source::StoppedSet }
 }
 
 fn source(host: &Services, state: &State, from: Address) -> Source {

@@ -66,6 +66,8 @@ pub struct Rules {
     perishable: Vec<Kind>,
     /// Those whose terms a rule changes.
     termed: Vec<Kind>,
+    /// Those of them that one raises to safety.
+    raised: Vec<Kind>,
     /// The patterns of rules on one actor, of rules across actors, and of those that only change terms.
     local: Index,
     shared: Index,
@@ -113,6 +115,9 @@ impl Rules {
         let (role, pattern) = &rule.patterns[place];
         let (word, bit) = place_of(pattern.kind);
         self.named[word] |= bit;
+        if matches!(rule.form, Form::Terms(Tightened { priority: Some(Priority::Safety), .. })) {
+            self.raised.push(pattern.kind);
+        }
         let paired_by =
             if let Form::Interlock { paired_by, .. } = &rule.form { Some(paired_by) } else { None };
         for key in paired_by.filter(|_| *role != Role::Gated).into_iter().chain([&pattern.key]) {

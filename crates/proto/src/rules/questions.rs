@@ -12,6 +12,15 @@ impl Rules {
         self.termed.contains(&kind)
     }
 
+    /// Whether a `deadline` makes a safety message of this kind, at any priority that it is sent with.
+    pub(crate) fn raises(&self, kind: Kind) -> bool {
+        self.raised.contains(&kind)
+    }
+
+    pub(crate) fn raises_a_stop(&self) -> bool {
+        self.raised.iter().any(|&kind| self.trips.is_stop(kind) == Some(true))
+    }
+
     /// Whether any rule is about this kind.
     pub(crate) fn sees(&self, kind: Kind) -> bool {
         self.watches(kind) || self.has_terms(kind)

@@ -5,14 +5,26 @@
 //! A canvass begins when a joiner first asks, and has a name that no other has had. An answer repeats that name, and
 //! carries all that its shard still owes the warden, so it covers every stop which that shard had logged when the
 //! joiner asked. The joiner is answered only once all shards have. Nothing is logged: a new leader starts afresh.
+//!
+//! There are two rounds. The first shows that every shard can log, and a pause then lets those that have just come back
+//! hear of the stops that they missed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::CanvassId;
-use crate::{ActorId, Moment, SetId, ShardId, Span, Term};
+use crate::{ActorId, Kind, Moment, SetId, ShardId, Span, Term};
 
 /// A joiner that has not asked for this long has called its join off, or will start another canvass.
 const ABANDONED_AFTER: Span = Span::secs(10);
+/// What a stop that was sent before the first round is given to reach a log.
+const NEWS_WITHIN: Span = Span::millis(150);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Round {
+    First,
+    Pause { since: Moment },
+    Second,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Canvasses {
@@ -27,7 +39,10 @@ pub(crate) struct Canvass {
     pub version: u64,
     pub began: Moment,
     asked: Moment,
+    round: Round,
     pub unheard: BTreeSet<ShardId>,
+    /// The stops that members are still under, each with its resume.
+    pub held: BTreeSet<(Kind, Kind)>,
 }
 
 impl Canvasses {
@@ -42,16 +57,32 @@ impl Canvasses {
         self.open.retain(|key, it| is_current(key, it) && now.since(it.asked).least < ABANDONED_AFTER);
         self.begun += 1;
         let id = CanvassId { set, actor, term, number: self.begun };
-        let new = Canvass { id, version, began: now, asked: now, unheard: shards };
+        let (round, unheard, held) = (Round::First, shards.clone(), BTreeSet::new());
+        let new = Canvass { id, version, began: now, asked: now, round, unheard, held };
         let canvass = self.open.entry((set, actor)).or_insert(new);
         canvass.asked = now;
+        if matches!(canvass.round, Round::Pause { since } if now.since(since).least >= NEWS_WITHIN) {
+            (canvass.id, canvass.round, canvass.unheard) = (id, Round::Second, shards);
+        }
         canvass
     }
 
     /// Gives the canvass once this was its last answer.
-    pub(crate) fn hear(&mut self, id: CanvassId, from: ShardId) -> Option<Canvass> {
+    pub(crate) fn hear(
+        &mut self,
+        (id, held): (CanvassId, Vec<(Kind, Kind)>),
+        from: ShardId,
+        now: Moment,
+    ) -> Option<Canvass> {
         let canvass = self.open.get_mut(&(id.set, id.actor)).filter(|canvass| canvass.id == id)?;
-        canvass.unheard.remove(&from);
-        canvass.unheard.is_empty().then(|| self.open.remove(&(id.set, id.actor)))?
+        if canvass.unheard.remove(&from) && canvass.round == Round::Second {
+            canvass.held.extend(held);
+        }
+        match (canvass.round, canvass.unheard.is_empty()) {
+            (Round::First, true) => canvass.round = Round::Pause { since: now },
+            (Round::Second, true) => return self.open.remove(&(id.set, id.actor)),
+            _ => {}
+        }
+        None
     }
 }

@@ -31,6 +31,8 @@ pub(super) struct Following {
     asked: bool,
     acknowledged_at: Instant,
     asked_again_at: Instant,
+    /// When it last had all that its leader had committed.
+    pub in_step_at: Option<Instant>,
 }
 
 impl Following {
@@ -92,6 +94,9 @@ impl Shard {
         self.failover.heard_leader(now, committed, tip, idle);
         let following = &mut self.following;
         following.asked = true;
+        if self.replica.committed() >= committed {
+            following.in_step_at = Some(now);
+        }
         if effect == Effect::Gap {
             let at = now + if answer == Lane::Lazy { host.net.step.tick / 4 } else { URGENT_GAP };
             let at = at.max(following.asked_again_at);

@@ -2,76 +2,16 @@
 
 use super::Shard;
 use crate::{
-    ActorId, Lane, Peer, Priority,
+    Lane, Peer,
     brake::{
-        Addressed, FromGateway, Line, Shift, ToGateway, TripWord,
+        Addressed, FromGateway, Line, ToGateway,
         courier::{Standing, View},
-        relay::{Place, Relay},
     },
     host::Host,
-    net::frame::{Frame, Submit},
-    sets,
-    stream::{MessageId, Party},
+    net::frame::Frame,
 };
 
 impl Shard {
-    /// Passes on the declared stops in a frame of a safety stream.
-    pub(super) fn pass_trips(&mut self, host: &mut Host, submit: &Submit) {
-        let (now, stream) = (host.net.now(), submit.stream.at_receiver());
-        let theirs = submit.stamp.timeline(host.net.drift_ppm()).at(now);
-        let shift = Shift { theirs, ours: Relay::moment(&host.net) };
-        let listens = |node| self.replica.rank(node).is_some_and(|rank| self.feed.is_listening(now, rank));
-        // A leader has the turn to run, and its command follows. With both followers there, its trip is a repeat.
-        let place = match self.replica.leader() {
-            Some(_) if self.leader.is_some() => {
-                if self.replica.others().filter(|&node| listens(node)).count() == 2 {
-                    Place::Spare
-                } else {
-                    Place::First
-                }
-            }
-            Some(leader) if self.replica.seats().seated().find(|&node| node != leader) != Some(host.id()) => {
-                Place::Second
-            }
-            _ => Place::First,
-        };
-        for ((seq, item), &ticket) in submit.range().zip(&submit.items).zip(&submit.tickets) {
-            let (id, message) = (MessageId { stream, seq }, &item.message);
-            let unwrapped = sets::unwrap(message.kind, &message.payload);
-            let kind = unwrapped.map_or(message.kind, |(_, kind, _)| kind);
-            let to = ActorId { shard: self.id, slot: message.target };
-            let mut specs = host.rules().trips().tripped_by(to, kind).peekable();
-            if specs.peek().is_none() || self.relay.has_seen(id) {
-                continue;
-            }
-            let is_member = |set| {
-                let spec = host.net.cluster.changing_sets.get(&set);
-                // Whoever has left lately may still be meant.
-                let ours = self.timeline.map(|timeline| timeline.at(now));
-                let times = ours.map(|ours| (Shift { theirs, ours }.moment(message.sent), ours));
-                self.state.is_member(to, set, spec, times)
-            };
-            let has_right = match stream.party {
-                Party::Shard(_) => true,
-                Party::Client(client) => host.permit(client).is_some_and(|permit| {
-                    permit.may_send(Priority::Safety, kind, to, self.state.actor_type(to.slot), is_member)
-                }),
-            };
-            if has_right && unwrapped.is_none_or(|(set, ..)| is_member(set)) {
-                let (from, sent) = (stream.party.address(message.sender), shift.moment(message.sent));
-                let expires = shift.upper(message.expires());
-                let trip = TripWord { id, slot: to.slot, kind, from, ticket, sent, expires };
-                let gateway = |endpoint| self.state.attached(endpoint).map(|(client, _)| client);
-                self.relay.handle_stop(
-                    now,
-                    place,
-                    trip,
-                    specs.map(|spec| (spec.endpoint, gateway(spec.endpoint))),
-                );
-            }
-        }
-    }
-
     /// `from` is the gateway itself, or a replica that has checked its key.
     pub(super) fn handle_gateway(&mut self, host: &mut Host, from: Peer, said: Addressed<FromGateway>) {
         let Addressed { client, endpoint, .. } = said;

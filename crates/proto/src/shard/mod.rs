@@ -20,6 +20,7 @@ mod snapshots;
 mod stuck;
 mod succession;
 mod transfer;
+mod trips;
 mod vouched;
 mod watching;
 
@@ -71,6 +72,7 @@ pub(crate) struct Shard {
     stuck: StuckStops,
     membership: Membership,
     relay: Relay,
+    untold: crate::sets::Untold,
     courier: Courier,
     answers: Answers,
     programs: Programs,
@@ -115,6 +117,7 @@ impl Shard {
             snapshots,
             stuck: StuckStops::default(),
             relay: Relay::new(stored.shard, now),
+            untold: Default::default(),
             courier: Courier::default(),
             answers: Answers::default(),
             programs: Programs::default(),
@@ -137,7 +140,7 @@ impl Shard {
 
     pub(crate) fn handle_frame(&mut self, host: &mut Host, from: Peer, frame: Frame) {
         if let Frame::Submit(submit) = &frame
-            && submit.stream.track.is_safety()
+            && (submit.stream.track.is_safety() || host.rules().raises_a_stop())
         {
             self.pass_trips(host, submit);
         }
@@ -235,6 +238,9 @@ impl Shard {
             None => self.watch_leader(host),
         }
         self.send_commands(host);
+        if host.net.step.on_tick && self.untold.is_due(host.net.now()) {
+            self.tell_of_set_stops(host);
+        }
         // Each look at something rarely used costs a cold node more than the look is worth.
         if host.net.step.on_tick && self.chores_at <= host.net.now() {
             self.chores_at =

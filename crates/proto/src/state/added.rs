@@ -94,6 +94,15 @@ added! {
     91 => set_facts: super::Table<super::Fact, crate::Moment>,
     77 => rulebook: super::rulebook::Rulebook,
     110 => history: super::History,
+    150 => crossings: super::Table<u32, Vec<super::crossings::Leave>>,
+    /// By actor, set and stop. Each with the entry that put it here.
+    151 => set_holds: super::Table<(u32, crate::SetId, crate::Kind), (u64, super::SetHold)>,
+    /// The waiting messages that end a set's stop if they count.
+    152 => set_resumes: super::Table<crate::wire::MessageId, crate::SetId>,
+    /// The fields of each set's latest stop, if some trip declares none.
+    153 => set_payloads: super::Table<(crate::SetId, crate::Kind), crate::Blob>,
+    /// The first members that a warden has known of.
+    154 => founders: super::Table<(crate::SetId, crate::ActorId), ()>,
 }
 
 impl State {

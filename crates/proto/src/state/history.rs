@@ -26,10 +26,12 @@ pub(crate) struct Note {
 }
 
 /// Each names the resume.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Latching {
     Stop(Kind),
+    /// Only in logs from before 0.5.0.
     Resume(Kind),
+    Resumes(Vec<Kind>),
 }
 
 /// One record, as a ring has it.
@@ -113,6 +115,15 @@ impl History {
         self.stops.iter().map(|(&(slot, _), (at, what))| (slot, *at, what))
     }
 
+    /// The resume for which each stop waits.
+    pub(crate) fn awaited(&self) -> impl Iterator<Item = Kind> {
+        self.stops.keys().map(|&(_, resume)| resume)
+    }
+
+    pub(crate) fn awaits(&self, slot: u32, resume: Kind) -> bool {
+        self.stops.contains_key(&(slot, resume))
+    }
+
     /// A copy without the entries after `index`.
     pub(crate) fn as_of(&self, index: u64) -> Self {
         let mut copy = self.clone();
@@ -120,12 +131,15 @@ impl History {
         copy
     }
 
-    pub(super) fn push(&mut self, index: u64, &Note { ring, at, slot, ref what, latch }: &Note) {
-        match slot.zip(latch) {
+    pub(super) fn push(&mut self, index: u64, &Note { ring, at, slot, ref what, ref latch }: &Note) {
+        match slot.zip(latch.clone()) {
             Some((slot, Latching::Stop(resume))) if !self.stops.contains_key(&(slot, resume)) => {
                 self.stops.set(index, (slot, resume), Some((at, what.clone())))
             }
             Some((slot, Latching::Resume(resume))) => self.stops.set(index, (slot, resume), None),
+            Some((slot, Latching::Resumes(all))) => {
+                all.into_iter().for_each(|resume| self.stops.set(index, (slot, resume), None))
+            }
             _ => {}
         }
         let order = self.rings.iter().fold(0, |sum: u64, records| sum.wrapping_add(records.end().next));
@@ -197,7 +211,7 @@ mod tests {
             for (index, (is_safety, bytes, latch)) in (1..).zip(notes) {
                 earlier.push(print(&history));
                 let ring = if is_safety { Ring::Safety } else { Ring::Other };
-                let latch = [Latching::Stop(Kind(1)), Latching::Resume(Kind(1))].get(latch as usize).copied();
+                let latch = [Latching::Stop(Kind(1)), Latching::Resume(Kind(1))].get(latch as usize).cloned();
                 history.push(index, &Note { ring, at: index as i64, slot: Some(7), what: vec![index as u8; bytes].into(), latch });
                 pushed[ring as usize].push((index - 1, bytes));
             }

@@ -6,6 +6,7 @@ mod ahead;
 mod alarms;
 mod cells;
 mod commits;
+mod crossings;
 mod delta;
 mod digest;
 mod entries;
@@ -55,6 +56,7 @@ use crate::{
 pub(crate) use self::{
     actors::Actor,
     alarms::{Adoption, Alarm, AlarmChange, Raisings},
+    crossings::Wish,
     delta::Delta,
     event::{Event, Events},
     guards::GuardChange,
@@ -66,7 +68,7 @@ pub(crate) use self::{
     packed::{PACKED_FROM, PackedCells, pack_cells},
     rulebook::RulebookChange,
     sends::Unsettled,
-    sets::{Chore, Enrolment, Fact, Place, SetChange, Standing},
+    sets::{Chore, Enrolment, Fact, Place, SetChange, SetHold, Standing},
     stand_ins::{Owing, StandInChange},
     streams::{Horizon, StreamChange},
     timers::{TimerId, TimerNote, TimerTerms, Timers},

@@ -266,6 +266,8 @@ impl Op {
                     bytes.len()
                 }
                 Self::Set(SetChange::CallOff { sets, .. }) => 5 * sets.len(),
+                Self::Set(SetChange::Wishes { wishes, .. }) => 8 * wishes.len(),
+                Self::Set(SetChange::Payload { payload: Some(payload), .. }) => payload.len(),
                 Self::Line(change) => change.bytes(),
                 Self::History(note) => note.what.len(),
                 Self::Stream(super::StreamChange::Sift { sieve, .. }) => 10 * sieve.kept.len(),

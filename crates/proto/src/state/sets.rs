@@ -3,12 +3,12 @@
 pub(crate) use crate::sets::Chore;
 use serde::{Deserialize, Serialize};
 
-use super::{Event, Events, State};
+use super::{Event, Events, State, Wish};
 use crate::{
-    ActorId, ChangingSet, Kind, Moment, SetId,
+    ActorId, Blob, ChangingSet, Kind, Moment, SetId,
     rules::{Tie, Ties},
-    sets::joined_key,
-    sets::sent_before,
+    sets::{SeenStop, joined_key, sent_before},
+    wire::MessageId,
 };
 
 /// An actor and one set. A candidate has none until it first joins or leaves.
@@ -44,20 +44,36 @@ pub(crate) struct Enrolment {
     pub left: Option<Moment>,
 }
 
+/// How one actor stands to one of a set's stops.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SetHold {
+    /// The last such broadcast of which this shard has taken note.
+    pub noted: Option<MessageId>,
+    /// Only while it is a member, and has had no resume since.
+    pub stopped: Option<Moment>,
+    pub resumed: Option<Moment>,
+}
+
 /// What a set's warden knows the latest time of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Fact {
-    /// Only while it has had no resume.
+    /// A stop that is yet to be paired with its resumes.
     Stopped(SetId, Kind),
     Resumed(SetId, Kind),
     Asked(SetId, ActorId),
     /// When the last canvass began that every shard answered.
     Canvassed(SetId),
+    /// A stop that has not had this resume.
+    Open(SetId, Kind, Kind),
+    /// It has noted all first members so far.
+    Founded(SetId),
+    /// In any shard: it has taken note of the set's stops of this kind since then.
+    Watched(SetId, Kind),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum SetChange {
-    /// A turn's wish. It is no whole [`Place`], which can change while that turn is provisional.
+    /// Only in logs from before 0.5.0.
     Want {
         slot: u32,
         set: SetId,
@@ -73,7 +89,7 @@ pub(crate) enum SetChange {
         actor: ActorId,
         enrolment: Enrolment,
     },
-    /// A turn leaves these sets and joins none. It comes before that turn's other changes.
+    /// Only in logs from before 0.5.0.
     CallOff {
         slot: u32,
         sets: Vec<SetId>,
@@ -88,6 +104,28 @@ pub(crate) enum SetChange {
         fact: Fact,
         at: Option<Moment>,
     },
+    /// What a turn wants, before its other changes. A [`Place`] could change while that turn is provisional.
+    Wishes {
+        slot: u32,
+        wishes: Vec<Wish>,
+    },
+    /// The actor has no join left that it could call off.
+    Crossed {
+        slot: u32,
+    },
+    Hold {
+        key: (u32, SetId, Kind),
+        hold: SetHold,
+    },
+    Resume {
+        id: MessageId,
+        set: Option<SetId>,
+    },
+    Payload {
+        key: (SetId, Kind),
+        payload: Option<Blob>,
+    },
+    Founder(SetId, ActorId),
 }
 
 impl Ties for State {
@@ -129,12 +167,20 @@ impl State {
     pub(super) fn apply_set_change(&mut self, index: u64, change: &SetChange, events: &mut Events<'_>) {
         match *change {
             SetChange::Want { slot, set, wanted, founder } => {
-                let first = (if founder { Standing::In } else { Standing::Never }, 0);
-                let (standing, version) =
-                    self.place(slot, set).map_or(first, |old| (old.standing, old.version));
-                self.set_place(index, slot, Place { set, wanted, owed_word: wanted, standing, version });
+                self.want(index, slot, Wish { set, wanted, founder });
                 events.emit(|| Event::Restless { slot });
             }
+            SetChange::Wishes { slot, ref wishes } => {
+                self.take_wishes(index, slot, wishes);
+                events.emit(|| Event::Restless { slot });
+            }
+            SetChange::Crossed { slot } => self.added.crossings.set(index, slot, None),
+            SetChange::Hold { key, hold } => self.added.set_holds.set(index, key, Some((index, hold))),
+            SetChange::Resume { id, set } => self.added.set_resumes.set(index, id, set),
+            SetChange::Payload { key, ref payload } => {
+                self.added.set_payloads.set(index, key, payload.clone())
+            }
+            SetChange::Founder(set, actor) => self.added.founders.set(index, (set, actor), Some(())),
             SetChange::CallOff { slot, ref sets } => self.call_off(index, slot, sets),
             SetChange::Place { slot, place } => self.set_place(index, slot, place),
             SetChange::Enrol { set, actor, enrolment } => {
@@ -164,6 +210,20 @@ impl State {
         place.wanted && (place.standing != Standing::In || is_untold())
     }
 
+    /// Whether an entry up to `committed` has taken note of this stop, or of a later one from the same stream.
+    pub(crate) fn has_noted(&self, stop: &SeenStop, committed: u64) -> bool {
+        self.added.set_holds.get(&(stop.slot, stop.set, stop.kind)).is_some_and(|(index, hold)| {
+            *index <= committed
+                && hold.noted.is_some_and(|id| id.stream == stop.id.stream && id.seq >= stop.id.seq)
+        })
+    }
+
+    pub(super) fn want(&mut self, index: u64, slot: u32, Wish { set, wanted, founder }: Wish) {
+        let first = (if founder { Standing::In } else { Standing::Never }, 0);
+        let (standing, version) = self.place(slot, set).map_or(first, |old| (old.standing, old.version));
+        self.set_place(index, slot, Place { set, wanted, owed_word: wanted, standing, version });
+    }
+
     /// A leave that waits for joins is part of a crossing. If all of those are called off, so is the leave.
     fn call_off(&mut self, index: u64, slot: u32, sets: &[SetId]) {
         let places = self.places.get(&slot).cloned().unwrap_or_default();
@@ -175,7 +235,7 @@ impl State {
         }
     }
 
-    fn set_place(&mut self, index: u64, slot: u32, place: Place) {
+    pub(super) fn set_place(&mut self, index: u64, slot: u32, place: Place) {
         let others = self.places.get(&slot).into_iter().flatten().filter(|other| other.set != place.set);
         self.places.set(index, slot, Some(others.copied().chain([place]).collect()));
     }

@@ -6,7 +6,10 @@ use super::{
     MessageId, Run, Stamp, Track,
     line::{Epoch, Stop},
 };
-use crate::{Address, Blob, ClientId, EndpointId, Kind, LowerTime, Moment, ShardId, Term, Ticket, UpperTime};
+use crate::{
+    Address, Age, Blob, ClientId, EndpointId, Kind, LowerTime, Moment, SetId, ShardId, Term, Ticket,
+    UpperTime,
+};
 
 /// A word between one shard and one gateway. Its times are on the timeline of its stamp.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,10 +88,20 @@ pub(crate) struct TripWord {
     pub id: MessageId,
     pub slot: u32,
     pub kind: Kind,
+    /// The changing set to which it was broadcast.
+    pub set: Option<SetId>,
     pub from: Address,
     pub ticket: Ticket,
     pub sent: Moment,
     pub expires: UpperTime,
+}
+
+/// What a gateway asks for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct DefaultStop {
+    pub kind: Kind,
+    /// It stands for a broadcast to this set, which was so old when it was asked for.
+    pub set: Option<(SetId, Age)>,
 }
 
 /// Consecutive safety commands of one line. Any before them that the gateway lacks have expired.

@@ -8,7 +8,7 @@ use crate::{Blob, ClientId, EndpointId, Kind, Span, name_hash};
 /// Stands for a safety command that its turn did not send, or could not.
 pub(crate) const GO_SAFE: Kind = Kind(name_hash("tidegate/go-safe"));
 
-/// A gateway's request for a default stop. Its payload is the endpoint and the stop's kind.
+/// A gateway's request for a default stop. Its payload is the endpoint and a [`DefaultStop`](super::gateway::DefaultStop).
 pub(crate) const DEFAULT_STOP: Kind = Kind(name_hash("tidegate/default-stop"));
 
 /// A default stop's machine has braked already. One late stop brings one from each of its machines, so they wait this

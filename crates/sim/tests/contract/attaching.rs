@@ -142,7 +142,15 @@ fn a_gateway_that_owes_a_default_stop_is_not_barred_when_its_trip_is_edited() {
             assert_eq!(quay.lab.journal(quay.gateway).trips.len(), 1);
             (0..NODES).for_each(|number| quay.lab.kill(node(number)));
             let default = 77_777_u32.to_le_bytes()[..].into();
-            let spec = TripSpec { actor: MACHINE, endpoint: GATEWAY, stop: RESUME, default, resume: STOP };
+            let spec = TripSpec {
+                actor: MACHINE,
+                endpoint: GATEWAY,
+                stop: RESUME,
+                default,
+                has_default: false,
+                resume: STOP,
+                sets: Vec::new(),
+            };
             quay.lab.set_rules(Rules::default().with_trips(is_renamed.then_some(spec).into_iter().collect()));
             (0..NODES).for_each(|number| quay.lab.restart(NodeId(number)));
             quay.lab.run_for(Span::secs(5));

@@ -29,7 +29,15 @@ pub(crate) fn at_quay_with(settings: Settings, seed: u64, trips: bool, test: imp
         let endpoint = &mut Arc::make_mut(&mut setup.cluster).endpoints[0];
         (endpoint.shards, endpoint.actor) = (vec![MACHINE.shard], Some(MACHINE));
         let default = default.payload.clone();
-        let spec = TripSpec { actor: MACHINE, endpoint: GATEWAY, stop: STOP, default, resume: RESUME };
+        let spec = TripSpec {
+            actor: MACHINE,
+            endpoint: GATEWAY,
+            stop: STOP,
+            default,
+            has_default: false,
+            resume: RESUME,
+            sets: Vec::new(),
+        };
         setup.rules = Arc::new(Rules::default().with_trips(trips.then_some(spec).into_iter().collect()));
     });
     lab.run(|lab| {

@@ -253,6 +253,8 @@ impl Live for Player {
             return Ok(());
         } else if run.is(JOIN) || run.is(LEAVE) {
             turn.set_membership(SetId(run.key), run.is(JOIN));
+        } else if run.is(CROSS) {
+            (0..2).for_each(|zone| turn.set_membership(SetId(zone), zone == run.key));
         }
         if stage.mix.lively {
             stage.improvise(&run, turn);

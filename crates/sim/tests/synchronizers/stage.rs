@@ -23,6 +23,8 @@ pub(crate) const ALARM: &str = "Alarm";
 /// Make an actor join or leave the zone that their key names.
 pub(crate) const JOIN: &str = "Join";
 pub(crate) const LEAVE: &str = "Leave";
+/// Joins that zone and leaves the other.
+pub(crate) const CROSS: &str = "Cross";
 /// Changing sets, which any actor may join.
 pub(crate) const ZONES: [&str; 2] = ["quay", "yard"];
 /// Makes an actor publish its turns.

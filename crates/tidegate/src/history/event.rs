@@ -148,7 +148,7 @@ impl Event {
         match what {
             Some(Happened::Message { from, ending, took, .. }) => {
                 let sender = name_of_source(names, &from);
-                let is_timed = !matches!(from, Source::Timer | Source::Alarm(_));
+                let is_timed = !matches!(from, Source::Timer | Source::Alarm(_) | Source::StoppedSet);
                 if let Source::Key(key) | Source::DefaultStop(key) = from {
                     self.key = Some(key.into());
                 }
@@ -250,6 +250,7 @@ pub(crate) fn name_of_source(names: &Directory, source: &Source) -> String {
         Source::DefaultStop(key) => format!("default stop of key {key}"),
         Source::Actor(actor) => name_of_actor(names, *actor),
         Source::Timer => "timer".into(),
+        Source::StoppedSet => "default stop of a stopped set".into(),
         Source::Alarm(actor) => format!("alarm of {}", name_of_actor(names, *actor)),
     }
 }

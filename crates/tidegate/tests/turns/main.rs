@@ -1,13 +1,16 @@
 //! Where rules, groups and faults meet the turns that the runtime owes, and what those turns send.
 
 mod alarms;
+mod crossings;
 mod gathered;
 mod limits;
 mod origins;
 mod owed;
 mod resetting;
 mod site;
+mod stopped_sets;
 mod storm;
 mod timers;
 mod timing;
 mod withdrawals;
+mod yard;

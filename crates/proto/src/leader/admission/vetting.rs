@@ -28,12 +28,9 @@ pub(in crate::leader) fn vet(
     id: MessageId,
     message: &mut Message,
 ) -> Result<Vetted, Reason> {
-    if id.stream.track.is_safety() {
-        overhear(cx, id, message);
-    }
-    let view = cx.view();
-    unwrap_for_member(view, message)?;
-    message.kind = view.host.program.true_kind(message.kind, &message.payload);
+    overhear(cx, id, message);
+    unwrap_for_member(cx.view(), message)?;
+    message.kind = cx.host.program.true_kind(message.kind, &message.payload);
     let is_default_stop = unwrap_default_stop(cx, id, message)?;
     let view = cx.view();
     if !view.state.actors.contains_key(&message.target) {

@@ -106,7 +106,10 @@ impl Compiler<'_> {
             let renews = |fired: u64| {
                 effects.iter().any(|effect| matches!(effect, Effect::SetTimer { key, .. } if *key == fired))
             };
-            unit.ops.extend(leader::sets::call_off(slot, effects));
+            leader::sets::compile_wishes(cx.view(), slot, effects, &mut unit.ops);
+            if part == Part::Latch {
+                leader::sets::turn_news(cx.view(), item, &mut unit.ops);
+            }
             match item.work {
                 Work::Message { id, .. } => {
                     unit.delivered.push((id, Status::Delivered { from: started.upper, until: ended.lower }));
@@ -147,7 +150,8 @@ impl Compiler<'_> {
                 let (whose, age) =
                     ((batch_actor.actor, part == Part::Latch), |it: &Message| ended.since(it.sent).most);
                 // A cause is told before the commands that it led to.
-                let record = recorder::note_turn(&cx.host, cx.state(), whose, &turn.cause, age);
+                let record =
+                    recorder::note_turn(cx.recorder, &cx.host, cx.log.state(), whose, &turn.cause, age);
                 unit.ops.splice(first_op..first_op, record);
             }
             if batch_actor.retires && effects.iter().any(|effect| matches!(effect, Effect::Retire)) {

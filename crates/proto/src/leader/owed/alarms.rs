@@ -218,6 +218,7 @@ pub(super) fn on_alarm_failed(cx: &mut Context, key: u64, failures: u32) {
     cx.host.report_trouble(ALARM_FAILED, format_args!("actor {shard}.{slot}, try {failures}"));
     if alarm.priority == Priority::Safety {
         gateways::brake_all(cx, slot);
+        crate::leader::sets::fall_back_on_default(cx, key, &alarm);
     }
 }
 

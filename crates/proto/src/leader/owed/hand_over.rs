@@ -85,8 +85,11 @@ impl HandOvers {
             ops.extend(notice.map(|notice| Op::Notify { slot: message.target, notice }));
         } else if !cx.state().actors.contains_key(&message.target) {
             return Err(absence);
-        } else if alarm.member_of.is_none_or(|set| leader::sets::is_member(cx.view(), set, message)) {
-            ops.push(alarm.raise(raisings));
+        } else {
+            leader::sets::adopted_news(cx.view(), &alarm, raisings.last, &mut ops);
+            if alarm.member_of.is_none_or(|set| leader::sets::is_member(cx.view(), set, message)) {
+                ops.push(alarm.raise(raisings));
+            }
         }
         cx.log.append_together(ops, 0);
         cx.log.report(id.stream, id.seq..id.seq + 1, cx.outcome_needed(message.expires()));

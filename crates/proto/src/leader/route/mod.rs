@@ -28,7 +28,7 @@ use super::{
     rules::RuleGate,
     schedule::{Costs, Schedule},
     sending::Sender,
-    sets::{self, Sets},
+    sets::Sets,
     staged::Staging,
     standing::Standing,
 };
@@ -199,7 +199,7 @@ impl Router {
                 self.intake.handle_chunk(cx.host.net.now(), what, offset, bytes)
             }
             Frame::RollCall { set, asked, .. } => {
-                sets::answer_roll_call(cx, from, set, asked);
+                self.sets.answer_roll_call(cx, from, set, asked);
                 self.route(cx);
             }
             _ => {}

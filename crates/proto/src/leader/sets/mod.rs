@@ -6,9 +6,15 @@
 //! once every keeper has committed that, and the rolls that lack it have run out. What is kept here only says whom to
 //! tell again, so a new leader starts from the log.
 
+mod checks;
+mod news;
 mod stops;
+mod warden;
 
-pub(super) use self::stops::{broadcast_news, overhear, set_news};
+pub(super) use self::{
+    news::{adopted_news, broadcast_news, default_stop, overhear, set_news, turn_news},
+    stops::fall_back_on_default,
+};
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,20 +23,20 @@ use super::{
     context::{Context, View},
 };
 use crate::{
-    ActorId, Blob, ChangingSet, HORIZON, Instant, JOINED, Kind, LowerTime, Moment, Peer, Reason, SetId,
-    ShardId, Span,
+    ActorId, Blob, ChangingSet, HORIZON, Instant, JOINED, LowerTime, Moment, Peer, Reason, SetId, ShardId,
+    Span,
     group::GroupMessage,
     invariants::Check,
     net::frame::Frame,
     program::Effect,
-    sets::{self, Canvasses, LEASE, SetWord},
-    state::{Enrolment, Op, Place, SetChange, Standing, State, Timer},
+    sets::{self, Canvasses, LEASE, Listing, SetWord, StandingStop},
+    state::{Enrolment, Op, Place, SetChange, Standing, State, Timer, Wish},
     stream::{Message, Party},
 };
 
 const REPEAT: Span = Span::millis(100);
-/// What a stop that was sent on the last roll without the joiner is given to reach a member.
-const NEWS_WITHIN: Span = Span::millis(150);
+/// Rolls that are this old are made again, so that those who have just left drop out.
+const ROLL_KEPT_FOR: Span = Span::millis(50);
 
 #[derive(Debug, Default)]
 pub(super) struct Sets {
@@ -41,6 +47,9 @@ pub(super) struct Sets {
     repeat_chores_at: Instant,
     /// The time of each actor's last recall, by which its copies are known.
     recalled: BTreeMap<(u32, SetId), Moment>,
+    checks: checks::Checks,
+    /// The rolls that clients were last given, until someone enrols, and when each was made.
+    rolls: BTreeMap<SetId, (Instant, Blob)>,
 }
 
 /// Tells the keepers of one version of a place. A new leader starts it afresh.
@@ -52,7 +61,7 @@ struct Announcement {
     /// By then every roll that is older than the last keeper's answer has run out.
     leases_end: LowerTime,
     /// The warden's word on which stops the set is under.
-    stops: Option<Vec<Kind>>,
+    stops: Option<Vec<StandingStop>>,
 }
 
 impl Sets {
@@ -86,14 +95,31 @@ impl Sets {
     pub(super) fn handle_set_word(&mut self, cx: &mut Context, word: SetWord) {
         match word {
             SetWord::Enrol { set, actor, version, member } => {
-                if cx.state().rolls.get(&(set, actor)).is_none_or(|known| known.version < version) {
+                let known = cx.state().rolls.get(&(set, actor)).copied();
+                let is_news = known.is_none_or(|known| known.version < version);
+                if is_news {
                     let enrolment = Enrolment { version, left: (!member).then_some(cx.now) };
                     cx.log.record(Op::Set(SetChange::Enrol { set, actor, enrolment }));
+                    self.rolls.remove(&set);
                 }
-                let keeper = cx.shard;
-                say(cx, actor.shard, SetWord::Enrolled { set, slot: actor.slot, version, keeper });
+                if member {
+                    checks::note_founder(cx, set, actor);
+                }
+                let outdone =
+                    known.filter(|it| !is_news && (it.version, it.left.is_none()) != (version, member));
+                let (slot, keeper, outdone) = (actor.slot, cx.shard, outdone.map(|known| known.version));
+                say(cx, actor.shard, SetWord::Enrolled { set, slot, version, keeper, outdone });
             }
-            SetWord::Enrolled { set, slot, version, keeper } => {
+            SetWord::Check { set, from, part, claims } => checks::answer(cx, (set, from, part), claims),
+            SetWord::Checked { set, keeper, part, lacking } => {
+                self.hear_checked(cx, (set, keeper, part), lacking)
+            }
+            SetWord::Enrolled { set, slot, version, outdone: Some(known), .. } => {
+                if let Some(place) = cx.state().place(slot, set).filter(|place| place.version == version) {
+                    self.move_to(cx, slot, Place { version: known.saturating_add(1), ..place });
+                }
+            }
+            SetWord::Enrolled { set, slot, version, keeper, outdone: None } => {
                 let announcement = self.announcements.get_mut(&(slot, set));
                 let awaited = |announcement: &&mut Announcement| {
                     announcement.version == version && announcement.unaware.contains(&keeper)
@@ -110,6 +136,7 @@ impl Sets {
 
     /// Takes the next step for each place that is not at rest. Gives the actors whose places have changed.
     pub(super) fn advance(&mut self, cx: &mut Context) -> Vec<u32> {
+        self.check_after_takeover(cx);
         let mut moved = Vec::new();
         if self.restless.is_empty() || !cx.has_log_room() {
             return moved;
@@ -117,17 +144,28 @@ impl Sets {
         for slot in std::mem::take(&mut self.restless) {
             let places = cx.state().places.get(&slot).cloned().unwrap_or_default();
             let joining = places.iter().any(|place| cx.state().is_joining(slot, place));
+            if !joining && cx.state().added.crossings.contains_key(&slot) {
+                cx.log.record(Op::Set(SetChange::Crossed { slot }));
+            }
             for place in places {
                 let Some(next) = self.next_step(cx, slot, place, joining) else { continue };
                 self.restless.insert(slot);
                 if next != place {
-                    self.announcements.remove(&(slot, place.set));
-                    cx.log.record(Op::Set(SetChange::Place { slot, place: next }));
+                    self.move_to(cx, slot, next);
                     moved.push(slot);
                 }
             }
         }
         moved
+    }
+
+    fn move_to(&mut self, cx: &mut Context, slot: u32, place: Place) {
+        self.announcements.remove(&(slot, place.set));
+        self.restless.insert(slot);
+        if let Standing::Left { .. } = place.standing {
+            news::release_leaver(cx, slot, place.set);
+        }
+        cx.log.record(Op::Set(SetChange::Place { slot, place }));
     }
 
     /// `None` for a place that is at rest. With `joining`, the actor may not leave any set yet.
@@ -167,16 +205,16 @@ impl Sets {
         if cx.host.rules.trips().of(actor).next().is_none() || !cx.state().actors.contains_key(&slot) {
             return true;
         } else if let Some(stops) = announcement.stops.take() {
-            stops::stop_joiner(cx, actor, &stops);
+            stops::stop_joiner(cx, set, actor, &stops);
             return true;
-        } else if announcement.repeat_at <= now && announcement.leases_end + NEWS_WITHIN <= cx.now.lower {
+        } else if announcement.repeat_at <= now {
             announcement.repeat_at = now + REPEAT;
             stops::ask_warden(cx, set, actor, version);
         }
         false
     }
 
-    fn hear_warden(&mut self, joiner: (u32, SetId), version: u64, stops: Vec<Kind>) {
+    fn hear_warden(&mut self, joiner: (u32, SetId), version: u64, stops: Vec<StandingStop>) {
         let announcement = self.announcements.get_mut(&joiner);
         // An answer that comes before the keepers' was asked for by an earlier leader.
         if let Some(announcement) = announcement.filter(|it| it.version == version && it.unaware.is_empty()) {
@@ -206,7 +244,7 @@ impl Sets {
         if announcement.repeat_at <= now {
             announcement.repeat_at = now + REPEAT;
             let word = SetWord::Enrol { set, actor, version, member: standing == Standing::Entering };
-            announcement.unaware.clone().into_iter().for_each(|keeper| say(cx, keeper, word));
+            announcement.unaware.clone().into_iter().for_each(|keeper| say(cx, keeper, word.clone()));
         }
         None
     }
@@ -216,23 +254,38 @@ fn spec<'a>(view: View<'a>, set: SetId) -> Option<&'a ChangingSet> {
     view.host.net.cluster.changing_sets.get(&set)
 }
 
-/// The change for a turn's wish.
-pub(super) fn want(view: View, slot: u32, set: SetId, wanted: bool) -> Op {
-    let founder = spec(view, set).is_some_and(|spec| spec.is_founder(view.actor(slot)));
-    Op::Set(SetChange::Want { slot, set, wanted, founder })
-}
-
-/// The change that comes first in a turn that leaves sets and joins none.
-pub(super) fn call_off(slot: u32, effects: &[Effect]) -> Option<Op> {
-    let mut sets = Vec::new();
+/// The changes that come first in a turn that joins or leaves sets.
+///
+/// Wishes go together, up to a report's turn in the same job or a second wish about one set: either may call them off.
+pub(super) fn compile_wishes(view: View, slot: u32, effects: &[Effect], ops: &mut Vec<Op>) {
+    let mut wishes: Vec<Wish> = Vec::new();
+    let mut end = |wishes: Vec<Wish>| {
+        ops.extend((!wishes.is_empty()).then_some(Op::Set(SetChange::Wishes { slot, wishes })));
+    };
     for effect in effects {
         match *effect {
-            Effect::Membership { wanted: true, .. } => return None,
-            Effect::Membership { set, .. } => sets.push(set),
+            Effect::NextTurn { .. } => end(std::mem::take(&mut wishes)),
+            Effect::Membership { set, wanted } => {
+                match wishes.iter().find(|wish| wish.set == set) {
+                    Some(same) if same.wanted == wanted => continue,
+                    Some(_) => end(std::mem::take(&mut wishes)),
+                    None => {}
+                }
+                let founder = spec(view, set).is_some_and(|spec| spec.is_founder(view.actor(slot)));
+                wishes.push(Wish { set, wanted, founder });
+            }
             _ => {}
         }
     }
-    (!sets.is_empty()).then_some(Op::Set(SetChange::CallOff { slot, sets }))
+    end(wishes);
+}
+
+/// Whether it has joined, or was there from the start, and has not left.
+fn is_in(view: View, slot: u32, set: SetId) -> bool {
+    match view.state.place(slot, set) {
+        Some(place) => place.standing == Standing::In,
+        None => spec(view, set).is_some_and(|spec| spec.is_founder(view.actor(slot))),
+    }
 }
 
 /// Whether the message's target counts as a member for it.
@@ -277,15 +330,28 @@ pub(super) fn recipients(view: View, set: SetId, sent: Moment) -> Vec<ActorId> {
     listed.filter_map(|(&actor, listed)| listed.then_some(actor)).collect()
 }
 
-pub(super) fn answer_roll_call(cx: &mut Context, from: Peer, set: SetId, asked: Instant) {
-    let (Peer::Client(client), Some(spec)) = (from, spec(cx.view(), set)) else { return };
-    let mut bits = vec![0; spec.candidates.len().div_ceil(8)];
-    for (at, listed) in roll(cx.view(), set, spec, cx.now).enumerate() {
-        bits[at / 8] |= u8::from(listed) << (at % 8);
+/// What this shard knows of the [`recipients`].
+pub(super) fn listing(view: View, set: SetId) -> Listing {
+    let keeps = spec(view, set).is_some_and(|spec| spec.keepers.contains(&view.shard));
+    if keeps { Listing::Listed } else { Listing::Unknown }
+}
+
+impl Sets {
+    pub(super) fn answer_roll_call(&mut self, cx: &mut Context, from: Peer, set: SetId, asked: Instant) {
+        let (Peer::Client(client), Some(spec)) = (from, spec(cx.view(), set)) else { return };
+        let now = cx.host.net.now();
+        self.rolls.retain(|_, (made, _)| now - *made < ROLL_KEPT_FOR);
+        let (_, bits) = self.rolls.entry(set).or_insert_with(|| {
+            let mut bits = vec![0; spec.candidates.len().div_ceil(8)];
+            for (at, listed) in roll(cx.view(), set, spec, cx.now).enumerate() {
+                bits[at / 8] |= u8::from(listed) << (at % 8);
+            }
+            (now, bits.into())
+        });
+        // A deposed leader might not know of a join, but it cannot commit even nothing.
+        cx.log.record(Op::Nothing);
+        cx.log.send_after_commit(Party::Client(client), Frame::Roll { set, asked, bits: bits.clone() });
     }
-    // A deposed leader might not know of a join, but it cannot commit even nothing.
-    cx.log.record(Op::Nothing);
-    cx.log.send_after_commit(Party::Client(client), Frame::Roll { set, asked, bits: bits.into() });
 }
 
 fn say(cx: &mut Context, shard: ShardId, word: SetWord) {

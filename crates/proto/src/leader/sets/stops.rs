@@ -1,8 +1,7 @@
 //! An actor that joins a stopped [set](crate::sets) gets the default stop before `joined`.
 //!
-//! A set's first keeper is its *warden*, and knows which of its declared stops have had no resume. Nobody waits for
-//! it to learn that. Each shard that a broadcast reaches or leaves logs the news with it, and repeats it until the
-//! warden has committed it. A client's broadcast always has some recipient, so some shard hears of it.
+//! The set's [warden](mod@warden) knows which of its stops stand. Nobody waits for it to learn that. Each shard logs its [news], and
+//! repeats it until the warden has committed it. A client's broadcast always has some recipient, so some shard hears of it.
 //!
 //! A joiner asks once no sender's roll can lack it any more, so a later stop reaches it directly. Before it answers,
 //! the warden [canvasses](crate::sets::Canvasses) every shard to which an earlier one had to go. A stop that had reached none
@@ -10,18 +9,21 @@
 
 use std::collections::BTreeSet;
 
-use super::Sets;
+use super::{
+    Sets, news,
+    warden::{self, note_fact, stops_for},
+};
 use crate::{
-    ActorId, Address, Kind, Moment, Priority, SetId, ShardId, Span, Terms,
+    ActorId, Address, Kind, Moment, Priority, SetId, ShardId, Span,
     group::GroupMessage,
     leader::{
         commits::AfterCommit,
         context::{Context, View},
     },
     net::frame::Stamp,
-    sets::{self, CanvassId, StopWord, sent_before},
-    state::{Alarm, Chore, Fact, Op, Raisings, SetChange},
-    stream::{Message, MessageId, Party},
+    sets::{CanvassId, SeenStop, StandingStop, StopWord},
+    state::{Alarm, AlarmChange, Chore, Fact, Op, Raisings, SetChange},
+    stream::Slot,
 };
 
 const REPEAT: Span = Span::millis(50);
@@ -30,22 +32,30 @@ const STOP_WITHIN: Span = Span::millis(20);
 /// A stop can still be on its way to an actor that left this long ago.
 const IN_FLIGHT: Span = Span::secs(10);
 
+/// A shard's answer to a canvass, with the stops that its members are still under.
+type Answer = (CanvassId, Vec<(Kind, Kind)>);
+
 impl Sets {
     pub(in crate::leader) fn tend_set_stops(&mut self, cx: &mut Context) {
-        let now = cx.host.net.now();
-        if cx.state().added.set_chores.is_empty() || now < self.repeat_chores_at {
+        let (now, added) = (cx.host.net.now(), &cx.state().added);
+        if added.set_chores.is_empty() && added.set_resumes.is_empty() || now < self.repeat_chores_at {
             return;
         }
         self.repeat_chores_at = now + REPEAT;
-        for (chore, at) in
-            cx.state().added.set_chores.iter().map(|(&chore, &at)| (chore, at)).collect::<Vec<_>>()
-        {
+        let chores: Vec<_> = added.set_chores.iter().map(|(&chore, &at)| (chore, at)).collect();
+        let mut ended: Vec<_> = added.set_resumes.keys().copied().collect();
+        ended.retain(|id| !matches!(cx.state().inbox.item(id.stream, id.seq), Some(Slot::Pending { .. })));
+        ended.into_iter().for_each(|id| cx.log.record(Op::Set(SetChange::Resume { id, set: None })));
+        for (chore, at) in chores {
+            if let Chore::Recall { set, .. } = chore {
+                warden::follow_edits(cx, set);
+            }
             match chore {
-                Chore::Tell { set, .. } if warden(cx.view(), set).is_some() => {
+                Chore::Tell { set, .. } | Chore::Unheard { set, .. } if warden(cx.view(), set).is_some() => {
                     tell_warden(cx, set, vec![(chore, at)], None)
                 }
                 Chore::Recall { set, actor }
-                    if let stops @ [_, ..] = &stops_for(cx.view(), set, actor)[..] =>
+                    if let stops @ [_, ..] = &stops_for(cx.view(), set, actor, &BTreeSet::new())[..] =>
                 {
                     say_of_stops(cx, actor.shard, StopWord::Recall { set, actor, stops: stops.into(), at });
                 }
@@ -55,19 +65,33 @@ impl Sets {
     }
 
     pub(in crate::leader) fn handle_stop_word(&mut self, cx: &mut Context, word: StopWord) {
+        self.begin_checks(cx);
         match word {
             StopWord::News { chores, from, stamp, answers } => {
-                let theirs = stamp.timeline(cx.host.net.drift_ppm()).at(cx.host.net.now());
-                for (chore, at) in chores {
-                    let ours = cx.now.before(theirs.since(at));
+                for (chore, at, payload) in chores {
+                    let (Chore::Tell { set, kind, .. } | Chore::Unheard { set, kind }) = chore else {
+                        continue;
+                    };
+                    let ours = our_time(cx.view(), stamp, at);
+                    warden::follow_edits(cx, set);
+                    if payload.is_some()
+                        && cx.state().added.set_payloads.get(&(set, kind)) != payload.as_ref()
+                    {
+                        cx.log.record(Op::Set(SetChange::Payload { key: (set, kind), payload }));
+                    }
                     match chore {
-                        Chore::Tell { set, kind, is_stop: true } => hear_of_stop(cx, set, kind, ours),
-                        Chore::Tell { set, kind, is_stop: false } => hear_of_resume(cx, set, kind, ours),
-                        Chore::Recall { .. } => continue,
+                        Chore::Tell { is_stop: true, .. } => warden::hear_of_stop(cx, set, kind, ours),
+                        Chore::Unheard { .. } if warden::had_takers(cx.view(), set, kind, ours) => {}
+                        _ => warden::hear_of_resume(cx, set, kind, ours),
                     }
                     say_of_stops(cx, from, StopWord::Done { chore, at });
                 }
-                answers.into_iter().for_each(|id| self.hear_canvassed(cx, id, from));
+                answers.into_iter().for_each(|answer| self.hear_canvassed(cx, answer, from));
+            }
+            StopWord::Seen { stops, stamp } => {
+                for stop in stops {
+                    news::hear_replica(cx, SeenStop { sent: our_time(cx.view(), stamp, stop.sent), ..stop });
+                }
             }
             StopWord::Ask { set, actor, version } => {
                 let (shards, now) = (witnesses(cx.view(), set), (cx.leadership.term, cx.now));
@@ -76,13 +100,12 @@ impl Sets {
                 unheard.into_iter().for_each(|shard| say_of_stops(cx, shard, StopWord::Canvass(id)));
             }
             StopWord::Canvass(id) => {
+                let is_news = |chore| matches!(chore, Chore::Tell { set, .. } | Chore::Unheard { set, .. } if set == id.set);
                 let chores = cx.state().added.set_chores.iter().map(|(&chore, &at)| (chore, at));
-                let chores = chores
-                    .filter(|(chore, _)| matches!(*chore, Chore::Tell { set, .. } if set == id.set))
-                    .collect();
+                let chores = chores.filter(|(chore, _)| is_news(*chore)).collect();
                 // A deposed leader might not know of a stop, but it cannot commit even nothing.
                 cx.log.record(Op::Nothing);
-                tell_warden(cx, id.set, chores, Some(id));
+                tell_warden(cx, id.set, chores, Some((id, news::held(cx.view(), id.set))));
             }
             StopWord::Answer { set, slot, version, stops } => self.hear_warden((slot, set), version, stops),
             StopWord::Recall { set, actor, stops, at } => {
@@ -90,79 +113,32 @@ impl Sets {
                 let is_news = cx.state().actors.contains_key(&actor.slot)
                     && self.recalled.insert((actor.slot, set), at) != Some(at);
                 if is_news && cx.state().is_member(actor, set, spec, Some((cx.now, cx.now))) {
-                    stop_joiner(cx, actor, &stops);
+                    stop_joiner(cx, set, actor, &stops);
                 }
                 say_to_warden(cx, set, StopWord::Done { chore: Chore::Recall { set, actor }, at });
             }
-            StopWord::Done { chore, at } => {
-                if cx.state().added.set_chores.get(&chore) == Some(&at) {
-                    cx.log.record(Op::Set(SetChange::Done(chore)));
+            StopWord::Done { chore, at } if cx.state().added.set_chores.get(&chore) == Some(&at) => {
+                cx.log.record(Op::Set(SetChange::Done(chore)));
+                if let Chore::Tell { set, kind, .. } = chore
+                    && warden(cx.view(), set) != Some(cx.shard)
+                    && cx.state().added.set_payloads.contains_key(&(set, kind))
+                {
+                    cx.log.record(Op::Set(SetChange::Payload { key: (set, kind), payload: None }));
                 }
             }
+            StopWord::Done { .. } => {}
         }
     }
 
-    fn hear_canvassed(
-        &mut self,
-        cx: &mut Context,
-        id @ CanvassId { set, actor, .. }: CanvassId,
-        from: ShardId,
-    ) {
-        let Some(canvass) = self.canvasses.hear(id, from) else { return };
+    fn hear_canvassed(&mut self, cx: &mut Context, answer: Answer, from: ShardId) {
+        let CanvassId { set, actor, .. } = answer.0;
+        let Some(canvass) = self.canvasses.hear(answer, from, cx.now) else { return };
+        warden::follow_edits(cx, set);
         note_fact(cx, Fact::Canvassed(set), Some(canvass.began));
         // A deposed leader might not know of a stop, but it cannot commit this.
         note_fact(cx, Fact::Asked(set, actor), Some(cx.now));
-        let (version, stops) = (canvass.version, stops_for(cx.view(), set, actor));
+        let (version, stops) = (canvass.version, stops_for(cx.view(), set, actor, &canvass.held));
         say_of_stops(cx, actor.shard, StopWord::Answer { set, slot: actor.slot, version, stops });
-    }
-}
-
-/// The change that owes the warden word of a broadcast, if that is a declared stop or resume.
-pub(in crate::leader) fn set_news(view: View, set: SetId, kind: Kind, sent: Moment) -> Option<Op> {
-    let is_stop = view.host.rules.trips().is_stop(kind)?;
-    // A resume must have been sent after the stop came here, as for a member.
-    let at = if is_stop { Moment { lower: view.now.lower, ..sent } } else { sent };
-    Some(Op::Set(SetChange::Owe { chore: Chore::Tell { set, kind, is_stop }, at }))
-}
-
-/// Likewise for the broadcast of a turn that started then.
-pub(in crate::leader) fn broadcast_news(
-    view: View,
-    wrapped: &[u8],
-    terms: &Terms,
-    started: Moment,
-) -> Option<Op> {
-    let unwrapped = sets::unwrap(sets::FOR_MEMBER, wrapped).filter(|_| terms.priority == Priority::Safety);
-    let (set, kind, payload) = unwrapped?;
-    let sent = started + (Span::ZERO - terms.backdate.max(Span::ZERO));
-    set_news(view, set, view.host.program.true_kind(kind, payload), sent)
-}
-
-/// Takes note of a safety message for a member of a set, whether its target is one or not.
-pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Message) {
-    let Some((set, kind, payload)) = sets::unwrap(message.kind, &message.payload) else { return };
-    let (kind, slot) = (cx.host.program.true_kind(kind, payload), message.target);
-    let has_right = match id.stream.party {
-        Party::Shard(_) => true,
-        Party::Client(client) => cx.host.permit(client).is_some_and(|permit| {
-            permit.may_send(
-                Priority::Safety,
-                kind,
-                cx.view().actor(slot),
-                cx.state().actor_type(slot),
-                |it| it == set,
-            )
-        }),
-    };
-    let Some(op @ Op::Set(SetChange::Owe { chore, at })) = set_news(cx.view(), set, kind, message.sent)
-    else {
-        return;
-    };
-    let is_late = matches!(chore, Chore::Tell { is_stop: false, .. }) && message.expires() <= cx.now.upper;
-    // The letters of one broadcast come together.
-    let is_known = cx.state().added.set_chores.get(&chore).is_some_and(|known| known.lower >= at.lower);
-    if has_right && !is_late && !is_known && warden(cx.view(), set).is_some() {
-        cx.log.record(op);
     }
 }
 
@@ -171,24 +147,48 @@ pub(super) fn ask_warden(cx: &mut Context, set: SetId, actor: ActorId, version: 
 }
 
 /// Owes this actor its default stop of each of these kinds. Its ordinary turns wait behind them.
-pub(super) fn stop_joiner(cx: &mut Context, actor: ActorId, stops: &[Kind]) {
-    for &kind in stops {
-        let Some(spec) = cx.host.rules.trips().tripped_by(actor, kind).next() else { continue };
+pub(super) fn stop_joiner(cx: &mut Context, set: SetId, actor: ActorId, stops: &[StandingStop]) {
+    for (kind, own) in stops {
+        let Some(spec) = cx.host.rules.trips().in_set((actor, None), *kind, |it| it == set) else { continue };
+        let is_declared = spec.has_default && (spec.sets.is_empty() || spec.sets.contains(&set));
         let alarm = Alarm {
             from: actor,
             to: Address::Actor(actor),
             member_of: None,
-            kind,
-            payload: spec.default.clone(),
+            kind: *kind,
+            payload: own.as_ref().filter(|_| !is_declared).unwrap_or(&spec.default).clone(),
             priority: Priority::Safety,
             deadline: STOP_WITHIN,
             is_default_stop: true,
         };
         cx.log.record(alarm.raise(Raisings::once(cx.now)));
+        news::hold_joiner(cx, (actor.slot, set, *kind));
     }
 }
 
-fn tell_warden(cx: &mut Context, set: SetId, chores: Vec<(Chore, Moment)>, answers: Option<CanvassId>) {
+/// A joiner's handler has failed at this alarm. If that has the fields of the set's own stop, they may be the cause.
+pub(in crate::leader) fn fall_back_on_default(cx: &mut Context, key: u64, alarm: &Alarm) {
+    let trips = cx.host.rules.trips();
+    if alarm.is_default_stop
+        && trips.of(alarm.from).all(|spec| spec.default != alarm.payload)
+        && let Some(spec) = trips.in_set((alarm.from, None), alarm.kind, |_| false)
+    {
+        let default = Alarm { payload: spec.default.clone(), ..alarm.clone() };
+        cx.log.record(default.raise(Raisings::once(cx.now)));
+        cx.log.record(Op::Alarm(AlarmChange::Done(key)));
+    }
+}
+
+fn our_time(view: View, stamp: Stamp, theirs: Moment) -> Moment {
+    view.now.before(stamp.timeline(view.host.net.drift_ppm()).at(view.host.net.now()).since(theirs))
+}
+
+fn tell_warden(cx: &mut Context, set: SetId, chores: Vec<(Chore, Moment)>, answers: Option<Answer>) {
+    let payload = |chore| match chore {
+        Chore::Tell { kind, is_stop: true, .. } => cx.state().added.set_payloads.get(&(set, kind)).cloned(),
+        _ => None,
+    };
+    let chores = chores.into_iter().map(|(chore, at)| (chore, at, payload(chore))).collect();
     let (from, stamp) = (cx.shard, Stamp { at: cx.host.net.now(), moment: cx.now });
     say_to_warden(cx, set, StopWord::News { chores, from, stamp, answers });
 }
@@ -201,55 +201,6 @@ fn witnesses(view: View, set: SetId) -> BTreeSet<ShardId> {
     let members =
         super::recipients(view, set, last + (Span::ZERO - IN_FLIGHT)).into_iter().chain(spec.witness());
     members.map(|actor| actor.shard).chain(spec.keepers.iter().copied()).collect()
-}
-
-fn hear_of_stop(cx: &mut Context, set: SetId, stop: Kind, at: Moment) {
-    let (facts, now) = (&cx.state().added.set_facts, cx.now);
-    let ends_it =
-        |resume| facts.get(&Fact::Resumed(set, resume)).is_some_and(|&it| !sent_before(it, at, now));
-    if cx.host.rules.trips().pairs().any(|(its, resume)| its == stop && ends_it(resume)) {
-        return;
-    }
-    let known = facts.get(&Fact::Stopped(set, stop)).copied();
-    let missed_it = |(fact, &asked): (&Fact, &Moment)| match *fact {
-        Fact::Asked(its, actor) if its == set && sent_before(at, asked, now) => Some(actor),
-        _ => None,
-    };
-    let recalled: Vec<_> =
-        if known.is_none() { facts.iter().filter_map(missed_it).collect() } else { Vec::new() };
-    for actor in recalled {
-        cx.log.record(Op::Set(SetChange::Owe { chore: Chore::Recall { set, actor }, at: now }));
-    }
-    if known.is_none_or(|known| known.lower < at.lower) {
-        note_fact(cx, Fact::Stopped(set, stop), Some(at));
-    }
-}
-
-/// The two times are compared now, since a blackout would later hide which came first.
-fn hear_of_resume(cx: &mut Context, set: SetId, resume: Kind, at: Moment) {
-    let rules = cx.host.rules.clone();
-    for (stop, _) in rules.trips().pairs().filter(|pair| pair.1 == resume) {
-        let stopped = cx.state().added.set_facts.get(&Fact::Stopped(set, stop));
-        if stopped.is_some_and(|&stopped| !sent_before(at, stopped, cx.now)) {
-            note_fact(cx, Fact::Stopped(set, stop), None);
-        }
-    }
-    if cx.state().added.set_facts.get(&Fact::Resumed(set, resume)).is_none_or(|known| known.upper < at.upper)
-    {
-        note_fact(cx, Fact::Resumed(set, resume), Some(at));
-    }
-}
-
-fn stops_for(view: View, set: SetId, actor: ActorId) -> Vec<Kind> {
-    let mut stops: Vec<_> = view.host.rules.trips().of(actor).map(|spec| spec.stop).collect();
-    stops.retain(|&stop| view.state.added.set_facts.contains_key(&Fact::Stopped(set, stop)));
-    stops.sort_unstable();
-    stops.dedup();
-    stops
-}
-
-fn note_fact(cx: &mut Context, fact: Fact, at: Option<Moment>) {
-    cx.log.record(Op::Set(SetChange::Fact { fact, at }));
 }
 
 fn warden(view: View, set: SetId) -> Option<ShardId> {

@@ -1,0 +1,254 @@
+//! What a shard learns of a set's stops and resumes, and so owes the [warden](super::warden).
+//!
+//! # Why it is safe
+//!
+//! A stop is noted on every way by which it can brake: where it leaves, where it arrives or is adopted as an alarm, on
+//! a replica's word, and with a gateway's default stop. A resume is noted only with a turn for it that counts, and only
+//! if its sender may resume the whole set. Each member is *held* from a stop until a resume of its own counts, so one
+//! that a resume has passed by keeps the set stopped.
+
+use std::collections::BTreeSet;
+
+use super::{is_in, is_member, spec};
+use crate::{
+    Blob, EndpointId, Kind, Moment, Priority, SAFETY_BYTES_MAX, SetId, Span, Terms,
+    brake::DefaultStop,
+    leader::{
+        context::{Context, View},
+        schedule::{Item, Work},
+    },
+    sets::{self, FOR_MEMBER, SeenStop, sent_before},
+    state::{Alarm, Chore, Op, SetChange, SetHold},
+    stream::{Message, MessageId, Party},
+};
+
+/// An actor's slot, a set and a stop.
+type HoldKey = (u32, SetId, Kind);
+
+/// The changes for a safety broadcast that was sent then, if it is a declared stop, or a resume that nobody here takes.
+pub(in crate::leader) fn set_news(
+    view: View,
+    (set, kind, payload): (SetId, Kind, &[u8]),
+    sent: Moment,
+    ops: &mut Vec<Op>,
+) {
+    match view.host.rules.trips().is_stop(kind) {
+        Some(true) => {
+            let is_new =
+                view.state.added.set_payloads.get(&(set, kind)).is_none_or(|old| old[..] != *payload);
+            if is_new && payload.len() <= SAFETY_BYTES_MAX && view.host.rules.trips().lacks_default(kind) {
+                ops.push(Op::Set(SetChange::Payload { key: (set, kind), payload: Some(payload.into()) }));
+            }
+            ops.extend(owe(view, Chore::Tell { set, kind, is_stop: true }, came_now(view, sent)));
+        }
+        Some(false) => ops.extend(owe(view, Chore::Unheard { set, kind }, sent)),
+        None => {}
+    }
+}
+
+/// Likewise for the broadcast of a turn that started then. A resume that has recipients is left to them.
+pub(in crate::leader) fn broadcast_news(
+    view: View,
+    (wrapped, terms): (&[u8], &Terms),
+    started: Moment,
+    is_for_nobody: bool,
+    ops: &mut Vec<Op>,
+) {
+    if let Some(broadcast @ (_, kind, _)) = declared(view, FOR_MEMBER[0], wrapped, terms.priority)
+        && (is_for_nobody || is_stop(view, kind))
+    {
+        set_news(view, broadcast, started + (Span::ZERO - terms.backdate.max(Span::ZERO)), ops);
+    }
+}
+
+/// Likewise for an alarm that another shard has handed over, and may be unable to tell the warden of.
+pub(in crate::leader) fn adopted_news(view: View, alarm: &Alarm, raised: Moment, ops: &mut Vec<Op>) {
+    if let Some(set) =
+        alarm.member_of.filter(|_| alarm.priority == Priority::Safety && is_stop(view, alarm.kind))
+    {
+        set_news(view, (set, alarm.kind, &alarm.payload), raised, ops);
+    }
+}
+
+/// Takes note of a message for a member of a set, whether its target is one or not.
+#[inline]
+pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Message) {
+    let (view, slot, priority) = (cx.view(), message.target, id.stream.track.priority());
+    let Some(broadcast @ (set, kind, _)) = declared(view, message.kind, &message.payload, priority) else {
+        return;
+    };
+    let (is_stop, actor_type) = (is_stop(view, kind), view.state.actor_type(slot));
+    let has_right = match id.stream.party {
+        Party::Shard(_) => true,
+        Party::Client(client) => view.host.permit(client).is_some_and(|permit| {
+            let is_in = |of| of == set || is_member(view, of, message);
+            permit.may_send(Priority::Safety, kind, view.actor(slot), actor_type, is_in)
+                && (is_stop || permit.covers(set))
+        }),
+    };
+    let mut ops = Vec::new();
+    if !has_right {
+    } else if is_stop {
+        set_news(view, broadcast, message.sent, &mut ops);
+        ops.extend(hold(view, (slot, set, kind), Some(id), came_now(view, message.sent)));
+    } else if is_member(view, set, message) && view.host.program.handler(actor_type, kind).is_some() {
+        ops.push(Op::Set(SetChange::Resume { id, set: Some(set) }));
+    } else if message.expires() > view.now.upper {
+        set_news(view, broadcast, message.sent, &mut ops);
+    }
+    ops.into_iter().for_each(|op| cx.log.record(op));
+}
+
+/// The changes that count with a safety turn.
+pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
+    if view.host.net.cluster.changing_sets.is_empty() {
+        return;
+    }
+    let (added, slot) = (&view.state.added, item.slot);
+    let (kind, sent, set) = match &item.work {
+        Work::Message { id, inbound } => {
+            (inbound.message.kind, inbound.message.sent, added.set_resumes.get(id).copied())
+        }
+        Work::Alarm { key, carried } => {
+            let set = added.alarms.get(key).and_then(|owed| owed.alarm.member_of);
+            (carried.message.kind, view.state.raised(*key), set)
+        }
+        // A timer that crosses a stop does not run.
+        Work::Timer { key, .. } if let Some(timer) = view.state.timers.get(&(slot, *key)) => {
+            (timer.kind, view.now, None)
+        }
+        _ => return,
+    };
+    match (view.host.rules.trips().is_stop(kind), set) {
+        (Some(true), Some(set)) => ops.extend(hold(view, (slot, set, kind), None, view.now)),
+        (Some(false), Some(set)) => ops.extend(owe(view, Chore::Tell { set, kind, is_stop: false }, sent)),
+        _ => {}
+    }
+    // One that is sent to the actor alone frees it in all its sets, but resumes none.
+    let (sent, trips) = (no_later_than_now(view, sent), view.host.rules.trips());
+    for spec in trips.of(view.actor(slot)).filter(|spec| spec.resume == kind) {
+        for &of in view.host.net.cluster.changing_sets.keys().filter(|&&of| set.is_none_or(|set| set == of)) {
+            let key = (slot, of, spec.stop);
+            let old = hold_of(view, key);
+            if old.stopped.map_or(set.is_some(), |stopped| !sent_before(sent, stopped, view.now)) {
+                let hold = SetHold { stopped: None, resumed: Some(sent), ..old };
+                ops.push(Op::Set(SetChange::Hold { key, hold }));
+            }
+        }
+    }
+}
+
+/// The fields of the stop that a gateway asks for by this message. If it stands for a set's stop, that is noted.
+pub(in crate::leader) fn default_stop(
+    cx: &mut Context,
+    endpoint: EndpointId,
+    DefaultStop { kind, set }: DefaultStop,
+    message: &Message,
+) -> Option<Blob> {
+    let (view, slot) = (cx.view(), message.target);
+    let may_join = |&(set, _): &(SetId, _)| {
+        spec(view, set).is_some_and(|spec| spec.candidates.binary_search(&view.actor(slot)).is_ok())
+    };
+    let set = set.filter(may_join);
+    let is_chosen = |of| set.map_or_else(|| is_member(view, of, message), |(set, _)| set == of);
+    let spec = view.host.rules.trips().in_set((view.actor(slot), Some(endpoint)), kind, is_chosen);
+    let payload = spec.map(|spec| spec.default.clone());
+    if let Some((set, age)) = set {
+        note_stop(cx, (slot, set, kind), None, message.sent.before(age));
+    }
+    payload
+}
+
+/// Takes a replica's word of a stop. Its time is on this shard's timeline.
+pub(super) fn hear_replica(cx: &mut Context, stop @ SeenStop { id, slot, set, kind, sent }: SeenStop) {
+    if !cx.state().has_noted(&stop, u64::MAX) {
+        note_stop(cx, (slot, set, kind), Some(id), sent);
+    }
+}
+
+/// For a stop that is heard of late. A resume that was sent after it has ended it.
+pub(super) fn note_stop(
+    cx: &mut Context,
+    key @ (_, set, kind): HoldKey,
+    id: Option<MessageId>,
+    sent: Moment,
+) {
+    let ops =
+        [owe(cx.view(), Chore::Tell { set, kind, is_stop: true }, sent), hold(cx.view(), key, id, sent)];
+    ops.into_iter().flatten().for_each(|op| cx.log.record(op));
+}
+
+/// Holds a joiner, which is about to get the default stop.
+pub(super) fn hold_joiner(cx: &mut Context, key: HoldKey) {
+    let hold = SetHold { stopped: Some(cx.now), ..hold_of(cx.view(), key) };
+    cx.log.record(Op::Set(SetChange::Hold { key, hold }));
+}
+
+pub(super) fn release_leaver(cx: &mut Context, slot: u32, set: SetId) {
+    let rules = cx.host.rules.clone();
+    for key in rules.trips().of(cx.view().actor(slot)).map(|spec| (slot, set, spec.stop)) {
+        if let old @ SetHold { stopped: Some(_), .. } = hold_of(cx.view(), key) {
+            cx.log.record(Op::Set(SetChange::Hold { key, hold: SetHold { stopped: None, ..old } }));
+        }
+    }
+}
+
+/// The stops that this shard's living members are still under, each with the resume that they lack.
+pub(super) fn held(view: View, set: SetId) -> Vec<(Kind, Kind)> {
+    let own = spec(view, set).into_iter().flat_map(|spec| spec.candidates_in(view.shard));
+    let members = own.filter(|it| view.state.actors.contains_key(&it.slot) && is_in(view, it.slot, set));
+    let lacking = members.flat_map(|&actor| {
+        let pairs = view.host.rules.trips().pairs_in(set, actor);
+        pairs.filter(move |&(stop, _)| hold_of(view, (actor.slot, set, stop)).stopped.is_some())
+    });
+    lacking.collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+/// The set, true kind and payload of a broadcast, if that is a declared stop or resume.
+#[inline]
+fn declared<'a>(
+    view: View,
+    kind: Kind,
+    payload: &'a [u8],
+    priority: Priority,
+) -> Option<(SetId, Kind, &'a [u8])> {
+    let (set, kind, payload) = sets::unwrap(kind, payload)?;
+    let kind = view.host.program.true_kind(kind, payload);
+    let is_safety = priority == Priority::Safety || view.host.rules.raises(kind);
+    (is_safety && view.host.rules.trips().is_stop(kind).is_some() && spec(view, set).is_some())
+        .then_some((set, kind, payload))
+}
+
+fn is_stop(view: View, kind: Kind) -> bool {
+    view.host.rules.trips().is_stop(kind) == Some(true)
+}
+
+/// A resume must have been sent after the stop came here, as for a member.
+fn came_now(view: View, sent: Moment) -> Moment {
+    Moment { lower: view.now.lower, ..sent }
+}
+
+/// A sender can claim any time, and one in the future would outlast all that follows.
+fn no_later_than_now(view: View, sent: Moment) -> Moment {
+    Moment { upper: sent.upper.min(view.now.upper), lower: sent.lower.min(view.now.lower) }
+}
+
+fn owe(view: View, chore: Chore, at: Moment) -> Option<Op> {
+    let at = no_later_than_now(view, at);
+    // The letters of one broadcast come together.
+    let is_known = view.state.added.set_chores.get(&chore).is_some_and(|known| known.lower >= at.lower);
+    (!is_known).then_some(Op::Set(SetChange::Owe { chore, at }))
+}
+
+fn hold_of(view: View, key: HoldKey) -> SetHold {
+    view.state.added.set_holds.get(&key).map(|(_, hold)| *hold).unwrap_or_default()
+}
+
+fn hold(view: View, key @ (slot, set, _): HoldKey, id: Option<MessageId>, at: Moment) -> Option<Op> {
+    view.host.rules.trips().of(view.actor(slot)).next()?;
+    let (old, at) = (hold_of(view, key), no_later_than_now(view, at));
+    let stands = is_in(view, slot, set) && old.resumed.is_none_or(|it| sent_before(it, at, view.now));
+    let stopped = old.stopped.into_iter().chain(stands.then_some(at)).max_by_key(|it| it.lower);
+    let hold = SetHold { noted: id.or(old.noted), stopped, ..old };
+    (hold != old).then_some(Op::Set(SetChange::Hold { key, hold }))
+}

@@ -1,0 +1,112 @@
+//! What every replica does with a declared stop that it receives, whatever its role.
+
+use super::Shard;
+use crate::{
+    ActorId, Lane, Peer, Priority, SetId, Span, Ticket,
+    brake::{
+        Shift, TripWord,
+        relay::{Place, Relay},
+    },
+    group::GroupMessage,
+    host::Host,
+    net::frame::{Frame, Stamp, Submit},
+    sets::{self, LEASE, Listing, SeenStop, StopWord},
+    stream::{MessageId, Party},
+};
+
+/// A join takes longer, so a replica that was in step so lately knows of every member.
+const IN_STEP_WITHIN: Span = Span(LEASE.0 * 3 / 4);
+
+impl Shard {
+    /// Passes on the declared stops in a frame. In an ordinary stream those are the ones that a rule raises.
+    pub(super) fn pass_trips(&mut self, host: &mut Host, submit: &Submit) {
+        let (now, stream) = (host.net.now(), submit.stream.at_receiver());
+        let theirs = submit.stamp.timeline(host.net.drift_ppm()).at(now);
+        let shift = Shift { theirs, ours: Relay::moment(&host.net) };
+        let listens = |node| self.replica.rank(node).is_some_and(|rank| self.feed.is_listening(now, rank));
+        let listeners = self.replica.others().filter(|&node| listens(node)).count();
+        // A leader has the turn to run, and its command follows. With both followers there, its trip is a repeat.
+        let place = match self.replica.leader() {
+            Some(_) if self.leader.is_some() => {
+                if listeners == 2 && stream.track.is_safety() {
+                    Place::Spare
+                } else {
+                    Place::First
+                }
+            }
+            Some(leader) if self.replica.seats().seated().find(|&node| node != leader) != Some(host.id()) => {
+                Place::Second
+            }
+            _ => Place::First,
+        };
+        let is_in_step = match self.leader {
+            Some(_) => listeners > 0,
+            None => self.following.in_step_at.is_some_and(|at| now - at < IN_STEP_WITHIN),
+        };
+        let tickets = submit.tickets.iter().copied().chain(std::iter::repeat(Ticket::RUNTIME));
+        for ((seq, item), ticket) in submit.range().zip(&submit.items).zip(tickets) {
+            let (id, message) = (MessageId { stream, seq }, &item.message);
+            let to = ActorId { shard: self.id, slot: message.target };
+            if host.rules().trips().of(to).next().is_none() || self.relay.has_seen(id) {
+                continue;
+            }
+            let (set, kind, payload) = sets::unwrap(message.kind, &message.payload)
+                .map_or((None, message.kind, &message.payload[..]), |it| (Some(it.0), it.1, it.2));
+            let kind = host.program().true_kind(kind, payload);
+            let mut specs = host.rules().trips().tripped_by(to, kind).peekable();
+            if specs.peek().is_none() || !stream.track.is_safety() && !host.rules().raises(kind) {
+                continue;
+            }
+            let is_member = |of: SetId| match Listing::of(message.kind).filter(|_| set == Some(of)) {
+                Some(Listing::Witness) => false,
+                Some(Listing::Listed) if !is_in_step => true,
+                _ => {
+                    // Whoever has left lately may still be meant.
+                    let ours = self.timeline.map(|timeline| timeline.at(now));
+                    let times = ours.map(|ours| (Shift { theirs, ours }.moment(message.sent), ours));
+                    self.state.is_member(to, of, host.net.cluster.changing_sets.get(&of), times)
+                }
+            };
+            let has_right = match stream.party {
+                Party::Shard(_) => true,
+                Party::Client(client) => host.permit(client).is_some_and(|permit| {
+                    let is_in = |of| set == Some(of) || is_member(of);
+                    permit.may_send(Priority::Safety, kind, to, self.state.actor_type(to.slot), is_in)
+                }),
+            };
+            let sent = shift.moment(message.sent);
+            if has_right && set.is_none_or(is_member) {
+                let (from, expires) = (stream.party.address(message.sender), shift.upper(message.expires()));
+                let trip = TripWord { id, slot: to.slot, kind, set, from, ticket, sent, expires };
+                let gateway = |endpoint| self.state.attached(endpoint).map(|(client, _)| client);
+                self.relay.handle_stop(
+                    now,
+                    place,
+                    trip,
+                    specs.map(|spec| (spec.endpoint, gateway(spec.endpoint))),
+                );
+            }
+            if let Some(set) = set.filter(|set| has_right && host.net.cluster.changing_sets.contains_key(set))
+            {
+                self.untold.add(now, SeenStop { id, slot: to.slot, set, kind, sent });
+            }
+        }
+    }
+
+    /// Tells the leader of the sets' stops that have come here, and not into the log.
+    pub(super) fn tell_of_set_stops(&mut self, host: &mut Host) {
+        self.catch_up();
+        let (now, committed) = (host.net.now(), self.replica.committed());
+        let stops = self.untold.overdue(now, |stop| self.state.has_noted(stop, committed));
+        if stops.is_empty() {
+            return;
+        }
+        let stamp = Stamp { at: now, moment: Relay::moment(&host.net) };
+        let message = GroupMessage::SetStop(StopWord::Seen { stops, stamp });
+        let (me, frame) = (Peer::Node(host.id()), Frame::Group { to: self.id, forwarded: true, message });
+        match self.lead(host) {
+            Some((router, ref mut cx)) => router.handle(cx, me, frame),
+            None => self.forward(host, Lane::Prompt, frame),
+        }
+    }
+}

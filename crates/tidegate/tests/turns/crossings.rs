@@ -1,0 +1,97 @@
+//! Who is in which set, after crossings that are called off, edits and restores.
+
+use tidegate::{Outcome, prelude::*};
+
+use crate::yard::*;
+
+/// Where rig 1, which starts in the quay, ends after these turns.
+fn after(turns: &[&[Step]]) -> Vec<&'static str> {
+    let mut port = Port::new(YARD, &trip());
+    for &steps in turns {
+        port.tell(1, steps);
+        port.sim.run_for(millis(200));
+    }
+    port.sets_of(1)
+}
+
+#[test]
+fn a_refusal_in_the_crossings_own_job_calls_it_off() {
+    let turn = [join("yard"), leave("quay"), Step::OnReport(vec![leave("yard")]), Step::SendInVain];
+    assert_eq!(after(&[&turn]), ["quay"]);
+    assert_eq!(after(&[&[join("yard"), leave("quay"), leave("yard")]]), ["quay"]);
+}
+
+#[test]
+fn a_second_crossing_that_is_called_off_leaves_the_first_standing() {
+    let cross = [join("yard"), leave("quay")];
+    assert_eq!(after(&[&cross, &[join("chargers"), leave("yard")], &[leave("chargers")]]), ["yard"]);
+    let both_off: [&[Step]; 4] =
+        [&cross, &[join("chargers"), leave("yard")], &[leave("chargers")], &[leave("yard")]];
+    assert_eq!(after(&both_off), ["quay"]);
+
+    let mut port = Port::new(YARD, &trip());
+    port.tell(1, cross);
+    port.sim.run_for(millis(300));
+    port.sim.send(port.rig(1), &Do(vec![join("quay"), leave("yard")]), patient());
+    port.tell(1, [leave("quay")]);
+    assert_eq!(port.sets_of(1), ["yard"]);
+    assert_eq!(port.sim.state(port.rig(1)).joined, [(port.sim.set("yard"), Default::default())]);
+}
+
+#[test]
+fn a_leave_belongs_to_its_own_join() {
+    let (charge, cross) = ([join("chargers")], [join("yard"), leave("quay")]);
+    assert_eq!(after(&[&charge, &cross, &[leave("yard")]]), ["quay", "chargers"]);
+    assert_eq!(after(&[&charge, &[join("yard")], &[leave("quay")], &[leave("yard")]]), ["quay", "chargers"]);
+    assert_eq!(after(&[&charge, &cross, &[leave("chargers")]]), ["yard"]);
+    assert_eq!(after(&[&cross, &[leave("yard"), leave("quay")]]), [""; 0]);
+}
+
+#[test]
+fn an_added_first_member_is_in_and_stopped_until_it_leaves() {
+    let larger = YARD.replace("'rig/4'", "'rig/4', 'rig/1', 'rig/2'");
+    let mut port = Port::new(YARD, &trip());
+    port.enter(1);
+    port.tell(1, [leave("yard")]);
+    port.tell(4, [leave("yard")]);
+    port.sim.run_for(secs(1));
+    assert_eq!(port.broadcast("yard", &Stop::default(), urgent()), 1);
+    port.edit(&larger, &trip());
+    assert_eq!([1, 2, 4].map(|rig| port.sets_of(rig).contains(&"yard")), [true, true, false]);
+    assert_eq!([1, 2, 4].map(|rig| port.flags(rig).len()), [1, 1, 0]);
+    port.tell(2, [leave("yard")]);
+    port.edit(&larger, &trip());
+    assert_eq!(port.sets_of(2), [""; 0]);
+}
+
+#[test]
+fn members_and_rolls_agree_after_a_restore_from_different_moments() {
+    // The rig's disks and the keeper's are from before its join, after that, or after its leave.
+    for (rigs, keepers) in [(0, 2), (1, 2), (1, 0)] {
+        let mut port = Port::new(YARD, &trip());
+        let mut copies = vec![port.back_up()];
+        for step in [join("yard"), leave("yard")] {
+            port.tell(1, [step]);
+            port.sim.run_for(secs(3));
+            copies.push(port.back_up());
+        }
+        port.restore(YARD, &trip(), [&copies[rigs][..3], &copies[keepers][3..]].concat());
+        if rigs == 0 {
+            port.enter(1);
+        }
+        assert_eq!(port.sets_of(1), ["quay", "yard"], "{rigs} {keepers}");
+    }
+}
+
+#[test]
+fn a_stop_behind_its_senders_join_holds_up_nothing() {
+    let mut port =
+        Port::new(YARD, &synchronizer("'yard'", "deadline = [{ message = 'stop', within = '20ms' }]"));
+    port.sim.send(port.rig(1), &Do(vec![Step::Spend(3), join("yard")]), patient());
+    port.sim.send(port.rig(1), &Do(vec![Step::Spend(30)]), patient());
+    let (stop, sent) = (port.sim.send(port.rig(1), &Stop::default(), Terms::safety(secs(9))), port.sim.now());
+    let outcome = port.sim.outcome(stop).outcome;
+    assert!(port.sim.now() - sent < millis(200), "{outcome:?}");
+    assert!(!matches!(outcome, Outcome::Unconfirmed { .. }));
+    assert!(port.sim.deliver(port.rig(1), &Stop::default(), urgent()).is_delivered());
+}

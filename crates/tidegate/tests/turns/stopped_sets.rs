@@ -1,0 +1,318 @@
+//! When a set is stopped, and what that means for one that joins it.
+
+use tidegate::{Grant, Json, NodeId, Signal, Span, prelude::*, proto::Peer};
+use tidegate_sim::Conditions;
+
+use crate::yard::*;
+
+const STOPPED: [&str; 1] = [""];
+const FREE: [&str; 0] = [];
+
+fn stopped(yard: &str, rules: &str) -> Port {
+    let mut port = Port::new(yard, rules);
+    port.broadcast("yard", &Stop::default(), urgent());
+    port
+}
+
+fn rejected_by(rigs: &[&str]) -> Resume {
+    Resume { rejected_by: rigs.iter().map(|&rig| rig.into()).collect(), ..Resume::default() }
+}
+
+fn watchdog(send: &str) -> String {
+    let otherwise = format!("otherwise = {{ {send}, to = 'yard', deadline = '50ms' }}");
+    synchronizer(
+        "'rig/0'",
+        &format!("demand = [{{ after = 'beat', expect = 'beat', within = '100ms', {otherwise} }}]"),
+    )
+}
+
+fn trips(port: &mut Port, rig: u32) -> usize {
+    port.sim.brakes(&format!("motor/{rig}")).iter().filter(|it| matches!(it, Signal::Trip(_))).count()
+}
+
+#[test]
+fn a_resume_that_any_member_has_not_taken_leaves_the_set_stopped() {
+    for rigs in [&["rig/3", "rig/4"][..], &["rig/4"]] {
+        let mut port = stopped(YARD, &trip());
+        assert_eq!(port.broadcast("yard", &rejected_by(rigs), urgent()), 2 - rigs.len());
+        assert_eq!(port.enter(1), STOPPED, "{rigs:?}");
+        assert_eq!(port.broadcast("yard", &Resume::default(), urgent()), 3);
+        assert_eq!(port.enter(2), FREE, "{rigs:?}");
+    }
+}
+
+#[test]
+fn a_member_that_missed_the_resume_can_be_resumed_alone_or_leave() {
+    for leaves in [false, true] {
+        let mut port = stopped(YARD, &trip());
+        port.broadcast("yard", &rejected_by(&["rig/4"]), urgent());
+        match leaves {
+            true => port.tell(4, [leave("yard")]),
+            false => _ = port.sim.deliver(port.rig(4), &Resume::default(), urgent()),
+        }
+        assert_eq!(port.enter(1), FREE);
+    }
+}
+
+#[test]
+fn a_rejected_resume_does_not_count_once_the_members_have_left() {
+    let mut port = stopped(YARD, &trip());
+    // It has no roll yet, so those that are no members turn the resume away.
+    let (client, yard) = (port.sim.world().add_client(Grant::everything()), port.sim.set("yard"));
+    let resume = rejected_by(&["rig/3", "rig/4"]);
+    port.act_as(Peer::Client(client), |it| _ = it.broadcast(yard, &resume, Terms::safety(secs(1))));
+    port.sim.run_for(secs(1));
+    [3, 4].into_iter().for_each(|rig| port.tell(rig, [leave("yard")]));
+    assert_eq!(port.enter(1), STOPPED);
+}
+
+#[test]
+fn only_a_key_for_the_whole_set_resumes_it() {
+    for (targets, flags) in [(&["rig/3", "rig/4"][..], &STOPPED[..]), (&["yard"], &FREE), (&["rig"], &FREE)] {
+        let mut port = stopped(YARD, &trip());
+        let (targets, yard) = (Some(targets.iter().map(|&it| it.into()).collect()), port.sim.set("yard"));
+        let grant = Grant { targets, ..Grant::everything() };
+        port.as_client(grant, |it| _ = it.broadcast(yard, &Resume::default(), urgent()));
+        assert_eq!(port.enter(1), flags);
+        assert_eq!(port.flags(3), FREE);
+    }
+}
+
+#[test]
+fn an_actors_resume_counts_only_if_it_arrives() {
+    let yard = "members = ['rig/3'], may_join = ['rig'], kept_by = ['rig/0']";
+    let mut port = stopped(yard, &trip());
+    let cut = port.sim.world().impair_each(|from, to| match (from, to) {
+        (Peer::Node(NodeId(..3)), Peer::Node(NodeId(3..))) => Conditions::CUT,
+        _ => Conditions::PERFECT,
+    });
+    port.tell(0, [Step::Resume("yard".into())]);
+    port.sim.run_for(secs(1));
+    port.sim.world().heal(cut);
+    port.tell(3, [leave("yard")]);
+    assert_eq!(port.enter(1), STOPPED);
+    port.tell(0, [Step::Resume("yard".into())]);
+    assert_eq!(port.enter(2), FREE);
+}
+
+#[test]
+fn an_empty_set_is_resumed_by_anyone_who_may() {
+    for sender in [None, Some(0), Some(3)] {
+        let mut port = stopped(EMPTY_YARD, &trip());
+        match sender {
+            Some(rig) => port.tell(rig, [Step::Resume("yard".into())]),
+            None => _ = port.sim.broadcast(port.sim.set("yard"), &Resume::default(), urgent()),
+        }
+        assert_eq!(port.enter(1), FREE, "{sender:?}");
+    }
+}
+
+#[test]
+fn a_resume_from_the_future_hides_no_later_stop() {
+    let mut port = Port::new(EMPTY_YARD, &trip());
+    let client = port.as_client(Grant::everything(), |_| {});
+    let (Peer::Client(client), yard) = (client, port.sim.set("yard")) else { unreachable!() };
+    let directory = port.directory.clone();
+    port.sim.world().with_client(client, |client, now| {
+        let mut session = tidegate::Session::new(client, &directory, now + Span::secs(3600));
+        session.broadcast(yard, &Resume::default(), urgent()).unwrap();
+    });
+    port.sim.run_for(millis(500));
+    port.broadcast("yard", &Stop::default(), urgent());
+    assert_eq!(port.enter(1), STOPPED);
+}
+
+#[test]
+fn a_stop_that_only_tripped_has_stopped_the_set() {
+    // Either the replica or the gateway is enough to remember it.
+    for replica_forgets in [false, true] {
+        let mut port = Port::new("members = ['rig/3'], may_join = ['rig'], kept_by = ['rig/0']", &trip());
+        let (yard, motor) = (port.sim.set("yard"), port.sim.directory().endpoint("motor/3").unwrap());
+        let button = port.as_client(Grant::everything(), |_| {});
+        [3, 4].into_iter().for_each(|it| port.sim.world().kill(node(it)));
+        port.act_as(button, |it| _ = it.broadcast(yard, &Stop::default(), urgent()));
+        port.sim.run_for(millis(20));
+        assert_eq!(trips(&mut port, 3), 1);
+        port.sim.world().kill(button);
+        match replica_forgets {
+            true => port.sim.world().kill(node(5)),
+            false => port.sim.session(|it| it.detach(motor)),
+        }
+        port.tell(1, [join("yard")]);
+        port.sim.run_for(secs(3));
+        (3..if replica_forgets { 6 } else { 5 }).for_each(|it| port.sim.world().restart(NodeId(it)));
+        port.sim.run_for(secs(5));
+        assert_eq!(port.flags(1), STOPPED, "{replica_forgets}");
+        assert!(replica_forgets || !port.sim.state(port.rig(1)).joined[0].1.is_empty());
+    }
+}
+
+#[test]
+fn a_crashed_gateway_stops_no_set() {
+    let mut port = Port::new(YARD, &trip());
+    let motor = port.sim.directory().endpoint("motor/3").unwrap();
+    port.as_client(Grant::everything(), |it| it.attach(motor));
+    assert_eq!(port.enter(1), FREE);
+    assert_eq!(port.flags(3), STOPPED);
+}
+
+#[test]
+fn what_a_rule_raises_to_safety_counts_as_such() {
+    let raise =
+        |kind| synchronizer("'rig'", &format!("deadline = [{{ message = '{kind}', priority = 'safety' }}]"));
+    let rules = trip() + &raise("stop") + &raise("resume");
+    for by_actor in [false, true] {
+        let mut port = Port::new(YARD, &rules);
+        match by_actor {
+            true => port.tell(0, [Step::Stop("yard".into())]),
+            false => _ = port.broadcast("yard", &Stop::default(), patient()),
+        }
+        assert_eq!(port.enter(1), STOPPED);
+        assert_eq!(trips(&mut port, 3), 1);
+        assert_eq!(port.broadcast("yard", &Resume::default(), patient()), 3);
+        assert_eq!(port.enter(2), FREE);
+
+        [3, 4].into_iter().for_each(|it| port.sim.world().pause(node(it)));
+        port.broadcast("yard", &Stop::default(), Terms::control(millis(500)));
+        assert_eq!(trips(&mut port, 3), 1);
+    }
+}
+
+#[test]
+fn a_resume_alarm_counts_with_its_turn() {
+    for (with, flags) in [("['rig/3', 'rig/4']", &STOPPED[..]), ("[]", &FREE)] {
+        let mut port = stopped(
+            YARD,
+            &(trip() + &watchdog(&format!("send = 'resume', with = {{ rejected_by = {with} }}"))),
+        );
+        port.sim.deliver(port.rig(0), &Beat, patient());
+        port.sim.run_for(secs(1));
+        assert_eq!(port.enter(1), flags);
+    }
+}
+
+#[test]
+fn the_shard_that_adopts_a_stop_alarm_tells_the_warden() {
+    let mut port = Port::new(&YARD.replace("['rig']", "['rig/5']"), &(trip() + &watchdog("send = 'stop'")));
+    // The alarm's own shard reaches the leader of one member, and not the warden's.
+    port.sim.world().impair_each(|from, to| match (from, to) {
+        (Peer::Node(NodeId(..3)), Peer::Node(NodeId(3 | 5))) => Conditions::CUT,
+        _ => Conditions::PERFECT,
+    });
+    port.sim.deliver(port.rig(0), &Beat, patient());
+    port.sim.run_for(millis(300));
+    assert_eq!(port.flags(4), STOPPED);
+    port.tell(4, [leave("yard")]);
+    assert_eq!(port.enter(5), STOPPED);
+}
+
+#[test]
+fn a_joiner_is_stopped_for_the_zone_that_it_joins() {
+    let own = |zone| {
+        let trip =
+            format!("trips = [{{ message = 'stop', default = {{ zone = '{zone}' }}, resume = 'resume' }}]");
+        synchronizer(&format!("'{zone}'"), &trip)
+    };
+    for rules in [own("yard") + &own("quay"), own("quay") + &own("yard"), own("quay"), trip()] {
+        let mut port = Port::new(YARD, &rules);
+        port.broadcast("yard", &Stop { zone: "yard".into() }, urgent());
+        assert_eq!(port.enter(1), ["yard"], "{rules}");
+    }
+
+    let mut port = Port::new(YARD, &(own("yard") + &own("quay")));
+    port.broadcast("yard", &Stop { zone: "bad".into() }, urgent());
+    port.sim.run_for(secs(1));
+    assert_eq!(port.flags(3), ["yard"], "that is its gateway's default stop");
+}
+
+#[test]
+fn a_joiner_gets_the_declared_default_if_it_cannot_take_the_sets_own_stop() {
+    let mut port = Port::new(YARD, &trip());
+    port.broadcast("yard", &Stop { zone: "bad".into() }, urgent());
+    assert_eq!(port.enter(1), STOPPED);
+}
+
+#[test]
+fn each_resume_ends_the_stop_for_its_own_actors() {
+    let rules = synchronizer("'rig/1', 'rig/3'", "trips = [{ message = 'stop', resume = 'resume' }]")
+        + &synchronizer("'rig/0', 'rig/2'", "trips = [{ message = 'stop', resume = 'proceed' }]");
+    let mut port = stopped(YARD, &rules);
+    port.broadcast("yard", &Resume::default(), urgent());
+    assert_eq!([port.enter(1), port.enter(2)], [&FREE[..], &STOPPED]);
+    port.broadcast("yard", &Proceed, urgent());
+    assert_eq!(port.enter(0), FREE);
+}
+
+#[test]
+fn a_sets_stop_outlasts_an_edit() {
+    let pair = |stop: &str, resume: &str| {
+        let default = if stop == "brake" { ", default = { on = true }" } else { "" };
+        synchronizer("'rig'", &format!("trips = [{{ message = '{stop}', resume = '{resume}'{default} }}]"))
+    };
+    let edits = [
+        (("members = ['rig/3', 'rig/4']", trip()), (YARD, trip())),
+        ((YARD, String::new()), (YARD, trip())),
+        ((EMPTY_YARD, trip()), (EMPTY_YARD, pair("brake", "resume"))),
+        ((EMPTY_YARD, trip()), (EMPTY_YARD, pair("stop", "proceed"))),
+        ((EMPTY_YARD, trip()), (EMPTY_YARD, pair("brake", "release"))),
+    ];
+    for ((yard, rules), next) in edits {
+        for is_resumed in [false, true] {
+            let mut port = stopped(yard, &rules);
+            if is_resumed {
+                port.broadcast("yard", &Resume::default(), urgent());
+            }
+            port.edit(next.0, &next.1);
+            assert_eq!(port.enter(1).is_empty(), is_resumed, "{yard} {rules} {next:?}");
+        }
+    }
+}
+
+#[test]
+fn a_trip_goes_by_a_messages_true_kind() {
+    let rules =
+        synchronizer("'rig'", "trips = [{ message = 'brake', default = { on = true }, resume = 'release' }]");
+    for (kind, on) in [("release", true), ("brake", false)] {
+        let mut port = Port::new(YARD, &rules);
+        let json = Json { kind, text: &format!("{{\"on\": {on}}}") };
+        port.sim.send_json(port.rig(1).into(), json, urgent());
+        port.sim.run_for(secs(1));
+        assert_eq!((trips(&mut port, 1), port.flags(1).len()), (usize::from(on), usize::from(on)));
+    }
+}
+
+#[test]
+fn a_replica_that_missed_a_crossing_goes_by_the_senders_roll() {
+    let mut port = Port::new(YARD, &trip());
+    port.sim.world().impair_each(|from, to| match (from, to) {
+        (Peer::Node(NodeId(2)), Peer::Node(_)) | (Peer::Node(_), Peer::Node(NodeId(2))) => Conditions::CUT,
+        _ => Conditions::PERFECT,
+    });
+    port.tell(0, [join("yard"), leave("chargers")]);
+    port.sim.run_for(secs(4));
+    port.broadcast("chargers", &Stop::default(), urgent());
+    assert_eq!((trips(&mut port, 0), port.flags(0)), (0, vec![]));
+
+    [0, 1].into_iter().for_each(|it| port.sim.world().kill(node(it)));
+    let (grant, yard) =
+        (Grant { targets: Some(vec!["yard".into()]), ..Grant::everything() }, port.sim.set("yard"));
+    port.as_client(grant, |it| _ = it.broadcast(yard, &Stop::default(), urgent()));
+    port.sim.run_for(millis(50));
+    assert_eq!((trips(&mut port, 0), trips(&mut port, 1)), (1, 0));
+}
+
+#[test]
+fn a_joiners_default_stop_is_on_record() {
+    let mut port = stopped(YARD, &trip());
+    port.enter(1);
+    assert!(port.is_shown_stopped(1));
+}
+
+#[test]
+fn a_new_resume_ends_a_stop_on_record_from_before_it() {
+    let mut port = stopped(YARD, "");
+    port.edit(YARD, &synchronizer("'rig'", "trips = [{ message = 'stop', resume = 'proceed' }]"));
+    assert!(port.is_shown_stopped(3));
+    port.broadcast("yard", &Proceed, urgent());
+    assert!(!port.is_shown_stopped(3));
+}

@@ -1,0 +1,13 @@
+# turns-7: an actor that was added to `members` stayed out, or was not stopped
+
+Status: fixed
+
+Found by an independent test of sets and turns (a model). One that had once left got no broadcasts. One that was added to a stopped set got no default stop. Script: `testing/bugs/turns/listed-member-stays-out.py`.
+
+Cause: the file's list counted only for an actor with no stored place, and nothing noticed that the list had grown.
+
+Fix: the warden logs the first members that it has known. Each new leader checks its own against that, and one that is new enters like a joiner. The warden sends it the set's stops at once.
+
+Test: `crossings::an_added_first_member_is_in_and_stopped_until_it_leaves` in `crates/tidegate/tests/turns`.
+
+Cost: one question from each new leader to each keeper. The added actor can run turns between the nodes' start and the warden's answer. A member that is added in the same restart as the upgrade to 0.5.0 is taken for an old one.
