@@ -61,9 +61,12 @@ impl Shard {
                 Some(Listing::Witness) => false,
                 Some(Listing::Listed) if !is_in_step => true,
                 _ => {
-                    // Whoever has left lately may still be meant.
+                    // Whoever has left lately may still be meant by the set's own stop.
                     let ours = self.timeline.map(|timeline| timeline.at(now));
-                    let times = ours.map(|ours| (Shift { theirs, ours }.moment(message.sent), ours));
+                    let sent = |ours| {
+                        if set == Some(of) { Shift { theirs, ours }.moment(message.sent) } else { ours }
+                    };
+                    let times = ours.map(|ours| (sent(ours), ours));
                     self.state.is_member(to, of, host.net.cluster.changing_sets.get(&of), times)
                 }
             };

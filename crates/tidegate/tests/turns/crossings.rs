@@ -1,6 +1,6 @@
 //! Who is in which set, after crossings that are called off, edits and restores.
 
-use tidegate::{Outcome, prelude::*};
+use tidegate::{Grant, Outcome, prelude::*};
 
 use crate::yard::*;
 
@@ -92,6 +92,23 @@ fn a_stop_behind_its_senders_join_holds_up_nothing() {
     let (stop, sent) = (port.sim.send(port.rig(1), &Stop::default(), Terms::safety(secs(9))), port.sim.now());
     let outcome = port.sim.outcome(stop).outcome;
     assert!(port.sim.now() - sent < millis(200), "{outcome:?}");
-    assert!(!matches!(outcome, Outcome::Unconfirmed { .. }));
+    assert!(matches!(outcome, Outcome::Delivered(_)), "{outcome:?}");
     assert!(port.sim.deliver(port.rig(1), &Stop::default(), urgent()).is_delivered());
+}
+
+#[test]
+fn a_key_for_a_set_does_not_reach_back_to_a_former_member() {
+    let mut port = Port::new(YARD, &trip());
+    port.tell(4, [leave("yard")]);
+    port.sim.run_for(secs(2));
+    let (rigs, long_ago) = ([3, 4].map(|rig| port.rig(rig)), secs(4));
+    port.as_client(Grant { targets: Some(vec!["yard".into()]), ..Grant::everything() }, |session| {
+        for rig in rigs {
+            session.send(rig, &Do(vec![join("chargers")]), patient().backdate(long_ago)).unwrap();
+            session.sender(1).send(rig, &Stop::default(), Terms::safety(secs(5)).backdate(long_ago)).unwrap();
+            session.sender(0);
+        }
+    });
+    assert_eq!([3, 4].map(|rig| port.sets_of(rig).contains(&"chargers")), [true, false]);
+    assert_eq!([3, 4].map(|rig| port.flags(rig).len()), [1, 0]);
 }

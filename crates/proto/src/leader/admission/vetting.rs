@@ -8,7 +8,7 @@ use crate::{
         gateways::unwrap_default_stop,
         rules::RuleGate,
         schedule::{Cost, Costs},
-        sets::{is_member, overhear, unwrap_for_member},
+        sets::{is_granted, overhear, unwrap_for_member},
     },
     stream::{Message, MessageId, Party},
 };
@@ -29,7 +29,7 @@ pub(in crate::leader) fn vet(
     message: &mut Message,
 ) -> Result<Vetted, Reason> {
     overhear(cx, id, message);
-    unwrap_for_member(cx.view(), message)?;
+    let broadcast = unwrap_for_member(cx.view(), message)?;
     message.kind = cx.host.program.true_kind(message.kind, &message.payload);
     let is_default_stop = unwrap_default_stop(cx, id, message)?;
     let view = cx.view();
@@ -46,7 +46,7 @@ pub(in crate::leader) fn vet(
         && !is_default_stop
     {
         let claimed = if priority == Priority::Safety { priority } else { asked };
-        let is_in_set = |set| is_member(view, set, message);
+        let is_in_set = |set| is_granted(view, set, broadcast, message);
         let permit = view.host.permit(client);
         if !permit.is_some_and(|it| it.may_send(claimed, subject.kind, subject.to, actor_type, is_in_set)) {
             return Err(Reason::Forbidden);

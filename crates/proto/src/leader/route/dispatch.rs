@@ -12,6 +12,8 @@ use crate::{
         schedule::{Awaited, Stage, Work, WorkerId},
         waits,
     },
+    state::Standing,
+    stream::Message,
     time::parting,
 };
 
@@ -202,6 +204,8 @@ impl Router {
                 let standing = self.rules.standing_limit(cx.view(), from, message);
                 if cx.now.upper < standing {
                     return Some(until.min(standing));
+                } else if part == Part::Latch && outran_its_rule(cx.view(), work) {
+                    return Some(until);
                 }
                 // No job would start it, and it would be first again for ever.
                 self.end_unrun(cx, number, Reason::Expired);
@@ -225,4 +229,12 @@ impl Router {
 fn crosses_stop(view: View, work: &Work) -> bool {
     let caused = work.seen().zip(owed::origin_of(view, work));
     caused.is_some_and(|((_, message), origin)| gateways::crosses_stop(view, message, origin))
+}
+
+/// Whether it is a stop that was accepted before its actor began to enter a set. That set's rules bind only from `joined`.
+fn outran_its_rule(view: View, work: &Work) -> bool {
+    let Work::Message { inbound, .. } = work else { return false };
+    let Message { target, kind, .. } = inbound.message;
+    let mut places = view.state.places.get(&target).into_iter().flatten();
+    places.any(|place| place.standing == Standing::Entering) && !gateways::is_resume(view, target, kind)
 }

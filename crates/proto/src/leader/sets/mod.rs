@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     ActorId, Blob, ChangingSet, HORIZON, Instant, JOINED, LowerTime, Moment, Peer, Reason, SetId, ShardId,
-    Span,
+    Span, UpperTime,
     group::GroupMessage,
     invariants::Check,
     net::frame::Frame,
@@ -293,9 +293,23 @@ pub(super) fn is_member(view: View, set: SetId, message: &Message) -> bool {
     view.state.is_member(view.actor(message.target), set, spec(view, set), Some((message.sent, view.now)))
 }
 
-/// Makes an ordinary message of one that is for a member of a set, or turns it away.
-pub(super) fn unwrap_for_member(view: View, message: &mut Message) -> Result<(), Reason> {
-    let Some((set, kind, payload)) = sets::unwrap(message.kind, &message.payload) else { return Ok(()) };
+/// Whether a key that names this set reaches the message's target. `broadcast` is the set to which it went, if any.
+///
+/// A sender can claim to have sent at any time. So a former member is reached only by the set's own broadcast, and
+/// unless that is a declared stop, only for as long as a roll lasts.
+pub(super) fn is_granted(view: View, set: SetId, broadcast: Option<SetId>, message: &Message) -> bool {
+    let earliest = match broadcast == Some(set) {
+        true if view.host.rules.trips().is_stop(message.kind) == Some(true) => UpperTime::LONG_AGO,
+        true => view.now.upper - LEASE,
+        false => view.now.upper,
+    };
+    let sent = Moment { upper: message.sent.upper.max(earliest), ..message.sent };
+    view.state.is_member(view.actor(message.target), set, spec(view, set), Some((sent, view.now)))
+}
+
+/// Makes an ordinary message of one that is for a member of a set, or turns it away. Gives that set.
+pub(super) fn unwrap_for_member(view: View, message: &mut Message) -> Result<Option<SetId>, Reason> {
+    let Some((set, kind, payload)) = sets::unwrap(message.kind, &message.payload) else { return Ok(None) };
     if !is_member(view, set, message) {
         return Err(Reason::NotAMember);
     }
@@ -306,7 +320,7 @@ pub(super) fn unwrap_for_member(view: View, message: &mut Message) -> Result<(),
         return Err(Reason::ClockTooUncertain { width: view.now.since(at).width() });
     }
     (message.kind, message.payload) = (kind, payload.into());
-    Ok(())
+    Ok(Some(set))
 }
 
 /// Whether each candidate may be a member, for a broadcast that was sent then. Only a keeper can say no.

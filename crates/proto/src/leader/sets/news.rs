@@ -9,7 +9,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{is_in, is_member, spec};
+use super::{is_granted, is_in, is_member, spec};
 use crate::{
     Blob, EndpointId, Kind, Moment, Priority, SAFETY_BYTES_MAX, SetId, Span, Terms,
     brake::DefaultStop,
@@ -81,7 +81,7 @@ pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Mes
     let has_right = match id.stream.party {
         Party::Shard(_) => true,
         Party::Client(client) => view.host.permit(client).is_some_and(|permit| {
-            let is_in = |of| of == set || is_member(view, of, message);
+            let is_in = |of| of == set || is_granted(view, of, None, message);
             permit.may_send(Priority::Safety, kind, view.actor(slot), actor_type, is_in)
                 && (is_stop || permit.covers(set))
         }),
