@@ -53,3 +53,41 @@ fn order_holds_for_any_mix_of_deadlines_sizes_and_priorities() {
         });
     }
 }
+
+#[test]
+fn a_new_leader_runs_no_message_before_its_senders_stop() {
+    let mut compared = 0;
+    for seed in 0..16 {
+        Lab::new(seed, |_| {}).run(|lab| {
+            let (to, mut clients) = (carrier(0, 0), [lab.client, lab.add_client(Grant::everything())]);
+            lab.run_for(ms(300));
+            clients.rotate_left(seed as usize % 2);
+            let haul = lab.work(to, ms(80), ms(60));
+            send_as(lab, lab.client, 7, &haul, Terms { unbatched: true, ..control(500) });
+            lab.run_for(ms(42));
+            let pairs = clients.map(|client| {
+                let (before, stop, drive) = (lab.note(to), lab.stop(to), lab.note(to));
+                send_as(lab, client, 0, &before, control(400));
+                send_as(lab, client, 0, &stop, terms(Priority::Safety, 400));
+                send_as(lab, client, 0, &drive, control([44, 60, 80, 120][seed as usize / 2 % 4]));
+                lab.run_for(ms(2));
+                (stop, drive)
+            });
+            lab.run_for(ms(4));
+            lab.kill(node(0));
+            lab.send_stop([carrier(0, 1)]);
+            lab.run_for(ms(600));
+            for (stop, drive) in pairs {
+                if let [Some(stop), Some(drive)] = [stop, drive].map(|it| lab.turn_of(&it)) {
+                    assert!(stop.ended <= drive.started, "{stop:?} {drive:?}");
+                    compared += 1;
+                }
+            }
+        });
+    }
+    assert!(compared >= 8, "{compared}");
+}
+
+fn send_as(lab: &mut Lab, client: ClientId, sender: u32, letter: &Letter, terms: Terms) {
+    lab.with_client(client, |it, now| it.send(now, sender, [letter.clone()], Together::Independent, terms));
+}

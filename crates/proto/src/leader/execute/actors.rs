@@ -23,7 +23,7 @@ pub(super) struct Occupancy {
     pub live: [Option<(u64, Box<dyn Live>)>; 2],
     /// Items to wake when anything about it changes.
     pub parked: Vec<u64>,
-    /// Its safety messages.
+    /// Its safety messages. A new leader takes them on party by party, so they are in no order.
     pub stops: Vec<u64>,
     /// When a safety turn was first dispatched beside the ordinary job that has it.
     pub stopped_at: Option<Instant>,
@@ -73,7 +73,7 @@ impl Executor {
             is_held: part == Part::Body && actor.provisional.is_some(),
             is_stuck: actor.is_stuck(part),
             is_stopping: actor.job[Part::Latch as usize].is_some(),
-            first_stop: actor.stops.first().copied(),
+            first_stop: actor.stops.iter().min().copied(),
         }
     }
 
