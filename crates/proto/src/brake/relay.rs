@@ -170,6 +170,13 @@ impl Relay {
         self.wake = net.now();
     }
 
+    /// For a replica with no seat. Gateways no longer answer it, so it would stop their successors seconds later.
+    pub(crate) fn drop_late(&mut self, net: &Net) {
+        let now = Self::moment(net).upper;
+        self.pending
+            .retain(|_, pending| pending.tries == 0 || pending.trips.iter().any(|trip| trip.expires > now));
+    }
+
     pub(crate) fn advance(&mut self, net: &mut Net, answers: &Answers) {
         let (now, shard) = (net.now(), self.shard);
         if now < self.wake {

@@ -228,6 +228,7 @@ impl Shard {
         self.replica.adopt_committed_seats();
         self.settle(host, Lane::Prompt);
         if !self.replica.is_seated() {
+            self.relay.drop_late(&host.net);
             return self.courier = Courier::default();
         }
         self.tend_program(host);

@@ -22,10 +22,14 @@ pub(crate) fn at_quay(seed: u64, trips: bool, test: impl FnOnce(&mut Quay<'_>)) 
 }
 
 pub(crate) fn at_quay_with(settings: Settings, seed: u64, trips: bool, test: impl FnOnce(&mut Quay<'_>)) {
+    at_quay_in(|cluster| cluster.settings = settings, seed, trips, test);
+}
+
+fn at_quay_in(adjust: impl FnOnce(&mut Cluster), seed: u64, trips: bool, test: impl FnOnce(&mut Quay<'_>)) {
     let default =
         Letter { to: Address::Actor(MACHINE), kind: STOP, payload: DEFAULT_NOTE.to_le_bytes()[..].into() };
     let lab = Lab::new(seed, |setup| {
-        Arc::make_mut(&mut setup.cluster).settings = settings;
+        adjust(Arc::make_mut(&mut setup.cluster));
         let endpoint = &mut Arc::make_mut(&mut setup.cluster).endpoints[0];
         (endpoint.shards, endpoint.actor) = (vec![MACHINE.shard], Some(MACHINE));
         let default = default.payload.clone();
@@ -456,6 +460,35 @@ fn a_resume_that_crosses_a_stop_is_missed() {
         quay.lab.run_for(ms(10));
         assert_eq!(quay.handed(), [command, resume]);
     });
+}
+
+#[test]
+fn a_node_that_has_lost_its_seat_trips_no_later_gateway() {
+    let one_zone =
+        |cluster: &mut Cluster| cluster.nodes.iter_mut().for_each(|node| node.zone = "zone".into());
+    for seed in 1..=3 {
+        at_quay_in(one_zone, seed, true, |quay| {
+            // The node never hears that its trip has arrived.
+            quay.lab.impair(
+                Ends::only([Peer::Client(quay.gateway)]),
+                Ends::only([node(1)]),
+                true,
+                Conditions::CUT,
+            );
+            quay.press(STOP);
+            quay.lab.run_for(ms(50));
+            quay.lab.order_as(quay.lab.client, MACHINE.shard, Order::Drain(NodeId(1)));
+            quay.lab.run_for(Span::secs(3));
+            quay.press(RESUME);
+            quay.lab.run_for(ms(50));
+            quay.lab.with_client(quay.gateway, |client, now| client.detach(now, GATEWAY));
+            quay.lab.run_for(ms(20));
+            quay.gateway = quay.lab.attach_gateway();
+            quay.lab.order_as(quay.lab.client, MACHINE.shard, Order::Undrain(NodeId(1)));
+            quay.lab.run_for(Span::secs(6));
+            assert!(quay.lab.journal(quay.gateway).trips.is_empty() && quay.drives());
+        });
+    }
 }
 
 #[test]
