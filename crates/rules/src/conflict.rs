@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidegate_proto::{
-    ActorId, Kind, Span,
-    rules::{Form, Key, Recurring, Role},
+    Kind, Span,
+    rules::{Form, Key, Recurring, Role, Target},
 };
 
-use crate::{Error, forms::Draft, pattern::Matcher, words::time};
+use crate::{Error, forms::Draft, names::Names, pattern::Matcher, words::time};
 
-pub(crate) fn check(rules: &[Draft<'_>]) -> Result<(), Error> {
+pub(crate) fn check(rules: &[Draft<'_>], names: &Names<'_>) -> Result<(), Error> {
     for (at, later) in rules.iter().enumerate() {
         for earlier in &rules[..at] {
             if earlier.name == later.name {
@@ -23,7 +23,7 @@ pub(crate) fn check(rules: &[Draft<'_>]) -> Result<(), Error> {
             }
         }
     }
-    no_circle(rules)
+    no_circle(rules, names)
 }
 
 /// Why `holder` leaves no way to do what `needer` asks for.
@@ -88,24 +88,24 @@ fn never_open_together(a: &Recurring, b: &Recurring) -> bool {
 }
 
 /// Starts from every message that needs another, and frees those whose needs can be met.
-fn no_circle(rules: &[Draft<'_>]) -> Result<(), Error> {
-    let mut waiting: BTreeMap<(Kind, ActorId), BTreeSet<usize>> = BTreeMap::new();
+fn no_circle(rules: &[Draft<'_>], names: &Names<'_>) -> Result<(), Error> {
+    let mut waiting: BTreeMap<(Kind, Target), BTreeSet<usize>> = BTreeMap::new();
     for (at, rule) in rules.iter().enumerate() {
         let needs = matches!(rule.form, Form::Requires(_) | Form::Recurring(_));
         for gated in rule.with_role(Role::Gated).filter(|gated| needs && gated.pattern.from.is_none()) {
-            for &actor in &gated.to.actors {
+            for actor in targets(gated, names) {
                 waiting.entry((gated.pattern.kind, actor)).or_default().insert(at);
             }
         }
     }
     loop {
-        let can_start = |rule: &Draft<'_>, actor: ActorId| {
+        let can_start = |rule: &Draft<'_>, actor: Target| {
             rule.with_role(Role::Starts).any(|after| {
-                let free = |&actor: &ActorId| !waiting.contains_key(&(after.pattern.kind, actor));
+                let free = |actor: Target| !waiting.contains_key(&(after.pattern.kind, actor));
                 if rule.shared {
-                    after.to.actors.iter().any(free)
+                    targets(after, names).any(free)
                 } else {
-                    after.to.actors.get(&actor).is_some_and(free)
+                    is_among(actor, after) && free(actor)
                 }
             })
         };
@@ -131,4 +131,17 @@ fn no_circle(rules: &[Draft<'_>]) -> Result<(), Error> {
             waiting.remove(&key);
         }
     }
+}
+
+fn is_among(target: Target, matcher: &Matcher<'_>) -> bool {
+    match target {
+        Target::Type(it) => matcher.to.types.contains(&it),
+        Target::Actor(actor) | Target::While { actor, .. } => matcher.to.actors.contains(&actor),
+    }
+}
+
+/// A type stands for those of its actors that are yet to be spawned.
+fn targets<'a>(matcher: &'a Matcher<'_>, names: &'a Names<'_>) -> impl Iterator<Item = Target> + 'a {
+    let spawned = matcher.to.types.iter().filter(|&&it| names.is_spawnable(it)).map(|&it| Target::Type(it));
+    matcher.to.actors.iter().map(|&it| Target::Actor(it)).chain(spawned)
 }

@@ -64,7 +64,8 @@ pub fn compile(text: &str, cluster: &Cluster, catalogue: &Catalogue) -> Result<C
     let source = Source::parse(text)?;
     let (drafts, trips) = read(&source, &names)?;
     drafts.iter().try_for_each(|draft| check::check(draft, &names))?;
-    conflict::check(&drafts)?;
+    conflict::check(&drafts, &names)?;
+    drafts.iter().try_for_each(|draft| trips::allow_alarm(&trips, draft, &names))?;
     let forgotten = forgotten(&source, &drafts)?;
     let say = |draft: &Draft<'_>| PlainWords {
         rule: draft.name.clone(),

@@ -129,6 +129,10 @@ impl<'a> Names<'a> {
         Ok(selection)
     }
 
+    pub(crate) fn is_spawnable(&self, actor_type: ActorType) -> bool {
+        self.types[&actor_type].spawnable
+    }
+
     /// The types that are named whole, and of which a turn may make more.
     fn spawnable<'s>(&'s self, selection: &'s Selection) -> impl Iterator<Item = &'a str> + 's {
         let types = selection.types.iter().map(|actor_type| self.types[actor_type]);

@@ -2,10 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use tidegate_proto::{EndpointId, Kind, Part, SAFETY_BYTES_MAX, TripSpec, name_hash};
+use tidegate_proto::{
+    Address, EndpointId, Kind, Part, SAFETY_BYTES_MAX, TripSpec, name_hash,
+    rules::{Form, Role},
+};
 
 use crate::{
     Error, KindInfo, PlainWords,
+    forms::Draft,
     names::{Names, Selection},
     source::Table,
 };
@@ -74,6 +78,24 @@ pub(crate) fn read(
     );
     let words = PlainWords { rule: name.into(), line: table.line, text };
     Ok(Declared { specs, words })
+}
+
+/// An endpoint with a trip takes commands from its own actor alone, and an alarm leaves in the name of its cell's actor.
+pub(crate) fn allow_alarm(trips: &[Declared], rule: &Draft<'_>, names: &Names<'_>) -> Result<(), Error> {
+    let Form::Demand { otherwise, .. } = &rule.form else { return Ok(()) };
+    let senders =
+        if rule.shared { rule.keepers.iter().copied().collect() } else { rule.actors(Role::Starts) };
+    let specs = trips.iter().flat_map(|trip| &trip.specs);
+    for trip in specs.filter(|trip| otherwise.to.contains(&Address::Endpoint(trip.endpoint))) {
+        if let Some(&other) = senders.iter().find(|&&sender| sender != trip.actor) {
+            let endpoint = &names.cluster.endpoints[trip.endpoint.0 as usize].name;
+            let problem =
+                format!("`{}` may not send to `{endpoint}`, which has a trip", names.spec(other).name);
+            let fix = format!("send the alarm to `{}`, which commands it", names.spec(trip.actor).name);
+            return Err(Error::new(rule.line, problem, fix));
+        }
+    }
+    Ok(())
 }
 
 fn safety_kind<'a>(

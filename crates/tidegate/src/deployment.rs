@@ -135,7 +135,7 @@ impl Deployment {
         let program = app.program(&layout)?;
         let compiled = rules::compile(source.text, layout.cluster(), &for_rules(app.catalogue()))
             .map_err(|why| source.error(Some(source.span_of_line(why.line)), why.problem, why.fix))?;
-        let rule_files = [Digest::of(&compiled.rules); 2];
+        let rule_files = [digest(source.text, &compiled.rules); 2];
         Ok(Self {
             layout,
             program,
@@ -239,6 +239,16 @@ impl Deployment {
             cluster_name: self.layout.name().into(),
         }
     }
+}
+
+/// What two nodes must agree on: all that the file says but `history`, however it is laid out. The compiled rules
+/// follow the program's handlers, which differ during an upgrade, so only the shared rules' identities count.
+fn digest(text: &str, rules: &Rules) -> Digest {
+    let mut file: serde_json::Map<_, _> = toml::from_str(text).expect("it has been compiled");
+    file.remove("history");
+    let mut file = serde_json::Value::Object(file);
+    file.sort_all_objects();
+    Digest::of(&(file.to_string(), rules.shared_ids().collect::<Vec<_>>()))
 }
 
 fn for_rules(catalogue: &Catalogue) -> rules::Catalogue {

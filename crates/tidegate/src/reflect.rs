@@ -1,12 +1,17 @@
 //! Looks inside users' types through serde.
 
+use std::{
+    fmt::Display,
+    io::{self, Write},
+};
+
 use serde::{
     Deserializer, Serialize, Serializer,
     de::{self, DeserializeOwned, Visitor},
     ser::{self, Impossible},
 };
 
-use serde_json::Value;
+use serde_json::{Value, ser::Formatter};
 
 /// The names of a struct's fields. Any other type has none.
 pub(crate) fn field_names<T: DeserializeOwned>() -> &'static [&'static str] {
@@ -132,7 +137,8 @@ impl ser::SerializeStruct for Pick<'_> {
         if self.is_next(name) {
             // NaN would read as `null`.
             crate::shape::to_json(&value).map_err(<serde_json::Error as ser::Error>::custom)?;
-            self.found = Some(Picked::Value(serde_json::to_value(value)?));
+            self.found =
+                Some(Picked::Value(serde_json::to_value(value).or_else(|_| with_wide_numbers(value))?));
         }
         Ok(())
     }
@@ -147,4 +153,43 @@ impl ser::SerializeStruct for Pick<'_> {
     fn end(self) -> Outcome {
         self.found.map_or_else(absent, Ok)
     }
+}
+
+/// A [`Value`] has no number of over 64 bits, so those become text.
+fn with_wide_numbers(value: &(impl Serialize + ?Sized)) -> Outcome<Value> {
+    #[derive(Default)]
+    struct Quoting {
+        /// As a map's key is.
+        is_quoted: bool,
+    }
+
+    impl Quoting {
+        fn write(&self, out: &mut (impl Write + ?Sized), number: impl Display, fits: bool) -> io::Result<()> {
+            if fits || self.is_quoted { write!(out, "{number}") } else { write!(out, "\"{number}\"") }
+        }
+    }
+
+    impl Formatter for Quoting {
+        fn write_u128<W: Write + ?Sized>(&mut self, out: &mut W, number: u128) -> io::Result<()> {
+            self.write(out, number, u64::try_from(number).is_ok())
+        }
+
+        fn write_i128<W: Write + ?Sized>(&mut self, out: &mut W, number: i128) -> io::Result<()> {
+            self.write(out, number, u64::try_from(number).is_ok() || i64::try_from(number).is_ok())
+        }
+
+        fn begin_string<W: Write + ?Sized>(&mut self, out: &mut W) -> io::Result<()> {
+            self.is_quoted = true;
+            out.write_all(b"\"")
+        }
+
+        fn end_string<W: Write + ?Sized>(&mut self, out: &mut W) -> io::Result<()> {
+            self.is_quoted = false;
+            out.write_all(b"\"")
+        }
+    }
+
+    let mut text = serde_json::Serializer::with_formatter(Vec::new(), Quoting::default());
+    value.serialize(&mut text)?;
+    serde_json::from_slice(&text.into_inner())
 }

@@ -6,6 +6,7 @@
 //!
 //! - An interlock that has left the file goes on for each key that it has closed, until that opens. So do
 //!   the messages that an interlock no longer names. No edit but `forget` opens anything.
+//! - A rule goes on heeding a safety message whose key could not be read, even if none triggers it any more.
 //! - A separation or a demand that another of its kind replaces goes on with what it had begun, since the new one
 //!   starts empty.
 //! - A permit is dropped as soon as a leader might miss what revokes it.
@@ -17,7 +18,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Cell, CellKey, Cells, Form, Pattern, Role, Rule, RuleId, Rules, Target, digest};
+use super::{Cell, CellKey, Cells, Form, Pattern, Role, Rule, RuleId, Rules, Target, UNREADABLE, digest};
 use crate::{ActorId, ActorType, Cluster, HORIZON, ShardId};
 
 pub(crate) type Pages = FxHashMap<RuleId, Arc<Page>>;
@@ -82,6 +83,9 @@ impl Book<'_> {
         let mut pages: FxHashMap<RuleId, Page> = FxHashMap::default();
         for rule in file.rules.iter().filter(|rule| rule.remembers()) {
             pages.extend(self.take_up(rule, file).map(|page| (rule.id, page)));
+        }
+        for (key, _) in self.cells.iter().filter(|(key, cell)| key.key == *UNREADABLE && cell.binds()) {
+            pages.entry(key.rule).and_modify(|page| page.rule.sees_safety = true);
         }
         let before = || self.pages.into_iter().flatten();
         for (&id, page) in before().filter(|&(&id, _)| file.rule(id).is_none()) {
@@ -210,7 +214,7 @@ impl Book<'_> {
             revision.cells.push((key.clone(), None));
         } else if cell.is_closed() && counts(rule) && old.map_or(is_unknown, |old| !counts(old)) {
             revision.cells.push((key.clone(), Some(cell.uncounted())));
-        } else if let Some(overdue) = rule.overdue(cell, self.cells) {
+        } else if let Some(overdue) = rule.overdue(cell, self.cells).or_else(|| rule.due_sooner(cell)) {
             revision.cells.push((key.clone(), Some(overdue)));
         }
     }
@@ -240,7 +244,7 @@ impl Page {
     /// Whether the file alone says all there is to say.
     pub(crate) fn is_settled(&self, shard: ShardId, file: &Rules) -> bool {
         self.lingering.is_empty()
-            && file.rule(self.rule.id).is_some()
+            && file.rule(self.rule.id).is_some_and(|rule| rule.sees_safety == self.rule.sees_safety)
             && (self.live || !self.rule.is_kept_in(shard))
     }
 
@@ -275,6 +279,7 @@ impl Rules {
                 let waits_for = format!("{}, although the rule has left the file", page.rule.waits_for);
                 all.add_rule(Rule { waits_for, ..page.rule.clone() });
             }
+            all.rules[all.by_id[&id]].sees_safety |= page.rule.sees_safety;
             page.lingering.iter().for_each(|pattern| all.add_pattern(all.by_id[&id], pattern.clone()));
             all.phases.extend(page.phase(shard, self, is_promised(id)).map(|phase| (id, phase)));
         }

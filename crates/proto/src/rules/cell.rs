@@ -191,6 +191,14 @@ impl Rule {
         Some(Cell { due: lost_at, memory: Arc::new(Memory::Demands(demands.due_by(*within, lost_at)?)) })
     }
 
+    /// The cell with its first demand due under the present limit, if that is shorter than it was.
+    pub(super) fn due_sooner(&self, cell: &Cell) -> Option<Cell> {
+        let (Form::Demand { within, .. }, Memory::Demands(demands)) = (&self.form, &*cell.memory) else {
+            return None;
+        };
+        demands.first_due(*within).filter(|&due| due < cell.due).map(|due| Cell { due, ..cell.clone() })
+    }
+
     pub(super) fn verdict(&self, cell: Option<&Cell>, touch: &Touch, now: Moment) -> Verdict {
         match (&self.form, cell.map(|cell| &*cell.memory)) {
             (_, Some(Memory::Holders(holders)))

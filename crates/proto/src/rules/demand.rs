@@ -78,9 +78,13 @@ impl Demands {
         self.unanswered.len() < before
     }
 
+    pub(super) fn first_due(&self, within: Span) -> Option<UpperTime> {
+        self.unanswered.iter().min().map(|trigger| trigger.started + within)
+    }
+
     /// Returns when to look again, unless nothing here matters any more.
     pub(super) fn next(&mut self, within: Span, now: UpperTime) -> Option<UpperTime> {
         self.answer = self.answer.filter(|answer| now < answer.started + within);
-        self.unanswered.iter().min().or(self.answer.as_ref()).map(|turn| turn.started + within)
+        self.first_due(within).or(self.answer.map(|turn| turn.started + within))
     }
 }

@@ -52,13 +52,20 @@ impl Holders {
     }
 
     pub(super) fn has_room_for(&self, holder: &str) -> bool {
-        let size = |holder: &str| holder.len() + 24;
-        self.0.contains_key(holder)
-            || holder == NOBODY
-            || self.0.keys().map(|holder| size(holder)).sum::<usize>() < HOLDERS_BYTES_MAX
+        self.0.contains_key(holder) || holder == NOBODY || fit(self.names())
     }
 
-    /// A counted interlock sees no safety message, so its turns come in order.
+    /// Forgets those who have opened it, longest ago first. That can only leave it closed.
+    fn make_room(&mut self) {
+        while !fit(self.0.keys().map(|name| &**name))
+            && let Some((name, _)) =
+                self.0.iter().filter(|(_, it)| it.places == 0).min_by_key(|(_, it)| it.opened)
+        {
+            self.0.remove(&name.clone());
+        }
+    }
+
+    /// No safety message triggers a counted interlock, so its turns come in order.
     pub(super) fn record(
         &mut self,
         counted: bool,
@@ -77,10 +84,15 @@ impl Holders {
             false if closes => "",
             false => return,
         };
+        if !self.0.contains_key(holder) {
+            self.make_room();
+        }
         let hold = self.0.entry(holder.into()).or_default();
         if counted {
             let freed = if hold.places >= UNCOUNTED { UNCOUNTED } else { 1 };
             hold.places = if closes { hold.places + 1 } else { hold.places.saturating_sub(freed) };
+            // One did before an edit, and its key could not be read. This lifts that hold.
+            hold.opened = hold.opened.max((out_of_order && !closes).then_some(turn.started.upper));
         } else if !out_of_order {
             hold.places = closes.into();
         } else if closes {
@@ -105,4 +117,9 @@ impl Holders {
         self.0.retain(|_, hold| now < matters_until(hold));
         self.0.values().map(matters_until).max()
     }
+}
+
+/// Whether they leave room for one more.
+fn fit<'a>(holders: impl Iterator<Item = &'a str>) -> bool {
+    holders.map(|holder| holder.len() + 24).sum::<usize>() < HOLDERS_BYTES_MAX
 }

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use super::{CellKey, Form, KEY_BYTES_MAX, Key, Match, Reach, Role, Rule, Rules, Subject, Touch};
+use super::{CellKey, Form, KEY_BYTES_MAX, Key, Match, Reach, Role, Rule, Rules, Subject, Touch, digest};
 use crate::{ActorId, Address, Blob, Kind, Program, Reason, wire::line::DEFAULT_STOP_SENDER};
 
 /// The keys of a larger payload are not read on the node's own thread, unless it is a safety message.
@@ -19,15 +19,14 @@ pub(super) const NOBODY: &str = "nobody";
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Keys {
     pub fields: Vec<String>,
-    pub sender: bool,
 }
 
 impl Keys {
     pub(super) fn add(&mut self, key: &Key) {
-        match key {
-            Key::Field(name) if !self.fields.contains(name) => self.fields.push(name.clone()),
-            Key::Sender => self.sender = true,
-            _ => {}
+        if let Key::Field(name) = key
+            && !self.fields.contains(name)
+        {
+            self.fields.push(name.clone());
         }
     }
 }
@@ -65,10 +64,21 @@ impl Fields {
 }
 
 impl Key {
-    /// `None` if the message does not have it, or it is too long. The texts are part of the disk format.
+    /// `None` if the message does not have it, or it is too long.
     fn read(&self, program: &dyn Program, subject: &Subject<'_>) -> Option<Box<str>> {
+        self.text(program, subject).filter(|text| text.len() <= KEY_BYTES_MAX).map(Into::into)
+    }
+
+    /// In whose name a safety message closes or opens an interlock, if its own cannot be [read](Self::read).
+    fn stand_in(&self, program: &dyn Program, subject: &Subject<'_>) -> Box<str> {
+        self.text(program, subject)
+            .map_or_else(Box::default, |long| format!("\0long {}", digest(&long)).into())
+    }
+
+    /// The texts are part of the disk format.
+    fn text(&self, program: &dyn Program, subject: &Subject<'_>) -> Option<String> {
         let actor = |actor: ActorId| format!("actor {}.{}", actor.shard.0, actor.slot);
-        let text = match (self, subject.from) {
+        Some(match (self, subject.from) {
             (Self::Constant, _) => String::new(),
             (Self::Field(field), _) => {
                 match subject.fields.and_then(|read| read.values.iter().find(|(name, _)| name == field)) {
@@ -83,8 +93,7 @@ impl Key {
             (Self::Sender, Address::Client { client, .. }) => {
                 format!("client {}", subject.ties.key_name(client)?)
             }
-        };
-        (text.len() <= KEY_BYTES_MAX).then(|| text.into())
+        })
     }
 }
 
@@ -96,17 +105,18 @@ pub(super) fn touches<'a>(
 ) -> (Vec<Touch>, Option<Reason>) {
     let (mut touches, mut keyless) = (Vec::new(), None);
     for Match { rule, role, pattern, .. } in matches {
-        let holder = match &rule.form {
-            Form::Interlock { paired_by, .. } if role != Role::Gated => paired_by.read(program, subject),
-            _ => Some(Box::default()),
+        let paired_by = match &rule.form {
+            Form::Interlock { paired_by, .. } if role != Role::Gated => paired_by,
+            _ => &Key::Constant,
         };
+        let holder = paired_by.read(program, subject);
         let key = pattern.key.read(program, subject);
         if key.is_none() || holder.is_none() {
             keyless = Some(rule.unmet(format!("a key that can be read, of at most {KEY_BYTES_MAX} bytes")));
         }
         let unreadable =
             rule.sees_safety && pattern.key != Key::Constant && rule.heeds_unreadable(role, key.is_some());
-        let holder = holder.unwrap_or_default();
+        let holder = holder.unwrap_or_else(|| paired_by.stand_in(program, subject));
         for key in key.map(Arc::from).into_iter().chain(unreadable.then(|| UNREADABLE.clone())) {
             let ActorId { shard, slot } = rule.keeper(&key, subject.to);
             touches.push(Touch {

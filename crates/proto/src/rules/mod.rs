@@ -414,7 +414,13 @@ impl Rules {
         if touches.iter().map(Touch::bytes).sum::<usize>() > CLAIM_BYTES_MAX {
             return Err(Reason::TooLarge { limit: CLAIM_BYTES_MAX as u32 });
         }
-        keyless.map_or(Ok(touches), Err)
+        // No file may have a member under another shared rule, but one can outlive its file. A group takes no pass.
+        let member = touches.iter().find(|touch| matches!(touch.role, Role::Member(_)));
+        let rival =
+            member.and_then(|member| touches.iter().find(|touch| touch.cell.rule != member.cell.rule));
+        let rival = rival.and_then(|touch| self.rule(touch.cell.rule));
+        let barred = rival.map(|rule| rule.unmet("this rule to end, since it has left the file".into()));
+        keyless.or(barred).map_or(Ok(touches), Err)
     }
 
     pub(crate) fn is_shared(&self, id: RuleId) -> bool {

@@ -110,12 +110,12 @@ impl Permits {
         }
     }
 
-    /// Uses up the permit that covers the whole turn and would expire first.
+    /// Uses up the permit that covers the whole turn and expires last, since that one's life was lent to its commands.
     fn spend(&mut self, limits: &Requires, turn: &Timing) {
         let covering = self.live.iter_mut().filter(|permit| {
             permit.ripens(limits) <= turn.started.lower && turn.ended.upper <= permit.expires(limits)
         });
-        if let Some(permit) = covering.min_by_key(|permit| permit.expires(limits)) {
+        if let Some(permit) = covering.max_by_key(|permit| permit.expires(limits)) {
             permit.uses -= 1;
         }
     }

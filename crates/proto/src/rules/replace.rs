@@ -57,6 +57,11 @@ impl Rules {
         Ok(both.forgetting([&self.edit.forgotten[..], &next.edit.forgotten].concat()))
     }
 
+    /// Shards claim from each other by these.
+    pub fn shared_ids(&self) -> impl Iterator<Item = RuleId> {
+        self.rules.iter().filter(|rule| rule.is_shared()).map(|rule| rule.id)
+    }
+
     /// The rules across actors that remember something, and where. With other keepers, one starts empty.
     pub fn keepers(&self) -> impl Iterator<Item = (&str, &[ActorId])> {
         let remembers = |rule: &&Rule| rule.is_shared() && !matches!(rule.form, Form::Atomic { .. });

@@ -15,7 +15,7 @@ use crate::{
 pub(crate) struct Rulebook {
     pages: Table<RuleId, Arc<Page>>,
     opened: Table<(), bool>,
-    /// The name of each client's key, where rules need it. A later leader may never have met the client.
+    /// The name of each sending client's key. A later leader may never have met the client.
     pub names: Table<ClientId, Arc<str>>,
 }
 

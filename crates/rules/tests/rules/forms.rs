@@ -190,3 +190,17 @@ fn rules_survive_encoding() {
     let rules = Shard::new(&format!("{TWISTLOCK} }}\n{WATCHDOG}")).rules;
     assert_eq!(postcard::from_bytes::<Rules>(&postcard::to_stdvec(&rules).unwrap()).unwrap(), rules);
 }
+
+#[test]
+fn one_permit_lends_its_life_to_one_turn() {
+    let mut shard =
+        Shard::new("requires = { message = 'Lift', after = 'Locked', within = '150ms', once = true }");
+    [0, 100].into_iter().for_each(|ms| shard.turn("Locked", "A", ms, ms));
+    let mut limits = [110, 120].map(|ms| {
+        let limit = shard.open("Lift", "A", ms);
+        shard.turn("Lift", "A", ms, ms);
+        limit
+    });
+    limits.sort();
+    assert_eq!(limits, [Some(150), Some(250)]);
+}

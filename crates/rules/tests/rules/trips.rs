@@ -24,3 +24,17 @@ fn a_trip_that_cannot_work_is_refused() {
         assert!(error.contains(words), "{error}");
     }
 }
+
+#[test]
+fn an_alarm_that_a_trip_would_forbid_is_refused() {
+    let watchdog = |scope: &str| {
+        let alarm = "{ send = 'Stop', to = 'hoist/0', priority = 'safety', deadline = '1s' }";
+        let demand =
+            format!("demand = {{ after = 'Beat', expect = 'Beat', within = '1s', otherwise = {alarm} }}");
+        format!("[[synchronizer]]\nname = 'dog'\nscope = '{scope}'\n{demand}\n")
+    };
+    assert!(compile(&watchdog("crane-1")).is_ok());
+    assert!(compile(&(watchdog("crane-0") + &file(TRIP))).is_ok());
+    let error = compile(&(watchdog("crane-1") + &file(TRIP))).unwrap_err();
+    assert!(error.line == 4 && error.fix.contains("`crane-0`"), "{error}");
+}

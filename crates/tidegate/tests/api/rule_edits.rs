@@ -348,3 +348,53 @@ fn a_sender_is_a_key_and_not_one_run() {
     assert!(!run("button", "go", 2));
     assert!(run("button", "open", 30) && run("stranger", "go", 30));
 }
+
+#[test]
+fn a_shortened_watchdog_holds_for_a_silence_that_has_begun() {
+    for more in ["", ", shared = true"] {
+        for edit in [Yard::roll, Yard::stop_and_edit] {
+            let mut yard = Yard::new(&watchdog("'dog'", "1h", more));
+            assert!(yard.passes(1, "tip"));
+            edit(&mut yard, &watchdog("'dog'", "60s", more));
+            assert!(yard.passes(0, "go"));
+            yard.sim.run_for(secs(60));
+            assert!(!yard.passes(0, "go"), "{more}");
+        }
+    }
+}
+
+#[test]
+fn a_gathered_group_waits_for_an_interlock_that_outlives_its_file() {
+    let mut yard = Yard::new(&interlock(", shared = true, key = 'bay'"));
+    let go = |yard: &mut Yard, trucks: &[u32], bay| {
+        let step = Step { bay, ..step("go") };
+        let sent: Vec<_> = trucks
+            .iter()
+            .map(|&n| yard.sim.send(yard.truck(n), &step, Terms::control(millis(300))))
+            .collect();
+        sent.into_iter().filter(|&sent| yard.sim.outcome(sent).is_delivered()).count()
+    };
+    let each_bay = |yard: &mut Yard, name| {
+        let sent = (0..12)
+            .map(|bay| yard.sim.deliver(yard.truck(1), &Step { bay, ..step(name) }, Terms::control(secs(1))));
+        assert!(sent.collect::<Vec<_>>().iter().all(Report::is_delivered));
+    };
+    each_bay(&mut yard, "shut");
+    yard.roll("");
+    yard.roll(&file("atomic", "members = ['go', 'go'], key = 'bay', within = '200ms'"));
+    assert!((0..12).all(|bay| go(&mut yard, &[0, 1], bay) == 0), "a closed key was passed");
+    assert!((12..24).all(|bay| go(&mut yard, &[0], bay) == 0), "a member ran alone");
+    each_bay(&mut yard, "open");
+    yard.sim.run_for(secs(1));
+    assert!((0..24).all(|bay| go(&mut yard, &[0, 1], bay) == 2));
+}
+
+#[test]
+fn a_new_rule_knows_the_sender_of_a_message_that_was_already_waiting() {
+    let mut yard = Yard::new("");
+    let sent = yard.sim.send(yard.truck(0), &step("go"), Terms::control(secs(90)).release(secs(60)));
+    yard.sim.run_for(secs(1));
+    yard.roll(&interlock(", key = '@sender'"));
+    let report = yard.sim.outcome(sent);
+    assert!(report.is_delivered(), "{report:?}");
+}

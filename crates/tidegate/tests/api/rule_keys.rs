@@ -6,7 +6,9 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidegate::{Json, Kind, prelude::*, proto::name_hash, testing::Simulation};
+use tidegate::{
+    ClusterFile, Deployment, Json, Kind, NodeId, NodeKeys, prelude::*, proto::name_hash, testing::Simulation,
+};
 
 #[derive(Default, Serialize, Deserialize)]
 struct Gate {
@@ -328,4 +330,153 @@ fn an_alarm_whose_fields_choose_another_name_is_refused() {
     };
     assert_eq!(with("raise"), None);
     assert!(["paid", "other"].iter().all(|verb| with(verb).is_some_and(|why| why.contains("another name"))));
+}
+
+const PAIRED: &str = "interlock = { message = 'pass', after = 'shut', until = 'open', paired_by = 'key' }";
+
+/// Here `open` is a safety message too.
+#[derive(Serialize, Deserialize)]
+struct Clear<T> {
+    key: T,
+}
+
+impl<T: Value> Message for Clear<T> {
+    const NAME: &str = "open";
+}
+
+impl<T: Value> HandleSafety<Clear<T>> for Gate {
+    const BUDGET: Duration = micros(5);
+    fn handle((): &mut (), _: Clear<T>, _: &mut SafetyContext) -> Handled {
+        Ok(())
+    }
+}
+
+fn paired<T: Value>() -> (Simulation, Addr<Gate>) {
+    let def = ActorDef::default().handles_safety::<Shut<T>>().handles_safety::<Clear<T>>();
+    gates(def.handles::<Pass<u8>>(), PAIRED).unwrap()
+}
+
+fn clear<T: Value>(sim: &mut Simulation, gate: Addr<Gate>, key: T) {
+    assert!(sim.deliver(gate, &Clear { key }, Terms::safety(millis(50))).is_delivered());
+}
+
+fn is_open(sim: &mut Simulation, gate: Addr<Gate>) -> bool {
+    matches!(pass(sim, gate, 0u8), Outcome::Delivered(_))
+}
+
+#[test]
+fn whole_numbers_of_any_width_are_keys() {
+    let (wide, next) = ("170141183460469231731687303715884105000", "170141183460469231731687303715884105001");
+    expect_meeting::<u128, i128>(wide.parse().unwrap(), wide, next);
+    expect_meeting::<(u8, u128), (u128, u128)>(
+        (1, wide.parse().unwrap()),
+        &format!("[1, {wide}]"),
+        &format!("[1, {next}]"),
+    );
+}
+
+#[test]
+fn a_resume_undoes_only_its_own_stop_however_large_their_names() {
+    fn expect_pairs<T: Value>(name: impl Fn(u8) -> T) {
+        let (mut sim, gate) = paired::<T>();
+        [1, 2].into_iter().for_each(|number| shut(&mut sim, gate, name(number)));
+        for number in [3, 1, 2] {
+            clear(&mut sim, gate, name(number));
+            assert_eq!(is_open(&mut sim, gate), number == 2);
+        }
+    }
+    expect_pairs(|number| u128::MAX - u128::from(number));
+    expect_pairs(|number| format!("{number:0>300}"));
+}
+
+#[test]
+fn an_interlock_never_fills_with_those_who_have_opened_it() {
+    let (mut sim, gate) = paired::<String>();
+    let name = |number: u32| format!("{number:0>200}");
+    shut(&mut sim, gate, name(0));
+    for number in 1..300 {
+        shut(&mut sim, gate, name(number));
+        clear(&mut sim, gate, name(number));
+    }
+    assert!(!is_open(&mut sim, gate));
+    clear(&mut sim, gate, name(0));
+    assert!(is_open(&mut sim, gate));
+}
+
+fn deployment(defs: App, entries: &str, rules: &str) -> Result<Deployment, tidegate::Error> {
+    let nodes = [0, 1, 2].map(|n| format!("{{ name = 'n{n}', address = '127.0.0.1:{}' }}", 20_000 + 3 * n));
+    let file = ClusterFile::parse("cluster.toml", &format!("node = [{}]\n{entries}", nodes.join(", ")));
+    Deployment::new(file.unwrap().layout, &defs, rules)
+}
+
+#[test]
+fn no_edit_opens_what_a_stop_with_an_unreadable_key_has_closed() {
+    for more in ["", ", at_most = 2"] {
+        let def = || ActorDef::<Gate>::default().handles_safety::<Shut<String>>().handles::<Open<String>>();
+        let def = || def().handles::<Pass<String>>();
+        let (mut sim, gate) = gates(def(), KEYED).unwrap();
+        shut(&mut sim, gate, "x".repeat(300));
+        let edited = KEYED.replace("'shut'", "'pass'").replace(" }", &format!("{more} }}"));
+        let edited = format!("[[synchronizer]]\nname = 'gate'\nscope = 'gate'\n{edited}");
+        sim.world()
+            .set_rules((**deployment(App::new().actor(def()), GATES, &edited).unwrap().rules()).clone());
+        for node in (0..3).map(NodeId) {
+            sim.world().kill(tidegate::proto::Peer::Node(node));
+            sim.world().restart(node);
+            sim.run_for(secs(4));
+        }
+        let passes = |sim: &mut Simulation, key: &str| {
+            matches!(pass(sim, gate, key.to_string()), Outcome::Delivered(_))
+        };
+        assert!(!passes(&mut sim, "a"), "{more}");
+        assert!(sim.deliver(gate, &Open { key: "a".to_string() }, soon()).is_delivered());
+        assert_eq!([passes(&mut sim, "a"), passes(&mut sim, "b")], [true, false], "{more}");
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Door;
+
+impl Actor for Door {
+    const NAME: &str = "door";
+    type Latch = ();
+}
+
+impl Handle<Pass<u8>> for Door {
+    const BUDGET: Duration = micros(5);
+    fn handle(&mut self, _: Pass<u8>, _: &mut Context<Self>) -> Handled {
+        Ok(())
+    }
+}
+
+#[test]
+fn nodes_agree_on_all_that_a_file_says_whatever_their_programs_handle() {
+    let digest = |doors_pass: bool, rules: &str| {
+        let gate = ActorDef::<Gate>::default().handles_safety::<Shut<u8>>().handles_safety::<Clear<u8>>();
+        let door =
+            if doors_pass { ActorDef::<Door>::default().handles::<Pass<u8>>() } else { ActorDef::default() };
+        let entries = GATES.replace("true }", "true }, { type = 'door', count = 1 }");
+        let app = App::new().actor(gate.handles::<Pass<u8>>()).actor(door);
+        let setup = deployment(app, &entries, rules).unwrap().node_setup(NodeId(0), NodeKeys::generate(), "");
+        setup.network.rules
+    };
+    let file = "[[synchronizer]]\nname = 'all'\nscope = ['gate', 'door']\ndeadline = { message = 'pass', within = '1s' }\n";
+    let trips = "[[synchronizer]]\nname = 'brake'\nscope = 'gate'\ntrips = { message = 'shut', resume = 'open', default = { decoy = 0, key = 1 } }";
+    let relaid = "history = 'pass' # A comment.\n[[synchronizer]]\nscope = ['gate', 'door']\nname = \"all\"\n\
+                  [synchronizer.deadline]\nwithin = '1s'\nmessage = 'pass'";
+    assert_eq!([digest(true, file), digest(false, relaid)], [digest(false, file); 2]);
+    for other in [format!("{file}{trips}"), format!("forget = 'a/b'\n{file}")] {
+        assert_ne!(digest(false, &other), digest(false, file));
+    }
+}
+
+#[test]
+fn a_circle_is_refused_on_a_type_that_is_only_spawned() {
+    let gate = ActorDef::<Gate>::default().handles::<Pass<u8>>().handles::<Open<u8>>().spawnable();
+    let app = App::new().actor(gate).actor(ActorDef::<Door>::default());
+    let circle = "[[synchronizer]]\nname = 'gate'\nscope = 'gate'\nrequires = [\
+                  { name = 'a', message = 'pass', after = 'open' }, { name = 'b', message = 'open', after = 'pass' }]";
+    let error =
+        deployment(app, "actors = [{ type = 'door', count = 1 }]", circle).err().expect("it was accepted");
+    assert!(error.to_string().contains("circle"), "{error}");
 }

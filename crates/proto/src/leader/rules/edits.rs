@@ -77,12 +77,13 @@ impl RuleGate {
         message: &Message,
         part: Part,
     ) -> Result<(), Reason> {
+        // A rule that comes while the message waits may need the name.
+        if let Party::Client(client) = id.stream.party {
+            log_name(cx, client);
+        }
         let Some(keys) = self.in_force.keys_of(message.kind) else { return Ok(()) };
         let is_read_now =
             part == Part::Body && (keys.fields.is_empty() || message.payload.len() <= READ_AT_ONCE_MAX);
-        if let (Party::Client(client), true) = (id.stream.party, keys.sender) {
-            log_name(cx, client);
-        }
         let lack = || self.in_force.lacks_key(&**cx.host.program, &self.subject(cx.view(), id, message));
         is_read_now.then(lack).flatten().map_or(Ok(()), Err)
     }
@@ -247,8 +248,9 @@ impl RuleGate {
 }
 
 fn log_name(cx: &mut Context, client: ClientId) {
-    let permit = cx.host.permit(client).filter(|_| !cx.state().added.rulebook.names.contains_key(&client));
-    if let Some(name) = permit.map(|permit| permit.name.clone()) {
+    if !cx.state().added.rulebook.names.contains_key(&client)
+        && let Some(name) = cx.host.permit(client).map(|permit| permit.name.clone())
+    {
         log_rulebook(cx, RulebookChange::Name(client, Some(name)));
     }
 }
