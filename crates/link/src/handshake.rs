@@ -201,7 +201,8 @@ impl Attempt {
 
 pub(crate) enum Answer {
     Reply(Box<Agreed>, Vec<u8>),
-    Refuse(Refusal),
+    /// With the name of a client's key, if that is proven.
+    Refuse(Refusal, Option<String>),
 }
 
 /// Judges a Hello.
@@ -214,19 +215,19 @@ pub(crate) fn answer(
 ) -> Result<Answer, Dropped> {
     let (signed, hello_mac) = split_mac(hello)?;
     let Some(body) = signed[PREFIX_BYTES..].strip_prefix(&[LINK_VERSION]) else {
-        return Ok(Answer::Refuse(Refusal::Version));
+        return Ok(Answer::Refuse(Refusal::Version, None));
     };
     let (theirs, body): (RangeInclusive<u16>, _) =
         postcard::take_from_bytes(body).map_err(|_| Dropped::Malformed)?;
     let version = *theirs.end().min(me.versions.end());
     if !theirs.contains(&version) || !me.versions.contains(&version) {
-        return Ok(Answer::Refuse(Refusal::Version));
+        return Ok(Answer::Refuse(Refusal::Version, None));
     }
     let hello: Hello = parse(body)?;
     let key = hello.from.possible_keys(keys).find(|key| key.verifies(Purpose::Hello, &[signed], hello_mac));
-    let Some(key) = key else { return Ok(Answer::Refuse(Refusal::Key)) };
+    let Some(key) = key else { return Ok(Answer::Refuse(Refusal::Key, None)) };
     if let Some(refusal) = objection(&hello, me, keys, network) {
-        return Ok(Answer::Refuse(refusal));
+        return Ok(Answer::Refuse(refusal, hello.from.key_name().map(String::from)));
     }
     let body = Reply { run: me.run, nonce: random(), version };
     let mut reply = append(&body, Prefix::plain(Type::Reply, session).encode().into());

@@ -358,7 +358,7 @@ impl Link {
         let keys = self.keys.as_ref().ok_or(Dropped::Malformed)?;
         let (agreed, reply) = match handshake::answer(&self.me, keys, &self.network, id, hello)? {
             Answer::Reply(agreed, reply) => (agreed, reply),
-            Answer::Refuse(refusal) => return Err(self.refuse(now, from, id, refusal)),
+            Answer::Refuse(refusal, key) => return Err(self.refuse(now, from, id, refusal, key)),
         };
         let addresses = match agreed.peer {
             Caller::Node(node) => {
@@ -374,7 +374,9 @@ impl Link {
                 }
                 self.addresses(node)
             }
-            _ if self.peers.len() >= SESSIONS_MAX => return Err(self.refuse(now, from, id, Refusal::Full)),
+            _ if self.peers.len() >= SESSIONS_MAX => {
+                return Err(self.refuse(now, from, id, Refusal::Full, None));
+            }
             _ => [from; 3],
         };
         self.outbox(Lane::Prompt).push(addresses[Lane::Prompt as usize], &reply);
@@ -382,9 +384,16 @@ impl Link {
         Ok(())
     }
 
-    fn refuse(&mut self, now: Instant, from: SocketAddr, id: SessionId, refusal: Refusal) -> Dropped {
+    fn refuse(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        id: SessionId,
+        refusal: Refusal,
+        key: Option<String>,
+    ) -> Dropped {
         if is_due(&mut self.next_warning, now, WARNING_GAP) {
-            tracing::warn!("refused a session with {from}: {refusal}");
+            tracing::warn!(key, "refused a session with {from}: {refusal}");
         }
         self.answer_stranger(now, from, &refusal.encode(id));
         Dropped::Refused

@@ -4,6 +4,7 @@
 //! safety send waits for no backlog. The I/O thread holds the lock for no system call or cipher.
 
 use std::{
+    io::Write,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     panic::{self, AssertUnwindSafe},
     sync::Arc,
@@ -89,10 +90,16 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
     let shared = state.clone();
     let thread = spawn("tidegate-client", Rank::Urgent, move || {
         let clock = wire.clock.clone();
-        let driven = panic::catch_unwind(AssertUnwindSafe(|| drive(wire, &shared)));
-        let State { task, client, .. } = &mut *shared.lock();
-        task.end(client, clock.now());
+        let driven = panic::catch_unwind(AssertUnwindSafe(|| drive(&mut wire, &shared, Until::Stopped)));
+        let is_leaving = {
+            let State { task, client, .. } = &mut *shared.lock();
+            task.end(client, clock.now());
+            client.is_leaving()
+        };
         driven.unwrap_or_else(|why| panic::resume_unwind(why));
+        if is_leaving {
+            drive(&mut wire, &shared, Until::Left);
+        }
     })?;
     Ok(ClientHandle {
         id,
@@ -114,7 +121,15 @@ fn local_ip(nodes: &[SocketAddr]) -> IpAddr {
     }
 }
 
-fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
+#[derive(Clone, Copy, PartialEq)]
+enum Until {
+    Stopped,
+    /// The task has ended. A gateway whose shard did not hear it leave would count as crashed.
+    Left,
+}
+
+fn drive<T: ClientTask>(wire: &mut Wire, state: &Mutex<State<T>>, until: Until) {
+    let mut refusals = RefusalLog::default();
     let mut light = LightThread::default();
     let (clock, mut transmits) = (wire.clock.clone(), Vec::<Transmit>::new());
     loop {
@@ -125,17 +140,22 @@ fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
         for node in wire.link.take_refusers() {
             locked.client.handle_refusal(clock.now(), node);
         }
-        let wake = locked.advance(&clock);
+        let (wake, is_stopping) = if until == Until::Left {
+            locked.client.advance(clock.now());
+            (locked.client.next_wake(), !locked.client.is_leaving())
+        } else {
+            (locked.advance(&clock), locked.is_stopping)
+        };
         let flushes = std::mem::take(&mut locked.flushes);
-        if locked.is_stopping || !flushes.is_empty() {
+        if is_stopping || !flushes.is_empty() {
             locked.client.advance_last(clock.now());
         }
         std::iter::from_fn(|| locked.client.poll_newcomer()).for_each(|address| wire.add_node(address));
         transmits.extend(std::iter::from_fn(|| locked.client.poll_transmit()));
         (locked.io, locked.refusal) = (wire.counters(), wire.link.refusal());
-        let is_stopping = locked.is_stopping;
         wire.is_resting = locked.client.is_resting();
         drop(locked);
+        refusals.observe(wire.link.refusal());
 
         let now = clock.now();
         if transmits.iter().any(|it| matches!(it, Transmit::Envelope { lane: Lane::Safety, .. })) {
@@ -165,11 +185,32 @@ fn drive<T: ClientTask>(mut wire: Wire, state: &Mutex<State<T>>) {
                 transmits.extend(std::iter::from_fn(|| client.poll_transmit()));
                 transmits.retain(|made| session.allows(made));
                 client.handle_session(now, node, session.run);
+                refusals.has_had_session = true;
             }
             if let Some((Peer::Node(from), bytes)) = envelope {
                 client.handle_envelope(now, from, &bytes, unread);
             }
         });
+    }
+}
+
+/// Says why a running client is turned away, in a program that has no log. Before any session, connecting says it.
+#[derive(Default)]
+struct RefusalLog {
+    has_had_session: bool,
+    said: Option<Refusal>,
+}
+
+impl RefusalLog {
+    fn observe(&mut self, refusal: Option<Refusal>) {
+        if let Some(why) = refusal.filter(|_| self.has_had_session && self.said != refusal) {
+            self.said = refusal;
+            if !tracing::dispatcher::has_been_set() {
+                // Its own thread, since nobody may be reading.
+                let say = move || writeln!(std::io::stderr(), "tidegate: a node refused a session: {why}");
+                _ = std::thread::Builder::new().spawn(say);
+            }
+        }
     }
 }
 
@@ -231,7 +272,7 @@ impl<T> ClientHandle<T> {
         self.alarm.ring(Lane::Prompt);
     }
 
-    /// Runs one more cycle and ends the I/O thread.
+    /// Runs one more cycle and ends the I/O thread. A gateway first waits up to a second to be heard leaving.
     pub fn stop(&self) -> Result<(), Error> {
         self.state.lock().is_stopping = true;
         self.alarm.ring(Lane::Prompt);

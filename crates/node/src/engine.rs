@@ -364,9 +364,12 @@ impl Engine {
                 let ended = self.wire.link.set_keys(keys).expect("the handle checked them");
                 ended.into_iter().for_each(|peer| self.node.handle_session_end(peer));
             }
-            Notice::Nodes(cluster, addresses) => {
+            Notice::Nodes(name, cluster, addresses) => {
                 let known = self.wire.link.network().nodes.len();
                 addresses.iter().skip(known).for_each(|&address| self.wire.add_node(address));
+                self.node.publish_layout(
+                    crate::Published::encode(&name, &cluster, self.wire.link.network()).into(),
+                );
                 self.node.list_nodes(cluster, addresses);
             }
             Notice::Resign => self.node.resign(now),

@@ -26,7 +26,7 @@ pub(crate) enum Notice {
     Job(JobResult),
     Status(mpsc::Sender<Status>),
     Keys(NodeKeys),
-    Nodes(Arc<Cluster>, Vec<SocketAddr>),
+    Nodes(String, Arc<Cluster>, Vec<SocketAddr>),
     Trouble(Trouble, String),
     Resign,
     Shutdown,

@@ -52,6 +52,7 @@ const SETUP_BYTES: usize = 6 << 20;
 
 /// A running node. Dropping this [stops](Self::stop) it.
 pub struct NodeHandle {
+    cluster_name: String,
     inbox: Inbox,
     outcome: Outcome,
     _directory_watch: mpsc::Sender<()>,
@@ -64,6 +65,7 @@ pub fn run_node(setup: NodeSetup) -> Result<NodeHandle, Error> {
 
 /// A node that has its ports, and has locked and read its disk. It has written and sent nothing.
 pub struct Starting {
+    cluster_name: String,
     id: NodeId,
     node: Node,
     wire: Wire,
@@ -112,7 +114,8 @@ impl Starting {
         );
         node.list_nodes(cluster, wire.link.network().nodes.clone());
         host::tell_boot(&mut node, &wire.clock);
-        Ok((Self { id, node, wire, opening, readings, damaged: Vec::new(), data_dir }, checked))
+        let cluster_name = identity.cluster;
+        Ok((Self { cluster_name, id, node, wire, opening, readings, damaged: Vec::new(), data_dir }, checked))
     }
 
     /// Also reads the large planning shards, which are otherwise left until the node runs.
@@ -132,7 +135,7 @@ impl Starting {
 
     /// Writes these records, and runs the node on threads of its own.
     pub fn run(self, records: &[Record]) -> Result<NodeHandle, Error> {
-        let Self { id, node, wire, opening, readings, damaged, data_dir } = self;
+        let Self { cluster_name, id, node, wire, opening, readings, damaged, data_dir } = self;
         let (sender, notices) = mpsc::channel();
         let inbox = Inbox { notices: sender, alarm: wire.alarm.clone() };
         let (disk_inbox, may_raise) = (inbox.clone(), !crate::device::syncs_need_threads(&data_dir));
@@ -151,7 +154,7 @@ impl Starting {
             stopper.post(Lane::Prompt, Notice::Stop(Err(error)))
         })?;
         let outcome = Engine::start(id, node, wire, store, (inbox.clone(), notices))?;
-        Ok(NodeHandle { inbox, outcome, _directory_watch: watch })
+        Ok(NodeHandle { cluster_name, inbox, outcome, _directory_watch: watch })
     }
 }
 
@@ -177,7 +180,7 @@ impl NodeHandle {
 
     /// Takes a cluster that is the present one with further nodes at the end, and the addresses of all.
     pub fn add_nodes(&self, cluster: Arc<Cluster>, addresses: Vec<SocketAddr>) {
-        self.inbox.post(Lane::Prompt, Notice::Nodes(cluster, addresses));
+        self.inbox.post(Lane::Prompt, Notice::Nodes(self.cluster_name.clone(), cluster, addresses));
     }
 
     /// Hands over every shard that the node leads. It goes on as a follower.

@@ -413,6 +413,8 @@ fn a_node_is_added_with_no_restart_of_any_node_or_client(site: &Site) {
     let mut added = site.node(3);
     added.says("is ready");
     eventually(|| old_client.nodes_connected() == 4 && gateway.nodes_connected() == 4);
+    let seed = format!("tidegate://127.0.0.1:{}", site.port);
+    eventually(|| site.run(&format!("undrain node-3 -c {seed}")).is_ok());
     site.run("move crane/0 --to node-3").unwrap();
     let connect = || Client::open(site.path("old.toml"), site.path("keys/operator.key")).unwrap();
     eventually(|| connect().nodes_connected() == 4);

@@ -2,7 +2,7 @@
 //!
 //! A trip is *open* from its arrival until a command of a turn that latched it is handed over: the turn of that very
 //! stop, or of a default stop that this gate asked for later. While one is open no ordinary command passes, and safety
-//! commands other than stops become "go safe". No time-out closes it. So the latch follows the brake.
+//! commands that leave it open become "go safe". No time-out closes it. So the latch follows the brake.
 
 pub(crate) use crate::timeouts::{DEFAULT_STOP_DEADLINE, TRIP_AGE_MAX};
 use std::{
@@ -318,7 +318,7 @@ impl Gate {
         while let Some(next) = self.commands.front() {
             let status = if next.is_late || next.expires <= now.upper || next.kind == GO_SAFE {
                 Status::missed(Reason::Expired)
-            } else if next.stop.is_none() && (next.is_overtaken || self.is_barred(now)) {
+            } else if self.bars(next, now) {
                 Status::missed(Reason::Superseded)
             } else if go_safe.is_none() {
                 Status::Delivered { from: now.upper, until: now.lower }
@@ -407,6 +407,16 @@ impl Gate {
     fn may_follow(&self, from: ActorId, time: Moment, now: Moment) -> impl Iterator<Item = &Progress> {
         let others = self.lines.iter().filter(move |(actor, _)| **actor != from).map(|(_, line)| line);
         others.filter(move |line| line.ended.is_some_and(|ended| sent_before(time, ended, now)))
+    }
+
+    /// Not all that a stop's turn sends need brake, so it passes no trip but those that it closes.
+    fn bars(&self, command: &Waiting, now: Moment) -> bool {
+        let Some(Stop { id }) = command.stop else { return command.is_overtaken || self.is_barred(now) };
+        let from = command.from;
+        let pays =
+            |actor: ActorId, debt: &Debt| actor == from && id.is_some_and(|id| debt.asked.contains(&id));
+        self.open.iter().any(|(shard, trip)| (*shard, Some(trip.id)) != (from.shard, id))
+            || self.debts.iter().any(|(owed, debt)| !pays(owed.0, debt))
     }
 
     fn is_barred(&self, now: Moment) -> bool {

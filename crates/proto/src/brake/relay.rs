@@ -68,6 +68,8 @@ pub(crate) struct Relay {
     /// Each stop, and how many of its endpoints have not been handed it. The older half is dropped in turn.
     seen: [FxHashMap<MessageId, usize>; 2],
     turned_at: Instant,
+    /// Trips that a gateway has answered before their stops came here. It may have left since.
+    early: FxHashMap<EndpointId, Vec<MessageId>>,
     /// When it wakes to read the answers to the latest trips, which wake nobody.
     look_at: Instant,
     wake: Instant,
@@ -81,6 +83,7 @@ impl Relay {
             pending: BTreeMap::new(),
             seen: Default::default(),
             turned_at: now,
+            early: FxHashMap::default(),
             look_at: Instant::LONG_AGO,
             wake: Instant::NEVER,
         }
@@ -128,6 +131,9 @@ impl Relay {
         }
         let awaited = self.seen[0].entry(trip.id).or_default();
         for (endpoint, attached) in endpoints {
+            if self.early.get(&endpoint).is_some_and(|ids| ids.contains(&trip.id)) {
+                continue;
+            }
             *awaited += 1;
             let due = now + place.delay();
             let listeners = self.listeners.entry(endpoint).or_default();
@@ -150,6 +156,12 @@ impl Relay {
 
     /// The attached gateway has been handed these trips.
     pub(crate) fn handle_tripped(&mut self, net: &mut Net, endpoint: EndpointId, ids: &[MessageId]) {
+        let is_pending =
+            |id| self.pending.get(&endpoint).is_some_and(|it| it.trips.iter().any(|it| it.id == id));
+        let early: Vec<_> = ids.iter().copied().filter(|&id| !self.has_seen(id) && !is_pending(id)).collect();
+        if !early.is_empty() {
+            self.early.insert(endpoint, early);
+        }
         let Some(pending) = self.pending.get_mut(&endpoint) else { return };
         for trip in pending.trips.extract_if(.., |trip| ids.contains(&trip.id)) {
             let awaited = self.seen.iter_mut().find_map(|seen| seen.get_mut(&trip.id));

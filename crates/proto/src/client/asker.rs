@@ -136,7 +136,10 @@ impl Open {
             Some(node) => net.send(Peer::Node(node), send_by, frame),
             // A leader that confirms its lead answers only the second.
             None if self.unanswered < 2 => net.send_to(Party::Shard(shard), send_by, frame),
-            None => net.send_to_replicas(shard, send_by, &frame),
+            None => {
+                net.send_to_replicas(shard, send_by, &frame);
+                net.doubt_replicas(shard);
+            }
         }
         self.unanswered += 1;
         self.due = net.now() + REPEAT_AFTER * i64::from(self.unanswered.min(5));

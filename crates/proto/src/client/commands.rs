@@ -4,7 +4,8 @@
 //! handed to its successor. A command that has waited is handed over only once its shard has said that it still stands.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque},
     ops::{Range, RangeBounds},
     sync::Arc,
 };
@@ -46,6 +47,8 @@ pub(super) struct Commands {
     send_by: SendBy,
     confirmations: Confirmations,
     ask_at: Instant,
+    /// When held commands are released. A tick could miss their windows.
+    releases: BinaryHeap<Reverse<Instant>>,
     /// Word of these has overtaken them.
     withdrawn: BTreeSet<MessageId>,
 }
@@ -65,6 +68,7 @@ impl Commands {
             send_by: SendBy::NONE,
             confirmations: Confirmations::default(),
             ask_at: Instant::NEVER,
+            releases: BinaryHeap::new(),
             withdrawn: BTreeSet::new(),
         }
     }
@@ -78,7 +82,8 @@ impl Commands {
     }
 
     pub(super) fn next_wake(&self) -> Instant {
-        self.send_by.wake().min(if self.addresses().next().is_some() { self.ask_at } else { Instant::NEVER })
+        let look_at = self.releases.peek().map_or(self.ask_at, |first| first.0.min(self.ask_at));
+        self.send_by.wake().min(if self.addresses().next().is_some() { look_at } else { Instant::NEVER })
     }
 
     pub(super) fn handle_submit(&mut self, net: &mut Net, mut submit: Submit) {
@@ -171,6 +176,9 @@ impl Commands {
         if net.step.on_tick {
             self.drop_waiting(net, .., Reason::Expired, |_, message| message.expires() <= now.upper);
             self.waiting.retain(|_, queue| !queue.is_empty());
+        }
+        while self.releases.peek().is_some_and(|first| first.0 <= net.now()) {
+            self.releases.pop();
         }
         if self.ask_at <= net.now() {
             self.ask_what_stands(net, now);
@@ -293,6 +301,9 @@ impl Commands {
         if let Address::Endpoint(_) = self.me.address(target) {
             let is_old = self.in_doubt(id, &inbound.message, now + ASK_EVERY).is_some();
             self.ask_at = self.ask_at.min(net.now() + if is_old { Span::ZERO } else { ASK_EVERY });
+        }
+        if now.lower < inbound.message.opens() {
+            self.releases.push(Reverse(self.timeline.when_lower(inbound.message.opens())));
         }
         self.waiting.entry(self.me.address(target)).or_default().push_back((id, inbound));
         // It is usually taken at once, and then one receipt does.

@@ -5,7 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use crate::{ActorType, Cluster, Grant, Instant, Lane, NodeId, Peer, ShardId, Span, name_hash, net::Net};
+use crate::{
+    ActorType, Cluster, Grant, Instant, Lane, NodeId, Peer, ShardId, Span, name_hash,
+    net::{ASK_EACH_FOR, Net},
+};
 
 /// Links looked after in one tick, so that a large cluster is greeted in stages.
 const WARMED_PER_TICK: usize = 32;
@@ -30,6 +33,7 @@ pub(super) struct Contacts {
     next_warmed: usize,
     next_opened: usize,
     open_at: Instant,
+    search_at: Instant,
 }
 
 impl Contacts {
@@ -47,6 +51,7 @@ impl Contacts {
             next_warmed: 0,
             next_opened: 0,
             open_at: now + LIST_EVERY,
+            search_at: now + LIST_EVERY,
         }
     }
 
@@ -94,6 +99,11 @@ impl Contacts {
             self.list_at = now + LIST_EVERY;
             self.list(net, attached);
         }
+        // The cluster file only says where shards began, and all those nodes may have gone.
+        if self.search_at <= now {
+            self.search_at = now + ASK_EACH_FOR;
+            self.shards().for_each(|shard| net.search_for(shard));
+        }
         for _ in 0..self.kept.min(WARMED_PER_TICK) {
             self.next_warmed = (self.next_warmed + 1) % self.kept;
             net.keep_fresh(self.nodes[self.next_warmed]);
@@ -111,11 +121,15 @@ impl Contacts {
         }
     }
 
+    /// Those that its key names, and that no attachment looks after.
+    fn shards(&self) -> impl Iterator<Item = ShardId> {
+        let attachable = self.attachable.iter().filter(|_| !self.is_gateway);
+        self.granted.iter().flatten().chain(attachable).copied()
+    }
+
     fn list(&mut self, net: &Net, attached: impl Iterator<Item = ShardId>) {
         let attached: BTreeSet<_> = attached.flat_map(|shard| net.replicas(shard)).collect();
-        let attachable = self.attachable.iter().filter(|_| !self.is_gateway);
-        let shards = self.granted.iter().flatten().chain(attachable);
-        let mut nodes: BTreeSet<_> = shards.flat_map(|&shard| net.replicas(shard)).collect();
+        let mut nodes: BTreeSet<_> = self.shards().flat_map(|shard| net.replicas(shard)).collect();
         // A key that may do nothing else is for watching.
         if self.granted.is_none() && self.may_send_to(ShardId(0)) || nodes.is_empty() && attached.is_empty() {
             nodes.extend((0..net.cluster.nodes.len() as u32).map(NodeId));

@@ -25,6 +25,8 @@ use crate::{
 const ROUND_EVERY: Span = Span::secs(1);
 /// A gateway that loses a shard this soon after gaining it may have started together with its rival.
 const CONTEST_LASTS: Span = Span::secs(2);
+/// Programs take no signal until they are attached, so one shard that is out of reach delays that only this long.
+const OTHER_SHARDS_WITHIN: Span = Span::millis(500);
 const ASK_AGAIN_AFTER: Span = Span::millis(100);
 /// A gateway that leaves says so this many times, unless it is answered.
 const LEAVES_MAX: u32 = 10;
@@ -75,6 +77,8 @@ struct Attachment {
     gate: Gate,
     /// When each shard first welcomed it.
     welcomed: BTreeMap<ShardId, Instant>,
+    /// Its program has been told that it is attached.
+    is_announced: bool,
     receipts: BTreeMap<ActorId, Receipt>,
     /// Trips whose replicas wait to hear that they were handed over.
     unanswered: Vec<(ShardId, NodeId, MessageId)>,
@@ -121,6 +125,11 @@ impl Endpoints {
         !self.bonds.is_empty()
     }
 
+    /// Whether a shard may not have heard yet that it has left.
+    pub(super) fn is_leaving(&self) -> bool {
+        self.bonds.values().any(|bond| matches!(bond.stage, Stage::Leaving { .. }))
+    }
+
     pub(super) fn shards(&self) -> impl Iterator<Item = ShardId> + '_ {
         self.bonds.keys().map(|&(_, shard)| shard)
     }
@@ -135,6 +144,7 @@ impl Endpoints {
         };
         if let Some(attachment) = self.attachments.get_mut(&endpoint) {
             attachment.gate.begin_again();
+            attachment.is_announced = false;
         } else {
             self.attachments.insert(endpoint, Attachment::default());
             self.attempts += 1;
@@ -146,7 +156,7 @@ impl Endpoints {
             }
             self.wake = net.now();
         }
-        self.is_attached(endpoint).then_some(ClientEvent::Attached(endpoint))
+        self.announce(net.now(), endpoint)
     }
 
     /// Nothing more is handed over, and no request to attach is repeated.
@@ -215,19 +225,20 @@ impl Endpoints {
         bond.silent.retain(|other| *other != node);
         self.wake = now;
         match (said.word, bond.stage) {
-            (ToGateway::Occupied { epoch }, Stage::Asking { attempt, replaces })
-                if replaces != Some(epoch) =>
+            (ToGateway::Occupied { epoch, named }, Stage::Asking { attempt, replaces })
+                if named == replaces && replaces != Some(epoch) =>
             {
                 bond.enter(Stage::Asking { attempt, replaces: Some(epoch) }, now);
             }
-            (ToGateway::Attached { attempt: theirs, welcome }, Stage::Asking { attempt, .. })
-                if theirs == attempt =>
+            // Word of a rival can overtake a welcome. It is then displacing that rival, and must not leave.
+            (ToGateway::Attached { attempt: theirs, welcome }, Stage::Asking { attempt, replaces })
+                if theirs == attempt && replaces < Some(welcome.epoch) =>
             {
                 *bond = Bond::new(Stage::Attached(welcome.epoch), now);
                 let attachment = self.attachments.get_mut(&endpoint)?;
                 attachment.welcomed.entry(shard).or_insert(now);
                 attachment.gate.handle_welcome(shard, welcome, shift);
-                return self.is_attached(endpoint).then_some(ClientEvent::Attached(endpoint));
+                return self.announce(now, endpoint);
             }
             (ToGateway::Detached { epoch: over }, Stage::Leaving { epoch, .. })
                 if over.is_none_or(|it| it == epoch) =>
@@ -364,7 +375,7 @@ impl Endpoints {
         }
     }
 
-    pub(super) fn advance(&mut self, net: &mut Net) {
+    pub(super) fn advance(&mut self, net: &mut Net, events: &mut VecDeque<ClientEvent>) {
         let now = net.now();
         if now < self.wake {
             return;
@@ -433,11 +444,19 @@ impl Endpoints {
             !matches!(bond.stage, Stage::Leaving { tries: LEAVES_MAX, .. })
         });
         self.wake = wake;
+        let awaited =
+            self.attachments.iter().filter(|(_, it)| !it.is_announced).map(|(&endpoint, _)| endpoint);
+        for endpoint in awaited.collect::<Vec<_>>() {
+            events.extend(self.announce(now, endpoint));
+        }
     }
 
-    fn is_attached(&self, endpoint: EndpointId) -> bool {
+    fn announce(&mut self, now: Instant, endpoint: EndpointId) -> Option<ClientEvent> {
         let mut bonds = self.bonds.range((endpoint, ShardId(0))..=(endpoint, ShardId(u32::MAX)));
-        bonds.all(|(_, bond)| matches!(bond.stage, Stage::Attached(_)))
+        let attachment = self.attachments.get_mut(&endpoint).filter(|it| !it.is_announced)?;
+        attachment.is_announced = bonds.all(|(_, bond)| matches!(bond.stage, Stage::Attached(_)))
+            || attachment.welcomed.values().any(|&at| now - at >= OTHER_SHARDS_WITHIN);
+        attachment.is_announced.then_some(ClientEvent::Attached(endpoint))
     }
 }
 

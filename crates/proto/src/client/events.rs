@@ -16,7 +16,7 @@ use crate::{
 pub enum ClientEvent {
     /// Each letter of a send is reported on its own, a group's too.
     Report(Report),
-    /// Every shard that may send to this endpoint now sends here.
+    /// Every shard that may send to this endpoint now sends here, or one has for half a second and others are out of reach.
     Attached(EndpointId),
     /// Another client has attached under this name, or the key does not allow it.
     Detached(EndpointId),

@@ -183,6 +183,11 @@ impl Client {
         self.endpoints.detach_all(now);
     }
 
+    /// Whether it is still telling a shard that it has left an endpoint. It gives up after a second.
+    pub fn is_leaving(&self) -> bool {
+        self.endpoints.is_leaving()
+    }
+
     /// Sends an operator's order to a shard's replicas, once. Repeat it until their answers show its effect.
     pub fn order(&mut self, now: Instant, shard: ShardId, order: Order) {
         self.net.set_now(now);
@@ -284,7 +289,7 @@ impl Client {
         if self.net.step.on_tick {
             self.ask_default_stops();
         }
-        self.endpoints.advance(&mut self.net);
+        self.endpoints.advance(&mut self.net, &mut self.events.queue);
         while let Some(shard) = self.net.poll_rerouted() {
             self.outbound.reroute(self.net.step, shard);
             self.outbound.ask_new_leader(&mut self.net, shard);

@@ -99,12 +99,17 @@ impl Client {
             if !roll.is_wanted(&self.contacts) {
                 continue;
             }
-            roll.keeper += usize::from(roll.unanswered);
-            (roll.ask_at, roll.unanswered) = (now + PATIENCE, true);
+            let is_overdue = std::mem::replace(&mut roll.unanswered, true);
+            (roll.keeper, roll.ask_at) = (roll.keeper + usize::from(is_overdue), now + PATIENCE);
             let keepers = &self.net.cluster.changing_sets[&set].keepers;
             let shard = keepers[roll.keeper % keepers.len()];
             let call = Frame::RollCall { shard, set, asked: now };
             self.net.send_to_replicas(shard, self.net.step.at_once(Lane::Lazy), &call);
+            if is_overdue {
+                // Only a leader answers, and that may be a node that this client does not know to hold the shard.
+                self.net.send_to_replicas(shard, self.net.step.at_once(Lane::Lazy), &Frame::Where(shard));
+                self.net.search_for(shard);
+            }
         }
     }
 

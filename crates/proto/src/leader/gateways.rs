@@ -269,8 +269,8 @@ pub(super) fn handle_gateway(cx: &mut Context, said: Addressed<FromGateway>) {
         {
             attach(cx, (client, attempt), endpoint, known.map(|(_, gateway)| gateway))
         }
-        FromGateway::Attach { .. } => {
-            let word = said.answer(&*cx.host.net, ToGateway::Occupied { epoch: current });
+        FromGateway::Attach { replaces: named, .. } => {
+            let word = said.answer(&*cx.host.net, ToGateway::Occupied { epoch: current, named });
             word.send_by_all(cx.host.net, Lane::Prompt);
         }
         FromGateway::Leave { epoch, clean } if is_attached(epoch) => {

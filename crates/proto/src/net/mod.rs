@@ -18,6 +18,7 @@ mod send_by;
 mod slices;
 mod window;
 
+pub(crate) use self::seats::ASK_EACH_FOR;
 use std::{collections::VecDeque, sync::Arc};
 
 use smallvec::SmallVec;

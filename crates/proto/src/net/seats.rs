@@ -7,7 +7,7 @@ use super::{
 use crate::{Instant, Lane, NodeId, Peer, ShardId, Span, replication::Seats, wire::Party};
 
 /// A shard that cannot be found is asked for at each node of its zone in turn.
-const ASK_EACH_FOR: Span = Span::millis(250);
+pub(crate) const ASK_EACH_FOR: Span = Span::millis(250);
 
 impl Net {
     pub(crate) fn learn_route(&mut self, shard: ShardId, leader: Leadership, seats: Seats) {
@@ -45,11 +45,17 @@ impl Net {
     /// A shard's answer is overdue. If all its nodes are silent, it may have left them, and its zone knows.
     pub(crate) fn doubt_replicas(&mut self, shard: ShardId) {
         let Some(route) = self.route(shard) else { return };
+        route.seats.members.into_iter().for_each(|node| self.doubt(node));
+        self.search_for(shard);
+    }
+
+    /// Asks one of the nodes that can come to hold a shard where it is, if all its known nodes are silent.
+    pub(crate) fn search_for(&mut self, shard: ShardId) {
+        let Some(route) = self.route(shard) else { return };
         let (members, now) = (route.seats.members, self.now());
-        members.into_iter().for_each(|node| self.doubt(node));
         if members.iter().all(|&node| now - self.heard(node) > WARM_FOR) {
             let zone: Vec<_> =
-                self.cluster.zone_of(members[0]).filter(|node| !members.contains(node)).collect();
+                self.cluster.nodes_near(shard).into_iter().filter(|node| !members.contains(node)).collect();
             let turn = (now.0 / ASK_EACH_FOR.0).unsigned_abs() as usize;
             match (zone.get(turn % zone.len().max(1)), self.me) {
                 (Some(&neighbour), Peer::Node(_)) => self.send_route(Peer::Node(neighbour), shard),

@@ -40,7 +40,9 @@ impl Shard {
                 !is_attached(epoch)
             }
             FromGateway::Tripped { ref ids, epoch } => {
-                if epoch.is_some_and(|epoch| known.is_none_or(|(_, gateway)| gateway.epoch <= epoch)) {
+                // The entry that says that it has left can overtake its last word.
+                let last = known.map(|(_, it)| it.epoch - u64::from(it.client.is_none()));
+                if epoch.is_some() && last <= epoch {
                     self.relay.handle_tripped(&mut host.net, endpoint, ids);
                 }
                 false

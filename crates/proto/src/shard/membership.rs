@@ -238,7 +238,7 @@ impl Shard {
             return;
         }
         membership.told_at = now;
-        let zone = host.net.cluster.zone_of(membership.places[0]).map(Peer::Node);
+        let zone = host.net.cluster.nodes_near(self.id).into_iter().map(Peer::Node);
         let clients = host.permits().clients().filter(|_| seats.version() > 0).map(Peer::Client);
         let peers: Vec<_> = zone.chain(clients).collect();
         peers.into_iter().for_each(|peer| host.net.send_route(peer, self.id));

@@ -42,9 +42,10 @@ pub(crate) enum FromGateway {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToGateway {
-    /// The epoch that an attachment must name.
+    /// The epoch that an attachment must name, and what the request named instead.
     Occupied {
         epoch: Epoch,
+        named: Option<Epoch>,
     },
     Attached {
         attempt: u32,

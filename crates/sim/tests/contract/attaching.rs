@@ -178,3 +178,63 @@ fn the_gateway_of_an_actor_that_has_retired_does_not_ask_for_default_stops_for_e
         assert!(datagrams < 60, "{datagrams}");
     });
 }
+
+#[test]
+fn of_two_gateways_that_start_together_one_stays_though_word_of_its_rival_overtakes_its_welcome() {
+    for lag in (0..8_000).step_by(250) {
+        at_quay(1, false, |quay| {
+            let pair = [(); 2].map(|()| quay.lab.add_client(Grant::everything()));
+            quay.lab.run_for(ms(300));
+            (0..3).for_each(|node| quay.lab.slow_disk(NodeId(node), ms(10)));
+            // The first one's request comes again, by way of a follower.
+            let slow = Conditions { delay: ms(4), ..Conditions::PERFECT };
+            quay.lab.impair(Ends::only([Peer::Client(pair[0])]), Ends::only([node(1)]), true, slow);
+            for gateway in pair {
+                quay.lab.with_client(gateway, |client, now| client.attach(now, GATEWAY));
+                quay.lab.run_for(Span::micros(lag));
+            }
+            quay.lab.run_for(Span::secs(3));
+            let stay = pair.into_iter().filter(|&it| quay.lab.journal(it).detached.is_empty());
+            assert_eq!(stay.count(), 1, "{lag} us");
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_hears_late_of_a_stop_or_its_answer_does_not_trip_the_next_gateway() {
+    for is_stop_late in [false, true] {
+        at_quay(1, true, |quay| {
+            let late = if is_stop_late { quay.lab.client } else { quay.gateway };
+            let slow = Conditions { delay: ms(15), ..Conditions::PERFECT };
+            quay.lab.impair(Ends::only([Peer::Client(late)]), Ends::only([node(2)]), true, slow);
+            quay.hold(true);
+            quay.press(STOP);
+            quay.lab.run_for(ms(8));
+            quay.lab.with_client(quay.gateway, |client, now| {
+                while client.take_signal(now, Address::Endpoint(GATEWAY)).is_some() {}
+                client.detach(now, GATEWAY);
+            });
+            quay.lab.run_for(ms(100));
+            quay.gateway = quay.lab.attach_gateway();
+            quay.lab.run_for(Span::secs(2));
+            assert!(quay.lab.journal(quay.gateway).trips.is_empty(), "{is_stop_late}");
+        });
+    }
+}
+
+#[test]
+fn a_gateway_is_attached_though_one_of_its_shards_is_out_of_reach() {
+    let far = carrier(3, 0).shard;
+    let lab = Lab::new(1, |setup| std::sync::Arc::make_mut(&mut setup.cluster).endpoints[0].shards.push(far));
+    lab.run(|lab| {
+        (3..6).for_each(|number| lab.kill(node(number)));
+        let gateway = lab.attach_gateway();
+        (3..6).for_each(|number| lab.restart(NodeId(number)));
+        lab.run_for(Span::secs(4));
+        let (trigger, command) = (lab.note(carrier(3, 0)), lab.command());
+        lab.relay(&trigger, &command, control(100));
+        lab.send(&trigger, control(100));
+        lab.run_for(ms(200));
+        assert_eq!((lab.handed_to(gateway).len(), lab.journal(gateway).attached.len()), (1, 1));
+    });
+}

@@ -219,3 +219,39 @@ fn a_default_stop_s_gateway_is_told_in_time_though_its_leader_s_packets_are_held
         });
     }
 }
+
+#[test]
+fn what_an_earlier_stop_s_turn_sent_does_not_pass_a_later_trip() {
+    with_trips(|quay| {
+        quay.hold(true);
+        let (stop, creep) = (quay.lab.stop(MACHINE), quay.lab.command());
+        quay.lab.relay(&stop, &creep, terms(Priority::Safety, 500));
+        quay.lab.send(&stop, terms(Priority::Safety, 20));
+        quay.lab.run_for(ms(10));
+        (0..2).for_each(|number| quay.lab.kill(node(number)));
+        quay.press(STOP);
+        quay.lab.run_for(ms(10));
+        quay.hold(false);
+        quay.lab.run_for(ms(100));
+        assert_eq!(
+            (quay.handed(), quay.went_safe_for()),
+            (vec![], vec![None, Some(note_of(&creep.payload))])
+        );
+        (0..2).for_each(|number| quay.lab.restart(NodeId(number)));
+        quay.lab.run_for(Span::secs(4));
+        assert!(quay.drives());
+    });
+}
+
+#[test]
+fn a_held_command_with_a_window_shorter_than_a_tick_is_handed_over() {
+    at_quay_with(Settings { tick: ms(100), ..Settings::default() }, 1, false, |quay| {
+        for _ in 0..10 {
+            let (trigger, command) = (quay.lab.note(MACHINE), quay.lab.command());
+            quay.lab.relay(&trigger, &command, window(200, 208));
+            quay.lab.send(&trigger, control(100));
+            quay.lab.run_for(ms(433));
+        }
+        assert_eq!(quay.handed().len(), 10);
+    });
+}

@@ -8,6 +8,7 @@ mod catch_up;
 mod delivery;
 mod disks;
 mod endpoints;
+mod finding;
 mod fuzz;
 mod gathering;
 mod groups;

@@ -107,7 +107,8 @@ impl Attachment {
         self
     }
 
-    /// Waits until every actor that may send to this endpoint sends here.
+    /// Waits until every actor that may send to this endpoint sends here. Once one shard's do, it waits only
+    /// half a second for any that are out of reach.
     pub async fn attached(&self) -> Result<(), Detached> {
         loop {
             let bell = self.post.bell.listen();

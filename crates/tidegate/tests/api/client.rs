@@ -142,6 +142,17 @@ fn an_endpoint_gets_commands_then_silence_and_yields_to_its_successor() {
 }
 
 #[test]
+fn a_gateway_that_disconnects_goes_on_saying_so_while_nobody_answers() {
+    let (mut cluster, client) = Cluster::start();
+    let hoist = client.attach(client.directory().endpoint("hoist/0").unwrap());
+    hoist.blocking_attached().unwrap();
+    cluster.nodes.drain(..).for_each(|node| node.stop().unwrap());
+    let began = Instant::now();
+    client.disconnect().unwrap();
+    assert!(began.elapsed() > millis(800));
+}
+
+#[test]
 fn a_gateway_whose_key_the_nodes_no_longer_take_is_detached() {
     let (mut cluster, client) = Cluster::start();
     let mut hoist = client.attach(client.directory().endpoint("hoist/0").unwrap()).silence_after(secs(60));

@@ -10,6 +10,9 @@ use tidegate::{
 
 use crate::site::{control, node, safety};
 
+/// A lift with this key takes 60 ms.
+const SLOW: &str = "slow";
+
 /// The outcomes that it has been told.
 #[derive(Default, Serialize, Deserialize)]
 struct Crane(Vec<Outcome>);
@@ -32,7 +35,11 @@ struct Revoke {
 struct Halt {
     key: String,
 }
-messages!(Lift = "lift", Permit = "permit", Revoke = "revoke", Halt = "halt");
+#[derive(Serialize, Deserialize)]
+struct Release {
+    key: String,
+}
+messages!(Release = "release", Lift = "lift", Permit = "permit", Revoke = "revoke", Halt = "halt");
 
 impl Actor for Crane {
     const NAME: &str = "crane";
@@ -45,8 +52,11 @@ impl Actor for Crane {
 }
 
 impl Handle<Lift> for Crane {
-    const BUDGET: Duration = micros(20);
+    const BUDGET: Duration = millis(60);
     fn handle(&mut self, lift: Lift, cx: &mut Context<Self>) -> Handled {
+        if lift.key == SLOW {
+            cx.spend(millis(60));
+        }
         if let Some(held) = lift.held {
             cx.send(cx.own_endpoint("hoist")?, &lift, control(9000).release(millis(held)));
         }
@@ -75,6 +85,13 @@ impl HandleSafety<Halt> for Crane {
     }
 }
 
+impl HandleSafety<Release> for Crane {
+    const BUDGET: Duration = micros(5);
+    fn handle((): &mut (), _: Release, _: &mut SafetyContext) -> Handled {
+        Ok(())
+    }
+}
+
 /// Two cranes in two zones. The first has a gateway of its own.
 struct Quay {
     sim: Simulation,
@@ -94,7 +111,7 @@ impl Quay {
         let file =
             ClusterFile::parse("cluster.toml", &(text + "[[endpoint]]\nname = 'hoist'\neach = 'crane'"));
         let crane = ActorDef::<Crane>::default().handles::<Lift>().handles::<Permit>().handles::<Revoke>();
-        let app = App::new().actor(crane.handles_safety::<Halt>());
+        let app = App::new().actor(crane.handles_safety::<Halt>().handles_safety::<Release>());
         let rules = format!("[[synchronizer]]\nname = 'quay'\nscope = ['crane']\n{rule}");
         let mut sim = Simulation::of(&Deployment::new(file.unwrap().layout, &app, &rules).unwrap(), 1);
         let gateway = sim.world().add_client(Grant::everything());
@@ -106,7 +123,7 @@ impl Quay {
     fn lift(&mut self, key: &str, held: Option<u64>) {
         assert!(self.sim.deliver(self.cranes[0], &Permit { key: key.into() }, control(100)).is_delivered());
         let lift = Lift { key: key.into(), held };
-        assert!(self.sim.deliver(self.cranes[0], &lift, control(100)).is_delivered());
+        assert!(self.sim.deliver(self.cranes[0], &lift, control(500)).is_delivered());
         self.sim.run_for(millis(10));
     }
 
@@ -211,4 +228,25 @@ fn a_closing_does_not_wait_for_a_shard_whose_commands_rest_on_other_keys() {
     quay.sim.run_for(millis(100));
     quay.sim.world().partition((0..3).map(node).collect::<Vec<_>>());
     quay.revoke(1, "B");
+}
+
+#[test]
+fn a_rule_that_closes_and_opens_again_during_a_turn_withdraws_its_command() {
+    for rule in [
+        "interlock = [{ message = 'lift', after = 'halt', until = 'release', key = 'key' }]",
+        "requires = [{ message = 'lift', after = 'release', revoked_by = 'halt', key = 'key' }]",
+    ] {
+        let mut quay = Quay::new(rule);
+        let (crane, key) = (quay.cranes[0], || SLOW.to_string());
+        assert!(quay.sim.deliver(crane, &Release { key: key() }, safety()).is_delivered());
+        let lift = Lift { key: key(), held: Some(0) };
+        quay.sim.session(|session| session.sender(4).send(crane, &lift, control(500))).unwrap();
+        quay.sim.run_for(millis(30));
+        assert!(quay.sim.deliver(crane, &Halt { key: key() }, safety()).is_delivered());
+        assert!(quay.sim.deliver(crane, &Release { key: key() }, safety()).is_delivered());
+        quay.sim.run_for(millis(200));
+        // A later turn's command stands.
+        quay.lift(SLOW, Some(0));
+        assert_eq!(quay.end(), (1, superseded().1), "{rule}");
+    }
 }

@@ -3,9 +3,11 @@
 
 use std::collections::BTreeSet;
 
+use rustc_hash::FxHashMap;
+
 use super::RuleGate;
 use crate::{
-    Priority,
+    COMMAND_LIFE_MAX, Part, Priority, UpperTime,
     leader::{
         context::{Context, View},
         schedule::Item,
@@ -18,6 +20,25 @@ use crate::{
 
 /// Guards that one sweep forgets.
 const FORGOTTEN_MAX: usize = 1024;
+
+/// When safety turns have lately closed each cell. An ordinary turn may have been running, with no guards yet.
+#[derive(Debug, Default)]
+pub(super) struct Closings(FxHashMap<u64, UpperTime>);
+
+impl Closings {
+    fn note(&mut self, cell: u64, now: UpperTime) {
+        if self.0.len() == self.0.capacity() {
+            // The commands of a turn that began before those have expired.
+            self.0.retain(|_, at| now - *at <= COMMAND_LIFE_MAX);
+            self.0.reserve(self.0.len());
+        }
+        self.0.insert(cell, now);
+    }
+
+    fn has_closed_since(&self, cell: u64, time: UpperTime) -> bool {
+        self.0.get(&cell).is_some_and(|&at| time < at)
+    }
+}
 
 impl RuleGate {
     /// Guards the commands and replies among `ops`, which this item's turn sent. That is logged at once, since the
@@ -42,11 +63,19 @@ impl RuleGate {
             let (command, expires) = (outgoing.guarded(), outgoing.message.expires());
             cx.log.record(Op::Guard(GuardChange::Set { command, cells: cells.clone(), expires }));
         }
+        // The turn counts if its rule has opened again meanwhile, but what it sent is from before the closing.
+        let Some((started, _)) = item.ran else { return };
+        for cell in cells.into_iter().filter(|&cell| self.closings.has_closed_since(cell, started.upper)) {
+            withdraw_resting(cx, cell);
+        }
     }
 
     /// A turn with this footprint has just been remembered, in the open entry. Keepers see to rules across actors.
-    pub(super) fn withdraw_commands(&self, cx: &mut Context, footprint: &Footprint) {
+    pub(super) fn withdraw_commands(&mut self, cx: &mut Context, footprint: &Footprint, part: Part) {
         for cell in self.in_force.closed_by(&cx.state().cells, footprint, cx.now) {
+            if part == Part::Latch {
+                self.closings.note(cell, cx.now.upper);
+            }
             if let Some(op) = cx.state().withdrawal(cell, cx.now.upper) {
                 cx.log.append(op);
             }

@@ -50,6 +50,7 @@ pub(super) struct RuleGate {
     gated: BTreeSet<(u32, u64, u64)>,
     reviewed_at: Option<Instant>,
     is_catching_up: bool,
+    closings: guards::Closings,
 }
 
 pub(super) enum Passage {
@@ -85,6 +86,7 @@ impl RuleGate {
             gated,
             reviewed_at,
             is_catching_up,
+            closings: guards::Closings::default(),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use super::{RuleGate, raise};
 use crate::{
+    Part,
     leader::{
         context::{Context, View},
         log::UNIT_BYTES_MAX,
@@ -71,8 +72,8 @@ impl RuleGate {
         let changes = self.memory_of(cx.view(), item, footprint);
         self.review_at_once_if_due(cx, &changes);
         raise::compile_changes(cx.view(), changes).into_iter().for_each(|op| cx.log.append(op));
-        if !cx.state().added.guards.is_empty() {
-            self.withdraw_commands(cx, footprint);
+        if item.part == Part::Latch || !cx.state().added.guards.is_empty() {
+            self.withdraw_commands(cx, footprint, item.part);
         }
     }
 

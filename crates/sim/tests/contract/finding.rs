@@ -1,0 +1,80 @@
+//! Clients with narrow keys find a shard that has left the nodes on which the cluster file puts it.
+
+use std::sync::Arc;
+
+use tidegate_proto::{
+    inquiry::{Freshness, Topic},
+    *,
+};
+
+use crate::{lab::*, seats::*};
+
+fn key_for(target: &str) -> Grant {
+    let (targets, endpoints) = (Some(vec![target.into()]), Some(Vec::new()));
+    Grant { targets, endpoints, operator: false, ..Grant::everything() }
+}
+
+/// These nodes are replaced by spares in the zone of nodes 1 and 2, and switched off.
+fn after_renewal(adjust: impl FnOnce(&mut Cluster), renewed: &[u32], test: impl FnOnce(&mut Lab)) {
+    let lab = Lab::new(1, |setup| {
+        let cluster = Arc::make_mut(&mut setup.cluster);
+        let spare = NodeSpec { name: "spare".into(), ..cluster.nodes[1].clone() };
+        cluster.nodes.extend([spare.clone(), spare.clone(), spare]);
+        adjust(cluster);
+    });
+    lab.run(|lab| {
+        for &old in renewed {
+            lab.order_all(Order::Replace { old: NodeId(old), new: NodeId(NODES + old) });
+            lab.run_for(CHANGES);
+            lab.cut_power(NodeId(old));
+        }
+        lab.run_for(Span::secs(1));
+        test(lab);
+    });
+}
+
+#[test]
+fn a_new_button_finds_its_shard_before_it_sends_though_that_borrows_nodes() {
+    for zone in ["zone-0", "alone"] {
+        after_renewal(
+            |cluster| cluster.nodes[0].zone = zone.into(),
+            &[1, 2, 0],
+            |lab| {
+                let button = lab.add_client(key_for("Equipment-0-0"));
+                lab.run_for(Span::secs(2));
+                assert!(lab.with_client(button, |client, _| client.nodes_connected()) >= 2, "{zone}");
+            },
+        );
+    }
+}
+
+#[test]
+fn a_reader_finds_a_shard_that_its_key_does_not_name() {
+    after_renewal(
+        |_| {},
+        &[0, 1, 2],
+        |lab| {
+            let reader = lab.add_client(Grant { reads: true, ..key_for("Equipment-3-0") });
+            lab.with_client(reader, |client, _| client.inquire(SHARD, Topic::Stops, Freshness::Any));
+            lab.run_for(Span::secs(4));
+            let reply = lab.with_client(reader, |client, _| client.poll_reply());
+            assert!(matches!(reply, Some((_, Ok(_)))), "{reply:?}");
+        },
+    );
+}
+
+#[test]
+fn a_new_button_gets_the_roll_from_a_keeper_s_leader_that_the_file_does_not_name() {
+    let (name, members) = ("zone".into(), vec![carrier(0, 0)]);
+    let set = ChangingSet { name, founders: members.clone(), candidates: members, keepers: vec![SHARD] };
+    let with_set = |cluster: &mut Cluster| _ = cluster.changing_sets.insert(SetId(0), set);
+    after_renewal(with_set, &[0], |lab| {
+        let spare = lab.views(SHARD)[0][2];
+        lab.order_as(lab.client, SHARD, Order::MoveTo(NodeId(spare)));
+        lab.run_for(CHANGES);
+        assert_eq!(lab.leaders(SHARD), [NodeId(spare)]);
+        let button = lab.add_client(key_for("zone"));
+        lab.run_for(Span::secs(2));
+        assert!(lab.with_client(button, |client, now| client.has_rolls(now)));
+    });
+}
