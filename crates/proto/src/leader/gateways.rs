@@ -405,7 +405,7 @@ fn record_report(cx: &mut Context, line: Line, numbers: std::ops::Range<u64>, st
     cx.log.append(Op::Line(Box::new(LineChange::Settle { line, numbers, status })));
 }
 
-fn issued(op: &mut Op) -> Option<(Line, &mut SafetyCommand)> {
+pub(super) fn issued(op: &mut Op) -> Option<(Line, &mut SafetyCommand)> {
     let Op::Line(change) = op else { return None };
     let LineChange::Issue { line, command, .. } = &mut **change else { return None };
     Some((*line, Arc::make_mut(command)))

@@ -190,7 +190,7 @@ impl State {
         let old = self.added.alarms.get(&key);
         let (times, out) = old.map_or((more, 0), |old| (old.times.saturating_add(more), old.out));
         self.added.alarms.set(index, key, Some(OwedAlarm { alarm: alarm.clone(), times, out }));
-        events.emit(|| Event::AlarmOwed { key, failed: false });
+        events.emit(|| Event::AlarmOwed { key, failed: None });
     }
 
     /// Takes the outcome of an alarm that was out.
@@ -204,7 +204,7 @@ impl State {
             }
             _ => {
                 self.edit_alarm(index, key, |owed| owed.out = owed.out.saturating_sub(1));
-                return events.emit(|| Event::AlarmOwed { key, failed: true });
+                return events.emit(|| Event::AlarmOwed { key, failed: Some(status.clone()) });
             }
         }
         self.apply_alarm(index, &AlarmChange::Done(key), events);

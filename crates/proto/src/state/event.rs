@@ -52,10 +52,10 @@ pub(crate) enum Event {
         id: TimerId,
         old: Option<Timer>,
     },
-    /// It has been raised, or with `failed` has come back undelivered.
+    /// It has been raised, or has come back undelivered with this outcome.
     AlarmOwed {
         key: u64,
-        failed: bool,
+        failed: Option<Status>,
     },
     AlarmDone {
         key: u64,

@@ -40,6 +40,33 @@ fn an_alarms_command_does_not_follow_a_later_stop() {
 }
 
 #[test]
+fn nor_does_it_follow_a_later_stop_from_another_shard() {
+    for (priority, stops_later) in
+        [("control", false), ("control", true), ("safety", false), ("safety", true)]
+    {
+        let alarm = |send, priority| {
+            watchdog(&format!("send = '{send}', to = 'gate', priority = '{priority}', deadline = '100ms'"))
+        };
+        let file = synchronizer("a", "machine/0", &alarm("drive", priority))
+            + &synchronizer("b", "machine/1", &alarm("stop", "safety"));
+        let mut site = Site::apart(&file);
+        assert!(site.passes(1, &Permit::default()));
+        site.sim.run_for(secs(1));
+        assert!(site.passes(0, &Permit::default()));
+        let cut = site.sim.world().partition((0..3).map(node));
+        site.sim.run_for(millis(500));
+        assert!(!stops_later || site.passes(1, &Permit::default()));
+        site.sim.run_for(millis(500));
+        site.sim.world().heal(cut);
+        site.sim.run_for(secs(5));
+        let is_drive: Vec<_> =
+            site.sim.commands("gate").iter().map(|it| it.message::<Drive>().is_some()).collect();
+        assert_eq!(is_drive, [false, !stops_later], "{priority}");
+        assert_eq!(timer_reports(&site.state(0)), vec!["superseded"; stops_later.into()], "{priority}");
+    }
+}
+
+#[test]
 fn an_alarms_resume_undoes_only_a_stop_that_came_before_its_raising() {
     let alarm = watchdog("send = 'resume', to = 'machine/1', deadline = '50ms'");
     for (stops_later, is_paused) in [(false, false), (true, false), (false, true), (true, true)] {

@@ -324,7 +324,7 @@ fn two_zones(rules: &str, defects: &Defects) -> Deployment {
         "node = [{}]
          actors = [{{ type = 'machine', count = 1, equipment = true, zone = 'z0' }},
                    {{ type = 'machine', count = 2, equipment = true, zone = 'z1' }}]
-         endpoint = [{{ name = 'motor', each = 'machine' }}]
+         endpoint = [{{ name = 'motor', each = 'machine' }}, {{ name = 'gate', from = ['machine'] }}]
          settings = {{ settle_within = '2s' }}",
         (0..6).map(node).collect::<String>()
     );

@@ -18,7 +18,7 @@ use crate::{
     observe::Trouble,
     program::Effect,
     state::{Alarm, AlarmChange, Author, Delta, Op},
-    stream::Outbound,
+    stream::{Outbound, Status},
 };
 
 /// A hand-over that keeps failing gets up to this much more time, in case its deadline is too short for the way.
@@ -62,8 +62,14 @@ impl Owed {
         costs: &mut Costs,
         rules: &RuleGate,
         key: u64,
-        failed: bool,
+        failed: Option<Status>,
     ) {
+        let is_shared =
+            cx.state().added.alarms.get(&key).is_some_and(|it| is_for_shared_endpoint(cx.view(), &it.alarm));
+        if is_shared && failed == Some(Status::missed(Reason::Superseded)) {
+            return super::end_debt(cx, Debt::Alarm { key }, Reason::Superseded);
+        }
+        let failed = failed.is_some();
         if let Some(number) = self.ledger.number(Debt::Alarm { key }) {
             // A new silence does not wait out the back-off of an earlier one.
             return if !failed {
@@ -175,18 +181,32 @@ impl Owed {
             }
             _ => {}
         }
+        let mut backdate = Span::ZERO;
+        if is_for_shared_endpoint(cx.view(), &alarm) {
+            backdate = (cx.now.upper - cx.state().raised(key).upper).min(HORIZON - deadline).max(Span::ZERO);
+        }
         let terms = Terms {
             priority,
-            deadline,
+            deadline: deadline + backdate,
             release: Span::ZERO,
-            backdate: Span::ZERO,
+            backdate,
             report_success: true,
             unbatched: false,
         };
         let send = Effect::Send { ticket: Alarm::ticket(key), letter, terms };
         effects::compile_effect(cx, rules, outbound, &send, (sender, author), cx.now, &mut ops);
+        for (_, command) in ops.iter_mut().filter_map(gateways::issued) {
+            command.ended = command.outgoing.message.sent;
+        }
         cx.log.append_together(ops, 0);
     }
+}
+
+/// Only its gateway knows of other shards' stops. So the command is dated back to its raising, and the gateway's word
+/// that it is superseded is final.
+fn is_for_shared_endpoint(view: View, alarm: &Alarm) -> bool {
+    let Address::Endpoint(endpoint) = alarm.to else { return false };
+    view.host.net.cluster.endpoints.get(endpoint.0 as usize).is_some_and(|spec| spec.shards.len() > 1)
 }
 
 pub(super) fn is_for_own_actor(view: View, key: u64) -> bool {

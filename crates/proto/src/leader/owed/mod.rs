@@ -377,6 +377,10 @@ pub(super) fn give_up(cx: &mut Context, schedule: &mut Schedule, number: u64, re
         let shard = cx.shard.0;
         cx.host.report_trouble(REPORT_FAILED, format_args!("actor {shard}.{slot}"));
     }
+    end_debt(cx, debt, reason);
+}
+
+fn end_debt(cx: &mut Context, debt: Debt, reason: Reason) {
     let mut ops: Vec<_> = telling(cx.view(), debt, reason).into_iter().collect();
     if let Debt::Alarm { key } = debt {
         // Settling takes one off those that are out, which this one was not.
