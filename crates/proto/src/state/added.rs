@@ -70,7 +70,7 @@ added! {
     24 => permitted: crate::tables::journal::Table<u64, Vec<(crate::ShardId, crate::LowerTime)>>,
     140 => alarm_origins: crate::tables::journal::Table<u64, super::alarms::Origin>,
     141 => adoptions: crate::tables::journal::Table<u64, super::Adoption>,
-    142 => line_causes: crate::tables::journal::Table<crate::wire::line::Line, UpperTime>,
+    142 => line_causes: crate::tables::journal::Table<crate::wire::line::Line, super::LineCauses>,
     /// With the version of the latch that last set or cancelled each.
     143 => touched_timers: crate::tables::journal::Table<super::TimerId, u64>,
     144 => told_timers: crate::tables::journal::Table<super::TimerId, ()>,

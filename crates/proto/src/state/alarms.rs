@@ -77,6 +77,16 @@ pub(crate) struct Adoption {
     pub count: u64,
 }
 
+/// The last alarm that was a safety command on a line. The line itself does not say when that was raised, nor keep the
+/// commands before it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LineCauses {
+    pub key: u64,
+    pub raised: UpperTime,
+    /// The latest cause of any other command.
+    pub others: UpperTime,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum AlarmChange {
     /// Only in the logs of state versions up to 4.
@@ -87,8 +97,8 @@ pub(crate) enum AlarmChange {
     Done(u64),
     RaiseAt(Box<(Alarm, Raisings)>),
     Adopted(u64, Option<Adoption>),
-    /// An alarm's safety command is about to hide the line's last. Those raised before then may no longer follow.
-    Ordered(Line, UpperTime),
+    /// An alarm's safety command is about to hide the line's last.
+    Ordered(Line, LineCauses),
 }
 
 impl Alarm {
@@ -142,11 +152,13 @@ impl State {
         if is_last { self.alarm_origin(key).last } else { self.alarm_origin(key).first }
     }
 
-    /// When the cause of a line's latest safety command came: the end of a turn, or the raising of an alarm.
-    pub(crate) fn last_cause(&self, line: Line) -> UpperTime {
+    /// When the cause of a line's latest safety command came: the end of a turn, or the raising of another alarm.
+    pub(crate) fn last_cause(&self, line: Line, key: u64) -> UpperTime {
         let last = self.last_issued(line).map(|(_, issued)| &issued.command);
         let turn = last.filter(|it| Alarm::key_of(it.outgoing.ticket).is_none()).map(|it| it.ended.upper);
-        turn.max(self.added.line_causes.get(&line).copied()).unwrap_or(UpperTime::LONG_AGO)
+        let hidden = self.added.line_causes.get(&line);
+        let hidden = hidden.map(|it| if it.key == key { it.others } else { it.others.max(it.raised) });
+        turn.max(hidden).unwrap_or(UpperTime::LONG_AGO)
     }
 
     pub(super) fn apply_alarm(&mut self, index: u64, change: &AlarmChange, events: &mut Events<'_>) {
@@ -163,7 +175,7 @@ impl State {
                 self.raise_alarm(index, alarm, times, events);
             }
             AlarmChange::Adopted(key, adoption) => self.added.adoptions.set(index, key, adoption),
-            AlarmChange::Ordered(line, cause) => self.added.line_causes.set(index, line, Some(cause)),
+            AlarmChange::Ordered(line, causes) => self.added.line_causes.set(index, line, Some(causes)),
             AlarmChange::Out(key) => {
                 self.edit_alarm(index, key, |owed| owed.out = owed.out.saturating_add(1))
             }

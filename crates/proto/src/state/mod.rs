@@ -55,7 +55,7 @@ use crate::{
 
 pub(crate) use self::{
     actors::Actor,
-    alarms::{Adoption, Alarm, AlarmChange, Raisings},
+    alarms::{Adoption, Alarm, AlarmChange, LineCauses, Raisings},
     crossings::Wish,
     delta::Delta,
     event::{Event, Events},

@@ -11,6 +11,7 @@ mod record;
 mod spec;
 mod stage;
 mod swarm;
+mod swarm_of_alarms;
 mod swarm_of_sets;
 mod trial;
 mod zones;

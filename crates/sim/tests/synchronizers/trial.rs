@@ -151,7 +151,7 @@ impl Trial {
         now + lasts
     }
 
-    fn strike(&mut self) {
+    pub(crate) fn strike(&mut self) {
         let lasts = up_to(&mut self.rng, Span::millis(400));
         if self.gateways.is_empty() || self.rng.u8(..4) > 0 {
             return self.strike_nodes(lasts);

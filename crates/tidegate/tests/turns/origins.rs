@@ -67,6 +67,17 @@ fn nor_does_it_follow_a_later_stop_from_another_shard() {
 }
 
 #[test]
+fn an_alarm_does_not_supersede_its_own_earlier_raising() {
+    let alarm = watchdog("send = 'drive', to = 'motor/2', priority = 'safety', deadline = '100ms'");
+    let mut site = Site::with("machine/2", &alarm, Defects::default());
+    assert!(site.passes(2, &Permit { steps: vec![later("permit", 500, 0, &[])] }));
+    let cut = site.sim.world().partition((0..3).map(node));
+    site.sim.run_for(millis(1500));
+    site.sim.world().heal(cut);
+    assert_eq!((site.watch(2, 4000).len(), timer_reports(&site.state(2))), (2, vec![]));
+}
+
+#[test]
 fn an_alarms_resume_undoes_only_a_stop_that_came_before_its_raising() {
     let alarm = watchdog("send = 'resume', to = 'machine/1', deadline = '50ms'");
     for (stops_later, is_paused) in [(false, false), (true, false), (false, true), (true, true)] {

@@ -17,7 +17,7 @@ use crate::{
     },
     observe::Trouble,
     program::Effect,
-    state::{Alarm, AlarmChange, Author, Delta, Op},
+    state::{Alarm, AlarmChange, Author, Delta, LineCauses, Op},
     stream::{Outbound, Status},
 };
 
@@ -139,7 +139,8 @@ impl Owed {
     ) -> bool {
         let is_safety = schedule.get(number).is_some_and(|item| item.part == Part::Latch);
         let (raised, state) = (cx.state().raised(key).upper, cx.state());
-        let is_in_order = rival_lines(cx.view(), line).into_iter().all(|it| state.last_cause(it) <= raised);
+        let is_in_order =
+            rival_lines(cx.view(), line).into_iter().all(|it| state.last_cause(it, key) <= raised);
         if !is_in_order {
             // A safety command never vanishes, and this one may not have been tried.
             if is_safety && self.ledger.failures(Debt::Alarm { key }) == 0 {
@@ -147,7 +148,8 @@ impl Owed {
             }
             super::give_up(cx, schedule, number, Reason::Superseded);
         } else if is_safety {
-            cx.log.record(Op::Alarm(AlarmChange::Ordered(line, raised)));
+            let (raised, others) = (state.alarm_origin(key).last.upper, state.last_cause(line, key));
+            cx.log.record(Op::Alarm(AlarmChange::Ordered(line, LineCauses { key, raised, others })));
         }
         is_in_order
     }
