@@ -123,16 +123,27 @@ pub(super) fn compile_effect(
     }
 }
 
-/// The change that sets a timer in a turn that started then.
-pub(super) fn set_timer(view: View, rules: &RuleGate, slot: u32, effect: &Effect, at: Moment) -> Option<Op> {
-    let &Effect::SetTimer { key, after, slack, deadline, kind, ref payload } = effect else { return None };
+/// The changes that set a timer in a turn that started then.
+pub(super) fn set_timer(
+    view: View,
+    rules: &RuleGate,
+    slot: u32,
+    effect: &Effect,
+    at: Moment,
+) -> impl Iterator<Item = Op> + use<> {
+    let &Effect::SetTimer { key, after, slack, deadline, kind, ref payload } = effect else {
+        return None.into_iter().chain(None);
+    };
     let timer = Timer { due: at.lower + after, slack: slack.max(Span::ZERO), kind, payload: payload.clone() };
+    let has_terms = deadline.is_some() || rules.has_terms(kind);
     // Any safety message may yet be declared a resume.
-    Some(if deadline.is_some() || rules.has_terms(kind) || is_safety_kind(view, slot, kind) {
+    let set = if has_terms || is_safety_kind(view, slot, kind) {
         Op::TimerWithTerms { slot, key, timer, terms: TimerTerms { deadline, waited: after.max(Span(1)) } }
     } else {
         Op::Timer { slot, key, timer: Some(timer) }
-    })
+    };
+    let due = has_terms.then(|| Op::TimerNote { id: (slot, key), note: TimerNote::Due(at.upper + after) });
+    Some(set).into_iter().chain(due)
 }
 
 /// Keeps an ordinary turn's change to a timer from undoing that of a safety turn which it did not see.

@@ -76,6 +76,7 @@ added! {
     144 => told_timers: crate::tables::journal::Table<super::TimerId, ()>,
     145 => stand_ins: crate::tables::journal::Table<u32, super::stand_ins::StandIn>,
     146 => stood_in: crate::tables::journal::Table<super::Owing, u32>,
+    147 => timer_dues: crate::tables::journal::Table<super::TimerId, UpperTime>,
     /// Each with the entry that put it here.
     40 => gateways: super::Table<crate::EndpointId, (u64, super::Gateway)>,
     41 => commands: super::Windows<crate::wire::line::Line, super::Issued>,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap}
 
 use super::{Event, Events, Owing, State, Timer};
 use crate::{
-    Span,
+    Span, UpperTime,
     group::scatter,
     tables::journal::{Journal, Journaled, put},
     timer_lists::TimerList,
@@ -40,6 +40,8 @@ pub(crate) enum TimerNote {
     Untouched,
     /// Its actor has been told that its turn has failed.
     Told,
+    /// It has a deadline, and falls due no sooner than this.
+    Due(UpperTime),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -116,6 +118,9 @@ impl State {
         if self.added.told_timers.contains_key(&id) {
             self.added.told_timers.set(index, id, None);
         }
+        if self.added.timer_dues.contains_key(&id) {
+            self.added.timer_dues.set(index, id, None);
+        }
         self.disown_stand_in(index, Owing::Timer(id));
     }
 
@@ -124,6 +129,7 @@ impl State {
         match note {
             TimerNote::Touched => self.added.touched_timers.set(index, id, version),
             TimerNote::Untouched => self.added.touched_timers.set(index, id, None),
+            TimerNote::Due(due) => self.added.timer_dues.set(index, id, Some(*due)),
             TimerNote::Told => self.added.told_timers.set(index, id, Some(())),
         }
     }

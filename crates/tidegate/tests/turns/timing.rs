@@ -133,3 +133,51 @@ fn a_timer_whose_turn_failed_gets_a_pass_for_each_try() {
         (1, vec!["handler_failed".into()])
     );
 }
+
+fn drive_within(deadline: Option<u64>, after: u64, then: &[Step]) -> Step {
+    Step::Later { kind: "drive".into(), after, slack: after / 10, deadline, then: then.into() }
+}
+
+#[test]
+fn a_timers_own_deadline_holds_in_true_time_and_a_rules_allows_for_drift() {
+    let rule = "deadline = [{ message = 'drive', within = '15ms' }]";
+    for (rule, deadline, after, drives) in
+        [("", Some(15), 1000, 1), ("", Some(15), 30_000, 0), (rule, None, 30_000, 1)]
+    {
+        let mut site = Site::new(rule);
+        site.run(0, &[drive_within(deadline, after, &[])]);
+        site.sim.run_for(millis(after + 1000));
+        let machine = site.state(0);
+        assert_eq!(
+            (machine.count("drive"), timer_reports(&machine).len()),
+            (drives, 1 - drives),
+            "{after} ms"
+        );
+    }
+}
+
+#[test]
+fn a_timer_with_a_deadline_is_missed_if_the_time_was_lost_in_its_wait() {
+    for (rule, deadline) in [("", Some(50)), ("deadline = [{ message = 'drive', within = '50ms' }]", None)] {
+        let mut site = Site::new(rule);
+        site.run(0, &[drive_within(deadline, 1000, &[])]);
+        site.black_out(secs(5));
+        site.sim.run_for(secs(3));
+        assert_eq!(
+            (site.state(0).count("drive"), timer_reports(&site.state(0))),
+            (0, vec!["expired".into()])
+        );
+    }
+}
+
+#[test]
+fn on_an_idle_cluster_a_timer_keeps_a_deadline_of_about_a_tick() {
+    for deadline in [9, 10, 11, 15] {
+        let mut site = Site::new("");
+        let timers: Vec<_> =
+            (0..40).map(|n| drive_within(Some(deadline), 200 + 31 * n, &[Step::Spend(1)])).collect();
+        site.run(0, &timers);
+        site.sim.run_for(secs(3));
+        assert_eq!(site.state(0).count("drive"), 40, "within {deadline} ms");
+    }
+}

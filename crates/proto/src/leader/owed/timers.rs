@@ -13,6 +13,7 @@ use crate::{
     },
     state::{Op, Timer, TimerId, TimerTerms},
     stream::Message,
+    time::parting,
     timer_lists::TIMERS_AT_ONCE,
 };
 
@@ -110,11 +111,14 @@ impl Owed {
         let is_ruled =
             terms.is_some() || rules.sees(timer.kind) || gateways::is_resume(view, slot, timer.kind);
         let carried = is_ruled
-            .then(|| Arc::new(self.carried_by(view, rules, slot, &timer, terms.unwrap_or_default(), part)));
-        let left = carried.as_ref().map_or(ENDLESS, |carried| carried.message.deadline).min(timer.slack);
+            .then(|| Arc::new(self.carried_by(view, rules, id, &timer, terms.unwrap_or_default(), part)));
+        let falls_due = view.timeline.at(view.timeline.when_lower(timer.due)).upper;
+        let within = carried.as_ref().map_or(ENDLESS, |carried| carried.message.expires() - falls_due);
+        let left = within.min(timer.slack);
 
         // Timers on a common grid share a batch.
-        let (exact, due) = (left < step.tick || part == Part::Latch, view.timeline.when_lower(timer.due));
+        let exact = left < step.tick || part == Part::Latch || !step.is_lazy(within - cost.time);
+        let due = view.timeline.when_lower(timer.due);
         let spare = rings(view, rules, &timer, part, terms.as_ref()) - timer.due;
         let tick = step.tick.0;
         let grid = if exact { 1 << spare.0.max(1).ilog2() } else { (tick * (spare.0 / tick).min(2)).max(1) };
@@ -133,7 +137,7 @@ impl Owed {
         &self,
         view: View,
         rules: &RuleGate,
-        slot: u32,
+        id @ (slot, _): TimerId,
         timer: &Timer,
         terms: TimerTerms,
         part: Part,
@@ -144,8 +148,14 @@ impl Owed {
             // The time between the last leader and this one counts against it.
             sent.upper = sent.upper.min(inherited.upper - (inherited.lower - timer.due));
         }
-        let (kind, payload, deadline) =
+        let slack_ends = sent.upper + timer.slack;
+        let (kind, payload, mut deadline) =
             (timer.kind, timer.payload.clone(), terms.deadline.unwrap_or(ENDLESS));
+        if let Some(&due) = view.state.added.timer_dues.get(&id) {
+            // Its own deadline holds in true time. Rules allow it the drift of its wait, but no time that was lost.
+            sent.upper = sent.upper.min(due + parting(terms.waited, view.host.net.drift_ppm()));
+            deadline = terms.deadline.map_or(ENDLESS, |within| due + within - sent.upper);
+        }
         let (from, release) = (super::address(view, slot), Span::ZERO);
         let mut message =
             Message { sender: slot, target: slot, kind, payload, sent, deadline, release, group: None };
@@ -158,7 +168,6 @@ impl Owed {
             let held = tightened.release.filter(|_| !rules.follow_sets(kind));
             message.release = held.unwrap_or(release) - waited.max(Span::ZERO);
         }
-        let slack_ends = sent.upper + timer.slack;
         Carried {
             from,
             message,
