@@ -8,7 +8,7 @@ use std::{
 use rustc_hash::FxHashMap;
 use tidegate_proto::{self as proto, ActorId, ActorType, Input, JOINED, Kind, Live, SetId};
 
-use super::{AnyDef, context::UNANSWERED, state::Shapes};
+use super::{AnyDef, context::UNANSWERED, disposal::Kept, state::Shapes};
 use crate::{
     Actor, ActorDef, Birth, Context, Directory, Handled, QuestionId, SafetyContext, Set, Turn,
     directory::{index_in, type_of},
@@ -37,7 +37,7 @@ impl World {
 pub(super) struct Body<A: Actor> {
     def: Arc<ActorDef<A>>,
     world: Arc<World>,
-    state: A,
+    state: Kept<A>,
     /// Saved before the state, at a fixed width so that the state's bytes do not shift.
     questions_asked: u32,
 }
@@ -57,13 +57,14 @@ impl<A: Actor> Body<A> {
         } else {
             split_body(&def.body, saved)?
         };
-        Ok(Self { def, world, state, questions_asked })
+        Ok(Self { def, world, state: Kept::new(state), questions_asked })
     }
 }
 
 impl<A: Actor> Live for Body<A> {
     fn run(&mut self, input: Input<'_>, turn: &mut proto::Turn<'_>) -> Result<(), String> {
         let Self { def, world, state, questions_asked } = self;
+        let state = &mut **state;
         let mut cx = Context::new(Turn::new(turn, world, &input), &def.latch, questions_asked);
         let handled = match input {
             Input::Start => state.start(&mut cx),
@@ -91,19 +92,19 @@ impl<A: Actor> Live for Body<A> {
     }
 
     fn show(&self) -> Result<String, String> {
-        show(&self.state)
+        show(&*self.state)
     }
 }
 
 pub(super) struct Latch<A: Actor> {
     def: Arc<ActorDef<A>>,
     world: Arc<World>,
-    state: A::Latch,
+    state: Kept<A::Latch>,
 }
 
 impl<A: Actor> Latch<A> {
     pub(super) fn load(def: Arc<ActorDef<A>>, world: Arc<World>, saved: &[u8]) -> Result<Self, String> {
-        Ok(Self { state: read_latch::<A>(&def.latch, saved)?, def, world })
+        Ok(Self { state: Kept::new(read_latch::<A>(&def.latch, saved)?), def, world })
     }
 }
 
@@ -126,7 +127,7 @@ impl<A: Actor> Live for Latch<A> {
     }
 
     fn show(&self) -> Result<String, String> {
-        show(&self.state)
+        show(&*self.state)
     }
 }
 

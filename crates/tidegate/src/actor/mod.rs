@@ -2,6 +2,7 @@
 
 mod context;
 mod definition;
+mod disposal;
 mod live;
 mod membership;
 mod spawning;

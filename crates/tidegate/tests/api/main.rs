@@ -4,6 +4,7 @@ mod app;
 mod changing_sets;
 mod client;
 mod cluster_file;
+mod dropping;
 mod faults;
 mod large;
 mod order;
