@@ -300,6 +300,8 @@ def order(
     size=0,
     fails=0,
     back=0,
+    spend=0,
+    limited=False,
 ):
     return locals()
 

@@ -61,6 +61,10 @@ def corruptions(j):
         shift([j.counted[s.run]], 9000, "t0", "t1")
         shift(s.turns, -9000, "t0")
 
+    def rename_cancels():
+        drop("send", lambda s: s.how == "cancel" and s.key >= 1000)
+        [alter(t, id=0) for t in kinds["buzz"] if t.key >= 1000]
+
     def stopped_join():
         s, at = send(how="east"), kinds["cross"][0].t0
         drop("send", lambda s: s.how in ("east", "west") and s.kind == "resume")
@@ -247,6 +251,15 @@ def corruptions(j):
     )
     yield "stale_resume", lambda: shift([s for s in j.sends.values() if s.kind == "resume"], -9000, "hi")
     yield "joined_unstopped", stopped_join
+
+    yield (
+        "stale_latch",
+        lambda: alter(next(t for t in turns if t.part == "body" and t.latch and j.seen(t) > 1), latch=0),
+    )
+    yield "limited_outlives_permit", lambda: shift(send(limited=True).turns, 200, "t1")
+    yield "command_outlives_spent_permit", lambda: shift([c for c in j.commands if c.left], 200, "asked")
+    yield "command_survives_closing", lambda: shift(kinds["haul"], 900, "t1")
+    yield "stops_timer_lost", rename_cancels
 
 
 def prove(j):

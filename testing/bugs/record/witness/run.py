@@ -20,7 +20,8 @@ from cluster import NODES, Cluster, between, now
 EVERYONE = [*NODES, "client-0", "client-1", "flood"]
 DISK, MOVES = {"wipe", "rollback", "corrupt"}, {"drain", "replace", "move", "outage"}
 ALONE = {"blackout", "full_stop", "power_cut", "cell_power_cut", "wiped_move", "kill_two", "new_rules"}
-MIX = "basic,basic,basic,basic,basic,basic,timers,failures,asks,far,large,slow,rules,brakes,tangle"
+ALONE |= {"staggered_reboot", "backlog_kill", "long_cut", "stop_takeover"}
+MIX = "basic,basic,basic,basic,basic,basic,timers,failures,asks,far,large,slow,rules,brakes,tangle,tokens,blinks,edges"
 # At most one fault of each of these sets is in a round. For the first two, that is the docs' fault model.
 EXCLUSIVE = [DISK, MOVES | {"rollback"}, {"pause_client", "kill_client", "swap_gateway", "long_pause"}]
 
@@ -192,6 +193,70 @@ class Faults:
                 self._down(node, 0, 15)
                 self.c.healthy()
 
+    def one_link(self, rng, node):
+        cell = NODES[3:6] if node in NODES[:3] else NODES[:3]
+        self._cut(rng, between([node], [rng.choice(cell)]))
+
+    def client_link(self, rng, node):
+        self._cut(rng, between([node], ["client-0", "client-1"]))
+
+    def long_cut(self, rng, node):
+        """Longer than a short `settle_within`, and than a shard waits for a silent client. Maybe one-way."""
+        side = rng.choice([["client-0"], NODES[:3], NODES[3:]])
+        links = between(side, [e for e in EVERYONE if e not in side])[rng.randrange(2) :: rng.choice([1, 2])]
+        with self.c.cut(links):
+            time.sleep(rng.uniform(6, 8))
+
+    def staggered_reboot(self, rng, node):
+        """A planned stop, node by node. One host keeps its boot."""
+        for each in rng.sample(NODES, len(NODES)):
+            self.c.stop(each, signal=15)
+        self.c.reboot(*(each for each in NODES if each != node))
+        self.c.start(*NODES)
+
+    def backlog_kill(self, rng, _):
+        """A leader dies while thousands of one client's messages, and some of its groups, wait there."""
+        self.c.start_client("flood")
+        shard = rng.randrange(6)
+        for n in range(50):
+            to = [f"account/{shard + 6 * (n % 4)}", f"account/{(shard + 1) % 6}"]
+            self.c.send(
+                "flood",
+                f"backlog{n % 3}",
+                100,
+                to=to[:1],
+                priority=rng.choice(["bulk", "normal"]),
+                release=1500,
+                within=9000,
+            )
+            self.c.send("flood", "groups", to=to, how="atomic", key=3, within=9000)
+            time.sleep(0.01)
+        self._down(NODES[shard], rng.uniform(0, 1))
+        self.c.finish("flood")
+
+    def stop_takeover(self, rng, _):
+        """Leaders pause while two clients' stops wait behind their own messages, with a drive behind each."""
+        for n in rng.sample(range(6), 6):
+            to = [f"crane/{n}"]
+            self.c.send("client-0", "opener", to=to, kind="resume", priority="safety", within=20)
+            self.c.send("client-0", "opener", to=to, kind="haul", priority="control", within=500, spend=60)
+            time.sleep(0.042)
+            for client in rng.sample(["client-0", "client-1"], 2):
+                for kind, priority, within in [
+                    ("op", "control", 400),
+                    ("stop", "safety", 400),
+                    ("drive", "control", 44),
+                ]:
+                    self.c.send(client, "hasty", to=to, kind=kind, priority=priority, within=within)
+                time.sleep(0.002)
+            time.sleep(0.004)
+            with self.c.frozen(NODES[n]):
+                self.c.send(
+                    "client-0", "button", to=[f"crane/{n + 6}"], kind="ping", priority="safety", within=20
+                )
+                time.sleep(0.15)
+            time.sleep(0.4)
+
     def lossy(self, rng, _):
         with self.c.cut(between(EVERYONE, EVERYONE), rng.choice([1, 3, 10, 20])):
             time.sleep(rng.uniform(1, 3))
@@ -291,6 +356,8 @@ def main():
         parser.error(f"no such fault: {unknown}")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     with Cluster(f"seed-{args.seed}", settings=args.set) as cluster:
+        for line in (line for line in args.set if line.startswith("settle_within")):
+            cluster.note("settle_within", ms=1000 * int(line.split('"')[1].removesuffix("s")))
         cluster.reboot(*NODES)
         cluster.start(*NODES)
         faults, rng, deck = Faults(cluster), random.Random(args.seed), []
@@ -307,9 +374,6 @@ def main():
         time.sleep(max(0.5, end - time.monotonic()))
         cluster.conclude()
     print("records:", cluster.dir, flush=True)
-    os.sched_setaffinity(
-        0, range(os.cpu_count())
-    )  # The judge is in no hurry, and leaves the cluster's cores.
     os.nice(19)
     held = judge.main(cluster.dir, args.prove, args.strict)
     shutil.rmtree(cluster.dir if held and not args.keep else cluster.dir / "data")

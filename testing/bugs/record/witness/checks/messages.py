@@ -33,7 +33,9 @@ ONE_FAILURE = {
 }
 ONE_FAILURE |= {"reboot", "drain", "replace", "move"}
 NO_FAULT = {"flood", "kill_history"}
-RULED = {*"lift drive enter leave tandem open pass pulse ease use grant revoke fire slot roam horn".split()}
+RULED = {
+    *"lift drive enter leave tandem open pass pulse ease use grant revoke fire slot roam horn ride haul".split()
+}
 NEVER = {
     "no_such_target",
     "no_handler",
@@ -214,7 +216,7 @@ class Messages:
             self.require(
                 any(t.fails for t in self.runs[s.id]), "false_handler_failed", s, r, self.runs[s.id][-2:]
             )
-        elif r.why == "expired" and s.how != "command" and s.kind not in RULED:
+        elif r.why == "expired" and s.how != "command" and s.kind not in RULED and not s.limited:
             early = 5 * MS + s.within * MS // 200 + 40 * MS * bool(self.faults(s.lo, r.at))
             self.require(r.at > s.lo + s.within * MS - early, "false_expired", s, r)
         elif r.why == "superseded" and s.how != "command" and s.kind != "resume":
@@ -231,6 +233,8 @@ class Messages:
 
     def was_out_of_touch(self, s):
         """For all of `settle_within`. Only a trial cuts a sender off for so long."""
+        for short in self.r["settle_within"]:  # A short one can pass in any fault.
+            return bool(self.faults(s.lo, deadline(s) + short.ms * MS))
         return any(o.since < deadline(s) and o.at > deadline(s) + 60_000 * MS for o in self.r["out_of_touch"])
 
     def report_time(self, s, report, after):
@@ -304,7 +308,12 @@ class Messages:
                 if calm or not s.run:
                     check = "stop_missed" if calm else "stop_missed_in_one_failure"
                     self.require(len(s.turns) == len(s.to), check, s, {r.text for r in s.reports})
-            elif s.kind not in RULED | SAFETY and s.how in ("one", *GROUPS) and last.why != "superseded":
+            elif (
+                s.kind not in RULED | SAFETY
+                and s.how in ("one", *GROUPS)
+                and not s.limited
+                and last.why != "superseded"
+            ):
                 taken = s.reports[0].outcome == "accepted"
                 if taken and calm:
                     self.require(

@@ -41,7 +41,7 @@ class Owed:
             self.require(any(t.fails for t in self.runs[s.id]), "false_handler_failed", s, reports)
         # An ordinary turn may count long after it ran, so it can replace what a safety turn set since.
         rivals = (o for o in orders if o.turn.part != s.turn.part and o.hi > s.lo - 3000 * MS)
-        if not successor and not any(rivals):
+        if not successor and not any(rivals) and s.release < 60_000:
             self.require(s.turns or missed or reports and s.within, "lost_timer", s, reports)
 
     def questions(self):

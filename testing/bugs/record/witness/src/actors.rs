@@ -60,6 +60,7 @@ impl Run {
     fn send(&self, order: &Order, cx: &Turn) {
         let id = fresh_id();
         let (key, msg) = (order.key as u32, || order.message(id, 0, 0));
+        let terms = if order.limited { cx.limited(order.terms()) } else { order.terms() };
         let ticket = match (order.how.as_str(), order.kind.as_str()) {
             ("timer", _) => {
                 cx.set_safety_timer::<Ledger<true>, _>(timer(order), &msg());
@@ -70,10 +71,10 @@ impl Run {
                 None
             }
             _ => number(match order.parcel(id, cx.directory()) {
-                Parcel::One(to, msg) => cx.send(to, &msg, order.terms()),
-                Parcel::Large(to, msg) => cx.send(to, &msg, order.terms()),
-                Parcel::Group(group) => cx.send_group(group, order.terms()),
-                Parcel::Broadcast(set, msg) => cx.broadcast(set, &msg, order.terms()),
+                Parcel::One(to, msg) => cx.send(to, &msg, terms),
+                Parcel::Large(to, msg) => cx.send(to, &msg, terms),
+                Parcel::Group(group) => cx.send_group(group, terms),
+                Parcel::Broadcast(set, msg) => cx.broadcast(set, &msg, terms),
             }),
         };
         self.note(order, id, ticket, cx);
@@ -106,7 +107,8 @@ impl Run {
 
 impl Order {
     fn is_for_crane(&self) -> bool {
-        self.how == "timer" && (SAFETY.contains(&&*self.kind) || RULED.contains(&format!("{} ", self.kind)))
+        ["timer", "cancel"].contains(&&*self.how)
+            && (SAFETY.contains(&&*self.kind) || RULED.contains(&format!("{} ", self.kind)))
     }
 
     /// With `own` spelt out.
@@ -157,6 +159,7 @@ impl<const CRANE: bool> Handle<Msg> for Ledger<CRANE> {
     const BUDGET: Duration = micros(60);
     fn handle(&mut self, mut msg: Msg, cx: &mut Context<Self>) -> Handled {
         let run = Run::begin(cx);
+        cx.spend(millis(msg.spend));
         match msg.kind.as_str() {
             "work" => cx.spend(micros(100)),
             "slow" | "plan" => cx.spend(millis(msg.key)),
@@ -198,7 +201,7 @@ impl<const CRANE: bool> Handle<Msg> for Ledger<CRANE> {
                     cx.set_timer(timer(order), &order.message(id, 0, 0));
                     None
                 }
-                "cancel" => {
+                "cancel" if !SAFETY.contains(&&*order.kind) => {
                     cx.cancel_timer::<Msg>(order.key as u32);
                     None
                 }
@@ -268,9 +271,9 @@ impl Handle<Msg> for Child {
     }
 }
 
-const SAFETY: [&str; 6] = ["stop", "resume", "ping", "buzz", "disarm", "siren"];
+const SAFETY: [&str; 8] = ["stop", "resume", "ping", "buzz", "disarm", "siren", "halt", "go"];
 const RULED: &str = "locked lift drive enter leave tandem open pass pulse ease beat alarm cross \
-    grant use revoke arm fire cycle slot roam clearance horn ";
+    grant use revoke arm fire cycle slot roam clearance horn token ride ";
 
 pub fn app() -> App {
     let mut account = ActorDef::new(|_| Ledger::<false>::default()).handles::<Msg>().handles::<Dump>();
@@ -278,6 +281,7 @@ pub fn app() -> App {
     for kind in RULED.split_whitespace().chain(["ask", "answer"]) {
         crane = crane.handles_as::<Msg>(kind, micros(60));
     }
+    crane = crane.handles_as::<Msg>("haul", millis(61));
     for kind in SAFETY {
         crane = crane.handles_safety_as::<Msg>(kind, micros(60));
     }

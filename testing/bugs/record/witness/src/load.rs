@@ -159,6 +159,80 @@ pub fn draw(rng: &mut Rng, mix: &str) -> Vec<(String, Order)> {
             let pair = [ruled("locked", &other, key, 0), ruled("lift", &other, key, release)];
             pair.map(|(_, order)| (format!("{}{lane}", order.kind), order)).into()
         }
+        // Single-use permits that share a key. Each ride moves the hoist, and some pass their limit on to an actor.
+        "tokens" if roll < 30 => {
+            let (to, key) = (format!("crane/{}", rng.usize(..3)), rng.u64(..2));
+            let mut ride = ruled("ride", &to, key, rng.u64(..140));
+            ride.1.then = vec![Order::new("command", "op", vec!["own".into()], Control, 1000)];
+            let (release, back) = (rng.u64(..2) * rng.u64(..150), rng.u64(..2) * 30);
+            let onward = Order { limited: true, release, back, ..one("op", &hot, priority, 1000) };
+            ride.1.then.push(if rng.bool() {
+                onward
+            } else {
+                Order { how: "atomic".into(), to: vec![hot, other], ..onward }
+            });
+            vec![ruled("token", &to, key, 0), ride]
+        }
+        // An interlock that safety messages close and open, beside turns that are long enough to span both.
+        "blinks" => {
+            let to = format!("crane/{}", 10 + lane % 2);
+            let then = vec![Order::new("command", "op", vec!["own".into()], Control, 1000)];
+            match roll {
+                0..3 => {
+                    direct("haul", Order { spend: rng.u64(..40), then, ..one("haul", &to, Control, 500) })
+                }
+                3..13 => ["halt", "go"].map(|kind| ("blink".to_string(), one(kind, &to, Safety, 50))).into(),
+                _ => vec![],
+            }
+        }
+        // Long and endless timers, stops that set timers which groups cancel, and questions with odd terms.
+        "edges" => {
+            let timer = |kind, key, release, within| Order {
+                key,
+                release,
+                ..Order::new("timer", kind, vec!["own".into()], Normal, within)
+            };
+            let fresh = 1000 + key % (1 << 30);
+            match roll {
+                0..10 => relayed(&crane, vec![timer("buzz", fresh, rng.u64(500..2000), 0)]),
+                10..25 => relayed(&hot, vec![timer("op", fresh, rng.u64(500..2000), [10, 50][lane % 2])]),
+                25..30 => {
+                    let far = [u64::MAX, i64::MAX as u64 / 1_000_000, 1 << 42, 86_400_000][lane];
+                    relayed(
+                        &crane,
+                        vec![timer(
+                            ["op", "buzz", "pulse"][rng.usize(..3)],
+                            20 + rng.u64(..3),
+                            far,
+                            rng.u64(..2) * far,
+                        )],
+                    )
+                }
+                // The ping comes during the haul, which has not seen it.
+                30..33 => {
+                    let cancel = Order { how: "cancel".into(), ..timer("buzz", fresh, 0, 0) };
+                    let ping =
+                        Order { then: vec![timer("buzz", fresh, 100, 0)], ..one("ping", &other, Safety, 50) };
+                    let haul = Order { then: vec![cancel], spend: 30, ..one("haul", &other, Control, 200) };
+                    [
+                        direct("haul", haul),
+                        direct(
+                            "edge",
+                            Order { then: vec![ping], release: 20, ..one("op", &hot, Control, 40) },
+                        ),
+                    ]
+                    .concat()
+                }
+                45..70 => {
+                    let (release, back) = (rng.u64(..2) * 40, rng.u64(..2) * 30);
+                    relayed(
+                        &hot,
+                        vec![Order { release, back, ..Order::new("ask", "ask", vec![other], priority, 100) }],
+                    )
+                }
+                _ => vec![],
+            }
+        }
         // Payments within a few actors, so that groups compete.
         "money" => {
             let mut to: Vec<_> =
@@ -236,7 +310,7 @@ pub fn draw(rng: &mut Rng, mix: &str) -> Vec<(String, Order)> {
             }
         }
         "brakes" => {
-            let (all, zone) =
+            let (all, zone): (Vec<_>, _) =
                 ((0..CRANES).map(|n| format!("crane/{n}")).collect(), ["east", "west"][lane % 2]);
             let kind = if rng.u8(..3) == 0 { "stop" } else { "resume" };
             match roll {
@@ -246,6 +320,21 @@ pub fn draw(rng: &mut Rng, mix: &str) -> Vec<(String, Order)> {
                     "zone-stop",
                     Order::new(zone, if rng.bool() { "stop" } else { "resume" }, all, Safety, 50),
                 ),
+                // A zone's stop, and a resume that every handler rejects.
+                14 if rng.u8(..4) == 0 => {
+                    let word = |kind, fails| {
+                        (
+                            "zone-stop".to_string(),
+                            Order { fails, ..Order::new(zone, kind, all.clone(), Safety, 50) },
+                        )
+                    };
+                    let later = Order {
+                        release: 30,
+                        then: vec![word("resume", 1).1],
+                        ..one("op", &hot, Control, 200)
+                    };
+                    vec![word("stop", 0), ("edge".into(), later)]
+                }
                 15 => vec![ruled("cross", &other, 0, 0)],
                 16..50 => vec![ruled("drive", &crane, 0, 0)],
                 50..80 => relayed(
