@@ -6,8 +6,8 @@ Found by an independent test of sets and turns (a model). One that had once left
 
 Cause: the file's list counted only for an actor with no stored place, and nothing noticed that the list had grown.
 
-Fix: the warden logs the first members that it has known. Each new leader checks its own against that, and one that is new enters like a joiner. The warden sends it the set's stops at once.
+Fix: the warden logs the first members that it has known. Each new leader checks its own against that, and one that is new enters like a joiner. The warden's answer carries the set's stops, and its own shard holds its ordinary turns until then.
 
 Test: `crossings::an_added_first_member_is_in_and_stopped_until_it_leaves` in `crates/tidegate/tests/turns`.
 
-Cost: one question from each new leader to each keeper. The added actor can run turns between the nodes' start and the warden's answer. A member that is added in the same restart as the upgrade to 0.5.0 is taken for an old one.
+Cost: one question from each new leader to each keeper. An added actor with a trip waits for the warden. In a shard that is itself new, it cannot be told from one of a first start, and can run turns until the answer comes. A member that is added in the same restart as the upgrade to 0.5.0 is taken for an old one.

@@ -93,13 +93,13 @@ pub(crate) struct Claim {
 }
 
 /// An actor that must enter a set, though it has not asked to.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Lack {
     pub claim: Claim,
     /// The keeper's version.
     pub known: u64,
-    /// It has been added to the set's first members. Otherwise the roll has lost it.
-    pub is_added: bool,
+    /// If it has been added to the first members, the stops that the set is under. Otherwise the roll has lost it.
+    pub added: Option<Vec<StandingStop>>,
 }
 
 /// A set's stop that a replica has received.

@@ -102,7 +102,7 @@ added! {
     152 => set_resumes: super::Table<crate::wire::MessageId, crate::SetId>,
     /// The fields of each set's latest stop, if some trip declares none.
     153 => set_payloads: super::Table<(crate::SetId, crate::Kind), crate::Blob>,
-    /// The first members that a warden has known of.
+    /// The first members that their own shard, or the warden, has known of.
     154 => founders: super::Table<(crate::SetId, crate::ActorId), ()>,
 }
 

@@ -65,7 +65,7 @@ pub(crate) enum Fact {
     Canvassed(SetId),
     /// A stop that has not had this resume.
     Open(SetId, Kind, Kind),
-    /// It has noted all first members so far.
+    /// In any shard: it has noted all first members so far.
     Founded(SetId),
     /// In any shard: it has taken note of the set's stops of this kind since then.
     Watched(SetId, Kind),

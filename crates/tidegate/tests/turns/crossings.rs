@@ -56,7 +56,15 @@ fn an_added_first_member_is_in_and_stopped_until_it_leaves() {
     port.tell(4, [leave("yard")]);
     port.sim.run_for(secs(1));
     assert_eq!(port.broadcast("yard", &Stop::default(), urgent()), 1);
-    port.edit(&larger, &trip());
+    let disks = port.back_up();
+    port.lay_out(&larger, &trip(), disks);
+    port.start(0..3);
+    let runs =
+        [0, 1, 2].map(|rig| port.sim.deliver(port.rig(rig), &Beat, Terms::control(secs(1))).is_delivered());
+    assert_eq!(runs, [true, false, false], "the keeper's zone is still down");
+    let waiting = port.sim.send(port.rig(2), &Beat, Terms::control(secs(9)));
+    port.start(3..6);
+    assert!(port.sim.outcome(waiting).is_delivered());
     assert_eq!([1, 2, 4].map(|rig| port.sets_of(rig).contains(&"yard")), [true, true, false]);
     assert_eq!([1, 2, 4].map(|rig| port.flags(rig).len()), [1, 1, 0]);
     port.tell(2, [leave("yard")]);

@@ -1,6 +1,6 @@
 //! When a set is stopped, and what that means for one that joins it.
 
-use tidegate::{Grant, Json, NodeId, Signal, Span, prelude::*, proto::Peer};
+use tidegate::{Grant, Json, NodeId, Signal, prelude::*, proto::Peer};
 use tidegate_sim::Conditions;
 
 use crate::yard::*;
@@ -110,13 +110,13 @@ fn an_empty_set_is_resumed_by_anyone_who_may() {
 #[test]
 fn a_resume_from_the_future_hides_no_later_stop() {
     let mut port = Port::new(EMPTY_YARD, &trip());
-    let client = port.as_client(Grant::everything(), |_| {});
-    let (Peer::Client(client), yard) = (client, port.sim.set("yard")) else { unreachable!() };
-    let directory = port.directory.clone();
-    port.sim.world().with_client(client, |client, now| {
-        let mut session = tidegate::Session::new(client, &directory, now + Span::secs(3600));
-        session.broadcast(yard, &Resume::default(), urgent()).unwrap();
+    // The time of sending follows the payload, as two numbers of five bytes. Their top bytes move it 16 s ahead.
+    port.sim.world().tamper(|from, _, bytes| {
+        if let (Peer::Client(_), Some(at)) = (from, bytes.windows(6).position(|it| it == b"future")) {
+            (bytes[at + 10], bytes[at + 15]) = (0x7f, 0x7f);
+        }
     });
+    port.sim.send_broadcast(port.sim.set("yard"), &rejected_by(&["future"]), urgent());
     port.sim.run_for(millis(500));
     port.broadcast("yard", &Stop::default(), urgent());
     assert_eq!(port.enter(1), STOPPED);
@@ -193,16 +193,17 @@ fn a_resume_alarm_counts_with_its_turn() {
 
 #[test]
 fn the_shard_that_adopts_a_stop_alarm_tells_the_warden() {
-    let mut port = Port::new(&YARD.replace("['rig']", "['rig/5']"), &(trip() + &watchdog("send = 'stop'")));
-    // The alarm's own shard reaches the leader of one member, and not the warden's.
+    let yard = "members = ['rig/1'], may_join = ['rig/3', 'rig/5'], kept_by = ['rig/3']";
+    let mut port = Port::new(yard, &(trip() + &watchdog("send = 'stop'")));
+    // The alarm's own leader reaches the member, and not the warden.
     port.sim.world().impair_each(|from, to| match (from, to) {
-        (Peer::Node(NodeId(..3)), Peer::Node(NodeId(3 | 5))) => Conditions::CUT,
+        (Peer::Node(NodeId(0)), Peer::Node(NodeId(3..))) => Conditions::CUT,
         _ => Conditions::PERFECT,
     });
     port.sim.deliver(port.rig(0), &Beat, patient());
     port.sim.run_for(millis(300));
-    assert_eq!(port.flags(4), STOPPED);
-    port.tell(4, [leave("yard")]);
+    assert_eq!(port.flags(1), STOPPED);
+    port.tell(1, [leave("yard")]);
     assert_eq!(port.enter(5), STOPPED);
 }
 

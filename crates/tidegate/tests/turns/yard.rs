@@ -249,6 +249,17 @@ impl Port {
 
     /// Starts the nodes on these files and disks. There are no gateways afterwards.
     pub(crate) fn restore(&mut self, yard: &str, rules: &str, disks: Vec<DiskImage>) {
+        self.lay_out(yard, rules, disks);
+        self.start(0..6);
+    }
+
+    pub(crate) fn start(&mut self, nodes: std::ops::Range<u32>) {
+        nodes.for_each(|it| self.sim.world().restart(NodeId(it)));
+        self.sim.run_for(secs(5));
+    }
+
+    /// The same, and leaves them stopped.
+    pub(crate) fn lay_out(&mut self, yard: &str, rules: &str, disks: Vec<DiskImage>) {
         self.seed += 1;
         self.sim = Simulation::of(&deploy(yard, rules), self.seed);
         let endpoints = (0..6).map(|n| self.sim.directory().endpoint(&format!("motor/{n}")).unwrap());
@@ -259,8 +270,6 @@ impl Port {
         let world = self.sim.world();
         world.nodes().for_each(|it| world.kill(Peer::Node(it)));
         world.nodes().zip(disks).for_each(|(it, disk)| world.replace_disk(it, disk));
-        world.nodes().for_each(|it| world.restart(it));
-        self.sim.run_for(secs(5));
     }
 
     pub(crate) fn edit(&mut self, yard: &str, rules: &str) {

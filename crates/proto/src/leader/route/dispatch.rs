@@ -137,8 +137,11 @@ impl Router {
             // An ordinary turn that starts after a stop has arrived sees that stop, unless it was sent first.
             let behind_stop = (is_alarmed || actor.first_stop.is_some_and(|stop| stop < number))
                 && !matches!(work, Work::Start);
-            waits |=
-                !started && !matches!(work, Work::Start) || actor.is_stopping || behind_stop || sets_timers;
+            waits |= !started && !matches!(work, Work::Start)
+                || actor.is_stopping
+                || behind_stop
+                || sets_timers
+                || self.sets.holds(slot);
         }
         if waits
             || is_held && !self.executor.may_go_ahead(cx.view(), &self.schedule, number)

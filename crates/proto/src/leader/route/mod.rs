@@ -108,6 +108,8 @@ impl Router {
         self.executor = Executor::new(cx.state().first_free_slot());
         self.begin_backlog(cx);
         self.sets.resume_sets(cx.view());
+        self.sets.begin_checks(cx);
+        self.route(cx);
         for id in cx.state().provisionals.keys().copied().collect::<Vec<_>>() {
             self.on_provisional(cx, id);
         }

@@ -117,6 +117,7 @@ impl Router {
     pub(super) fn tend_sets(&mut self, cx: &mut Context) {
         for slot in self.call(cx, |it, cx| it.sets.advance(cx)) {
             self.rules.wake_gated(cx, &mut self.schedule, slot, 0..=u64::MAX);
+            self.executor.unpark(cx, &mut self.schedule, slot);
         }
     }
 }

@@ -3,13 +3,14 @@
 //! # Why it is safe
 //!
 //! A restore or an edit restarts the nodes, so each shard has a new leader afterwards. A member that some roll lacks, or
-//! that the warden has never known as a first member, enters the set like any joiner, and so gets its stops. Where a
+//! that the warden has never known as a first member, enters the set like any joiner, and so gets its stops. One that
+//! its own shard has never known as such has no ordinary turn until the warden has said which stops those are. Where a
 //! shard has not been taking note of a set's stops, a member that is stopped is taken to be stopped by the set.
 
 use std::collections::BTreeSet;
 
 use super::{
-    REPEAT, Sets, is_in, news, say, spec,
+    REPEAT, Sets, is_in, news, say, spec, stops,
     warden::{self, fact, note_fact},
 };
 use crate::{
@@ -20,7 +21,9 @@ use crate::{
 };
 
 /// So many candidates are in one question, and so many first members are logged in one tick.
-const PART: usize = 1024;
+const PART: usize = 256;
+/// An answer with one for each of them must fit a frame.
+const PAYLOAD_BYTES_MAX: usize = 128;
 /// A keeper may be away for long.
 const REPEAT_MAX: Span = Span::secs(1);
 
@@ -29,24 +32,31 @@ type Question = (SetId, ShardId, u32);
 
 #[derive(Debug, Default)]
 pub(super) struct Checks {
-    has_begun: bool,
-    /// The sets of which this warden has yet to log the first members.
+    /// The sets of which this shard has yet to log the first members.
     unfounded: Vec<SetId>,
     unanswered: BTreeSet<Question>,
+    /// Actors with trips that have been added to a set's first members, until the warden has answered.
+    newcomers: BTreeSet<(u32, SetId)>,
+    /// Those for which it has, until their turns are woken.
+    pub freed: Vec<u32>,
     repeat_at: Instant,
     repeat_after: Span,
 }
 
 impl Sets {
-    pub(super) fn begin_checks(&mut self, cx: &mut Context) {
-        if std::mem::replace(&mut self.checks.has_begun, true) {
-            return;
-        }
+    pub(in crate::leader) fn begin_checks(&mut self, cx: &mut Context) {
         let cluster = cx.host.net.cluster.clone();
         for (&set, spec) in &cluster.changing_sets {
             watch_stops(cx, set, spec.candidates_in(cx.shard));
-            if spec.warden() == cx.shard && fact(cx.view(), Fact::Founded(set)).is_none() {
+            let view = cx.view();
+            if fact(view, Fact::Founded(set)).is_none() {
                 self.checks.unfounded.push(set);
+            } else {
+                let added =
+                    spec.candidates_in(view.shard).iter().filter(|&&actor| is_added(view, set, actor));
+                let living = added.filter(|actor| view.state.actors.contains_key(&actor.slot));
+                let with_trips = living.filter(|&&actor| view.host.rules.trips().of(actor).next().is_some());
+                self.checks.newcomers.extend(with_trips.map(|actor| (actor.slot, set)));
             }
             let parts = 0..spec.candidates_in(cx.shard).len().div_ceil(PART) as u32;
             for part in parts.filter(|&part| !claims(cx.view(), set, part).is_empty()) {
@@ -55,8 +65,13 @@ impl Sets {
         }
     }
 
+    /// Whether this actor's ordinary turns must wait, since a set that it is now in may be stopped.
+    #[inline]
+    pub(in crate::leader) fn holds(&self, slot: u32) -> bool {
+        self.checks.newcomers.range((slot, SetId(0))..=(slot, SetId(u32::MAX))).next().is_some()
+    }
+
     pub(super) fn check_after_takeover(&mut self, cx: &mut Context) {
-        self.begin_checks(cx);
         let (checks, now) = (&mut self.checks, cx.host.net.now());
         checks.unfounded.pop_if(|set| cx.has_log_room() && log_founders(cx, *set));
         if !checks.unanswered.is_empty() && checks.repeat_at <= now {
@@ -75,13 +90,17 @@ impl Sets {
     pub(super) fn hear_checked(
         &mut self,
         cx: &mut Context,
-        question @ (set, ..): Question,
+        question @ (set, keeper, part): Question,
         lacking: Vec<Lack>,
     ) {
         if !self.checks.unanswered.remove(&question) {
             return;
         }
-        for Lack { claim: asked @ Claim { slot, version, .. }, known, is_added } in lacking {
+        for Lack { claim: asked @ Claim { slot, version, .. }, known, added } in lacking {
+            let is_added = added.is_some();
+            if let Some(stops) = added.filter(|_| cx.state().actors.contains_key(&slot)) {
+                stops::stop_joiner(cx, set, cx.view().actor(slot), &stops);
+            }
             if claim(cx.view(), set, slot) == asked && cx.state().actors.contains_key(&slot) {
                 let old = cx.state().place(slot, set);
                 let wanted = is_added || old.is_none_or(|old| old.wanted);
@@ -94,26 +113,38 @@ impl Sets {
                 );
             }
         }
+        if spec(cx.view(), set).is_some_and(|spec| spec.warden() == keeper) {
+            for actor in candidates(cx.view(), set, part).to_vec() {
+                note_founder(cx, set, actor);
+                self.checks.freed.extend(self.checks.newcomers.take(&(actor.slot, set)).map(|it| it.0));
+            }
+        }
     }
 }
 
 pub(super) fn answer(cx: &mut Context, (set, from, part): Question, claims: Vec<Claim>) {
+    let is_warden = spec(cx.view(), set).is_some_and(|spec| spec.warden() == cx.shard);
+    if is_warden {
+        warden::follow_edits(cx, set);
+    }
     let (view, Some(spec)) = (cx.view(), spec(cx.view(), set)) else { return };
-    if spec.warden() == view.shard && fact(view, Fact::Founded(set)).is_none() {
+    if is_warden && fact(view, Fact::Founded(set)).is_none() {
         return;
     }
     let lack = |claim: Claim| {
         let actor = ActorId { shard: from, slot: claim.slot };
         let known = view.state.rolls.get(&(set, actor));
         let is_listed = known.map_or(spec.is_founder(actor), |known| known.left.is_none());
-        let (known, is_added) = (known.map_or(0, |known| known.version), is_added(view, set, actor));
-        (is_added || claim.is_in && !is_listed).then_some(Lack { claim, known, is_added })
+        // It is a member already, so its stops do not wait until it has entered. They come without a large payload.
+        let stops = || {
+            let all = warden::stops_for(view, set, actor, &BTreeSet::new()).into_iter();
+            all.map(|(stop, own)| (stop, own.filter(|own| own.len() <= PAYLOAD_BYTES_MAX))).collect()
+        };
+        let added = (is_warden && is_added(view, set, actor)).then(stops);
+        let known = known.map_or(0, |known| known.version);
+        (added.is_some() || claim.is_in && !is_listed).then_some(Lack { claim, known, added })
     };
-    let lacking: Vec<_> = claims.into_iter().filter_map(lack).collect();
-    // It is a member already, so its stops do not wait until it has entered.
-    for added in lacking.iter().filter(|lack| lack.is_added) {
-        warden::recall(cx, set, ActorId { shard: from, slot: added.claim.slot });
-    }
+    let lacking = claims.into_iter().filter_map(lack).collect();
     // A deposed leader might not know of a join, but it cannot commit even nothing.
     cx.log.record(Op::Nothing);
     say(cx, from, SetWord::Checked { set, keeper: cx.shard, part, lacking });
@@ -126,9 +157,10 @@ pub(super) fn note_founder(cx: &mut Context, set: SetId, actor: ActorId) {
     }
 }
 
-/// Whether it is a first member of which this shard, as the warden, has no note.
+/// Whether it is a first member of which this shard, as the warden or as its own, has no note.
 fn is_added(view: View, set: SetId, actor: ActorId) -> bool {
-    spec(view, set).is_some_and(|spec| spec.warden() == view.shard && spec.is_founder(actor))
+    spec(view, set)
+        .is_some_and(|spec| [spec.warden(), actor.shard].contains(&view.shard) && spec.is_founder(actor))
         && !view.state.added.founders.contains_key(&(set, actor))
 }
 
@@ -151,10 +183,16 @@ fn claim(view: View, set: SetId, slot: u32) -> Claim {
     }
 }
 
+fn candidates(view: View<'_>, set: SetId, part: u32) -> &[ActorId] {
+    spec(view, set)
+        .and_then(|spec| spec.candidates_in(view.shard).chunks(PART).nth(part as usize))
+        .unwrap_or_default()
+}
+
 fn claims(view: View, set: SetId, part: u32) -> Vec<Claim> {
     let Some(spec) = spec(view, set) else { return Vec::new() };
-    let own = spec.candidates_in(view.shard).chunks(PART).nth(part as usize).unwrap_or_default();
-    let living = own.iter().filter(|actor| view.state.actors.contains_key(&actor.slot));
+    let living =
+        candidates(view, set, part).iter().filter(|actor| view.state.actors.contains_key(&actor.slot));
     let concerned = living.filter(|&&actor| spec.is_founder(actor) || is_in(view, actor.slot, set));
     concerned.map(|actor| claim(view, set, actor.slot)).collect()
 }

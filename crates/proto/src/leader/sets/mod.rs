@@ -134,10 +134,10 @@ impl Sets {
         }
     }
 
-    /// Takes the next step for each place that is not at rest. Gives the actors whose places have changed.
+    /// Takes the next step for each place that is not at rest. Gives the actors whose turns may now go on.
     pub(super) fn advance(&mut self, cx: &mut Context) -> Vec<u32> {
         self.check_after_takeover(cx);
-        let mut moved = Vec::new();
+        let mut moved = std::mem::take(&mut self.checks.freed);
         if self.restless.is_empty() || !cx.has_log_room() {
             return moved;
         }

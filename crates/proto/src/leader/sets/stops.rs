@@ -65,7 +65,6 @@ impl Sets {
     }
 
     pub(in crate::leader) fn handle_stop_word(&mut self, cx: &mut Context, word: StopWord) {
-        self.begin_checks(cx);
         match word {
             StopWord::News { chores, from, stamp, answers } => {
                 for (chore, at, payload) in chores {

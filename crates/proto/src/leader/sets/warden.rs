@@ -114,7 +114,7 @@ fn open(cx: &mut Context, set: SetId, (stop, resume): (Kind, Kind), at: Moment) 
 }
 
 /// Has a member given the stops that the set is under.
-pub(super) fn recall(cx: &mut Context, set: SetId, actor: ActorId) {
+fn recall(cx: &mut Context, set: SetId, actor: ActorId) {
     cx.log.record(Op::Set(SetChange::Owe { chore: Chore::Recall { set, actor }, at: cx.now }));
 }
 
