@@ -10,4 +10,6 @@ Fix: the news of a resume is logged with its turn, and only for a key that cover
 
 Test: `stopped_sets::a_resume_that_any_member_has_not_taken_leaves_the_set_stopped`, and the six that follow it, in `crates/tidegate/tests/turns`.
 
+The swarm in `crates/sim/tests/synchronizers/swarm_of_sets.rs` draws refused, rejected and crossing resumes, and finds the bug within its first 40 seeds when the fix is taken out.
+
 Cost: one more small change in the log for each recipient of a changing set's stop, and two for a resume. A key that names only the present members no longer resumes the set for joiners.
