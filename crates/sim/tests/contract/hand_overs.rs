@@ -30,7 +30,9 @@ fn a_safety_command_that_a_safety_turn_overtakes_becomes_a_call_to_go_safe() {
 
 #[test]
 fn no_drive_from_before_a_delivered_stop_is_handed_over_when_a_fade_ends() {
-    for (fade, kills) in (0..150).step_by(7).flat_map(|fade| [(fade, false), (fade, true)]) {
+    for (fade, kills) in
+        (15..50).step_by(3).chain((50..400).step_by(25)).flat_map(|fade| [(fade, false), (fade, true)])
+    {
         at_quay(1, true, |quay| {
             let cut = quay.lab.partition([Peer::Client(quay.gateway)]);
             let drives = [(); 10].map(|()| {
@@ -45,6 +47,8 @@ fn no_drive_from_before_a_delivered_stop_is_handed_over_when_a_fade_ends() {
             }
             quay.lab.run_for(ms(5 + fade));
             quay.lab.heal(cut);
+            // A new command shows the gateway a gap, and it asks for the old ones at once.
+            quay.drive(900);
             quay.lab.run_for(Span::secs(1));
             assert!(quay.handed().iter().all(|note| !drives.contains(note)), "{fade} ms, {kills}");
             assert!(quay.drives());
@@ -246,9 +250,9 @@ fn what_an_earlier_stop_s_turn_sent_does_not_pass_a_later_trip() {
 #[test]
 fn a_held_command_with_a_window_shorter_than_a_tick_is_handed_over() {
     at_quay_with(Settings { tick: ms(100), ..Settings::default() }, 1, false, |quay| {
-        for _ in 0..10 {
+        for release in (200..230).step_by(3) {
             let (trigger, command) = (quay.lab.note(MACHINE), quay.lab.command());
-            quay.lab.relay(&trigger, &command, window(200, 208));
+            quay.lab.relay(&trigger, &command, window(release, release + 8));
             quay.lab.send(&trigger, control(100));
             quay.lab.run_for(ms(433));
         }
