@@ -189,6 +189,12 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// The next answer to a question, past other actors' replies.
+    pub(crate) fn take_answer(&mut self) -> Option<Command> {
+        let is_answer = |payload: &[u8]| crate::payload::thread(payload).and_then(Thread::answered).is_some();
+        self.client.take_reply(self.now, self.sender, is_answer).map(Command::from)
+    }
+
     /// An actor whose gateways have been handed the trip of this send. It may be told more than once.
     pub fn next_braked(&mut self) -> Option<(Ticket, ActorId)> {
         self.client.poll_braked()

@@ -132,7 +132,14 @@ impl Commands {
         }
     }
 
-    pub(super) fn take(&mut self, net: &Net, to: Address, endpoints: &Endpoints) -> Option<Command> {
+    /// One whose payload `is_wanted` by nobody waits, and so do its sender's later ones.
+    pub(super) fn take(
+        &mut self,
+        net: &Net,
+        to: Address,
+        endpoints: &Endpoints,
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> Option<Command> {
         let now = self.timeline.at(net.now());
         let passage = |id: MessageId, message: &Message| match (to, id.stream.party.address(message.sender)) {
             (Address::Endpoint(to), Address::Actor(from)) => Mark::read(message.kind, &message.payload)
@@ -149,8 +156,9 @@ impl Commands {
                 message.opens() > now.lower
                     || passage(*id, message) == Passage::Later
                     || self.in_doubt(*id, message, now).is_some()
+                    || !is_wanted(&message.payload)
             };
-            if message.expires() > now.upper && waits() {
+            if message.expires() > now.upper && !held.contains(&sender) && waits() {
                 held.push(sender);
             }
             message.expires() > now.upper && !held.contains(&sender)

@@ -20,9 +20,9 @@ use self::{
     events::Events, sets::Roll,
 };
 use crate::{
-    ActorId, Address, ClientId, Cluster, EndpointId, Grant, Instant, Lane, Letter, Moment, NodeId, Order,
-    Outcome, Peer, Priority, Reason, Report, Seating, SetId, ShardId, Signal, Span, Terms, Ticket, Timeline,
-    Together, Transmit,
+    ActorId, Address, ClientId, Cluster, Command, EndpointId, Grant, Instant, Lane, Letter, Moment, NodeId,
+    Order, Outcome, Peer, Priority, Reason, Report, Seating, SetId, ShardId, Signal, Span, Terms, Ticket,
+    Timeline, Together, Transmit,
     brake::{DEFAULT_STOP, DEFAULT_STOP_SENDER, ToGateway, gate::DEFAULT_STOP_DEADLINE},
     group::GroupMessage,
     inquiry::{Freshness, NoReply, Reply, Topic},
@@ -136,7 +136,7 @@ impl Client {
                 }
             }
         } else {
-            let letters: Vec<_> = letters.into_iter().collect();
+            let mut letters: Vec<_> = letters.into_iter().collect();
             match self.poster(sender, at).group(ticket, &letters, together == Together::Ordered, &terms) {
                 Ok(postings) => {
                     self.events.expect_group(ticket, &letters);
@@ -144,7 +144,9 @@ impl Client {
                         .into_iter()
                         .for_each(|posting| _ = post(&self.net, &mut self.outbound, ticket, posting))
                 }
-                Err(reason) => {
+                Err((at_fault, reason)) => {
+                    // The first report speaks for the group.
+                    letters.rotate_left(at_fault);
                     letters.into_iter().for_each(|letter| self.refuse(ticket, letter, reason.clone()))
                 }
             }
@@ -230,7 +232,18 @@ impl Client {
         self.net.set_now(now);
         let urgent =
             if let Address::Endpoint(to) = to { self.endpoints.take(self.net.now(), to) } else { None };
-        urgent.or_else(|| self.commands.take(&self.net, to, &self.endpoints).map(Signal::Command))
+        urgent.or_else(|| self.commands.take(&self.net, to, &self.endpoints, |_| true).map(Signal::Command))
+    }
+
+    /// The next reply for a sender that has room only for some.
+    pub fn take_reply(
+        &mut self,
+        now: Instant,
+        sender: u32,
+        is_wanted: impl Fn(&[u8]) -> bool,
+    ) -> Option<Command> {
+        self.net.set_now(now);
+        self.commands.take(&self.net, Address::Client { client: self.id, sender }, &self.endpoints, is_wanted)
     }
 
     /// The endpoints and senders for which something waits.

@@ -135,7 +135,7 @@ pub(crate) struct BatchActor {
     /// A turn went wrong, which may have left the state half changed.
     pub spoiled: bool,
     pub ran: bool,
-    /// Its state cannot be saved, and any of this many turns may be to blame.
+    /// Any of this many turns may be to blame for a failure, or for a state that cannot be saved.
     pub suspects: u32,
     /// It takes no further turn in this batch.
     pub closed: bool,
@@ -284,7 +284,11 @@ impl Batch {
             self.prefetch_turn(at + TURNS_AHEAD);
             note(self.turns[at].item);
             let timers_before = self.actors[self.turns[at].batch_actor].timers.len();
+            let follows_others = self.actors[self.turns[at].batch_actor].ran;
             self.turns[at].end = self.run_turn(at, clock, &mut now);
+            if follows_others && matches!(self.turns[at].end, TurnEnd::Failed(_)) {
+                self.try_alone(at);
+            }
             timers += self.actors[self.turns[at].batch_actor].timers.len() - timers_before;
             // A turn takes a try alone to be blamed for its reports, and one of several for its state.
             note(NO_TURN);
@@ -335,6 +339,15 @@ impl Batch {
                 _ = self.actors[actors + at].save(self.part, &mut scratch);
             }
         }
+    }
+
+    /// This turn failed on a state that its failure undoes, so that says nothing. Its actor's turns are run again
+    /// one to a job, or each further failure would undo them once more.
+    fn try_alone(&mut self, at: usize) {
+        let batch_actor = self.turns[at].batch_actor;
+        self.turns[at].end = TurnEnd::NotRun;
+        self.actors[batch_actor].suspects =
+            self.turns.iter().filter(|it| it.batch_actor == batch_actor).count() as u32;
     }
 
     fn prefetch_turn(&self, at: usize) {

@@ -80,11 +80,11 @@ pub(super) fn compile_effect(
                         .map(|(posting, reports)| post(posting, *ticket, reports));
                     ops.push(Op::Send { author, whole: true, posts: posts.collect() });
                 }
-                Err(reason) => {
+                Err((at_fault, reason)) => {
                     letters.iter().for_each(|letter| {
                         cx.traces.note_unsent(&cx.log, slot, (letter.to, letter.kind), terms, &reason)
                     });
-                    ops.extend(letters.first().map(|letter| refusal(slot, *ticket, letter, reason)))
+                    ops.extend(letters.get(at_fault).map(|letter| refusal(slot, *ticket, letter, reason)))
                 }
             }
         }

@@ -57,37 +57,37 @@ impl Poster<'_> {
         })
     }
 
-    /// All of a group's messages, or the one reason that refuses them all.
+    /// All of a group's messages, or the place of the member at fault and the reason that refuses them all.
     pub(crate) fn group(
         &mut self,
         ticket: Ticket,
         letters: &[Letter],
         ordered: bool,
         terms: &Terms,
-    ) -> Result<Vec<Posting>, Reason> {
+    ) -> Result<Vec<Posting>, (usize, Reason)> {
         if terms.priority == Priority::Safety {
-            return Err(Reason::SafetyCannotWait);
+            return Err((0, Reason::SafetyCannotWait));
         } else if letters.len() > GROUP_MEMBERS_MAX {
-            return Err(Reason::TooLarge { limit: GROUP_MEMBERS_MAX as u32 });
+            return Err((0, Reason::TooLarge { limit: GROUP_MEMBERS_MAX as u32 }));
         }
         let mut seen = FxHashSet::default();
-        let member = |letter: &Letter| match letter.to {
+        let member = |(at, letter): (usize, &Letter)| match letter.to {
             Address::Actor(actor) if seen.insert(actor) => Ok(actor),
-            _ => Err(Reason::InvalidGroup),
+            _ => Err((at, Reason::InvalidGroup)),
         };
-        let members = letters.iter().map(member).collect::<Result<Vec<_>, _>>()?;
+        let members = letters.iter().enumerate().map(member).collect::<Result<Vec<_>, _>>()?;
         let memberships = GroupMembership::of(
             GroupId { ticket, from: self.from, term: Term(0) },
             &members,
             ordered,
             terms.deadline,
         );
-        let post = |(letter, membership)| {
-            let mut posting = self.letter(letter, terms)?;
+        let post = |(at, (letter, membership))| {
+            let mut posting = self.letter(letter, terms).map_err(|reason| (at, reason))?;
             posting.message.group = Some(Box::new(membership));
             Ok(posting)
         };
-        letters.iter().zip(memberships).map(post).collect()
+        letters.iter().zip(memberships).enumerate().map(post).collect()
     }
 
     fn party(&self, to: Address) -> Result<Party, Reason> {

@@ -278,3 +278,40 @@ fn a_leader_that_would_leave_serves_on_while_its_only_keen_follower_is_far_behin
         }
     });
 }
+
+#[test]
+fn no_failure_rests_on_a_turn_that_it_undoes() {
+    in_lab(|lab| {
+        let (first, second) = (lab.note(carrier(0, 0)), lab.note(carrier(0, 0)));
+        lab.script(&first, |_, state| state.ballast = vec![1]);
+        lab.script(&second, |turn, state| {
+            turn.clock().spend(ms(15));
+            assert!(state.ballast.is_empty(), "taken by the first");
+        });
+        let sends = [lab.send(&first, window(100, 112)), lab.send(&second, window(100, 1_000))];
+        let delivered = sends.map(|sent| matches!(lab.outcome(&sent), Outcome::Delivered(_)));
+        assert_ne!(delivered[0], delivered[1]);
+    });
+}
+
+#[test]
+fn failures_make_no_sound_turn_run_again_and_again() {
+    in_lab(|lab| {
+        let runs = std::sync::Arc::new(std::sync::atomic::AtomicUsize::new(0));
+        let sends: Vec<_> = (0..400)
+            .map(|number| {
+                let (letter, runs) = (lab.note(planner(0, 0)), runs.clone());
+                lab.script(&letter, move |_, _| {
+                    runs.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+                    if number % 2 == 1 {
+                        std::panic::resume_unwind(Box::new("it is refused"));
+                    }
+                });
+                lab.send(&letter, terms(Priority::Normal, 1_500))
+            })
+            .collect();
+        sends.iter().step_by(2).for_each(|sent| lab.expect_delivered(sent));
+        let runs = runs.load(std::sync::atomic::Ordering::Relaxed);
+        assert!(runs <= 2 * sends.len(), "{runs}");
+    });
+}

@@ -91,9 +91,12 @@ impl Hub {
     /// A reply for which there is no room is left to expire, so that its sender hears of it.
     fn take_replies(&self, session: &mut Session<'_>, sender: u32) {
         let Some(replies) = self.replies.get(&sender).filter(|queue| !queue.is_closed()) else { return };
-        while !replies.is_full()
-            && let Some(reply) = session.sender(sender).take_reply()
-        {
+        let session = session.sender(sender);
+        while let Some(reply) = match replies.is_full() {
+            false => session.take_reply(),
+            true if self.questions.is_empty() => None,
+            true => session.take_answer(),
+        } {
             let queue = reply.answers().map_or(Some(replies), |question| self.questions.get(&question));
             // Nobody may be waiting any more.
             _ = queue.map(|queue| queue.try_send(reply));

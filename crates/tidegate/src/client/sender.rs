@@ -163,7 +163,8 @@ impl Sender {
     }
 
     /// The next message that an actor has sent to this sender, answers aside. Up to 1,024 wait here, and
-    /// count as delivered; while there are that many, further replies and answers are missed.
+    /// count as delivered; while there are that many, further replies are missed, and an answer waits behind
+    /// those of its own actor.
     ///
     /// It fails once the connection has ended and all are read.
     pub async fn next_reply(&self) -> Result<Command, Disconnected> {

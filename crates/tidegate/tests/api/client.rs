@@ -302,3 +302,26 @@ fn a_flush_ends_whether_or_not_the_connection_has() {
     client.disconnect().unwrap();
     client.blocking_flush();
 }
+
+#[test]
+fn answers_pass_the_replies_that_nobody_reads() {
+    let (cluster, client) = Cluster::start();
+    let planner = client.directory().find::<Planner>("planner/0").unwrap();
+    let echoes: Vec<_> =
+        (0..1_100).map(|n| client.send(planner, &Order::Echo(n), patient()).unwrap()).collect();
+    echoes.iter().for_each(|sent| delivered(sent.blocking_outcome()));
+    // Until the replies have come.
+    std::thread::sleep(secs(1));
+    client.blocking_ask::<Notes, _, _>(cluster.crane(0), &Query, patient()).unwrap();
+    assert_eq!(client.blocking_next_reply().unwrap().message(), Some(Note(0)));
+}
+
+#[test]
+fn a_group_that_its_client_refuses_names_the_member_at_fault() {
+    let (cluster, client) = Cluster::start();
+    let large = locked(&"x".repeat(5 << 20));
+    let group = Group::atomic().with(cluster.crane(0), &locked("A")).with(cluster.crane(1), &large);
+    let report = client.send_group(group, patient()).unwrap().blocking_outcome();
+    assert!(matches!(report.failure(), Some(Reason::TooLarge { .. })));
+    assert_eq!(report.to, cluster.crane(1).into());
+}

@@ -20,7 +20,7 @@ use crate::{
 
 /// This many crashes of one source cause no pause.
 const TOLERATED: u32 = 2;
-/// Nor do the timers and reports of this many actors pause those of their neighbours.
+/// Nor do this many actors or senders pause the work of their neighbours.
 const ACTORS_TOLERATED: u32 = 8;
 const PAUSE: Span = Span::millis(250);
 /// By [`Part`].
@@ -37,21 +37,30 @@ const HANDLER_CRASHED: Trouble = Trouble::event(
 struct Source {
     actor_type: ActorType,
     kind: Option<Kind>,
-    sender: Option<Party>,
+    party: Option<Party>,
+    /// The actor or the sender within that party.
+    sender: Option<u32>,
     part: Part,
     /// Only ordinary messages are alike whichever actor they are for.
     actor: Option<u32>,
 }
 
 impl Source {
-    fn new(actor_type: ActorType, kind: Option<Kind>, sender: Option<Party>, part: Part, slot: u32) -> Self {
-        let actor = (part == Part::Latch || sender.is_none()).then_some(slot);
-        Self { actor_type, kind, sender, part, actor }
+    fn new(
+        actor_type: ActorType,
+        kind: Option<Kind>,
+        from: Option<(Party, u32)>,
+        part: Part,
+        slot: u32,
+    ) -> Self {
+        let actor = (part == Part::Latch || from.is_none()).then_some(slot);
+        let (party, sender) = from.unzip();
+        Self { actor_type, kind, party, sender, part, actor }
     }
 
-    /// The same ordinary work of all actors, whose crashes could wear a node out between them.
+    /// The same ordinary work of all actors, or of all a party's senders, whose crashes could wear a node out between them.
     fn kin(self) -> Option<Self> {
-        (self.part == Part::Body && self.actor.is_some()).then_some(Self { actor: None, ..self })
+        (self.part == Part::Body).then_some(Self { actor: None, sender: None, ..self })
     }
 }
 
@@ -144,7 +153,9 @@ impl Executor {
         let Some((_, source)) = source_of(cx.view(), schedule, number) else { return false };
         let Some(until) = self.crashes.paused_until(cx.host.net.now(), source) else { return false };
         if source.sender.is_some() {
-            let why = "it was not run, since this sender's last ones of its kind crashed their handler";
+            let is_own = self.crashes.0.get(&source).is_some_and(|record| record.paused_until == until);
+            let whose = if is_own { "this sender's" } else { "many other senders'" };
+            let why = format!("it was not run, since {whose} last ones of its kind crashed their handler");
             cx.miss(schedule, number, Reason::HandlerFailed(why.into()));
         } else {
             schedule.set_alarm(number, until, false);
@@ -157,7 +168,9 @@ impl Executor {
 fn source_of(view: View, schedule: &Schedule, number: u64) -> Option<(u32, Source)> {
     let item = schedule.get(number)?;
     let (kind, sender) = match &item.work {
-        Work::Message { id, inbound } => (Some(inbound.message.kind), Some(id.stream.party)),
+        Work::Message { id, inbound } => {
+            (Some(inbound.message.kind), Some((id.stream.party, inbound.message.sender)))
+        }
         work => (
             owed::cause_of(view, schedule, number, item.slot, work.clone()).and_then(|cause| cause.kind()),
             None,
@@ -176,6 +189,19 @@ fn name_of(view: View, slot: u32) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_senders_messages_are_paused_for_its_own_crashes_or_for_those_of_many_beside_it() {
+        let from = |sender| Some((Party::Shard(crate::ShardId(1)), sender));
+        let message =
+            |sender, slot| Source::new(ActorType::default(), Some(Kind(1)), from(sender), Part::Body, slot);
+        let (mut crashes, now) = (Crashes::default(), Instant(0));
+        (0..20).for_each(|slot| crashes.note(now, message(0, slot)));
+        assert_eq!(crashes.paused_until(now, message(0, 99)), Some(now + PAUSE_MAX[0]));
+        assert_eq!(crashes.paused_until(now, message(99, 0)), None);
+        (1..=ACTORS_TOLERATED).for_each(|sender| crashes.note(now, message(sender, 0)));
+        assert_eq!(crashes.paused_until(now, message(99, 0)), Some(now + PAUSE));
+    }
 
     #[test]
     fn an_actors_timers_are_paused_for_its_own_crashes_or_for_those_of_many_actors() {
