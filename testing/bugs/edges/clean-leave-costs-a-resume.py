@@ -24,7 +24,7 @@ def test():
         sleep(0.05)
         c.heal()
         sleep(0.5)
-        second = Gateway(c, f"motor/{n}")
+        _second = Gateway(c, f"motor/{n}")
         sleep(0.6)
         wrong += bool(button.where(f"rig/{n}")["stopped"])
     say(wrong, "of 6 machines were stopped")
