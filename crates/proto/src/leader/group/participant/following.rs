@@ -7,6 +7,7 @@ use crate::{
     leader::group::{
         Present,
         action::{Action, Committed, Fact, Post, Said},
+        calendar::Standing,
     },
     stream::Status,
 };
@@ -108,6 +109,13 @@ impl Participant {
                     (part.stage, part.repeats) =
                         (Stage::Begun { since: at.now.upper, is_inherited: false }, 0);
                     part.repeat_at = UpperTime::NEVER;
+                    // A message that comes before the next review can no longer go ahead of the hold.
+                    let ends = at.now.upper + booking.length;
+                    part.claim = part.claim_as(Standing::Begun { ends, is_ending: false });
+                    for (actor, member, _) in part.places() {
+                        self.calendars.entry(actor).or_default().set(member, part.claim);
+                        self.stirred.insert(actor);
+                    }
                 } else {
                     // It has taken its grant back without an answer.
                     let said = part.vote((self.shard, self.term), Ballot::GiveWay, Post::Prompt, false);
@@ -183,12 +191,12 @@ mod tests {
     use super::*;
     use crate::{
         ActorId, Address, LowerTime, Moment, Priority, Term, Ticket,
-        group::GroupMembership,
-        leader::group::{Joiner, votes_missing},
+        group::{Attempt, Booking, GroupMembership},
+        leader::group::{Joiner, Promise, votes_missing},
     };
 
-    #[test]
-    fn a_member_that_was_accepted_by_itself_is_never_refused() {
+    /// With one member of a gathered group.
+    fn joined() -> (Participant, GroupId, Present) {
         let (now, tick, decider) = (Moment::default(), Span::millis(10), ShardId(1));
         let at = Present { now, tick, drift_ppm: 0, is_strained: false, era: 0, retry_after: tick };
         let (sender, deadline) = (Address::Actor(ActorId { shard: ShardId(2), slot: 0 }), Span::millis(70));
@@ -219,6 +227,34 @@ mod tests {
             is_inherited: false,
         };
         participant.join(joiner, &at);
+        (participant, group, at)
+    }
+
+    #[test]
+    fn no_message_counts_on_going_first_once_the_word_to_go_has_come() {
+        let ((mut participant, group, at), length) = (joined(), Span::millis(30));
+        participant.parts.get_mut(&group).unwrap().stage = Stage::Granted;
+        let (zero, attempt) = (Span::ZERO, Attempt { term: Term(1), number: 1 });
+        let booking = Booking {
+            start: zero,
+            length,
+            overrun: zero,
+            spare: zero,
+            standoff: zero,
+            is_slow: false,
+            is_owed: false,
+        };
+        let what = Order::Go { attempt, booking, to: Term(1), index: 0 };
+        participant.handle_call(Call { group, round: 0, what }, &at);
+        let (opens, cost) = (at.now.upper, Span::micros(10));
+        let cheap =
+            Promise { opens, expires: opens + length * 2, cost, own: cost, work: cost, can_pass: false };
+        assert_eq!(participant.delay(0, &cheap, &at), Some(length));
+    }
+
+    #[test]
+    fn a_member_that_was_accepted_by_itself_is_never_refused() {
+        let ((mut participant, group, at), decider) = (joined(), ShardId(1));
         let verdict = Verdict::Abort(Status::refused(votes_missing()));
         participant.handle_call(Call { group, round: 0, what: Order::Verdict { decider, verdict } }, &at);
         assert_eq!(participant.poll(), Some(Action::End(7, Status::missed(votes_missing()))));
