@@ -142,7 +142,7 @@ impl Node {
         let new_run = self.host.net.handle_session(peer, run);
         match peer {
             Peer::Node(node) if new_run => {
-                self.shards.iter_mut().for_each(|shard| shard.handle_restart(&self.host, node))
+                self.shards.iter_mut().for_each(|shard| shard.handle_restart(&self.host, node, run))
             }
             Peer::Node(_) => {}
             Peer::Client(client) => {
@@ -389,8 +389,8 @@ impl Node {
                 net.learn_leader(receipt.stream.to, receipt.leader);
                 receipt.stream.from
             }
-            &Frame::Route { shard, leader, seats } => {
-                net.exchange_routes(from, shard, leader, seats);
+            &Frame::Route { shard, leader, seats, is_firsthand } => {
+                net.exchange_routes(from, shard, leader, seats, is_firsthand);
                 if leader.term > Term(0) && net.cluster.shard(shard).is_some() {
                     self.host.register_mut().note_run(shard);
                 }
@@ -409,8 +409,9 @@ impl Node {
                 net.learn_leader(Party::Shard(vote.shard), Some(*leader));
                 Party::Shard(*to)
             }
-            &Frame::Replicate(Replicate { shard, version, message: Message::Roll { round }, .. }) => {
-                return self.host.answer_roll(from, shard, version, round);
+            &Frame::Replicate(Replicate { shard, message: Message::Roll { round }, .. }) => {
+                let own = self.shards.iter().chain(&self.unread).find(|own| own.id == shard);
+                return self.host.answer_roll(from, shard, own.map(Shard::replica), round);
             }
             Frame::Replicate(replicate) => Party::Shard(replicate.shard),
             Frame::Transfer { shard, .. }

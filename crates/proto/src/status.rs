@@ -37,6 +37,8 @@ pub struct ShardStatus {
     pub program: ProgramStanding,
     pub leader: Option<NodeId>,
     pub committed: u64,
+    /// The replica started empty or damaged, and has not caught up.
+    pub is_blank: bool,
     /// Accepted messages that have not run. Counted by the leader alone.
     pub backlog: u64,
     /// How many keys the rules remember something about.
@@ -63,6 +65,8 @@ pub enum Wait {
     Zone,
     /// Their replicas are empty or damaged, and all but one must get their data back.
     Data,
+    /// Their disks are not from one history, as after a restore, and nothing shows which is the present one.
+    History,
 }
 
 /// How a node's program stands with a shard.

@@ -24,6 +24,12 @@ pub const QUICK: &[&str] = &[
      --delayed 3 --swaps 6",
     "replication --walks 500 --spells --wipes --takeovers 4 --epochs 20 --proposals 8 --restarts 8 --bad-disks 6 \
      --delayed 3 --spares 1 --swaps 2",
+    "replication --walks 1500 --spells --restores 2 --takeovers 4 --epochs 30 --proposals 8 --restarts 12 \
+     --bad-disks 10 --delayed 3 --snapshots",
+    "replication --walks 1500 --spells --restores 2 --takeovers 4 --epochs 30 --proposals 8 --restarts 12 \
+     --bad-disks 10 --delayed 3 --spares 2 --swaps 8",
+    "replication --walks 1500 --spells --twins --takeovers 6 --epochs 20 --proposals 8 --restarts 10 --bad-disks 2 \
+     --delayed 3 --swaps 2",
     "replication --takeovers 2 --instant-syncs",
     "replication --takeovers 1 --delayed 1",
     "replication --takeovers 1 --restarts 1 --bad-disks 1",
@@ -50,6 +56,10 @@ pub const DEEP: &[&str] = &[
      --delayed 3 --spares 3 --swaps 6",
     "replication --walks 100000 --spells --takeovers 4 --epochs 20 --proposals 8 --restarts 8 --bad-disks 4 \
      --delayed 3 --swaps 6 --snapshots",
+    "replication --walks 100000 --spells --restores 3 --takeovers 4 --epochs 40 --proposals 8 --restarts 16 \
+     --bad-disks 14 --delayed 3 --spares 2 --swaps 8 --snapshots",
+    "replication --walks 100000 --spells --twins --takeovers 6 --epochs 20 --proposals 8 --restarts 10 --bad-disks 2 \
+     --delayed 3 --spares 1 --swaps 3",
     "replication --spares 1 --swaps 1 --restarts 1 --bad-disks 1 --epochs 1 --instant-syncs",
     "replication --takeovers 2 --proposals 1 --unheard-acks",
     "replication --takeovers 3 --instant-syncs",

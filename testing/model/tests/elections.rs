@@ -11,7 +11,12 @@ const MEMBERS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 fn settle(replicas: &mut [Replica; 3]) {
     while let Some((at, action)) = (0..3).find_map(|at| Some((at, replicas[at].poll()?))) {
         match action {
-            Action::Send(to, message) => _ = replicas[to.0 as usize].handle(MEMBERS[at], &message),
+            Action::Send(to, message) => {
+                let replica = &mut replicas[to.0 as usize];
+                if replica.admits(MEMBERS[at], 0, 0, &message) {
+                    replica.handle(MEMBERS[at], &message);
+                }
+            }
             Action::Write(number, _) => replicas[at].handle_synced(number),
             Action::Lead { .. } => replicas[at].propose([0][..].into()),
             _ => {}
@@ -33,7 +38,7 @@ fn it_is_over_for_a_healthy_voter_once_the_winner_is_heard() {
     assert_eq!(voter.role(), Role::Follower);
 
     let (term, last) = (Term(voter.term().0 + (1 << 40)), voter.log().last());
-    voter.handle(MEMBERS[0], &Message::FullBid { term, last });
+    voter.handle(MEMBERS[0], &Message::FullBid { term, last, runs: [None; 3] });
     assert!(voter.in_full_election());
     let heartbeat =
         Message::Append { term, previous: last, entries: Vec::new(), committed: 0, tip: last.index };

@@ -1,11 +1,12 @@
 //! A rule whose failure takes a longer story than the walks find.
 
 use tidegate_proto::{
-    NodeId, StoredShard,
+    NodeId, StoredShard, Term,
     replication::{Action, Message, Replica, Seats},
 };
 
 const FIRST: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+const PROBE: Message = Message::Probe { term: Term(0), is_lost: true };
 const NEWCOMER: NodeId = NodeId(3);
 
 fn knowing_the_new_seats(node: NodeId) -> Replica {
@@ -15,7 +16,7 @@ fn knowing_the_new_seats(node: NodeId) -> Replica {
 }
 
 fn answers(replica: &mut Replica, from: NodeId, message: Message) -> Vec<Message> {
-    if replica.admits(from, 1, &message) {
+    if replica.admits(from, 0, replica.seats().mark(), &message) {
         replica.handle(from, &message);
     }
     let sent = |action| if let Action::Send(_, message) = action { Some(message) } else { None };
@@ -34,7 +35,7 @@ fn a_newcomer_is_welcomed_only_once_the_seats_are_on_disk() {
 fn a_newcomer_is_silent_until_both_have_welcomed_it() {
     let mut newcomer = knowing_the_new_seats(NEWCOMER);
     assert_eq!(answers(&mut newcomer, FIRST[0], Message::Welcome), []);
-    assert_eq!(answers(&mut newcomer, FIRST[0], Message::Probe), []);
-    assert_eq!(answers(&mut newcomer, FIRST[1], Message::Welcome), [Message::Probe, Message::Probe]);
-    assert!(matches!(answers(&mut newcomer, FIRST[0], Message::Probe)[..], [Message::Standing(_)]));
+    assert_eq!(answers(&mut newcomer, FIRST[0], PROBE), []);
+    assert_eq!(answers(&mut newcomer, FIRST[1], Message::Welcome), [PROBE, PROBE]);
+    assert!(matches!(answers(&mut newcomer, FIRST[0], PROBE)[..], [Message::Standing { .. }]));
 }

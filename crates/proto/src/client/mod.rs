@@ -418,7 +418,9 @@ impl Client {
             Frame::Group { message: GroupMessage::Incomplete { ticket, heard }, .. } => {
                 self.outbound.repeat_members(&mut self.net, ticket, &heard)
             }
-            Frame::Route { shard, leader, seats } => self.net.learn_route(shard, leader, seats),
+            Frame::Route { shard, leader, seats, is_firsthand } => {
+                self.net.learn_route(shard, leader, seats, is_firsthand)
+            }
             Frame::Answer(Answer::Noted(actor)) => self.events.failed_stops.handle_noted(actor),
             Frame::Answer(answer) => {
                 if let Peer::Node(node) = from {

@@ -20,7 +20,7 @@ use crate::{
     operations::{Build, Newcomer, Operation},
     permits::{Permit, Permits},
     register::Register,
-    replication::Message,
+    replication::{Message, Replica},
     room::{DISK_SHORT, Room},
     rules::Rules,
     stream::StreamKey,
@@ -162,10 +162,9 @@ impl Host {
         self.net.send(from, self.net.step.at_once(Lane::Lazy), Frame::Newcomer(newcomer));
     }
 
-    pub(crate) fn answer_roll(&mut self, from: Peer, shard: ShardId, version: u32, round: u32) {
-        let Some(route) = self.net.route(shard) else { return };
-        let message = Message::roll_answer(route.seats, self.register.has_run(shard), version, round);
-        let answer = Replicate { shard, version: route.seats.version(), message, note: Note::None };
+    pub(crate) fn answer_roll(&mut self, from: Peer, shard: ShardId, replica: Option<&Replica>, round: u32) {
+        let message = Message::roll_answer(replica, self.register.has_run(shard), round);
+        let answer = Replicate { shard, mark: 0, message, note: Note::None };
         self.net.send(from, self.net.step.at_once(Lane::Prompt), Frame::Replicate(answer));
     }
 

@@ -48,6 +48,8 @@ pub(crate) enum Frame {
         shard: ShardId,
         leader: Leadership,
         seats: Seats,
+        /// The sender is in a quorum of the shard that serves.
+        is_firsthand: bool,
     },
     Transfer {
         shard: ShardId,
@@ -130,7 +132,7 @@ pub(crate) enum Frame {
 pub(crate) struct Replicate {
     pub shard: ShardId,
     /// Of the sender's seats.
-    pub version: u32,
+    pub mark: u64,
     pub message: replication::Message,
     pub note: Note,
 }

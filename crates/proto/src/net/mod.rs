@@ -54,6 +54,10 @@ const ROUND_TRIP_GUESS: Span = Span::millis(1);
 pub(crate) struct Route {
     pub leader: Leadership,
     pub seats: Seats,
+    /// Until then this process is known to be in a quorum of the shard that serves.
+    serves_until: Instant,
+    /// When it last asked whether older seats than these are the true ones.
+    checked_at: Instant,
 }
 
 #[derive(Debug)]
@@ -105,6 +109,8 @@ impl Net {
         let route = |members: [NodeId; 3]| Route {
             leader: Leadership { term: Term(0), node: members[0] },
             seats: Seats::first(members),
+            serves_until: Instant::LONG_AGO,
+            checked_at: Instant::LONG_AGO,
         };
         Self {
             me,
@@ -220,6 +226,11 @@ impl Net {
             self.forget_envelopes(peer);
         }
         new_run
+    }
+
+    /// The run of a node that is in session.
+    pub(crate) fn run_of(&self, node: NodeId) -> Option<u64> {
+        self.links.get(&Peer::Node(node))?.run
     }
 
     pub(crate) fn handle_session_end(&mut self, peer: Peer) {

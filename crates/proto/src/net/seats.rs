@@ -1,18 +1,55 @@
 //! Finding a shard that has moved.
+//!
+//! A route only says where to send. Of two, the one with the later seats and term is taken. But a restore takes
+//! those back, so the word of a replica that serves the shard overrules any other.
 
 use super::{
     Net, WARM_FOR,
     frame::{Frame, Leadership},
 };
-use crate::{Instant, Lane, NodeId, Peer, ShardId, Span, replication::Seats, wire::Party};
+use crate::{Instant, Lane, NodeId, Peer, ShardId, Span, Term, replication::Seats, wire::Party};
 
 /// A shard that cannot be found is asked for at each node of its zone in turn.
 pub(crate) const ASK_EACH_FOR: Span = Span::millis(250);
 
 impl Net {
-    pub(crate) fn learn_route(&mut self, shard: ShardId, leader: Leadership, seats: Seats) {
+    pub(crate) fn learn_route(
+        &mut self,
+        shard: ShardId,
+        leader: Leadership,
+        seats: Seats,
+        is_firsthand: bool,
+    ) {
+        let now = self.now();
+        let Some(route) = self.routes.get_mut(shard.0 as usize) else { return };
+        if is_firsthand {
+            if route.leader.term.stem() > leader.term.stem() || seats.rank(route.leader.node).is_none() {
+                route.leader = leader;
+                self.rerouted.push(shard);
+            }
+            route.seats = seats;
+        } else if now < route.serves_until {
+            return;
+        } else if seats != route.seats
+            && seats.version() <= route.seats.version()
+            && leader.term > Term(0)
+            && now - route.checked_at >= ASK_EACH_FOR
+        {
+            route.checked_at = now;
+            self.send(Peer::Node(leader.node), self.step.at_once(Lane::Lazy), Frame::Where(shard));
+        }
         self.learn_leader(Party::Shard(shard), Some(leader));
         self.learn_seats(shard, seats);
+    }
+
+    /// This node's replica is in a quorum that serves, and vouches for that until then.
+    pub(crate) fn note_service(&mut self, shard: ShardId, leader: Leadership, seats: Seats, until: Instant) {
+        self.learn_route(shard, leader, seats, true);
+        self.routes[shard.0 as usize].serves_until = until;
+    }
+
+    pub(crate) fn serves(&self, shard: ShardId) -> bool {
+        self.route(shard).is_some_and(|route| self.now() < route.serves_until)
     }
 
     pub(crate) fn learn_seats(&mut self, shard: ShardId, seats: Seats) {
@@ -28,16 +65,29 @@ impl Net {
     }
 
     /// Learns from a node's route, and corrects it if it is old.
-    pub(crate) fn exchange_routes(&mut self, from: Peer, shard: ShardId, leader: Leadership, seats: Seats) {
-        self.learn_route(shard, leader, seats);
-        if self.route(shard).is_some_and(|route| route.seats.version() > seats.version()) {
+    pub(crate) fn exchange_routes(
+        &mut self,
+        from: Peer,
+        shard: ShardId,
+        leader: Leadership,
+        seats: Seats,
+        is_firsthand: bool,
+    ) {
+        self.learn_route(shard, leader, seats, is_firsthand);
+        let Some(own) = self.route(shard).map(|route| route.seats) else { return };
+        if own.version() > seats.version() || own != seats && self.serves(shard) {
             self.send_route(from, shard);
         }
     }
 
     pub(crate) fn send_route(&mut self, to: Peer, shard: ShardId) {
         if let Some(route) = self.route(shard).filter(|_| to != self.me) {
-            let frame = Frame::Route { shard, leader: route.leader, seats: route.seats };
+            let frame = Frame::Route {
+                shard,
+                leader: route.leader,
+                seats: route.seats,
+                is_firsthand: self.serves(shard),
+            };
             self.send(to, self.step.at_once(Lane::Lazy), frame);
         }
     }

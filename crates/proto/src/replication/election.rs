@@ -11,7 +11,10 @@ impl Replica {
             return;
         }
         let Some(rank) = self.rank(self.me) else { return };
-        let term = self.term.max(self.outbid).next_for(rank);
+        let highest = self.term.max(self.outbid);
+        let is_own_stem = highest.stem() == self.log.last().term.stem();
+        let term =
+            if is_own_stem { highest } else { highest.draw_stem(self.runs.trusted, true) }.next_for(rank);
         for other in self.others() {
             self.send(other, Message::Bid { term, last: self.log.last(), committed: self.committed });
         }
@@ -21,7 +24,7 @@ impl Replica {
     pub fn hand_over(&mut self, to: NodeId) -> bool {
         let (Some(progress), Some(rank)) = (self.progress(to), self.rank(to)) else { return false };
         let Some(known) = self.log.position(progress.matched) else { return false };
-        self.vote(to, self.term.next_for(rank), known)
+        !self.is_stranger(to) && self.vote(to, self.term.next_for(rank), known)
     }
 
     pub(super) fn on_bid(&mut self, from: NodeId, term: Term, last: Position, committed: u64) {

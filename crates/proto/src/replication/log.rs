@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 
-use super::BATCH_BYTES_MAX;
+use super::{Ancestry, BATCH_BYTES_MAX, ancestry::ENDS_MAX};
 use crate::{Entry, Position, Term};
 
 /// What an entry costs beyond its bytes.
 const ENTRY_OVERHEAD: u64 = 24;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Log {
     base: Position,
     /// Nearly every step asks for it, and the entry itself would be one more cache miss.
@@ -16,11 +16,26 @@ pub struct Log {
     /// Each entry, with the running total of bytes before it.
     entries: VecDeque<(Entry, u64)>,
     total_bytes: u64,
+    /// As in its [`Ancestry`].
+    ends: Vec<Position>,
 }
 
 impl Log {
-    pub(super) fn starting_after(base: Position) -> Self {
-        Self { base, last: base, entries: VecDeque::new(), total_bytes: 0 }
+    pub(super) fn starting_after(base: Position, ends: &[Position]) -> Self {
+        Self { base, last: base, ends: Ancestry::up_to(base, ends).ends, ..Self::default() }
+    }
+
+    pub fn ancestry(&self) -> Ancestry {
+        self.ancestry_of(self.last.index)
+    }
+
+    /// As it was when it ended at this entry, which is in memory.
+    pub(super) fn ancestry_of(&self, index: u64) -> Ancestry {
+        Ancestry::up_to(self.position(index).unwrap_or(self.base), &self.ends)
+    }
+
+    pub(super) fn ends(&self) -> &[Position] {
+        &self.ends
     }
 
     /// Everything up to here is committed, and no longer in memory.
@@ -86,6 +101,10 @@ impl Log {
 
     pub(super) fn push(&mut self, entry: Entry) {
         assert_eq!(entry.position.index, self.last().index + 1, "a log has no holes");
+        if entry.position.term.stem() != self.last.term.stem() && self.last.index > 0 {
+            self.ends.drain(..self.ends.len().saturating_sub(ENDS_MAX - 1));
+            self.ends.push(self.last);
+        }
         let before = self.total_bytes;
         self.last = entry.position;
         self.total_bytes += entry.bytes.len() as u64 + ENTRY_OVERHEAD;
@@ -97,6 +116,7 @@ impl Log {
             self.total_bytes = before;
         }
         self.last = self.entries.back().map_or(self.base, |(entry, _)| entry.position);
+        self.ends.retain(|end| end.index < kept);
     }
 
     pub(super) fn trim(&mut self, dropped: u64) {

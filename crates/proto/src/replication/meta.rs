@@ -2,13 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Seats;
-use crate::{Blob, NodeId, StoredShard, Write, codec};
+use super::{Ancestry, Seats};
+use crate::{Blob, NodeId, Position, StoredShard, Write, codec};
 
 pub(super) struct Meta {
     pub epoch: u64,
     pub seats: Seats,
     pub since_4: Since4,
+    pub since_5: Since5,
 }
 
 /// Follows the rest from state version 4 on.
@@ -22,26 +23,38 @@ pub(super) struct Since4 {
     pub committed: u64,
 }
 
-impl Meta {
-    pub(super) fn blank(seats: Seats) -> Self {
-        Self { epoch: 0, seats, since_4: Since4 { blank: true, ..Since4::default() } }
-    }
+/// Follows the rest from state version 5 on.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Since5 {
+    /// Its node has been replaced or reseated since the log was written, and it has not caught up.
+    pub outdated: bool,
+    /// Of the log on disk, as in its [`Ancestry`]. They are written before the entries that follow them.
+    pub ends: Vec<Position>,
+    /// Of an entry that was committed with these seats in force.
+    pub proven: Ancestry,
+}
 
+impl Meta {
     pub(super) fn read(stored: &StoredShard, first: [NodeId; 3]) -> Self {
         let base = stored.snapshot.as_ref().map_or(0, |snapshot| snapshot.position.index);
         let older = Since4 { blank: base == 0 && stored.entries.is_empty(), ..Since4::default() };
         // Bytes that cannot be read count as an old disk, which recovery allows for.
-        let unread = Self { epoch: 0, seats: Seats::first(first), since_4: older.clone() };
+        let unread =
+            Self { epoch: 0, seats: Seats::first(first), since_4: older.clone(), since_5: Since5::default() };
         Self::decode(&stored.meta, older).unwrap_or(unread)
     }
 
     fn decode(bytes: &[u8], older: Since4) -> Option<Self> {
-        let ((epoch, seats), rest) = postcard::take_from_bytes(bytes).ok()?;
-        Some(Self { epoch, seats, since_4: postcard::from_bytes(rest).unwrap_or(older) })
+        let ((epoch, seats), rest): ((_, Seats), _) = postcard::take_from_bytes(bytes).ok()?;
+        let (since_4, rest) = postcard::take_from_bytes(rest).unwrap_or((older, &[]));
+        // An earlier release changed seats only in a shard that had run.
+        let last = Position { index: u64::from(seats.version() > 0), ..Position::default() };
+        let older = || Since5 { proven: Ancestry::up_to(last, &[]), ..Since5::default() };
+        Some(Self { epoch, seats, since_4, since_5: postcard::from_bytes(rest).unwrap_or_else(|_| older()) })
     }
 
     fn encode(&self) -> Blob {
-        codec::exactly(&(self.epoch, self.seats, &self.since_4))
+        codec::exactly(&(self.epoch, self.seats, &self.since_4, &self.since_5))
     }
 
     pub(super) fn write(&self) -> Write {

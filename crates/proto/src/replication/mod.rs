@@ -21,12 +21,19 @@
 //! new epoch (the high bits of a term), and nobody votes in an epoch before it is on their disk.
 //! It waits for a [roll call](roll), since the members may all be former ones. It also waits while two members
 //! are *blank*, since then more than one disk is known to be bad.
+//!
+//! *Disks and processes from elsewhere* are no old copies, and none of this holds for them. So a log knows its
+//! [`ancestry`], elections deal with [`forks`], seats travel as [`claims`], and only trusted [`runs`] have a say.
 
+mod ancestry;
+mod claims;
 mod election;
+mod forks;
 mod log;
 mod meta;
 mod recovery;
 mod roll;
+mod runs;
 mod seats;
 
 use std::collections::VecDeque;
@@ -34,14 +41,17 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    ancestry::Ancestry,
+    claims::Claim,
     log::Log,
     meta::{mark_damaged, noted_commit},
     seats::Seats,
 };
 use self::{
-    meta::{Meta, Since4},
+    meta::{Meta, Since4, Since5},
     recovery::{FullBid, Health, Impasse, Standing},
     roll::Roll,
+    runs::Runs,
     seats::Newcomer,
 };
 use crate::{Blob, Entry, NodeId, Position, Role, Snapshot, StoredShard, Term, Write};
@@ -102,19 +112,37 @@ pub enum Message {
     Outbid {
         term: Term,
     },
-    Probe,
-    Standing(Standing),
-    /// The receiver seems to hold the best log, and should call an election of all three.
+    Probe {
+        term: Term,
+        is_lost: bool,
+    },
+    Standing {
+        asked_in: Term,
+        standing: Standing,
+    },
+    /// The sender does not trust the receiver's run, which must recover anew.
+    Replaced {
+        term: Term,
+    },
+    /// The receiver should ask how the members stand: its log seems the best, or of another history.
     Nominate,
+    /// `runs` are those of the voters, by rank.
     FullBid {
         term: Term,
         last: Position,
+        runs: [Option<u64>; 3],
     },
     FullVote {
         term: Term,
     },
-    /// The latest seats that the sender knows to be committed.
-    Seats(Seats),
+    /// With `asks`, the receiver answers if its own differ.
+    Seats {
+        claim: Claim,
+        asks: bool,
+    },
+    /// A node that has left asks whether it may erase its log.
+    Leaving,
+    Dismissed,
     /// A newcomer asks whether the receiver has the present seats on disk.
     Knock,
     Welcome,
@@ -122,10 +150,11 @@ pub enum Message {
     Roll {
         round: u32,
     },
-    /// It knows none. With `has_run`, it knows that the shard has had a leader.
+    /// With `has_run`, it knows that the shard has had a leader. `held` has its replica's seats and last entry.
     Present {
         round: u32,
         has_run: bool,
+        held: Option<(Claim, Position)>,
     },
 }
 
@@ -144,7 +173,7 @@ pub enum Action {
         after_full_stop: bool,
     },
     StepDown,
-    /// The seats have changed. If `emptied`, this replica has left or joined, and its log is gone.
+    /// The seats have changed, or this replica starts over. If `emptied`, its log is gone.
     Reseat {
         emptied: bool,
     },
@@ -180,7 +209,7 @@ enum Office {
 enum Unsynced {
     Index(u64),
     Epoch(u64),
-    Seats(u32),
+    Seats(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -189,11 +218,21 @@ pub struct Replica {
     seats: Seats,
     /// Newer seats in the log, and their entry.
     coming_seats: Option<(u64, Seats)>,
-    synced_version: u32,
+    /// Of the seats on disk.
+    synced_mark: Option<u64>,
     /// Whose welcome a newcomer still needs, by rank.
     unwelcomed: [bool; 3],
     newcomer: Option<Newcomer>,
     kept: Since4,
+    history: Since5,
+    /// The disk still has a log that is not this one.
+    is_aside: bool,
+    /// The nodes whose seats are of another history.
+    rivals: Vec<(NodeId, Claim)>,
+    /// It gives way to fellow members only once in a run, or two histories could pass it back and forth.
+    was_outvoted: bool,
+    is_serving: bool,
+    runs: Runs,
     roll: Roll,
     impasse: Impasse,
     term: Term,
@@ -216,12 +255,9 @@ pub struct Replica {
 impl Replica {
     /// Every start is a recovery, even the first. `members` are those that the shard began with.
     pub fn new(me: NodeId, members: [NodeId; 3], stored: &StoredShard) -> Self {
-        Self::with(me, Meta::read(stored, members), stored)
-    }
-
-    fn with(me: NodeId, Meta { epoch, seats, mut since_4 }: Meta, stored: &StoredShard) -> Self {
+        let Meta { epoch, seats, mut since_4, since_5 } = Meta::read(stored, members);
         let base = stored.snapshot.as_ref().map_or_else(Position::default, |snapshot| snapshot.position);
-        let mut log = Log::starting_after(base);
+        let mut log = Log::starting_after(base, &since_5.ends);
         stored.entries.iter().cloned().for_each(|entry| log.push(entry));
         let term = Term::of_epoch(epoch).max(log.last().term);
         since_4.committed = since_4.committed.min(log.last().index);
@@ -230,16 +266,22 @@ impl Replica {
             me,
             seats,
             coming_seats: None,
-            synced_version: seats.version(),
+            synced_mark: Some(seats.mark()),
             unwelcomed: Self::welcomers(me, seats),
             newcomer: None,
             kept: since_4,
+            history: since_5,
+            is_aside: false,
+            rivals: Vec::new(),
+            was_outvoted: false,
+            is_serving: false,
+            runs: Runs::default(),
             roll: Roll::default(),
             impasse: Impasse::default(),
             term,
             office: Office::Follower { leader: None, matched: committed },
             health: Health::Lost { voted: None },
-            heard: [None; 3],
+            heard: Default::default(),
             full_bid: None,
             outbid: term,
             committed,
@@ -336,14 +378,17 @@ impl Replica {
             Message::Ack { term, matched, synced, gap } => self.on_ack(rank, term, matched, synced, gap),
             Message::Bid { term, last, committed } => self.on_bid(from, term, last, committed),
             Message::Outbid { term } => self.on_outbid(term),
-            Message::Probe => self.send(from, Message::Standing(self.standing())),
-            Message::Standing(standing) => self.on_standing(rank, standing),
+            Message::Probe { term, .. } => {
+                self.send(from, Message::Standing { asked_in: term, standing: self.standing() })
+            }
+            Message::Standing { asked_in, ref standing } => self.on_standing(rank, asked_in, standing),
             Message::Nominate => self.probe(),
-            Message::FullBid { term, last } => self.on_full_bid(term, last),
+            Message::FullBid { term, last, runs } => self.on_full_bid(term, last, runs),
             Message::FullVote { term } => self.on_full_vote(rank, term),
             Message::Knock => self.on_knock(from),
             Message::Welcome => self.on_welcome(rank),
-            Message::Seats(_) | Message::Roll { .. } | Message::Present { .. } => {}
+            Message::Seats { .. } | Message::Roll { .. } | Message::Present { .. } => {}
+            Message::Replaced { .. } | Message::Leaving | Message::Dismissed => {}
         }
         Effect::None
     }
@@ -352,7 +397,7 @@ impl Replica {
         while let Some((_, what)) = self.unsynced.pop_front_if(|(write, _)| *write <= number) {
             match what {
                 Unsynced::Index(index) => self.synced = self.synced.max(index),
-                Unsynced::Seats(version) => self.synced_version = version,
+                Unsynced::Seats(mark) => self.synced_mark = Some(mark),
                 Unsynced::Epoch(epoch) => {
                     self.synced_epoch = epoch;
                     self.advance_full_election();
@@ -377,7 +422,7 @@ impl Replica {
 
     /// Likewise, with about this many bytes of entries.
     pub fn append_up_to(&mut self, follower: NodeId, bytes: Option<usize>) -> Option<Message> {
-        let rank = self.rank(follower)?;
+        let rank = self.rank(follower).filter(|_| !self.is_stranger(follower))?;
         let Office::Leader(progress) = &mut self.office else { return None };
         let from = progress[rank].sent.max(self.log.base().index);
         let previous = self.log.position(from)?;
@@ -404,8 +449,9 @@ impl Replica {
         Some((leader, Message::Ack { term: self.term, matched, synced: self.acknowledged(), gap }))
     }
 
-    /// Takes a committed snapshot from this term's leader. True if the shard must now switch to it.
-    pub fn install(&mut self, term: Term, snapshot: Snapshot) -> bool {
+    /// Takes a committed snapshot from this term's leader, with the ancestry of a log that held it. True if the shard
+    /// must now switch to it.
+    pub fn install(&mut self, term: Term, snapshot: Snapshot, ancestry: &Ancestry) -> bool {
         let position = snapshot.position;
         let Office::Follower { leader: Some(_), matched } = &mut self.office else { return false };
         if term != self.term || position.index <= self.committed {
@@ -416,10 +462,12 @@ impl Replica {
         let replaces = !self.log.holds(position);
         if replaces {
             self.forget_synced_after(self.committed);
-            self.log = Log::starting_after(position);
+            (self.log, self.is_aside) = (Log::starting_after(position, &ancestry.ends), false);
+            self.keep_ends();
             self.write(Unsynced::Index(position.index), Write::Install(snapshot));
         }
         self.committed = position.index;
+        self.prove_history();
         replaces
     }
 
@@ -461,13 +509,20 @@ impl Replica {
             return Effect::None;
         }
         self.raise_term(term);
+        if self.role() == Role::Leader {
+            return Effect::None;
+        }
+        if self.contradicts_commit(previous, entries, Position { term, index: tip }) {
+            // It has kept its promises, and this leader has all that is committed.
+            self.set_log_aside();
+            self.health = Health::CatchingUp { target: None };
+        }
         if let Health::CatchingUp { target: target @ None } = &mut self.health {
             *target = Some(tip);
         }
+        self.impasse.clear();
         let fits = self.merge(previous, entries);
-        let Office::Follower { leader, matched } = &mut self.office else {
-            unreachable!("two leaders in {term:?}")
-        };
+        let Office::Follower { leader, matched } = &mut self.office else { return Effect::None };
         *leader = Some(from);
         if !fits {
             return Effect::Gap;
@@ -475,6 +530,7 @@ impl Replica {
         let end = previous.index + entries.len() as u64;
         *matched = end.max(*matched);
         self.committed = self.committed.max(committed.min(*matched));
+        self.prove_history();
         self.finish_catching_up();
         if end == self.log.last().index { Effect::InStep } else { Effect::None }
     }
@@ -486,9 +542,16 @@ impl Replica {
             return;
         }
         let follower = &mut progress[rank];
+        if gap && synced.is_none() {
+            // It may have set aside the log that it spoke of before.
+            (follower.matched, follower.synced) = (matched, None);
+        }
         follower.matched = follower.matched.max(matched);
         follower.synced = follower.synced.max(synced);
         follower.sent = if gap { follower.matched } else { follower.sent.max(matched) };
+        if synced.is_some() {
+            self.impasse.clear();
+        }
         self.commit();
     }
 
@@ -499,6 +562,7 @@ impl Replica {
         synced.sort_unstable();
         if synced[1] > self.committed && self.log.term_at(synced[1]) == Some(self.term) {
             self.committed = synced[1];
+            self.prove_history();
         }
     }
 
@@ -538,8 +602,17 @@ impl Replica {
     }
 
     fn store(&mut self, entry: Entry) {
-        self.write(Unsynced::Index(entry.position.index), Write::Entry(entry.clone()));
-        self.log.push(entry);
+        self.erase_what_is_aside();
+        self.log.push(entry.clone());
+        self.keep_ends();
+        self.write(Unsynced::Index(entry.position.index), Write::Entry(entry));
+    }
+
+    fn keep_ends(&mut self) {
+        if self.log.ends().last() != self.history.ends.last() {
+            self.history.ends = self.log.ends().to_vec();
+            self.write_meta(Unsynced::Index(0), self.term.epoch());
+        }
     }
 
     fn write(&mut self, what: Unsynced, write: Write) {
@@ -549,7 +622,8 @@ impl Replica {
     }
 
     fn write_meta(&mut self, what: Unsynced, epoch: u64) {
-        self.write(what, Meta { epoch, seats: self.seats, since_4: self.kept.clone() }.write());
+        let (since_4, since_5) = (self.kept.clone(), self.history.clone());
+        self.write(what, Meta { epoch, seats: self.seats, since_4, since_5 }.write());
     }
 
     /// Promises to ignore every lower term.

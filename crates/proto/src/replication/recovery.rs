@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Message, Office, Progress, Replica, Unsynced, roll::SILENT_MAX};
+use super::{Ancestry, Message, Office, Progress, Replica, Unsynced, roll::SILENT_MAX};
 use crate::{NodeId, Position, Term, Wait};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -21,12 +21,25 @@ pub(super) enum Health {
 }
 
 /// A replica's answer to a probe.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Standing {
     term: Term,
-    last: Position,
-    healthy: bool,
+    pub(super) log: Ancestry,
+    pub(super) healthy: bool,
     blank: bool,
+    outdated: bool,
+    /// It knows that an entry has been committed.
+    has_run: bool,
+    /// It can vote in its term's epoch only once its disk is done.
+    is_syncing: bool,
+    /// The members' [runs](super::runs), unless it has promised nothing yet.
+    pub(super) trusted: Option<[Option<u64>; 3]>,
+}
+
+impl Standing {
+    pub(super) fn is_sound(&self) -> bool {
+        !self.blank && !self.outdated
+    }
 }
 
 /// What keeps an election of all members from beginning, although all have answered.
@@ -34,10 +47,20 @@ pub struct Standing {
 pub(super) struct Impasse {
     /// The members without data, if they are too many.
     blanks: Vec<NodeId>,
-    calls_roll: bool,
-    /// An operator has said to go on without the data, or without the zone's answers.
-    waives_data: bool,
+    /// The members whose logs disagree, if none of them has to give way.
+    pub forks: Vec<NodeId>,
+    /// The nodes whose answers to the roll call are missing.
+    unanswered: Vec<NodeId>,
+    /// An operator has said to go on without this member's data, or without the zone's answers.
+    waives_data: Option<NodeId>,
     waives_roll: bool,
+}
+
+impl Impasse {
+    /// Forgets what the members' last answers showed.
+    pub(super) fn clear(&mut self) {
+        (self.blanks, self.forks, self.unanswered) = Default::default();
+    }
 }
 
 /// This replica's part in the election of all three for its current term.
@@ -51,17 +74,32 @@ pub(super) enum FullBid {
 impl Replica {
     /// Asks both others how they stand. Called now and then while recovering without a leader.
     pub fn probe(&mut self) {
-        self.heard = [None; 3];
+        self.heard = Default::default();
+        let probe = Message::Probe { term: self.term, is_lost: self.has_promised_nothing() };
         for other in self.others() {
-            self.send(other, if self.is_welcome() { Message::Probe } else { Message::Knock });
+            self.send(other, if self.is_welcome() { probe.clone() } else { Message::Knock });
         }
     }
 
-    /// A new run of another replica has begun. It remembers nothing that the old one said.
-    pub fn handle_restart(&mut self, node: NodeId) {
+    pub(super) fn has_promised_nothing(&self) -> bool {
+        self.health == Health::Lost { voted: None }
+    }
+
+    /// From now on it is like a replica that has restarted.
+    pub(super) fn lose_health(&mut self) {
+        self.step_down();
+        self.office = Office::Follower { leader: None, matched: self.committed };
+        (self.health, self.full_bid, self.newcomer) = (Health::Lost { voted: None }, None, None);
+        self.forget_standings();
+    }
+
+    /// A session with another run of a node has begun. It remembers nothing that the last one said.
+    pub fn handle_restart(&mut self, node: NodeId, run: u64) {
+        self.rivals.retain(|(other, _)| *other != node);
         self.roll.handle_restart(node);
         self.newcomer.take_if(|newcomer| newcomer.node == node && newcomer.is_welcomed);
         if let Some(rank) = self.rank(node) {
+            self.runs.in_session[rank] = Some(run);
             self.forget_rank(rank);
         }
     }
@@ -80,7 +118,8 @@ impl Replica {
     }
 
     pub(super) fn forget_standings(&mut self) {
-        (self.heard, self.impasse.blanks, self.impasse.calls_roll) = Default::default();
+        self.heard = Default::default();
+        self.impasse.clear();
         self.roll.begin_round();
     }
 
@@ -91,13 +130,28 @@ impl Replica {
 
     /// What keeps the shard from starting, as far as this replica knows, and whom it needs for that.
     pub fn waiting_for(&self) -> (Wait, Vec<NodeId>) {
-        if !self.impasse.blanks.is_empty() {
-            (Wait::Data, self.impasse.blanks.clone())
-        } else if self.impasse.calls_roll {
-            (Wait::Zone, self.roll.to_ask(self.seats))
-        } else {
-            (Wait::Replicas, self.unheard())
-        }
+        let Impasse { blanks, forks, unanswered, .. } = &self.impasse;
+        // It cannot tell which side of a rivalry is the wrong one, so it names itself too.
+        let rivalry = |nodes: &[NodeId]| {
+            let mut sides = Vec::from_iter(nodes.iter().copied().filter(|&it| self.is_rival(it)));
+            sides.extend(sides.first().map(|_| self.me));
+            sides.sort_unstable();
+            sides.dedup();
+            sides
+        };
+        let is_asking = self.is_seated() && self.health != Health::Healthy;
+        let waits = [
+            (Wait::History, forks.clone()),
+            (Wait::History, rivalry(&self.unheard())),
+            (Wait::Data, blanks.clone()),
+            (Wait::History, rivalry(unanswered)),
+            (Wait::Zone, unanswered.clone()),
+            (Wait::History, if is_asking { Vec::new() } else { rivalry(&self.rival_fellows()) }),
+        ];
+        waits
+            .into_iter()
+            .find(|(_, nodes)| !nodes.is_empty())
+            .unwrap_or_else(|| (Wait::Replicas, self.unheard()))
     }
 
     /// The replicas that a lost one has not heard from.
@@ -106,13 +160,22 @@ impl Replica {
         others.filter(|&node| self.rank(node).is_some_and(|rank| self.waits_for(rank))).collect()
     }
 
-    /// Stops waiting for data or for the zone, if this node is among the awaited. That can lose committed
-    /// entries. True if it did.
+    /// Stops waiting for this node's data, its history or its word, if it is among the awaited. That can lose
+    /// committed entries. True if it did.
     pub fn waive(&mut self, node: NodeId) -> bool {
-        match self.waiting_for() {
-            (Wait::Data, nodes) if nodes.contains(&node) => self.impasse.waives_data = true,
-            (Wait::Zone, nodes) if nodes.contains(&node) => self.impasse.waives_roll = true,
-            _ => return false,
+        let (wait, nodes) = self.waiting_for();
+        let is_own = node == self.me && wait != Wait::Data;
+        let rival = if wait == Wait::History { nodes.clone() } else { self.rival_fellows() };
+        if let Some((_, claim)) = self.rivals.iter().find(|(it, _)| is_own && rival.contains(it)) {
+            self.give_way(claim.clone());
+            return true;
+        }
+        match wait {
+            _ if !nodes.contains(&node) => return false,
+            Wait::Replicas => return false,
+            Wait::Data => self.impasse.waives_data = Some(node),
+            Wait::History if is_own => self.set_log_aside(),
+            Wait::Zone | Wait::History => self.impasse.waives_roll |= self.impasse.unanswered.contains(&node),
         }
         true
     }
@@ -121,9 +184,21 @@ impl Replica {
         self.kept.blank
     }
 
+    pub fn is_outdated(&self) -> bool {
+        self.history.outdated
+    }
+
     pub(super) fn standing(&self) -> Standing {
-        let (healthy, blank) = (self.health == Health::Healthy, self.kept.blank);
-        Standing { term: self.term, last: self.log.last(), healthy, blank }
+        Standing {
+            term: self.term,
+            log: self.log.ancestry(),
+            healthy: self.health == Health::Healthy,
+            blank: self.kept.blank,
+            outdated: self.history.outdated,
+            has_run: self.history.proven.last.index > 0,
+            is_syncing: self.term.epoch() > self.synced_epoch,
+            trusted: (!self.has_promised_nothing()).then_some(self.runs.trusted),
+        }
     }
 
     /// An entry in the very term that a lost replica voted for shows that all three took part.
@@ -147,19 +222,26 @@ impl Replica {
 
     fn heal(&mut self) {
         (self.health, self.full_bid, self.impasse) = (Health::Healthy, None, Impasse::default());
+        if !self.log.ancestry().agrees_with(&self.history.proven) {
+            self.history.proven = self.log.ancestry_of(self.committed);
+        }
         self.fill_blank();
     }
 
     fn fill_blank(&mut self) {
-        if std::mem::take(&mut self.kept.blank) {
+        if std::mem::take(&mut self.kept.blank) | std::mem::take(&mut self.history.outdated) {
             self.write_meta(Unsynced::Index(0), self.term.epoch());
         }
     }
 
-    pub(super) fn on_standing(&mut self, rank: usize, standing: Standing) {
-        self.heard[rank] = Some(standing);
-        if self.weigh_standings().is_some() && self.impasse.calls_roll {
-            self.call_roll();
+    /// An answer to a probe of an earlier term may be from before an election that is over.
+    pub(super) fn on_standing(&mut self, rank: usize, asked_in: Term, standing: &Standing) {
+        if asked_in != self.term {
+            return;
+        }
+        self.heard[rank] = Some(standing.clone());
+        if self.weigh_standings().is_some() {
+            self.impasse.unanswered.clone().into_iter().for_each(|node| self.ask_for_roll(node));
         }
     }
 
@@ -167,14 +249,17 @@ impl Replica {
     pub(super) fn weigh_standings(&mut self) -> Option<()> {
         let standing_of = |node| {
             let rank = self.rank(node)?;
-            Some((node, rank, if node == self.me { self.standing() } else { self.heard[rank]? }))
+            Some((node, rank, if node == self.me { self.standing() } else { self.heard[rank].clone()? }))
         };
         let own_rank = self.rank(self.me)?;
         let all: Vec<_> = self.seats.seated().map(standing_of).collect::<Option<_>>()?;
         let highest = all.iter().map(|(.., it)| it.term).max()?;
         let healthy = all.iter().filter(|(.., it)| it.healthy).count();
         let heard = std::mem::take(&mut self.heard);
-        (self.impasse.blanks, self.impasse.calls_roll) = Default::default();
+        self.impasse.clear();
+        if !self.agree_on_runs(&all) {
+            return Some(());
+        }
         if healthy >= 2 {
             if let Health::Lost { .. } = self.health {
                 self.raise_term(highest);
@@ -182,31 +267,51 @@ impl Replica {
             }
             return Some(());
         }
-        let &(best, _, Standing { last, .. }) =
-            all.iter().max_by_key(|&&(_, rank, it)| (it.last, !it.blank, Reverse(rank)))?;
-        let founds = last.index == 0 && self.seats.version() == 0;
-        let is_new = |node| self.newcomer.is_some_and(|newcomer| newcomer.node == node);
-        let blanks: Vec<_> =
-            all.iter().filter(|it| it.2.blank && !is_new(it.0)).map(|&(node, ..)| node).collect();
-        if blanks.len() >= 2 && (!founds || self.roll.has_run()) && !self.impasse.waives_data {
-            self.impasse.blanks = blanks;
+        // A further election would have to wait for that disk again, and so might never end.
+        if all.iter().any(|(.., it)| it.is_syncing) || !self.reconcile(&all) {
+            return Some(());
+        }
+        let (best, last) = all
+            .iter()
+            .max_by_key(|(_, rank, it)| (it.log.last, !it.blank, Reverse(*rank)))
+            .map(|(node, _, it)| (*node, it.log.last))?;
+        let founds = last.index == 0 && !all.iter().any(|(.., it)| it.has_run);
+        let blanks = if founds && !self.roll.has_run() { Vec::new() } else { self.too_many_blanks(&all) };
+        let waived = self.impasse.waives_data;
+        if waived.is_none() {
+            self.impasse.blanks = blanks.clone();
         }
         if best != self.me {
             self.send(best, Message::Nominate);
         } else if self.impasse.blanks.is_empty() {
+            // Before data is given up, all that is left of it is weighed.
+            let displaced = blanks.into_iter().rfind(|&node| Some(node) != waived);
+            let mut unweighed = displaced.map_or_else(Vec::new, |_| self.roll.unweighed(self.seats));
+            unweighed.extend(self.seated_rivals());
+            let has_roll = self.roll.is_complete(self.seats, if founds { 0 } else { SILENT_MAX });
             // A pair's survivor was in every quorum, so nothing can have happened without it.
             let excused = healthy == 1 && self.seats.out().is_some() || self.impasse.waives_roll;
-            if excused || self.roll.is_complete(self.seats, if founds { 0 } else { SILENT_MAX }) {
-                self.bid_in_full(
-                    Term::of_epoch(highest.epoch() + 1).next_for(own_rank),
-                    founds,
-                    healthy == 0,
-                );
+            if excused || has_roll && unweighed.is_empty() {
+                let term = Term::of_epoch(highest.epoch() + 1).draw_stem(self.runs.trusted, false);
+                match self.roll.better_than(last).zip(displaced) {
+                    Some((holder, blank)) => self.recall(holder, blank),
+                    None => self.bid_in_full(term.next_for(own_rank), founds, healthy == 0),
+                }
             } else {
-                (self.heard, self.impasse.calls_roll) = (heard, true);
+                self.heard = heard;
+                self.impasse.unanswered = if has_roll { unweighed } else { self.roll.to_ask(self.seats) };
             }
         }
         Some(())
+    }
+
+    /// The members that lack data, if more than one disk is known to be bad. Outdated logs alone are no reason to
+    /// wait, since copies that were made one by one look so.
+    fn too_many_blanks(&self, all: &[(NodeId, usize, Standing)]) -> Vec<NodeId> {
+        let is_new = |node| self.newcomer.is_some_and(|newcomer| newcomer.node == node);
+        let bad = || all.iter().filter(|(node, _, it)| !it.is_sound() && !is_new(*node));
+        let blanks: Vec<_> = bad().map(|&(node, ..)| node).collect();
+        if blanks.len() >= 2 && bad().any(|(.., it)| it.blank) { blanks } else { Vec::new() }
     }
 
     fn bid_in_full(&mut self, term: Term, founds: bool, after_full_stop: bool) {
@@ -217,11 +322,11 @@ impl Replica {
         let has_voted = |node| node == self.me || self.seats.out() == Some(node);
         self.full_bid = Some(FullBid::Candidate(self.members().map(has_voted), after_full_stop));
         for other in self.others() {
-            self.send(other, Message::FullBid { term, last: self.log.last() });
+            self.send(other, Message::FullBid { term, last: self.log.last(), runs: self.runs.trusted });
         }
     }
 
-    pub(super) fn on_full_bid(&mut self, term: Term, last: Position) {
+    pub(super) fn on_full_bid(&mut self, term: Term, last: Position, runs: [Option<u64>; 3]) {
         if term <= self.term || last < self.log.last() {
             return;
         }
@@ -229,6 +334,7 @@ impl Replica {
             self.fill_blank();
         }
         self.raise_term(term);
+        self.trust_voters(runs);
         self.full_bid = Some(FullBid::Voter);
         if let Health::Lost { voted } = &mut self.health {
             *voted = Some(term);

@@ -9,11 +9,17 @@
 //! as disks are lost and refilled, so the answers must all hold at one moment. A run of a node never forgets
 //! seats. So if a run was alive when a round began, and then answers that round without news, it had none when
 //! the round began. A node's first answer shows that its run is alive, and begins a new round.
+//!
+//! A node with [rival](super::claims) seats counts as silent, since either history may be the one that runs.
+//! If it holds a seat and a log in its own, the election waits for an operator.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use super::{Message, Replica, Seats};
-use crate::NodeId;
+use super::{Claim, Message, Replica, Seats};
+use crate::{NodeId, Position};
 
 /// How many nodes may stay silent, except at a first start.
 pub(super) const SILENT_MAX: usize = 1;
@@ -25,8 +31,8 @@ pub(super) struct Roll {
     round: u32,
     /// Their present runs have answered some round...
     alive: BTreeSet<NodeId>,
-    /// ...and these have answered this one.
-    answered: BTreeSet<NodeId>,
+    /// ...and these have answered this one, with where their logs end.
+    answered: BTreeMap<NodeId, Position>,
     has_run: bool,
 }
 
@@ -53,7 +59,17 @@ impl Roll {
     /// The seated members are not asked, since each shows by its vote that it has no news.
     fn silent(&self, seats: Seats) -> impl Iterator<Item = NodeId> {
         let zone = self.zone.as_deref().unwrap_or_default().iter().copied();
-        zone.filter(move |node| seats.rank(*node).is_none() && !self.answered.contains(node))
+        zone.filter(move |node| seats.rank(*node).is_none() && !self.answered.contains_key(node))
+    }
+
+    /// Those that may have a log to offer and have not said: the member that is out, and any that is running.
+    pub(super) fn unweighed(&self, seats: Seats) -> Vec<NodeId> {
+        self.silent(seats).filter(|node| seats.out() == Some(*node) || self.alive.contains(node)).collect()
+    }
+
+    /// The node without a seat that has the best log, if that is better than this one.
+    pub(super) fn better_than(&self, last: Position) -> Option<NodeId> {
+        self.answered.iter().filter(|(_, it)| **it > last).max_by_key(|(_, it)| **it).map(|(node, _)| *node)
     }
 
     /// Those that have never answered, unless so few are left that the others' second answers would do.
@@ -62,12 +78,11 @@ impl Roll {
         if unheard.len() > SILENT_MAX { unheard } else { self.silent(seats).collect() }
     }
 
-    fn take_answer(&mut self, node: NodeId, round: u32, has_run: bool) -> Answer {
-        self.has_run |= has_run;
+    fn take_answer(&mut self, node: NodeId, round: u32, last: Position) -> Answer {
         if self.alive.insert(node) {
             self.begin_round();
             Answer::First
-        } else if round == self.round && self.answered.insert(node) {
+        } else if round == self.round && self.answered.insert(node, last).is_none() {
             Answer::Second
         } else {
             Answer::Old
@@ -82,9 +97,10 @@ enum Answer {
 }
 
 impl Message {
-    /// Any node's answer to a [`Message::Roll`] that was made under `version` of the seats.
-    pub fn roll_answer(known: Seats, has_run: bool, version: u32, round: u32) -> Self {
-        if known.version() > version { Self::Seats(known) } else { Self::Present { round, has_run } }
+    /// Any node's answer to a [`Message::Roll`], from its replica if it has one.
+    pub fn roll_answer(replica: Option<&Replica>, has_run: bool, round: u32) -> Self {
+        let held = replica.map(|replica| (replica.claim().without_service(), replica.log.last()));
+        Self::Present { round, has_run, held }
     }
 }
 
@@ -94,15 +110,26 @@ impl Replica {
         self.roll.zone = Some(zone);
     }
 
-    pub(super) fn call_roll(&mut self) {
-        for node in self.roll.to_ask(self.seats) {
-            self.send(node, Message::Roll { round: self.roll.round });
-        }
+    pub(super) fn ask_for_roll(&mut self, node: NodeId) {
+        self.send(node, Message::Roll { round: self.roll.round });
     }
 
-    pub(super) fn on_present(&mut self, node: NodeId, round: u32, has_run: bool) {
-        match self.roll.take_answer(node, round, has_run) {
-            Answer::First if self.roll.to_ask(self.seats).contains(&node) => self.call_roll(),
+    pub(super) fn on_present(
+        &mut self,
+        node: NodeId,
+        round: u32,
+        has_run: bool,
+        held: Option<&(Claim, Position)>,
+    ) {
+        let seats = self.seats;
+        self.roll.has_run |= has_run;
+        if held.is_some_and(|(claim, _)| !self.hear_claim(node, claim)) || self.seats != seats {
+            return;
+        }
+        match self.roll.take_answer(node, round, held.map_or_else(Position::default, |(_, last)| *last)) {
+            Answer::First if self.roll.to_ask(self.seats).contains(&node) => {
+                self.roll.to_ask(self.seats).into_iter().for_each(|node| self.ask_for_roll(node))
+            }
             Answer::Second => _ = self.weigh_standings(),
             Answer::First | Answer::Old => {}
         }

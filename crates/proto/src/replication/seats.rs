@@ -13,11 +13,17 @@
 //!
 //! A member that is *out* has left its seat to nobody, under the same rules. The other two then hold every
 //! committed entry, so they elect without it. It keeps its log, and returns as a newcomer.
+//!
+//! No change of seats erases a log, since the disks that should hold a better one may all have been put back. A node
+//! that has left keeps its log until a leader says that every member has caught up.
 
+use std::hash::BuildHasher;
+
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-use super::{Action, Health, Message, Meta, Office, Replica, Unsynced};
-use crate::{NodeId, Snapshot, StoredShard, Write};
+use super::{Action, Health, Message, Office, Replica, Unsynced};
+use crate::NodeId;
 
 /// A member goes out and returns in this many versions. One that has missed more may have missed a loss.
 const OUT_AND_IN: u32 = 2;
@@ -72,6 +78,12 @@ impl Seats {
         self.since[0].max(self.since[1]).max(self.since[2])
     }
 
+    /// Tells them from other seats, also from those of the same version in another history.
+    pub fn mark(&self) -> u64 {
+        let hash = || FxBuildHasher.hash_one((self.members, self.since, self.out)) & 0xff_ffff;
+        if self.version() == 0 { 0 } else { u64::from(self.version()) << 24 | hash() }
+    }
+
     /// The seat that changed last.
     pub fn newest_rank(&self) -> usize {
         (0..3).max_by_key(|&rank| self.since[rank]).unwrap_or(0)
@@ -105,7 +117,7 @@ impl Seats {
 
     /// `joining` may be the member that is out. Then `missing` is out instead.
     fn without(mut self, missing: NodeId, joining: NodeId) -> Option<Self> {
-        // The log may hold a change that only the missing node saw committed, and its log must not be kept.
+        // The log may hold a change that only the missing node saw committed, and its log must count as outdated.
         let version = self.version() + 2 + OUT_AND_IN;
         let rank = self.rank(missing).filter(|_| self.rank(joining).is_none())?;
         self.since[rank] = version;
@@ -139,7 +151,7 @@ impl Replica {
         self.seats
     }
 
-    /// A replica without a seat only tells others who has one. Unless it is out, it holds nothing.
+    /// A replica without a seat only tells others who has one.
     pub fn is_seated(&self) -> bool {
         self.rank(self.me).is_some()
     }
@@ -156,25 +168,33 @@ impl Replica {
 
     /// Takes on the seats in the log, if they are committed.
     pub fn adopt_committed_seats(&mut self) {
-        if let Some((_, seats)) = self.coming_seats.filter(|&(index, _)| index <= self.committed) {
+        if let Some((_, seats)) = self.coming_seats.filter(|&(index, _)| index <= self.committed)
+            && self.log.ancestry_of(self.committed).agrees_with(&self.history.proven)
+        {
+            self.prove_commit();
             self.adopt_and_tell(seats);
         }
     }
 
-    /// Takes on seats that someone knows to be committed.
+    /// Takes on seats that are known to be committed in this history.
     pub fn learn_seats(&mut self, seats: Seats) {
-        if seats.version() <= self.seats.version() {
-            return;
+        if seats.version() > self.seats.version() {
+            self.take_seats(seats, true);
         }
+    }
+
+    /// Unless they `follow` its own, they are of another history.
+    pub(super) fn take_seats(&mut self, seats: Seats, follow: bool) {
         let (old, me) = (self.seats, self.me);
-        let stays = self.is_seated() && seats.seated_since(me) == old.seated_since(me);
-        let keeps_place = old.place(me).is_some() && old.place(me) == seats.place(me);
-        let keeps_log = stays || keeps_place && seats.version() - old.version() <= OUT_AND_IN;
-        let holds_data = self.log.last().index > 0;
+        let stays = follow && self.is_seated() && seats.seated_since(me) == old.seated_since(me);
+        let keeps_place = follow && old.place(me).is_some() && old.place(me) == seats.place(me);
+        let is_current = stays || keeps_place && seats.version() - old.version() <= OUT_AND_IN;
+        self.rivals.clear();
         self.seats = seats;
         self.coming_seats.take_if(|(_, coming)| coming.version() <= seats.version());
-        for rank in (0..3).filter(|&rank| seats.since[rank] != old.since[rank]) {
+        for rank in (0..3).filter(|&rank| !follow || seats.since[rank] != old.since[rank]) {
             self.forget_rank(rank);
+            (self.runs.trusted[rank], self.runs.in_session[rank]) = (None, None);
             if let Office::Follower { leader, .. } = &mut self.office {
                 leader.take_if(|leader| *leader == old.members[rank]);
             }
@@ -184,21 +204,41 @@ impl Replica {
         let has_watched = stays && self.health == Health::Healthy;
         self.newcomer = newcomer.filter(|_| has_watched).map(|node| Newcomer { node, is_welcomed: false });
         if !stays {
-            self.step_down();
-            self.office = Office::Follower { leader: None, matched: self.committed };
-            (self.health, self.unwelcomed) = (Health::Lost { voted: None }, Self::welcomers(me, seats));
+            self.lose_health();
+            self.unwelcomed = Self::welcomers(me, seats);
         }
-        if !keeps_log {
-            let empty = Self::with(me, Meta::blank(seats), &StoredShard::default());
-            let (actions, roll) = (std::mem::take(&mut self.actions), std::mem::take(&mut self.roll));
-            *self = Self { writes: self.writes, actions, roll, synced_version: 0, ..empty };
+        if !is_current {
+            *if self.log.last().index > 0 { &mut self.history.outdated } else { &mut self.kept.blank } = true;
         }
-        self.write_meta(Unsynced::Seats(seats.version()), self.term.epoch());
-        if !keeps_log && holds_data {
-            let nothing = Snapshot::default();
-            self.write(Unsynced::Index(0), Write::Install(nothing));
+        self.synced_mark = None;
+        self.write_meta(Unsynced::Seats(seats.mark()), self.term.epoch());
+        self.actions.push_back(Action::Reseat { emptied: false });
+    }
+
+    /// One that has left asks whether its log is still needed. Called now and then.
+    pub fn ask_to_leave(&mut self) {
+        if self.seats.place(self.me).is_none() && (self.log.last().index > 0 || self.is_aside) {
+            self.others().for_each(|node| self.send(node, Message::Leaving));
         }
-        self.actions.push_back(Action::Reseat { emptied: !keeps_log });
+    }
+
+    fn on_leaving(&mut self, from: NodeId) {
+        let is_healthy = |node| self.progress(node).is_some_and(|it| it.synced.is_some());
+        if self.others().all(is_healthy) {
+            self.send(from, Message::Dismissed);
+        }
+    }
+
+    fn on_dismissed(&mut self) {
+        if self.log.last().index > 0 {
+            self.set_log_aside();
+        }
+        self.erase_what_is_aside();
+    }
+
+    /// Seats a node that has a better log than any member, in place of one that has lost its own.
+    pub(super) fn recall(&mut self, holder: NodeId, blank: NodeId) {
+        self.seats.without(blank, holder).into_iter().for_each(|seats| self.adopt_and_tell(seats));
     }
 
     /// Gives away a seat without the log: that of the one replica that this lost one cannot hear, or of the
@@ -212,16 +252,27 @@ impl Replica {
         true
     }
 
-    /// Whether a message that was made under this version of the seats may be [handled](Self::handle).
-    /// If the two differ, whoever is behind learns of it.
-    pub fn admits(&mut self, from: NodeId, version: u32, message: &Message) -> bool {
-        let own = self.seats.version();
+    /// Whether a message from this run of a node, made under the seats with this [mark](Seats::mark), may be
+    /// [handled](Self::handle). If the seats differ, the two compare them.
+    pub fn admits(&mut self, from: NodeId, run: u64, mark: u64, message: &Message) -> bool {
         match *message {
-            Message::Seats(seats) if seats.version() >= own => self.learn_seats(seats),
-            Message::Present { round, has_run } => self.on_present(from, round, has_run),
-            _ if version != own => self.send(from, Message::Seats(self.seats)),
-            Message::Welcome => return self.is_seated(),
-            _ => return self.is_seated() && self.is_welcome(),
+            Message::Seats { ref claim, asks } => {
+                self.hear_claim(from, claim);
+                if asks && mark != self.seats.mark() {
+                    self.send(from, Message::Seats { claim: self.claim(), asks: false });
+                }
+            }
+            Message::Present { round, has_run, ref held } => {
+                self.on_present(from, round, has_run, held.as_ref())
+            }
+            _ if mark != self.seats.mark() => self.compare_seats(from),
+            Message::Leaving => self.on_leaving(from),
+            Message::Dismissed if self.seats.place(self.me).is_none() => self.on_dismissed(),
+            _ => {
+                self.rivals.retain(|(node, _)| *node != from);
+                let is_heard = self.is_seated() && (self.is_welcome() || *message == Message::Welcome);
+                return is_heard && self.trusts(from, run, message);
+            }
         }
         false
     }
@@ -236,7 +287,7 @@ impl Replica {
     }
 
     pub(super) fn on_knock(&mut self, from: NodeId) {
-        if self.synced_version == self.seats.version() {
+        if self.synced_mark == Some(self.seats.mark()) {
             self.newcomer.iter_mut().for_each(|newcomer| newcomer.is_welcomed = true);
             self.send(from, Message::Welcome);
         }
@@ -266,6 +317,6 @@ impl Replica {
         let joining = seats.seated().filter(|&node| self.rank(node).is_none());
         let told: Vec<_> = self.others().chain(joining).collect();
         self.learn_seats(seats);
-        told.into_iter().for_each(|node| self.send(node, Message::Seats(seats)));
+        told.into_iter().for_each(|node| self.compare_seats(node));
     }
 }

@@ -7,7 +7,7 @@ use crate::{
     host::Host,
     leader::Leader,
     net::{Rank, frame::Note},
-    replication::BATCH_BYTES_MAX,
+    replication::{BATCH_BYTES_MAX, Replica},
 };
 
 /// A shard that has logged nothing for this long sends few heartbeats.
@@ -39,6 +39,7 @@ struct Follower {
     sent_until: u64,
     acknowledged_at: Instant,
     reassured_at: Instant,
+    challenged_at: Instant,
     /// When it will have paid for what it was sent again.
     resends_paid_at: Instant,
     /// The entry after which it last had a gap, and since when it has waited for that to be filled.
@@ -83,6 +84,7 @@ impl Feed {
             sent_at: now,
             acknowledged_at: now,
             reassured_at: Instant::LONG_AGO,
+            challenged_at: Instant::LONG_AGO,
             resends_paid_at: now,
             ..Follower::default()
         }; 3];
@@ -108,7 +110,11 @@ impl Feed {
 
     /// Another node now has this rank.
     pub(super) fn forget(&mut self, rank: usize) {
-        self.followers[rank] = Follower { acknowledged_at: Instant::LONG_AGO, ..Follower::default() };
+        self.followers[rank] = Follower {
+            acknowledged_at: Instant::LONG_AGO,
+            challenged_at: Instant::LONG_AGO,
+            ..Follower::default()
+        };
     }
 
     pub(super) fn is_listening(&self, now: Instant, rank: usize) -> bool {
@@ -147,6 +153,13 @@ impl Shard {
             spared.min_by_key(|&node| self.replica.progress(node).and_then(|progress| progress.synced));
         for node in self.replica.others() {
             let Some(rank) = self.replica.rank(node) else { continue };
+            if self.replica.is_stranger(node) {
+                if step.now - self.feed.followers[rank].challenged_at >= IDLE_HEARTBEAT {
+                    self.feed.followers[rank].challenged_at = step.now;
+                    self.send(host, node, Lane::Prompt, Replica::challenge(), Note::None);
+                }
+                continue;
+            }
             let lane = sealed.filter(|_| Some(node) != spared).unwrap_or(Lane::Lazy);
             if self.send_entries(host, node, lane) {
                 continue;

@@ -29,6 +29,8 @@ pub(super) struct Following {
     news: bool,
     /// A heartbeat has come since the last acknowledgement.
     asked: bool,
+    /// When its leader last spoke.
+    pub heard_at: Instant,
     acknowledged_at: Instant,
     asked_again_at: Instant,
     /// When it last had all that its leader had committed.
@@ -36,6 +38,11 @@ pub(super) struct Following {
 }
 
 impl Following {
+    /// Starts afresh, under another term or other seats.
+    pub(super) fn after(earlier: &Self) -> Self {
+        Self { heard_at: earlier.heard_at, ..Self::default() }
+    }
+
     pub(super) fn synced(&mut self) {
         self.news = true;
     }
@@ -85,7 +92,7 @@ impl Shard {
         self.settle(host, answer);
         if self.replica.term() != before {
             self.failover.new_term(now);
-            self.following = Following::default();
+            self.following = Following::after(&self.following);
         }
         if self.replica.term() != term || self.replica.leader() != Some(from) {
             return;
@@ -93,7 +100,7 @@ impl Shard {
         host.net.learn_leader(Party::Shard(self.id), self.leadership());
         self.failover.heard_leader(now, committed, tip, idle);
         let following = &mut self.following;
-        following.asked = true;
+        (following.asked, following.heard_at) = (true, now);
         if self.replica.committed() >= committed {
             following.in_step_at = Some(now);
         }

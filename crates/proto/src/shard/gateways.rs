@@ -24,7 +24,11 @@ impl Shard {
         }
         let (now, known) = (host.net.now(), self.state.gateway(endpoint));
         let is_over = |epoch| {
-            known.is_some_and(|(index, gateway)| index <= self.replica.committed() && gateway.epoch > epoch)
+            // A replica that has not recovered may hold another history.
+            self.replica.role() != crate::Role::Recovering
+                && known.is_some_and(|(index, gateway)| {
+                    index <= self.replica.committed() && gateway.epoch > epoch
+                })
         };
         let is_attached = |epoch| self.state.attached(endpoint) == Some((client, epoch));
         let concerns_leader = match said.word {

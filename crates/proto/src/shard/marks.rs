@@ -138,7 +138,7 @@ impl Shard {
             self.marks.given.clear();
         }
         match (message, note) {
-            (&Message::FullBid { term, last }, _) if term == self.replica.term() => {
+            (&Message::FullBid { term, last, .. }, _) if term == self.replica.term() => {
                 self.settle_mark();
                 self.marks.candidate = last;
             }

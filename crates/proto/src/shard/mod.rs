@@ -16,6 +16,7 @@ mod programs;
 mod replay;
 mod reseating;
 mod restoring;
+mod service;
 mod snapshots;
 mod stuck;
 mod succession;
@@ -27,12 +28,12 @@ mod watching;
 pub use self::restoring::{Restored, Restorer, StartError};
 use self::{
     failover::Failover, feed::Feed, follow::Following, marks::Marks, membership::Membership,
-    parting::Parting, programs::Programs, replay::Replay, restoring::Restoring, snapshots::Snapshots,
-    stuck::StuckStops,
+    parting::Parting, programs::Programs, replay::Replay, restoring::Restoring, service::Service,
+    snapshots::Snapshots, stuck::StuckStops,
 };
 use crate::{
     Instant, Lane, NodeId, Output, Peer, Pool, Position, Priority, Role, ShardId, ShardSpec, ShardStatus,
-    Span, StoredShard, Timeline,
+    Span, StoredShard, Timeline, Wait,
     brake::{answers::Answers, courier::Courier, relay::Relay},
     group::GroupMessage,
     host::Host,
@@ -71,6 +72,7 @@ pub(crate) struct Shard {
     snapshots: Snapshots,
     stuck: StuckStops,
     membership: Membership,
+    service: Service,
     relay: Relay,
     untold: crate::sets::Untold,
     courier: Courier,
@@ -102,6 +104,7 @@ impl Shard {
             id: stored.shard,
             pool: spec.pool,
             membership: Membership::new(now, spec.members, replica.members()),
+            service: Service::new(now),
             replica,
             state,
             replay: Replay::default(),
@@ -129,8 +132,8 @@ impl Shard {
         shard
     }
 
-    pub(crate) fn handle_restart(&mut self, host: &Host, node: NodeId) {
-        self.replica.handle_restart(node);
+    pub(crate) fn handle_restart(&mut self, host: &Host, node: NodeId, run: u64) {
+        self.replica.handle_restart(node, run);
         if self.replica.rank(node).is_some() {
             self.following.forget(node);
             self.programs.succession.forget(node);
@@ -139,6 +142,7 @@ impl Shard {
     }
 
     pub(crate) fn handle_frame(&mut self, host: &mut Host, from: Peer, frame: Frame) {
+        self.replica.set_serving(host.net.serves(self.id));
         if let Frame::Submit(submit) = &frame
             && (submit.stream.track.is_safety() || host.rules().raises_a_stop())
         {
@@ -146,7 +150,13 @@ impl Shard {
         }
         match (from, frame) {
             (Peer::Node(node), Frame::Replicate(replicate)) => self.handle_replicate(host, node, replicate),
-            (_, Frame::Route { seats, .. }) => self.replica.learn_seats(seats),
+            (_, Frame::Route { seats, is_firsthand, .. }) => self.check_route(host, seats, is_firsthand),
+            // Only an operator can say that it does have a seat.
+            (_, Frame::Operation { what, .. })
+                if !self.is_seated() && self.replica.waiting_for().0 == Wait::History =>
+            {
+                self.handle_operation(host, from, *what)
+            }
             (_, frame) if !self.replica.is_seated() => self.turn_away(host, from, frame),
             (_, Frame::FromGateway(said)) => self.handle_gateway(host, from, *said),
             (_, Frame::Operation { what, .. }) => {
@@ -225,6 +235,8 @@ impl Shard {
     pub(crate) fn work(&mut self, host: &mut Host) {
         self.relay.advance(&mut host.net, &self.answers);
         self.tend_state(host.net.now());
+        self.report_unreadable(host);
+        self.tend_service(host);
         self.replica.adopt_committed_seats();
         self.settle(host, Lane::Prompt);
         if !self.replica.is_seated() {
@@ -293,6 +305,10 @@ impl Shard {
         self.state.with_book(self.id, |book| book.would_open(rules))
     }
 
+    pub(crate) fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
     pub(crate) fn role(&self) -> Role {
         self.replica.role()
     }
@@ -309,6 +325,7 @@ impl Shard {
             program: self.standing(host),
             leader: self.replica.leader(),
             committed: self.replica.committed(),
+            is_blank: self.replica.is_blank(),
             backlog: self.leader.as_ref().map_or(0, |leader| leader.router.backlog()),
             rule_keys: self.state.cells.len() as u64,
             wait,
@@ -332,9 +349,9 @@ impl Shard {
         &mut self,
         host: &mut Host,
         from: NodeId,
-        Replicate { version, mut message, note, .. }: Replicate,
+        Replicate { mark, mut message, note, .. }: Replicate,
     ) {
-        if !self.replica.admits(from, version, &message) {
+        if !host.net.run_of(from).is_some_and(|run| self.replica.admits(from, run, mark, &message)) {
             return;
         }
         match message {
@@ -419,15 +436,15 @@ impl Shard {
                 (Lane::Prompt, Note::None)
             }
             // Entries under the new seats must not overtake the news of them.
-            Message::Seats(_) => (Lane::Safety, Note::None),
+            Message::Seats { .. } => (Lane::Safety, Note::None),
             _ => (Lane::Prompt, Note::None),
         };
         self.send(host, to, lane, message, note);
     }
 
     fn send(&self, host: &mut Host, to: NodeId, lane: Lane, message: Message, note: Note) {
-        let version = self.replica.seats().version();
-        let frame = Frame::Replicate(Replicate { shard: self.id, version, message, note });
+        let mark = self.replica.seats().mark();
+        let frame = Frame::Replicate(Replicate { shard: self.id, mark, message, note });
         host.net.send(Peer::Node(to), host.net.step.at_once(lane), frame);
     }
 
@@ -437,6 +454,9 @@ impl Shard {
 
     fn take_office(&mut self, host: &mut Host, after_full_stop: bool) {
         self.catch_up();
+        if self.replica.role() != Role::Leader {
+            return;
+        }
         let (now, (moment, outages)) = (host.net.now(), self.resume_time(host, after_full_stop));
         let timeline = Timeline::new(now, moment, host.net.drift_ppm());
         let leadership = Leadership { term: self.replica.term(), node: host.id() };
@@ -502,8 +522,16 @@ impl Shard {
         for (place, (peer, can_wait)) in (0..).zip(peers) {
             let (lane, by) =
                 (if can_wait { Lane::Lazy } else { Lane::Prompt }, first + ANNOUNCING_GAP * place);
-            let route = Frame::Route { shard: self.id, leader, seats: self.replica.seats() };
-            host.net.send(peer, SendBy { lane, at: by }, route);
+            host.net.send(peer, SendBy { lane, at: by }, self.route(host, leader));
+        }
+    }
+
+    fn route(&self, host: &Host, leader: Leadership) -> Frame {
+        Frame::Route {
+            shard: self.id,
+            leader,
+            seats: self.replica.seats(),
+            is_firsthand: host.net.serves(self.id),
         }
     }
 
@@ -523,7 +551,7 @@ impl Shard {
 
     fn redirect(&self, host: &mut Host, to: Peer) {
         if let Some(leader) = self.leadership() {
-            let route = Frame::Route { shard: self.id, leader, seats: self.replica.seats() };
+            let route = self.route(host, leader);
             host.net.send(to, host.net.step.at_once(Lane::Lazy), route);
         }
     }

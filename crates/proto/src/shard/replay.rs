@@ -6,7 +6,17 @@
 use std::collections::VecDeque;
 
 use super::Shard;
-use crate::{Entry, Instant, Span, state::Record};
+use crate::{
+    Entry, Instant, Span,
+    host::Host,
+    observe::Trouble,
+    state::{Record, State, Unreadable},
+};
+
+pub(super) const UNREADABLE: Trouble = Trouble::event(
+    "replica_unreadable",
+    "the replica fetches its shard anew; if this repeats, keep a copy of the node's directory and report it",
+);
 
 const BYTES_MAX: usize = 48 << 10;
 /// A flooded shard decides thousands of messages in a few bytes, and finds none of them in the cache. This many
@@ -27,6 +37,9 @@ pub(super) struct Replay {
     last_batch: (usize, usize),
     /// It has large actors. A few bytes of log can copy a whole one, which is no cheaper in a batch.
     is_heavy: bool,
+    /// An entry did not fit, so the state is of no use until the replica has been emptied.
+    pub is_void: bool,
+    unreported: Option<Unreadable>,
 }
 
 impl Replay {
@@ -39,6 +52,9 @@ impl Replay {
 
 impl Shard {
     pub(super) fn apply_later(&mut self, now: Instant, entry: Entry) {
+        if self.replay.is_void {
+            return;
+        }
         let (replay, pressing) = (&mut self.replay, Record::changes_seats(&entry.bytes));
         if replay.entries.is_empty() {
             replay.since = now;
@@ -67,14 +83,27 @@ impl Shard {
         let (mut bytes, mut messages) = (0, 0);
         while let Some(entry) = self.replay.entries.pop_front_if(|entry| due(entry)) {
             bytes += entry.bytes.len();
-            messages +=
-                (self.state.apply_entry(entry.position.index, &entry.bytes)).unwrap_or_else(|error| {
-                    panic!("shard {} cannot apply its leader's entry: {error}", self.id.0)
-                });
+            match self.state.apply_entry(entry.position.index, &entry.bytes) {
+                Ok(touched) => messages += touched,
+                Err(why) => {
+                    self.replay = Replay { is_void: true, unreported: Some(why), ..Replay::default() };
+                    self.state = State::default();
+                    return self.replica.set_log_aside();
+                }
+            }
         }
         (self.replay.bytes, self.replay.last_batch) = (self.replay.bytes - bytes, (bytes, messages));
         self.replay.is_heavy = self.state.actors.has_large();
         self.note_logged_seats();
+    }
+
+    pub(super) fn report_unreadable(&mut self, host: &mut Host) {
+        if let Some(why) = self.replay.unreported.take() {
+            host.report_trouble(
+                UNREADABLE,
+                format_args!("an entry of shard {} does not fit: {why}", self.id.0),
+            );
+        }
     }
 
     /// Drops the entries after `index` that were never applied.

@@ -44,6 +44,7 @@ impl Shard {
         let now = host.net.now();
         let has_moved = self.membership.reseat(now, self.replica.members());
         if emptied {
+            self.replay.is_void = false;
             self.discard_after(0);
             let old = (
                 std::mem::take(&mut self.state),
@@ -55,10 +56,12 @@ impl Shard {
             self.timeline = None;
             self.marks = Marks::default();
         }
+        // The log may be of another history, whose commands must not leave.
+        self.timeline.take_if(|_| self.replica.is_outdated());
         if emptied || !self.replica.is_seated() {
             (self.feed, self.failover) = (Feed::default(), Failover::new(now));
         }
-        self.following = Following::default();
+        self.following = Following::after(&self.following);
         host.net.learn_seats(self.id, self.replica.seats());
         if self.leader.is_none() {
             // An acknowledgement on its way was made under the old seats.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Stamp;
-use crate::{Blob, Instant, NodeId, Position, Priority, Term};
+use crate::{Blob, Instant, NodeId, Position, Priority, Term, replication::Ancestry};
 
 /// What replicas say to each other about catching up.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,6 +13,7 @@ pub(crate) enum Transfer {
         offered: Offered,
         base: u64,
         index_bytes: Option<u64>,
+        ancestry: Ancestry,
     },
     WantsIndex(Edition),
     Fetch {

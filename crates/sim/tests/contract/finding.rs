@@ -25,7 +25,8 @@ fn after_renewal(adjust: impl FnOnce(&mut Cluster), renewed: &[u32], test: impl 
     lab.run(|lab| {
         for &old in renewed {
             lab.order_all(Order::Replace { old: NodeId(old), new: NodeId(NODES + old) });
-            lab.run_for(CHANGES);
+            lab.run_for(CHANGES * 2);
+            assert!(lab.views(SHARD).iter().all(|members| !members.contains(&old)));
             lab.cut_power(NodeId(old));
         }
         lab.run_for(Span::secs(1));

@@ -122,7 +122,8 @@ impl Lab {
         let mut world = World::new(setup);
         let client = world.add_client(Grant::everything());
         assert!(world.settle(Span::secs(5)), "the cluster did not start");
-        world.run_for(ms(300));
+        // Tests count on where in a tick they begin, however quick the first election is.
+        world.run_for(ms(300).max(ms(310) - world.now()));
         Self { world, client, puppets, notes: 0, sent: Vec::new(), reports: BTreeMap::new() }
     }
 

@@ -81,7 +81,9 @@ fn nodes_that_are_short_of_processor_time_still_commit_and_report_large_turns() 
     for (seed, deadline_ms) in (1..=10).flat_map(|seed| [(seed, 20), (seed, 900)]) {
         Lab::new(seed, |setup| setup.hardware.wake_latency = ms(3)).run(|lab| {
             let loss = Conditions { loss: 0.1, ..Conditions::PERFECT };
-            let lossy = lab.impair(Ends::all(), Ends::all(), false, loss);
+            // The triggers share a datagram that is tried three times, the last too late for their turns. So the
+            // client's own packets are spared, and all that the turns cause is not.
+            let lossy = lab.impair(Ends::only((0..NODES).map(node)), Ends::all(), true, loss);
             let sends: Vec<_> =
                 (0..8).map(|_| send_doomed_within(lab, carrier(0, 0), 250_000, deadline_ms)).collect();
             lab.run_for(Span::secs(3));

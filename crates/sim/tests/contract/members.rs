@@ -13,7 +13,7 @@ impl Lab {
         assert!(matches!(self.outcome(&stop), Outcome::Unconfirmed { .. }));
     }
 
-    fn waits(&self) -> Vec<(Wait, Vec<NodeId>)> {
+    pub(crate) fn waits(&self) -> Vec<(Wait, Vec<NodeId>)> {
         let shards = self.nodes().filter_map(|node| self.status(node)).flat_map(|status| status.shards);
         shards.filter(|it| it.shard == SHARD).map(|it| (it.wait, it.waiting_for)).collect()
     }

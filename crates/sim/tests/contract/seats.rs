@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidegate_proto::*;
-use tidegate_sim::{Conditions, DiskImage, Ends};
+use tidegate_sim::{Conditions, DiskImage, Ends, Setup};
 
 use crate::lab::*;
 
@@ -14,17 +14,16 @@ pub(crate) const CHANGES: Span = Span::secs(2);
 pub(crate) const SHARD: ShardId = ShardId(0);
 
 /// All six nodes are in one zone, in three racks, so nodes 3 to 5 can stand in for nodes 0 to 2.
-pub(crate) fn in_one_zone(test: impl Fn(&mut Lab)) {
-    for seed in 1..=3 {
-        let lab = Lab::new(seed, |setup| {
-            let cluster = Arc::make_mut(&mut setup.cluster);
-            cluster.settings.replace_after = REPLACE_AFTER;
-            for (number, node) in cluster.nodes.iter_mut().enumerate() {
-                (node.zone, node.domain) = ("zone".into(), Some(format!("rack-{}", number % 3)));
-            }
-        });
-        lab.run(&test);
+pub(crate) fn make_one_zone(setup: &mut Setup) {
+    let cluster = Arc::make_mut(&mut setup.cluster);
+    cluster.settings.replace_after = REPLACE_AFTER;
+    for (number, node) in cluster.nodes.iter_mut().enumerate() {
+        (node.zone, node.domain) = ("zone".into(), Some(format!("rack-{}", number % 3)));
     }
+}
+
+pub(crate) fn in_one_zone(test: impl Fn(&mut Lab)) {
+    (1..=3).for_each(|seed| Lab::new(seed, make_one_zone).run(&test));
 }
 
 impl Lab {

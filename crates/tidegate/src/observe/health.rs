@@ -52,8 +52,9 @@ pub(super) fn troubles(cluster: &Cluster, readings: &[Option<&Reading>]) -> Vec<
 mod tests {
     use crate::{
         layout::{Node, Plan},
-        observe::Overview,
+        observe::{Overview, overview::shard_view},
     };
+    use tidegate_proto::{Pool, ProgramStanding, Role, ShardId, ShardSpec, ShardStatus, Wait};
 
     use super::*;
 
@@ -72,6 +73,39 @@ mod tests {
         assert_eq!(seen(Some(&well)), (true, "".into()));
         assert_eq!(seen(None), (false, "node_silent".into()));
         assert_eq!(seen(Some(&deaf)), (false, "link_silent".into()));
+    }
+
+    #[test]
+    fn an_empty_disk_is_said_to_do_only_while_both_others_have_data() {
+        let mut plan = Plan::default();
+        for n in 0..3 {
+            plan.node(Node::new(format!("node-{n}"), ([127, 0, 0, 1], 7400 + 3 * n).into()));
+        }
+        let mut cluster = plan.build().unwrap().cluster().as_ref().clone();
+        let members = [0, 1, 2].map(NodeId);
+        let spec = ShardSpec { pool: Pool::Equipment, members, actors: Vec::new() };
+        cluster.shards.push(spec.clone());
+        let waiting = |is_blank| ShardStatus {
+            shard: ShardId(0),
+            pool: spec.pool,
+            members,
+            out: None,
+            home: members[0],
+            role: Role::Recovering,
+            program: ProgramStanding::Adopted,
+            leader: None,
+            committed: 0,
+            is_blank,
+            backlog: 0,
+            rule_keys: 0,
+            wait: Wait::Replicas,
+            waiting_for: vec![members[0]],
+        };
+        for is_blank in [false, true] {
+            let replicas = [(members[1], &waiting(is_blank)), (members[2], &waiting(false))];
+            let advice = shard_view(&cluster, ShardId(0), &spec, &replicas).trouble.unwrap();
+            assert_eq!(advice.contains("an empty disk will do"), !is_blank, "{advice}");
+        }
     }
 
     #[test]

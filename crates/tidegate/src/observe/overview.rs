@@ -240,7 +240,7 @@ fn node_view(cluster: &Cluster, id: usize, reading: Option<&Reading>) -> NodeVie
     }
 }
 
-fn shard_view(
+pub(super) fn shard_view(
     cluster: &Cluster,
     id: ShardId,
     spec: &ShardSpec,
@@ -266,7 +266,7 @@ fn shard_view(
         (node_names(cluster, recovering), node_names(cluster, members.into_iter().filter(unheard)));
 
     let stuck = replicas.iter().map(|(_, it)| it).filter(|it| leader.is_none() && it.wait != Wait::Replicas);
-    let stuck = stuck.max_by_key(|it| it.wait).filter(|_| silent.is_empty());
+    let stuck = stuck.max_by_key(|it| it.wait).filter(|it| silent.is_empty() || it.wait == Wait::History);
     let waiting_for = match (leader, silent.is_empty()) {
         _ if let Some(stuck) = stuck => node_names(cluster, stuck.waiting_for.iter().copied()),
         (Some(_), _) => [&silent[..], &recovering].concat(),
@@ -283,6 +283,10 @@ fn shard_view(
             Wait::Data => format!(
                 "stopped: its data is missing on {all}; restart them with their disks, or if those are gone for \
                  good see `go-on-without {first}`"
+            ),
+            Wait::History => format!(
+                "stopped: its history is in doubt on {all}, as after a restore; see `go-on-without` for the \
+                 node whose disk is not the present one"
             ),
             _ => format!(
                 "stopped: waiting for {all} to say that it has not moved; start them, or see `go-on-without {first}`"
@@ -303,6 +307,15 @@ fn shard_view(
         }
         (None, 1) if recovering.is_empty() && out.is_none() => {
             Some(format!("choosing a leader without {all}"))
+        }
+        (None, 1)
+            if members
+                .into_iter()
+                .any(|node| out != Some(node) && of(node).is_some_and(|it| it.is_blank)) =>
+        {
+            Some(format!(
+                "stopped: waiting for {all}; start it with its disk, which may have the only copy of the latest turns"
+            ))
         }
         (None, 1) => Some(format!(
             "stopped: waiting for {all}; start it (an empty disk will do), or if it is gone for good see \

@@ -102,6 +102,9 @@ fn shard_hindrance(cluster: &Cluster, shard: &ShardStatus, observation: &Observa
     let silent: Vec<_> = shard.members.into_iter().filter(|node| observation.silent.contains(node)).collect();
     let what = match (shard.role, shard.leader) {
         _ if shard.wait == Wait::Data => format!("has no data on {}", names(&shard.waiting_for)),
+        _ if shard.wait == Wait::History => {
+            format!("has different histories on {}", names(&shard.waiting_for))
+        }
         (Role::Recovering, _) if shard.waiting_for.is_empty() => "is catching up".into(),
         (Role::Recovering, _) => format!("is recovering, and waits for {}", names(&shard.waiting_for)),
         _ if silent.len() == 2 => format!("hears neither of its other replicas, {}", names(&silent)),

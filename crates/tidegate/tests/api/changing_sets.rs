@@ -235,6 +235,10 @@ fn cross_under_faults(node: NodeId) {
             port.keep_stopping(millis(1), millis(47));
         }
         port.keep_stopping(millis(400), millis(47));
+        // The hook may have run in a turn that did not count. Then the next leader waits for the rolls again.
+        if port.sim.state(port.carrier).joined.is_empty() {
+            port.keep_stopping(secs(1), millis(47));
+        }
         port.check(&what);
         assert_eq!((port.reached(0), port.reached(1)), (vec![1, 2], vec![0, 3, 4, 5]), "{what}");
         assert_eq!(port.sim.state(port.carrier).joined, [port.zones[1]], "{what}");

@@ -6,10 +6,10 @@ use tidegate_proto::{Blob, Entry, Position, Snapshot, StoredShard, Write};
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub(super) struct Contents {
-    meta: Option<Blob>,
+    pub(super) meta: Option<Blob>,
     /// Where the snapshot ends. It stands for the committed entries up to there.
     base: Position,
-    entries: Vec<Entry>,
+    pub(super) entries: Vec<Entry>,
 }
 
 impl Contents {

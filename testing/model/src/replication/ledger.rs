@@ -14,6 +14,8 @@ pub(super) struct Ledger {
     /// The acknowledgements that a client may have, by any run of a node, and that could still count.
     vouches: Vec<(Position, usize)>,
     led_terms: Vec<Term>,
+    /// Those from before the last restore.
+    earlier_terms: Vec<Term>,
 }
 
 impl Ledger {
@@ -22,6 +24,22 @@ impl Ledger {
         ensure(place.is_err(), "a term has had two leaders")?;
         self.led_terms.insert(place.unwrap_err(), term);
         Ok(())
+    }
+
+    /// After a restore. No term may have a leader again.
+    pub(super) fn taken_back_to(&self, earlier: &Self) -> Self {
+        Self { led_terms: self.led_terms.clone(), earlier_terms: self.led_terms.clone(), ..earlier.clone() }
+    }
+
+    pub(super) fn is_abandoned(&self, entry: Position) -> bool {
+        self.earlier_terms.contains(&entry.term) && !self.is_committed(entry)
+    }
+
+    /// Whether this log has all that is committed.
+    pub(super) fn is_whole(&self, log: &Log) -> bool {
+        let base = log.base();
+        self.committed.last().is_none_or(|&(last, _)| log.holds(last))
+            && (base.index == 0 || self.is_committed(base))
     }
 
     /// Takes in all that a node could now tell anyone.

@@ -11,13 +11,16 @@
 //! - such an entry is on two disks, counting a bad one whose replica has not yet recovered.
 //!
 //! Checked in every state: if the faults end there, the seated members become healthy and commit a new entry.
-//! Where two of them are blank, that takes an operator's word.
+//! Where two of them are blank, or nothing shows which of two histories is the present one, that takes an
+//! operator's word.
 //!
 //! One disk among the shard's *keepers* may be bad. They are its members, except that one that has left counts
 //! until its seat's next holder has caught up. Any other disk may be anything that it has ever been.
+//! That includes what it was in a history that a restore has abandoned.
 
 mod disk;
 mod ledger;
+mod pasts;
 mod seats;
 mod spells;
 mod world;
@@ -25,7 +28,7 @@ mod world;
 use std::sync::Arc;
 
 use tidegate_proto::{
-    Blob, Role, Wait,
+    Blob, NodeId, Role, Wait,
     replication::{BATCH_BYTES_MAX, Message, Replica, Seats},
 };
 
@@ -102,6 +105,12 @@ pub struct Replication {
     /// Only wipe disks, but any two of the keepers'
     #[arg(long)]
     pub wipes: bool,
+    /// With spells: backups that are restored on every node, or on all but a spare. Disks may then be damaged too
+    #[arg(long, default_value_t = 0)]
+    pub restores: u8,
+    /// With spells: let a process outlive its node's restart, and come back later
+    #[arg(long)]
+    pub twins: bool,
     /// Break this assumption
     #[arg(long)]
     pub without: Option<Assumption>,
@@ -132,7 +141,7 @@ impl Model for Replication {
         let node = |id| {
             let disk = Disk { past: (self.bad_disks > 0).then(Vec::new), ..Disk::default() };
             let replica = self.open(id, &disk.synced);
-            Arc::new(Node { replica, disk, bad_disk: false, runs: Default::default() })
+            Arc::new(Node { replica, disk, bad_disk: false, is_deluded: false, runs: Default::default() })
         };
         let mut world = World {
             nodes: (0..3 + usize::from(self.spares)).map(node).collect(),
@@ -141,6 +150,9 @@ impl Model for Replication {
             ledger: Arc::default(),
             spent: Spent::default(),
             keepers: Seats::first(MEMBERS),
+            backup: None,
+            twin: None,
+            aliases: Vec::new(),
         };
         if !self.cold {
             let choices = &mut Choices::default();
@@ -159,6 +171,9 @@ impl Model for Replication {
         }
         let epochs = u64::from(self.epochs) + u64::from(!self.cold);
         require(step.ids().all(|id| step.replica(id).term().epoch() <= epochs))?;
+        // A choice among more entries would have too many answers.
+        require(step.ids().all(|id| step.replica(id).log().last().index < 200))?;
+        require(step.has_one_stray_member_at_most())?;
         step.tidy();
         Ok(())
     }
@@ -256,6 +271,10 @@ impl Step<'_> {
     }
 
     fn compact(&mut self, id: usize) -> Result<(), Stop> {
+        if self.model.restores > 0 && self.choices.either() {
+            self.choices.note(format_args!("{id} writes down its commit"));
+            return self.drive(id, Replica::note_commit);
+        }
         let (committed, log) = (self.replica(id).committed(), self.replica(id).log());
         let position = log.position(committed).filter(|_| self.model.snapshots).ok_or(Stop::Disabled)?;
         self.choices.note(format_args!("{id} compacts up to {committed}"));
@@ -288,10 +307,7 @@ impl Step<'_> {
         node.disk.unsynced.clear();
         if version.is_some() || self.choices.rarely(3) {
             spend(&mut self.world.spent.bad_disks, self.model.bad_disks)?;
-            let keeps = |id| self.world.keepers.members.contains(&node_id(id));
-            let is_bad = |&other: &usize| other != id && keeps(other) && self.world.nodes[other].bad_disk;
-            let allowed = !keeps(id) || self.ids().filter(is_bad).count() <= usize::from(self.model.wipes);
-            require(allowed || !self.model.assumes(Assumption::OneBadDiskAtATime))?;
+            require(self.may_spoil(id))?;
             // The first of them is the empty disk.
             let past = node.disk.past.iter().flatten().take(if self.model.wipes { 1 } else { 250 });
             let fits = |disk: &&Contents| {
@@ -300,14 +316,36 @@ impl Step<'_> {
             let past: Vec<_> = past.filter(fits).collect();
             require(!past.is_empty())?;
             *node.disk.change() = past[self.choices.pick(past.len())].clone();
-            node.bad_disk = keeps(id);
+            if self.model.restores > 0 && self.choices.rarely(6) {
+                self.damage(&mut node.disk.synced);
+            }
+            node.bad_disk = self.is_keeper(id);
+        }
+        // Its unsynced writes may yet reach the old disk, so the new one counts as bad.
+        if self.model.twins && self.may_spoil(id) && self.choices.either() {
+            node.bad_disk = self.is_keeper(id);
+            self.choices.note(format_args!("the process of {id} lives on elsewhere"));
+            self.world.twin = Some((id, self.world.nodes[id].clone()));
         }
         self.choices.note(format_args!("{id} restarts with {:x?}", node.disk.synced));
-        node.replica = self.model.open(id, &node.disk.synced);
+        (node.replica, node.is_deluded) = (self.model.open(id, &node.disk.synced), false);
         self.ids()
             .for_each(|peer| node.runs[peer] = self.world.nodes[peer].runs[peer] + u8::from(peer == id));
         self.world.nodes[id] = Arc::new(node);
         self.drive(id, |_| ())
+    }
+
+    fn is_keeper(&self, id: usize) -> bool {
+        self.world.keepers.members.contains(&node_id(id))
+    }
+
+    /// Whether the faults allow this node's disk to go bad now.
+    fn may_spoil(&self, id: usize) -> bool {
+        let is_bad =
+            |&other: &usize| other != id && self.is_keeper(other) && self.world.nodes[other].bad_disk;
+        !self.is_keeper(id)
+            || self.ids().filter(is_bad).count() <= usize::from(self.model.wipes)
+            || !self.model.assumes(Assumption::OneBadDiskAtATime)
     }
 
     /// Drops what can no longer matter, so that equal futures have equal states.
@@ -318,8 +356,8 @@ impl Step<'_> {
         delayed.dedup();
         for id in self.ids() {
             let awaits_answer = delayed.iter().any(|envelope| match envelope.payload {
-                Payload::Message(Message::Probe) => envelope.from == id,
-                Payload::Message(Message::Standing(_)) => envelope.to == id,
+                Payload::Message(Message::Probe { .. }) => envelope.from == id,
+                Payload::Message(Message::Standing { .. }) => envelope.to == id,
                 _ => false,
             });
             // A lone answer is cleared by the next probe. That probe may as well be now, and be lost.
@@ -337,6 +375,33 @@ impl Step<'_> {
         self.world.delayed = delayed;
     }
 
+    /// An operator who knows which history is the present one gives up another.
+    fn choose_history(&mut self, nodes: &[NodeId]) -> Result<(), Stop> {
+        let latest = self.latest_seats().1;
+        let is_present = |node: &&NodeId| {
+            let replica = self.replica(node.0 as usize);
+            (
+                replica.seats() == latest,
+                self.world.ledger.is_whole(replica.log()),
+                !self.world.nodes[node.0 as usize].bad_disk,
+            )
+        };
+        let &node = nodes.iter().min_by_key(is_present).expect("it waits for some");
+        self.choices.note(format_args!("the history of {node:?} is given up"));
+        self.node_mut(node.0 as usize).bad_disk = true;
+        self.ids().try_for_each(|id| self.drive(id, |replica| replica.waive(node)).map(drop))
+    }
+
+    /// A leader that has served for a while tells every node of its seats.
+    fn speak_for_shard(&mut self, leader: usize) -> Result<(), Stop> {
+        self.node_mut(leader).replica.set_serving(true);
+        for id in self.ids().filter(|&id| id != leader) {
+            self.drive(leader, |replica| replica.compare_seats(node_id(id)))?;
+        }
+        self.node_mut(leader).replica.set_serving(false);
+        Ok(())
+    }
+
     /// Runs without faults until the seated members are healthy and have committed one log. Gives the leader,
     /// unless the shard rightly waits for two wiped disks.
     fn recover(&mut self) -> Result<Option<usize>, Stop> {
@@ -352,22 +417,25 @@ impl Step<'_> {
                 }
             }
             for &id in &members {
-                if let (Wait::Data, blanks) = self.replica(id).waiting_for() {
-                    if self.model.wipes {
-                        return Ok(None);
-                    }
-                    self.drive(id, |replica| replica.waive(blanks[0]))?;
+                match self.replica(id).waiting_for() {
+                    (Wait::Data | Wait::History, _) if self.model.wipes => return Ok(None),
+                    (Wait::Data, blanks) => _ = self.drive(id, |replica| replica.waive(blanks[0]))?,
+                    (Wait::History, nodes) if round >= RECOVERY_ROUNDS / 2 => self.choose_history(&nodes)?,
+                    _ => {}
                 }
                 if_possible(self.acknowledge(id, false))?;
             }
-            let with_role =
-                |role| members.iter().copied().filter(|&id| self.replica(id).role() == role).collect();
+            let latest = self.latest_seats().1;
+            let role_of = |id| {
+                if self.replica(id).seats() == latest { self.replica(id).role() } else { Role::Recovering }
+            };
+            let with_role = |role| members.iter().copied().filter(|&id| role_of(id) == role).collect();
             let [leaders, healthy, recovering]: [Vec<_>; 3] =
                 [Role::Leader, Role::Follower, Role::Recovering].map(with_role);
             let Some(&leader) = leaders.first() else {
                 match healthy[..] {
                     [first, _, ..] => self.bid(first)?,
-                    _ => self.probe(recovering[round % recovering.len()])?,
+                    _ => if_possible(self.probe(recovering[round % recovering.len()]))?,
                 }
                 continue;
             };
@@ -379,6 +447,9 @@ impl Step<'_> {
                 if self.replica(follower).leader().is_none() {
                     if_possible(self.probe(follower))?;
                 }
+            }
+            if round >= RECOVERY_ROUNDS / 4 && !healthy.is_empty() {
+                self.speak_for_shard(leader)?;
             }
             let last = self.replica(leader).log().last().index;
             let settled = |replica: &Replica| {

@@ -2,10 +2,10 @@
 
 use tidegate_proto::{
     NodeId, Role,
-    replication::{Message, Replica, Seats},
+    replication::{Replica, Seats},
 };
 
-use super::world::{Payload, Step};
+use super::world::{Step, node_id};
 use crate::{Stop, require, search::spend};
 
 impl Step<'_> {
@@ -13,10 +13,13 @@ impl Step<'_> {
         if self.replica(id).is_changing_seats() {
             return self.adopt_seats(id);
         }
-        let (_, latest) = self.latest_seats();
+        let (knower, latest) = self.latest_seats();
+        if !self.replica(id).members().contains(&node_id(id)) && self.choices.rarely(3) {
+            return self.drive(id, Replica::ask_to_leave);
+        }
         if self.replica(id).seats() != latest && self.choices.either() {
             self.choices.note(format_args!("{id} is told of {latest:?} in a route"));
-            return self.drive(id, |replica| replica.learn_seats(latest));
+            return self.drive(id, |replica| replica.compare_seats(node_id(knower)));
         }
         let leaving = self.replica(id).members()[self.choices.pick(3)];
         let joining = NodeId(self.choices.pick(self.world.nodes.len()) as u32);
@@ -52,14 +55,23 @@ impl Step<'_> {
         let (knower, seats) = self.latest_seats();
         for id in self.ids() {
             if self.replica(id).seats() != seats {
-                self.send(knower, NodeId(id as u32), Payload::Message(Message::Probe))?;
+                self.drive(id, |replica| replica.compare_seats(node_id(knower)))?;
             }
         }
         Ok(seats.seated().map(|node| node.0 as usize).collect())
     }
 
     pub(super) fn latest_seats(&self) -> (usize, Seats) {
-        let known = self.ids().map(|id| (id, self.replica(id).seats()));
-        known.max_by_key(|(_, seats)| seats.version()).expect("there are nodes")
+        let is_abandoned = |seats| {
+            let mut entries = self.world.swaps.iter().filter(|(_, it)| *it == seats).peekable();
+            self.world.spent.restores > 0
+                && entries.peek().is_some()
+                && !entries.any(|(at, _)| self.world.ledger.is_committed(*at))
+        };
+        let known =
+            self.ids().map(|id| (id, self.replica(id).seats())).filter(|&(_, seats)| !is_abandoned(seats));
+        known
+            .max_by_key(|&(id, seats)| (seats.version(), self.replica(id).role() == Role::Leader))
+            .expect("there are nodes")
     }
 }

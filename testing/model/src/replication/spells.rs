@@ -8,6 +8,10 @@ use crate::{Stop, require, search::if_possible};
 
 impl Step<'_> {
     pub(super) fn long_step(&mut self) -> Result<(), Stop> {
+        if (self.model.restores > 0 || self.model.twins) && self.choices.rarely(16) {
+            let id = self.choices.pick(self.world.nodes.len());
+            return self.bring_back(id);
+        }
         if self.choices.rarely(8) {
             return self.restore_several();
         }

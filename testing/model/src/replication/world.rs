@@ -4,13 +4,14 @@ use std::{ops::Range, sync::Arc};
 
 use tidegate_proto::{
     NodeId, Position, Role, Term,
-    replication::{Action, Effect, Message, Replica, Seats},
+    replication::{Action, Ancestry, Effect, Message, Replica, Seats},
 };
 
 use super::{
     Assumption, Replication,
     disk::{Disk, snapshot},
     ledger::Ledger,
+    pasts::Backup,
 };
 use crate::{Choices, Stop, ensure, require};
 
@@ -30,14 +31,27 @@ pub(super) struct Node {
     pub(super) disk: Disk,
     /// From a wipe or rollback of a keeper's disk until its replica is healthy again.
     pub(super) bad_disk: bool,
+    /// It has been replaced, and has yet to find out.
+    pub(super) is_deluded: bool,
     /// The run of each node that it is in session with. Its own place holds its own run.
     pub(super) runs: [u8; NODES_MAX],
+}
+
+impl Node {
+    /// Whether it is healthy, or can become so by what it has been told already.
+    pub(super) fn has_standing(&self) -> bool {
+        let mut replica = self.replica.clone();
+        replica.probe();
+        let is_lost =
+            |action| matches!(action, Action::Send(_, Message::Probe { is_lost: true, .. } | Message::Knock));
+        replica.in_full_election() || !std::iter::from_fn(|| replica.poll()).any(is_lost)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub(super) enum Payload {
     Message(Message),
-    Snapshot(Term, Position),
+    Snapshot(Term, Position, Ancestry),
 }
 
 #[derive(Clone, PartialEq, Hash)]
@@ -46,7 +60,7 @@ pub(super) struct Envelope {
     from_run: u8,
     pub(super) to: usize,
     to_run: u8,
-    version: u32,
+    mark: u64,
     pub(super) payload: Payload,
 }
 
@@ -58,6 +72,7 @@ pub(super) struct Spent {
     pub(super) bad_disks: u8,
     pub(super) swaps: u8,
     pub(super) forced: u8,
+    pub(super) restores: u8,
 }
 
 /// Parts are shared between states until they change.
@@ -71,6 +86,11 @@ pub struct World {
     pub(super) spent: Spent,
     /// The latest seats whose newcomer has caught up.
     pub(super) keepers: Seats,
+    pub(super) backup: Option<Arc<Backup>>,
+    /// A node's process that was replaced and has not ended.
+    pub(super) twin: Option<(usize, Arc<Node>)>,
+    /// The node, run and name of each that has come back.
+    pub(super) aliases: Vec<(usize, u8, u64)>,
 }
 
 /// One step in progress.
@@ -134,12 +154,16 @@ impl<'a> Step<'a> {
         });
         node.replica.note_logged_seats(logged.map(|&(entry, seats)| (entry.index, seats)));
         let (seats, is_recovering) = (node.replica.seats(), node.replica.role() == Role::Recovering);
-        node.bad_disk &= is_recovering;
-        if !is_recovering && seats.is_newcomer(node_id(id)) && seats.version() > self.world.keepers.version()
-        {
+        node.is_deluded = node.is_deluded && node.has_standing();
+        node.bad_disk &= is_recovering || node.is_deluded;
+        let is_new = seats.is_newcomer(node_id(id)) || !self.world.keepers.members.contains(&node_id(id));
+        if !is_recovering && is_new && seats.version() > self.world.keepers.version() {
             self.world.keepers = seats;
         }
-        Ledger::observe(&mut self.world.ledger, id, node)?;
+        // One that has not recovered may still hold an abandoned history.
+        if !is_recovering || self.world.spent.restores == 0 {
+            Ledger::observe(&mut self.world.ledger, id, node)?;
+        }
         // Going on without a replica gives up its copies.
         self.world.ledger.check(&self.world.nodes, 2 - usize::from(self.world.spent.forced))?;
         let envelopes: Vec<_> =
@@ -170,6 +194,9 @@ impl<'a> Step<'a> {
         if with_entries && sent < replica.log().base().index {
             return self.send_snapshot(leader, to);
         }
+        if replica.is_stranger(node_id(to)) {
+            return self.send(leader, node_id(to), Payload::Message(Replica::challenge()));
+        }
         let append = self.node_mut(leader).replica.append_for(node_id(to), with_entries);
         self.send(leader, node_id(to), Payload::Message(append.ok_or(Stop::Disabled)?))
     }
@@ -190,13 +217,15 @@ impl<'a> Step<'a> {
 
     pub(super) fn send_snapshot(&mut self, leader: usize, to: usize) -> Result<(), Stop> {
         let replica = self.replica(leader);
-        self.send(leader, node_id(to), Payload::Snapshot(replica.term(), replica.log().base()))
+        let log = replica.log();
+        self.send(leader, node_id(to), Payload::Snapshot(replica.term(), log.base(), log.ancestry()))
     }
 
     pub(super) fn begin_session(&mut self, id: usize, peer: usize, run: u8) -> Result<(), Stop> {
         self.choices.note(format_args!("{id} begins a session with run {run} of {peer}"));
         self.node_mut(id).runs[peer] = run;
-        self.drive(id, |replica| replica.handle_restart(node_id(peer)))
+        let name = self.name_of(peer, run);
+        self.drive(id, |replica| replica.handle_restart(node_id(peer), name))
     }
 
     /// The link layer lets no such envelope through, now or later.
@@ -210,20 +239,21 @@ impl<'a> Step<'a> {
         if self.is_barred(envelope) {
             return Ok(());
         }
-        let Envelope { from, to, from_run, version, .. } = *envelope;
+        let Envelope { from, to, from_run, mark, .. } = *envelope;
         if from_run > self.world.nodes[to].runs[from] {
             self.begin_session(to, from, from_run)?;
         }
         self.choices.note(format_args!("{from} -> {to}: {:x?}", envelope.payload));
         match &envelope.payload {
             &Payload::Message(Message::Roll { round }) => {
-                let answer = Message::roll_answer(self.replica(to).seats(), false, version, round);
+                let answer = Message::roll_answer(Some(self.replica(to)), false, round);
                 self.send(to, node_id(from), Payload::Message(answer))
             }
             Payload::Message(message) => {
+                let run = self.name_of(from, from_run);
                 let handle = |replica: &mut Replica| {
                     replica
-                        .admits(node_id(from), version, message)
+                        .admits(node_id(from), run, mark, message)
                         .then(|| replica.handle(node_id(from), message))
                 };
                 match self.drive(to, handle)? {
@@ -231,8 +261,8 @@ impl<'a> Step<'a> {
                     _ => Ok(()),
                 }
             }
-            &Payload::Snapshot(term, position) => {
-                self.drive(to, |replica| replica.install(term, snapshot(position))).map(drop)
+            &Payload::Snapshot(term, position, ref ancestry) => {
+                self.drive(to, |replica| replica.install(term, snapshot(position), ancestry)).map(drop)
             }
         }
     }
@@ -243,8 +273,8 @@ impl<'a> Step<'a> {
 
     fn address(&self, from: usize, NodeId(to): NodeId, payload: Payload) -> Envelope {
         let (runs, to) = (self.world.nodes[from].runs, to as usize);
-        let version = self.replica(from).seats().version();
-        Envelope { from, from_run: runs[from], to, to_run: runs[to], version, payload }
+        let mark = self.replica(from).seats().mark();
+        Envelope { from, from_run: runs[from], to, to_run: runs[to], mark, payload }
     }
 
     /// An envelope arrives now, later, both, or never.

@@ -5,8 +5,9 @@ use crate::{
     Instant, Output, Priority, Snapshot, Span,
     host::Host,
     reassembly::{Chore, ChoreDone, assembly::Assembly},
+    replication::Ancestry,
     room::DISK_SHORT,
-    shard::Shard,
+    shard::{Shard, replay::UNREADABLE},
     state::State,
 };
 
@@ -97,6 +98,7 @@ impl Shard {
         offered: Offered,
         base: u64,
         index_bytes: Option<u64>,
+        ancestry: Ancestry,
     ) {
         let (now, Offered { edition, bytes, .. }) = (host.net.now(), offered);
         let intake = &self.snapshots.transfers.intake;
@@ -118,7 +120,7 @@ impl Shard {
         }
         self.set_intake(host, Intake::Idle);
         let transfers = &mut self.snapshots.transfers;
-        transfers.fetched_at_commit = Some(self.replica.committed());
+        (transfers.fetched_at_commit, transfers.ancestry) = (Some(self.replica.committed()), ancestry);
         let (start, length) = match index_bytes {
             _ if !transfers.stash.is_worth_an_index() => {
                 transfers.stash.begin();
@@ -165,7 +167,7 @@ impl Shard {
     pub(super) fn advance_intake(&mut self, host: &mut Host) {
         let (now, owner, transfers) = (host.net.now(), (self.id, self.pool), &mut self.snapshots.transfers);
         let is_of_use = |offered: &Offered| {
-            offered.term.epoch() == self.replica.term().epoch()
+            offered.term.stem() == self.replica.term().stem()
                 && offered.edition.position.index > self.replica.committed()
                 && self.leader.is_none()
         };
@@ -238,7 +240,11 @@ impl Shard {
                 Intake::Decoded(Box::new((offered, bytes, state)))
             }
             (_, ChoreDone::Decoded(.., Err(error))) => {
-                panic!("shard {} cannot read its leader's snapshot: {error}", self.id.0)
+                host.report_trouble(
+                    UNREADABLE,
+                    format_args!("a snapshot of shard {} cannot be read: {error}", self.id.0),
+                );
+                Intake::Idle
             }
             (_, done) => return self.discard(host, done),
         };
@@ -252,7 +258,7 @@ impl Shard {
         };
         let (Offered { edition, stamp, .. }, bytes, mut state) = *decoded;
         let snapshot = Snapshot { position: edition.position, bytes: bytes.into() };
-        if self.replica.install(self.replica.term(), snapshot.clone()) {
+        if self.replica.install(self.replica.term(), snapshot.clone(), &self.snapshots.transfers.ancestry) {
             if let Some(spec) = host.net.cluster.shard(self.id) {
                 state.declare(spec);
             }

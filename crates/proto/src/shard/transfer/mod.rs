@@ -6,7 +6,7 @@
 //!
 //! # Why it is safe
 //!
-//! A snapshot holds only committed entries, which every later leader of the same epoch has. So it may be installed
+//! A snapshot holds only committed entries, which every later leader of the same stem has. So it may be installed
 //! under another leader than the one that made it. Chunks name the one encoding that they are from. Entries that
 //! are asked for come as ordinary appends.
 
@@ -24,6 +24,7 @@ use crate::{
     job::Task,
     net::frame::Frame,
     reassembly::{Chore, ChoreDone},
+    replication::Ancestry,
 };
 
 const TELL_EVERY: Span = Span::millis(40);
@@ -34,6 +35,8 @@ const RESUMABLE_FOR: Span = Span::secs(60);
 
 pub(super) struct Transfers {
     intake: Intake,
+    /// Of the leader whose offer it last took.
+    ancestry: Ancestry,
     stash: Stash,
     /// Its commit when it last needed a snapshot.
     fetched_at_commit: Option<u64>,
@@ -59,6 +62,7 @@ impl Transfers {
         let (heard, offer, behind) = Default::default();
         Self {
             intake: Intake::Idle,
+            ancestry: Ancestry::default(),
             stash: Stash::new(stashed),
             fetched_at_commit: None,
             told_at: never,
@@ -136,10 +140,10 @@ impl Shard {
         let (now, transfers) = (host.net.now(), &mut self.snapshots.transfers);
         let is_leader = self.replica.leader() == Some(from);
         match what {
-            Transfer::Offer { offered, base, index_bytes }
+            Transfer::Offer { offered, base, index_bytes, ancestry }
                 if is_leader && offered.term == self.replica.term() =>
             {
-                self.consider_offer(host, offered, base, index_bytes);
+                self.consider_offer(host, offered, base, index_bytes, ancestry);
             }
             Transfer::WantsIndex(edition) => {
                 let offer = transfers.offer.as_mut().filter(|offer| offer.edition == edition);

@@ -150,7 +150,8 @@ impl Shard {
                     let (term, stamp) = (self.replica.term(), Stamp::of(&timeline, now));
                     let offered = Offered { edition: *edition, bytes: snapshot.len() as u64, term, stamp };
                     let index_bytes = index.as_ref().map(|index| index.len() as u64);
-                    self.send_transfer(host, node, Transfer::Offer { offered, base, index_bytes });
+                    let ancestry = self.replica.log().ancestry();
+                    self.send_transfer(host, node, Transfer::Offer { offered, base, index_bytes, ancestry });
                 }
             }
         }

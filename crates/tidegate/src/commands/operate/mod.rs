@@ -187,6 +187,10 @@ impl GoOnWithout {
                     say!("{which} has lost its data on {name} and on another node");
                     missing
                 }
+                Wait::History if awaited.contains(&missing) => {
+                    say!("{which} has one history on {name}, and another elsewhere");
+                    missing
+                }
                 _ => continue,
             };
             spares.insert(shard, spare);
@@ -209,16 +213,19 @@ fn risk_of_ending(wait: Wait, name: &str) -> String {
         Wait::Replicas => format!(
             "A shard would go on from the best of its other disks. If they are intact, nothing is lost.\n\
              If one was wiped, damaged or restored from a copy, the latest turns may be lost, although they were\n\
-             reported as delivered: a stop may be forgotten, and a message may run again. If {name} returns, it\n\
-             erases its copy."
+             reported as delivered: a stop may be forgotten, and a message may run again. If {name} returns, its\n\
+             copy is replaced."
         ),
         Wait::Zone => "A shard would start from what its nodes have, which may be nothing. If it had moved to nodes\n\
                        that do not answer, its actors would run twice, and one of the two histories would be lost."
             .into(),
+        Wait::History => format!(
+            "A shard would give up what {name} has, and go on from the other history. If that is the wrong one,\n\
+             turns are lost although they were reported as delivered: a stop may be forgotten."
+        ),
         Wait::Data => "A shard would go on from what is left, which may be nothing. Turns that only the lost disks\n\
                        had are gone, although they were reported as delivered: a stop may be forgotten, and a\n\
-                       message may run again. If a volume is only unmounted, mount it and restart its node instead.\n\
-                       Never put a lost disk back afterwards."
+                       message may run again. If a volume is only unmounted, mount it and restart its node instead."
             .into(),
     }
 }

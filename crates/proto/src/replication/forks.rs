@@ -1,0 +1,75 @@
+//! Logs of different [histories](super::ancestry) among one shard's members.
+//!
+//! # Why it is safe
+//!
+//! One disk at most is bad. So a log that disagrees with another is that one if it is known to be old or damaged. So
+//! is one that disagrees with two that are not, unless it only has entries that never counted. Otherwise either may
+//! hold what the other lacks, and the shard waits for an operator. No election begins while any disagree.
+//!
+//! A replica gives way by *setting its log aside*: it goes on as a blank one, so it cannot make a second bad disk
+//! pass. The disk keeps the log until the replica takes a leader's in its place, and a restart finds it again.
+
+use std::cmp::Reverse;
+
+use super::{Action, Health, Log, Message, Replica, Unsynced, meta::Since4, recovery::Standing};
+use crate::{Entry, NodeId, Position, Snapshot, Write};
+
+impl Replica {
+    /// Deals with members whose logs disagree. True if none do.
+    pub(super) fn reconcile(&mut self, all: &[(NodeId, usize, Standing)]) -> bool {
+        let is_pair = self.seats.out().is_some();
+        let weigh = |(node, _, own): &(NodeId, usize, Standing)| {
+            let against = || all.iter().filter(|(.., other)| !own.log.agrees_with(&other.log));
+            // A pair's survivor was in every quorum, unless it has been replaced. Then the other's log is the later.
+            let has_survived =
+                is_pair && own.healthy && all.iter().all(|(.., it)| it.log.last <= own.log.last);
+            let witnesses = against().filter(|(.., other)| other.is_sound()).count();
+            against().next().map(|_| ((own.is_sound(), Reverse(witnesses), has_survived), *node))
+        };
+        let mut disputed: Vec<_> = all.iter().filter_map(weigh).collect();
+        disputed.sort_unstable();
+        match disputed[..] {
+            [(least, _), (next, _), ..] if least == next => {
+                self.impasse.forks = disputed.into_iter().map(|(_, node)| node).collect();
+                self.impasse.forks.sort_unstable();
+                // One that is healthy does not ask by itself, and must know in order to obey an operator.
+                if let Some(&(node, ..)) = all.iter().find(|(node, _, it)| it.healthy && *node != self.me) {
+                    self.send(node, Message::Nominate);
+                }
+            }
+            [(_, node), ..] if node == self.me => self.set_log_aside(),
+            [(_, node), ..] => self.send(node, Message::Nominate),
+            [] => return true,
+        }
+        false
+    }
+
+    /// Whether a leader's message shows that what this replica took for committed is not.
+    pub(super) fn contradicts_commit(&self, previous: Position, entries: &[Entry], tip: Position) -> bool {
+        let known = self.log.base().index..=self.committed;
+        let differs = |it: Position| known.contains(&it.index) && !self.log.holds(it);
+        // Only its first word is sure to be newer than the commit.
+        let is_first = self.health == Health::CatchingUp { target: None };
+        is_first && (tip.index < self.committed || differs(tip))
+            || differs(previous)
+            || entries.iter().any(|entry| differs(entry.position))
+    }
+
+    /// Goes on without a log that is of no use, and recovers as a blank replica.
+    pub fn set_log_aside(&mut self) {
+        self.is_aside |= self.log.last().index > 0;
+        (self.log, self.committed, self.coming_seats) = (Log::default(), 0, None);
+        self.forget_synced_after(0);
+        self.lose_health();
+        (self.kept, self.history.outdated) = (Since4 { blank: true, ..Since4::default() }, false);
+        self.write_meta(Unsynced::Index(0), self.term.epoch());
+        self.actions.push_back(Action::Reseat { emptied: true });
+    }
+
+    /// Call it only when a better log is held elsewhere.
+    pub(super) fn erase_what_is_aside(&mut self) {
+        if std::mem::take(&mut self.is_aside) {
+            self.write(Unsynced::Index(0), Write::Install(Snapshot::default()));
+        }
+    }
+}
