@@ -135,7 +135,7 @@ impl Drop for Engine {
 impl Engine {
     pub(crate) fn start(
         id: NodeId,
-        node: Node,
+        mut node: Node,
         wire: Wire,
         store: Store,
         (inbox, notices): (Inbox, mpsc::Receiver<Notice>),
@@ -143,6 +143,7 @@ impl Engine {
         let (overruns, casualties, outcome): (_, _, Outcome) = Default::default();
         let runner = Arc::new(Runner { clock: wire.clock.clone(), inbox, overruns, casualties });
         let standby = Self::standby_for(&wire)?;
+        node.limit_threads(crate::workers::threads_allowed());
         let engine = Box::new(Self {
             id,
             node,

@@ -1,11 +1,13 @@
 //! A pool that starts every task at once. A thread that hangs is left behind.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, fs::read_to_string, path::Path, sync::Arc, time::Duration};
 
 use parking_lot::{Condvar, Mutex};
+use rustix::process::{Resource, getrlimit};
 
 use crate::{
     Error, host_now,
+    memory::number_after,
     overruns::OVERRUN,
     sys::{Rank, spawn_for_jobs},
 };
@@ -95,6 +97,20 @@ impl<T, R> Drop for Workers<T, R> {
         self.0.state.lock().is_closed = true;
         self.0.has_work.notify_all();
     }
+}
+
+/// How many threads the system lets this process have: by its user's limit, or that of any of its control groups.
+pub(crate) fn threads_allowed() -> usize {
+    let groups = read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let limits = groups.lines().flat_map(|line| {
+        let root =
+            if line.split(':').nth(1) == Some("pids") { "/sys/fs/cgroup/pids" } else { "/sys/fs/cgroup" };
+        let own = Path::new(line.splitn(3, ':').nth(2).unwrap_or_default().trim_start_matches('/'));
+        own.ancestors()
+            .filter_map(move |group| number_after(&Path::new(root).join(group).join("pids.max"), ""))
+    });
+    let least = limits.chain(getrlimit(Resource::Nproc).current).min();
+    least.and_then(|it| it.try_into().ok()).unwrap_or(usize::MAX)
 }
 
 #[cfg(test)]

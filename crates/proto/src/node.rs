@@ -208,6 +208,11 @@ impl Node {
         self.host.room.measured(room);
     }
 
+    /// The system lets the process have this many threads.
+    pub fn limit_threads(&mut self, limit: usize) {
+        self.host.blocked.limit_threads(limit);
+    }
+
     /// Of its shards' latest snapshots.
     pub fn state_bytes(&self) -> u64 {
         self.shards.iter().map(|shard| shard.state_bytes() as u64).sum()
@@ -215,6 +220,9 @@ impl Node {
 
     pub fn handle_job(&mut self, now: Instant, result: JobResult) {
         self.host.net.set_now(now);
+        if let Some((term, job)) = result.done.turns() {
+            self.host.blocked.note_return((result.shard, term, job));
+        }
         if let Some(shard) = self.shards.iter_mut().find(|own| own.id == result.shard) {
             shard.handle_job(&mut self.host, result.done);
         }

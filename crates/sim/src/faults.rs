@@ -73,6 +73,13 @@ impl World {
         }
     }
 
+    /// The system lets the node have this many threads, until it restarts.
+    pub fn limit_threads(&mut self, node: NodeId, limit: usize) {
+        if let Some(Core::Node(core)) = self.machine(node).process.as_mut().map(|process| &mut process.core) {
+            core.limit_threads(limit);
+        }
+    }
+
     /// What the node's store says of its disk, until the node restarts. Writes go on succeeding.
     pub fn report_room(&mut self, node: NodeId, room: DiskRoom) {
         if let Some(Core::Node(core)) = self.machine(node).process.as_mut().map(|process| &mut process.core) {

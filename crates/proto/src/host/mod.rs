@@ -1,5 +1,6 @@
 //! What all the shards on one node share.
 
+mod blocked;
 mod clocks;
 mod observing;
 mod owner;
@@ -27,7 +28,7 @@ use crate::{
     writes::Writes,
 };
 
-pub(crate) use self::speed::HandlerSpeed;
+pub(crate) use self::{blocked::Blocked, speed::HandlerSpeed};
 
 const SLOW_HANDLERS: Trouble = Trouble::condition(
     "slow_handlers",
@@ -51,6 +52,7 @@ pub(crate) struct Host {
     pub observer: Observer,
     permits: Permits,
     pub handlers: HandlerSpeed,
+    pub blocked: Blocked,
     resigned: bool,
     /// Of the nodes, only to tell clients.
     addresses: Vec<SocketAddr>,
@@ -63,6 +65,7 @@ pub(crate) struct Services<'a> {
     pub counters: &'a mut Counters,
     pub observer: &'a mut Observer,
     pub handlers: &'a mut HandlerSpeed,
+    pub blocked: &'a mut Blocked,
     pub rules: &'a Arc<Rules>,
     pub program: &'a Arc<dyn Program>,
     pub permits: &'a Permits,
@@ -110,8 +113,9 @@ impl Host {
 
     #[inline]
     pub(crate) fn services(&mut self) -> Services<'_> {
-        let Self { net, jobs, counters, observer, handlers, rules, program, permits, room, .. } = self;
-        Services { net, jobs, counters, observer, handlers, rules, program, permits, room }
+        let Self { net, jobs, counters, observer, handlers, blocked, rules, program, permits, room, .. } =
+            self;
+        Services { net, jobs, counters, observer, handlers, blocked, rules, program, permits, room }
     }
 
     /// Whether this node should lead at all.

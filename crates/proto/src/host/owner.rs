@@ -61,6 +61,7 @@ impl Owner {
             observer: Observer::new(now),
             permits: Permits::default(),
             handlers: Default::default(),
+            blocked: Default::default(),
             resigned: false,
             addresses: Vec::new(),
         })

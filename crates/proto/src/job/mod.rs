@@ -98,6 +98,17 @@ pub(crate) enum Done {
     Read(crate::inquiry::Case, Blob),
 }
 
+impl Done {
+    /// The term and number of a job of turns that has ended, one way or the other.
+    pub(crate) fn turns(&self) -> Option<(Term, u64)> {
+        match self {
+            Self::Turns(batch) => Some((batch.term, batch.number)),
+            Self::Crashed(crashed) => Some((crashed.turns.term, crashed.turns.number)),
+            _ => None,
+        }
+    }
+}
+
 pub(crate) struct Batch {
     pub term: Term,
     pub number: u64,

@@ -14,6 +14,7 @@ mod gathering;
 mod groups;
 mod hand_overs;
 mod handlers;
+mod hangs;
 mod histories;
 mod history;
 mod lab;

@@ -2,15 +2,12 @@
 
 use super::{Draft, Executor};
 use crate::{
-    Instant, Live, Part,
+    Instant, Kind, Live, Part,
     leader::{
         context::Context,
         schedule::{Awaited, Schedule},
     },
 };
-
-/// An actor with this many threads stuck in it gets no more.
-pub(super) const HUNG_MAX: usize = 3;
 
 /// What the leader knows of one actor beyond its state. Arrays of two are by [`Part`].
 #[derive(Default)]
@@ -37,12 +34,24 @@ pub(super) struct Occupancy {
     /// Its reports each need a turn that can fail alone.
     pub fails_reports: bool,
     /// Its jobs that were written off and have not returned.
-    pub hung: Vec<(u64, Part)>,
+    pub hung: Vec<(u64, Part, Option<Kind>)>,
+    /// While too many are.
+    pub paused_until: [Option<Instant>; 2],
 }
 
 impl Occupancy {
-    pub(super) fn is_stuck(&self, part: Part) -> bool {
-        self.hung.iter().filter(|(_, hung)| *hung == part).count() >= HUNG_MAX
+    pub(super) fn hung_in(&self, part: Part) -> usize {
+        self.hung.iter().filter(|(_, hung, _)| *hung == part).count()
+    }
+
+    pub(super) fn is_stuck(&self) -> bool {
+        self.paused_until[Part::Body as usize].is_some()
+    }
+
+    /// A safety handler that hangs pauses only its own kind, so that stops get through.
+    pub(super) fn is_stuck_for_safety(&self, kind: Option<Kind>) -> bool {
+        self.paused_until[Part::Latch as usize].is_some()
+            && self.hung.iter().any(|&(_, part, hung)| (part, hung) == (Part::Latch, kind))
     }
 }
 
@@ -71,7 +80,7 @@ impl Executor {
         Obstacles {
             is_taken: actor.job[part as usize].is_some_and(|other| other != draft.job()),
             is_held: part == Part::Body && actor.provisional.is_some(),
-            is_stuck: actor.is_stuck(part),
+            is_stuck: part == Part::Body && actor.is_stuck(),
             is_stopping: actor.job[Part::Latch as usize].is_some(),
             first_stop: actor.stops.iter().min().copied(),
         }
@@ -97,7 +106,7 @@ impl Executor {
 
     /// Whether its ordinary turns wait for more than a worker.
     pub(in crate::leader) fn is_held(&self, slot: u32) -> bool {
-        self.has(slot, |actor| actor.provisional.is_some() || actor.is_stuck(Part::Body))
+        self.has(slot, |actor| actor.provisional.is_some() || actor.is_stuck())
     }
 
     pub(in crate::leader) fn has_stops(&self, slot: u32) -> bool {

@@ -61,7 +61,7 @@ pub(in crate::leader) struct Draft {
     class: Option<Class>,
     first_due: Option<UpperTime>,
     full: bool,
-    /// A stop from a batch that did not come back. Its neighbours cannot wait for it, so it takes no worker.
+    /// A stop from a batch that did not come back, or a turn of a kind that blocks. Its neighbours cannot wait for it, so it takes no worker.
     isolated: bool,
     /// Items that could run, but not in this batch.
     later: Vec<u64>,
@@ -159,8 +159,18 @@ impl Executor {
         if class == Class::Long && schedule.yields(view.now.upper, view.timeline, number) {
             return;
         }
+        let kind = cleared.cause.kind();
+        if view.host.blocked.has_no_thread_for(kind) {
+            return self.await_thread(number);
+        }
         let actor = self.occupancy(slot);
-        let alone = class == Class::Long || actor.suspect_turns[part as usize] > 0;
+        if part == Part::Latch && actor.is_stuck_for_safety(kind) {
+            return self.park(slot, number);
+        }
+        let is_aside = class == Class::Short
+            && cleared.round.is_none()
+            && view.host.blocked.sets_aside(view.host.net.now(), kind);
+        let alone = class == Class::Long || is_aside || actor.suspect_turns[part as usize] > 0;
         let batch_actor = (actor.job[part as usize] == Some(job)).then_some(actor.batch_actor);
         let overtaken = actor.provisional.filter(|_| part == Part::Body);
         // A gate is judged on the cells as they are now, and a provisional turn must be undoable alone.
@@ -189,7 +199,7 @@ impl Executor {
         if alone {
             let suspect = &mut self.occupancy(slot).suspect_turns[part as usize];
             *suspect = suspect.saturating_sub(1);
-            draft.isolated = class == Class::Safety;
+            draft.isolated = class == Class::Safety || is_aside;
         }
         draft.marks.extend(marks);
         draft.rule_bytes[batch_actor] += rule_bytes;
@@ -241,6 +251,10 @@ impl Executor {
                 Shift { job, takes: draft.takes, cost: draft.cost, long_turn_of, is_backlog },
             );
         }
+        let is_aside = draft.isolated && class == Class::Short;
+        if draft.isolated {
+            cx.host.blocked.note_aside((cx.shard, cx.leadership.term, job));
+        }
         draft.cost += draft.saving;
         self.jobs.push(Running {
             may_shed: send_budget.is_some(),
@@ -248,6 +262,7 @@ impl Executor {
             class,
             items: draft.turns.iter().map(|turn| turn.item).collect(),
             slots: draft.actors.iter().map(|batch_actor| batch_actor.actor.slot).collect(),
+            kind: draft.turns[0].cause.kind(),
             rounds: draft.rounds,
             started: now,
             watched: (now, Span::ZERO),
@@ -278,7 +293,9 @@ impl Executor {
             shard: cx.shard,
             lane: if class == Class::Safety { Lane::Safety } else { Lane::Prompt },
             cost: draft.cost,
-            background: class == Class::Long || cx.pool == Pool::Planning && more && draft.cost > Job::BRIEF,
+            background: class == Class::Long
+                || is_aside
+                || cx.pool == Pool::Planning && more && draft.cost > Job::BRIEF,
             task: Task::Turns(batch),
         });
         true

@@ -5,9 +5,9 @@ use std::sync::{
     atomic::{AtomicBool, Ordering},
 };
 
-use super::{Executor, Failed, actors::HUNG_MAX};
+use super::{Executor, Failed, hangs::HUNG_MAX};
 use crate::{
-    Instant, Part, Reason, Span,
+    Instant, Kind, Part, Reason, Span,
     job::{Batch, PlannedTurn},
     leader::{
         context::Context,
@@ -39,6 +39,8 @@ pub(in crate::leader) struct Running {
     pub(super) class: Class,
     pub(super) items: Vec<u64>,
     pub(super) slots: Vec<u32>,
+    /// Of its first turn.
+    pub(super) kind: Option<Kind>,
     /// The round of each item that is a member of a group.
     pub(super) rounds: Vec<(u64, u32)>,
     /// It may also run the reports of sends that it refuses, so even a lone turn may not be to blame.
@@ -124,6 +126,8 @@ impl Executor {
             job.watched = (now, job.watched.1 + gap);
             if job.overdue_at <= now {
                 job.overdue_at = Instant::NEVER;
+                let lone = (job.items.len() == 1).then(|| (cx.view().actor(job.slots[0]), job.kind));
+                cx.host.blocked.note_overdue(now, (cx.shard, cx.leadership.term, job.number), lone);
                 schedule.release(job.number);
                 cx.urgency.hurry();
             }
@@ -151,9 +155,9 @@ impl Executor {
     ) -> Option<Failed> {
         cx.host.counters.abandoned_jobs += 1;
         let (&[item], &[slot], false) = (&job.items[..], &job.slots[..], job.may_shed) else { return None };
-        let hung = &mut self.occupancy(slot).hung;
-        hung.push((job.number, job.part()));
-        // One more try could leave the actor without a thread. Only an alarm is worth that.
+        self.note_hang(cx.host.net.now(), (slot, job.part()), job.number, job.kind);
+        let hung = &self.occupancy(slot).hung;
+        // One more try could pause the actor. Only an alarm is worth that.
         let is_last = hung.len() + 1 >= HUNG_MAX
             && !schedule.get(item).is_some_and(|item| matches!(item.work, Work::Alarm { .. }));
         let again = if is_last { Again::Never } else { Again::Later };
@@ -188,7 +192,7 @@ impl Executor {
         for (at, batch_actor) in batch.actors.iter().enumerate() {
             let is_slow = |turn: &PlannedTurn| turn.batch_actor == at && turn.end.took() > LONG_TURN;
             let actor = self.occupancy(batch_actor.actor.slot);
-            actor.hung.retain(|(hung, _)| *hung != batch.number);
+            actor.hung.retain(|(hung, ..)| *hung != batch.number);
             if !batch.turns.iter().any(is_slow) {
                 actor.suspect_turns[batch.part as usize] = 0;
             }

@@ -11,6 +11,7 @@ mod actors;
 mod batch;
 mod compile;
 mod crashes;
+mod hangs;
 mod jobs;
 mod redo;
 mod results;
@@ -37,6 +38,7 @@ pub(super) struct Executor {
     jobs_started: u64,
     actors: DirectMap<u32, Occupancy>,
     crashes: Crashes,
+    hangs: hangs::Hangs,
     /// When work last came that could not wait for a tick.
     pressed_at: Instant,
     /// For the actors that turns spawn.
@@ -58,6 +60,7 @@ impl Executor {
             jobs_started,
             actors,
             crashes,
+            hangs: Default::default(),
             pressed_at: Instant::LONG_AGO,
             next_slot: Arc::new(first_free_slot.into()),
         }

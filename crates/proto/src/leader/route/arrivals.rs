@@ -169,6 +169,13 @@ impl Router {
         message: &Message,
         vetted: Vetted,
     ) -> Result<(Claim, Place), Reason> {
+        if let Some(until) = self.executor.paused_until(message.target)
+            && vetted.priority != Priority::Safety
+            && message.expires() <= cx.timeline.at(until + cx.host.net.step.tick).upper + vetted.cost.time
+        {
+            let retry_after = (until - cx.host.net.now()).max(cx.host.net.cluster.settings.retry_after());
+            return Err(Reason::Overloaded { retry_after });
+        }
         let hindrances = self.hindrances(cx, message, vetted.priority);
         let claim = claims::claim(cx.view(), id, message, vetted, hindrances);
         Ok((claim, claims::reserve(cx.view(), &mut self.schedule, (id, message), &claim, hindrances)?))

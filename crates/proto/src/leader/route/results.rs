@@ -75,6 +75,9 @@ impl Router {
             self.fail(cx, failed);
             self.executor.abandon(cx, &mut self.schedule, &job, true);
         }
+        if cx.host.net.step.on_tick {
+            self.executor.tend_hangs(cx, &mut self.schedule);
+        }
     }
 
     #[inline]
