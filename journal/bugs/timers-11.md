@@ -10,4 +10,6 @@ Fix: once a kind has blocked in two actors, its next turns get threads of their 
 
 Test: `hangs::a_kind_that_blocks_in_two_actors_holds_up_no_worker_in_the_rest` in `crates/sim/tests/contract`.
 
+The script then had 4 of 50 messages fail, against 21 to 28, and still two takeovers.
+
 Cost: the first few such turns still hold up their neighbours for some tens of milliseconds, since nothing marks them beforehand.

@@ -93,7 +93,7 @@ fn handlers_that_block_take_only_a_share_of_the_nodes_threads() {
     assert!(begun.load(Relaxed) <= 10 && is_troubled(&lab), "{begun:?}");
     let beside = lab.send_note(carrier(0, 0), control(20));
     lab.expect_delivered(&beside);
-    sends.iter().for_each(|sent| _ = lab.expect_delivered(sent));
+    sends.iter().for_each(|sent| lab.expect_delivered(sent));
 }
 
 #[test]
@@ -106,5 +106,5 @@ fn a_kind_that_blocks_in_two_actors_holds_up_no_worker_in_the_rest() {
         lab.expect_delivered(&beside);
         lab.run_for(ms(20));
     }
-    sends.iter().for_each(|sent| _ = lab.expect_delivered(sent));
+    sends.iter().for_each(|sent| lab.expect_delivered(sent));
 }
