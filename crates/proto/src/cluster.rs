@@ -46,6 +46,13 @@ impl Cluster {
         nodes.map(|(id, _)| id).filter(|id| !self.retired.contains(id))
     }
 
+    /// The shards that can have a replica on this node. A backup can give one to a node that is retired.
+    pub fn shards_near(&self, node: NodeId) -> impl Iterator<Item = ShardId> + '_ {
+        let zone = |node: NodeId| self.nodes.get(node.0 as usize).map(|spec| &spec.zone);
+        let is_near = move |spec: &ShardSpec| spec.members.into_iter().any(|it| zone(it) == zone(node));
+        (0..).map(ShardId).zip(&self.shards).filter(move |(_, spec)| is_near(spec)).map(|(shard, _)| shard)
+    }
+
     /// The nodes that can come to hold a shard: those of its zone, and of any zone that it borrows a node from.
     pub fn nodes_near(&self, shard: ShardId) -> BTreeSet<NodeId> {
         self.shard(shard)

@@ -53,6 +53,7 @@ mod time;
 mod timeouts;
 mod timer_lists;
 mod trips;
+mod whereabouts;
 mod wire;
 mod writes;
 

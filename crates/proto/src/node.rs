@@ -19,6 +19,7 @@ use crate::{
     screen,
     shard::Shard,
     stream::Party,
+    whereabouts::Whereabouts,
 };
 
 /// How long a tick waits for each of its stages.
@@ -62,6 +63,7 @@ pub struct Node {
     stage: Stage,
     /// The nodes that it has yet to tell of its restart. Until told, they would speak into a dead session.
     untold: Range<u32>,
+    whereabouts: Whereabouts,
 }
 
 impl Node {
@@ -75,6 +77,7 @@ impl Node {
     ) -> Result<Self, StartError> {
         let mut stored: FxHashMap<_, _> = stored.into_iter().map(|stored| (stored.shard, stored)).collect();
         let untold = 0..if stored.is_empty() { 0 } else { cluster.nodes.len() as u32 };
+        let whereabouts = Whereabouts::new(now, id, &cluster, !stored.is_empty());
         let register = Register::read(stored.get(&ShardId::REGISTER));
         let mut own: Vec<_> = (0..).map(ShardId).zip(&cluster.shards).collect();
         own.retain(|(shard, spec)| spec.members.contains(&id) || stored.contains_key(shard));
@@ -89,7 +92,15 @@ impl Node {
         }
         let mut host = Owner::new(now, id, cluster, rules, program, register);
         shards.iter_mut().for_each(|shard| shard.join(&mut host));
-        Ok(Self { host, shards, unread: Vec::new(), frames: Vec::new(), stage: Stage::Over, untold })
+        Ok(Self {
+            host,
+            shards,
+            unread: Vec::new(),
+            frames: Vec::new(),
+            stage: Stage::Over,
+            whereabouts,
+            untold,
+        })
     }
 
     /// Goes on without a shard of which [`new`](Self::new) was given only the meta, until it has been read. Call it
@@ -277,6 +288,9 @@ impl Node {
         if begins {
             self.stage = Stage::Turns { began: now };
             self.host.tend_disk();
+            let (me, own) = (self.host.id(), || self.shards.iter().chain(&self.unread));
+            let holds = |shard| own().any(|it| it.id == shard && it.replica().members().contains(&me));
+            self.whereabouts.tend(&mut self.host.net, holds);
             if let Some(node) = self.untold.next().map(NodeId).filter(|&node| node != self.host.id()) {
                 self.host.net.keep_warm(node);
             }
@@ -297,7 +311,8 @@ impl Node {
             self.stage = Stage::Writes { until: now + STAGE_PATIENCE };
             let roles =
                 self.shards.iter().filter(|shard| shard.is_seated()).map(|shard| (shard.id, shard.role()));
-            self.host.tend_observers(roles, |host| status(host, &self.shards, &self.unread));
+            self.host
+                .tend_observers(roles, |host| status(host, &self.shards, &self.unread, &self.whereabouts));
         }
 
         let synced = self.host.writes.are_synced();
@@ -337,7 +352,7 @@ impl Node {
     }
 
     pub fn status(&self, _now: Instant) -> NodeStatus {
-        status(&self.host, &self.shards, &self.unread)
+        status(&self.host, &self.shards, &self.unread, &self.whereabouts)
     }
 
     pub fn observation(&self, status: &NodeStatus) -> Observation {
@@ -401,6 +416,9 @@ impl Node {
                 net.exchange_routes(from, shard, leader, seats, is_firsthand);
                 if leader.term > Term(0) && net.cluster.shard(shard).is_some() {
                     self.host.register_mut().note_run(shard);
+                    if is_firsthand || from == Peer::Node(leader.node) {
+                        self.whereabouts.hear_leader(shard);
+                    }
                 }
                 Party::Shard(shard)
             }
@@ -423,6 +441,7 @@ impl Node {
             }
             Frame::Replicate(replicate) => Party::Shard(replicate.shard),
             Frame::Transfer { shard, .. }
+            | Frame::Mark { shard, .. }
             | Frame::Group { to: shard, .. }
             | Frame::Operation { shard, .. }
             | Frame::RollCall { shard, .. } => Party::Shard(*shard),
@@ -472,7 +491,7 @@ impl Node {
     }
 }
 
-fn status(host: &Host, shards: &[Shard], unread: &[Shard]) -> NodeStatus {
+fn status(host: &Host, shards: &[Shard], unread: &[Shard], whereabouts: &Whereabouts) -> NodeStatus {
     let held = shards.iter().filter(|shard| shard.is_member(host));
     let unread = unread.iter().filter(|shard| shard.is_member(host));
     let unread = unread.map(|shard| ShardStatus { waiting_for: vec![host.id()], ..shard.status(host) });
@@ -484,5 +503,10 @@ fn status(host: &Host, shards: &[Shard], unread: &[Shard]) -> NodeStatus {
         clock_contradictions: net.contradictions,
         ..host.counters.clone()
     };
-    NodeStatus { clock_width: widths.max().unwrap_or_default(), shards, counters }
+    NodeStatus {
+        clock_width: widths.max().unwrap_or_default(),
+        shards,
+        unlocated: whereabouts.unknown(),
+        counters,
+    }
 }

@@ -69,6 +69,8 @@ pub(crate) enum Operation {
     /// Asks a member whether it still works.
     Hail,
     Here,
+    /// Asks the member that is out for its marks of the time.
+    WantsMarks,
     /// A leader misses this member, and asks its other follower to hail it.
     Missing(NodeId),
     /// That has long been in vain.

@@ -7,6 +7,8 @@ use crate::{NodeId, Pool, ShardId, Span};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub shards: Vec<ShardStatus>,
+    /// Shards that it may hold, as far as it has heard since its start, and of which it has no replica.
+    pub unlocated: Vec<ShardId>,
     pub counters: Counters,
     /// The widest clock bound among the links to this node's fellow replicas.
     pub clock_width: Span,

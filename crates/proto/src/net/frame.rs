@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{clock_bound::true_span, slices::Slice};
 use crate::{
-    Age, Blob, ClientId, Grant, Instant, Lane, Moment, SetId, ShardId, Span, Term, Ticket, Timeline,
+    Age, Blob, ClientId, Grant, Instant, Lane, Moment, Position, SetId, ShardId, Span, Term, Ticket,
+    Timeline,
     group::GroupMessage,
     observe::{Answer, Question},
     operations::{Newcomer, Operation},
@@ -50,6 +51,13 @@ pub(crate) enum Frame {
         seats: Seats,
         /// The sender is in a quorum of the shard that serves.
         is_firsthand: bool,
+    },
+    /// A reading of a shard's clocks from when its log ended at `entry`. If it `is_settled`, that is committed.
+    Mark {
+        shard: ShardId,
+        entry: Position,
+        reading: Stamp,
+        is_settled: bool,
     },
     Transfer {
         shard: ShardId,
@@ -303,6 +311,7 @@ impl Frame {
 
     pub(crate) fn stamp_mut(&mut self) -> Option<&mut Stamp> {
         match self {
+            Self::Mark { reading, .. } => Some(reading),
             Self::Replicate(Replicate { note: Note::Log { stamp, .. }, .. }) => stamp.as_mut(),
             Self::Submit(Submit { stamp, .. }) | Self::Receipt(Receipt { stamp, .. }) => Some(stamp),
             Self::Transfer { what, .. } => what.stamp_mut(),

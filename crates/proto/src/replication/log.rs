@@ -34,6 +34,12 @@ impl Log {
         Ancestry::up_to(self.position(index).unwrap_or(self.base), &self.ends)
     }
 
+    /// Whether it has or had this entry. Once that has left memory, it can seldom tell unless it `is_committed`.
+    pub fn descends_from(&self, entry: Position, is_committed: bool) -> bool {
+        let is_covered = || is_committed && self.ancestry().covers(&Ancestry::up_to(entry, &[]));
+        self.holds(entry) || entry.index < self.base.index && (entry.term == self.base.term || is_covered())
+    }
+
     pub(super) fn ends(&self) -> &[Position] {
         &self.ends
     }

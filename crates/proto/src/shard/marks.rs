@@ -2,7 +2,8 @@
 //!
 //! A *mark* is a reading of the shard's clocks on this host's own, taken when the log ended at some entry. Every
 //! replica keeps marks, also on disk, where they stay good for as long as the host keeps its boot. In an election
-//! of all members, each gives the winner a mark for an entry that the winner holds.
+//! of all members, each gives the winner its marks, and so does a member that is out. The winner uses those whose
+//! entries it holds.
 //!
 //! # Why it is safe
 //!
@@ -12,14 +13,16 @@
 //! between the two entries. So a mark holds its reading with its entry's width taken out, and the winner puts its
 //! own last entry's in.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use crate::{
-    Boot, HORIZON, Instant, Lane, LowerTime, Moment, Position, Span, Term, Timeline, codec,
+    Boot, HORIZON, Instant, Lane, LowerTime, Moment, NodeId, Peer, Position, Role, Span, Timeline, codec,
     host::Host,
-    net::frame::{Note, Stamp},
-    replication::Message,
+    net::frame::{Frame, Stamp},
+    operations::Operation,
     state::{Outages, Record},
 };
 
@@ -29,6 +32,8 @@ const BLACKOUT: Span = Span(HORIZON.0 * 2);
 const MARK_EVERY: Span = Span::secs(1);
 /// Two processes may reckon a host's suspended time this differently.
 const BOOT_DOUBT: Span = Span::micros(200);
+/// How long after its start one of a pair waits for the marks of the member that is out, if it has none itself.
+const ABSENT_MARKS_WITHIN: Span = Span::millis(250);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Mark {
@@ -42,12 +47,12 @@ pub(super) struct Marks {
     latest: Option<Mark>,
     /// One whose entry is committed, so that every winner holds it.
     settled: Option<Mark>,
+    /// This run has written one to the disk.
+    has_kept_settled: bool,
     /// The last entry that has been looked at.
     seen: Position,
-    /// Where the log of the latest candidate ends.
-    candidate: Position,
-    /// What voters have given this one.
-    given: Vec<Stamp>,
+    /// What others have given it: their latest, and their settled ones.
+    given: BTreeMap<(NodeId, bool), (Position, Stamp)>,
 }
 
 fn parted(moment: Moment, by: Span) -> Moment {
@@ -66,10 +71,10 @@ impl Mark {
 }
 
 impl Marks {
-    /// The best reading for a log that is at least as good as this replica's, and ends at `last`.
-    fn reading_for(&self, last: Position) -> Option<Stamp> {
-        let latest = self.latest.filter(|mark| mark.entry.term == last.term);
-        latest.into_iter().chain(self.settled).find(|mark| mark.entry <= last).map(|mark| mark.reading)
+    /// Each with whether it is settled.
+    fn own(&self) -> impl Iterator<Item = (bool, (Position, Stamp))> {
+        let marks = [(false, self.latest), (true, self.settled)].into_iter();
+        marks.filter_map(|(is_settled, mark)| Some((is_settled, (mark?.entry, mark?.reading))))
     }
 }
 
@@ -117,6 +122,21 @@ impl Shard {
         }
         let reading = Stamp { at: now, moment: parted(timeline.at(now), Span::ZERO - width(time)) };
         marks.latest = Some(Mark { entry, made: time.lower, reading });
+        marks.given.clear();
+        self.keep_marks(host);
+    }
+
+    /// Later marks take the settled one to the disk with them, but a quiet shard may make no other.
+    pub(super) fn settle_first_mark(&mut self, host: &Host) {
+        if !self.marks.has_kept_settled {
+            self.settle_mark();
+            self.marks.settled.into_iter().for_each(|_| self.keep_marks(host));
+        }
+    }
+
+    fn keep_marks(&mut self, host: &Host) {
+        let marks = &mut self.marks;
+        marks.has_kept_settled = marks.settled.is_some();
         if let Some(Boot { id, ahead }) = host.boot() {
             let kept =
                 [marks.latest, marks.settled].map(|mark| mark.map(|it| it.shifted(Span::ZERO - ahead)));
@@ -132,32 +152,49 @@ impl Shard {
         self.marks.settled = latest.or(self.marks.settled);
     }
 
-    /// Call it once the replica has handled a message, and before it acts.
-    pub(super) fn exchange_marks(&mut self, message: &Message, note: Note, term_before: Term) {
-        if self.replica.term() != term_before {
-            self.marks.given.clear();
-        }
-        match (message, note) {
-            (&Message::FullBid { term, last, .. }, _) if term == self.replica.term() => {
-                self.settle_mark();
-                self.marks.candidate = last;
-            }
-            (&Message::FullVote { term }, Note::Log { stamp, .. }) if term == self.replica.term() => {
-                self.marks.given.extend(stamp.filter(|_| self.leader.is_none()));
-            }
-            _ => {}
+    /// They go ahead of a vote in an election of all members, in the same envelope.
+    pub(super) fn give_marks(&mut self, host: &mut Host, to: NodeId) {
+        self.settle_mark();
+        for (is_settled, (entry, reading)) in self.marks.own() {
+            let frame = Frame::Mark { shard: self.id, entry, reading, is_settled };
+            host.net.send(Peer::Node(to), host.net.step.at_once(Lane::Prompt), frame);
         }
     }
 
-    /// What goes with a vote in an election of all members.
-    pub(super) fn time_note(&self) -> Note {
-        Note::Log { stamp: self.marks.reading_for(self.marks.candidate), answer: Lane::Prompt, idle: false }
+    pub(super) fn take_mark(&mut self, from: NodeId, entry: Position, reading: Stamp, is_settled: bool) {
+        self.marks.given.insert((from, is_settled), (entry, reading));
+    }
+
+    /// The member that is out, if this replica may need its marks.
+    fn absent_timekeeper(&self) -> Option<NodeId> {
+        let lacks_time = || self.timeline.is_none() && self.readings().next().is_none();
+        self.replica.seats().out().filter(|_| self.replica.role() == Role::Recovering && lacks_time())
+    }
+
+    /// Call it with each probe.
+    pub(super) fn ask_for_marks(&self, host: &mut Host) {
+        if let Some(node) = self.absent_timekeeper() {
+            host.send_operation(Peer::Node(node), self.id, Operation::WantsMarks);
+        }
+    }
+
+    /// Whether an election had better wait.
+    pub(super) fn awaits_marks(&self, now: Instant) -> bool {
+        now - self.opened.0 < ABSENT_MARKS_WITHIN && self.absent_timekeeper().is_some()
+    }
+
+    /// Those of all marks that are good for this log.
+    fn readings(&self) -> impl Iterator<Item = Stamp> {
+        let given = self.marks.given.iter().map(|(&(_, is_settled), &mark)| (is_settled, mark));
+        given.chain(self.marks.own()).filter_map(|(is_settled, (entry, reading))| {
+            self.replica.log().descends_from(entry, is_settled).then_some(reading)
+        })
     }
 
     /// The time at which a new leader starts, and what it must log of the outage, if there was one.
     pub(super) fn resume_time(&mut self, host: &Host, after_full_stop: bool) -> (Moment, Option<Outages>) {
         let (now, drift_ppm, logged) = (host.net.now(), host.net.drift_ppm(), self.state.time());
-        let (last, given) = (self.replica.log().last(), std::mem::take(&mut self.marks.given));
+        let last = self.replica.log().last();
         if last.index == 0 {
             return (logged, None);
         }
@@ -170,9 +207,8 @@ impl Shard {
         // If its last entry was on the disk already, at least the time since it was read has passed.
         let since = if self.opened.1 == last { self.opened.0 } else { now };
         let least = Timeline::new(since, logged, drift_ppm).at(now).lower;
-        let readings = given.into_iter().chain(self.marks.reading_for(last));
         let readings: Vec<_> =
-            readings.map(|it| parted(it.timeline(drift_ppm).at(now), width(logged))).collect();
+            self.readings().map(|it| parted(it.timeline(drift_ppm).at(now), width(logged))).collect();
         match narrowest(&readings, logged, least) {
             Some(moment) => (moment, after_full_stop.then_some(stopped)),
             None => (

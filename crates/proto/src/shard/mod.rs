@@ -44,6 +44,7 @@ use crate::{
         frame::{Frame, Leadership, Note, Path, Replicate, Stamp},
     },
     observe::{Happening, TakeoverCause},
+    operations::Operation,
     replication::{Action, Effect, Message, Replica},
     state::{Op, State, Unreadable},
     stream::Party,
@@ -151,6 +152,12 @@ impl Shard {
         match (from, frame) {
             (Peer::Node(node), Frame::Replicate(replicate)) => self.handle_replicate(host, node, replicate),
             (_, Frame::Route { seats, is_firsthand, .. }) => self.check_route(host, seats, is_firsthand),
+            (Peer::Node(node), Frame::Mark { entry, reading, is_settled, .. }) => {
+                self.take_mark(node, entry, reading, is_settled)
+            }
+            (Peer::Node(node), Frame::Operation { what, .. }) if matches!(*what, Operation::WantsMarks) => {
+                self.give_marks(host, node)
+            }
             // Only an operator can say that it does have a seat.
             (_, Frame::Operation { what, .. })
                 if !self.is_seated() && self.replica.waiting_for().0 == Wait::History =>
@@ -260,6 +267,7 @@ impl Shard {
                 host.net.now() + if self.snapshots.is_busy() { Span::ZERO } else { CHORES_EVERY };
             self.tend_snapshots(host);
             self.tend_seats(host);
+            self.settle_first_mark(host);
             self.report_program(host);
             self.desk.tend(host.net.now());
             self.log_order(host);
@@ -357,6 +365,7 @@ impl Shard {
         match message {
             Message::Append { .. } => return self.handle_append(host, from, message, note),
             Message::Bid { last, .. } if !self.agrees_to_takeover(host, from, last, note) => return,
+            Message::Standing { .. } if self.awaits_marks(host.net.now()) => return,
             Message::Ack { matched, ref mut gap, .. } => {
                 if !matches!(note, Note::Unwilling) {
                     self.hear_member(host.net.now(), from);
@@ -369,7 +378,6 @@ impl Shard {
         let term = self.replica.term();
         let effect = self.replica.handle(from, &message);
         self.adopt_time(host, effect, note);
-        self.exchange_marks(&message, note, term);
         if self.replica.term() != term {
             self.failover.new_term(host.net.now());
         }
@@ -430,7 +438,10 @@ impl Shard {
         let (lane, note) = match message {
             Message::Vote { .. } => (Lane::Safety, self.log_note(host, Lane::Safety, false)),
             Message::Bid { .. } => (Lane::Safety, self.failover.cause()),
-            Message::FullVote { .. } => (Lane::Prompt, self.time_note()),
+            Message::FullVote { .. } => {
+                self.give_marks(host, to);
+                (Lane::Prompt, Note::None)
+            }
             Message::Roll { .. } => {
                 host.net.doubt(to);
                 (Lane::Prompt, Note::None)

@@ -76,7 +76,10 @@ impl Shard {
                 // It has seen no record of a stop only because it is behind, and each vote would bring all that it lacks.
                 Action::Bid if self.snapshots.transfers.is_catching_up(host.net.now()) => {}
                 Action::Bid => self.replica.bid(),
-                Action::Probe => self.replica.probe(),
+                Action::Probe => {
+                    self.ask_for_marks(host);
+                    self.replica.probe()
+                }
             }
         }
         answer

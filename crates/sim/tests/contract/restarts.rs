@@ -164,3 +164,44 @@ fn where_nobody_can_bound_the_time_the_miss_says_so() {
         });
     }
 }
+
+#[test]
+fn the_host_of_a_member_that_is_out_keeps_the_time_for_the_pair() {
+    // It dies after the message was accepted, or so long before that the pair has another term and a snapshot.
+    for is_long_dead in [false, true] {
+        in_lab(|lab| {
+            if is_long_dead {
+                lab.kill(node(2));
+                lab.resign(NodeId(0));
+                for byte in 1..8 {
+                    let rewrite = lab.work(planner(0, 7), ms(5), Span::ZERO);
+                    lab.script(&rewrite, move |_, state| state.ballast = vec![byte; 1 << 20]);
+                    lab.send(&rewrite, terms(Priority::Bulk, 2_000));
+                    lab.run_for(ms(500));
+                }
+            }
+            let (sent, held) = hold_within_shard(lab, window(5_000, 5_200));
+            lab.kill(node(2));
+            lab.run_for(Span::secs(2));
+            take_down(lab, [REBOOTED, REBOOTED, KILLED]);
+            lab.run_for(Span::secs(3));
+            let turn = lab.turn_of(&held).expect("it has run");
+            assert!(sent + ms(5_000) <= turn.started && turn.ended <= sent + ms(5_200), "{turn:?}");
+        });
+    }
+}
+
+#[test]
+fn a_host_s_only_mark_keeps_the_time_through_a_later_change_of_leader() {
+    in_lab(|lab| {
+        let (sent, held) = hold_within_shard(lab, window(3_000, 3_100));
+        lab.kill(node(2));
+        lab.resign(NodeId(0));
+        lab.run_for(ms(200));
+        assert_eq!(lab.leaders(planner(0, 0).shard), [NodeId(1)]);
+        take_down(lab, [REBOOTED, REBOOTED, KILLED]);
+        lab.run_for(Span::secs(3));
+        let turn = lab.turn_of(&held).expect("it has run");
+        assert!(sent + ms(3_000) <= turn.started && turn.ended <= sent + ms(3_100), "{turn:?}");
+    });
+}

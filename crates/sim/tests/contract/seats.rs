@@ -371,3 +371,29 @@ fn a_shard_with_one_disk_left_goes_on_from_it_only_when_told() {
         lab.keep_stopping(0, ms(100));
     });
 }
+
+#[test]
+fn a_stand_in_that_has_lost_its_disk_does_not_look_recovered_before_it_is() {
+    in_one_zone(|lab| {
+        lab.replace_dead(0);
+        lab.replace_disk(NodeId(3), DiskImage::default());
+        lab.restart(NodeId(3));
+        let away = lab.impair(Ends::only([node(3)]), Ends::only([1, 2].map(node)), false, Conditions::CUT);
+        lab.run_for(ms(900));
+        assert!(lab.status(NodeId(3)).unwrap().unlocated.contains(&SHARD));
+        lab.heal(away);
+        let is_located =
+            |world: &tidegate_sim::World| !world.status(NodeId(3)).unwrap().unlocated.contains(&SHARD);
+        assert!(lab.run_until(CHANGES, |world| is_located(world)));
+        assert!(lab.status(NodeId(3)).unwrap().shards.iter().any(|it| it.shard == SHARD));
+        lab.run_for(CHANGES);
+        assert_eq!(lab.status(NodeId(3)).unwrap().unlocated, []);
+    });
+}
+
+#[test]
+fn a_retired_node_is_near_the_shards_that_a_backup_may_give_it() {
+    let mut cluster = cluster(NODES);
+    cluster.retired.insert(NodeId(0));
+    assert_eq!(Vec::from_iter(cluster.shards_near(NodeId(0))), [0, 1, 2, 3, 4, 5].map(ShardId));
+}

@@ -94,7 +94,11 @@ pub(crate) fn hindrances(cluster: &Cluster, (status, observation): &Reading) -> 
         (observation.clock_is_suspect, "two peers contradict its clock"),
     ];
     let own = own.into_iter().filter(|(holds, _)| *holds).map(|(_, text)| text.into());
-    own.chain(status.shards.iter().filter_map(|shard| shard_hindrance(cluster, shard, observation))).collect()
+    let unlocated =
+        status.unlocated.iter().map(|shard| format!("it has yet to hear whether it holds shard {}", shard.0));
+    own.chain(unlocated)
+        .chain(status.shards.iter().filter_map(|shard| shard_hindrance(cluster, shard, observation)))
+        .collect()
 }
 
 fn shard_hindrance(cluster: &Cluster, shard: &ShardStatus, observation: &Observation) -> Option<String> {

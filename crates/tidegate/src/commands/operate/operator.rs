@@ -65,11 +65,8 @@ impl Operator {
         self.heard.get(&shard).map_or((Wait::Replicas, &[]), |heard| (heard.wait, &heard.waiting_for))
     }
 
-    /// The shards that can come to have a replica on this node.
     pub(super) fn shards_near(&self, node: NodeId) -> Vec<ShardId> {
-        let cluster = self.layout.cluster();
-        let shards = (0..cluster.shards.len() as u32).map(ShardId);
-        shards.filter(|&shard| cluster.nodes_near(shard).contains(&node)).collect()
+        self.layout.cluster().shards_near(node).collect()
     }
 
     /// A running node that could join the shard.
