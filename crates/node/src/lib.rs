@@ -24,6 +24,7 @@ mod node;
 mod overruns;
 mod published;
 mod restoring;
+mod silent_hosts;
 mod standby;
 mod sys;
 mod trimming;

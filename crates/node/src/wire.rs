@@ -19,6 +19,7 @@ use crate::{
     clock::{LocalClock, timespec},
     hooks::{Direction, Shaper},
     host_now,
+    silent_hosts::SilentHosts,
     sys::{Inbound, Socket},
     watchdog::Watchdog,
 };
@@ -43,7 +44,7 @@ pub struct IoCounters {
     pub sent_datagrams: u64,
     pub sent_bytes: u64,
     pub received_datagrams: u64,
-    /// The kernel would not take them.
+    /// The kernel would not take them, or they were for a silent host while it had little room.
     pub unsent_datagrams: u64,
     /// The kernel dropped them because a lane's buffer was full, by [`Lane`].
     pub overflowed_datagrams: [u32; 3],
@@ -71,6 +72,7 @@ pub(crate) struct Wire {
     /// No tick will read the lazy lane, however soon the thread wakes.
     pub(crate) is_resting: bool,
     hosts: Option<Box<crate::hosts::Hosts>>,
+    silent_hosts: SilentHosts,
     watchdog: Watchdog,
     ports: [Port; 3],
     safety_socket: Arc<OwnedFd>,
@@ -104,9 +106,10 @@ impl Wire {
         let ports = [port(Lane::Safety)?, port(Lane::Prompt)?, port(Lane::Lazy)?];
         ports[Lane::Safety as usize].socket.expedite();
         let capacity = ports[0].socket.capacity().map_err(Error::system("read a socket's buffer size"))?;
-        if capacity < BUFFER_BYTES_WANTED {
+        let least = capacity.min(ports[0].socket.send_capacity());
+        if least < BUFFER_BYTES_WANTED {
             tracing::warn!(
-                "sockets hold only {capacity} bytes, so bursts will be lost and sent again; \
+                "sockets hold only {least} bytes, so bursts will be lost and sent again; \
                  run: sysctl -w net.core.rmem_max=4194304 net.core.wmem_max=4194304"
             );
         }
@@ -121,6 +124,7 @@ impl Wire {
             alarm: Arc::new(Alarm::new()?),
             boost: Boost::start(safety_socket.clone(), watchdog.timer())?,
             is_resting: false,
+            silent_hosts: SilentHosts::default(),
             watchdog,
             safety_socket,
             ports,
@@ -207,6 +211,7 @@ impl Wire {
             }
             if let Some(Inbound { from, datagram, arrived }) = port.socket.take() {
                 self.counters.received_datagrams += 1;
+                self.silent_hosts.hear(from.ip());
                 if lane == Lane::Lazy {
                     self.lazy_bytes_read += datagram.len() + DATAGRAM_CHARGE_BYTES;
                 }
@@ -256,7 +261,21 @@ impl Wire {
                 outbox.push(remote, &datagram);
             }
         }
-        self.ports[lane as usize].socket.send(outbox, &mut self.counters);
+        let (socket, mut queued) = (&mut self.ports[lane as usize].socket, None);
+        outbox.retain(|burst| {
+            let datagrams = burst.bytes.len().div_ceil(burst.stride);
+            let admits = self.silent_hosts.admits(self.woke, burst.to.ip(), || {
+                let queued = queued.get_or_insert_with(|| socket.queued_bytes());
+                *queued as f64 / socket.send_capacity() as f64
+            });
+            if !admits {
+                self.counters.unsent_datagrams += datagrams as u64;
+            } else if let Some(queued) = &mut queued {
+                *queued += burst.bytes.len() + datagrams * DATAGRAM_CHARGE_BYTES;
+            }
+            admits
+        });
+        socket.send(outbox, &mut self.counters);
         outbox.clear();
     }
 

@@ -34,6 +34,7 @@ type Control = [u64; 12];
 
 pub(crate) struct Socket {
     socket: socket2::Socket,
+    send_capacity: usize,
     segmenting: bool,
     has_warned: bool,
     slots: Vec<u8>,
@@ -73,7 +74,16 @@ impl Socket {
         set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, true)?;
         socket.bind(&address.into())?;
         let slots = vec![0; BATCH * SLOT_BYTES];
-        Ok(Self { socket, segmenting: true, has_warned: false, slots, unread: Vec::new(), overflowed: 0 })
+        let send_capacity = socket.send_buffer_size()?;
+        Ok(Self {
+            socket,
+            send_capacity,
+            segmenting: true,
+            has_warned: false,
+            slots,
+            unread: Vec::new(),
+            overflowed: 0,
+        })
     }
 
     /// Puts its datagrams ahead of others in this host's queues, and asks the network to do the same.
@@ -91,6 +101,18 @@ impl Socket {
 
     pub(crate) fn capacity(&self) -> io::Result<usize> {
         self.socket.recv_buffer_size()
+    }
+
+    pub(crate) fn send_capacity(&self) -> usize {
+        self.send_capacity
+    }
+
+    /// What the kernel charges for the datagrams that it has yet to send.
+    pub(crate) fn queued_bytes(&self) -> usize {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: this request writes one integer. If it fails, that stays zero.
+        unsafe { libc::ioctl(self.socket.as_raw_fd(), libc::TIOCOUTQ, &mut bytes) };
+        bytes.try_into().unwrap_or(0)
     }
 
     /// Datagrams that the kernel dropped because the buffer was full, as of the last one received.
