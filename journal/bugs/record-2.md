@@ -8,6 +8,6 @@ Cause: answers from before the election were weighed after it.
 
 Fix: an answer counts only in the term in which it was asked for. A replica that hears its leader, or a healthy follower, waits for nothing.
 
-Test: `histories::late_answers_leave_no_shard_waiting_after_its_first_start`.
+Test: `answers_from_before_it_leave_the_winner_waiting_for_nothing` in `testing/model/tests/elections.rs`. A first try, 20 simulated starts with 2 ms of delay, passed without the fix too.
 
 Cost: none.

@@ -45,3 +45,20 @@ fn it_is_over_for_a_healthy_voter_once_the_winner_is_heard() {
     voter.handle(MEMBERS[0], &heartbeat);
     assert!(!voter.in_full_election());
 }
+
+#[test]
+fn answers_from_before_it_leave_the_winner_waiting_for_nothing() {
+    let mut replicas = MEMBERS.map(|node| Replica::new(node, MEMBERS, &StoredShard::default()));
+    replicas.iter_mut().for_each(|replica| replica.set_zone(MEMBERS.into()));
+    let late = [1, 2].map(|at| {
+        replicas[at].handle(MEMBERS[0], &Message::Probe { term: Term(0), is_lost: true });
+        let Some(Action::Send(_, answer)) = replicas[at].poll() else { panic!("it answers") };
+        (MEMBERS[at], answer)
+    });
+    replicas[0].probe();
+    settle(&mut replicas);
+    let [winner, ..] = &mut replicas;
+    assert_eq!(winner.role(), Role::Leader);
+    late.iter().for_each(|(from, answer)| _ = winner.handle(*from, answer));
+    assert_eq!(winner.waiting_for().1, []);
+}

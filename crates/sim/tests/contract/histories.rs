@@ -303,16 +303,3 @@ fn a_first_start_goes_on_without_a_member_when_told() {
     lab.insist(Order::GoOnWithout { missing: NodeId(2), new: NodeId(3) });
     lab.expect_members([0, 1, 3]);
 }
-
-#[test]
-fn late_answers_leave_no_shard_waiting_after_its_first_start() {
-    for seed in 1..=20 {
-        let lab = Lab::new(seed, |setup| {
-            make_one_zone(setup);
-            setup.network.delay = ms(2);
-        });
-        let shards = lab.nodes().filter_map(|node| lab.status(node)).flat_map(|status| status.shards);
-        let waiting: Vec<_> = shards.filter(|shard| !shard.waiting_for.is_empty()).collect();
-        assert!(waiting.is_empty(), "{waiting:?}");
-    }
-}

@@ -72,6 +72,6 @@ impl Step<'_> {
             self.ids().map(|id| (id, self.replica(id).seats())).filter(|&(_, seats)| !is_abandoned(seats));
         known
             .max_by_key(|&(id, seats)| (seats.version(), self.replica(id).role() == Role::Leader))
-            .expect("there are nodes")
+            .expect("some node has the seats of the present history")
     }
 }
