@@ -74,7 +74,7 @@ impl<T> Window<T> {
     }
 
     /// The items of this range that have been set aside.
-    pub(crate) fn aside(&self, range: Range<u64>) -> impl Iterator<Item = (u64, &T)> {
+    pub(crate) fn aside(&self, range: Range<u64>) -> impl DoubleEndedIterator<Item = (u64, &T)> {
         self.aside.range(range.start.min(range.end)..range.end).map(|(&seq, item)| (seq, item))
     }
 
@@ -91,7 +91,13 @@ impl<T> Window<T> {
         self.aside(range).chain((start..).zip(items))
     }
 
-    /// The same, in less code than the iterator takes.
+    /// All its items, the latest first.
+    pub(crate) fn backwards(&self) -> impl Iterator<Item = (u64, &T)> {
+        let items = (self.base..self.end()).rev().filter_map(|seq| Some((seq, self.get(seq)?)));
+        items.chain(self.aside(0..self.base).rev())
+    }
+
+    /// The same as [`range`](Self::range), in less code than the iterator takes.
     #[inline]
     pub(crate) fn visit(&self, range: Range<u64>, mut visit: impl FnMut(u64, &T)) {
         let mut from = range.start;

@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeMap,
     ops::{Deref, DerefMut},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use tidegate_proto::*;
@@ -160,6 +163,21 @@ impl Lab {
         let letter = self.letter(Address::Actor(to), kind_with_budget(budget), 4);
         self.script(&letter, move |turn, _| turn.clock().spend(takes));
         letter
+    }
+
+    /// The members of a group whose second takes 15 ms, and whether the first has run.
+    pub(crate) fn slow_group(&mut self, quick: ActorId, slow: ActorId) -> (Vec<Letter>, Arc<AtomicBool>) {
+        let members = vec![self.note(quick), self.work(slow, ms(20), ms(15))];
+        let has_run = Arc::new(AtomicBool::new(false));
+        let tell = has_run.clone();
+        self.script(&members[0], move |_, _| tell.store(true, Relaxed));
+        (members, has_run)
+    }
+
+    /// Until the first member of such a group has its turn logged, and the second is still running.
+    pub(crate) fn await_hold(&mut self, has_run: Arc<AtomicBool>) {
+        assert!(self.run_until(Span::secs(2), |_| has_run.load(Relaxed)));
+        self.run_for(ms(8));
     }
 
     pub(crate) fn script(

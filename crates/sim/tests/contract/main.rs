@@ -34,6 +34,7 @@ mod restore;
 mod safety;
 mod schedule;
 mod seats;
+mod slices;
 mod takeover;
 mod time;
 mod uneven;

@@ -205,3 +205,18 @@ fn a_host_s_only_mark_keeps_the_time_through_a_later_change_of_leader() {
         assert!(sent + ms(3_000) <= turn.started && turn.ended <= sent + ms(3_100), "{turn:?}");
     });
 }
+
+#[test]
+fn a_group_that_is_undecided_in_a_blackout_costs_its_senders_other_messages_nothing() {
+    in_lab(|lab| {
+        let before = lab.send_note(planner(0, 1), window(4_000, 20_000));
+        lab.await_acceptance(&before);
+        let (members, has_run) = lab.slow_group(planner(0, 0), planner(1, 0));
+        let group = lab.send_all(members, Together::Atomic, control(20_000));
+        lab.await_hold(has_run);
+        take_down(lab, [REBOOTED; 3]);
+        lab.expect_delivered(&before);
+        // Nor does it hold its actors until its deadline.
+        assert!((0..2).all(|at| lab.reports(&group, at).last().is_some_and(|it| it.1.is_final())));
+    });
+}

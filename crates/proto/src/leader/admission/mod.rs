@@ -81,6 +81,11 @@ impl Visit {
         self.window_bytes += if is_taken { message.window_bytes() } else { 0 };
     }
 
+    /// The last message took as much more work as this many plain ones.
+    pub(super) fn charge(&mut self, arrivals: usize) {
+        self.left = self.left.saturating_sub(arrivals);
+    }
+
     /// Gives how many of `count` messages that never came may be turned away now.
     pub(super) fn pass_expired(&mut self, count: u32) -> u32 {
         let count = u64::from(count).min(self.end - self.seq).min(allowance::EXPIRED_MAX);

@@ -2,20 +2,52 @@
 //!
 //! Send order holds across priorities, so those go first, on the safety message's deadline. If they cannot be quick,
 //! or only by making others late, they are superseded: the one case in which later traffic displaces accepted traffic.
+//!
+//! A backlog is superseded by a fence, which keeps it from starting under any leader. Its misses follow in slices.
+
+use rustc_hash::FxHashMap;
 
 use crate::{
     HORIZON, Part, Reason, Span, UpperTime,
     leader::{
         context::Context,
-        schedule::{Item, Queue, Schedule, Stage},
+        schedule::{HURRIED_MAX, Item, Queue, Schedule, Stage},
     },
     state::{Channel, Fence, Op, State},
-    stream::{Message, MessageId, SHORT_DEADLINE_MAX},
+    stream::{Message, MessageId, Party, SHORT_DEADLINE_MAX, Slot, StreamKey, Track},
 };
 
 /// A safety message waits for its predecessors until this share of its deadline has gone, in percent.
 const WAIT_SHARE: i64 = 40;
 const WAIT_MAX: Span = Span::millis(50);
+/// The misses that one step logs ahead of its stops, and of those that were fenced off.
+const SLICE: usize = 256;
+
+/// The backlogs that have been fenced off, until their misses are logged.
+#[derive(Debug, Default)]
+pub(in crate::leader) struct Superseded {
+    /// With the number of the safety message that passed each.
+    queues: FxHashMap<Queue, u64>,
+    /// In this step.
+    missed_at_once: usize,
+}
+
+impl Superseded {
+    /// Call it once in each step, before the turns.
+    pub(in crate::leader) fn end_slice(&mut self, cx: &mut Context<'_>, schedule: &Schedule) {
+        self.missed_at_once = 0;
+        let mut left = SLICE;
+        self.queues.retain(|&queue, &mut stop| {
+            let earlier = schedule.forwards(queue).take_while(|&(number, _)| number < stop);
+            for (number, _) in earlier.filter(|(_, item)| item.is_waiting()).take(left) {
+                cx.miss(schedule, number, Reason::Superseded);
+                left -= 1;
+            }
+            left == 0
+        });
+        cx.urgency.again_if(left == 0);
+    }
+}
 
 /// For a safety message that has just been scheduled. True if it has any predecessors.
 pub(in crate::leader) fn hurry_predecessors(now: UpperTime, schedule: &mut Schedule, number: u64) -> bool {
@@ -28,11 +60,12 @@ pub(in crate::leader) fn hurry_predecessors(now: UpperTime, schedule: &mut Sched
 pub(in crate::leader) fn make_way(
     cx: &mut Context<'_>,
     schedule: &mut Schedule,
+    superseded: &mut Superseded,
     number: u64,
     is_undecided: bool,
 ) -> bool {
     let (Some((queue, give_up)), now) = (behind(schedule, number), cx.now) else { return true };
-    let ahead = || schedule.backwards(queue).filter(|(earlier, _)| *earlier < number);
+    let ahead = || schedule.backwards(queue).filter(|(earlier, _)| *earlier < number).take(HURRIED_MAX);
     let Some((_, last)) = ahead().next() else { return true };
     let is_free = |item: &Item| {
         (item.due <= give_up || !item.is_waiting())
@@ -41,14 +74,26 @@ pub(in crate::leader) fn make_way(
                 .message()
                 .is_some_and(|(_, it)| it.message.opens() <= now.lower && it.message.group.is_none())
     };
-    let ends =
-        ahead().fold(schedule.busy_until(last.slot).max(now.upper), |time, (_, item)| time + item.cost);
-    if !is_undecided && ends < give_up && ahead().all(|(_, item)| is_free(item)) {
+    let starts = schedule.busy_until(last.slot).max(now.upper);
+    if !is_undecided
+        && ahead().all(|(_, item)| is_free(item))
+        && ahead().count() < HURRIED_MAX
+        && ahead().fold(starts, |time, (_, item)| time + item.cost) < give_up
+    {
         schedule.set_alarm(number, cx.timeline.when_upper(give_up), true);
         return false;
     }
+    if ahead().nth(SLICE - superseded.missed_at_once).is_some() {
+        if let Some((id, inbound)) = schedule.get(number).and_then(Item::message) {
+            fence_earlier(cx, id.stream.party, &inbound.message, number);
+        }
+        superseded.queues.insert(queue, number);
+        cx.urgency.again();
+        return true;
+    }
     for (earlier, item) in ahead() {
         if item.is_waiting() {
+            superseded.missed_at_once += 1;
             cx.miss(schedule, earlier, Reason::Superseded);
         } else if let Some((id, inbound)) = item.message() {
             // A turn that has begun may count, but if it is undone it must not run again.
@@ -57,6 +102,18 @@ pub(in crate::leader) fn make_way(
         }
     }
     true
+}
+
+/// Keeps all that arrived before `number` on a party's ordinary streams, between this sender and target, from starting.
+pub(in crate::leader) fn fence_earlier(cx: &mut Context<'_>, party: Party, between: &Message, number: u64) {
+    for stream in Track::all().filter(|track| !track.is_safety()).map(|track| StreamKey { party, track }) {
+        let is_earlier =
+            |(_, slot): &(u64, &Slot)| matches!(slot, Slot::Pending { arrival, .. } if *arrival < number);
+        if let Some((seq, _)) = cx.state().inbox.get(&stream).and_then(|it| it.backwards().find(is_earlier)) {
+            cx.log.make_room(128);
+            fence(cx, MessageId { stream, seq }, between);
+        }
+    }
 }
 
 /// Keeps message `id`, and those before it between the same sender and target, from starting.

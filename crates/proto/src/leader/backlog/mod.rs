@@ -1,33 +1,33 @@
 //! A new leader puts its predecessor's backlog on its own schedule, a slice at a time.
 //!
 //! Fifty thousand messages take tens of milliseconds, and the stop that caused the takeover cannot wait for
-//! that. Order only binds messages from one sender, so a stop needs its party's backlog only if its own
-//! sender has a share in it.
+//! that. Order only binds messages from one sender to one actor, so a new message needs only those.
 //!
 //! # Why it is safe
 //!
-//! Each message that waits in the log is given out once, in its party's order of arrival, and before any new message
-//! of its sender is taken.
+//! Each message that waits in the log is given out, and none before an earlier one of its sender to its actor. One
+//! that is given out twice is scheduled once. A new message is taken only once all such earlier ones have been given
+//! out, or, if it is a safety message, fenced off. A message with a provisional turn has no earlier one that waits.
 
+mod channels;
 mod timeless;
 
 pub(super) use self::timeless::is_timeless;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    ops::Range,
-};
+use std::{collections::BTreeMap, ops::Range};
 
-use rustc_hash::FxHashSet;
-
+use self::channels::Channels;
 use super::context::View;
 use crate::{
     state::State,
-    stream::{MessageId, Party, Slot, StreamKey, Track},
+    stream::{Message, MessageId, Party, Slot, StreamKey, Track},
 };
 
-/// Slots looked at in one step.
-const SLICE: usize = 512;
+/// Slots that one step gives out in their turn, and out of it.
+pub(super) const SLICE: usize = 512;
+const OUT_OF_TURN: usize = 2048;
+/// Slots that one step reads.
+const READ_SLICE: usize = 8192;
 /// Passing this many outcomes costs about as much as one.
 const DONE_PER_SLOT: usize = 64;
 
@@ -37,30 +37,15 @@ type Streams = Vec<(StreamKey, Range<u64>)>;
 #[derive(Debug, Default)]
 struct Unresumed {
     streams: Streams,
-    /// Of its ordinary messages, once someone has asked.
-    senders: Option<FxHashSet<u32>>,
-}
-
-impl Unresumed {
-    /// The senders of the messages that wait on its safety streams, or on the others.
-    fn senders(&self, state: &State, safety: bool) -> FxHashSet<u32> {
-        let streams = self.streams.iter().filter(|(stream, _)| stream.track.is_safety() == safety);
-        let slots = streams
-            .filter_map(|(stream, range)| Some(state.inbox.get(stream)?.range(range.clone())))
-            .flatten();
-        let sender = |(_, slot): (u64, &Slot)| match slot {
-            Slot::Pending { inbound, .. } => Some(inbound.message.sender),
-            Slot::Done { .. } => None,
-        };
-        slots.filter_map(sender).collect()
-    }
+    channels: Channels,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Backlog {
     unresumed: BTreeMap<Party, Unresumed>,
     timeless: BTreeMap<Party, timeless::Inquiry>,
-    resumed: VecDeque<MessageId>,
+    /// How many more this step may give out ahead of their turn.
+    spare: usize,
 }
 
 impl Backlog {
@@ -69,18 +54,14 @@ impl Backlog {
         self.unresumed.is_empty()
     }
 
-    /// The next message for the schedule, unless it has ended.
-    pub(super) fn poll(&mut self) -> Option<MessageId> {
-        self.resumed.pop_front()
+    /// Whether this party's ordinary messages can be looked at in this step.
+    pub(super) fn is_ready_for(&self, party: Party) -> bool {
+        let is_ready = |it: &Unresumed| it.channels.unread() == 0 && self.spare >= channels::LENGTH_MAX;
+        self.unresumed.get(&party).is_none_or(is_ready)
     }
 
-    pub(super) fn check_invariants(&self) {
-        assert!(self.resumed.is_empty(), "what was given out is on the schedule");
-    }
-}
-
-impl Backlog {
-    pub(super) fn begin(&mut self, view: View) {
+    /// Gives out what cannot wait: the messages whose provisional turns hold their actors, and safety messages.
+    pub(super) fn begin(&mut self, view: View) -> Vec<MessageId> {
         let mut backlogs = BTreeMap::<Party, Streams>::new();
         for (&stream, inbox) in view.state.inbox.iter().filter(|(_, inbox)| !inbox.is_empty()) {
             backlogs.entry(stream.party).or_default().push((stream, inbox.first()..inbox.end()));
@@ -89,68 +70,82 @@ impl Backlog {
             self.set_timeless_aside(view, party, &mut backlog);
             self.take_backlog(party, backlog);
         }
-        // Provisional turns hold their actors, so their messages cannot wait.
-        for party in view.state.provisionals.keys().map(|id| id.stream.party).collect::<Vec<_>>() {
-            self.resume(view, party, |_| true, usize::MAX);
+        self.begin_step(view);
+        let provisional: Vec<_> = view.state.provisionals.keys().copied().collect();
+        let mut urgent = Vec::new();
+        // The rest of their groups should not wait for other parties' backlogs.
+        for id in &provisional {
+            let rest = std::iter::from_fn(|| self.next_of(view, id.stream.party, |it| !it.is_safety()));
+            urgent.extend(rest.take(SLICE - urgent.len()));
         }
-        let stopping = self.unresumed.iter().map(|(&party, it)| (party, it.senders(view.state, true)));
-        for (party, senders) in stopping.filter(|(_, senders)| !senders.is_empty()).collect::<Vec<_>>() {
-            senders.into_iter().for_each(|sender| self.resume_for(view, party, sender));
-            self.resume(view, party, Track::is_safety, usize::MAX);
+        urgent.extend(provisional);
+        for party in self.unresumed.keys().copied().collect::<Vec<_>>() {
+            urgent.extend(std::iter::from_fn(|| self.next_of(view, party, Track::is_safety)));
         }
+        urgent.sort_by_key(|id| arrival(view.state, id.stream, id.seq));
+        urgent
     }
 
     fn take_backlog(&mut self, party: Party, backlog: Streams) {
         let unresumed = self.unresumed.entry(party).or_default();
+        unresumed.channels.add(&backlog);
         unresumed.streams.extend(backlog);
-        unresumed.senders = None;
     }
 
-    /// False if it has left some for the next step.
-    pub(super) fn resume_slice(&mut self, view: View) -> bool {
-        let mut left = SLICE;
-        while let Some((&party, _)) = self.unresumed.first_key_value() {
-            if left == 0 {
-                return false;
+    /// Reads on, the shortest backlogs first, so that a party waits for no longer one.
+    pub(super) fn begin_step(&mut self, view: View) {
+        self.spare = OUT_OF_TURN;
+        let all = self.unresumed.values_mut().map(|it| &mut it.channels);
+        let mut unread: Vec<_> = all.filter(|it| it.unread() > 0).collect();
+        unread.sort_by_key(|it| it.unread());
+        unread.into_iter().fold(READ_SLICE, |left, channels| channels.read(view.state, left));
+    }
+
+    /// The next message in its turn. It may have ended, or have been given out before.
+    pub(super) fn next(&mut self, view: View) -> Option<MessageId> {
+        loop {
+            let party = *self.unresumed.first_key_value()?.0;
+            if let Some(id) = self.next_of(view, party, |_| true) {
+                return Some(id);
             }
-            left = self.resume(view, party, |_| true, left);
-        }
-        true
-    }
-
-    /// Call it before taking on a message from this sender.
-    pub(super) fn resume_for(&mut self, view: View, party: Party, sender: u32) {
-        let Some(unresumed) = self.unresumed.get_mut(&party) else { return };
-        let senders = unresumed.senders.take().unwrap_or_else(|| unresumed.senders(view.state, false));
-        if unresumed.senders.insert(senders).contains(&sender) {
-            self.resume(view, party, |_| true, usize::MAX);
         }
     }
 
-    /// Takes on the messages of some tracks in order of arrival. Gives what is left of its allowance of slots.
-    fn resume(&mut self, view: View, party: Party, wanted: impl Fn(Track) -> bool, mut left: usize) -> usize {
-        let Some(mut unresumed) = self.unresumed.remove(&party) else { return left };
-        while left > 0 {
-            let inbox = &view.state.inbox;
-            let next = unresumed.streams.iter_mut().filter(|(stream, _)| wanted(stream.track)).min_by_key(
-                |(stream, range)| match inbox.item(*stream, range.start) {
-                    Some(Slot::Pending { arrival, .. }) => *arrival,
-                    _ => 0,
-                },
-            );
-            let Some((stream, range)) = next else { break };
-            let id = MessageId { stream: *stream, seq: range.start };
-            // It goes on to the next that waits, or else some way towards that.
-            let later = inbox.get(stream).into_iter().flat_map(|inbox| inbox.range(id.seq + 1..range.end));
-            let next =
-                later.enumerate().find(|(passed, (_, slot))| !slot.is_done() || *passed == DONE_PER_SLOT);
-            (range.start, left) = (next.map_or(range.end, |(_, (seq, _))| seq), left - 1);
-            unresumed.streams.retain(|(_, range)| !range.is_empty());
-            self.resumed.push_back(id);
+    /// Gives out the ordinary messages that this arrival must follow. `None` if they are too many, or not yet known.
+    pub(super) fn ahead_of(
+        &mut self,
+        party: Party,
+        message: &Message,
+        arrival: u64,
+    ) -> Option<Vec<MessageId>> {
+        let Some(unresumed) = self.unresumed.get_mut(&party) else { return Some(Vec::new()) };
+        unresumed.channels.take(message, arrival, self.spare).inspect(|ahead| self.spare -= ahead.len())
+    }
+
+    /// Gives out the messages of some tracks in order of arrival.
+    fn next_of(&mut self, view: View, party: Party, wanted: impl Fn(Track) -> bool) -> Option<MessageId> {
+        let streams = &mut self.unresumed.get_mut(&party)?.streams;
+        streams.retain(|(_, range)| !range.is_empty());
+        if streams.is_empty() {
+            self.unresumed.remove(&party);
+            return None;
         }
-        if !unresumed.streams.is_empty() {
-            self.unresumed.insert(party, unresumed);
-        }
-        left
+        let wanted = streams.iter_mut().filter(|(stream, _)| wanted(stream.track));
+        let (stream, range) =
+            wanted.min_by_key(|(stream, range)| arrival(view.state, *stream, range.start))?;
+        let id = MessageId { stream: *stream, seq: range.start };
+        // It goes on to the next that waits, or else some way towards that.
+        let later = view.state.inbox.get(stream).into_iter().flat_map(|it| it.range(id.seq + 1..range.end));
+        let next = later.enumerate().find(|(passed, (_, slot))| !slot.is_done() || *passed == DONE_PER_SLOT);
+        range.start = next.map_or(range.end, |(_, (seq, _))| seq);
+        Some(id)
+    }
+}
+
+/// Zero if it does not wait.
+fn arrival(state: &State, stream: StreamKey, seq: u64) -> u64 {
+    match state.inbox.item(stream, seq) {
+        Some(Slot::Pending { arrival, .. }) => *arrival,
+        _ => 0,
     }
 }

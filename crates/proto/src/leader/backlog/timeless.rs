@@ -7,9 +7,11 @@
 //!
 //! The new time comes from the sender's timeline, exactly as the first did. Send order holds because the party's
 //! further messages are not taken meanwhile, except for its safety messages, and those first end the waiting
-//! messages that they could overtake.
+//! messages that they could overtake. A message with a provisional turn holds its actor, so it is not kept back.
 
 use std::ops::Range;
+
+use rustc_hash::FxHashSet;
 
 use super::{Backlog, Streams};
 use crate::{
@@ -25,6 +27,8 @@ const ASK_EVERY: Span = Span::millis(40);
 #[derive(Debug)]
 pub(super) struct Inquiry {
     backlog: Streams,
+    /// Those that had provisional turns when the term began, and so are on the schedule.
+    running: FxHashSet<MessageId>,
     /// What is still to be asked. It goes from the back, so a next leader can tell by the front whether it ended.
     unasked: Streams,
     ask_at: Instant,
@@ -34,35 +38,36 @@ pub(super) struct Inquiry {
 
 fn waiting<'a>(
     state: &'a State,
+    running: &'a FxHashSet<MessageId>,
     (stream, range): &(StreamKey, Range<u64>),
 ) -> impl Iterator<Item = (MessageId, &'a Message)> + use<'a> {
     let (stream, range) = (*stream, range.clone());
     let slots = state.inbox.get(&stream).into_iter().flat_map(move |inbox| inbox.range(range.clone()));
-    slots.filter_map(move |(seq, slot)| match slot {
+    let pending = slots.filter_map(move |(seq, slot)| match slot {
         Slot::Pending { inbound, .. } => Some((MessageId { stream, seq }, &inbound.message)),
         _ => None,
-    })
+    });
+    pending.filter(|(id, _)| !running.contains(id))
 }
 
 impl Backlog {
     /// Takes a party's ordinary streams out of a new leader's backlog, if its sender should be asked first.
     pub(super) fn set_timeless_aside(&mut self, view: View, party: Party, backlog: &mut Streams) {
         let (state, outages) = (view.state, view.state.outages());
+        if outages.time_lost.is_none_or(|last| view.now.lower - last.lower > HORIZON) {
+            return;
+        }
+        let running = state.provisionals.keys().copied().filter(|id| id.stream.party == party).collect();
         let begins_timeless = |part: &(StreamKey, Range<u64>)| {
-            let first = waiting(state, part).next().filter(|_| !part.0.track.is_safety());
+            let first = waiting(state, &running, part).next().filter(|_| !part.0.track.is_safety());
             first.is_some_and(|(_, message)| outages.lost_time_since(message.sent.upper))
         };
-        if outages.time_lost.is_none_or(|last| view.now.lower - last.lower > HORIZON)
-            || party == Party::Shard(view.shard)
-            || !backlog.iter().any(begins_timeless)
-            // Provisional turns hold their actors, so their messages cannot wait.
-            || state.provisionals.keys().any(|id| id.stream.party == party)
-        {
+        if party == Party::Shard(view.shard) || !backlog.iter().any(begins_timeless) {
             return;
         }
         let backlog: Streams = backlog.extract_if(.., |(stream, _)| !stream.track.is_safety()).collect();
         let (mut until, mut unasked) = (LowerTime::LONG_AGO, Streams::new());
-        let all = backlog.iter().flat_map(|part| waiting(state, part));
+        let all = backlog.iter().flat_map(|part| waiting(state, &running, part));
         for (MessageId { stream, seq }, message) in all.filter(|(_, message)| is_timeless(view, message)) {
             until = until.max(message.expired());
             match unasked.last_mut() {
@@ -72,7 +77,7 @@ impl Backlog {
                 _ => unasked.push((stream, seq..seq + 1)),
             }
         }
-        self.timeless.insert(party, Inquiry { backlog, unasked, ask_at: Instant::LONG_AGO, until });
+        self.timeless.insert(party, Inquiry { backlog, running, unasked, ask_at: Instant::LONG_AGO, until });
     }
 
     /// False if the frame must be dropped, so that its sender repeats it after the answer.
@@ -86,7 +91,7 @@ impl Backlog {
             let mut later = submit.items.iter().map(|item| &item.message);
             later.any(|later| (later.sender, later.target) == (earlier.sender, earlier.target))
         };
-        let all = inquiry.backlog.iter().flat_map(|part| waiting(cx.state(), part));
+        let all = inquiry.backlog.iter().flat_map(|part| waiting(cx.state(), &inquiry.running, part));
         let overtaken: Vec<_> = all.filter(|(_, message)| is_overtaken(message)).map(|(id, _)| id).collect();
         for first in overtaken {
             cx.log.record(Op::Decide { first, count: 1, status: Status::missed(Reason::TimeLost) });
@@ -135,8 +140,8 @@ impl Backlog {
         inquiry.ask_at = Instant::LONG_AGO;
         inquiry.unasked.pop();
         let mut ours = vec![None; times.len()];
-        for (id, message) in
-            waiting(cx.state(), &asked).filter(|(_, message)| is_timeless(cx.view(), message))
+        for (id, message) in waiting(cx.state(), &inquiry.running, &asked)
+            .filter(|(_, message)| is_timeless(cx.view(), message))
         {
             let at = (id.seq - first) as usize;
             ours[at] = times[at].and_then(|sent| convert_send_time(cx.view(), message, sent, stamp));

@@ -93,6 +93,24 @@ impl Around<'_> {
         slot: u32,
         member: Option<u64>,
     ) -> impl Iterator<Item = (u64, Promise)> {
+        let schedule = self.schedule;
+        self.runnable(slot, member).map(move |(number, item, expires, own, is_last)| {
+            let mut work = schedule.work_due_by(slot, expires).max(own);
+            if is_last {
+                work = work.max(expires - schedule.latest_start(slot, expires));
+            }
+            let own = if is_last { schedule.backlog_at_most(slot) } else { own };
+            let (opens, can_pass) = (item.opens(), self.can_pass(slot, item.queue(), item.cost));
+            (number, Promise { opens, expires, cost: item.cost, own, work, can_pass })
+        })
+    }
+
+    /// Those messages, each with its deadline, the cost of all so far, and whether it stands for all the rest.
+    fn runnable(
+        &self,
+        slot: u32,
+        member: Option<u64>,
+    ) -> impl Iterator<Item = (u64, &Item, UpperTime, Span, bool)> {
         let (schedule, mut own) = (self.schedule, Span::ZERO);
         let line = member.and_then(|it| schedule.get(it)?.queue());
         schedule.promised(slot).take(LOOKED_AT_MAX).enumerate().filter_map(
@@ -104,15 +122,7 @@ impl Around<'_> {
                     return None;
                 }
                 own += item.cost;
-                let mut work = schedule.work_due_by(slot, expires).max(own);
-                if count + 1 == LOOKED_AT_MAX {
-                    // It stands for all the rest.
-                    own = schedule.backlog_at_most(slot);
-                    work = work.max(expires - schedule.latest_start(slot, expires));
-                }
-                let opens = item.opens();
-                let can_pass = self.can_pass(slot, item.queue(), item.cost);
-                Some((number, Promise { opens, expires, cost: item.cost, own, work, can_pass }))
+                Some((number, item, expires, own, count + 1 == LOOKED_AT_MAX))
             },
         )
     }
@@ -139,8 +149,12 @@ impl Around<'_> {
     ) -> bool {
         let (slot, expires) = (message.target, message.expires());
         let queue = Queue::Channel { party: id.stream.party, sender: message.sender, slot, part: Part::Body };
-        let earlier = self.promises(slot, None).take_while(|(_, it)| it.expires <= expires);
-        let own = earlier.last().map_or(Span::ZERO, |(_, it)| it.own) + cost;
+        let own = cost
+            + match self.runnable(slot, None).take_while(|&(_, _, due, ..)| due <= expires).last() {
+                Some((.., true)) => self.schedule.backlog_at_most(slot),
+                Some((.., own, false)) => own,
+                None => Span::ZERO,
+            };
         let last =
             self.schedule.backwards(queue).next().map_or(UpperTime::LONG_AGO, |(_, last)| last.opens());
         // A booking can move until its group is accepted, so only the deadline bounds the wait for one.

@@ -11,6 +11,7 @@ use crate::{
             claims::{self, Hindrances},
             stops,
         },
+        backlog,
         context::Context,
         forgetting, link_share, owed,
         schedule::{Claim, Cost, Place, Schedule},
@@ -73,7 +74,8 @@ impl Router {
     fn is_open_to(&self, cx: &Context, stream: StreamKey) -> bool {
         let priority = stream.track.priority();
         // Less urgent traffic waits until a new leader knows all that has been promised.
-        let may_enter = self.backlog.is_empty() || priority <= Priority::Control;
+        let may_enter = self.backlog.is_empty()
+            || priority <= Priority::Control && self.backlog.is_ready_for(stream.party);
         may_enter
             && cx.log.has_share(LOG_SHARE[priority as usize])
             && link_share::has_link_share(cx, &self.intake, &self.staging, stream)
@@ -111,7 +113,11 @@ impl Router {
                     visit.pass(&message, true);
                     forgetting::extend_horizon(cx, stream, message.deadline);
                     self.route(cx);
-                    if let Some(large) = self.admit(cx, id, message, &overtaken) {
+                    let large = self.admit(cx, id, message, &overtaken);
+                    if !cx.host.is_safety(stream) {
+                        visit.charge(self.schedule.take_effort());
+                    }
+                    if let Some(large) = large {
                         // Its stream waits while it is logged in pieces.
                         return self.staging.add_arrival(id, large);
                     }
@@ -130,16 +136,20 @@ impl Router {
         if self.adopt_alarm(cx, id, &message) {
             return None;
         }
-        self.resume_sender(cx, id.stream.party, message.sender);
         let vetted = admission::vet(cx, &mut self.rules, &mut self.costs, id, &mut message);
         self.route(cx);
         let judged = vetted.and_then(|vetted| {
+            let (party, is_safety) = (id.stream.party, vetted.priority == Priority::Safety);
+            let is_in_order = self.resume_ahead_of(cx, party, &message, u64::MAX);
+            if !is_in_order && !is_safety {
+                return Err(Reason::Overloaded { retry_after: cx.host.net.cluster.settings.retry_after() });
+            }
             let (claim, place) = self.reserve(cx, id, &message, vetted)?;
             self.admission.reserve_fences(cx.state(), id.stream.party, overtaken.len())?;
             let is_doubtful = self.vet_for_groups(cx, id, &message, vetted.cost.time)?;
-            Ok((vetted, place, vetted.priority != Priority::Safety && (is_doubtful || !claim.is_promised)))
+            Ok((vetted, place, !is_safety && (is_doubtful || !claim.is_promised), is_in_order))
         });
-        let (Vetted { priority, cost }, place, waitlisted) = match judged {
+        let (Vetted { priority, cost }, place, waitlisted, is_in_order) = match judged {
             Ok(judged) => judged,
             Err(reason) => {
                 self.refuse(cx, id, &message, reason);
@@ -148,6 +158,9 @@ impl Router {
         };
         let inbound = Inbound { message, priority, waitlisted };
         self.call(cx, |it, cx| {
+            if !is_in_order {
+                stops::fence_earlier(cx, id.stream.party, &inbound.message, u64::MAX);
+            }
             admission::accept(cx, &mut it.schedule, (id, inbound), (cost, place), overtaken)
         })
     }
@@ -302,7 +315,13 @@ impl Router {
     /// True once the safety message may run.
     pub(super) fn make_way_for(&mut self, cx: &mut Context, slot: u32, number: u64) -> bool {
         let is_undecided = self.executor.holder(slot).is_some();
-        self.call(cx, |it, cx| stops::make_way(cx, &mut it.schedule, number, is_undecided))
+        self.call(cx, |it, cx| {
+            stops::make_way(cx, &mut it.schedule, &mut it.superseded, number, is_undecided)
+        })
+    }
+
+    pub(super) fn end_superseded(&mut self, cx: &mut Context) {
+        self.call(cx, |it, cx| it.superseded.end_slice(cx, &it.schedule));
     }
 
     /// A stop that waits for a message that a rule now holds need wait no longer, nor keep other turns waiting.
@@ -334,34 +353,51 @@ impl Router {
     }
 
     pub(super) fn begin_backlog(&mut self, cx: &mut Context) {
-        self.backlog.begin(cx.view());
-        self.schedule_resumed(cx);
+        self.backlog.begin(cx.view()).into_iter().for_each(|id| self.resume(cx, id));
     }
 
     pub(super) fn resume_backlog(&mut self, cx: &mut Context) {
-        cx.urgency.again_if(!self.backlog.resume_slice(cx.view()));
-        self.schedule_resumed(cx);
-    }
-
-    /// Call it before taking on a message from this sender.
-    fn resume_sender(&mut self, cx: &mut Context, party: Party, sender: u32) {
-        if !self.backlog.is_empty() {
-            self.backlog.resume_for(cx.view(), party, sender);
-            self.schedule_resumed(cx);
+        if self.backlog.is_empty() {
+            return;
         }
+        self.backlog.begin_step(cx.view());
+        let mut spent = 0;
+        while spent < backlog::SLICE
+            && let Some(id) = self.backlog.next(cx.view())
+        {
+            self.resume(cx, id);
+            spent += 1 + self.schedule.take_effort();
+        }
+        cx.urgency.again_if(!self.backlog.is_empty());
     }
 
-    fn schedule_resumed(&mut self, cx: &mut Context) {
-        while let Some(id) = self.backlog.poll() {
-            cx.urgency.hurry();
-            if let Some(Slot::Pending { inbound, arrival, .. }) = cx.state().inbox.item(id.stream, id.seq) {
-                self.schedule_message(
-                    cx,
-                    id,
-                    self.rules.with_present_terms(cx.view(), id, inbound),
-                    *arrival,
-                );
-            }
+    /// Schedules the inherited messages that this one must follow. False if that would take too long.
+    fn resume_ahead_of(&mut self, cx: &mut Context, party: Party, message: &Message, arrival: u64) -> bool {
+        let Some(ahead) = self.backlog.ahead_of(party, message, arrival) else { return false };
+        ahead.into_iter().for_each(|id| self.resume(cx, id));
+        true
+    }
+
+    /// Schedules an inherited message, unless it has ended or is there already.
+    fn resume(&mut self, cx: &mut Context, id: MessageId) {
+        cx.urgency.hurry();
+        let Some(Slot::Pending { inbound, arrival, .. }) = cx.state().inbox.item(id.stream, id.seq) else {
+            return;
+        };
+        let (logged, arrival, party) = (inbound.clone(), *arrival, id.stream.party);
+        if id.stream.track.is_safety() && !self.resume_ahead_of(cx, party, &logged.message, arrival) {
+            self.call(cx, |_, cx| stops::fence_earlier(cx, party, &logged.message, arrival));
+        }
+        if self.schedule.get(arrival).is_some() {
+            return;
+        }
+        let inbound = self.rules.with_present_terms(cx.view(), id, &logged);
+        // A rule has made it a safety message, and a later one may have run already.
+        let is_passed =
+            inbound.priority == Priority::Safety && stops::is_fenced(cx.state(), id, &inbound.message);
+        self.schedule_message(cx, id, inbound, arrival);
+        if is_passed {
+            self.miss(cx, arrival, Reason::Superseded);
         }
     }
 

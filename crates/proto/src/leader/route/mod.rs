@@ -17,7 +17,7 @@ use std::ops::Range;
 
 use self::upkeep::Upkeep;
 use super::{
-    admission::{self, Admission},
+    admission::{self, Admission, stops::Superseded},
     backlog::Backlog,
     commits::Receipts,
     context::Context,
@@ -50,6 +50,7 @@ pub(crate) struct Router {
     schedule: Schedule,
     backlog: Backlog,
     admission: Admission,
+    superseded: Superseded,
     costs: Costs,
     owed: Owed,
     /// Messages with lower numbers are of earlier terms.
@@ -75,6 +76,7 @@ impl Router {
             schedule: Schedule::new(1),
             backlog: Backlog::default(),
             admission: Admission::default(),
+            superseded: Superseded::default(),
             costs: Costs::default(),
             owed: Owed::default(),
             first_arrival: 0,
@@ -228,6 +230,7 @@ impl Router {
         self.ring_alarms(cx);
         self.watch_jobs(cx);
         self.resume_backlog(cx);
+        self.end_superseded(cx);
         self.admit_arrivals(cx);
         self.rules.advance_across(cx, &mut self.schedule, &|slot| self.executor.is_held(slot));
         self.route(cx);

@@ -62,7 +62,6 @@ impl Router {
     }
 
     pub(in crate::leader) fn check_invariants(&self, check: Check, state: &State) {
-        self.backlog.check_invariants();
         self.sets.check_invariants(check, state);
         self.gateways.check_invariants(check, state);
         self.rules.check_invariants(check, state, &self.schedule);

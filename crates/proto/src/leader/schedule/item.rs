@@ -128,6 +128,8 @@ pub(in crate::leader) struct Place {
     /// Its actor's home is another worker, which waits for it until then.
     pub(super) guest_until: Option<UpperTime>,
     pub(super) rigidity: Option<Box<Rigidity>>,
+    /// It is booked for this much before its deadline.
+    pub(super) early: Span,
 }
 
 /// Of an item that is held or long, or waits behind one that is.

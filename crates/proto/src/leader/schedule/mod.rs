@@ -12,6 +12,7 @@ mod costs;
 mod demand;
 mod homes;
 mod item;
+mod lending;
 mod lines;
 mod members;
 mod placing;
@@ -37,7 +38,7 @@ pub(super) use self::{
     costs::{Cost, Costs, saving},
     item::{Carried, Item, Place, Queue, Stage, Work},
     lines::Awaited,
-    placing::{Claim, Unfit},
+    placing::{Claim, HURRIED_MAX, Unfit},
     speed::LogSpeed,
     worker::{Shift, WorkerId},
 };
@@ -91,6 +92,8 @@ pub(super) struct Schedule {
     /// By [`Part`].
     messages: [u64; 2],
     room: Room,
+    /// Of lending, in looks at an item.
+    effort: usize,
 }
 
 impl Schedule {
@@ -112,6 +115,7 @@ impl Schedule {
             internal,
             messages,
             room,
+            effort: 0,
         }
     }
 
@@ -214,6 +218,13 @@ impl Schedule {
         self.get(self.queues.get(&queue)?.first)
     }
 
+    pub(super) fn forwards(&self, queue: Queue) -> impl Iterator<Item = (u64, &Item)> {
+        let at = |number: Option<u64>| number.and_then(|number| Some((number, self.get(number)?)));
+        std::iter::successors(at(self.queues.get(&queue).map(|ends| ends.first)), move |(_, item)| {
+            at(item.next)
+        })
+    }
+
     /// A queue's items, the latest first.
     pub(super) fn backwards(&self, queue: Queue) -> impl Iterator<Item = (u64, &Item)> {
         let at = |number: Option<u64>| number.and_then(|number| Some((number, self.get(number)?)));
@@ -236,7 +247,7 @@ impl Schedule {
         let charged = self.room.take(Share::received(id.stream.party, priority, message));
         let part = if priority == Priority::Safety { Part::Latch } else { Part::Body };
         let (slot, expires) = (message.target, message.expires());
-        let mut item = Item::new(slot, part, Work::Message { id, inbound }, cost, expires);
+        let mut item = Item::new(slot, part, Work::Message { id, inbound }, cost, expires - place.early);
         item.charged = charged;
         if place.is_long {
             item.due += self.speed.in_pieces(item.full_cost());
@@ -310,6 +321,7 @@ impl Schedule {
                 worker.list(number, item);
             }
             from = item.previous;
+            self.note_lent();
         }
     }
 

@@ -5,6 +5,7 @@ use super::{
     bars::is_barred,
     costs::Cost,
     item::{Item, Place, Queue, Rigidity, Work},
+    lending::LENT_MAX,
     plan::Need,
     shares::OWED,
     speed::STRETCH_MIN,
@@ -17,7 +18,7 @@ const POSTPONEMENTS_MAX: u32 = 24;
 /// A sender leaves one part in this many of its own backlog free, so that it is refused before a modest one is.
 const GREED_ONE_IN: i64 = 16;
 /// A stop does not wait for this many of its sender's messages, however brief they are.
-const HURRIED_MAX: usize = 2048;
+pub(in crate::leader) const HURRIED_MAX: usize = 2048;
 
 /// The time that a message asks for.
 #[derive(Clone, Copy, Debug)]
@@ -67,6 +68,11 @@ impl Schedule {
         step: Step,
         claim: &Claim,
     ) -> Result<Place, Unfit> {
+        let (lent, early) = self.loan(now, claim);
+        let claim = &Claim { due: claim.due - early, ..*claim };
+        if lent > LENT_MAX {
+            return Err(Unfit::Overloaded);
+        }
         let (takes, is_safety) = (self.speed.takes(claim.cost), claim.priority == Priority::Safety);
         let id = if is_safety { WorkerId::SAFETY } else { WorkerId::FIRST };
         let worker = &self.workers[id.at()];
@@ -82,9 +88,9 @@ impl Schedule {
             ) + claim.group_wait
                 <= claim.due;
         if is_plain {
-            return Ok(Place { worker: id, takes, ..Place::default() });
+            return Ok(Place { worker: id, takes, early, ..Place::default() });
         }
-        self.place_among_others(now, step, claim, takes)
+        self.place_among_others(now, step, claim, takes).map(|place| Place { early, ..place })
     }
 
     #[inline(never)]
@@ -147,7 +153,7 @@ impl Schedule {
         }
         let (worker, guest_until) =
             chosen.ok_or(if claim.is_promised { Unfit::Overloaded } else { Unfit::Hurried })?;
-        Ok(Place { worker, takes, is_long, guest_until, rigidity: rigidity.map(Box::new) })
+        Ok(Place { worker, takes, is_long, guest_until, rigidity: rigidity.map(Box::new), early: Span::ZERO })
     }
 
     fn is_barred_by_actor(&mut self, now: UpperTime, claim: &Claim, takes: Span) -> bool {
@@ -193,7 +199,7 @@ impl Schedule {
             (takes > LONG_TURN, self.behind(now, &Claim { due: UpperTime::NEVER, ..*claim }));
         let rigidity = rigidity(now, step, claim, is_long, &behind).map(Box::new);
         let worker = self.choices(now, claim.queue.slot(), (is_long, false), |_| true)[0].0;
-        Place { worker, takes, is_long, guest_until: None, rigidity }
+        Place { worker, takes, is_long, guest_until: None, rigidity, early: self.loan(now, claim).1 }
     }
 
     /// Lends a queue this deadline, if that breaks no promise.
@@ -246,6 +252,7 @@ impl Schedule {
                     is_long,
                     guest_until: until,
                     rigidity: rigidity.map(Box::new),
+                    early: Span::ZERO,
                 };
                 return self.workers[id.at()].plan.shares.ask(OWED, takes);
             }

@@ -1,16 +1,17 @@
 //! Items by number, without hashing or allocating for each.
 //!
 //! Numbers are handed out in order and most items soon leave, so a number's low bits name its place in a table.
-//! One that is still there when the numbers come round again moves to a map.
+//! One that is still there when the numbers come round again moves to a map. Neither is ever rebuilt in one go.
 
-use rustc_hash::FxHashMap;
-
-use crate::state::shrink;
+use std::collections::BTreeMap;
 
 /// It grows a page at a time, so that no step copies a long backlog.
 const PAGE: usize = 64;
 const TABLE_MIN: usize = 128;
-const VACANT: (u64, u32) = (u64::MAX, 0);
+/// Rows hold their numbers inverted, so that a new table is all zeros, which the system gives without writing them.
+const VACANT: (u64, u32) = (0, 0);
+/// Rows of the last table that move for each new page. It is empty well before the next is due.
+const MOVED: usize = PAGE * 4;
 
 #[derive(Debug)]
 pub(super) struct Slab<T> {
@@ -18,13 +19,15 @@ pub(super) struct Slab<T> {
     vacant: Vec<u32>,
     /// Numbers, and their places in the pages. Its length is a power of two.
     table: Vec<(u64, u32)>,
-    overtaken: FxHashMap<u64, u32>,
+    /// The table before it last grew, which is emptied from its end, and its length then.
+    last: (Vec<(u64, u32)>, usize),
+    overtaken: BTreeMap<u64, u32>,
 }
 
 impl<T> Default for Slab<T> {
     fn default() -> Self {
-        let (pages, vacant, overtaken) = Default::default();
-        Self { pages, vacant, table: vec![VACANT; TABLE_MIN], overtaken }
+        let (pages, vacant, last, overtaken) = Default::default();
+        Self { pages, vacant, table: vec![VACANT; TABLE_MIN], last, overtaken }
     }
 }
 
@@ -42,14 +45,20 @@ impl<T> Slab<T> {
     #[inline(always)]
     fn find(&self, number: u64) -> Option<usize> {
         match self.table[self.row(number)] {
-            (there, at) if there == number => Some(at as usize),
+            (there, at) if there == !number => Some(at as usize),
             _ => self.find_overtaken(number),
         }
     }
 
     #[inline(never)]
     fn find_overtaken(&self, number: u64) -> Option<usize> {
-        self.overtaken.get(&number).map(|&at| at as usize)
+        let at = self.last_row(number).map(|row| self.last.0[row].1);
+        at.or_else(|| self.overtaken.get(&number).copied()).map(|at| at as usize)
+    }
+
+    fn last_row(&self, number: u64) -> Option<usize> {
+        let row = number.rotate_left(1) as usize & self.last.1.checked_sub(1)?;
+        (self.last.0.get(row)?.0 == !number).then_some(row)
     }
 
     #[inline]
@@ -78,9 +87,9 @@ impl<T> Slab<T> {
     #[inline]
     fn enter(&mut self, number: u64, at: u32) {
         let row = self.row(number);
-        let before = std::mem::replace(&mut self.table[row], (number, at));
+        let before = std::mem::replace(&mut self.table[row], (!number, at));
         if before != VACANT {
-            self.overtaken.insert(before.0, before.1);
+            self.overtaken.insert(!before.0, before.1);
         }
     }
 
@@ -91,8 +100,17 @@ impl<T> Slab<T> {
         self.vacant.extend((first + 1..first + PAGE as u32).rev());
         let rows = (self.pages.len() * PAGE * 2).next_power_of_two();
         if rows > self.table.len() {
-            let table = std::mem::replace(&mut self.table, vec![VACANT; rows]);
-            table.into_iter().filter(|&row| row != VACANT).for_each(|(number, at)| self.enter(number, at));
+            debug_assert!(self.last.0.is_empty());
+            let length = self.table.len();
+            self.last = (std::mem::replace(&mut self.table, vec![VACANT; rows]), length);
+        }
+        for (number, at) in self.last.0.drain(self.last.0.len().saturating_sub(MOVED)..).collect::<Vec<_>>() {
+            if (number, at) != VACANT {
+                self.enter(!number, at);
+            }
+        }
+        if self.last.0.is_empty() {
+            self.last = Default::default();
         }
         first
     }
@@ -101,8 +119,11 @@ impl<T> Slab<T> {
     pub(super) fn remove(&mut self, number: u64) -> Option<T> {
         let row = self.row(number);
         let at = match self.table[row] {
-            (there, _) if there == number => std::mem::replace(&mut self.table[row], VACANT).1,
-            _ => self.overtaken.remove(&number)?,
+            (there, _) if there == !number => std::mem::replace(&mut self.table[row], VACANT).1,
+            _ => match self.last_row(number) {
+                Some(row) => std::mem::replace(&mut self.last.0[row], VACANT).1,
+                None => self.overtaken.remove(&number)?,
+            },
         };
         self.vacant.push(at);
         self.pages[at as usize / PAGE][at as usize % PAGE].take()
@@ -110,7 +131,8 @@ impl<T> Slab<T> {
 
     /// In no particular order.
     pub(super) fn iter(&self) -> impl Iterator<Item = (u64, &T)> {
-        let rows = self.table.iter().copied().filter(|&row| row != VACANT);
+        let rows =
+            self.table.iter().chain(&self.last.0).filter(|&&row| row != VACANT).map(|&(it, at)| (!it, at));
         rows.chain(self.overtaken.iter().map(|(&number, &at)| (number, at))).filter_map(|(number, at)| {
             Some((number, self.pages[at as usize / PAGE][at as usize % PAGE].as_ref()?))
         })
@@ -118,7 +140,6 @@ impl<T> Slab<T> {
 
     /// Gives back the memory of a backlog that has gone.
     pub(super) fn tidy(&mut self) {
-        shrink(&mut self.overtaken);
         if self.pages.len() > 4 && self.len() * 16 < self.pages.len() * PAGE {
             let mut numbers: Vec<_> = self.iter().map(|(number, _)| number).collect();
             numbers.sort_unstable();
@@ -137,6 +158,19 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn no_insertion_fills_a_new_table() {
+        let mut slab = Slab::default();
+        for number in 0..100_000 {
+            let rows = slab.table.len();
+            slab.insert(number, number);
+            if slab.table.len() > rows {
+                assert!(slab.table.iter().filter(|&&row| row != VACANT).count() <= 1_000);
+            }
+        }
+        assert!((0..100_000).all(|number| slab.remove(number) == Some(number)));
+    }
 
     proptest! {
         #[test]

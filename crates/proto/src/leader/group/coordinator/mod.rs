@@ -154,8 +154,10 @@ impl Coordinator {
     pub fn handle_vote(&mut self, vote: Vote, age: Age, at: &Present) {
         // It has crossed a link that was long quiet, and may only seem late. Its repeat will follow a sample.
         let seems_late = age.least <= vote.deadline && age.most > vote.deadline + VOTE_GRACE / 4;
-        let is_vague =
-            seems_late && age.width() > vote.deadline / 2 && !matches!(vote.ballot, Ballot::No { .. });
+        // If its shard has lost the time, no sample will help.
+        let is_vague = seems_late
+            && (vote.deadline / 2 < age.width() && age.width() <= HORIZON)
+            && !matches!(vote.ballot, Ballot::No { .. });
         let sent = at.now.before(age);
         // No member with a deadline further off is admitted.
         let keep = (sent.lower + vote.deadline + VOTE_GRACE).min(at.now.lower + HORIZON * 2);

@@ -1,0 +1,9 @@
+# overload-10: a leader was deposed each time a large backlog doubled
+
+Status: fixed
+
+An independent test of overload (a model) found it, with `testing/bugs/overload/backlog-doubles.py`.
+
+The schedule's table of items was rebuilt in one step whenever it doubled, which took 30 ms at 524,000. Now the new table starts empty, and 256 rows of the old one move with each new page. The items that fall out of the table are in a tree, which never doubles.
+
+The test is `slab::tests::no_insertion_fills_a_new_table`. Items that have waited while many others passed take a little longer to find.

@@ -1,0 +1,13 @@
+# overload-6: taking over a backlog stalled the successor
+
+Status: partly fixed
+
+An independent test of overload (a model) found it, with `testing/bugs/overload/takeover-with-backlog.py`. Stops failed on shards that the dead node had never led.
+
+One message from a sender with a share in the backlog put its party's whole backlog on the schedule, in one step. Now the leader first reads, in slices, which messages each sender has for each actor (`backlog/channels.rs`), and a new message brings on only those that it must follow. If they are over 256, an ordinary message is refused. A stop never waits: if they are too many or not yet read, it fences them off.
+
+The tests are `slices::a_stop_for_another_actor_does_not_bring_on_its_senders_whole_backlog` and `slices::a_stop_supersedes_a_backlog_that_a_new_leader_has_yet_to_take_on`.
+
+It costs those refusals, and in the first moments of such a takeover a stop supersedes its sender's messages that might have run first.
+
+A new leader still takes on all its shard's unsettled sends in one step (`Sender::resume`), which is what the script shows without `--inbox`.
