@@ -10,4 +10,6 @@ The tests are `slices::a_stop_for_another_actor_does_not_bring_on_its_senders_wh
 
 It costs those refusals, and in the first moments of such a takeover a stop supersedes its sender's messages that might have run first.
 
-A new leader still takes on all its shard's unsettled sends in one step (`Sender::resume`), which is what the script shows without `--inbox`.
+A new leader also pushed all its shard's unsettled sends in one step. It now pushes 2,048 a step, the shortest backlog first, and sends to a shard wait until that shard's are all pushed. The test is `slices::a_new_leader_takes_on_its_unsettled_sends_in_slices`.
+
+Still done in one step: all sends to one client, and all to a shard that is also sent a safety message meanwhile.

@@ -5,8 +5,11 @@
 //! A message is pushed on its stream when it enters an outbox, but leaves only once that is committed. It stays in the
 //! outbox until its outcome is logged, and the receiver may forget that outcome only once this is committed too. So the
 //! next leader finds every message that may have left, and the receiver still knows each that it asks about.
+//!
+//! A new leader takes on a long backlog to a shard in slices, in send order. Until the last, nothing to that shard is
+//! published or pushed out of turn, and its receipts are dropped like lost packets.
 
-use std::hash::BuildHasher;
+use std::{collections::BTreeMap, hash::BuildHasher};
 
 use rustc_hash::FxBuildHasher;
 
@@ -23,15 +26,19 @@ use crate::{
     },
     rules::Rules,
     state::{Op, Reports, State, StreamChange},
-    stream::{Epoch, Flight, Message, MessageId, Outbound, Party, SEQ_MAX, Sieve, Status, StreamKey},
+    stream::{Epoch, Flight, Message, MessageId, Outbound, Party, SEQ_MAX, Sieve, Status, StreamKey, Track},
 };
 
 /// No true stream gets this far, and a broken client's word must leave numbers for the rest.
 const SKIP_MAX: u64 = SEQ_MAX >> 6;
+/// Inherited messages that one step takes on.
+const SLICE: usize = 2048;
 
 #[derive(Debug, Default)]
 pub(super) struct Sender {
     wide_sends: WideSends,
+    /// The parties whose inherited messages have not all been pushed, the longest backlog first.
+    unresumed: Vec<Party>,
 }
 
 impl Sender {
@@ -50,17 +57,78 @@ impl Sender {
 
     /// Sends again all that is unsettled. Receivers know what they have had.
     pub(super) fn resume(&mut self, log: &mut LogWriter<'_>, outbound: &mut Outbound, settings: &Settings) {
-        let mut ordered = Vec::new();
-        for (&stream, outbox) in log.state().outbox.iter() {
-            let mut order = 0;
-            for (seq, unsettled) in outbox.iter() {
-                order = unsettled.as_ref().map_or(order, |unsettled| unsettled.order);
-                ordered.push((order, MessageId { stream, seq }, unsettled));
+        let (mut lengths, mut urgent) = (BTreeMap::<Party, u64>::new(), Vec::new());
+        for (stream, outbox) in log.state().outbox.iter().filter(|(_, outbox)| !outbox.is_empty()) {
+            *lengths.entry(stream.party).or_default() += outbox.end() - outbox.first();
+            if stream.track.is_safety() || !matches!(stream.party, Party::Shard(_)) {
+                urgent.push(stream.party);
             }
         }
-        ordered.sort_unstable_by_key(|(order, id, _)| (*order, *id));
-        for (_, id, unsettled) in ordered {
-            outbound.set_epoch(log.state().sent_epoch(id));
+        self.unresumed = lengths.keys().copied().collect();
+        self.unresumed.sort_by_key(|party| std::cmp::Reverse(lengths[party]));
+        urgent.into_iter().for_each(|party| self.catch_up(log, outbound, settings, party));
+        self.resume_slice(log, outbound, settings);
+    }
+
+    /// False if it has left some for the next step.
+    pub(super) fn resume_slice(
+        &mut self,
+        log: &mut LogWriter<'_>,
+        outbound: &mut Outbound,
+        settings: &Settings,
+    ) -> bool {
+        let mut left = SLICE;
+        while let Some(&party) = self.unresumed.last().filter(|_| left > 0) {
+            left = self.resume_party(log, outbound, settings, party, left);
+        }
+        self.unresumed.is_empty()
+    }
+
+    pub(super) fn is_resuming(&self, party: Party) -> bool {
+        self.unresumed.contains(&party)
+    }
+
+    /// For what cannot wait for the slices.
+    pub(super) fn catch_up(
+        &mut self,
+        log: &mut LogWriter<'_>,
+        outbound: &mut Outbound,
+        settings: &Settings,
+        party: Party,
+    ) {
+        if self.is_resuming(party) {
+            self.resume_party(log, outbound, settings, party, usize::MAX);
+        }
+    }
+
+    /// Gives what is left of its allowance of messages.
+    fn resume_party(
+        &mut self,
+        log: &mut LogWriter<'_>,
+        outbound: &mut Outbound,
+        settings: &Settings,
+        party: Party,
+        mut left: usize,
+    ) -> usize {
+        let state = log.state();
+        let streams = Track::all().map(|track| StreamKey { party, track });
+        let busy: Vec<_> =
+            streams.filter_map(|it| Some((it, state.outbox.get(&it).filter(|it| !it.is_empty())?))).collect();
+        let mut rests: Vec<_> = busy
+            .iter()
+            .map(|&(stream, it)| (stream, it.range(outbound.end(stream)..it.end()).peekable()))
+            .collect();
+        while left > 0 {
+            // One that has settled has no place in the order.
+            let heads = rests.iter_mut().filter_map(|(stream, rest)| {
+                Some((rest.peek()?.1.as_ref().map_or(0, |it| it.order), *stream, rest))
+            });
+            let Some((_, stream, rest)) = heads.min_by_key(|&(order, stream, _)| (order, stream)) else {
+                break;
+            };
+            let Some((seq, unsettled)) = rest.next() else { break };
+            let id = MessageId { stream, seq };
+            outbound.set_epoch(state.sent_epoch(id));
             match unsettled {
                 Some(unsettled) => {
                     outbound.push(id, unsettled.outgoing.message.clone(), unsettled.outgoing.ticket, settings)
@@ -72,11 +140,16 @@ impl Sender {
             } else if let Some(unsettled) = unsettled {
                 self.wide_sends.note_sent(id, &unsettled.outgoing);
             }
+            left -= 1;
         }
-        outbound.set_epoch(log.state().epoch());
-        let busy = log.state().outbox.iter().filter(|(_, outbox)| !outbox.is_empty());
+        drop(rests);
+        outbound.set_epoch(state.epoch());
+        if left == 0 {
+            return 0;
+        }
+        self.unresumed.retain(|&it| it != party);
         let busy: Vec<_> =
-            busy.map(|(&stream, outbox)| (stream, outbox.first(), outbox.base, outbox.end())).collect();
+            busy.into_iter().map(|(stream, it)| (stream, it.first(), it.base, it.end())).collect();
         for (stream, floor, base, end) in busy {
             outbound.pass(stream, base);
             // Their reports fall due whether or not this term has committed anything yet.
@@ -84,6 +157,7 @@ impl Sender {
             log.after_commit(AfterCommit::Floor { stream, floor });
             log.after_commit(AfterCommit::Publish { stream, end });
         }
+        left
     }
 
     /// A message has entered an outbox.
@@ -95,6 +169,11 @@ impl Sender {
         settings: &Settings,
         id: MessageId,
     ) {
+        if id.stream.track.is_safety() {
+            self.catch_up(log, outbound, settings, id.stream.party);
+        } else if self.is_resuming(id.stream.party) {
+            return log.seal_by(log.step().at_once(Lane::Prompt));
+        }
         let Some(Some(unsettled)) = log.state().outbox.item(id.stream, id.seq) else { return };
         self.wide_sends.note_sent(id, &unsettled.outgoing);
         let (message, ticket) = (unsettled.outgoing.message.clone(), unsettled.outgoing.ticket);
@@ -104,7 +183,10 @@ impl Sender {
         let is_command = matches!(id.stream.party.address(message.target), Address::Endpoint(_))
             && matches!(priority, Priority::Control | Priority::Normal);
         let perishable = is_command || rules.is_perishable(message.kind) || outbound.is_urged(id.stream);
-        outbound.push(id, message, ticket, settings);
+        // Catching up takes on all that is in the outbox.
+        if outbound.end(id.stream) <= id.seq {
+            outbound.push(id, message, ticket, settings);
+        }
         log.after_commit(AfterCommit::Publish { stream: id.stream, end: id.seq + 1 });
         if perishable {
             log.seal_by(step.at_once(Lane::Prompt));
@@ -133,14 +215,14 @@ impl Sender {
         }
         let mut settled = Vec::new();
         outbound.handle_receipt(net, from, receipt, &mut collect(log.state(), &mut settled));
-        self.wide_sends.filter(log.state(), settled)
+        self.wide_sends.filter(log.state(), settled, self.unresumed.is_empty())
     }
 
     /// Sends what is due, and gives the outcomes that are to be logged. [`sift`](Self::sift) must follow them.
     pub(super) fn advance(&mut self, state: &State, outbound: &mut Outbound, net: &mut Net) -> Vec<Settled> {
         let mut settled = Vec::new();
         outbound.advance(net, &mut collect(state, &mut settled));
-        self.wide_sends.filter(state, settled)
+        self.wide_sends.filter(state, settled, self.unresumed.is_empty())
     }
 
     /// Fetches what the commit is about to touch: all the streams at once, and then their messages.

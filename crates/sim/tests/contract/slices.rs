@@ -2,7 +2,7 @@
 
 use tidegate_proto::*;
 
-use crate::lab::*;
+use crate::{lab::*, puppet::QUIET};
 
 const MANY: usize = 12_000;
 const HOLDER: u32 = 1;
@@ -58,7 +58,7 @@ impl Flooder {
 fn largest_step(lab: &mut Lab, node: u32, counter: impl Fn(&Counters) -> u64) -> u64 {
     let read = |world: &tidegate_sim::World| counter(&world.status(NodeId(node)).unwrap().counters);
     let (mut last, mut largest) = (read(lab), 0);
-    lab.run_until(ms(500), |world| {
+    _ = lab.run_until(ms(500), |world| {
         largest = largest.max(read(world) - std::mem::replace(&mut last, read(world)));
         false
     });
@@ -74,7 +74,7 @@ fn expect_sliced_takeover(lab: &mut Lab, meanwhile: impl FnOnce(&mut Lab)) {
         (1..3).map(|node| world.status(NodeId(node)).unwrap().counters.peak_backlog).max().unwrap()
     };
     let (mut last, mut largest) = (read(lab), 0);
-    lab.run_until(Span::secs(1), |world| {
+    _ = lab.run_until(Span::secs(1), |world| {
         largest = largest.max(read(world) - std::mem::replace(&mut last, read(world)));
         false
     });
@@ -154,5 +154,36 @@ fn nor_does_a_provisional_turn_bring_it_on() {
         lab.await_hold(has_run);
         expect_sliced_takeover(lab, |_| {});
         assert_eq!(flooder.delivered(lab, group), 2);
+    });
+}
+
+#[test]
+fn a_new_leader_takes_on_its_unsettled_sends_in_slices() {
+    Lab::new(1, |_| {}).run(|lab| {
+        let (to, terms) =
+            (Address::Actor(planner(3, 0)), Terms { release: Span::secs(8), ..held(Span::secs(30)) });
+        let fan_out = |lab: &mut Lab| {
+            let (order, onward) = (lab.note(planner(0, 0)), lab.letter(to, QUIET, 4));
+            lab.script(&order, move |turn, _| {
+                (0..100).for_each(|_| _ = turn.send([onward.clone()], Together::Independent, terms))
+            });
+            let sent = lab.send(&order, control(500));
+            lab.expect_delivered(&sent);
+        };
+        (0..MANY / 100).for_each(|_| fan_out(lab));
+        lab.run_for(ms(500));
+        lab.kill(node(0));
+        let (mut last, mut rises) = (lab.footprint(), Vec::new());
+        _ = lab.run_until(ms(200), |world| {
+            let before = std::mem::replace(&mut last, world.footprint());
+            rises.extend(last.growth_since(&before).remove("unsettled"));
+            false
+        });
+        assert!(rises.iter().sum::<u64>() >= MANY as u64, "{rises:?}");
+        assert!(rises.iter().all(|&rise| rise < MANY as u64 * 2 / 3), "{rises:?}");
+        fan_out(lab);
+        lab.run_for(Span::secs(15));
+        let delivered = lab.status(NodeId(3)).unwrap().counters.delivered[Priority::Bulk as usize];
+        assert_eq!(delivered, MANY as u64 + 100);
     });
 }

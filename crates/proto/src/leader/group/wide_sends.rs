@@ -35,8 +35,13 @@ impl WideSends {
         }
     }
 
-    /// Takes out the successes that must wait, and adds those that need wait no longer.
-    pub(in crate::leader) fn filter(&mut self, state: &State, settled: Vec<Settled>) -> Vec<Settled> {
+    /// Takes out the successes that must wait, and adds those that need wait no longer, if it `knows_all` members.
+    pub(in crate::leader) fn filter(
+        &mut self,
+        state: &State,
+        settled: Vec<Settled>,
+        knows_all: bool,
+    ) -> Vec<Settled> {
         if self.0.is_empty() {
             return settled;
         }
@@ -60,8 +65,11 @@ impl WideSends {
             }
             passed.extend(run(from, end));
         }
-        passed
-            .extend(self.0.extract_if(|_, send| send.unsettled.is_empty()).filter_map(|(_, it)| it.success));
+        passed.extend(
+            self.0
+                .extract_if(|_, send| knows_all && send.unsettled.is_empty())
+                .filter_map(|(_, it)| it.success),
+        );
         passed
     }
 }

@@ -119,7 +119,8 @@ impl Router {
         }
     }
 
-    pub(super) fn on_withdrawn(&mut self, cx: &Context, id: MessageId) {
+    pub(super) fn on_withdrawn(&mut self, cx: &mut Context, id: MessageId) {
+        self.sender.catch_up(&mut cx.log, &mut self.outbound, &cx.host.net.cluster.settings, id.stream.party);
         self.outbound.withdraw(id);
         self.standing.on_withdrawn(cx.state(), cx.now.lower, id);
     }

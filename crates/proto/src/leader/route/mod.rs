@@ -120,7 +120,9 @@ impl Router {
         self.sender.resume(&mut cx.log, &mut self.outbound, &cx.host.net.cluster.settings);
         self.route(cx);
         self.gateways.resume_lines(cx.view(), &mut self.outbound);
-        cx.state().void_commands(cx.now.upper).for_each(|id| self.on_withdrawn(cx, id));
+        for id in cx.state().void_commands(cx.now.upper).collect::<Vec<_>>() {
+            self.on_withdrawn(cx, id);
+        }
         self.resume_groups(cx);
     }
 
@@ -152,6 +154,9 @@ impl Router {
                 admission::offer(cx, &mut self.intake, submit);
                 self.route(cx);
             }
+            // An answer would rest on part of the stream. Both are asked for again.
+            Frame::WhenSent { stream, .. } if self.sender.is_resuming(stream.to) => {}
+            Frame::Receipt(receipt) if self.sender.is_resuming(receipt.stream.to) => {}
             Frame::WhenSent { stream, range } => {
                 self.outbound.tell_send_times(cx.host.net, cx.timeline, from, stream, range)
             }
@@ -214,6 +219,9 @@ impl Router {
     pub(crate) fn work(&mut self, cx: &mut Context) {
         cx.urgency.unfinished = false;
         self.outbound.send_held(cx.host.net);
+        let is_resumed =
+            self.sender.resume_slice(&mut cx.log, &mut self.outbound, &cx.host.net.cluster.settings);
+        cx.urgency.again_if(!is_resumed);
         self.release_committed(cx);
         cx.traces.publish(&cx.log, cx.host.observer);
         if cx.host.net.step.on_tick {
