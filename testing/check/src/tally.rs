@@ -139,6 +139,7 @@ impl Tally {
         let mut faults = fault_figures(plan, run, self.stops);
         for (fault, of_brakes) in faults.iter_mut().zip(fault_figures(plan, run, equipment.stops)) {
             fault.stops_not_braked = plan.scenario.terminal.gateways.then_some(of_brakes.stops_failed);
+            fault.not_braked_charged = fault.stops_not_braked.and(Some(of_brakes.stops_charged));
         }
         let traffic = self.traffic.into_par_iter().zip(&plan.scenario.traffic).enumerate();
         let traffic = traffic.map(|(index, (tally, traffic))| {
@@ -286,15 +287,22 @@ fn fault_figures(plan: &Plan, run: &Run, mut stops: Vec<Stop>) -> Vec<FaultFigur
                 outage = outage.max(Some(*next - stop.due));
             }
         }
-        failures.extend(outage.map(|outage| (run.epoch + stop.due, stop.deadline, outage)));
+        failures.extend(outage.map(|outage| (run.epoch + stop.due, stop, outage)));
     }
     let mut is_counted = vec![false; failures.len()];
-    let figures = run.faults.iter().map(|fault| {
+    let mut blamed = vec![None; failures.len()];
+    let figures = run.faults.iter().enumerate().map(|(index, fault)| {
         let next_fault = run.faults.iter().map(|it| it.from).filter(|&from| from > fault.from).min();
-        let is_own = |&(due, deadline, _): &(Nanos, Nanos, Nanos)| {
+        let is_own = |&(due, &Stop { deadline, .. }, _): &(Nanos, &Stop, Nanos)| {
             due + deadline >= fault.from
                 && next_fault.is_none_or(|next| due + deadline < next.max(fault.until))
         };
+        let has_struck = |zone| fault.nodes.iter().any(|node| plan.scenario.nodes_of(zone).contains(node));
+        for ((_, stop, _), blamed) in failures.iter().zip(&mut blamed).filter(|(failure, _)| is_own(failure))
+        {
+            let is_near = stop.zones.iter().any(|&(zone, on_time)| !on_time && has_struck(zone));
+            *blamed = Some((is_near, fault.from, index)).max(*blamed);
+        }
         let outages = failures.iter().filter(|failure| is_own(failure));
         let own = failures.iter().zip(&mut is_counted).filter(|(failure, _)| is_own(failure));
         let stops_failed_earlier =
@@ -306,8 +314,10 @@ fn fault_figures(plan: &Plan, run: &Run, mut stops: Vec<Stop>) -> Vec<FaultFigur
             stops_failed: outages.clone().count() as u64,
             stop_outage_ms: outages.map(|&(_, _, outage)| outage).max().unwrap_or(0) as f64 / 1e6,
             stops_failed_earlier,
-            stops_not_braked: None,
+            ..FaultFigures::default()
         }
     });
-    figures.collect()
+    let mut figures: Vec<_> = figures.collect();
+    blamed.into_iter().flatten().for_each(|(.., index)| figures[index].stops_charged += 1);
+    figures
 }

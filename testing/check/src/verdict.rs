@@ -125,6 +125,8 @@ impl TrafficFigures {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct BrakeFigures {
     pub braked: u64,
+    /// All their gateways were left out, so they are neither braked nor timed.
+    pub stops_without_gateways: u64,
     /// From when the stop was due until the last gateway had it. `None` is a failure.
     pub brake_p50_ms: Option<f64>,
     pub brake_p99_ms: Option<f64>,
@@ -179,8 +181,13 @@ pub struct FaultFigures {
     pub stops_failed: u64,
     /// Those of them for which a fault earlier in the list answers too.
     pub stops_failed_earlier: u64,
+    /// Each failed stop is charged to one of the faults that answer for it: the latest that struck a zone in which
+    /// it failed, or else the latest.
+    pub stops_charged: u64,
     pub stop_outage_ms: f64,
     /// With gateways.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stops_not_braked: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub not_braked_charged: Option<u64>,
 }

@@ -163,7 +163,7 @@ impl Equipment {
         stops.sort_unstable();
         for Operation { due, id } in stops {
             plan.targets(id, &mut targets);
-            let (deadline, mut zones, mut slowest) = (plan.deadline(id), BTreeMap::new(), (0, 0));
+            let (deadline, mut zones, mut slowest) = (plan.deadline(id), BTreeMap::new(), None);
             for &target in &targets {
                 let (fates, deafness) = &machines[target as usize];
                 let braked = zones.entry(plan.roster.zone(target)).or_insert(true);
@@ -173,9 +173,14 @@ impl Equipment {
                 }
                 let took = fates.braked_at.get(&id).map_or(Nanos::MAX, |at| at - run.epoch - due);
                 *braked &= took <= deadline;
-                slowest = slowest.max((took, target));
+                slowest = slowest.max(Some((took, target)));
             }
-            let (took, target) = slowest;
+            let zones = zones.into_iter().map(|(zone, braked)| (zone, braked && slowest.is_some()));
+            self.stops.push(Stop { due, deadline, zones: zones.collect() });
+            let Some((took, target)) = slowest else {
+                figures.stops_without_gateways += 1;
+                continue;
+            };
             figures.braked += u64::from(took <= deadline);
             latencies.push(micros((took <= deadline).then_some(took)));
             if took > deadline && figures.late_brakes.len() < LATE_BRAKES_NAMED {
@@ -186,7 +191,6 @@ impl Equipment {
                 };
                 figures.late_brakes.push(format!("{}: {when}", plan.describe(Operation { due, id }, target)));
             }
-            self.stops.push(Stop { due, deadline, zones: zones.into_iter().collect() });
         }
         let default_stops = machines.iter().flat_map(|(fates, _)| &fates.default_stops);
         figures.default_stops = default_stops.filter(|it| it.traffic() == traffic).count() as u64;

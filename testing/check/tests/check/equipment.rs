@@ -237,9 +237,11 @@ fn only_a_struck_gateway_is_left_out_and_it_must_still_be_told() {
         scene.hand(400, Signal::GoSafe(None));
         let brakes = scene.finds(&[(LostBrake, 2)][..lost]);
         let is_left_out = nodes.contains(&1) && left_out > 0;
+        // The stop is for five machines.
+        let has_none = left_out == 5;
         assert_eq!(
-            (brakes.gateways_left_out, brakes.braked),
-            (left_out, 7 + u64::from(is_left_out)),
+            (brakes.gateways_left_out, brakes.braked, brakes.stops_without_gateways),
+            (left_out, 7 + u64::from(is_left_out && !has_none), u64::from(has_none)),
             "{effect:?} {from}"
         );
     }

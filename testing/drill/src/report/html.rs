@@ -28,7 +28,7 @@ const HEIGHT: f64 = 180.0;
 const TOP: f64 = 28.0;
 const BOTTOM: f64 = HEIGHT - 20.0;
 /// A fault has no label if it begins within this many percent of the last that has.
-const LABELS_APART: f64 = 22.0;
+const LABELS_APART: f64 = 30.0;
 
 type Series = (&'static str, fn(&Percentiles) -> Option<f64>);
 const SERIES: [Series; 3] = [("max", |at| at.max_ms), ("p99", |at| at.p99_ms), ("p50", |at| at.p50_ms)];

@@ -74,18 +74,16 @@ impl Report {
         Ok(())
     }
 
-    /// With a heading. A stop that two faults answer for is counted under the first.
+    /// With a heading. A stop that two faults answer for is counted under one.
     pub(super) fn fault_rows(&self) -> Vec<Vec<String>> {
         let mut rows = vec![row("fault|nodes|at|stops failed|longest outage")];
         rows[0].extend(self.gateways.as_ref().map(|_| "not braked".into()));
         rows.extend(self.verdict.faults.iter().map(|fault| {
             let (at, outage) = (format!("{:.1} s", fault.at_s), format!("{:.0} ms", fault.stop_outage_ms));
-            let failed = match fault.stops_failed_earlier {
-                0 => fault.stops_failed.to_string(),
-                earlier => format!("{} (and {earlier} above)", fault.stops_failed - earlier),
-            };
+            let failed = fault.stops_charged.to_string();
+            let outage = if fault.stops_charged == 0 && fault.stops_failed > 0 { "-".into() } else { outage };
             let row = [fault.action.clone(), node_list(&fault.nodes), at, failed, outage];
-            row.into_iter().chain(fault.stops_not_braked.map(|count| count.to_string())).collect()
+            row.into_iter().chain(fault.not_braked_charged.map(|count| count.to_string())).collect()
         }));
         rows
     }
@@ -143,8 +141,14 @@ impl Report {
             let Some(brakes) = &figures.brakes else {
                 return format!("{name}: of {offered} stops, {confirmed}.");
             };
+            let untimed =
+                if brakes.stops_without_gateways == figures.offered { "not measured" } else { "failed" };
             let [p50, p999] = [brakes.brake_p50_ms, brakes.brake_p999_ms]
-                .map(|ms| ms.map_or("failed".into(), |ms| format!("{ms:.1} ms")));
+                .map(|ms| ms.map_or(untimed.into(), |ms| format!("{ms:.1} ms")));
+            let confirmed = match brakes.stops_without_gateways {
+                0 => confirmed,
+                count => format!("{confirmed}. {} had no gateway left", HumanCount(count)),
+            };
             format!(
                 "{name}: of {offered} stops, {} braked and {confirmed}. Button to brake: median {p50}, p99.9 {p999}. \
                  Struck gateways were left out {} times, and {} default stops ran.",
