@@ -113,7 +113,7 @@ test("the demo's pages", async (t) => {
     let draws = 0;
     await page.route("**/state", (route) => route.fulfill({ json: port(state, ++draws) }));
     const redrawn = (wanted = draws + 2) => page.locator("#outcomes td", { hasText: new RegExp(`^(${wanted}|${wanted + 1}|${wanted + 2})$`) }).first().waitFor();
-    await page.locator("#figures dd", { hasText: "1,260 or more" }).waitFor();
+    await page.locator("#figures dd", { hasText: "1,197 or more" }).waitFor();
     await page.locator("#zone-3 h3 .bad", { hasText: "62 of 63 brakes within 20 ms · slowest 31.5 ms" }).waitFor();
     assert.equal(await page.locator("#stopped li.old", { hasText: "as of 9 s ago" }).count(), 1);
 
@@ -138,11 +138,14 @@ test("the demo's pages", async (t) => {
   await t.test("failed stops are never a green zero unless every node counted none", async () => {
     const nodes = state.nodes.map((node) => ({ ...node, state: "ready" }));
     const zones = (is_complete) => state.zones.map((zone) => ({ ...zone, is_complete, stops: { delivered: 0, failed: 0 } }));
-    const well = { ...state, nodes, zones: zones(true), healthy: true, troubles: [], troubled_shards: [] };
+    const well = { ...state, nodes, zones: zones(true), healthy: true, troubles: [], troubled_shards: [], equipment: { ...state.equipment, brakes: {} } };
+    const late = { ...state.equipment, brakes: { [state.zones[0].name]: { in_time: 8, late: 8, not_handed: 0, max_ms: 320, points: [] } } };
     const troubles = [{ node: nodes[0].name, name: "stop_failed", detail: "it was late", advice: "look" }];
     for (const [change, health, figure, tone] of [
       [{}, "Healthy", "0", "good"],
-      [{ healthy: false, troubles }, "Stops have failed", "1 or more", "bad"],
+      [{ healthy: false, troubles }, "Stops or resumes have failed", "1 or more", "bad"],
+      [{ equipment: late }, "Brakes were late", "0", "good"],
+      [{ zones: zones(false) }, "may have failed unseen", "unknown", "warn"],
       [{ healthy: false, zones: zones(false) }, "Degraded", "unknown", "warn"],
       [{ healthy: false, zones: zones(false), nodes: nodes.map((node) => ({ ...node, state: "silent" })) }, "No node answers", "unknown", "warn"],
     ]) {
@@ -152,6 +155,18 @@ test("the demo's pages", async (t) => {
       const shown = page.locator("#figures dd").last();
       assert.deepEqual([await shown.innerText(), await shown.getAttribute("class")], [figure, tone]);
     }
+  });
+
+  await t.test("counts that lack some records say so, and long names keep to their card", async () => {
+    const brakes = { [state.zones[0].name]: { in_time: 16, late: 0, not_handed: 0, max_ms: 3, points: [] } };
+    const equipment = { ...state.equipment, unknown_shards: 0, brakes, lacks_brakes: true, lacks_withheld: true };
+    const nodes = state.nodes.map((node, n) => ({ ...node, name: "n".repeat(40) + n }));
+    await page.route("**/state", (route) => route.fulfill({ json: { ...state, nodes, equipment } }));
+    await page.locator("#figures dd.warn", { hasText: "16 of 16 seen, others unknown" }).waitFor();
+    await page.locator("#withheld li", { hasText: "or more" }).first().waitFor();
+    await page.setViewportSize({ width: 390, height: 1400 });
+    assert.ok(await page.evaluate(fitsAcross));
+    await page.setViewportSize({ width: 1280, height: 720 });
   });
 
   await t.test("text stays text", async () => {

@@ -3,25 +3,30 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use serde::Serialize;
 use serde_json::{Value, json};
 use tidegate_proto::{
     Priority, ShardId,
-    history::{Mark, Page},
+    history::{Mark, Page, Ring},
     inquiry::{Finding, Freshness, Reply, Topic},
 };
 
-use super::history::WINDOW;
+use super::{
+    causes::Causes,
+    history::{PERIOD, WINDOW},
+};
 use crate::{Layout, ReadError, client::Inquiries, history::Event, secs};
 
 const BRAKE_LIMIT_MS: f64 = 20.0;
 /// A shard that has not answered for this long is called unknown.
 const STALE_AFTER: Duration = secs(3);
-/// A command is taken to follow from its actor's last safety message, if it is recorded within this of that.
-const PAIRED_WITHIN: Duration = secs(1);
+/// A shard gives this many failures a record of their own before it only counts them.
+const RECORDS_AT_ONCE: usize = 200;
+/// A stop this long after the first of a group is shown apart.
+const GROUPED_WITHIN: Duration = secs(1);
 /// Of brakes, and of withheld messages.
 const KEPT_MAX: usize = 100_000;
 
@@ -31,8 +36,13 @@ struct Feed {
     place: Option<[Mark; 2]>,
     stops: Vec<Event>,
     stops_are_known: bool,
-    is_asking: bool,
+    asked: Option<Instant>,
+    /// When it was asked what it last answered. The answer may have lain unread.
     heard: Option<Instant>,
+    /// All that is yet to be read happened after this.
+    read_until: Option<Instant>,
+    /// For each ring, when events were last found to be missing.
+    missed: [Option<Instant>; 2],
 }
 
 /// One safety command. It has no time if no gateway is known to have had it in time.
@@ -47,6 +57,8 @@ struct Brakes {
     late: u64,
     /// No gateway was attached, or none confirmed it before it expired.
     not_handed: u64,
+    /// They follow from a default stop, so the time of the button is not known.
+    untimed: u64,
     max_ms: Option<f64>,
     /// Milliseconds ago, and the slowest then.
     points: Vec<(u64, f64)>,
@@ -56,7 +68,7 @@ pub(super) struct Equipment {
     layout: Layout,
     feeds: Vec<Feed>,
     is_forbidden: bool,
-    last_safety: BTreeMap<String, Event>,
+    causes: Causes,
     brakes: VecDeque<(Instant, Brake)>,
     withheld: VecDeque<(Instant, Event)>,
 }
@@ -66,16 +78,17 @@ impl Equipment {
         let cluster = layout.cluster();
         let zones =
             cluster.shards.iter().map(|shard| cluster.nodes[shard.members[0].0 as usize].zone.clone());
-        let (is_forbidden, last_safety, brakes, withheld) = Default::default();
+        let (is_forbidden, causes, brakes, withheld) = Default::default();
         let feeds = zones.map(|zone| Feed { zone, ..Feed::default() }).collect();
-        Self { layout: layout.clone(), feeds, is_forbidden, last_safety, brakes, withheld }
+        Self { layout: layout.clone(), feeds, is_forbidden, causes, brakes, withheld }
     }
 
     /// Takes the answers so far, and asks again.
     pub(super) fn poll(&mut self, now: Instant, inquiries: &Inquiries) {
         std::iter::from_fn(|| inquiries.try_next()).for_each(|(shard, answer)| self.take(now, shard, answer));
         for (shard, feed) in (0..).map(ShardId).zip(&mut self.feeds).filter(|_| !self.is_forbidden) {
-            if !std::mem::replace(&mut feed.is_asking, true) {
+            if feed.asked.is_none() {
+                feed.asked = Some(now);
                 let news = feed.place.filter(|_| feed.stops_are_known);
                 let topic =
                     news.map_or(Topic::Stops, |from| Topic::History { from, filter: Default::default() });
@@ -84,61 +97,82 @@ impl Equipment {
                 inquiries.ask(shard, topic, if is_lost { Freshness::Current } else { Freshness::Leader });
             }
         }
-        while self.brakes.len() > KEPT_MAX || self.brakes.front().is_some_and(|(at, _)| now - *at > WINDOW) {
-            self.brakes.pop_front();
+        self.brakes.retain(|(at, _)| now - *at <= WINDOW);
+        self.withheld.retain(|(at, _)| now - *at <= WINDOW);
+        for (_, brake) in self.brakes.drain(..self.brakes.len().saturating_sub(KEPT_MAX)) {
+            self.feeds[brake.shard.0 as usize].missed[Ring::Safety as usize] = Some(now);
         }
-        while self.withheld.len() > KEPT_MAX
-            || self.withheld.front().is_some_and(|(at, _)| now - *at > WINDOW)
-        {
-            self.withheld.pop_front();
+        for (_, event) in self.withheld.drain(..self.withheld.len().saturating_sub(KEPT_MAX)) {
+            self.feeds[event.shard as usize].missed[Ring::Other as usize] = Some(now);
         }
     }
 
     fn take(&mut self, now: Instant, shard: ShardId, answer: Result<Reply, ReadError>) {
         let feed = &mut self.feeds[shard.0 as usize];
-        feed.is_asking = false;
+        let asked = feed.asked.take().unwrap_or(now);
         self.is_forbidden |= matches!(answer, Err(ReadError::Forbidden));
         let Ok(Reply { freshness: Freshness::Current | Freshness::Leader, finding, .. }) = answer else {
             return;
         };
-        feed.heard = Some(now);
+        feed.heard = Some(asked);
         match finding {
             Finding::Stops(stops, end) => {
                 feed.stops =
                     stops.into_iter().map(|it| Event::of_stop(self.layout.directory(), shard, it)).collect();
-                (feed.stops_are_known, feed.place) = (true, feed.place.or(Some(end)));
+                feed.stops_are_known = true;
+                if feed.place.is_none() {
+                    (feed.place, feed.read_until) = (Some(end), Some(asked));
+                }
             }
-            Finding::History(Page { is_behind: true, .. }) => (feed.place, feed.heard) = (None, None),
+            Finding::History(Page { is_behind: true, .. }) => {
+                (feed.place, feed.heard, feed.missed) = (None, None, [Some(now); 2])
+            }
             Finding::History(page) => {
+                let (unread_for, wall) = (now - feed.read_until.unwrap_or(asked), SystemTime::now());
                 feed.place = Some(page.end);
+                feed.read_until = if page.has_more { feed.read_until } else { Some(asked) };
                 for found in page.found {
-                    self.add(now, Event::new(self.layout.directory(), shard, found));
+                    let (ring, event) = (found.0, Event::new(self.layout.directory(), shard, found));
+                    // Wall clocks may differ, so they decide only for what was read late.
+                    let is_late = unread_for > STALE_AFTER;
+                    let age = wall.duration_since(event.time).ok().filter(|_| is_late).unwrap_or_default();
+                    self.add(now - age.min(unread_for), ring, event);
                 }
             }
             _ => {}
         }
     }
 
-    fn add(&mut self, now: Instant, event: Event) {
-        let (shard, actor) = (ShardId(event.shard), event.actor.clone().unwrap_or_default());
+    fn add(&mut self, at: Instant, ring: Ring, event: Event) {
+        let (shard, feed) = (ShardId(event.shard), &mut self.feeds[event.shard as usize]);
         let (is_safety, is_delivered) =
             (event.priority == Some(Priority::Safety), event.outcome == Some("delivered"));
+        let is_resume = event.kind.as_deref() == Some("resume");
         match event.event {
-            "gap" => self.feeds[shard.0 as usize].stops_are_known = false,
+            "gap" => (feed.stops_are_known, feed.missed[ring as usize]) = (false, Some(at)),
+            "failures" if event.text.contains("constraint") => feed.missed[ring as usize] = Some(at),
             "message" if is_safety && is_delivered => {
-                self.feeds[shard.0 as usize].stops_are_known = false;
-                self.last_safety.insert(actor, event);
+                feed.stops_are_known = false;
+                if !is_resume {
+                    self.causes.add(&event);
+                }
             }
-            "command" if is_safety && event.kind.as_deref() != Some("resume") => {
-                let is_cause =
-                    |it: &&Event| event.time.duration_since(it.time).is_ok_and(|it| it < PAIRED_WITHIN);
-                let before = self.last_safety.get(&actor).filter(is_cause).and_then(|cause| cause.took_ms);
-                let ms = event.took_ms.filter(|_| is_delivered).map(|ms| ms + before.unwrap_or(0.0));
-                self.brakes.push_back((now, Brake { shard, ms }));
+            "command" if is_safety && !is_resume => {
+                let before = self.causes.pair(&event);
+                let ms = event.took_ms.filter(|_| is_delivered).map(|ms| ms + before);
+                self.brakes.push_back((at, Brake { shard, ms }));
             }
-            _ if event.rule.is_some() => self.withheld.push_back((now, event)),
+            _ if event.rule.is_some() => self.withheld.push_back((at, event)),
             _ => {}
         }
+    }
+
+    /// Whether some of a ring's events of the last minute have been lost, or have yet to be read.
+    fn lacks_events(&self, now: Instant, ring: Ring) -> bool {
+        self.feeds.iter().any(|feed| {
+            feed.missed[ring as usize].is_some_and(|at| now - at <= WINDOW)
+                || feed.read_until.is_some_and(|until| now - until > STALE_AFTER)
+        })
     }
 
     pub(super) fn to_json(&self, now: Instant) -> Value {
@@ -150,8 +184,10 @@ impl Equipment {
                 stopped.entry((&feed.zone, &stop.from, &stop.kind, unheard_s)).or_default().push(stop);
             }
         }
-        let stopped = stopped.into_iter().map(|((zone, from, kind, unheard_s), mut stops)| {
-            let since = stops.iter().map(|stop| stop.time).min().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
+        let stopped =
+            stopped.into_iter().flat_map(|(sort, stops)| at_once(stops).map(move |stops| (sort, stops)));
+        let stopped = stopped.map(|((zone, from, kind, unheard_s), mut stops)| {
+            let since = stops[0].time.duration_since(std::time::UNIX_EPOCH).ok();
             stops.sort_by_key(|stop| stop.actor.as_deref().map(|it| (crate::directory::type_in(it), crate::directory::index_in(it))));
             let actors: Vec<_> = stops.iter().map(|stop| &stop.actor).collect();
             let since_ms = since.map(|since| since.as_millis() as u64);
@@ -161,20 +197,23 @@ impl Equipment {
         let mut brakes = BTreeMap::<_, Brakes>::new();
         for (at, brake) in &self.brakes {
             let zone = brakes.entry(&self.feeds[brake.shard.0 as usize].zone).or_default();
-            let Some(ms) = brake.ms else {
-                zone.not_handed += 1;
+            let Some(ms) = brake.ms.filter(|ms| ms.is_finite()) else {
+                *(if brake.ms.is_some() { &mut zone.untimed } else { &mut zone.not_handed }) += 1;
                 continue;
             };
             *(if ms <= BRAKE_LIMIT_MS { &mut zone.in_time } else { &mut zone.late }) += 1;
             zone.max_ms = Some(zone.max_ms.map_or(ms, |max| max.max(ms)));
             match (zone.points.last_mut(), (now - *at).as_millis() as u64) {
-                (Some((ago, slowest)), same) if *ago == same => *slowest = slowest.max(ms),
+                (Some((ago, slowest)), same) if ago.abs_diff(same) < PERIOD.as_millis() as u64 => {
+                    *slowest = slowest.max(ms)
+                }
                 (_, ago) => zone.points.push((ago, ms)),
             }
         }
 
-        let mut withheld = BTreeMap::new();
+        let (mut withheld, mut by_shard) = (BTreeMap::new(), vec![0; self.feeds.len()]);
         for (at, event) in &self.withheld {
+            by_shard[event.shard as usize] += 1;
             let (count, latest) = withheld.entry((&event.rule, &event.kind)).or_insert((0, (at, event)));
             (*count, *latest) = (*count + 1, (at, event));
         }
@@ -185,9 +224,23 @@ impl Equipment {
         json!({
             "is_forbidden": self.is_forbidden,
             "unknown_shards": self.feeds.iter().filter(is_stale).count(),
+            "lacks_brakes": self.lacks_events(now, Ring::Safety),
+            "lacks_withheld": self.lacks_events(now, Ring::Other) || by_shard.iter().any(|&it| it >= RECORDS_AT_ONCE),
             "stopped": stopped.collect::<Vec<_>>(),
             "brakes": brakes,
             "withheld": withheld.collect::<Vec<_>>(),
         })
     }
 }
+
+/// In groups that were stopped at about one time, each with its earliest first.
+fn at_once(mut stops: Vec<&Event>) -> impl Iterator<Item = Vec<&Event>> {
+    stops.sort_by_key(|stop| stop.time);
+    std::iter::from_fn(move || {
+        let until = stops.first()?.time + GROUPED_WITHIN;
+        Some(stops.drain(..stops.partition_point(|stop| stop.time <= until)).collect())
+    })
+}
+
+#[cfg(test)]
+mod tests;

@@ -32,6 +32,8 @@ pub(super) struct History {
     latest: Vec<Option<(Instant, Reading)>>,
     /// When each period ended, and what each zone gained in it.
     periods: VecDeque<(Instant, Vec<Totals>)>,
+    /// The same for the whole cluster, without what may have happened long before it was read.
+    recent: VecDeque<(Instant, Totals)>,
     /// For each zone, when one of its nodes was last silent.
     gaps: Vec<Option<Instant>>,
     /// Their ages count from the end of the last period.
@@ -45,6 +47,7 @@ impl History {
             zones: zones(layout.cluster()).into_iter().map(String::from).collect(),
             latest: vec![None; layout.addresses().len()],
             periods: VecDeque::new(),
+            recent: VecDeque::new(),
             gaps: vec![None; zones(layout.cluster()).len()],
             events: Vec::new(),
         }
@@ -59,7 +62,9 @@ impl History {
         };
         let passed = self.periods.back().map_or(Duration::ZERO, |(last, _)| now - *last);
         self.events.iter_mut().for_each(|event| event.ago_s += passed.as_secs_f64());
-        for (node, reading) in readings {
+        let mut recent = Totals::default();
+        // After a pause, the answers are as old as the pause is long.
+        for (node, reading) in readings.filter(|_| passed < SILENT_AFTER) {
             let (latest, after) = (&mut self.latest[node.0 as usize], Totals::of(&reading));
             let (before, events_seen) = match latest {
                 // What it counted before the watching began belongs to no period.
@@ -68,7 +73,18 @@ impl History {
                 Some((_, (_, last))) if last.now >= reading.1.now => continue,
                 Some((_, last)) => (Totals::of(last), last.1.events.last().map_or(0, |event| event.number)),
             };
-            gains[zone_of(node)].add_gain(&before, &after);
+            let since = latest.as_ref().map(|(at, (_, last))| (now - *at, last.started));
+            let (unwatched, started) = since.unwrap_or((Duration::ZERO, reading.1.started));
+            // A run takes its last counts with it.
+            if unwatched >= SILENT_AFTER || started != reading.1.started {
+                self.gaps[zone_of(node)] = Some(now);
+            }
+            if unwatched.min((reading.1.now - reading.1.started).to_duration()) <= WINDOW {
+                gains[zone_of(node)].add_gain(&before, &after);
+            }
+            if unwatched < SILENT_AFTER {
+                recent.add_gain(&before, &after);
+            }
             self.events.extend(event_views(cluster, node, &reading, events_seen));
             *latest = Some((now, reading));
         }
@@ -79,6 +95,8 @@ impl History {
             }
         }
         keep_newest(&mut self.events);
+        self.recent.push_back((now, recent));
+        self.recent.retain(|(ended, _)| now - *ended < RATE_OVER);
         self.periods.push_back((now, gains));
         while self.periods.pop_front_if(|(ended, _)| now - *ended > WINDOW).is_some() {}
     }
@@ -102,9 +120,8 @@ impl History {
             let is_complete = present[zone].is_complete && self.gaps[zone].is_none_or(|at| now - at > WINDOW);
             json!({ "name": name, "is_complete": is_complete, "stops": sum.stops(), "points": points.collect::<Vec<_>>() })
         });
-        let recent = self.periods.iter().filter(|(ended, _)| now - *ended < RATE_OVER);
-        let recent_s = recent.clone().count() as f64 * PERIOD.as_secs_f64();
-        let recent = Totals::sum(recent.flat_map(|(_, gains)| gains));
+        let recent_s = self.recent.len() as f64 * PERIOD.as_secs_f64();
+        let recent = Totals::sum(self.recent.iter().map(|(_, gains)| gains));
         let is_unreachable =
             readings.iter().all(Option::is_none) && PERIOD * self.periods.len() as u32 > SILENT_AFTER;
         json!({
@@ -128,6 +145,37 @@ impl History {
 mod tests {
     use super::*;
     use crate::layout::{Node, Plan};
+
+    /// The state after three nodes have each answered at these times, with when they started and their deliveries.
+    fn after(answers: &[(u64, u64, u64)]) -> Value {
+        let mut plan = Plan::default();
+        for n in 0..3 {
+            plan.node(Node::new(format!("node-{n}"), ([127, 0, 0, 1], 7400 + 3 * n).into()));
+        }
+        let (mut history, began) = (History::new(&plan.build().unwrap()), Instant::now());
+        for &(ms, started_ms, delivered) in answers {
+            let mut reading = Reading::default();
+            (reading.1.started.0, reading.1.now.0) = (started_ms as i64 * 1_000_000, ms as i64 * 1_000_000);
+            reading.0.counters.delivered[1] = delivered;
+            history.add(began + millis(ms), (0..3).map(|node| (NodeId(node), reading.clone())));
+        }
+        history.to_json(began + millis(answers[answers.len() - 1].0), || unreachable!())
+    }
+
+    #[test]
+    fn counts_are_whole_only_if_every_run_was_watched_throughout() {
+        let is_whole = |answers| after(answers)["zones"][0]["is_complete"] == true;
+        assert!(is_whole(&[(0, 0, 0), (250, 0, 0), (500, 0, 0)]));
+        assert!(!is_whole(&[(0, 0, 0), (250, 0, 0), (500, 400, 0)]));
+        assert!(!is_whole(&[(0, 0, 0), (9_000, 0, 0), (9_250, 0, 0)]));
+    }
+
+    #[test]
+    fn what_happened_during_a_pause_is_not_shown_as_happening_now() {
+        let state = after(&[(0, 0, 0), (70_000, 0, 0), (70_250, 0, 3_000)]);
+        assert_eq!(state["outcomes"], json!([]));
+        assert!(state["recent"]["outcomes"].as_array().unwrap().iter().all(|it| it["count"] == 0));
+    }
 
     #[test]
     fn a_restart_or_a_stale_answer_neither_loses_nor_repeats_a_count() {

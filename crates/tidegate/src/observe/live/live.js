@@ -130,13 +130,17 @@ function troublesIn(state, zones) {
   return state.troubles.filter((trouble) => nodes.some((node) => node.name === trouble.node));
 }
 
-function brakeLine({ in_time, late, not_handed, max_ms }) {
+const notInTime = ({ late, not_handed, untimed = 0 }) => late + not_handed + untimed;
+
+function brakeLine(brakes) {
+  const { in_time, not_handed, untimed, max_ms } = brakes;
   const parts = [
-    `${count(in_time)} of ${count(in_time + late + not_handed)} brakes within ${STOP_LIMIT_MS} ms`,
+    `${count(in_time)} of ${count(in_time + notInTime(brakes))} brakes within ${STOP_LIMIT_MS} ms`,
     max_ms !== null && `slowest ${max_ms.toFixed(1)} ms`,
     not_handed && `${count(not_handed)} not handed over`,
+    untimed && `${count(untimed)} after a stop that did not count`,
   ];
-  return html("small", { class: late + not_handed ? "bad" : "" }, parts.filter(Boolean).join(" · "));
+  return html("small", { class: notInTime(brakes) ? "bad" : "" }, parts.filter(Boolean).join(" · "));
 }
 
 function zoneCard(zone, at, state) {
@@ -168,7 +172,7 @@ function zoneLink(zone, at, state) {
   const [, tone, text] = [
     [isStopped, "bad", "not serving"],
     [stopsTone === "bad", "bad", `${failures} failed`],
-    [brakes?.late + brakes?.not_handed, "bad", "brakes late"],
+    [brakes && notInTime(brakes), "bad", "brakes late"],
     [stopped, "warn", `${count(stopped)} stopped`],
     [away, "warn", `${away} not ready`],
     [trouble, "warn", trouble?.name.replaceAll("_", " ")],
@@ -209,22 +213,24 @@ function stoppedRow({ zone, from, kind, since_ms, actors, unheard_s }) {
   const who = actors.length === 1 ? actors[0] : `${count(actors.length)} machines`;
   const age = unheard_s === null ? "" : ` (as of ${ago(unheard_s)} ago)`;
   const summary = html("summary", {}, html("b", { class: "warn" }, `${zone}: ${who}`), ` since ${clock(since_ms)}, ${kind} from ${from}${age}`);
-  const attributes = { "data-key": [zone, from, kind, unheard_s === null], class: age && "old" };
+  const attributes = { "data-key": [zone, from, kind, since_ms, unheard_s === null], class: age && "old" };
   return html("li", attributes, html("details", {}, summary, html("p", {}, actors.join(", "))));
 }
 
-function withheldRow({ rule, kind, count: times, ago_s, actor, text }) {
+function withheldRow({ rule, kind, count: times, ago_s, actor, text }, isPartial) {
   const latest = html("small", {}, `${ago(ago_s)} ago at ${actor}: `, text);
-  return html("li", { "data-key": [rule, kind] }, html("b", {}, rule), ` withheld ${count(times)} × ${kind}`, latest);
+  return html("li", { "data-key": [rule, kind] }, html("b", {}, rule), ` withheld ${count(times)} × ${kind}${isPartial ? " or more" : ""}`, latest);
 }
 
-function equipmentFigures({ is_forbidden, unknown_shards, stopped, brakes }) {
-  const [isWhole, number, zones] = [!is_forbidden && !unknown_shards, machines(stopped), Object.values(brakes)];
-  const [inTime, all] = [sum(zones, (zone) => zone.in_time), sum(zones, (zone) => zone.in_time + zone.late + zone.not_handed)];
-  const unknown = ["unknown", "warn"];
+function equipmentFigures({ is_forbidden, unknown_shards, lacks_brakes, stopped, brakes }) {
+  const [isWhole, zones] = [!is_forbidden && !unknown_shards, Object.values(brakes)];
+  const [inTime, all] = [sum(zones, (zone) => zone.in_time), sum(zones, (zone) => zone.in_time + notInTime(zone))];
+  const [unknown, hasAll] = [["unknown", "warn"], isWhole && !lacks_brakes];
+  // A shard that has not answered may have resumed its machines since.
+  const sure = machines(stopped.filter((group) => group.unheard_s === null));
   return [
-    ["Machines stopped", ...(number ? [count(number) + (isWhole ? "" : " or more"), "warn"] : isWhole ? ["0"] : unknown)],
-    [`Brakes within ${STOP_LIMIT_MS} ms`, ...(all ? [`${count(inTime)} of ${count(all)}`, inTime < all ? "bad" : isWhole && "good"] : isWhole ? ["none seen"] : unknown)],
+    ["Machines stopped", ...(sure ? [count(sure) + (isWhole ? "" : " or more"), "warn"] : isWhole ? ["0"] : unknown)],
+    [`Brakes within ${STOP_LIMIT_MS} ms`, ...(all ? [`${count(inTime)} of ${count(all)}${hasAll ? "" : " seen, others unknown"}`, inTime < all ? "bad" : hasAll ? "good" : "warn"] : hasAll ? ["none seen"] : unknown)],
   ];
 }
 
@@ -263,7 +269,7 @@ function draw(state) {
     ["Shards serving", ...known(`${state.shard_count - stopped} of ${state.shard_count}`, stopped && "bad")],
     ["Delivered per second", ...known(count(sum(delivered, (outcome) => outcome.count) / state.recent.seconds || 0))],
     ...equipmentFigures(state.equipment),
-    [`Failed stops, last ${watched}`, ...stops],
+    [`Failed stops and resumes, last ${watched}`, ...stops],
   ];
   document.title = `Tidegate: ${state.cluster}`;
   show("cluster", state.cluster);
@@ -271,8 +277,10 @@ function draw(state) {
     [isBlind && !state.unreachable && state.watched_s < 2, "warn", "Connecting"],
     [isBlind, "bad", "No node answers"],
     [stopped, "bad", "Shards not serving"],
-    [stops[1] === "bad", "bad", "Stops have failed"],
+    [stops[1] === "bad", "bad", "Stops or resumes have failed"],
     [!state.healthy, "warn", "Degraded"],
+    [Object.values(state.equipment.brakes).some(notInTime), "warn", "Brakes were late"],
+    [stops[1] === "warn", "warn", "Healthy now, but stops may have failed unseen"],
     [true, "good", isYoung ? `Healthy, but watched for only ${watched}` : "Healthy"],
   ].find(([holds]) => holds);
   showHealth(health[0], health[1] + (isBlind && heardAt ? ` since ${clock(heardAt)}` : ""));
@@ -286,7 +294,7 @@ function draw(state) {
     patchChildren(note, html("small", {}, isYoung ? `in the ${watched} watched so far` : "in the last minute"));
   }
   show("stopped", caveat(state.equipment, state.equipment.stopped.map(stoppedRow), "None"));
-  show("withheld", caveat(state.equipment, state.equipment.withheld.map(withheldRow), "Nothing"));
+  show("withheld", caveat(state.equipment, state.equipment.withheld.map((row) => withheldRow(row, state.equipment.lacks_withheld)), state.equipment.lacks_withheld ? "None seen, but some records are missing" : "Nothing"));
   show("outcomes", state.outcomes.map((outcome) => outcomeRow(outcome, state.recent)));
   show(
     "events",
@@ -305,7 +313,7 @@ for (;;) {
     document.body.classList.add("stale");
     const since = drawnAt ? `. All below is from ${clock(drawnAt)}, ${ago((Date.now() - drawnAt) / 1000)} ago` : "";
     showHealth("bad", `Not live: its server gives no news${since}`);
-    showFigures([["Failed stops", "unknown", "warn"]]);
+    showFigures([["Failed stops and resumes", "unknown", "warn"]]);
   }
   await new Promise((resolve) => setTimeout(resolve, 500));
 }

@@ -1,5 +1,6 @@
 //! The live page. One thread asks the nodes, so browsers add nothing to their load.
 
+mod causes;
 mod equipment;
 mod history;
 
