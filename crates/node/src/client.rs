@@ -113,6 +113,11 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
 
 /// A client of a cluster on this machine opens no port to the network.
 fn local_ip(nodes: &[SocketAddr]) -> IpAddr {
+    // Names that are yet to be found may lead to either family, and this address serves both.
+    let any = Ipv6Addr::UNSPECIFIED;
+    if nodes.iter().all(|node| node.ip().is_unspecified()) && std::net::UdpSocket::bind((any, 0)).is_ok() {
+        return any.into();
+    }
     match (nodes[0].is_ipv4(), nodes.iter().all(|node| node.ip().is_loopback())) {
         (true, true) => Ipv4Addr::LOCALHOST.into(),
         (true, false) => Ipv4Addr::UNSPECIFIED.into(),

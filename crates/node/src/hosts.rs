@@ -2,8 +2,10 @@
 //! the I/O thread.
 
 use std::{
-    net::{SocketAddr, ToSocketAddrs},
+    collections::BTreeMap,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs},
     sync::mpsc,
+    thread::JoinHandle,
 };
 
 use tidegate_link::Link;
@@ -26,7 +28,6 @@ pub fn look_up(name: &str) -> Vec<SocketAddr> {
 type Round = Vec<(NodeId, String)>;
 
 pub(crate) struct Hosts {
-    /// It has no room for a second round, so a slow resolver is asked less.
     rounds: mpsc::SyncSender<Round>,
     found: mpsc::Receiver<(NodeId, Vec<SocketAddr>)>,
     due: Instant,
@@ -35,18 +36,32 @@ pub(crate) struct Hosts {
 impl Hosts {
     /// `None` if no node has a name. Its thread ends when it is dropped.
     pub(crate) fn start(link: &Link) -> Result<Option<Box<Self>>, Error> {
+        Self::start_with(link, look_up)
+    }
+
+    fn start_with(link: &Link, look_up: fn(&str) -> Vec<SocketAddr>) -> Result<Option<Box<Self>>, Error> {
         if link.network().host_names.is_empty() {
             return Ok(None);
         }
-        let ((rounds, asked), (report, found)) = (mpsc::sync_channel::<Round>(0), mpsc::channel());
+        let ((rounds, asked), (report, found)) = (mpsc::sync_channel::<Round>(1), mpsc::channel());
         spawn("tidegate-hosts", Rank::Background, move || {
-            _ = asked.into_iter().flatten().try_for_each(|(node, name)| report.send((node, look_up(&name))));
+            // Each name has its own thread, since one that times out must not hide a node that has moved.
+            let mut looking = BTreeMap::<NodeId, JoinHandle<()>>::new();
+            for (node, name) in asked.into_iter().flatten() {
+                if looking.get(&node).is_none_or(JoinHandle::is_finished) {
+                    let report = report.clone();
+                    let thread =
+                        std::thread::Builder::new().spawn(move || _ = report.send((node, look_up(&name))));
+                    looking.extend(thread.ok().map(|thread| (node, thread)));
+                }
+            }
         })?;
         Ok(Some(Box::new(Self { rounds, found, due: Instant::LONG_AGO })))
     }
 
     pub(crate) fn tend(&mut self, now: Instant, link: &mut Link) {
         for (node, found) in self.found.try_iter() {
+            choose_family(link, &found);
             let known = link.network().nodes[node.0 as usize];
             if let Some(&new) =
                 found.iter().find(|it| it.is_ipv4() == known.is_ipv4() && !it.ip().is_unspecified())
@@ -65,5 +80,66 @@ impl Hosts {
                 _ = self.rounds.try_send(round);
             }
         }
+    }
+}
+
+/// While no node has been found, the family of their addresses is only a guess.
+fn choose_family(link: &mut Link, found: &[SocketAddr]) {
+    let nodes = link.network().nodes.clone();
+    // IPv4 comes first.
+    let Some(first) = found.first().filter(|_| nodes.iter().all(|it| it.ip().is_unspecified())) else {
+        return;
+    };
+    let nowhere: IpAddr =
+        if first.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    for (node, address) in (0..).map(NodeId).zip(nodes) {
+        link.move_node(node, (nowhere, address.port()).into());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tidegate_link::{Network, NodeKeys};
+    use tidegate_proto::Transmit;
+
+    use super::*;
+    use crate::host_now;
+
+    /// Node 0 starts with no name found, and calls the others until it has found node 2.
+    fn finds(look_up: fn(&str) -> Vec<SocketAddr>) -> Network {
+        let network = Network {
+            nodes: vec![(Ipv4Addr::UNSPECIFIED, 7400).into(); 3],
+            host_names: (0..3).map(|n| (NodeId(n), format!("edge-{n}:7400"))).collect(),
+            mtu: 1500,
+            cluster: Default::default(),
+            rules: Default::default(),
+        };
+        let mut link = Link::node(NodeId(0), network, NodeKeys::generate()).unwrap();
+        let (mut hosts, began) = (Hosts::start_with(&link, look_up).unwrap().unwrap(), host_now());
+        while link.network().nodes[2].ip().is_unspecified() {
+            assert!(host_now() - began < Span::secs(30), "it was never found");
+            (1..3).for_each(|node| link.transmit(host_now(), Transmit::Connect(NodeId(node))));
+            hosts.tend(host_now(), &mut link);
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        link.network().clone()
+    }
+
+    #[test]
+    fn a_name_that_hangs_hides_no_other() {
+        finds(|name| {
+            while name != "edge-2:7400" {
+                std::thread::park();
+            }
+            vec![(Ipv4Addr::LOCALHOST, 7400).into()]
+        });
+    }
+
+    #[test]
+    fn nodes_that_turn_out_to_have_ipv6_addresses_are_found() {
+        let network = finds(|_| vec![(Ipv6Addr::LOCALHOST, 7400).into()]);
+        assert_eq!(network.check(), Ok(()));
     }
 }

@@ -1,6 +1,7 @@
 //! An app, a layout and rules that have been checked against each other.
 
 use std::{
+    net::IpAddr,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -182,16 +183,10 @@ impl Deployment {
             return Err(Error::Retired);
         }
         if let Some(name) = setup.network.host_names.get(&setup.id).filter(|_| setup.listen.is_none()) {
-            let (own, all) = (setup.network.nodes[setup.id.0 as usize].ip(), &setup.network.nodes);
-            if own.is_unspecified() {
-                return Err(Error::OwnHost(format!("this node's host, {name}, cannot be found")));
-            } else if own.is_loopback()
-                && all.iter().any(|it| !it.ip().is_loopback() && !it.ip().is_unspecified())
-            {
-                return Err(Error::OwnHost(format!(
-                    "on this machine {name} is {own}, which other nodes cannot reach"
-                )));
-            }
+            let in_service = (0..).map(NodeId).zip(&setup.network.nodes);
+            let in_service = in_service.filter(|(node, _)| !setup.cluster.retired.contains(node));
+            let all: Vec<_> = in_service.map(|(_, address)| address.ip()).collect();
+            check_own_host(name, setup.network.nodes[setup.id.0 as usize].ip(), &all)?;
         }
         let (directory, cluster, rules) =
             (setup.data_dir.clone(), setup.cluster.clone(), setup.rules.clone());
@@ -241,6 +236,20 @@ impl Deployment {
     }
 }
 
+/// A machine whose name server is down may find its own name at loopback, and no other name at all. A node never
+/// listens anew, so it takes loopback only where most nodes are found there, and none elsewhere.
+fn check_own_host(name: &str, own: IpAddr, all: &[IpAddr]) -> Result<(), Error> {
+    let is_one_machine = all.iter().all(|it| it.is_loopback() || it.is_unspecified())
+        && all.iter().filter(|it| it.is_loopback()).count() * 2 > all.len();
+    if own.is_unspecified() {
+        Err(Error::OwnHost(format!("this node's host, {name}, cannot be found")))
+    } else if own.is_loopback() && !is_one_machine {
+        Err(Error::OwnHost(format!("on this machine {name} is {own}, which other nodes cannot reach")))
+    } else {
+        Ok(())
+    }
+}
+
 /// What two nodes must agree on: all that the file says but `history`, however it is laid out. The compiled rules
 /// follow the program's handlers, which differ during an upgrade, so only the shared rules' identities count.
 fn digest(text: &str, rules: &Rules) -> Digest {
@@ -279,4 +288,18 @@ fn for_rules(catalogue: &Catalogue) -> rules::Catalogue {
         key_type: kind.key_type,
     });
     rules::Catalogue { actor_types: actor_types.collect(), kinds: kinds.collect() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_takes_loopback_only_if_the_cluster_is_seen_to_be_on_its_machine() {
+        let [own, local, unfound, far] =
+            [[127, 0, 1, 1], [127, 0, 0, 1], [0; 4], [10, 0, 0, 7]].map(IpAddr::from);
+        let starts = |second, third| check_own_host("edge-0:7400", own, &[own, second, third]).is_ok();
+        assert!(starts(local, local) && starts(local, unfound));
+        assert!(!starts(unfound, unfound) && !starts(local, far));
+    }
 }

@@ -1,8 +1,10 @@
 //! A UDP socket that moves many datagrams in each system call.
 
 use std::{
-    array, io, mem,
-    net::SocketAddr,
+    array,
+    collections::HashMap,
+    io, mem,
+    net::{IpAddr, SocketAddr},
     os::fd::{AsFd, AsRawFd, BorrowedFd},
     ptr,
 };
@@ -29,8 +31,11 @@ const EXPEDITED: libc::c_int = 46 << 2;
 /// The first band of the host's own queues, and the highest that needs no privilege.
 const INTERACTIVE: libc::c_int = 6;
 
+/// Callers need no key to be noted, so beyond this all are forgotten until their next datagram.
+const CALLERS_MAX: usize = 1 << 16;
+
 /// Room for control messages, aligned as they need.
-type Control = [u64; 12];
+type Control = [u64; 20];
 
 pub(crate) struct Socket {
     socket: socket2::Socket,
@@ -41,6 +46,9 @@ pub(crate) struct Socket {
     /// The last batch received, in reverse, less what was taken.
     unread: Vec<Arrival>,
     overflowed: u32,
+    /// If it listens on all addresses: the one at which each host last called. A stateful firewall passes no answer
+    /// from another.
+    called_at: HashMap<IpAddr, IpAddr>,
 }
 
 struct Arrival {
@@ -72,6 +80,16 @@ impl Socket {
         set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, true)?;
         set_option(&socket, libc::SOL_SOCKET, libc::SO_RXQ_OVFL, true)?;
         set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, true)?;
+        if address.ip().is_unspecified() && address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
+        // A client, which takes any port, is never called.
+        if address.ip().is_unspecified() && address.port() != 0 {
+            set_option(&socket, libc::IPPROTO_IP, libc::IP_PKTINFO, true)?;
+            if address.is_ipv6() {
+                set_option(&socket, libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, true)?;
+            }
+        }
         socket.bind(&address.into())?;
         let slots = vec![0; BATCH * SLOT_BYTES];
         let send_capacity = socket.send_buffer_size()?;
@@ -83,17 +101,22 @@ impl Socket {
             slots,
             unread: Vec::new(),
             overflowed: 0,
+            called_at: HashMap::new(),
         })
     }
 
     /// Puts its datagrams ahead of others in this host's queues, and asks the network to do the same.
     pub(crate) fn expedite(&self) {
         let is_v6 = self.socket.local_addr().is_ok_and(|address| address.is_ipv6());
-        let class =
-            if is_v6 { (libc::IPPROTO_IPV6, libc::IPV6_TCLASS) } else { (libc::IPPROTO_IP, libc::IP_TOS) };
-        // In this order, since setting the class changes the priority.
-        let marked = set_option(&self.socket, class.0, class.1, EXPEDITED)
-            .and_then(|()| set_option(&self.socket, libc::SOL_SOCKET, libc::SO_PRIORITY, INTERACTIVE));
+        // An IPv6 socket sends IPv4 packets too. The priority is last, since setting the class changes it.
+        let options = [
+            (libc::IPPROTO_IPV6, libc::IPV6_TCLASS, EXPEDITED),
+            (libc::IPPROTO_IP, libc::IP_TOS, EXPEDITED),
+            (libc::SOL_SOCKET, libc::SO_PRIORITY, INTERACTIVE),
+        ];
+        let mut options = options.into_iter().skip(usize::from(!is_v6));
+        let marked =
+            options.try_for_each(|(level, name, value)| set_option(&self.socket, level, name, value));
         if let Err(error) = marked {
             tracing::warn!("cannot mark stops as urgent, so they may queue behind other packets: {error}");
         }
@@ -164,9 +187,19 @@ impl Socket {
             let notes = read_notes(&header.msg_hdr);
             self.overflowed = notes.overflowed.unwrap_or(self.overflowed);
             // SAFETY: the kernel wrote an address of this length.
-            let Some(from) = unsafe { SockAddr::new(name, header.msg_hdr.msg_namelen) }.as_socket() else {
+            let Some(mut from) = unsafe { SockAddr::new(name, header.msg_hdr.msg_namelen) }.as_socket()
+            else {
                 continue;
             };
+            if let ip @ IpAddr::V4(_) = from.ip().to_canonical() {
+                from.set_ip(ip);
+            }
+            if let Some(local) = notes.local {
+                if self.called_at.len() >= CALLERS_MAX {
+                    self.called_at.clear();
+                }
+                self.called_at.insert(from.ip(), local);
+            }
             let (start, len) = (index * SLOT_BYTES, header.msg_len as usize);
             let at = clocks.map_or(Instant::LONG_AGO, |(wall, host)| {
                 host - Span(notes.stamp.map_or(0, |stamp| wall - stamp).max(0))
@@ -219,6 +252,10 @@ impl Socket {
     fn note_failure(&mut self, burst: &Burst, error: &io::Error) {
         // A device without checksum offload, or a route narrower than the MTU, takes only single datagrams.
         let is_unfit = matches!(error.raw_os_error(), Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE));
+        if error.kind() != io::ErrorKind::WouldBlock {
+            // The host may have lost that address.
+            self.called_at.remove(&burst.to.ip());
+        }
         if is_unfit && burst.bytes.len() > burst.stride && mem::take(&mut self.segmenting) {
             tracing::warn!(
                 "sending datagrams singly from now on; is the MTU too large for {}? {error}",
@@ -242,21 +279,44 @@ impl Socket {
             (header.msg_name, header.msg_namelen) = (name.as_ptr().cast_mut().cast(), name.len());
             (header.msg_iov, header.msg_iovlen) = (vector, 1);
             if burst.bytes.len() > burst.stride {
-                header.msg_control = ptr::from_mut(control).cast();
-                // SAFETY: `control` is aligned for, and larger than, one message of two bytes.
-                unsafe {
-                    header.msg_controllen = libc::CMSG_SPACE(2) as _;
-                    let note = libc::CMSG_FIRSTHDR(header);
-                    ((*note).cmsg_level, (*note).cmsg_type) = (libc::SOL_UDP, libc::UDP_SEGMENT);
-                    (*note).cmsg_len = libc::CMSG_LEN(2) as _;
-                    libc::CMSG_DATA(note).cast::<u16>().write(burst.stride as u16);
+                add_note(header, control, (libc::SOL_UDP, libc::UDP_SEGMENT), burst.stride as u16);
+            }
+            match self.called_at.get(&burst.to.ip()) {
+                Some(IpAddr::V4(ip)) => {
+                    let [ipi_spec_dst, ipi_addr] =
+                        [ip.to_bits().to_be(), 0].map(|s_addr| libc::in_addr { s_addr });
+                    let source = libc::in_pktinfo { ipi_ifindex: 0, ipi_spec_dst, ipi_addr };
+                    add_note(header, control, (libc::IPPROTO_IP, libc::IP_PKTINFO), source);
                 }
+                Some(IpAddr::V6(ip)) => {
+                    let source = libc::in6_pktinfo {
+                        ipi6_addr: libc::in6_addr { s6_addr: ip.octets() },
+                        ipi6_ifindex: 0,
+                    };
+                    add_note(header, control, (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO), source);
+                }
+                None => {}
             }
         }
         let count = batch.len().min(BATCH);
         // SAFETY: those headers point to buffers of the stated sizes, which the kernel only reads.
         let sent = unsafe { libc::sendmmsg(self.socket.as_raw_fd(), headers.as_mut_ptr(), count as _, 0) };
         usize::try_from(sent).map_err(|_| io::Error::last_os_error())
+    }
+}
+
+/// Appends a control message to those that `header` has in `control`.
+fn add_note<T>(header: &mut libc::msghdr, control: &mut Control, (level, kind): (i32, i32), data: T) {
+    let (used, size): (usize, _) = (header.msg_controllen as _, size_of::<T>() as u32);
+    header.msg_control = ptr::from_mut(control).cast();
+    // SAFETY: `control` is aligned for such messages, each takes a multiple of that, and this one is checked to fit.
+    unsafe {
+        let end = used + libc::CMSG_SPACE(size) as usize;
+        assert!(end <= size_of::<Control>());
+        let note = header.msg_control.byte_add(used).cast::<libc::cmsghdr>();
+        ((*note).cmsg_level, (*note).cmsg_type, (*note).cmsg_len) = (level, kind, libc::CMSG_LEN(size) as _);
+        libc::CMSG_DATA(note).cast::<T>().write_unaligned(data);
+        header.msg_controllen = end as _;
     }
 }
 
@@ -270,6 +330,8 @@ struct Notes {
     stride: Option<usize>,
     stamp: Option<i64>,
     overflowed: Option<u32>,
+    /// The address of this host that it was sent to.
+    local: Option<IpAddr>,
 }
 
 /// `header` is one that the kernel has just filled.
@@ -291,6 +353,14 @@ fn read_notes(header: &libc::msghdr) -> Notes {
                     let stamp = data.cast::<libc::timespec>().read_unaligned();
                     notes.stamp = Some(stamp.tv_sec * 1_000_000_000 + stamp.tv_nsec);
                 }
+                (libc::IPPROTO_IP, libc::IP_PKTINFO) => {
+                    let local = data.cast::<libc::in_pktinfo>().read_unaligned().ipi_spec_dst;
+                    notes.local = Some(local.s_addr.to_ne_bytes().into());
+                }
+                (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO) => {
+                    let local = data.cast::<libc::in6_pktinfo>().read_unaligned().ipi6_addr;
+                    notes.local.get_or_insert(IpAddr::from(local.s6_addr).to_canonical());
+                }
                 _ => {}
             }
             note = libc::CMSG_NXTHDR(header, note);
@@ -311,5 +381,51 @@ fn set_option(
     match unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), size) } {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Ipv4Addr, Ipv6Addr, UdpSocket};
+
+    use super::*;
+
+    /// On each address that stands for all, as far as this host has its family.
+    fn listeners() -> impl Iterator<Item = (Socket, u16)> {
+        let listen = |any: IpAddr| {
+            let bind = |_| {
+                let port = fastrand::u16(20_000..30_000);
+                Socket::bind((any, port).into()).ok().map(|socket| (socket, port))
+            };
+            let listener = (0..100).find_map(bind);
+            assert!(listener.is_some() || any.is_ipv6());
+            listener
+        };
+        [Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into()].into_iter().filter_map(listen)
+    }
+
+    #[test]
+    fn a_socket_on_all_addresses_answers_from_the_one_that_was_called() {
+        for (mut socket, port) in listeners() {
+            let (caller, called) = (UdpSocket::bind("127.0.0.1:0").unwrap(), ([127, 0, 0, 77], port).into());
+            caller.set_read_timeout(Some(std::time::Duration::from_secs(30))).unwrap();
+            caller.send_to::<SocketAddr>(b"call", called).unwrap();
+            let (began, mut outbox) = (host_now(), Outbox::default());
+            while outbox.is_empty() {
+                assert!(host_now() - began < Span::secs(30));
+                socket.receive();
+                socket.take().into_iter().for_each(|call| outbox.push(call.from, b"answer"));
+            }
+            socket.send(&outbox, &mut IoCounters::default());
+            assert_eq!(caller.recv_from(&mut [0; 16]).unwrap(), (6, called));
+        }
+    }
+
+    #[test]
+    fn an_expedited_socket_of_either_family_marks_its_ipv4_packets() {
+        for (socket, _) in listeners() {
+            socket.expedite();
+            assert_eq!(socket.socket.tos_v4().unwrap(), EXPEDITED as u32);
+        }
     }
 }

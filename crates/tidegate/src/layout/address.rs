@@ -48,6 +48,11 @@ impl TryFrom<String> for Place {
 }
 
 impl Place {
+    /// Its name without the port.
+    pub(super) fn host(&self) -> Option<&str> {
+        Some(self.host_name()?.rsplit_once(':')?.0)
+    }
+
     pub(super) fn host_name(&self) -> Option<&String> {
         if let Self::Host(name, _) = self { Some(name) } else { None }
     }
@@ -59,7 +64,9 @@ pub(super) fn resolve(places: &[&Place]) -> Vec<SocketAddr> {
     let look_up = |places: &[&Place]| -> Vec<Vec<SocketAddr>> {
         let one = |place: &&Place| match place {
             Place::Ip(address) => vec![*address],
-            Place::Host(name, _) => tidegate_node::look_up(name),
+            Place::Host(name, _) => {
+                tidegate_node::look_up(name).into_iter().filter(|&it| super::build::is_one_host(it)).collect()
+            }
         };
         places.iter().map(one).collect()
     };

@@ -133,7 +133,7 @@ pub(crate) fn check_plain_name(key: &'static str, name: &str) -> Checked {
 }
 
 /// Whether a socket can be bound there, and be the only one that hears what is sent there.
-fn is_one_host(address: SocketAddr) -> bool {
+pub(super) fn is_one_host(address: SocketAddr) -> bool {
     let has_interface = matches!(address, SocketAddr::V6(address) if address.scope_id() != 0);
     match address.ip().to_canonical() {
         IpAddr::V4(ip) => !(ip.is_multicast() || matches!(ip.octets(), [0, ..] | [127 | 255, 255, 255, 255])),
@@ -153,7 +153,8 @@ struct Builder {
     cluster: Cluster,
     addresses: Vec<SocketAddr>,
     nodes: FxHashMap<String, NodeId>,
-    ports: FxHashMap<SocketAddr, NodeId>,
+    /// By host, as the file has it.
+    ports: FxHashMap<(String, u16), NodeId>,
     zones: BTreeMap<String, Vec<NodeId>>,
     shards: FxHashMap<(NodeId, Pool), ShardId>,
     /// Each type's actors, in order of index.
@@ -176,8 +177,11 @@ impl Builder {
             return Err(wrong("name", format!("two nodes are named {name:?}"), "rename this one"));
         }
         let address = self.addresses[id.0 as usize];
-        let is_unfound = place.host_name().is_some() && address.ip().is_unspecified();
-        if !is_unfound && !is_one_host(address) || !(1..=u16::MAX - PORTS + 1).contains(&address.port()) {
+        // Where a name leads just now is no mistake in the file. A dead node's may lead to another's address.
+        let host = place.host().map_or_else(|| address.ip().to_string(), String::from);
+        if place.host().is_none() && !is_one_host(address)
+            || !(1..=u16::MAX - PORTS + 1).contains(&address.port())
+        {
             let fix = "give the IP address that other nodes use for it, and a port from 1 to 65533";
             return Err(wrong("address", format!("nobody can reach a node at {address}"), fix));
         }
@@ -188,8 +192,8 @@ impl Builder {
                 "use one kind for all",
             ));
         }
-        for port in (address.port()..=address.port() + (PORTS - 1)).filter(|_| !is_unfound) {
-            if let Some(other) = self.ports.insert(SocketAddr::new(address.ip(), port), id) {
+        for port in address.port()..=address.port() + (PORTS - 1) {
+            if let Some(other) = self.ports.insert((host.clone(), port), id) {
                 let other = &self.cluster.nodes[other.0 as usize].name;
                 let fix = "a node uses its port and the next two, so keep ports at least 3 apart";
                 return Err(wrong("address", format!("{name} and {other} would both use port {port}"), fix));

@@ -13,7 +13,7 @@ use axum::{
     http::{StatusCode, header, uri::Authority},
     middleware::{self, Next},
     response::{IntoResponse, Response},
-    serve::ListenerExt,
+    serve::Listener,
 };
 use futures_lite::FutureExt;
 
@@ -41,8 +41,7 @@ impl Server {
             let (address, (running, stopped)) = (listener.local_addr()?, async_channel::bounded(1));
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-            let mut connections = Connections::default();
-            let listener = listener.tap_io(move |stream| connections.admit(stream));
+            let listener = Door { listener, connections: Connections::default() };
             let serve = async move { _ = axum::serve(listener, routes).await };
             let stop = async move { _ = stopped.recv().await };
             thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(serve.or(stop)))?;
@@ -54,6 +53,28 @@ impl Server {
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+}
+
+struct Door {
+    listener: tokio::net::TcpListener,
+    connections: Connections,
+}
+
+impl Listener for Door {
+    type Io = tokio::net::TcpStream;
+    type Addr = SocketAddr;
+
+    async fn accept(&mut self) -> (Self::Io, SocketAddr) {
+        // A connection that has ended keeps its file until its task has run, and accepting must not outrun that.
+        tokio::task::yield_now().await;
+        let (stream, from) = Listener::accept(&mut self.listener).await;
+        self.connections.admit(&stream);
+        (stream, from)
+    }
+
+    fn local_addr(&self) -> std::io::Result<SocketAddr> {
+        self.listener.local_addr()
     }
 }
 
@@ -93,6 +114,23 @@ mod tests {
     use std::io::{Read, Write};
 
     use super::*;
+
+    #[test]
+    fn connections_that_have_ended_are_closed_as_fast_as_others_are_accepted() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap();
+            (0..100).for_each(|_| drop(TcpStream::connect(address).unwrap()));
+            let (mut door, open) =
+                (Door { listener, connections: Connections::default() }, std::sync::Arc::new(()));
+            for _ in 0..100 {
+                let ((stream, _), held) = (door.accept().await, open.clone());
+                tokio::spawn(async move { (stream.readable().await.is_ok(), drop(held)) });
+                assert!(std::sync::Arc::strong_count(&open) < 20);
+            }
+        });
+    }
 
     #[test]
     fn idle_connections_are_closed_to_make_room_and_keep_nobody_out() {
