@@ -44,7 +44,8 @@ pub enum Gap {
     /// The ring has dropped this many records that the reader has not had.
     Dropped(u64),
     /// The shard no longer has what the reader last had: it was restored, or went on after a loss.
-    Rewritten,
+    /// It has the place that the reader had.
+    Rewritten(Mark),
 }
 
 /// A record, with what only the program can say of it.

@@ -37,6 +37,9 @@ const ENTRY_BYTES_MAX: usize = 96 << 10;
 const RATION: Span = Span::millis(20);
 /// ...and this many at once.
 const BURST: i64 = 200;
+/// The same for one endpoint's gateways that come and go, in the safety ring. The rest must push out no stop.
+const GATEWAY_RATION: Span = Span::secs(600);
+const GATEWAY_BURST: i64 = 20;
 const COUNT_FOR: Span = Span::secs(10);
 
 /// What stops and resumes an actor that has no trips.
@@ -47,6 +50,7 @@ const RESUME: Kind = Kind(name_hash("resume"));
 pub(crate) struct Recorder {
     /// For refused safety messages, and for other failures: when the ration will be whole again.
     whole_at: [Instant; 2],
+    gateways_whole_at: BTreeMap<EndpointId, Instant>,
     counts: BTreeMap<(Priority, &'static str), u64>,
     counting_since: Instant,
     /// They did not fit their events' entries.
@@ -239,7 +243,11 @@ impl Recorder {
             None => Happened::Attached { endpoint, key },
         };
         let owner = host.net.cluster.endpoints.get(endpoint.0 as usize).and_then(|spec| spec.actor);
-        self.write(log, note(host, Ring::Safety, owner.map(|actor| actor.slot), &what, None));
+        let (whole_at, now) =
+            (self.gateways_whole_at.entry(endpoint).or_insert(Instant::LONG_AGO), host.net.now());
+        let is_left = take(whole_at, now, GATEWAY_RATION, GATEWAY_BURST);
+        let ring = if is_left { Ring::Safety } else { Ring::Other };
+        self.write(log, note(host, ring, owner.map(|actor| actor.slot), &what, None));
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -266,11 +274,7 @@ impl Recorder {
 
     fn take_ration(&mut self, host: &Services, priority: Priority) -> bool {
         let (whole_at, now) = (&mut self.whole_at[usize::from(priority != Priority::Safety)], host.net.now());
-        let is_left = *whole_at < now + RATION * BURST;
-        if is_left {
-            *whole_at = now.max(*whole_at) + RATION;
-        }
-        is_left
+        take(whole_at, now, RATION, BURST)
     }
 
     fn count(&mut self, host: &Services, priority: Priority, reason: &'static str, count: u32) {
@@ -287,6 +291,15 @@ impl Recorder {
             self.overflow.push(op);
         }
     }
+}
+
+/// Takes one from a ration that grows by one in `each`, up to `burst`. False if none is left.
+fn take(whole_at: &mut Instant, now: Instant, each: Span, burst: i64) -> bool {
+    let is_left = *whole_at < now + each * burst;
+    if is_left {
+        *whole_at = now.max(*whole_at) + each;
+    }
+    is_left
 }
 
 /// Whether a rule, a handler, a stop or a key decided it, and not load or time.

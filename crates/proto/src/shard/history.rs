@@ -29,9 +29,10 @@ pub(crate) fn turn_page(
     for (ring, mark) in Ring::ALL.into_iter().zip(&mut page.end) {
         let records = history.ring(ring);
         if is_rewritten(records, *mark, is_current) {
+            let had = *mark;
             let known = records.rows_from(0).take_while(|(_, row)| row.at <= mark.at).last();
             *mark = known.map_or(records.start(), |(number, row)| Mark { next: number + 1, at: row.at });
-            page.found.push((ring, *mark, Found::Gap(Gap::Rewritten)));
+            page.found.push((ring, *mark, Found::Gap(Gap::Rewritten(had))));
         } else if mark.next < records.start().next {
             let dropped = records.start().next - std::mem::replace(mark, records.start()).next;
             if filter.since.is_none_or(|since| since <= mark.at) {

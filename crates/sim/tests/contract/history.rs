@@ -174,8 +174,25 @@ fn a_reader_is_told_if_what_it_has_read_is_gone() {
             misled.read_on(lab, Freshness::Current);
             assert_eq!(
                 (misled.delivered().len(), misled.gaps, misled.place),
-                (again, vec![Gap::Rewritten], reader.place)
+                (again, vec![Gap::Rewritten(place)], reader.place)
             );
         }
+    });
+}
+
+#[test]
+fn a_gateway_that_keeps_attaching_pushes_out_no_stop() {
+    Lab::new(1, |_| {}).run(|lab| {
+        let (stop, gateway) = (lab.send_stop([MACHINE]), lab.add_client(Grant::everything()));
+        for round in 1..=7000 {
+            lab.with_client(gateway, |client, now| client.attach(now, GATEWAY));
+            assert!(lab.run_until(Span::secs(5), |world| world.journal(gateway).attached.len() == round));
+            lab.with_client(gateway, |client, now| client.detach(now, GATEWAY));
+            lab.run_for(ms(30));
+        }
+        let mut reader = Reader::new(lab);
+        reader.read_on(lab, Freshness::Current);
+        assert!(!reader.gaps.is_empty(), "no ring was filled");
+        assert_eq!(reader.delivered(), [note_of(&stop.letters[0].payload)]);
     });
 }

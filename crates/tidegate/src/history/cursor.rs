@@ -25,7 +25,9 @@ impl Cursor {
     /// its cursor from the latest of them.
     pub fn pass(&mut self, id: &str) -> Result<(), ReadError> {
         let read = || {
-            let [shard, ring, next, at] = *id.split('.').collect::<Vec<_>>() else { return None };
+            let [shard, ring, next, at] = *id.split('~').next()?.split('.').collect::<Vec<_>>() else {
+                return None;
+            };
             let place = (ShardId(shard.parse().ok()?), *Ring::ALL.get(ring.parse::<usize>().ok()?)?);
             Some((place, Mark { next: next.parse().ok()?, at: at.parse().ok()? }))
         };

@@ -119,7 +119,9 @@ impl Event {
                 (self.reason, self.count) = (Some("dropped"), Some(count));
                 format!("GAP: {count} {sort} events up to here are no longer kept")
             }
-            Gap::Rewritten => {
+            Gap::Rewritten(had) => {
+                // Its place is that of the last event that is kept, which the reader has had.
+                self.id += &format!("~{}.{}", had.next, had.at);
                 self.reason = Some("rewritten");
                 format!("GAP: the shard has lost {sort} events after this time that were already read")
             }
@@ -264,5 +266,25 @@ fn order_in_words(names: &Directory, order: Order) -> String {
         Order::MoveTo(node) => format!("move to {}", name(node)),
         Order::Replace { old, new } => format!("replace {} with {}", name(old), name(new)),
         Order::GoOnWithout { missing, .. } => format!("go on without {}, accepting loss", name(missing)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gap_after_a_restore_has_an_id_of_its_own_and_the_place_of_the_last_event_kept() {
+        let (names, kept) = (Directory::new(Default::default()), Mark { next: 3, at: 30 });
+        let id = |found| Event::new(&names, ShardId(0), (Ring::Safety, kept, found)).id;
+        let gap = |next, at| id(Found::Gap(Gap::Rewritten(Mark { next, at })));
+        let record = Told { at: kept.at, slot: None, what: None, shown: None };
+        let ids = [id(Found::Record(record.into())), gap(5, 50), gap(5, 90)];
+        assert_eq!(std::collections::BTreeSet::from_iter(&ids).len(), 3);
+        for id in ids {
+            let mut cursor = cursor::Cursor::default();
+            cursor.pass(&id).unwrap();
+            assert_eq!(cursor.marks(ShardId(0))[0], kept);
+        }
     }
 }
