@@ -401,6 +401,10 @@ impl Node {
             self.host.counters.malformed_envelopes += 1;
             return;
         }
+        if let Frame::Detour(detour) = frame {
+            let arrived = self.host.net.handle_detour(detour);
+            return arrived.into_iter().for_each(|(from, frame)| self.route(from, frame));
+        }
         let net = &mut self.host.net;
         let is_unread = |party| self.unread.iter().any(|shard| Party::Shard(shard.id) == party);
         let to = match &frame {
@@ -465,6 +469,10 @@ impl Node {
             | Frame::Slice(_)
             | Frame::Probe { .. }
             | Frame::Echo { .. }
+            | Frame::TryLanes(_)
+            | Frame::Ping
+            | Frame::Pong
+            | Frame::Detour(_)
             | Frame::Braked { .. }
             | Frame::Roll { .. }
             | Frame::Answer(_) => return,

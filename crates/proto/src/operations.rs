@@ -75,6 +75,8 @@ pub(crate) enum Operation {
     Missing(NodeId),
     /// That has long been in vain.
     Gone(NodeId),
+    /// An older shard keeps off these nodes.
+    Drained(Vec<NodeId>),
     /// Which program the sender has. With `asks`, it wants to be told the same.
     Build {
         build: Build,

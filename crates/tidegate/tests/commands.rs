@@ -14,6 +14,8 @@ mod outlasting;
 mod ports;
 #[path = "api/releases.rs"]
 mod releases;
+#[path = "commands/retiring.rs"]
+mod retiring;
 #[path = "commands/seeing.rs"]
 mod seeing;
 #[path = "api/terminal.rs"]
@@ -38,6 +40,7 @@ use guarding::*;
 use libtest_mimic::{Arguments, Trial};
 use looking_back::*;
 use outlasting::*;
+use retiring::*;
 use rustix::process::{Pid, Signal, kill_process};
 use seeing::*;
 use terminal::{Crane, Note, Notes, Query, lift, locked};
@@ -98,6 +101,10 @@ fn main() -> ExitCode {
         a_shard_goes_on_without_a_lost_node_only_when_told_what_that_risks,
         two_empty_directories_wait_for_their_data_or_for_an_operator,
         a_drain_sees_the_shards_that_another_zone_has_moved_to_the_node,
+        up_leaves_a_retired_node_out,
+        actors_are_not_appended_on_a_retired_node_and_leave_a_drained_one,
+        a_drain_sees_the_shards_of_a_node_whose_zone_was_changed,
+        a_name_that_leads_to_another_nodes_address_is_no_mistake_in_the_file,
         inspect_shows_all_that_a_shard_has_of_an_actor,
         reading_needs_the_right_and_bad_input_changes_nothing,
         a_stop_a_withheld_lift_and_a_resume_are_told_after_a_rolling_restart,

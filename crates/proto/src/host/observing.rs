@@ -1,6 +1,6 @@
 //! Tells operators how this node is doing.
 
-use std::fmt::Display;
+use std::{collections::BTreeSet, fmt::Display};
 
 use super::Host;
 use crate::{
@@ -13,9 +13,12 @@ impl Host {
     pub(crate) fn observation(&self, shards: &[ShardStatus]) -> Observation {
         let (observer, now) = (&self.observer, self.net.now());
         let mut silent: Vec<_> = shards.iter().flat_map(|shard| shard.members).collect();
-        silent.retain(|&node| node != self.id && now - self.net.heard(node) > SILENT_AFTER);
+        let lanes = |node| self.net.silent_lanes(node, SILENT_AFTER);
+        silent.retain(|&node| node != self.id && !lanes(node).is_empty());
         silent.sort_unstable();
         silent.dedup();
+        let partly_heard = silent.iter().filter(|&&node| now - self.net.heard(node) <= SILENT_AFTER);
+        let closed_lanes: BTreeSet<_> = partly_heard.flat_map(|&node| lanes(node)).collect();
         Observation {
             started: observer.started,
             now,
@@ -24,6 +27,8 @@ impl Host {
             events: observer.events.latest(),
             troubles: observer.troubles.reports(now),
             silent,
+            closed_lanes: closed_lanes.into_iter().collect(),
+            unreached: self.net.unreached(SILENT_AFTER).collect(),
             clock_is_suspect: self.net.clock_is_suspect(),
             resigned: self.resigned,
             build: self.program.build().into(),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{clock_bound::true_span, slices::Slice};
 use crate::{
-    Age, Blob, ClientId, Grant, Instant, Lane, Moment, Position, SetId, ShardId, Span, Term, Ticket,
+    Age, Blob, ClientId, Grant, Instant, Lane, Moment, NodeId, Position, SetId, ShardId, Span, Term, Ticket,
     Timeline,
     group::GroupMessage,
     observe::{Answer, Question},
@@ -134,6 +134,28 @@ pub(crate) enum Frame {
         number: u32,
         delay: Span,
     },
+    /// Asks for an envelope on each of these lanes.
+    TryLanes([bool; 3]),
+    /// Its answer shows that a link works both ways.
+    Ping,
+    Pong,
+    Detour(Box<Detour>),
+}
+
+/// From one leader to another, through a third node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Detour {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub carried: Carried,
+}
+
+/// Not any frame, since frames that could nest would let a sender overflow the decoder's stack.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Carried {
+    Submit(Submit),
+    Receipt(Receipt),
+    Group { to: ShardId, message: GroupMessage },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -319,6 +341,12 @@ impl Frame {
             Self::Group { message, .. } => message.stamp_mut(),
             Self::ToGateway(said) => Some(&mut said.stamp),
             Self::FromGateway(said) => Some(&mut said.stamp),
+            Self::Detour(detour) => match &mut detour.carried {
+                Carried::Submit(Submit { stamp, .. }) | Carried::Receipt(Receipt { stamp, .. }) => {
+                    Some(stamp)
+                }
+                Carried::Group { message, .. } => message.stamp_mut(),
+            },
             _ => None,
         }
     }

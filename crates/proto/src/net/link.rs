@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{ENVELOPE_BYTES_MAX, Instant, Lane, Span};
 
-const LANES: [Lane; 3] = [Lane::Safety, Lane::Prompt, Lane::Lazy];
+pub(super) const LANES: [Lane; 3] = [Lane::Safety, Lane::Prompt, Lane::Lazy];
 /// Less urgent frames ride along while the envelope stays within about one datagram.
 const RIDE_BYTES_MAX: usize = 1200;
 /// A queue this full gains nothing by waiting.
@@ -39,6 +39,11 @@ pub(super) struct Link {
     /// The doubt about the age of the last envelope.
     pub doubt: Span,
     pub heard: Instant,
+    /// The same by lane.
+    pub heard_on: [Instant; 3],
+    pub lanes_asked: Instant,
+    /// When it last showed that it hears this process.
+    pub answered: Instant,
     /// When it was last heard on a lane that is read at once, which renews the clock bound.
     pub sampled: Instant,
     /// When it was last sent something on such a lane, which renews its bound on this clock.
@@ -66,6 +71,9 @@ impl Link {
             width: None,
             doubt: Span::ZERO,
             heard: Instant::LONG_AGO,
+            heard_on: [Instant::LONG_AGO; 3],
+            lanes_asked: Instant::LONG_AGO,
+            answered: Instant::LONG_AGO,
             sampled: Instant::LONG_AGO,
             offered: Instant::LONG_AGO,
             asked: None,

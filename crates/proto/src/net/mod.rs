@@ -5,10 +5,12 @@ mod clock_watch;
 mod cold;
 mod copies;
 mod delay;
+mod detour;
 pub(crate) mod download;
 pub(crate) mod frame;
 mod gauge;
 mod halts;
+mod lanes;
 mod link;
 mod lossy;
 mod pacing;
@@ -100,6 +102,7 @@ pub(crate) struct Net {
     /// Shards whose leader has changed since the owner last looked.
     rerouted: Vec<ShardId>,
     disagreements: Disagreements,
+    suspects: Vec<detour::Suspect>,
     to_self: VecDeque<Frame>,
     transmits: VecDeque<Transmit>,
 }
@@ -138,6 +141,7 @@ impl Net {
             routes: cluster.shards.iter().map(|shard| route(shard.members)).collect(),
             rerouted: Vec::new(),
             disagreements: Disagreements::default(),
+            suspects: Vec::new(),
             to_self: VecDeque::new(),
             transmits: VecDeque::new(),
             cluster,
@@ -173,6 +177,7 @@ impl Net {
             for (node, bytes) in self.lossy.tidy(now) {
                 self.send(Peer::Node(node), self.step.at_once(Lane::Prompt), Frame::Saved { bytes });
             }
+            self.tend_suspects();
         }
     }
 
@@ -225,6 +230,7 @@ impl Net {
         if has_restarted {
             self.forget_envelopes(peer);
         }
+        self.clear(peer);
         new_run
     }
 
@@ -277,7 +283,7 @@ impl Net {
         let observed = link.clock.observe(now, header.sent, header.yours_at_least, drift_ppm);
         link.contradicted |= observed.is_err();
         let first_word = link.heard == Instant::LONG_AGO;
-        (link.heard, link.asked) = (now, None);
+        (link.heard, link.heard_on[header.lane as usize], link.asked) = (now, now, None);
         if header.lane != Lane::Lazy {
             link.sampled = now;
         }
@@ -324,6 +330,9 @@ impl Net {
                 (Frame::Echo { number, delay }, Peer::Node(node)) => {
                     self.window.handle_echo(now, node, number, delay)
                 }
+                (Frame::TryLanes(wanted), Peer::Node(_)) => self.show_lanes(from, wanted),
+                (Frame::Ping, Peer::Node(_)) => self.send(from, self.step.at_once(Lane::Prompt), Frame::Pong),
+                (Frame::Pong, Peer::Node(_)) => self.clear(from),
                 (frame, _) => frames.push(frame),
             }
         }
@@ -368,6 +377,10 @@ impl Net {
 
     /// Sends to all three replicas of a shard.
     pub(crate) fn send_to_replicas(&mut self, shard: ShardId, send_by: SendBy, frame: &Frame) {
+        // Followers pass a stop on by themselves.
+        if send_by.lane != Lane::Safety {
+            self.send_around(shard, frame);
+        }
         for node in self.route(shard).into_iter().flat_map(|route| route.seats.members) {
             let send_by = if send_by.lane == Lane::Safety { self.warm_up(node, send_by) } else { send_by };
             self.send_shared(Peer::Node(node), send_by, frame);
@@ -378,6 +391,9 @@ impl Net {
     }
 
     pub(crate) fn send_to(&mut self, party: Party, send_by: SendBy, frame: Frame) {
+        if let Party::Shard(shard) = party {
+            self.send_around(shard, &frame);
+        }
         if let Some(peer) = self.peer_of(party) {
             self.send(peer, send_by, frame);
         }
@@ -415,7 +431,7 @@ impl Net {
     /// Sends at once, for a shard's leader to read at its next tick.
     pub(crate) fn send_for_tick(&mut self, shard: ShardId, frame: Frame) {
         let Some(node) = self.route(shard).map(|route| route.leader.node) else { return };
-        self.send(Peer::Node(node), self.step.at_once(Lane::Lazy), frame);
+        self.send_to(Party::Shard(shard), self.step.at_once(Lane::Lazy), frame);
         self.push_out(node);
     }
 

@@ -96,6 +96,7 @@ impl Net {
     pub(crate) fn doubt_replicas(&mut self, shard: ShardId) {
         let Some(route) = self.route(shard) else { return };
         route.seats.members.into_iter().for_each(|node| self.doubt(node));
+        self.suspect(route.leader.node);
         self.search_for(shard);
     }
 

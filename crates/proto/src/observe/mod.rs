@@ -11,7 +11,7 @@ use std::{collections::VecDeque, fmt::Display};
 use serde::{Deserialize, Serialize};
 
 use self::{events::Events, failures::Failures, troubles::Troubles};
-use crate::{ActorId, ClientId, Instant, NodeId, NodeStatus, Peer, Span};
+use crate::{ActorId, ClientId, Instant, Lane, NodeId, NodeStatus, Peer, Span};
 
 pub use self::{
     events::{Happening, NodeEvent, TakeoverCause},
@@ -60,8 +60,12 @@ pub struct Observation {
     /// The latest few, the oldest first.
     pub events: Vec<NodeEvent>,
     pub troubles: Vec<TroubleReport>,
-    /// Fellow replicas that it has not heard lately.
+    /// Fellow replicas that it has not heard lately on every lane.
     pub silent: Vec<NodeId>,
+    /// The lanes that fail, to those of them that it hears on another.
+    pub closed_lanes: Vec<Lane>,
+    /// Leaders of other shards that it has something for, and that do not answer it.
+    pub unreached: Vec<NodeId>,
     pub clock_is_suspect: bool,
     pub resigned: bool,
     pub build: String,

@@ -371,7 +371,7 @@ impl Shard {
 
     fn consider_leaving(&mut self, host: &mut Host) {
         let (now, tick, last) = (host.net.now(), host.net.step.tick, self.replica.log().last().index);
-        let home = self.home();
+        let home = self.able_home(host);
         let mut ranks = self.replica.others().filter_map(|node| self.replica.rank(node));
         let alone_since =
             now - (tick.max(PATIENCE_MIN) * ALONE_TICKS + self.round_trip(host) * 2 + host.net.unease());

@@ -9,7 +9,7 @@ use super::{
     Shard,
     absence::{Absence, OUT_AFTER},
 };
-use crate::{Instant, NodeId, Peer, Span, Wishes, host::Host, operations::Operation, state::Op};
+use crate::{Instant, NodeId, Peer, ShardId, Span, Wishes, host::Host, operations::Operation, state::Op};
 
 const REVIEW_EVERY: Span = Span::millis(100);
 /// A node that has not answered an invitation for this long must start again.
@@ -30,6 +30,7 @@ pub(super) struct Membership {
     members: [NodeId; 3],
     reviewed_at: Instant,
     told_at: Instant,
+    drains_told_at: Instant,
     /// When each member was last heard, by rank.
     heard: [Instant; 3],
     /// The commit at the last review, or the last order's entry. A follower that has synced it is up to date.
@@ -63,6 +64,7 @@ impl Membership {
             members,
             reviewed_at: now - REVIEW_EVERY,
             told_at: Instant::LONG_AGO,
+            drains_told_at: now,
             heard: [now; 3],
             committed: 0,
             willing: Vec::new(),
@@ -103,6 +105,20 @@ impl Shard {
         places.into_iter().chain(members).find(fit).unwrap_or(members[0])
     }
 
+    /// A leader that must give up its seat cannot wait for a home whose program may not lead.
+    pub(super) fn able_home(&self, host: &Host) -> NodeId {
+        let home = self.home();
+        if !self.is_barred(host, home) || self.wishes().wants(host.id()) {
+            return home;
+        }
+        let is_able = |&node: &NodeId| self.wishes().wants(node) && !self.is_barred(host, node);
+        let is_drained = |node: &NodeId| self.wishes().drained.contains(node);
+        let stand_in =
+            || self.replica.others().find(|&node| !is_drained(&node) && !self.is_barred(host, node));
+        let stand_in = || stand_in().filter(|_| is_drained(&host.id()));
+        self.replica.others().find(is_able).or_else(stand_in).unwrap_or(home)
+    }
+
     pub(super) fn tend_seats(&mut self, host: &mut Host) {
         let (now, membership) = (host.net.now(), &mut self.membership);
         if now - membership.reviewed_at < REVIEW_EVERY {
@@ -123,6 +139,7 @@ impl Shard {
                 .filter(|node| !self.membership.places.contains(node))
                 .for_each(|node| host.net.doubt(node));
             self.tell_zone(host);
+            self.tell_drains(host);
             self.look_for_absence(host);
             self.review_seats(host, inviting_since);
         }
@@ -227,6 +244,35 @@ impl Shard {
             (!urgent, wishes.drained.contains(&joining), !wishes.wants(joining), members.iter().any(beside))
         });
         swaps
+    }
+
+    /// Shards that were appended after a drain have not had its order.
+    fn tell_drains(&mut self, host: &mut Host) {
+        let (now, cluster) = (host.net.now(), host.net.cluster.clone());
+        if now - self.membership.drains_told_at < TELL_ZONE_EVERY {
+            return;
+        }
+        self.membership.drains_told_at = now;
+        let mut drained = self.wishes().drained;
+        drained.retain(|node| !cluster.retired.contains(node));
+        if drained.is_empty() {
+            return;
+        }
+        let zone = |node: &NodeId| cluster.nodes.get(node.0 as usize).map(|spec| &spec.zone);
+        for (shard, spec) in (0..).map(ShardId).zip(&cluster.shards).skip(self.id.0 as usize + 1) {
+            if spec.members.iter().any(|member| drained.iter().any(|node| zone(node) == zone(member))) {
+                for node in host.net.replicas(shard) {
+                    host.send_operation(Peer::Node(node), shard, Operation::Drained(drained.clone()));
+                }
+            }
+        }
+    }
+
+    /// Only a shard that has had no order takes another's word, so that none undoes an `undrain`.
+    pub(super) fn inherit_drains(&mut self, host: &mut Host, drained: Vec<NodeId>) {
+        if self.state.wishes.get(&()).is_none() {
+            self.record(host, Op::Wishes(Wishes { places: self.membership.places, drained }));
+        }
     }
 
     /// Repeats that the shard runs, and where. A sender with an old route can reach the zone, and the zone must

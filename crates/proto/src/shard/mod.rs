@@ -272,6 +272,9 @@ impl Shard {
             self.desk.tend(host.net.now());
             self.log_order(host);
             self.replica.others().for_each(|node| host.net.keep_fresh(node));
+            if self.is_member(host) {
+                self.replica.members().into_iter().for_each(|node| host.net.try_lanes(node));
+            }
         }
         self.settle(host, Lane::Prompt);
     }

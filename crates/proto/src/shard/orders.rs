@@ -16,6 +16,7 @@ impl Shard {
             (Peer::Node(node), Operation::Here) => self.hear_member(host.net.now(), node),
             (Peer::Node(leader), Operation::Missing(node)) => self.handle_missing(host, leader, node),
             (Peer::Node(witness), Operation::Gone(node)) => self.handle_gone(host, witness, node),
+            (Peer::Node(_), Operation::Drained(nodes)) => self.inherit_drains(host, nodes),
             (Peer::Node(node), Operation::Build { build, asks }) => self.hear_build(host, node, build, asks),
             (Peer::Client(client), Operation::Inquiry(inquiry)) => self.handle_inquiry(host, client, inquiry),
             (Peer::Client(client), Operation::Order(order)) => {
@@ -85,6 +86,9 @@ impl Shard {
                         .into_iter()
                         .for_each(|(router, ref mut cx)| router.record(cx, record.clone()));
                     self.record(host, Op::Wishes(wishes));
+                } else if matches!(order, Order::Undrain(_)) {
+                    // Else it could yet inherit the drain from a shard that this order has not reached.
+                    self.inherit_drains(host, Vec::new());
                 }
             }
         }

@@ -18,6 +18,7 @@ mod hangs;
 mod histories;
 mod history;
 mod lab;
+mod links;
 mod lossy;
 mod mayhem;
 mod members;

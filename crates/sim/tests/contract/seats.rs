@@ -397,3 +397,19 @@ fn a_retired_node_is_near_the_shards_that_a_backup_may_give_it() {
     cluster.retired.insert(NodeId(0));
     assert_eq!(Vec::from_iter(cluster.shards_near(NodeId(0))), [0, 1, 2, 3, 4, 5].map(ShardId));
 }
+
+#[test]
+fn a_shard_that_has_had_no_order_inherits_a_drain_until_it_is_undrained() {
+    in_one_zone(|lab| {
+        // As if all the others had been appended since.
+        lab.order_as(lab.client, SHARD, Order::Drain(NodeId(2)));
+        lab.run_for(CHANGES * 3);
+        assert_eq!(lab.holds(2), 0);
+        // The first shard still says that it is drained.
+        for shard in 1..2 * NODES {
+            lab.order_as(lab.client, ShardId(shard), Order::Undrain(NodeId(2)));
+        }
+        lab.run_for(CHANGES * 4);
+        assert_eq!(lab.holds(2), 5);
+    });
+}

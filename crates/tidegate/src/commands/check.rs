@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, net::SocketAddr};
 use tidegate_proto::{Cluster, ShardSpec};
 
 use super::{ClusterOption, say};
-use crate::{App, Deployment};
+use crate::{App, Deployment, layout::record::check_appended};
 
 #[derive(Debug, clap::Args)]
 pub struct Check {
@@ -18,8 +18,10 @@ pub struct Check {
 
 impl Check {
     pub(super) fn run(self, app: &App) -> miette::Result<()> {
-        let deployment = Deployment::from_file(&self.cluster.load()?, app)?;
+        let file = self.cluster.load()?;
+        let deployment = Deployment::from_file(&file, app)?;
         let cluster = deployment.layout().cluster();
+        cluster.nodes.iter().try_for_each(|node| check_appended(&file.data.join(&node.name), cluster))?;
         let zones: BTreeSet<_> = cluster.nodes.iter().map(|node| &node.zone).collect();
         let actors: usize = cluster.shards.iter().map(|shard| shard.actors.len()).sum();
         say!(

@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, BufRead, BufReader},
+    net::SocketAddr,
     os::unix::process::CommandExt,
     process::{Child, Command, Stdio},
     sync::mpsc,
@@ -15,6 +16,7 @@ use signal_hook::{
     iterator::Signals,
 };
 use tidegate_node::link::NodeKeys;
+use tidegate_proto::NodeId;
 
 use super::{ClusterOption, say};
 use crate::{App, Deployment, Error, millis, secs};
@@ -49,7 +51,10 @@ impl Up {
         let interrupt = report.clone();
         thread::spawn(move || signals.forever().next().map(|_| interrupt.send(Event::Interrupted)));
 
-        let specs = &file.layout.cluster().nodes;
+        let cluster = file.layout.cluster();
+        let all = (0..).map(NodeId).zip(cluster.nodes.iter().zip(file.layout.addresses()));
+        let (specs, addresses): (Vec<_>, Vec<&SocketAddr>) =
+            all.filter(|(node, _)| !cluster.retired.contains(node)).map(|(_, it)| it).unzip();
         let mut nodes = Nodes(Vec::new());
         for (index, spec) in specs.iter().enumerate() {
             let child = self.spawn(&spec.name, index, report.clone());
@@ -60,7 +65,7 @@ impl Up {
             match event {
                 Event::Interrupted => break,
                 Event::Ready(index) => {
-                    let (name, address) = (&specs[index].name, file.layout.addresses()[index]);
+                    let (name, address) = (&specs[index].name, addresses[index]);
                     say!("{name} is ready on {address} (process {})", nodes.0[index].id());
                     starting -= 1;
                     if starting == 0 {

@@ -32,6 +32,20 @@ pub enum RecordError {
         /// What the file says instead.
         now: String,
     },
+    /// New actors would have a replica on a node that never comes.
+    #[error(
+        "the new actors of shard {shard} would be kept on {node}, which is retired, so they would never start"
+    )]
+    #[diagnostic(help(
+        "take them out again; or remove its `retired`, and start it with the others, on any machine and with an \
+         empty directory. Then drain and retire it again"
+    ))]
+    OnRetired {
+        /// Their shard's number.
+        shard: usize,
+        /// The node's name.
+        node: String,
+    },
     /// The program would misread or drop something in the data.
     #[error("this program does not fit the data in {}: {misfit}", directory.display())]
     #[diagnostic(help("no file has been changed, so the program that ran before can be started again"))]
@@ -145,7 +159,30 @@ fn extend_layout(record: &Record, directory: &Path, cluster: &Cluster) -> Result
         let now = instead.map_or("no such thing".into(), |fact| format!("`{fact}`"));
         return Err(RecordError::Contradicted { directory: directory.into(), stored: broken.into(), now });
     }
+    check_new_shards(&record.text, cluster)?;
     Ok(current)
+}
+
+/// As a node with this data directory would, if that can be read from here.
+#[cfg(feature = "cli")]
+pub(crate) fn check_appended(directory: &Path, cluster: &Cluster) -> Result<(), RecordError> {
+    check_new_shards(&std::fs::read_to_string(directory.join(LAYOUT)).unwrap_or_default(), cluster)
+}
+
+/// Placement cannot go by `retired`, since that would move old shards too. A shard's first start needs all its nodes.
+fn check_new_shards(stored: &str, cluster: &Cluster) -> Result<(), RecordError> {
+    // An empty directory does not say which shards are new.
+    if !stored.contains(HEADER) {
+        return Ok(());
+    }
+    for (shard, spec) in cluster.shards.iter().enumerate() {
+        if let Some(node) = spec.members.iter().find(|node| cluster.retired.contains(node))
+            && !stored.contains(&format!("\nshard {shard}: "))
+        {
+            return Err(RecordError::OnRetired { shard, node: cluster.nodes[node.0 as usize].name.clone() });
+        }
+    }
+    Ok(())
 }
 
 /// Releases before 0.4.0 listed their states here. An actor that has had no turn since still has one of those.

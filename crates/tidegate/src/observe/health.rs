@@ -5,7 +5,7 @@ use tidegate_proto::{Cluster, NodeId};
 
 use super::{
     watcher::Reading,
-    words::{node_name, node_names, printable},
+    words::{node_name, node_names, on_ports, printable},
 };
 
 /// Something that is wrong at one node.
@@ -41,7 +41,13 @@ pub(super) fn troubles(cluster: &Cluster, readings: &[Option<&Reading>]) -> Vec<
         }
         let unheard = node_names(cluster, observation.silent.iter().copied().filter(answers));
         if !unheard.is_empty() {
-            let detail = format!("it does not hear {}", unheard.join(" or "));
+            let detail = format!("it does not hear {}{}", unheard.join(" or "), on_ports(observation));
+            add("link_silent", &detail, "both ends run, so check the network between them");
+        }
+        let unreached = observation.unreached.iter().filter(|node| !observation.silent.contains(node));
+        let unreached = node_names(cluster, unreached.copied().filter(answers));
+        if !unreached.is_empty() {
+            let detail = format!("it has no answer from {}", unreached.join(" or "));
             add("link_silent", &detail, "both ends run, so check the network between them");
         }
     }

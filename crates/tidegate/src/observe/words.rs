@@ -101,6 +101,15 @@ pub(crate) fn hindrances(cluster: &Cluster, (status, observation): &Reading) -> 
         .collect()
 }
 
+/// Which of a node's ports hear nothing, if others do.
+pub(super) fn on_ports(observation: &Observation) -> String {
+    let ports = observation.closed_lanes.iter().map(|&lane| ["first", "second", "third"][lane as usize]);
+    match ports.collect::<Vec<_>>().join(" or ") {
+        ports if ports.is_empty() => ports,
+        ports => format!(" on its {ports} port"),
+    }
+}
+
 fn shard_hindrance(cluster: &Cluster, shard: &ShardStatus, observation: &Observation) -> Option<String> {
     let names = |nodes: &[NodeId]| node_names(cluster, nodes.iter().copied()).join(" and ");
     let silent: Vec<_> = shard.members.into_iter().filter(|node| observation.silent.contains(node)).collect();
@@ -111,10 +120,12 @@ fn shard_hindrance(cluster: &Cluster, shard: &ShardStatus, observation: &Observa
         }
         (Role::Recovering, _) if shard.waiting_for.is_empty() => "is catching up".into(),
         (Role::Recovering, _) => format!("is recovering, and waits for {}", names(&shard.waiting_for)),
-        _ if silent.len() == 2 => format!("hears neither of its other replicas, {}", names(&silent)),
+        _ if silent.len() == 2 => {
+            format!("hears neither of its other replicas, {}{}", names(&silent), on_ports(observation))
+        }
         (Role::Follower, None) => "has no leader".into(),
         (Role::Follower, Some(leader)) if silent.contains(&leader) => {
-            format!("does not hear its leader, {}", names(&[leader]))
+            format!("does not hear its leader, {}{}", names(&[leader]), on_ports(observation))
         }
         _ => return None,
     };

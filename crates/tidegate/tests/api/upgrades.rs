@@ -196,6 +196,23 @@ fn a_dead_nodes_seats_go_to_the_spare_that_can_run_them() {
     port.judge(2);
 }
 
+#[test]
+fn a_leader_is_drained_though_the_next_in_line_has_a_lone_program() {
+    let mut port = Port::with_spares(6, 1);
+    port.restart_as(1, "second");
+    port.work(secs(1));
+    let world = port.sim.world();
+    let operator = world.add_client(tidegate_proto::Grant::everything());
+    for shard in (0..world.cluster().shards.len() as u32).flat_map(|shard| [shard; 3]) {
+        let (shard, order) = (tidegate_proto::ShardId(shard), tidegate_proto::Order::Drain(NodeId(0)));
+        world.with_client(operator, |client, now| client.order(now, shard, order));
+        world.run_for(millis(100).into());
+    }
+    port.sim.run_for(secs(10));
+    let held = port.sim.world().status(NodeId(0)).unwrap().shards;
+    assert!(held.is_empty(), "{held:#?}");
+}
+
 /// A node with an empty disk has nothing to be refused by.
 #[test]
 fn a_program_that_would_misread_only_follows_even_with_a_second() {

@@ -96,8 +96,7 @@ impl OneNode {
 
     fn drain(self) -> miette::Result<()> {
         let (mut operator, node) = self.connect()?;
-        let shards = operator.shards_near(node);
-        operator.survey(&shards)?;
+        let shards = operator.shards_for(node)?;
         for &shard in &shards {
             let held = operator.seating(shard).is_some_and(|seating| seating.members.contains(&node));
             ensure!(
@@ -117,7 +116,8 @@ impl OneNode {
         let (mut operator, node) = self.connect()?;
         operator.require_running(node)?;
         let done = |leader, seating: &Seating| has_joined(seating, leader, node);
-        operator.insist(&operator.shards_near(node), |_| vec![Order::Undrain(node)], done)?;
+        let shards = operator.shards_for(node)?;
+        operator.insist(&shards, |_| vec![Order::Undrain(node)], done)?;
         say!("{} is back in service", self.node);
         Ok(())
     }
@@ -136,7 +136,8 @@ impl Replace {
             let placed = !places.contains(&old) || places.contains(&new);
             placed && has_left(seating, old) && has_joined(seating, leader, new)
         };
-        operator.insist(&operator.shards_near(old), orders, done)?;
+        let shards = operator.shards_for(old)?;
+        operator.insist(&shards, orders, done)?;
         say!("{} has replaced {}, which is drained", self.with, self.old.node);
         Ok(())
     }
@@ -155,6 +156,13 @@ impl Move {
         let done =
             |leader, seating: &Seating| seating.wishes.places[0] == to && has_joined(seating, leader, to);
         operator.insist(&[shard], |_| vec![Order::MoveTo(to)], done)?;
+        ensure!(
+            operator.seating(shard).is_some_and(|seating| !seating.barred.contains(&to)),
+            help = "it takes over once a second of the shard's nodes has its program",
+            "{} holds a replica of {}, but its program may not run it yet",
+            self.to,
+            self.actor
+        );
         say!("{} runs on {}", self.actor, self.to);
         Ok(())
     }

@@ -69,6 +69,18 @@ impl Operator {
         self.layout.cluster().shards_near(node).collect()
     }
 
+    /// Those, and any that say that they have to do with it: its zone in the file may have been changed since.
+    pub(super) fn shards_for(&mut self, node: NodeId) -> miette::Result<Vec<ShardId>> {
+        let mut shards: Vec<_> = (0..self.layout.cluster().shards.len() as u32).map(ShardId).collect();
+        self.survey(&shards)?;
+        let near = self.shards_near(node);
+        let names_it = |Seating { members, wishes, .. }: &Seating| {
+            members.iter().chain(&wishes.places).chain(&wishes.drained).any(|&it| it == node)
+        };
+        shards.retain(|&shard| near.contains(&shard) || self.seating(shard).is_some_and(names_it));
+        Ok(shards)
+    }
+
     /// A running node that could join the shard.
     pub(super) fn spare_for(&self, shard: ShardId) -> Option<NodeId> {
         let seating = self.seating(shard)?;

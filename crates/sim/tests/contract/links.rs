@@ -1,0 +1,80 @@
+//! Single links and lanes that fail between nodes that run.
+
+use std::{cell::Cell, rc::Rc};
+
+use tidegate_proto::*;
+use tidegate_sim::{Conditions, Ends};
+
+use crate::lab::*;
+
+#[test]
+fn a_lane_that_is_closed_between_replicas_shows_with_no_traffic_on_it() {
+    for lane in [Lane::Safety, Lane::Lazy] {
+        Lab::new(1, |_| {}).run(|lab| {
+            let seen = |lab: &Lab| lab.observation(NodeId(0)).map(|it| (it.silent, it.closed_lanes)).unwrap();
+            for _ in 0..50 {
+                lab.run_for(ms(100));
+                assert_eq!(seen(lab), (vec![], vec![]));
+            }
+            let is_closed = Rc::new(Cell::new(true));
+            let wall = is_closed.clone();
+            lab.tamper(move |from, to, bytes| {
+                let header = postcard::take_from_bytes::<(Instant, Option<Instant>, bool, bool, Lane)>(bytes);
+                if wall.get() && (from, to) == (node(1), node(0)) && header.unwrap().0.4 == lane {
+                    bytes.clear();
+                }
+            });
+            lab.run_for(Span::secs(4));
+            assert_eq!(seen(lab), (vec![NodeId(1)], vec![lane]));
+            is_closed.set(false);
+            lab.run_for(Span::secs(1));
+            assert_eq!(seen(lab), (vec![], vec![]));
+        });
+    }
+}
+
+/// Runs the test with the link between the leaders of carriers 0 and 3 cut both ways, and each one way.
+fn with_one_link_cut(test: impl Fn(&mut Lab)) {
+    for (from, to, one_way) in [(0, 3, false), (0, 3, true), (3, 0, true)] {
+        in_lab(|lab| {
+            let cut = lab.impair(Ends::only([node(from)]), Ends::only([node(to)]), one_way, Conditions::CUT);
+            test(lab);
+            lab.heal(cut);
+            lab.run_for(Span::secs(3));
+            assert!(lab.nodes().all(|node| lab.observation(node).unwrap().unreached.is_empty()));
+        });
+    }
+}
+
+#[test]
+fn short_messages_go_round_a_broken_link_between_two_leaders_and_it_shows() {
+    with_one_link_cut(|lab| {
+        for round in 0..12 {
+            let (first, onward) = (lab.note(carrier(3, 0)), lab.note(carrier(0, 0)));
+            lab.relay(&first, &onward, control(40));
+            lab.send(&first, control(500));
+            lab.run_for(ms(500));
+            // The first finds the link broken.
+            assert!(round == 0 || lab.turn_of(&onward).is_some(), "round {round}");
+        }
+        assert_eq!(lab.observation(NodeId(3)).unwrap().unreached, [NodeId(0)]);
+    });
+}
+
+#[test]
+fn groups_go_round_a_broken_link_between_two_leaders_and_hold_no_member() {
+    with_one_link_cut(|lab| {
+        for deadline in [60, 3000, 3000] {
+            let members = vec![lab.note(carrier(0, 0)), lab.note(carrier(3, 0))];
+            let group = lab.send_all(members, Together::Atomic, control(deadline));
+            if deadline > 60 {
+                lab.expect_delivered(&group);
+            }
+            lab.run_for(Span::secs(1));
+            for home in [0, 3] {
+                let plain = lab.send_note(carrier(home, 0), control(200));
+                lab.expect_delivered(&plain);
+            }
+        }
+    });
+}
