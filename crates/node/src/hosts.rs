@@ -130,8 +130,8 @@ mod tests {
     #[test]
     fn a_name_that_hangs_hides_no_other() {
         finds(|name| {
-            while name != "edge-2:7400" {
-                std::thread::park();
+            if name != "edge-2:7400" {
+                std::thread::sleep(Duration::from_secs(3600));
             }
             vec![(Ipv4Addr::LOCALHOST, 7400).into()]
         });
