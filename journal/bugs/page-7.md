@@ -6,7 +6,7 @@ Found by an independent test of the live page and the reports (a model). Stops w
 
 Cause: a stop was counted under the first fault that answered for it, and under each if it had not braked.
 
-Fix: each is charged once, to the latest such fault that struck a zone in which it failed.
+Fix: each is charged once, to the latest such fault that struck a zone in which it failed. A first version passed over a fault that had just ended, and so charged the clock step with a stop that failed while the killed nodes recovered.
 
 Test: `reports::each_failed_stop_is_charged_once_and_not_to_a_harmless_fault`.
 

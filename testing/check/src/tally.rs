@@ -272,6 +272,9 @@ pub(crate) fn percentiles(latencies: &mut [u32]) -> Percentiles {
     })
 }
 
+/// A zone may take this long to serve again after a fault has ended.
+const RECOVERY: Nanos = 1000 * crate::MILLISECOND;
+
 fn fault_figures(plan: &Plan, run: &Run, mut stops: Vec<Stop>) -> Vec<FaultFigures> {
     // Latest first; of two stops due together, the one on time ends the other's outage.
     stops.sort_by_key(|stop| (-stop.due, stop.zones.iter().any(|&(_, on_time)| !on_time)));
@@ -298,10 +301,12 @@ fn fault_figures(plan: &Plan, run: &Run, mut stops: Vec<Stop>) -> Vec<FaultFigur
                 && next_fault.is_none_or(|next| due + deadline < next.max(fault.until))
         };
         let has_struck = |zone| fault.nodes.iter().any(|node| plan.scenario.nodes_of(zone).contains(node));
-        for ((_, stop, _), blamed) in failures.iter().zip(&mut blamed).filter(|(failure, _)| is_own(failure))
-        {
+        for (failure @ &(due, stop, _), blamed) in failures.iter().zip(&mut blamed) {
             let is_near = stop.zones.iter().any(|&(zone, on_time)| !on_time && has_struck(zone));
-            *blamed = Some((is_near, fault.from, index)).max(*blamed);
+            if is_own(failure) || is_near && (fault.from..fault.until.saturating_add(RECOVERY)).contains(&due)
+            {
+                *blamed = Some((is_near, fault.from, index)).max(*blamed);
+            }
         }
         let outages = failures.iter().filter(|failure| is_own(failure));
         let own = failures.iter().zip(&mut is_counted).filter(|(failure, _)| is_own(failure));

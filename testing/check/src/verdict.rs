@@ -181,8 +181,8 @@ pub struct FaultFigures {
     pub stops_failed: u64,
     /// Those of them for which a fault earlier in the list answers too.
     pub stops_failed_earlier: u64,
-    /// Each failed stop is charged to one of the faults that answer for it: the latest that struck a zone in which
-    /// it failed, or else the latest.
+    /// Each failed stop is charged to one fault: the latest that struck a zone in which it failed, and answers for it
+    /// or has only just ended. Otherwise, to the latest that answers for it.
     pub stops_charged: u64,
     pub stop_outage_ms: f64,
     /// With gateways.
