@@ -6,6 +6,7 @@ use ring::{
 };
 
 pub(crate) const MAC_BYTES: usize = 32;
+const FAMILY_BYTES: usize = 8;
 pub(crate) type Mac = [u8; MAC_BYTES];
 
 pub(crate) fn random<const N: usize>() -> [u8; N] {
@@ -22,6 +23,7 @@ pub(crate) enum Purpose {
     Reply,
     FromInitiator,
     FromResponder,
+    Family,
 }
 
 impl Purpose {
@@ -39,6 +41,20 @@ pub(crate) struct Key(#[serde(with = "hex")] [u8; 32]);
 impl Key {
     pub(crate) fn generate() -> Self {
         Self(random())
+    }
+
+    /// A new key of the same family. It keeps [`FAMILY_BYTES`] of this one, and the other 192 bits are random.
+    pub(crate) fn successor(&self) -> Self {
+        let mut next = Self::generate();
+        next.0[..FAMILY_BYTES].copy_from_slice(&self.0[..FAMILY_BYTES]);
+        next
+    }
+
+    /// The same for all its successors.
+    pub(crate) fn family(&self) -> u64 {
+        let mut kept = Self([0; 32]);
+        kept.0[..FAMILY_BYTES].copy_from_slice(&self.0[..FAMILY_BYTES]);
+        u64::from_le_bytes(*kept.derive(Purpose::Family, &[]).0.first_chunk().expect("a key is longer"))
     }
 
     pub(crate) fn derive(&self, purpose: Purpose, context: &[u8]) -> Self {

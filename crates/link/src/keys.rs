@@ -47,6 +47,16 @@ impl Secret {
         Self(Key::generate())
     }
 
+    /// A secret to rotate to, which has this one's [`mark`](Self::mark).
+    pub fn successor(&self) -> Self {
+        Self(self.0.successor())
+    }
+
+    /// Tells this cluster's data from another's. It need not be kept secret.
+    pub fn mark(&self) -> String {
+        format!("{:016x}", self.0.family())
+    }
+
     pub(crate) fn node_key(&self) -> Key {
         self.0.derive(Purpose::NodeKey, &[])
     }

@@ -353,7 +353,9 @@ impl Engine {
             }
             Notice::Read(Read { restored, damaged }) => {
                 damaged.into_iter().for_each(|shard| self.store.forget(shard));
-                self.node.handle_restored(now, restored);
+                if let Err(why) = self.node.handle_restored(now, restored) {
+                    return ControlFlow::Break(Err(Error::Start(why.into())));
+                }
             }
             Notice::Job(result) => self.node.handle_job(now, result),
             Notice::Status(asker) => {

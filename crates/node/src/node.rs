@@ -1,6 +1,7 @@
 //! Starting a node, and steering it from other threads.
 
 use std::{
+    collections::BTreeSet,
     net::{IpAddr, SocketAddr},
     path::PathBuf,
     sync::{Arc, mpsc},
@@ -84,6 +85,7 @@ impl Starting {
         let NodeSetup { id, cluster_name, cluster, network, listen, keys, rules, program, data_dir, faults } =
             setup;
         crate::sys::warm_heap(SETUP_BYTES);
+        let marks: BTreeSet<_> = keys.secrets.iter().map(|secret| secret.mark()).collect();
         let link = Link::node(id, network, keys).map_err(Error::setup)?;
         let mut address = link.network().nodes[id.0 as usize];
         address.set_ip(listen.unwrap_or(address.ip()));
@@ -98,7 +100,8 @@ impl Starting {
             wire.boost.switch_off();
         }
 
-        let identity = Identity { cluster: cluster_name, node: cluster.nodes[id.0 as usize].name.clone() };
+        let name = cluster.nodes[id.0 as usize].name.clone();
+        let identity = Identity { cluster: cluster_name, node: name, keys: marks.into_iter().collect() };
         let mut opening =
             Opening::read(&data_dir, &identity, disk_faults).map_err(|error| Error::Open(error.into()))?;
         let checked = check(&opening)?;
@@ -123,7 +126,9 @@ impl Starting {
         for reading in self.readings.drain(..) {
             let Read { restored, damaged } = reading.run()?;
             self.damaged.extend(damaged);
-            self.node.handle_restored(self.wire.clock.now(), restored);
+            self.node
+                .handle_restored(self.wire.clock.now(), restored)
+                .map_err(|why| Error::Start(why.into()))?;
         }
         Ok(())
     }

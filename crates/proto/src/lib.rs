@@ -81,6 +81,7 @@ pub use operations::{Seating, Wishes};
 pub use outcome::*;
 pub use output::Output;
 pub use program::*;
+pub use register::mark_register_damaged;
 pub use rope::Rope;
 pub use sets::{CANDIDATES_MAX, FOR_MEMBER, JOINED};
 pub use shard::{Restored, Restorer, StartError};

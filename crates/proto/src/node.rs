@@ -78,7 +78,7 @@ impl Node {
         let mut stored: FxHashMap<_, _> = stored.into_iter().map(|stored| (stored.shard, stored)).collect();
         let untold = 0..if stored.is_empty() { 0 } else { cluster.nodes.len() as u32 };
         let whereabouts = Whereabouts::new(now, id, &cluster, !stored.is_empty());
-        let register = Register::read(stored.get(&ShardId::REGISTER));
+        let register = Register::read(stored.get(&ShardId::REGISTER), cluster.shards.len());
         let mut own: Vec<_> = (0..).map(ShardId).zip(&cluster.shards).collect();
         own.retain(|(shard, spec)| spec.members.contains(&id) || stored.contains_key(shard));
         own.sort_by_key(|(_, spec)| spec.pool != Pool::Equipment);
@@ -87,9 +87,7 @@ impl Node {
             Shard::new(now, id, spec, &stored).map_err(|why| StartError::Unreadable { shard, why: why.0 })
         };
         let mut shards: Vec<Shard> = own.into_iter().map(open).collect::<Result<_, _>>()?;
-        if let Some(shard) = shards.iter().find(|shard| shard.would_open(&rules)) {
-            return Err(StartError::WouldOpen { shard: shard.id });
-        }
+        shards.iter().try_for_each(|shard| shard.check_rules(&rules))?;
         let mut host = Owner::new(now, id, cluster, rules, program, register);
         shards.iter_mut().for_each(|shard| shard.join(&mut host));
         Ok(Self {
@@ -114,12 +112,15 @@ impl Node {
         })
     }
 
-    pub fn handle_restored(&mut self, now: Instant, Restored(mut shard): Restored) {
+    /// After an error the node must not go on.
+    pub fn handle_restored(&mut self, now: Instant, Restored(mut shard): Restored) -> Result<(), StartError> {
+        shard.check_rules(self.host.rules())?;
         self.host.net.set_now(now);
         self.unread.retain(|own| own.id != shard.id);
         shard.join(&mut self.host);
         self.host.boot().into_iter().for_each(|boot| shard.recall_marks(now, boot));
         self.shards.push(*shard);
+        Ok(())
     }
 
     /// Says which boot of its host this is, before any other input and again whenever `ahead` changes. The node
@@ -287,6 +288,7 @@ impl Node {
         let is_behind = begins && self.stage.ends() != Instant::NEVER;
         if begins {
             self.stage = Stage::Turns { began: now };
+            self.shards.iter_mut().for_each(|shard| shard.share_run(self.host.register_mut()));
             self.host.tend_disk();
             let (me, own) = (self.host.id(), || self.shards.iter().chain(&self.unread));
             let holds = |shard| own().any(|it| it.id == shard && it.replica().members().contains(&me));

@@ -1,12 +1,20 @@
-//! What a node keeps on its disk about shards that it does not hold: that they have run.
+//! What a node keeps on its disk about shards, apart from their own files: that they have run.
 //!
-//! Three empty replicas look like a new shard. A neighbour that remembers otherwise keeps them from starting it.
+//! Three empty replicas look like a new shard. A node that remembers otherwise keeps them from starting it.
 
 use crate::{Blob, Lane, Output, Pool, ShardId, StoredShard, Write};
 
 impl ShardId {
     /// The store keeps a node's register as the meta of a shard with this number.
     pub const REGISTER: Self = Self(u32::MAX);
+}
+
+/// Follows the bits, whose own last byte is never zero.
+const DAMAGED: u8 = 0;
+
+/// What a store makes of the register when it finds that this, or writes to it, were lost.
+pub fn mark_register_damaged(meta: &Blob) -> Blob {
+    [meta.strip_suffix(&[DAMAGED]).unwrap_or(meta), &[DAMAGED]].concat().into()
 }
 
 #[derive(Debug, Default)]
@@ -18,8 +26,15 @@ pub(crate) struct Register {
 }
 
 impl Register {
-    pub(crate) fn read(stored: Option<&StoredShard>) -> Self {
-        Self { bits: stored.map_or_else(Vec::new, |stored| stored.meta.to_vec()), ..Self::default() }
+    /// One that is damaged may have named any of the cluster's `shards`.
+    pub(crate) fn read(stored: Option<&StoredShard>, shards: usize) -> Self {
+        let mut register =
+            Self { bits: stored.map_or_else(Vec::new, |stored| stored.meta.to_vec()), ..Self::default() };
+        if register.bits.pop_if(|last| *last == DAMAGED).is_some() {
+            (0..shards as u32).for_each(|shard| register.note_run(ShardId(shard)));
+            register.is_unwritten = true;
+        }
+        register
     }
 
     pub(crate) fn has_run(&self, ShardId(shard): ShardId) -> bool {

@@ -31,7 +31,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let directory = tempfile::tempdir_in(parent)?;
     let (synced, awaited) = mpsc::channel();
-    let identity = Identity { cluster: "latency".into(), node: "a".into() };
+    let identity = Identity { cluster: "latency".into(), node: "a".into(), keys: Vec::new() };
     let opening = Instant::now();
     let (mut store, _) = Store::open(directory.path(), &identity, None, move |event| match event {
         Event::Synced { lane: Lane::Safety, .. } => drop(synced.send(Ok(Instant::now()))),

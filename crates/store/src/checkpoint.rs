@@ -1,7 +1,7 @@
 //! A shard's state after some write: its meta, its latest entries, and the names of the files with the rest.
 
 use serde::{Deserialize, Serialize};
-use tidegate_proto::{Blob, Entry, Position, ShardId};
+use tidegate_proto::{Blob, Entry, Position, ShardId, mark_register_damaged, replication::mark_damaged};
 
 use crate::{
     DiskError,
@@ -88,6 +88,12 @@ impl Checkpoint {
         Some(Self { stretches, ..checkpoint })
     }
 
+    /// Says in its meta that later writes may have been lost.
+    pub(crate) fn mark_damaged(&mut self) {
+        let mark = if self.shard == ShardId::REGISTER { mark_register_damaged } else { mark_damaged };
+        self.meta = mark(&self.meta);
+    }
+
     /// Disowns every record written so far.
     pub(crate) fn start_lineage(&mut self) {
         self.lineage = random();
@@ -117,6 +123,7 @@ impl Checkpoint {
     pub(crate) fn apply(&mut self, change: Change) -> Result<Record, DiskError> {
         match &change {
             Change::Meta(meta) => self.meta = meta.clone(),
+            Change::Witness(_) => unreachable!("it is of no shard"),
             Change::Entry(entry) => {
                 let (index, covered, filed) =
                     (entry.position.index, self.snapshot_index(), self.filed_index());

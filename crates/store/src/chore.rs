@@ -7,6 +7,8 @@ use crate::{
     checkpoint::SnapshotFile,
     disk::Directory,
     files::{self, Save},
+    reserve::WhenFull,
+    roster::Roster,
     segments::{self, SegmentId},
     stash::Stashed,
 };
@@ -36,8 +38,9 @@ pub(crate) enum Chore {
     PrepareSegment {
         id: SegmentId,
         bytes: usize,
+        roster: Roster,
     },
-    RemoveSegment(SegmentId),
+    RemoveSegment(SegmentId, Roster),
 }
 
 pub(crate) enum Done {
@@ -53,7 +56,7 @@ pub(crate) enum Done {
         had_room: bool,
     },
     Stashed(ShardId, Stashed),
-    SegmentPrepared(SegmentId),
+    SegmentPrepared(Option<SegmentId>),
     SegmentRemoved,
 }
 
@@ -89,12 +92,20 @@ impl Chore {
             Chore::Stash { shard, before, offset, bytes } => {
                 Done::Stashed(shard, before.add(directory, shard, offset, &bytes)?)
             }
-            Chore::PrepareSegment { id, bytes } => {
-                segments::prepare(directory, id, bytes)?;
-                Done::SegmentPrepared(id)
+            Chore::PrepareSegment { id, bytes, roster } => {
+                match segments::prepare(&directory.when_full(WhenFull::Fails), id, bytes) {
+                    Err(error) if error.is_full() => {
+                        directory.remove(&id.name())?;
+                        Done::SegmentPrepared(None)
+                    }
+                    prepared => {
+                        prepared.and_then(|()| roster.add(id, bytes))?;
+                        Done::SegmentPrepared(Some(id))
+                    }
+                }
             }
-            Chore::RemoveSegment(id) => {
-                directory.remove(&id.name())?;
+            Chore::RemoveSegment(id, roster) => {
+                roster.remove(id)?;
                 Done::SegmentRemoved
             }
         })

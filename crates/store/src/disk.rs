@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -27,6 +27,9 @@ pub(crate) const BLOCK: usize = 4096;
 const GATHERED_BYTES: usize = 32 << 10;
 /// On a full disk, each write's space leaves the reserve first. Another program can take it in between.
 const DRAFT_WRITE_BYTES: usize = 128 << 10;
+/// With less free, a disk counts as full.
+const TIGHT_BYTES: u64 = 8 << 20;
+const INODES_MIN: u64 = 32;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Mode {
@@ -59,8 +62,16 @@ pub trait Disk: Send + Sync {
         Ok(fs::metadata(path)?.len())
     }
 
+    /// How much of its size has space on the device.
+    fn held(&self, path: &Path) -> io::Result<u64> {
+        fs::metadata(path).map(|found| found.len().min(found.blocks() * 512))
+    }
+
     fn free_bytes(&self, directory: &Path) -> io::Result<u64> {
         let found = rustix::fs::statvfs(directory)?;
+        if found.f_files > 0 && found.f_favail < INODES_MIN {
+            return Ok(0);
+        }
         // Some file systems have no size.
         Ok(if found.f_blocks == 0 { u64::MAX } else { found.f_bavail.saturating_mul(found.f_frsize) })
     }
@@ -187,6 +198,20 @@ impl Directory {
     /// Zero if it cannot be told.
     pub(crate) fn size(&self, name: &str) -> u64 {
         self.disk.size(&self.path.join(name)).unwrap_or(0)
+    }
+
+    /// Likewise.
+    pub(crate) fn held(&self, name: &str) -> u64 {
+        self.disk.held(&self.path.join(name)).unwrap_or(0)
+    }
+
+    /// What it gains is set aside. False if that failed.
+    pub(crate) fn try_to_resize(&self, name: &str, bytes: usize) -> bool {
+        self.disk.resize(&self.path.join(name), bytes as u64).is_ok()
+    }
+
+    pub(crate) fn is_tight(&self) -> bool {
+        self.disk.free_bytes(&self.path).is_ok_and(|free| free < TIGHT_BYTES)
     }
 
     pub(crate) fn damaged(&self, name: &str) -> DiskError {

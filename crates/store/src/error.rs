@@ -37,7 +37,14 @@ pub enum OpenError {
     #[error("{} is in use by another process; each node needs a directory of its own", .0.display())]
     Locked(PathBuf),
     #[error("{} holds the data of {found}, not of {wanted}", directory.display())]
-    Foreign { directory: PathBuf, found: Identity, wanted: Identity },
+    Foreign { directory: PathBuf, found: Box<Identity>, wanted: Box<Identity> },
+    #[error(
+        "{} was written under another cluster key, so the data beside it is another cluster's; give the node its \
+         own directory and key. Only if this cluster was given a new key without a rotation, remove the line `keys` \
+         from that file",
+        .0.display()
+    )]
+    OtherKeys(PathBuf),
     #[error(
         "{} has disk format {format} and state version {state}, but this build reads only formats \
          {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION} and versions {OLDEST_STATE_VERSION} to {STATE_VERSION}",
@@ -51,7 +58,7 @@ pub enum OpenError {
     )]
     Unidentified(PathBuf),
     #[error(
-        "{} is damaged. The fault is on this node alone, and not in the cluster file or the program. Copy the \
+        "{} is damaged or missing. The fault is on this node alone, and not in the cluster file or the program. Copy the \
          file from a healthy node; or, while all other nodes are healthy, move this one directory aside, and the \
          node catches up from them",
         .0.display()

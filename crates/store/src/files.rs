@@ -188,13 +188,13 @@ pub(crate) fn sweep(directory: &Directory, shard: ShardId, kept: &[String]) -> R
     directory.list()?.iter().filter(is_litter).try_for_each(|name| directory.discard(name))
 }
 
-fn write_sealed(directory: &Directory, name: &str, bytes: &[u8]) -> Result<(), DiskError> {
+pub(crate) fn write_sealed(directory: &Directory, name: &str, bytes: &[u8]) -> Result<(), DiskError> {
     let mut seal = seal_of(name);
     seal.update(bytes);
     directory.replace(name, bytes, &seal.finalize().to_le_bytes())
 }
 
-fn read_sealed(directory: &Directory, name: &str) -> Result<Vec<u8>, DiskError> {
+pub(crate) fn read_sealed(directory: &Directory, name: &str) -> Result<Vec<u8>, DiskError> {
     let checked = directory.read(name)?.and_then(|mut body| {
         let (trailer, mut seal) = (body.split_off(body.len().checked_sub(4)?), seal_of(name));
         seal.update(&body);

@@ -22,12 +22,29 @@ pub(crate) struct Record {
 pub(crate) enum Change {
     Entry(Entry),
     Meta(Blob),
+    /// Of no shard: the encoded [`Reach`] of each when the frame was begun.
+    Witness(Blob),
 }
 
+/// A lineage, and the serial of a record of it that is durable.
+pub(crate) type Reach = (u64, u64);
+
 impl Record {
+    pub(crate) fn witness(durable: &[Reach]) -> Self {
+        let bytes = postcard::to_extend(durable, Vec::new()).expect("plain data");
+        Self { lineage: 0, serial: 0, change: Change::Witness(bytes.into()) }
+    }
+
+    /// `None` unless it is a witness.
+    pub(crate) fn testimony(&self) -> Option<Vec<Reach>> {
+        let Change::Witness(bytes) = &self.change else { return None };
+        Some(postcard::from_bytes(bytes).unwrap_or_default())
+    }
+
     /// An upper bound on its encoded size.
-    fn size(&self) -> usize {
-        let (Change::Entry(Entry { bytes, .. }) | Change::Meta(bytes)) = &self.change;
+    pub(crate) fn size(&self) -> usize {
+        let (Change::Entry(Entry { bytes, .. }) | Change::Meta(bytes) | Change::Witness(bytes)) =
+            &self.change;
         bytes.len() + RECORD_OVERHEAD
     }
 }
@@ -68,6 +85,11 @@ pub(crate) fn scan(segment: &[u8], mut found: impl FnMut(Record, bool)) {
             body = rest;
         }
     }
+}
+
+/// A segment's first sector always begins a frame, whole or torn. So this is false only after damage.
+pub(crate) fn begins(segment: &[u8]) -> bool {
+    segment.starts_with(&MAGIC)
 }
 
 fn intact_body(bytes: &[u8]) -> Option<&[u8]> {

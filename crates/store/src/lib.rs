@@ -18,6 +18,11 @@
 //! - Two frames can be on their way at once. Each holds all of its shards' records that are not durable yet, so
 //!   neither leaves a hole if the other is lost. A record that is found twice is the same both times.
 //! - Frames start on block boundaries, so a torn write cannot damage an earlier frame.
+//!
+//! # How it knows that acknowledged writes are lost
+//!
+//! Each frame says how far every shard was durable when it was begun, and each pool has a roster of its segments. A
+//! shard that falls short of the one, and all shards if a segment of the other is gone, are marked as damaged.
 
 mod checkpoint;
 mod chore;
@@ -34,6 +39,7 @@ mod records;
 mod recovery;
 mod reserve;
 mod room;
+mod roster;
 mod segments;
 mod speed;
 mod stash;

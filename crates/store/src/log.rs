@@ -14,7 +14,7 @@ use crate::{
     DiskError,
     chore::{Chore, Done},
     disk::Directories,
-    frame,
+    frame::{self, Record},
     queue::{Batch, Queue, Request, Synced},
     recovery::Recovered,
     segments::{Pen, Segments},
@@ -72,9 +72,8 @@ impl Log {
             let id = shard.checkpoint.shard;
             (id, Queue::new(id, shard.pool, Some(shard.checkpoint.clone())))
         });
-        let [equipment, planning] = POOLS.map(|pool| {
-            Segments::open(pool, directories.of(pool).clone(), segment_bytes, found.segments_of(pool))
-        });
+        let [equipment, planning] = POOLS
+            .map(|pool| Segments::open(pool, directories.of(pool).clone(), segment_bytes, &found.segments));
         Ok(Self {
             shards: queues.collect(),
             segments: [equipment?, planning?],
@@ -87,6 +86,11 @@ impl Log {
     /// Bounds the frames that a stop may have to wait for. One record always fits.
     pub(crate) fn limit_frames(&mut self, bytes: usize) {
         self.frame_bytes = bytes;
+    }
+
+    /// While the disk is full it makes no segment, and has checkpoints free the old ones. True if that is news.
+    pub(crate) fn set_tight(&mut self, is_tight: bool) -> bool {
+        self.segments.each_mut().map(|segments| segments.set_tight(is_tight)).contains(&true)
     }
 
     /// Whether a stop waits for its frame to begin.
@@ -163,9 +167,10 @@ impl Log {
         if !segments.is_idle() {
             return Ok(None);
         }
+        let witness = Record::witness(&self.shards.values().filter_map(|it| it.reach).collect::<Vec<_>>());
         let mut ready: Vec<_> = self.shards.values_mut().filter(|queue| goes_there(queue)).collect();
         ready.sort_by_key(|queue| (!queue.has_stop(), queue.ready_since()));
-        let full = segments.segment_bytes() - frame::HEADER_BYTES;
+        let full = segments.segment_bytes().saturating_sub(frame::HEADER_BYTES + witness.size());
         let (any_stop, mut batch) = (ready.first().is_some_and(|queue| queue.has_stop()), Batch::default());
         for queue in ready {
             let limit = match any_stop {
@@ -178,6 +183,7 @@ impl Log {
         if batch.records.is_empty() {
             return Ok(None);
         }
+        batch.records.push(witness);
         let pen = segments.lend_pen(frame::room_for(&batch.records), &batch.serials);
         if pen.starts_segment() {
             for (&id, queue) in &mut self.shards {
@@ -199,6 +205,10 @@ impl Log {
 
     /// With the pool in whose directory it works. Chores may run in any order, or at once.
     pub(crate) fn poll_chore(&mut self) -> Option<(Pool, Chore)> {
+        for segments in self.segments.iter().filter(|segments| segments.is_starved()) {
+            let pinning = self.shards.iter_mut().filter(|&(&id, _)| segments.age_of(id) > 0);
+            pinning.for_each(|(_, queue)| queue.carry_forward());
+        }
         let of_shard = self.shards.values_mut().find_map(|queue| Some((queue.pool, queue.poll_chore()?)));
         of_shard.or_else(|| {
             POOLS.into_iter().find_map(|pool| Some((pool, self.segments[pool as usize].poll_chore()?)))

@@ -13,6 +13,7 @@ use crate::{
     Event, Identity, OpenError, Record, Store, Unread,
     disk::{Directories, Directory, Disk, RealDisk},
     error::Context,
+    files::Save,
     identity::{self, Vintage},
     log::Log,
     recovery::{self, Recovered},
@@ -31,6 +32,7 @@ pub struct Opening {
     lock: fs::File,
     identity: Identity,
     vintage: Vintage,
+    lacks_register: bool,
     found: Recovered,
 }
 
@@ -39,12 +41,18 @@ impl Opening {
     pub fn read(path: &Path, identity: &Identity, disk: Option<Arc<dyn Disk>>) -> Result<Self, OpenError> {
         let disk = disk.unwrap_or_else(|| Arc::new(RealDisk));
         create_directory(path)?;
-        let lock = lock(path)?;
-        let vintage = identity::check(&Directory::new(disk.clone(), path.into()), path, identity)?;
-        let mut found = recovery::read_checkpoints(&Directories::inside(disk.clone(), path))?;
+        let (lock, directories) = (lock(path)?, Directories::inside(disk.clone(), path));
+        let vintage =
+            identity::check(&Directory::new(disk.clone(), path.into()), &directories, path, identity)?;
+        let mut found = recovery::read_checkpoints(&directories)?;
         found
             .read_shards(|pool, unread| pool == Pool::Planning && unread.bytes() > READ_AT_ONCE_BYTES_MAX)?;
-        Ok(Self { path: path.into(), disk, lock, identity: identity.clone(), vintage, found })
+        let lacks_register = found.register().is_none();
+        if lacks_register {
+            let was_used = vintage != Vintage::Unused && !found.has_segments(Pool::Planning);
+            found.add_register(vintage.is_current() || was_used || !found.damage.is_empty());
+        }
+        Ok(Self { path: path.into(), disk, lock, identity: identity.clone(), vintage, lacks_register, found })
     }
 
     /// Nothing may be said on the strength of these until the store is open, which makes them durable.
@@ -61,8 +69,19 @@ impl Opening {
         Ok(self.found.read_shards(|_, _| false)?)
     }
 
-    pub fn record(&self, name: &'static str) -> Result<Record, OpenError> {
-        Record::read(&self.directory(), &self.path, name, !matches!(self.vintage, Vintage::Sealed { .. }))
+    /// An error if it is missing beside data, unless the data is older than state version `since`.
+    pub fn record(&self, name: &'static str, since: u32) -> Result<Record, OpenError> {
+        match self.read_record(name)? {
+            Some(record) => Ok(record),
+            None if self.vintage.has(since) && self.found.has_data() => {
+                Err(OpenError::DamagedRecord(self.path.join(name)))
+            }
+            None => Ok(Record::new(name, String::new())),
+        }
+    }
+
+    fn read_record(&self, name: &'static str) -> Result<Option<Record>, OpenError> {
+        Record::read(&self.directory(), &self.path, name, !self.vintage.has(identity::CHECKSUMS_SINCE))
     }
 
     /// Writes these records, and takes the directory into use.
@@ -73,16 +92,20 @@ impl Opening {
     ) -> Result<Store, OpenError> {
         let (directory, path) = (self.directory(), &self.path);
         for record in records {
-            if record.text.is_empty() || self.record(record.name)? != *record {
+            if self.read_record(record.name)?.as_ref() != Some(record) {
                 record.write(&directory)?;
             }
         }
+        POOLS.into_iter().try_for_each(|pool| create_directory(&path.join(name_of(pool))))?;
+        let directories = Directories::inside(self.disk, path);
+        // Before the identity, so that a directory with that and no register has lost it.
+        if let Some(register) = self.found.register().filter(|_| self.lacks_register) {
+            Save::of(&mut register.clone(), None).run(directories.of(Pool::Planning))?;
+        }
         // After the records, since it says that they have checksums. Before the log, so that an older program
         // refuses what it would misread.
-        identity::claim(&directory, &self.identity, self.vintage)?;
-        POOLS.into_iter().try_for_each(|pool| create_directory(&path.join(name_of(pool))))?;
+        identity::claim(&directory, &self.identity)?;
 
-        let directories = Directories::inside(self.disk, path);
         recovery::make_durable(&directories, &mut self.found)?;
         for damage in &self.found.damage {
             tracing::warn!("{}: {damage}", path.display());

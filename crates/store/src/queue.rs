@@ -9,7 +9,7 @@ use crate::{
     checkpoint::{Checkpoint, SnapshotFile},
     chore::Chore,
     files::Save,
-    frame::{self, Change, Record},
+    frame::{self, Change, Reach, Record},
     segments::Serials,
     stash::Stashed,
 };
@@ -77,6 +77,8 @@ pub(crate) struct Queue {
     /// Its records that are being written and are not durable yet, and the number of frames that hold any of its own.
     unsynced: Vec<Record>,
     frames: usize,
+    /// Its last record that is durable.
+    pub(crate) reach: Option<Reach>,
     /// The bytes of the snapshot that `state` names, until a chore takes them.
     unsaved_snapshot: Option<Rope>,
     /// One that shortens the log, until a chore takes it, and whether a chore has an earlier one.
@@ -117,6 +119,7 @@ impl Queue {
             stashed: Some(Stashed::default()),
             unsynced: Vec::new(),
             frames: 0,
+            reach: None,
             unsaved_snapshot: None,
             save_wanted: false,
             saving: false,
@@ -185,7 +188,7 @@ impl Queue {
     pub(crate) fn handle_synced(&mut self, serial: u64) -> bool {
         self.frames -= 1;
         let durable = self.unsynced.partition_point(|record| record.serial <= serial);
-        self.unsynced.drain(..durable);
+        self.reach = self.unsynced.drain(..durable).next_back().map(|it| (it.lineage, it.serial)).or(self.reach);
         durable > 0
     }
 

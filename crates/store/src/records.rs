@@ -36,16 +36,16 @@ impl Record {
         path: &Path,
         name: &'static str,
         may_lack_checksum: bool,
-    ) -> Result<Self, OpenError> {
-        let Some(bytes) = directory.read(name)? else { return Ok(Self::new(name, String::new())) };
+    ) -> Result<Option<Self>, OpenError> {
+        let Some(bytes) = directory.read(name)? else { return Ok(None) };
         let damaged = || OpenError::DamagedRecord(path.join(name));
         let mut text = String::from_utf8(bytes).map_err(|_| damaged())?;
         match text.split_at_checked(text.len().saturating_sub(SEAL_BYTES)) {
             Some((body, end)) if end == seal(name, body) => {
                 text.truncate(body.len());
-                Ok(Self::new(name, text))
+                Ok(Some(Self::new(name, text)))
             }
-            _ if may_lack_checksum => Ok(Self { name, text, is_verified: false }),
+            _ if may_lack_checksum => Ok(Some(Self { name, text, is_verified: false })),
             _ => Err(damaged()),
         }
     }

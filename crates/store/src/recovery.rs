@@ -5,7 +5,7 @@ use std::{
     fmt,
 };
 
-use tidegate_proto::{Pool, ShardId, StoredShard, replication::mark_damaged};
+use tidegate_proto::{Pool, ShardId, StoredShard};
 
 use crate::{
     DiskError,
@@ -13,6 +13,7 @@ use crate::{
     disk::Directories,
     files::{self, Save, Unread},
     frame::{self, Change},
+    roster::{self, Listed, Roster},
     segments::{FIRST_SEGMENTS, SegmentId},
     store::{POOLS, name_of},
 };
@@ -25,6 +26,13 @@ pub(crate) struct FoundShard {
     files: Vec<String>,
 }
 
+impl FoundShard {
+    /// As a first start leaves the register before it has made any segment.
+    fn is_unused(&self) -> bool {
+        self.checkpoint.shard == ShardId::REGISTER && self.checkpoint.meta.is_empty()
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Recovered {
     pub(crate) shards: Vec<FoundShard>,
@@ -33,14 +41,72 @@ pub(crate) struct Recovered {
     pub(crate) unread: Vec<Unread>,
     /// Shards that have files, but no usable checkpoint.
     remains: Vec<(Pool, ShardId)>,
-    /// With whether any record in it counts.
-    segments: Vec<(Pool, SegmentId, bool)>,
+    pub(crate) segments: Vec<FoundSegment>,
+    /// By pool.
+    rosters: [Option<Listed>; 2],
     pub(crate) damage: Vec<Damage>,
 }
 
+pub(crate) struct FoundSegment {
+    pub(crate) pool: Pool,
+    pub(crate) id: SegmentId,
+    pub(crate) bytes: usize,
+    pub(crate) is_begun: bool,
+    /// And begun, as its roster says.
+    pub(crate) is_listed: bool,
+    /// Some record in it counts.
+    is_needed: bool,
+}
+
 impl Recovered {
-    pub(crate) fn segments_of(&self, pool: Pool) -> Vec<SegmentId> {
-        self.segments.iter().filter(|(of, ..)| *of == pool).map(|&(_, id, _)| id).collect()
+    pub(crate) fn has_segments(&self, pool: Pool) -> bool {
+        self.segments.iter().any(|segment| segment.pool == pool)
+    }
+
+    /// Segments that are not as their rosters say. Any shard's last writes may have been in one.
+    fn losses(&self, scan: &Scan) -> Vec<Damage> {
+        // Before format 4 there were neither rosters nor witnesses.
+        let is_older = scan.has_records && !scan.has_witness;
+        let mut losses = Vec::new();
+        for (pool, roster) in POOLS.into_iter().zip(&self.rosters) {
+            let is_sound = |id, least| {
+                self.segments
+                    .iter()
+                    .any(|it| (it.pool, it.id) == (pool, id) && it.is_begun && it.bytes >= least)
+            };
+            match roster {
+                Some(listed) => {
+                    let lost = listed.iter().filter(|&(&id, &least)| !is_sound(id, least));
+                    losses.extend(lost.map(|(id, _)| Damage::Lost(pool, id.name())));
+                }
+                None if is_older && self.has_segments(pool)
+                    || self.shards.iter().all(FoundShard::is_unused) => {}
+                None => losses.push(Damage::Lost(pool, roster::FILE.into())),
+            }
+        }
+        losses
+    }
+
+    /// Gives a directory with no register one, which must be saved. `is_lost` if it has had one before.
+    pub(crate) fn add_register(&mut self, is_lost: bool) {
+        let mut checkpoint = Checkpoint::empty(ShardId::REGISTER);
+        if is_lost {
+            checkpoint.mark_damaged();
+            self.damage.push(Damage::Lost(Pool::Planning, files::checkpoint_name(ShardId::REGISTER)));
+            let (shard, meta) = (checkpoint.shard, checkpoint.meta.clone());
+            self.stored.push(StoredShard { shard, meta, ..StoredShard::default() });
+        }
+        self.remains.retain(|&(_, shard)| shard != ShardId::REGISTER);
+        self.shards.push(FoundShard { pool: Pool::Planning, checkpoint, files: Vec::new() });
+    }
+
+    pub(crate) fn register(&self) -> Option<&Checkpoint> {
+        self.shards.iter().map(|found| &found.checkpoint).find(|it| it.shard == ShardId::REGISTER)
+    }
+
+    /// Whether any shard has files here.
+    pub(crate) fn has_data(&self) -> bool {
+        !self.remains.is_empty() || !self.shards.iter().all(FoundShard::is_unused)
     }
 
     /// Reads the shards that were left on disk, except those that `stays` picks.
@@ -61,20 +127,37 @@ impl Recovered {
                 stored => self.stored.push(stored?),
             }
         }
+        self.stored.retain(|stored| stored.shard != ShardId::REGISTER || !stored.meta.is_empty());
         self.stored.sort_by_key(|stored| stored.shard);
         Ok(())
     }
 
     /// Removes the free segments beyond a first start's.
     fn remove_surplus(&mut self, directories: &Directories) -> Result<(), DiskError> {
-        let mut counts = POOLS.map(|pool| self.segments_of(pool).len());
-        let mut surplus = self.segments.extract_if(.., |&mut (pool, _, is_needed)| {
-            let goes = !is_needed && counts[pool as usize] > FIRST_SEGMENTS[pool as usize] as usize;
-            counts[pool as usize] -= usize::from(goes);
-            goes
-        });
-        surplus.try_for_each(|(pool, id, _)| directories.of(pool).remove(&id.name()))
+        for (pool, roster) in POOLS.into_iter().zip(&mut self.rosters) {
+            let count = self.segments.iter().filter(|it| it.pool == pool).count();
+            let beyond = count.saturating_sub(FIRST_SEGMENTS[pool as usize] as usize);
+            let free = self.segments.extract_if(.., |it| it.pool == pool && !it.is_needed);
+            let surplus: Vec<_> = free.take(beyond).map(|it| it.id).collect();
+            if let Some(listed) = roster.as_mut().filter(|_| !surplus.is_empty()) {
+                listed.retain(|id, _| !surplus.contains(id));
+                roster::write(directories.of(pool), listed)?;
+            }
+            surplus.iter().try_for_each(|id| directories.of(pool).remove(&id.name()))?;
+        }
+        Ok(())
     }
+}
+
+/// What the segments hold.
+#[derive(Default)]
+struct Scan {
+    later: Later,
+    /// For each shard, the highest serial that a frame calls durable.
+    witnessed: Vec<u64>,
+    has_records: bool,
+    has_witness: bool,
+    damage: Vec<Damage>,
 }
 
 /// For each shard, the records that continue its checkpoint, by serial.
@@ -85,7 +168,13 @@ type Later = Vec<BTreeMap<u64, Change>>;
 pub(crate) enum Damage {
     Checkpoint(ShardId),
     Segment(Pool, SegmentId),
-    Records { shard: ShardId, dropped: usize },
+    /// A segment or a roster.
+    Lost(Pool, String),
+    /// With how many are known to be lost.
+    Records {
+        shard: ShardId,
+        lost: u64,
+    },
 }
 
 impl fmt::Display for Damage {
@@ -95,8 +184,12 @@ impl fmt::Display for Damage {
                 write!(f, "a file of shard {shard} is damaged; this replica starts empty")
             }
             Damage::Segment(pool, id) => write!(f, "{}/{} has a damaged frame", name_of(*pool), id.name()),
-            Damage::Records { shard: ShardId(shard), dropped } => {
-                write!(f, "a write of shard {shard} is unreadable; the {dropped} after it are dropped")
+            Damage::Lost(pool, name) => write!(f, "{}/{name} is missing or damaged", name_of(*pool)),
+            Damage::Records { shard: ShardId(shard), lost: 0 } => {
+                write!(f, "the last writes of shard {shard} may be lost; this replica is blank")
+            }
+            Damage::Records { shard: ShardId(shard), lost } => {
+                write!(f, "the last {lost} writes of shard {shard} are lost; this replica is blank")
             }
         }
     }
@@ -130,20 +223,35 @@ pub(crate) fn read_checkpoints(directories: &Directories) -> Result<Recovered, D
         }
     }
 
-    let (mut later, damage) = scan_segments(directories, &mut found)?;
-    found.damage.extend(damage);
-    replay(&mut found, &mut later)?;
-    if later.iter().any(|changes| !changes.is_empty()) {
+    for pool in POOLS {
+        found.rosters[pool as usize] = Roster::read(directories.of(pool))?;
+    }
+    let mut scan = scan_segments(directories, &mut found)?;
+    let losses = found.losses(&scan);
+    let may_all_be_short = !losses.is_empty() || !scan.damage.is_empty() && !scan.has_witness;
+    let Scan { later, witnessed, damage, .. } = &mut scan;
+    found.damage.extend(damage.drain(..).chain(losses));
+    replay(&mut found, later)?;
+    let ends: Vec<u64> = later
+        .iter()
+        .zip(witnessed)
+        .map(|(changes, end)| *changes.keys().last().unwrap_or(&0).max(end))
+        .collect();
+    if found.shards.iter().zip(&ends).any(|(shard, &end)| shard.checkpoint.serial < end) {
         // If the node is running, it may have filled the holes since their segments were read.
-        for (changes, mut again) in later.iter_mut().zip(scan_segments(directories, &mut found)?.0) {
-            again.split_off(changes.keys().next_back().unwrap_or(&0));
+        let again = scan_segments(directories, &mut found)?.later;
+        for ((changes, mut again), end) in later.iter_mut().zip(again).zip(&ends) {
+            again.split_off(&end.saturating_add(1));
             changes.append(&mut again);
         }
-        replay(&mut found, &mut later)?;
+        replay(&mut found, later)?;
     }
-    for (shard, changes) in found.shards.iter_mut().zip(later).filter(|(_, changes)| !changes.is_empty()) {
-        shard.checkpoint.meta = mark_damaged(&shard.checkpoint.meta);
-        found.damage.push(Damage::Records { shard: shard.checkpoint.shard, dropped: changes.len() });
+    for (FoundShard { checkpoint, .. }, end) in found.shards.iter_mut().zip(ends) {
+        if may_all_be_short || checkpoint.serial < end {
+            checkpoint.mark_damaged();
+            let lost = end.saturating_sub(checkpoint.serial);
+            found.damage.push(Damage::Records { shard: checkpoint.shard, lost });
+        }
     }
     for FoundShard { pool, checkpoint, .. } in &found.shards {
         found
@@ -153,33 +261,40 @@ pub(crate) fn read_checkpoints(directories: &Directories) -> Result<Recovered, D
     Ok(found)
 }
 
-fn scan_segments(
-    directories: &Directories,
-    found: &mut Recovered,
-) -> Result<(Later, Vec<Damage>), DiskError> {
-    let (mut later, mut damage) = (vec![BTreeMap::new(); found.shards.len()], Vec::new());
-    let was_needed = |&(pool, id, is_needed): &(Pool, SegmentId, bool)| is_needed.then_some((pool, id));
-    let needed: Vec<_> = found.segments.drain(..).filter_map(|it| was_needed(&it)).collect();
+fn scan_segments(directories: &Directories, found: &mut Recovered) -> Result<Scan, DiskError> {
+    let count = found.shards.len();
+    let mut scan = Scan { later: vec![BTreeMap::new(); count], witnessed: vec![0; count], ..Scan::default() };
+    let needed: Vec<_> =
+        found.segments.drain(..).filter(|it| it.is_needed).map(|it| (it.pool, it.id)).collect();
+    let continued = |lineage, serial| {
+        found.shards.iter().position(|it| it.checkpoint.lineage == lineage && it.checkpoint.serial < serial)
+    };
     for pool in POOLS {
         for id in directories.of(pool).list_if_there()?.iter().filter_map(|name| SegmentId::parse(name)) {
             let (mut damaged, mut is_needed) = (false, needed.contains(&(pool, id)));
-            frame::scan(
-                &directories.of(pool).read(&id.name())?.unwrap_or_default(),
-                |record, after_unreadable| {
-                    let continues = |FoundShard { checkpoint, .. }: &FoundShard| {
-                        checkpoint.lineage == record.lineage && checkpoint.serial < record.serial
-                    };
-                    if let Some(at) = found.shards.iter().position(continues) {
-                        (damaged, is_needed) = (damaged || after_unreadable, true);
-                        later[at].insert(record.serial, record.change);
+            let bytes = directories.of(pool).read(&id.name())?.unwrap_or_default();
+            frame::scan(&bytes, |record, after_unreadable| {
+                scan.has_records = true;
+                if let Some(durable) = record.testimony() {
+                    scan.has_witness = true;
+                    for (at, serial) in
+                        durable.into_iter().filter_map(|it| Some((continued(it.0, it.1)?, it.1)))
+                    {
+                        (scan.witnessed[at], is_needed) = (scan.witnessed[at].max(serial), true);
                     }
-                },
-            );
-            found.segments.push((pool, id, is_needed));
-            damage.extend(damaged.then_some(Damage::Segment(pool, id)));
+                } else if let Some(at) = continued(record.lineage, record.serial) {
+                    (damaged, is_needed) = (damaged || after_unreadable, true);
+                    scan.later[at].insert(record.serial, record.change);
+                }
+            });
+            let (bytes, is_begun) = (bytes.len(), frame::begins(&bytes));
+            let is_listed =
+                is_begun && found.rosters[pool as usize].as_ref().is_some_and(|it| it.contains_key(&id));
+            found.segments.push(FoundSegment { pool, id, bytes, is_begun, is_listed, is_needed });
+            scan.damage.extend(damaged.then_some(Damage::Segment(pool, id)));
         }
     }
-    Ok((later, damage))
+    Ok(scan)
 }
 
 /// Takes each shard's records up to its first hole.
@@ -206,13 +321,16 @@ pub(crate) fn make_durable(directories: &Directories, found: &mut Recovered) -> 
     for FoundShard { pool, checkpoint, files } in &found.shards {
         files::sweep(directories.of(*pool), checkpoint.shard, files)?;
     }
-    found.remove_surplus(directories)?;
+    // A damaged segment must not go before the shards are marked.
+    if found.damage.is_empty() {
+        found.remove_surplus(directories)?;
+    }
     for FoundShard { pool, checkpoint, .. } in &mut found.shards {
         checkpoint.start_lineage();
         Save::of(checkpoint, None).run(directories.of(*pool))?;
         files::sweep(directories.of(*pool), checkpoint.shard, &checkpoint.files())?;
     }
-    found.segments.iter_mut().for_each(|(.., is_needed)| *is_needed = false);
+    found.segments.iter_mut().for_each(|segment| segment.is_needed = false);
     reserve.set_owed(0);
     found.remove_surplus(directories)?;
     reserve.replenish();

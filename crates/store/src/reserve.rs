@@ -60,7 +60,7 @@ pub(crate) fn is_full(error: &io::Error) -> bool {
 
 impl Reserve {
     pub(crate) fn new(disk: Arc<dyn Disk>, path: PathBuf) -> Self {
-        let held = disk.size(&path).unwrap_or(0).into();
+        let held = disk.held(&path).unwrap_or(0).into();
         let (changing, owed, is_running, waiting) = Default::default();
         Self { disk, path, changing, held, owed, is_running, waiting }
     }
@@ -99,9 +99,13 @@ impl Reserve {
     }
 
     fn resize(&self, bytes: u64) {
+        // A copy may have left holes, which growing would not fill.
+        if self.disk.size(&self.path).is_ok_and(|size| size > self.held.load(Relaxed)) {
+            let _ = self.disk.resize(&self.path, 0);
+        }
         // A failure may still have changed it.
         let _ = self.disk.resize(&self.path, bytes / BLOCK as u64 * BLOCK as u64);
-        self.held.store(self.disk.size(&self.path).unwrap_or(0), Relaxed);
+        self.held.store(self.disk.held(&self.path).unwrap_or(0), Relaxed);
     }
 
     /// Repeats a call that needs this many bytes while the disk is full. A sync cannot be repeated like this, since

@@ -2,13 +2,17 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use serde::{Deserialize, Serialize};
 use tidegate_proto::{Pool, ShardId};
 
 use crate::{
     DiskError,
     chore::Chore,
-    disk::{AlignedBuffer, Directory, File, Mode},
+    disk::{AlignedBuffer, BLOCK, Directory, File, Mode},
     frame::{self, Record},
+    recovery::FoundSegment,
+    reserve::WhenFull,
+    roster::{Listed, Roster},
 };
 
 pub(crate) const SEGMENT_BYTES: usize = 2 << 20;
@@ -23,7 +27,7 @@ const FREE_MAX: usize = 16;
 const ZEROING_BYTES: usize = 256 << 10;
 
 /// Names a file. The order of records comes from their serials, not from this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct SegmentId(u32);
 
 impl SegmentId {
@@ -40,12 +44,43 @@ impl SegmentId {
 /// Writes every block once, so that later syncs have no file system metadata to commit.
 pub(crate) fn prepare(directory: &Directory, id: SegmentId, bytes: usize) -> Result<(), DiskError> {
     let mut file = directory.open(&id.name(), Mode::Segment)?;
+    begin(&mut file)?;
     let mut zeros = AlignedBuffer::default();
-    for offset in (0..bytes).step_by(ZEROING_BYTES) {
+    for offset in (BLOCK..bytes).step_by(ZEROING_BYTES) {
         file.write(zeros.first(ZEROING_BYTES.min(bytes - offset)), offset)?;
     }
     file.sync()?;
     directory.sync()
+}
+
+/// Makes it a segment with no records, which zeros do not.
+fn begin(file: &mut File) -> Result<(), DiskError> {
+    file.write(frame::encode(&[], &mut AlignedBuffer::default()), 0)
+}
+
+/// Makes a segment that a start has found fit for use, and gives its length.
+fn mend(directory: &Directory, found: &FoundSegment, bytes: usize) -> Result<usize, DiskError> {
+    let name = found.id.name();
+    // A copy may have left holes. Those, and what it lacks at its end, would need space when the disk is full.
+    if directory.held(&name) < found.bytes as u64 {
+        match prepare(&directory.when_full(WhenFull::Fails), found.id, found.bytes.next_multiple_of(BLOCK)) {
+            Err(error) if error.is_full() => {}
+            prepared => prepared?,
+        }
+    }
+    if found.bytes < bytes {
+        directory.try_to_resize(&name, bytes);
+    }
+    let mut file = directory.open(&name, Mode::Segment)?;
+    if !found.is_begun {
+        begin(&mut file)?;
+    }
+    let length = bytes.min(directory.size(&name) as usize);
+    // A run that was killed may not have synced one that it had yet to list.
+    if !found.is_listed || found.bytes < bytes {
+        file.sync()?;
+    }
+    Ok(length)
 }
 
 /// The last serial of each shard among some records.
@@ -62,10 +97,11 @@ struct Used {
 /// Writes a pool's next frame.
 pub(crate) struct Pen {
     directory: Directory,
+    roster: Roster,
     id: SegmentId,
     /// `None` until the segment's first frame.
     file: Option<File>,
-    /// Whether the segment's name is durable.
+    /// Whether the segment is on the roster.
     exists: bool,
     offset: usize,
     buffer: AlignedBuffer,
@@ -82,18 +118,23 @@ impl Pen {
             Some(file) => file,
             none => none.insert(self.directory.open(&self.id.name(), Mode::Segment)?),
         };
-        if !std::mem::replace(&mut self.exists, true) {
-            self.directory.sync()?;
-        }
         let frame = frame::encode(records, &mut self.buffer);
         file.write(frame, self.offset)?;
         self.offset += frame.len();
-        file.sync()
+        file.sync()?;
+        if !std::mem::replace(&mut self.exists, true) {
+            self.directory.sync()?;
+            self.roster.add(self.id, self.offset)?;
+        }
+        Ok(())
     }
 }
 
 pub(crate) struct Segments {
     segment_bytes: usize,
+    roster: Roster,
+    /// The disk is full, so it makes do with the segments that it has.
+    is_tight: bool,
     /// `None` while a frame is being written, and for good once one has failed.
     pen: Option<Pen>,
     current: Used,
@@ -112,17 +153,23 @@ impl Segments {
         pool: Pool,
         directory: Directory,
         segment_bytes: usize,
-        mut existing: Vec<SegmentId>,
+        existing: &[FoundSegment],
     ) -> Result<Self, DiskError> {
-        if existing.is_empty() {
-            existing.extend((0..FIRST_SEGMENTS[pool as usize]).map(SegmentId));
-            existing.iter().try_for_each(|&id| prepare(&directory, id, segment_bytes))?;
+        let mut listed = Listed::new();
+        for found in existing.iter().filter(|found| found.pool == pool) {
+            listed.insert(found.id, mend(&directory, found, segment_bytes)?);
         }
-        existing.sort();
+        if listed.is_empty() {
+            listed.extend((0..FIRST_SEGMENTS[pool as usize]).map(|id| (SegmentId(id), segment_bytes)));
+            listed.keys().try_for_each(|&id| prepare(&directory, id, segment_bytes))?;
+        }
+        let existing: Vec<_> = listed.keys().copied().collect();
+        let roster = Roster::open(&directory, listed)?;
         let (id, last) = (existing[0], existing[existing.len() - 1]);
         Ok(Self {
             pen: Some(Pen {
                 directory,
+                roster: roster.clone(),
                 id,
                 file: None,
                 exists: true,
@@ -130,6 +177,8 @@ impl Segments {
                 buffer: AlignedBuffer::default(),
             }),
             segment_bytes,
+            roster,
+            is_tight: false,
             current: Used { id, start: 0, needed: Serials::new() },
             full: Vec::new(),
             free: existing[1..].iter().rev().map(|&id| (id, 0)).collect(),
@@ -143,8 +192,19 @@ impl Segments {
         self.segment_bytes
     }
 
+    pub(crate) fn set_tight(&mut self, is_tight: bool) -> bool {
+        std::mem::replace(&mut self.is_tight, is_tight) != is_tight
+    }
+
+    /// Whether only checkpoints can give it its next segment.
+    pub(crate) fn is_starved(&self) -> bool {
+        self.is_tight && self.free.is_empty() && !self.full.is_empty()
+    }
+
+    /// Whether it can take a frame. A write that waited for room would not notice a segment coming free.
     pub(crate) fn is_idle(&self) -> bool {
-        self.pen.is_some()
+        let has_room = |pen: &Pen| pen.offset + self.segment_bytes / 4 <= self.segment_bytes;
+        self.pen.as_ref().is_some_and(|pen| !self.is_starved() || has_room(pen))
     }
 
     /// For a frame of up to this size, with these records.
@@ -195,20 +255,25 @@ impl Segments {
         self.full.len() * self.segment_bytes
     }
 
-    pub(crate) fn handle_prepared(&mut self, id: SegmentId) {
+    /// `None` if the disk had no room for it.
+    pub(crate) fn handle_prepared(&mut self, id: Option<SegmentId>) {
         self.preparing -= 1;
-        self.free.push_back((id, self.started));
+        self.is_tight |= id.is_none();
+        self.free.extend(id.map(|id| (id, self.started)));
     }
 
     pub(crate) fn poll_chore(&mut self) -> Option<Chore> {
-        if self.free.len() + self.preparing < SPARES {
+        if self.is_tight {
+            return None;
+        } else if self.free.len() + self.preparing < SPARES {
             self.preparing += 1;
-            return Some(Chore::PrepareSegment { id: self.new_id(), bytes: self.segment_bytes });
+            let (id, roster) = (self.new_id(), self.roster.clone());
+            return Some(Chore::PrepareSegment { id, bytes: self.segment_bytes, roster });
         }
         let (surplus, age) =
             (self.free.len() > SPARES, if self.free.len() > FREE_MAX { 0 } else { SURPLUS_AGE });
         let stale = self.free.pop_front_if(|(_, freed)| surplus && self.started - *freed >= age);
-        stale.map(|(id, _)| Chore::RemoveSegment(id))
+        stale.map(|(id, _)| Chore::RemoveSegment(id, self.roster.clone()))
     }
 
     fn new_id(&mut self) -> SegmentId {

@@ -9,6 +9,7 @@ use crate::{
     files::Save,
     identity,
     recovery::{self, FoundShard},
+    roster::{self, Listed},
     stash::Stashed,
     store::{POOLS, create_directory, name_of},
 };
@@ -29,19 +30,24 @@ pub fn copy_live(from: &Path, to: &Path) -> io::Result<()> {
 }
 
 fn copy_pools(from: &Path, to: &Path) -> Result<(), DiskError> {
-    let identity = from.join(identity::FILE);
-    let identity = fs::read(&identity).cannot("read", &identity)?;
     create_directory(to)?;
-    Directory::new(Arc::new(RealDisk), to.into()).replace(identity::FILE, &identity, &[])?;
+    let records =
+        Directory::new(Arc::new(RealDisk), from.into()).list()?.into_iter().filter(|it| it.ends_with(".txt"));
+    for name in records.chain([identity::FILE.into()]) {
+        let bytes = fs::read(from.join(&name)).cannot("read", &from.join(&name))?;
+        Directory::new(Arc::new(RealDisk), to.into()).replace(&name, &bytes, &[])?;
+    }
     let mut reads = (0..COPY_ATTEMPTS).map(|_| recovery::read(&directories(from)));
     let clean = reads.find(|read| !read.as_ref().is_ok_and(|found| !found.damage.is_empty()));
     let unsteady = io::Error::other("it is damaged, or changes faster than it can be read");
     let found = clean.ok_or(unsteady).cannot("copy", from)??;
     POOLS.into_iter().try_for_each(|pool| create_directory(&to.join(name_of(pool))))?;
+    POOLS.into_iter().try_for_each(|pool| roster::write(directories(to).of(pool), &Listed::new()))?;
     for FoundShard { pool, mut checkpoint, .. } in found.shards {
+        // Only an empty register is left out.
         let stored =
-            found.stored.iter().find(|stored| stored.shard == checkpoint.shard).expect("all were read");
-        (checkpoint.entries, checkpoint.stretches) = (stored.entries.clone(), Vec::new());
+            found.stored.iter().find(|stored| stored.shard == checkpoint.shard).cloned().unwrap_or_default();
+        (checkpoint.entries, checkpoint.stretches) = (stored.entries, Vec::new());
         let snapshot = stored.snapshot.as_ref().map(|snapshot| (snapshot.bytes.clone(), Stashed::default()));
         Save::of(&mut checkpoint, snapshot).run(directories(to).of(pool))?;
     }

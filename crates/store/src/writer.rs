@@ -154,6 +154,7 @@ impl Writer {
             while watched.recv_timeout(own.gauge.rest()) != Err(mpsc::RecvTimeoutError::Disconnected) {
                 own.gauge.reserve().replenish();
                 own.report_room();
+                own.mind_tightness();
             }
         }));
         for (pool, inputs) in POOLS.into_iter().zip([for_equipment, for_planning]) {
@@ -299,7 +300,7 @@ impl Shared {
     fn pass_on(&self, desk: &mut Desk) {
         while let Some((pool, chore)) = desk.log.poll_chore() {
             let threads = match chore {
-                Chore::PrepareSegment { .. } | Chore::RemoveSegment(_) => &desk.segments,
+                Chore::PrepareSegment { .. } | Chore::RemoveSegment(..) => &desk.segments,
                 _ => &desk.checkpoints,
             };
             // It has ended only if the store is ending too.
@@ -317,6 +318,13 @@ impl Shared {
         if !self.has_failed() {
             self.gauge
                 .measure(self.backlog_bytes.load(Ordering::Relaxed), |room| (self.report)(Event::Room(room)));
+        }
+    }
+
+    fn mind_tightness(&self) {
+        let is_tight = self.gauge.is_tight();
+        if self.desk.lock().as_mut().is_some_and(|desk| desk.log.set_tight(is_tight)) {
+            POOLS.into_iter().for_each(|pool| self.wake(pool));
         }
     }
 

@@ -21,7 +21,7 @@ struct Node {
 }
 
 fn identity(cluster: &str, node: &str) -> Identity {
-    Identity { cluster: cluster.into(), node: node.into() }
+    Identity { cluster: cluster.into(), node: node.into(), keys: vec!["ours".into()] }
 }
 
 fn position(index: u64) -> Position {
@@ -354,4 +354,50 @@ fn a_directory_of_an_earlier_version_opens_and_is_marked_as_this_one() {
     let node = Node::open(path, None);
     assert_eq!(fs::read_to_string(&file).unwrap(), current);
     assert_eq!(node.found[0].entries, [entry(1)]);
+}
+
+#[test]
+fn a_directory_of_another_cluster_with_the_same_names_is_refused() {
+    let scratch = tempfile::tempdir().unwrap();
+    let with_keys = |marks: &[&str]| Identity {
+        keys: marks.iter().map(|&it| it.into()).collect(),
+        ..identity("port", "a")
+    };
+    for marks in [&["old"][..], &["old", "new"], &["new"]] {
+        Store::open(scratch.path(), &with_keys(marks), None, |_| {}).unwrap();
+        assert!(matches!(refusal(scratch.path(), &with_keys(&["theirs"])), OpenError::OtherKeys(_)));
+    }
+}
+
+#[test]
+fn a_register_that_is_lost_does_not_pass_for_a_new_one() {
+    for lost in [&["planning"][..], &["planning", "equipment"]] {
+        let scratch = tempfile::tempdir().unwrap();
+        for _ in 0..2 {
+            assert_eq!(Node::open(scratch.path(), None).found, []);
+        }
+        lost.iter().for_each(|pool| fs::remove_dir_all(scratch.path().join(pool)).unwrap());
+        let meta = tidegate_proto::mark_register_damaged(&Default::default());
+        let register = StoredShard { shard: ShardId::REGISTER, meta, ..StoredShard::default() };
+        for _ in 0..2 {
+            assert_eq!(Node::open(scratch.path(), None).found, std::slice::from_ref(&register));
+        }
+    }
+}
+
+#[test]
+fn the_holes_of_a_sparse_copy_are_filled() {
+    use std::os::unix::fs::MetadataExt;
+
+    let scratch = tempfile::tempdir_in("/dev/shm").unwrap();
+    Node::open(scratch.path(), None).close();
+    let paths = ["reserve", "equipment/segment-1.log"].map(|name| scratch.path().join(name));
+    for path in &paths {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        [4096, file.metadata().unwrap().len()].into_iter().for_each(|length| file.set_len(length).unwrap());
+    }
+    assert_eq!(Node::open(scratch.path(), None).found, []);
+    for found in paths.map(|path| fs::metadata(path).unwrap()) {
+        assert!(found.len() >= 2 << 20 && found.blocks() * 512 >= found.len(), "{found:?}");
+    }
 }

@@ -107,6 +107,10 @@ impl Host {
         self.boot
     }
 
+    pub(crate) fn has_run(&self, shard: ShardId) -> bool {
+        self.register.has_run(shard)
+    }
+
     pub(crate) fn disk(&self) -> &DiskWatch {
         &self.disk
     }

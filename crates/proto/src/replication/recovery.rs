@@ -30,6 +30,8 @@ pub struct Standing {
     outdated: bool,
     /// It knows that an entry has been committed.
     has_run: bool,
+    /// Its node's register says so, whatever became of its log. Members are left out of the roll call.
+    is_registered: bool,
     /// It can vote in its term's epoch only once its disk is done.
     is_syncing: bool,
     /// The members' [runs](super::runs), unless it has promised nothing yet.
@@ -196,6 +198,7 @@ impl Replica {
             blank: self.kept.blank,
             outdated: self.history.outdated,
             has_run: self.history.proven.last.index > 0,
+            is_registered: self.roll.has_run(),
             is_syncing: self.term.epoch() > self.synced_epoch,
             trusted: (!self.has_promised_nothing()).then_some(self.runs.trusted),
         }
@@ -240,6 +243,9 @@ impl Replica {
             return;
         }
         self.heard[rank] = Some(standing.clone());
+        if standing.is_registered {
+            self.note_run();
+        }
         if self.weigh_standings().is_some() {
             self.impasse.unanswered.clone().into_iter().for_each(|node| self.ask_for_roll(node));
         }

@@ -110,6 +110,11 @@ impl Replica {
         self.roll.zone = Some(zone);
     }
 
+    /// This node, or another, knows that the shard has had a leader.
+    pub fn note_run(&mut self) {
+        self.roll.has_run = true;
+    }
+
     pub(super) fn ask_for_roll(&mut self, node: NodeId) {
         self.send(node, Message::Roll { round: self.roll.round });
     }

@@ -311,11 +311,6 @@ impl Shard {
         }
     }
 
-    /// Whether these rules would open an interlock that an earlier release left closed.
-    pub(crate) fn would_open(&self, rules: &crate::rules::Rules) -> bool {
-        self.state.with_book(self.id, |book| book.would_open(rules))
-    }
-
     pub(crate) fn replica(&self) -> &Replica {
         &self.replica
     }

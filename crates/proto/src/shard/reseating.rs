@@ -22,6 +22,9 @@ impl Shard {
     pub(crate) fn join(&mut self, host: &mut Host) {
         self.replica.set_zone(host.net.cluster.nodes_near(self.id).into_iter().collect());
         host.net.learn_seats(self.id, self.replica.seats());
+        if host.has_run(self.id) {
+            self.replica.note_run();
+        }
     }
 
     /// A peer that has just started knows only the cluster file's seats, and perhaps not that the shard has run.

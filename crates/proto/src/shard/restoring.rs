@@ -10,7 +10,9 @@ use super::{
 };
 use crate::{
     Blob, Cluster, Entry, Instant, NodeId, Position, Rope, ShardId, ShardSpec, Snapshot, StoredShard,
+    register::Register,
     replication::noted_commit,
+    rules::Rules,
     state::{State, Unreadable},
 };
 
@@ -77,6 +79,22 @@ impl Restoring {
                 stash: Vec::new(),
             },
         )
+    }
+}
+
+impl Shard {
+    /// Refuses rules that would open an interlock that an earlier release left closed.
+    pub(crate) fn check_rules(&self, rules: &Rules) -> Result<(), StartError> {
+        let would_open = self.state.with_book(self.id, |book| book.would_open(rules));
+        if would_open { Err(StartError::WouldOpen { shard: self.id }) } else { Ok(()) }
+    }
+
+    /// If either the replica or the register knows that the shard has run, both do. Each may outlive the other.
+    pub(crate) fn share_run(&mut self, register: &mut Register) {
+        if self.replica.committed() > 0 || register.has_run(self.id) {
+            register.note_run(self.id);
+            self.replica.note_run();
+        }
     }
 }
 

@@ -20,6 +20,7 @@ mod history;
 mod lab;
 mod links;
 mod lossy;
+mod lost_files;
 mod mayhem;
 mod members;
 mod memory;

@@ -63,6 +63,18 @@ fn stops_and_their_snapshots_go_on_for_good_although_all_that_is_freed_is_taken(
 }
 
 #[test]
+fn stops_go_on_in_the_segments_that_a_start_has_left() {
+    let (mut log, disk) = two_shards(crate::segments::SEGMENT_BYTES);
+    replenish(&log, &disk);
+    for index in 2..=5000 {
+        disk.leave_free(0);
+        request(&mut log, B, append(index, 100, Lane::Safety));
+        settle(&mut log, &disk);
+    }
+    assert_eq!(open(&disk, crate::segments::SEGMENT_BYTES).unwrap().1[1].entries.len(), 5000);
+}
+
+#[test]
 fn a_large_snapshot_or_a_stash_gives_up_and_leaves_the_reserve_alone() {
     let (log, disk) = two_shards(SEGMENT_BYTES);
     replenish(&log, &disk);

@@ -62,11 +62,13 @@ proptest! {
 #[test]
 fn a_damaged_frame_in_the_middle_ends_the_log_there_and_is_reported() {
     let disk = SimulatedDisk::default();
+    open(&disk, SEGMENT_BYTES).unwrap();
     let mut state = Checkpoint::empty(ShardId(0));
     Save::of(&mut state, None).run(&directory(&disk, Pool::Planning)).unwrap();
     let records = (1..=4).map(|index| state.apply(Change::Entry(entry(1, index, vec![7; 10]))).unwrap());
     let mut segment: Vec<u8> = records.flat_map(|record| framed(&[record])).collect();
     segment[BLOCK + 20] ^= 1;
+    segment.resize(SEGMENT_BYTES, 0);
     directory(&disk, Pool::Planning).replace("segment-0.log", &segment, &[]).unwrap();
 
     let (_, shards, damage) = open(&disk, SEGMENT_BYTES).unwrap();
@@ -75,7 +77,7 @@ fn a_damaged_frame_in_the_middle_ends_the_log_there_and_is_reported() {
         damage.iter().map(Damage::to_string).collect::<Vec<_>>(),
         [
             "planning/segment-0.log has a damaged frame",
-            "a write of shard 0 is unreadable; the 2 after it are dropped"
+            "the last 3 writes of shard 0 are lost; this replica is blank"
         ]
     );
 }

@@ -3,6 +3,7 @@
 mod crashes;
 mod full;
 mod junk;
+mod losses;
 mod scheduling;
 mod simulated_disk;
 

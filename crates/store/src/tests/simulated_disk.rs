@@ -143,6 +143,13 @@ impl SimulatedDisk {
         inode.unsynced.clear();
     }
 
+    /// Removes a file behind the store's back.
+    pub(super) fn lose(&self, name: &str) {
+        let state = &mut *self.state();
+        state.names.remove(name).unwrap();
+        state.synced_names.remove(name);
+    }
+
     pub(super) fn bytes_written(&self) -> usize {
         self.state().bytes_written
     }
@@ -222,6 +229,10 @@ impl Disk for SimulatedDisk {
     fn size(&self, path: &Path) -> io::Result<u64> {
         let state = self.state();
         Ok(state.inodes[state.inode(path)?].size() as u64)
+    }
+
+    fn held(&self, path: &Path) -> io::Result<u64> {
+        self.size(path)
     }
 
     fn free_bytes(&self, _: &Path) -> io::Result<u64> {

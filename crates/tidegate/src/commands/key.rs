@@ -106,8 +106,8 @@ impl Key {
 /// third state, so that steps taken out of order cannot drop the wrong secret.
 fn rotate(secrets: &mut Vec<Secret>, step: Step) -> miette::Result<&'static str> {
     Ok(match (step, &secrets[..]) {
-        (Step::Add, [_]) => {
-            secrets.push(Secret::generate());
+        (Step::Add, [old]) => {
+            secrets.push(old.successor());
             " Then run `key rotate switch`."
         }
         (Step::Switch, [_, new]) => {

@@ -109,8 +109,9 @@ impl Records {
         app: &Catalogue,
         rules: &Rules,
     ) -> Result<Self, Error> {
-        let read = |name| disk.record(name).map_err(|why| tidegate_node::Error::Open(why.into()));
-        let (layout, shapes, keepers) = (read(LAYOUT)?, read("shapes.txt")?, read("keepers.txt")?);
+        let read =
+            |name, since| disk.record(name, since).map_err(|why| tidegate_node::Error::Open(why.into()));
+        let (layout, shapes, keepers) = (read(LAYOUT, 1)?, read("shapes.txt", 1)?, read("keepers.txt", 4)?);
         let renew = |old: &Record, text: Result<String, RecordError>| match text {
             Ok(text) => Ok(Record::new(old.name, text)),
             Err(why) if old.is_verified => Err(why),

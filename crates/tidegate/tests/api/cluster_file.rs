@@ -108,10 +108,10 @@ fn each_mistake_gets_its_line_and_a_fix() {
 #[test]
 fn a_node_refuses_data_that_the_file_contradicts() {
     let data = tempfile::tempdir().unwrap();
-    let (text, _ports) = crate::client::nodes_on_free_ports();
+    let ((text, _ports), keys) = (crate::client::nodes_on_free_ports(), NodeKeys::generate());
     let start = |text: &str| {
         let deployment = Deployment::new(parse(text).layout, &app(), "").unwrap();
-        deployment.start_node(NodeId(0), NodeKeys::generate(), data.path()).map(drop)
+        deployment.start_node(NodeId(0), keys.clone(), data.path()).map(drop)
     };
     let first = text + ENTRIES;
     start(&first).unwrap();

@@ -279,13 +279,11 @@ fn an_upgrade_is_refused_if_its_rules_would_open_a_stored_interlock() {
     let data = tempfile::tempdir().unwrap();
     let archive = File::open(archives().join("0.3.0.tar.gz")).unwrap();
     tar::Archive::new(GzDecoder::new(archive)).unpack(data.path()).unwrap();
-    let (text, _ports) = crate::client::nodes_on_free_ports();
+    let ((text, _ports), keys) = (crate::client::nodes_on_free_ports(), NodeKeys::generate());
     let layout = ClusterFile::parse("cluster.toml", &(text + ENTRIES)).unwrap().layout;
     let start = |node: u32, rules: &str| {
         let deployment = Deployment::new(layout.clone(), &app(Role("reader")), rules).unwrap();
-        deployment
-            .start_node(NodeId(node), NodeKeys::generate(), data.path().join(format!("n{node}")))
-            .map(drop)
+        deployment.start_node(NodeId(node), keys.clone(), data.path().join(format!("n{node}"))).map(drop)
     };
     let renamed = RULES.replace("stored", "renamed");
     for node in 0..2 {
@@ -294,6 +292,41 @@ fn an_upgrade_is_refused_if_its_rules_would_open_a_stored_interlock() {
     }
     let refusal = format!("{:?}", start(0, &RULES.replace("\"drive\"", "\"spend\"")).unwrap_err());
     assert!(refusal.contains("WouldOpen"), "{refusal}");
+    // A large planning shard is read apart from the others. What it has fetched of a snapshot counts to its size.
+    let [equipment, planning] = ["equipment", "planning"].map(|pool| data.path().join("n1").join(pool));
+    for name in fs::read_dir(&equipment).unwrap().map(|file| file.unwrap().file_name()) {
+        if name.to_string_lossy().starts_with("shard-0.") {
+            fs::rename(equipment.join(&name), planning.join(&name)).unwrap();
+        }
+    }
+    fs::write(planning.join("shard-0.part"), vec![0; 5 << 20]).unwrap();
+    let refusal = format!("{:?}", start(1, &renamed).unwrap_err());
+    assert!(refusal.contains("WouldOpen"), "{refusal}");
     start(0, RULES).unwrap();
     start(1, &format!("forget = 'stored/interlock'{renamed}")).unwrap();
+}
+
+#[test]
+fn data_is_refused_without_its_records_or_under_another_clusters_key() {
+    let (data, keys) = (tempfile::tempdir().unwrap(), NodeKeys::generate());
+    tar::Archive::new(GzDecoder::new(File::open(archives().join("0.4.0.tar.gz")).unwrap()))
+        .unpack(data.path())
+        .unwrap();
+    let ((text, _ports), own) = (crate::client::nodes_on_free_ports(), data.path().join("n0"));
+    let layout = ClusterFile::parse("cluster.toml", &(text + ENTRIES)).unwrap().layout;
+    let deployment = Deployment::new(layout, &app(Role("reader")), RULES).unwrap();
+    let start = |keys: &NodeKeys| deployment.start_node(NodeId(0), keys.clone(), &own).map(drop);
+    // As 0.4.0 left it, and as this version does.
+    for _ in 0..2 {
+        for path in ["layout.txt", "shapes.txt", "keepers.txt"].map(|name| own.join(name)) {
+            fs::rename(&path, data.path().join("aside")).unwrap();
+            let refusal = start(&keys).unwrap_err().to_string();
+            assert!(refusal.starts_with(&format!("{} is damaged or missing", path.display())), "{refusal}");
+            fs::rename(data.path().join("aside"), &path).unwrap();
+        }
+        start(&keys).unwrap();
+    }
+    let refusal = start(&NodeKeys::generate()).unwrap_err().to_string();
+    assert!(refusal.contains("another cluster key"), "{refusal}");
+    start(&NodeKeys { secrets: vec![keys.secrets[0].successor()], ..keys }).unwrap();
 }
