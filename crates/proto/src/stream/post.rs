@@ -77,7 +77,7 @@ impl Poster<'_> {
         };
         let members = letters.iter().enumerate().map(member).collect::<Result<Vec<_>, _>>()?;
         let memberships = GroupMembership::of(
-            GroupId { ticket, from: self.from, term: Term(0) },
+            GroupId { ticket: self.outbound.name_group(ticket), from: self.from, term: Term(0) },
             &members,
             ordered,
             terms.deadline,

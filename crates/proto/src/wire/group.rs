@@ -9,6 +9,7 @@ use crate::{Address, Moment, ShardId, Span, Term, Ticket};
 /// A message's place in a group.
 #[derive(Clone, Copy, Debug, PartialEq, Hash, Serialize, Deserialize)]
 pub struct GroupMembership {
+    /// Its sender's. A shard mixes its leader's epoch into that.
     pub ticket: Ticket,
     pub decider: ShardId,
     pub index: u16,

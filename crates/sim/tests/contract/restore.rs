@@ -120,3 +120,28 @@ fn a_gateway_does_not_take_a_restored_shard_s_stop_for_a_repeat() {
     assert!(!matches!(told, Outcome::Delivered(_)), "{told:?}");
     assert_eq!(lab.journal(gateway).detached.len(), 1);
 }
+
+#[test]
+fn a_group_from_after_a_restore_is_not_taken_for_one_from_before() {
+    for members in [[planner(3, 0), planner(1, 0)], [planner(1, 0), planner(3, 0)]] {
+        let mut lab = Lab::new(1, |_| {});
+        let backup = back_up(&mut lab, 0..3);
+        let release = lab.now() + Span::secs(20);
+        let send_group = |lab: &mut Lab| {
+            let (trigger, letters) = (lab.note(SENDER), members.map(|to| lab.note(to)));
+            let wait = (release - lab.now()).0 / 1_000_000;
+            let (terms, group) = (Terms { report_success: true, ..window(wait, wait + 5_000) }, letters.clone());
+            lab.script(&trigger, move |turn, _| _ = turn.send(group.clone(), Together::Atomic, terms));
+            lab.send(&trigger, control(500));
+            lab.run_for(ms(600));
+            letters
+        };
+        send_group(&mut lab);
+        restore(&mut lab, &backup);
+        let letters = send_group(&mut lab);
+        lab.run_for(Span::secs(30));
+        let ran = letters.map(|letter| lab.turn_of(&letter).is_some());
+        let told = lab.reports_to(SENDER).pop().expect("the sender is told").2;
+        assert_eq!(ran, [matches!(told, Outcome::Delivered(_)); 2], "{told:?}");
+    }
+}

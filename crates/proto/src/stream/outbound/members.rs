@@ -11,6 +11,11 @@ use crate::{
 const LOOKED_AT_MAX: u64 = 64;
 
 impl Outbound {
+    /// What a group's members carry as its ticket. A restored shard gives its tickets out again, but in another epoch.
+    pub(crate) fn name_group(&self, ticket: Ticket) -> Ticket {
+        Ticket(ticket.0 ^ u64::from(self.epoch.0) << u32::BITS)
+    }
+
     /// Sends a group's members again, apart from those for the shards in `heard`, which is sorted.
     pub(crate) fn repeat_members(&mut self, net: &mut Net, ticket: Ticket, heard: &[ShardId]) {
         let mut lost = Vec::new();
