@@ -188,7 +188,8 @@ impl Queue {
     pub(crate) fn handle_synced(&mut self, serial: u64) -> bool {
         self.frames -= 1;
         let durable = self.unsynced.partition_point(|record| record.serial <= serial);
-        self.reach = self.unsynced.drain(..durable).next_back().map(|it| (it.lineage, it.serial)).or(self.reach);
+        self.reach =
+            self.unsynced.drain(..durable).next_back().map(|it| (it.lineage, it.serial)).or(self.reach);
         durable > 0
     }
 

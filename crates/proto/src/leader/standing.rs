@@ -5,7 +5,8 @@
 //! A gateway hands such a command over only [shortly](crate::timeouts::STANDS_FOR) after its turn began, or after a
 //! leader last confirmed it. A confirmation names all that has been withdrawn, and leaves only once an entry that was
 //! made with it is committed, so no later leader had withdrawn anything by then. Word of a withdrawal also leaves at
-//! once, unasked, but nothing rests on its arrival.
+//! once, unasked, but nothing rests on its arrival. That names only commands whose turns count, since the next
+//! leader gives the numbers of any others to new ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,7 +16,7 @@ use crate::{
     brake::{Addressed, ToGateway},
     net::frame::{Frame, Stamp},
     state::{Op, State},
-    stream::{Message, MessageId, Party},
+    stream::{Message, MessageId, Outbound, Party},
 };
 
 /// A word that would name more confirms nothing, until those have settled.
@@ -49,14 +50,14 @@ impl Standing {
     }
 
     /// Sends word of what has just been withdrawn.
-    pub(super) fn tell_news(&mut self, cx: &mut Context) {
+    pub(super) fn tell_news(&mut self, cx: &mut Context, outbound: &Outbound) {
         if !std::mem::take(&mut self.has_news) {
             return;
         }
         self.withdrawn.retain(|_, withdrawn| withdrawn.until > Some(cx.now.lower));
         for (&to, withdrawn) in &mut self.withdrawn {
             if std::mem::take(&mut withdrawn.is_news) {
-                let frame = withdrawn.frame(cx, to, false);
+                let frame = withdrawn.frame(cx, to, false, |id| outbound.is_published(id));
                 cx.host.net.send(Peer::Client(to.0), cx.host.net.step.at_once(Lane::Prompt), frame);
             }
         }
@@ -73,7 +74,7 @@ impl Standing {
             line.endpoint == endpoint && state.last_issued(line).is_some_and(|(last, _)| received < last)
         });
         let (to, mut none) = ((client, endpoint), Withdrawn::default());
-        let frame = self.withdrawn.get_mut(&to).unwrap_or(&mut none).frame(cx, to, !lacks_any);
+        let frame = self.withdrawn.get_mut(&to).unwrap_or(&mut none).frame(cx, to, !lacks_any, |_| true);
         cx.log.record(Op::Nothing);
         cx.log.seal_by(cx.host.net.step.at_once(Lane::Prompt));
         cx.log.send_after_commit(Party::Client(client), frame);
@@ -81,9 +82,21 @@ impl Standing {
 }
 
 impl Withdrawn {
-    fn frame(&mut self, cx: &Context, (client, endpoint): (ClientId, EndpointId), confirms: bool) -> Frame {
+    fn frame(
+        &mut self,
+        cx: &Context,
+        (client, endpoint): (ClientId, EndpointId),
+        confirms: bool,
+        may_name: impl Fn(MessageId) -> bool,
+    ) -> Frame {
         self.ids.retain(|&id| unexpired(cx.state(), cx.now.lower, id).is_some());
-        let withdrawn = self.ids.iter().take(NAMED_MAX).map(|id| (id.stream.track, id.seq)).collect();
+        let withdrawn = self
+            .ids
+            .iter()
+            .filter(|&&id| may_name(id))
+            .take(NAMED_MAX)
+            .map(|id| (id.stream.track, id.seq))
+            .collect();
         let as_of = (confirms && self.ids.len() <= NAMED_MAX).then_some(cx.now);
         let (stamp, word) =
             (Stamp { at: cx.host.net.now(), moment: cx.now }, ToGateway::Standing { withdrawn, as_of });

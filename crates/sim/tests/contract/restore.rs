@@ -130,7 +130,8 @@ fn a_group_from_after_a_restore_is_not_taken_for_one_from_before() {
         let send_group = |lab: &mut Lab| {
             let (trigger, letters) = (lab.note(SENDER), members.map(|to| lab.note(to)));
             let wait = (release - lab.now()).0 / 1_000_000;
-            let (terms, group) = (Terms { report_success: true, ..window(wait, wait + 5_000) }, letters.clone());
+            let (terms, group) =
+                (Terms { report_success: true, ..window(wait, wait + 5_000) }, letters.clone());
             lab.script(&trigger, move |turn, _| _ = turn.send(group.clone(), Together::Atomic, terms));
             lab.send(&trigger, control(500));
             lab.run_for(ms(600));

@@ -7,6 +7,7 @@ use tidegate::{
     proto::{ClientId, EndpointId, Grant, Peer},
     testing::Simulation,
 };
+use tidegate_sim::{Conditions, Ends};
 
 use crate::site::{control, node, safety};
 
@@ -201,6 +202,24 @@ fn a_gateway_that_cannot_hear_of_the_closing_hands_over_nothing_that_has_waited(
         quay.sim.world().resume(gateway);
         assert_eq!(quay.end(), superseded(), "{pauses} {kills}");
     }
+}
+
+#[test]
+fn a_deposed_leader_withdraws_no_command_of_its_successor() {
+    let mut quay = Quay::new(RULES[0].0);
+    quay.lift("A", Some(0));
+    assert!(quay.sim.deliver(quay.cranes[0], &Permit { key: "B".into() }, control(100)).is_delivered());
+    // These turns run on the old leader alone, and never count.
+    let (old, others) = (Ends::only([node(0)]), Ends::only([node(1), node(2)]));
+    quay.sim.world().impair(old, others, false, Conditions::CUT);
+    quay.sim.send(quay.cranes[0], &Lift { key: "B".into(), held: Some(0) }, control(10));
+    quay.sim.run_for(millis(3));
+    quay.sim.send(quay.cranes[0], &Revoke { key: "B".into() }, control(10));
+    quay.sim.run_for(millis(5));
+    quay.sim.world().kill(node(0));
+    quay.sim.run_for(secs(1));
+    quay.lift("C", Some(0));
+    assert_eq!(quay.end(), (2, vec![]));
 }
 
 #[test]

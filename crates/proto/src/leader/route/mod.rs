@@ -269,6 +269,6 @@ impl Router {
         self.tend_sends(cx);
         cx.log.seal_if_due();
         self.route(cx);
-        self.standing.tell_news(cx);
+        self.standing.tell_news(cx, &self.outbound);
     }
 }

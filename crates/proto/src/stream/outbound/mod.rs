@@ -249,6 +249,10 @@ impl Outbound {
         self.flows.values().map(|flow| flow.iter().count()).sum()
     }
 
+    pub(crate) fn is_published(&self, id: MessageId) -> bool {
+        self.flows.get(&id.stream).is_some_and(|flow| id.seq < flow.published)
+    }
+
     /// No copy that leaves from now on can be delivered.
     pub(crate) fn withdraw(&mut self, id: MessageId) {
         if let Some(flight) = self.flows.get_mut(&id.stream).and_then(|flow| flow.flight_mut(id.seq)) {
