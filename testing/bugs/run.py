@@ -7,6 +7,7 @@
   run --open          those of the open bugs, which are expected to fail
 
 Folders run side by side, each on four or more cores of its own, so leave the machine idle or narrow it with `taskset`.
+A bug that needs the whole machine for minutes runs only if it is named.
 Those that load the cluster heavily then run, on eight or more each. Prints a line for each script. Exits with 1 unless all pass.
 With --open it exits with 1 if the README lists other bugs, or if none shows: some do so only now and then.
 Their output goes to target/bugs/.
@@ -27,7 +28,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 900  # The first script of each folder also builds its program.
 WORDS = {0: "passes", 1: "BUG"}
-HEAVY = {"overload", "record", "backlogs", "core"}
+HEAVY = {"overload", "record", "backlogs", "core", "drills"}
 
 
 BUGS = tomllib.loads((HERE / "bugs.toml").read_text())["bug"]
@@ -100,9 +101,10 @@ def main():
         for bug in BUGS
         if bug.get("open") or not only_open
         for command in bug["scripts"]
+        if wanted & set(bug["names"]) or not bug.get("whole_machine")
         if not wanted or wanted & {*bug["names"], command.split("/")[0]}
     ]
-    chosen = [it for it in chosen if not (flags and it[1].startswith("earlier/"))]  # These have no control.
+    chosen = [it for it in chosen if not (flags and it[1].startswith(("earlier/", "drills/")))]  # No control.
     if not chosen or not Path("target/release/tidegate").exists():
         sys.exit(__doc__)
     folders = {}

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A gateway disconnects with no trip open, during a short fade. Its successor stops the machine, as after a crash.
 
-The gateway is `watch --count 1`, which ends by itself. Only what it sends is lost. --control has no fade.
+The gateway is `watch --count 1`, which ends by itself. Only what it sends is lost, until 200 ms after
+its last command. --control has no fade.
 """
 
 import os
@@ -20,9 +21,10 @@ def test():
         if not CONTROL:
             c.cut("udp sport {" + ",".join(map(str, udp_ports(first.proc.pid))) + "}")
         button.must(f"rig/{n}", "drive", None, "control")
-        need(first.proc.wait(5) == 0, "watch failed")
-        sleep(0.05)
+        wait_for("the command", lambda first=first: "drive" in first.since(0))
+        sleep(0.2)
         c.heal()
+        need(first.proc.wait(5) == 0, "watch failed")
         sleep(0.5)
         _second = Gateway(c, f"motor/{n}")
         sleep(0.6)

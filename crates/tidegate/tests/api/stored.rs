@@ -148,7 +148,10 @@ fn app(role: Role) -> App {
 impl Cluster {
     fn start(data: &Path, role: Role) -> Self {
         let app = app(role);
-        let ((text, _ports), keys) = (crate::client::nodes_on_free_ports(), NodeKeys::generate());
+        let (text, _ports) = crate::client::nodes_on_free_ports();
+        // Since 0.5.0 a directory opens only under the key that wrote it.
+        let keys: NodeKeys =
+            toml::from_str(&format!("secrets = ['{}']\nrevoked = []", "5a".repeat(32))).unwrap();
         let layout = ClusterFile::parse("cluster.toml", &(text + ENTRIES)).unwrap().layout;
         let deployment = Deployment::new(layout.clone(), &app, RULES).unwrap();
         let start = |n| deployment.start_node(NodeId(n), keys.clone(), data.join(format!("n{n}"))).unwrap();

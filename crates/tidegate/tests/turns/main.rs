@@ -6,6 +6,7 @@ mod gathered;
 mod limits;
 mod origins;
 mod owed;
+mod reports_after_outages;
 mod resetting;
 mod site;
 mod stopped_sets;

@@ -1,0 +1,44 @@
+#!/usr/bin/env python3
+"""Runs a drill, and fails on a violation. With no fault it also fails on a takeover or an accepted miss, excused or not.
+
+scenario.py FILE [--seeds N] [--starved] [options of `tidegate drill`]
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+parser = argparse.ArgumentParser()
+parser.add_argument("file")
+parser.add_argument("--seeds", type=int, help="run the seeds from 1 to this")
+parser.add_argument("--starved", action="store_true", help="on one core, beside two busy loops")
+options, rest = parser.parse_known_args()
+
+
+def shows(seed):
+    with tempfile.TemporaryDirectory() as folder:
+        path = Path(folder, "report.json")
+        command = ["target/release/tidegate", "drill", options.file, "--json", path, *seed, *rest]
+        code = subprocess.run(command, check=False).returncode
+        if code not in (0, 1):
+            sys.exit(2)
+        report = json.loads(path.read_text())
+    takeovers = report["counters"]["takeovers"]
+    missed = sum(traffic["accepted_then_missed"] for traffic in report["traffic"].values())
+    print(f"{takeovers} takeovers, and {missed} accepted operations missed", flush=True)
+    return code == 1 or (not report["faults"] and takeovers + missed > 0)
+
+
+if options.starved:
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+loops = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(2 if options.starved else 0)]
+try:
+    seeds = [["--seed", str(seed + 1)] for seed in range(options.seeds)] if options.seeds else [[]]
+    sys.exit(any(map(shows, seeds)))
+finally:
+    for loop in loops:
+        loop.kill()
