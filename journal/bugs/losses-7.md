@@ -8,6 +8,8 @@ Cause: the logs had diverged as in [losses-6](losses-6.md), and the failure was 
 
 Fix: the logs no longer diverge. If an entry still does not fit, that replica alone sets its log aside, reports `replica_unreadable`, and recovers as a blank one. An unreadable snapshot is reported and fetched again.
 
+Left: a node that restarts while such an entry is still on its disk refuses to start, and names the shard. Only a defect, or logs that had diverged under 0.4.0, can put one there.
+
 Test: `histories::a_follower_whose_state_an_entry_does_not_fit_fetches_the_shard_anew`.
 
 Cost: none.
