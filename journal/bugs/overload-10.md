@@ -6,4 +6,6 @@ An independent test of overload (a model) found it, with `testing/bugs/overload/
 
 The schedule's table of items was rebuilt in one step whenever it doubled, which took 30 ms at 524,000. Now the new table starts empty, and 256 rows of the old one move with each new page. The items that fall out of the table are in a tree, which never doubles.
 
-The test is `slab::tests::no_insertion_fills_a_new_table`. Items that have waited while many others passed take a little longer to find.
+With that alone the script still had 5 takeovers. The heap of deadlines was also copied whenever it doubled, and is now a tree too. The script then had 1, in one run on a busy machine.
+
+The test of the table is `slab::tests::no_insertion_fills_a_new_table`. Items that have waited while many others passed take a little longer to find, and deadlines a little longer to watch.

@@ -187,3 +187,17 @@ fn a_new_leader_takes_on_its_unsettled_sends_in_slices() {
         assert_eq!(delivered, MANY as u64 + 100);
     });
 }
+
+#[test]
+fn a_flood_beside_a_group_is_admitted_in_smaller_slices() {
+    Lab::new(1, |_| {}).run(|lab| {
+        let flooder = Flooder::new(lab);
+        let members = vec![lab.note(planner(0, 0)), lab.note(planner(1, 0))];
+        flooder.send(lab, 0, members, Together::Atomic, window(5_000, 6_000));
+        flooder.fill(lab, planner(0, 0), 1_000, |_| held(Span::secs(200)));
+        let burst = (0..4_000).map(|_| lab.note(planner(0, 0))).collect();
+        flooder.send(lab, HOLDER, burst, Together::Independent, held(Span::secs(200)));
+        let largest = largest_step(lab, 0, |counters| counters.peak_backlog);
+        assert!((1..200).contains(&largest), "{largest} in one step");
+    });
+}

@@ -2,9 +2,11 @@
 
 use crate::{Instant, Span, leader::execute::BATCH_TURNS_MAX, net::Step};
 
-const SLICE: usize = 384;
+pub(super) const SLICE: usize = 384;
 /// Likewise for each safety stream in one pass, whatever the others have used.
 pub(super) const SAFETY_SLICE: usize = 512;
+/// Weighing a message against groups and a backlog costs about as much as this many more arrivals.
+pub(super) const BESIDE_GROUPS: usize = 9;
 /// Turning away this many messages that never came costs about as much as one arrival.
 pub(super) const EXPIRED_PER_ARRIVAL: usize = 64;
 pub(super) const EXPIRED_MAX: u64 = (SLICE * EXPIRED_PER_ARRIVAL) as u64;

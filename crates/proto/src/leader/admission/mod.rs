@@ -86,6 +86,13 @@ impl Visit {
         self.left = self.left.saturating_sub(arrivals);
     }
 
+    /// It was weighed against its actor's groups, which is dear in a flood. This many messages wait.
+    pub(super) fn charge_for_groups(&mut self, waiting: u64) {
+        if waiting > allowance::SLICE as u64 {
+            self.charge(allowance::BESIDE_GROUPS);
+        }
+    }
+
     /// Gives how many of `count` messages that never came may be turned away now.
     pub(super) fn pass_expired(&mut self, count: u32) -> u32 {
         let count = u64::from(count).min(self.end - self.seq).min(allowance::EXPIRED_MAX);

@@ -113,9 +113,13 @@ impl Router {
                     visit.pass(&message, true);
                     forgetting::extend_horizon(cx, stream, message.deadline);
                     self.route(cx);
+                    let has_groups = self.participant.has_groups(message.target);
                     let large = self.admit(cx, id, message, &overtaken);
                     if !cx.host.is_safety(stream) {
                         visit.charge(self.schedule.take_effort());
+                        if has_groups {
+                            visit.charge_for_groups(self.schedule.messages());
+                        }
                     }
                     if let Some(large) = large {
                         // Its stream waits while it is logged in pieces.

@@ -1,6 +1,9 @@
 //! When items are to be looked at again. An alarm whose item has gone is harmless.
 
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, BinaryHeap},
+};
 
 use crate::{Instant, net::Step};
 
@@ -15,8 +18,8 @@ pub(super) struct Alarms {
     /// Most messages are gone by the next tick, so only then do their deadlines become alarms.
     arrived: Vec<u64>,
     /// Those alarms. Most ring for a message that has gone, and a burst's all ring at once, so they are kept
-    /// apart and rung in slices.
-    deadlines: Heap,
+    /// apart and rung in slices. A heap would be copied whenever a backlog doubled.
+    deadlines: BTreeSet<(Instant, u64)>,
     /// The last tick, and how many more of its deadlines this step may look at.
     ticked_at: Instant,
     deadlines_left: usize,
@@ -61,21 +64,20 @@ impl Alarms {
             self.deadlines.clear();
             return self.arrived.clear();
         } else if self.deadlines.len() > 8 * messages + 4096 {
-            self.deadlines.retain(|alarm| expires(alarm.0.1).is_some());
+            self.deadlines.retain(|alarm| expires(alarm.1).is_some());
         }
-        self.deadlines
-            .extend(self.arrived.drain(..).filter_map(|number| Some(Reverse((expires(number)?, number)))));
+        self.deadlines.extend(self.arrived.drain(..).filter_map(|number| Some((expires(number)?, number))));
     }
 
     fn has_deadline_due(&self) -> bool {
-        self.deadlines.peek().is_some_and(|alarm| alarm.0.0 <= self.ticked_at)
+        self.deadlines.first().is_some_and(|alarm| alarm.0 <= self.ticked_at)
     }
 
     /// An item whose alarm has rung, and whether that was an exact one.
     pub(super) fn poll(&mut self, step: Step) -> Option<(u64, bool)> {
         if self.deadlines_left > 0 && self.has_deadline_due() {
             self.deadlines_left -= 1;
-            return self.deadlines.pop().map(|alarm| (alarm.0.1, false));
+            return self.deadlines.pop_first().map(|alarm| (alarm.1, false));
         }
         let exact = [true, false].into_iter().find(|&exact| {
             (exact || step.on_tick)
