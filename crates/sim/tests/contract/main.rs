@@ -5,6 +5,7 @@ mod backlogs;
 mod bookings;
 mod brakes;
 mod catch_up;
+mod decided_groups;
 mod delivery;
 mod disks;
 mod endpoints;

@@ -7,6 +7,7 @@ mod cases;
 mod cast;
 mod judge;
 mod machines;
+mod queues;
 mod record;
 mod spec;
 mod stage;

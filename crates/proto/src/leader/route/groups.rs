@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::Router;
 use crate::{
     Address, Lane, Reason, ShardId, Span, UpperTime,
-    group::{GroupMessage, Vote},
+    group::{GroupId, GroupMessage, Vote},
     leader::{
         commits::AfterCommit,
         context::Context,
@@ -26,6 +26,9 @@ use crate::{
 
 /// A member that has been told to go is due this soon, just after the turns that go ahead of it.
 const DUE_IN: Span = Span::millis(1);
+
+/// Groups of earlier leaders that are taken on in one tick.
+const RESUMED_MAX: usize = 256;
 
 /// A method would borrow the participant too.
 macro_rules! around {
@@ -48,12 +51,37 @@ impl Router {
         around!(self, cx)
     }
 
+    /// A decision is kept until its group's deadline, so there may be very many, nearly all long delivered.
+    pub(super) fn begin_groups(&mut self, cx: &mut Context) {
+        self.unresumed_groups = cx.state().decisions.keys().copied().collect();
+        self.resume_groups(cx);
+    }
+
     pub(super) fn resume_groups(&mut self, cx: &mut Context) {
+        let left = self.unresumed_groups.len().saturating_sub(RESUMED_MAX);
+        for group in self.unresumed_groups.drain(left..).collect::<Vec<_>>() {
+            self.resume_group(cx, group);
+        }
+        if left == 0 {
+            self.unresumed_groups.shrink_to_fit();
+        }
+    }
+
+    /// Call it before the coordinator hears of a group, which it would otherwise decide afresh.
+    fn resume_group(&mut self, cx: &mut Context, group: GroupId) {
         let at = present(cx);
-        cx.state().decisions.iter().for_each(|(&group, it)| self.coordinator.resume(group, it, &at));
+        if let Some(decision) = cx.state().decisions.get(&group).filter(|_| !self.coordinator.knows(group)) {
+            self.coordinator.resume(group, decision, &at);
+        }
+    }
+
+    pub(super) fn handle_applied(&mut self, cx: &mut Context, group: GroupId, shard: ShardId) {
+        self.resume_group(cx, group);
+        self.coordinator.handle_applied(group, shard);
     }
 
     pub(super) fn handle_vote(&mut self, cx: &mut Context, vote: Vote, stamp: Stamp) {
+        self.resume_group(cx, vote.group);
         let (net, at) = (&*cx.host.net, present(cx));
         let age = stamp.timeline(net.drift_ppm()).at(net.now()).since(vote.sent);
         self.coordinator.handle_vote(vote, age, &at);

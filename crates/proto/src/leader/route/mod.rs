@@ -35,7 +35,7 @@ use super::{
 use crate::{
     Instant, Lane, Peer, ShardId, Timeline,
     brake::{Addressed, FromGateway},
-    group::GroupMessage,
+    group::{GroupId, GroupMessage},
     net::{
         download,
         frame::{Download, Frame, Leadership, Submit},
@@ -59,6 +59,8 @@ pub(crate) struct Router {
     receipts: Receipts,
     participant: Participant,
     coordinator: Coordinator,
+    /// What earlier leaders have logged, and the coordinator may not know yet.
+    unresumed_groups: Vec<GroupId>,
     sender: Sender,
     rules: RuleGate,
     upkeep: Upkeep,
@@ -84,6 +86,7 @@ impl Router {
             receipts: Receipts::new(shard, leadership),
             participant: Participant::new(shard, leadership.term),
             coordinator: Coordinator::new(shard, leadership.term),
+            unresumed_groups: Vec::new(),
             sender: Sender::default(),
             rules: RuleGate::new(shard, leadership.term),
             upkeep: Upkeep::default(),
@@ -123,7 +126,7 @@ impl Router {
         for id in cx.state().void_commands(cx.now.upper).collect::<Vec<_>>() {
             self.on_withdrawn(cx, id);
         }
-        self.resume_groups(cx);
+        self.begin_groups(cx);
     }
 
     pub(crate) fn note_inherited(
@@ -192,7 +195,7 @@ impl Router {
                     self.route(cx);
                 }
                 GroupMessage::Vote { vote, stamp, .. } => self.handle_vote(cx, *vote, stamp),
-                GroupMessage::Applied { group, shard } => self.coordinator.handle_applied(group, shard),
+                GroupMessage::Applied { group, shard } => self.handle_applied(cx, group, shard),
                 GroupMessage::Call(call) => self.handle_call(cx, *call),
                 GroupMessage::Incomplete { ticket, heard } => {
                     self.outbound.repeat_members(cx.host.net, ticket, &heard)
@@ -249,6 +252,7 @@ impl Router {
         if cx.host.net.step.on_tick {
             self.backlog.ask_for_send_times(cx);
             self.route(cx);
+            self.resume_groups(cx);
             self.clear_retired(cx);
             self.tend_sets(cx);
             self.sets.tend_set_stops(cx);

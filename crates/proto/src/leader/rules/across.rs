@@ -177,6 +177,7 @@ impl RuleGate {
         if cx.has_log_room() {
             self.across.keeper.serve(kept(&self.in_force, cx.state()), cx.now, &mut actions);
             perform_apart(cx, schedule, actions, false);
+            cx.urgency.again_if(self.across.keeper.is_stirred());
         }
     }
 

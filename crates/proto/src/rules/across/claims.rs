@@ -1,5 +1,7 @@
 //! The side of a shard whose messages need passes.
 
+use std::collections::VecDeque;
+
 use rustc_hash::FxHashMap;
 
 use super::{Action, Present, RENEW, REPEAT, RuleMessage, Serial, ToClaimant, ToKeeper};
@@ -11,6 +13,9 @@ use crate::{
 /// A claim holds passes no longer than this while it waits for another keeper, which may be cut off.
 const HOARD_MAX: Span = Span::millis(250);
 
+/// The claims for one key that a sweep repeats. The others wait their turn.
+const REPEATS_MAX: usize = 64;
+
 /// The logged uses of passes that their keepers have not yet confirmed.
 pub(crate) type Uses = FxHashMap<Serial, Box<Timing>>;
 
@@ -21,6 +26,8 @@ pub(crate) struct Claims {
     messages: FxHashMap<Serial, u64>,
     /// The cells of the passes that it has used, until their keepers confirm that.
     spent: FxHashMap<Serial, Vec<u64>>,
+    /// Claims that are due to be repeated, by cell. Those that have had no answer do not wait behind renewals.
+    due: FxHashMap<(ShardId, u64, bool), VecDeque<Serial>>,
 }
 
 struct Claim {
@@ -37,6 +44,7 @@ struct Claim {
     /// When it was made or its last pass came, and the earliest of their limits.
     since: UpperTime,
     until: UpperTime,
+    /// Never, while it waits its turn.
     repeat_at: UpperTime,
     /// Whether the keeper has been heard since it was last asked.
     answered: bool,
@@ -81,6 +89,7 @@ impl Claims {
             claims: FxHashMap::default(),
             messages: FxHashMap::default(),
             spent: FxHashMap::default(),
+            due: FxHashMap::default(),
         }
     }
 
@@ -232,6 +241,28 @@ impl Claims {
         self.claims.insert(message, claim);
     }
 
+    fn repeat_claims(&mut self, now: UpperTime, out: &mut Vec<Action>) {
+        for claim in self.claims.values_mut().filter(|claim| claim.repeat_at <= now) {
+            let Some((keeper, touches)) = claim.asking() else { continue };
+            let line = (*keeper, touches[0].cell.fingerprint(), claim.answered);
+            self.due.entry(line).or_default().push_back(claim.id);
+            claim.repeat_at = UpperTime::NEVER;
+        }
+        self.due.retain(|_, line| {
+            let mut left = REPEATS_MAX;
+            while left > 0
+                && let Some(id) = line.pop_front()
+            {
+                let claim = self.messages.get(&id).and_then(|message| self.claims.get_mut(message));
+                if let Some(claim) = claim.filter(|claim| claim.repeat_at == UpperTime::NEVER) {
+                    claim.ask(now, out);
+                    left -= 1;
+                }
+            }
+            !line.is_empty()
+        });
+    }
+
     /// Says again what may have been lost.
     pub(crate) fn sweep(&mut self, uses: &Uses, now: Moment, out: &mut Vec<Action>) {
         let hoards = |claim: &Claim| {
@@ -245,10 +276,7 @@ impl Claims {
         for (message, lower) in hoarding.collect::<Vec<_>>() {
             self.restart(message, Some(lower), now.upper, out);
         }
-        self.claims
-            .values_mut()
-            .filter(|claim| claim.repeat_at <= now.upper)
-            .for_each(|claim| claim.ask(now.upper, out));
+        self.repeat_claims(now.upper, out);
         let unconfirmed = uses.iter().filter(|(_, timing)| timing.ended.upper + REPEAT <= now.upper);
         out.extend(unconfirmed.map(|(&pass, timing)| self.give_back(pass, Some(**timing))));
     }

@@ -1,6 +1,6 @@
 //! The side of a shard that keeps the cells of rules across actors.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -18,6 +18,13 @@ const MARGIN: Span = Span::millis(2);
 /// The cells whose last opening is remembered.
 const OPENINGS_MAX: usize = 1 << 16;
 
+/// The claims of one queue that a step judges, and the silent claims that a sweep forgets.
+const SLICE: usize = 256;
+/// Many claims are renewed in turns, so each that waits lets the others be silent this much longer.
+const TURN: Span = Span::micros(500);
+/// Tickets begin after this.
+const FRONT: u64 = 0;
+
 /// The logged passes that are out.
 pub(crate) type Loans = FxHashMap<Serial, Box<Loan>>;
 
@@ -34,24 +41,34 @@ pub(crate) struct Kept<'a> {
 pub(crate) struct Keeper {
     serial: Serial,
     waiters: FxHashMap<Serial, Waiter>,
-    queues: FxHashMap<CellKey, VecDeque<Serial>>,
+    queues: FxHashMap<CellKey, Queue>,
+    tickets: u64,
+    /// When each leadership last made or renewed a claim.
+    claimants: FxHashMap<(ShardId, Term), UpperTime>,
     /// The cells that a pass is out for, and the claims that have one.
     lent: FxHashSet<CellKey>,
     borrowers: FxHashSet<Serial>,
-    /// Cells whose queues may be able to move.
-    stirred: BTreeSet<CellKey>,
+    /// Cells whose queues may be able to move, and the first ticket in each that is still to be judged.
+    stirred: BTreeMap<CellKey, u64>,
     /// When each cell was last opened, by its fingerprint. Until `known_from`, any may have been.
     openings: FxHashMap<u64, UpperTime>,
     known_from: UpperTime,
 }
 
+struct Queue {
+    /// By ticket.
+    claims: BTreeMap<u64, Serial>,
+    /// When time alone may open the gate for one that has been judged.
+    retry: LowerTime,
+}
+
 struct Waiter {
+    ticket: u64,
     actor: ActorId,
     touches: Vec<Touch>,
     deadline: UpperTime,
     stale_at: UpperTime,
     heard: UpperTime,
-    retry: LowerTime,
     /// What it was told, to say again if it asks again.
     held: Option<Reason>,
     place: Option<GroupPlace>,
@@ -111,9 +128,11 @@ impl Keeper {
             serial: Serial { shard, term, number: 0 },
             waiters: FxHashMap::default(),
             queues: FxHashMap::default(),
+            tickets: FRONT,
+            claimants: FxHashMap::default(),
             lent: FxHashSet::default(),
             borrowers: FxHashSet::default(),
-            stirred: BTreeSet::new(),
+            stirred: BTreeMap::new(),
             openings: FxHashMap::default(),
             known_from: UpperTime::LONG_AGO,
         }
@@ -127,7 +146,7 @@ impl Keeper {
 
     /// The rules have changed, so any queue may be able to move.
     pub(crate) fn stir(&mut self) {
-        self.stirred.extend(self.queues.keys().cloned());
+        self.stirred.extend(self.queues.keys().map(|cell| (cell.clone(), FRONT)));
     }
 
     fn note(&mut self, loan: &Loan) {
@@ -139,8 +158,16 @@ impl Keeper {
         self.waiters.is_empty() && self.borrowers.is_empty()
     }
 
+    /// Whether [`serve`](Self::serve) has more to do.
+    pub(crate) fn is_stirred(&self) -> bool {
+        !self.stirred.is_empty()
+    }
+
     pub(crate) fn hear(&mut self, word: ToKeeper, kept: Kept<'_>, present: Present, out: &mut Vec<Action>) {
         let Kept { rules, cells, loans, .. } = kept;
+        if let ToKeeper::Claim { claim, .. } = word {
+            self.claimants.insert((claim.shard, claim.term), present.ours.upper);
+        }
         match word {
             ToKeeper::Claim { claim, .. } if self.borrowers.contains(&claim) => {}
             ToKeeper::Claim { claim, actor, touches, deadline, stale_at } => {
@@ -152,23 +179,18 @@ impl Keeper {
                     return out
                         .push(tell(claim.shard, place.or(held).unwrap_or(ToClaimant::Queued { claim })));
                 }
+                self.tickets += 1;
+                let ticket = self.tickets;
                 for cell in cells_of(&touches) {
-                    self.queues.entry(cell.clone()).or_default().push_back(claim);
-                    self.stirred.insert(cell.clone());
+                    let empty = Queue { claims: BTreeMap::new(), retry: LowerTime::NEVER };
+                    self.queues.entry(cell.clone()).or_insert(empty).claims.insert(ticket, claim);
+                    // It changes nothing for those ahead.
+                    self.stirred.entry(cell.clone()).or_insert(ticket);
                 }
                 let [deadline, stale_at] = [deadline, stale_at].map(|it| present.limit(it));
                 self.waiters.insert(
                     claim,
-                    Waiter {
-                        actor,
-                        touches,
-                        deadline,
-                        stale_at,
-                        heard,
-                        retry: LowerTime::NEVER,
-                        held: None,
-                        place: None,
-                    },
+                    Waiter { ticket, actor, touches, deadline, stale_at, heard, held: None, place: None },
                 );
             }
             // Its pass will come back unused, so it need not wait for a recall.
@@ -197,7 +219,7 @@ impl Keeper {
                     self.borrowers.remove(&loan.claim);
                     for cell in cells_of(&loan.touches) {
                         self.lent.remove(cell);
-                        self.stirred.insert(cell.clone());
+                        self.stirred.insert(cell.clone(), FRONT);
                     }
                 }
                 if used.is_some() {
@@ -218,26 +240,38 @@ impl Keeper {
         let waiter = self.waiters.remove(&claim)?;
         for cell in cells_of(&waiter.touches) {
             let Some(queue) = self.queues.get_mut(cell) else { continue };
-            queue.retain(|&other| other != claim);
-            if queue.is_empty() {
+            queue.claims.remove(&waiter.ticket);
+            if queue.claims.is_empty() {
                 self.queues.remove(cell);
             }
         }
         Some(waiter)
     }
 
-    /// Moves the queues that can move. Every earlier action must have been applied to `cells`.
+    /// Moves the queues that can move, each by a slice. Every earlier action must have been applied to `cells`.
     pub(crate) fn serve(&mut self, kept: Kept<'_>, now: Moment, out: &mut Vec<Action>) {
-        while let Some(cell) = self.stirred.pop_first() {
-            let queue = self.queues.get(&cell).cloned().unwrap_or_default();
+        let mut stirred: Vec<_> = std::mem::take(&mut self.stirred).into_iter().collect();
+        // A claim that has waited for several cells goes before a newcomer to one of them.
+        stirred.sort_by_key(|&(_, from)| from);
+        for (cell, mut from) in stirred {
+            let Some(queue) = self.queues.get_mut(&cell) else { continue };
+            if from == FRONT || queue.retry <= now.lower {
+                (from, queue.retry) = (FRONT, LowerTime::NEVER);
+            }
+            let mut unjudged = queue.claims.range(from..);
+            let slice: Vec<_> = unjudged.by_ref().take(SLICE).map(|(_, &claim)| claim).collect();
+            let next = unjudged.next().map(|(&ticket, _)| ticket);
             match kept.rules.rule(cell.rule) {
                 Some(rule) if matches!(rule.form, Form::Atomic { .. }) => {
-                    while self.gather(rule, &queue, now, out) {}
+                    while self.gather(rule, &cell, now, out) {}
                     let reason = rule.reason(&cell.key);
-                    queue.iter().for_each(|&claim| self.hold(claim, LowerTime::NEVER, &reason, out));
+                    slice.into_iter().for_each(|claim| self.hold(claim, LowerTime::NEVER, &reason, out));
                 }
-                _ => _ = queue.into_iter().any(|claim| self.lend(claim, kept, now, out)),
+                // The return of the pass stirs it again.
+                _ if self.lent.contains(&cell) => continue,
+                _ => _ = slice.into_iter().any(|claim| self.lend(claim, kept, now, out)),
             }
+            self.stirred.extend(next.map(|ticket| (cell, ticket)));
         }
     }
 
@@ -270,7 +304,11 @@ impl Keeper {
         let Some(waiter) = self.waiters.get_mut(&claim).filter(|waiter| waiter.place.is_none()) else {
             return;
         };
-        waiter.retry = retry;
+        for cell in cells_of(&waiter.touches) {
+            if let Some(queue) = self.queues.get_mut(cell) {
+                queue.retry = queue.retry.min(retry);
+            }
+        }
         if waiter.held.as_ref() != Some(reason) {
             waiter.held = Some(reason.clone());
             out.push(tell(claim.shard, ToClaimant::Held { claim, reason: reason.clone() }));
@@ -278,15 +316,15 @@ impl Keeper {
     }
 
     /// Forms one group, if every place can be filled. A claim that has gone stale can only abort it.
-    fn gather(&mut self, rule: &Rule, queue: &VecDeque<Serial>, now: Moment, out: &mut Vec<Action>) -> bool {
+    fn gather(&mut self, rule: &Rule, cell: &CellKey, now: Moment, out: &mut Vec<Action>) -> bool {
         let Form::Atomic { within, ordered } = rule.form else { return false };
-        let size = rule.patterns.len();
+        let (size, queue) = (rule.patterns.len(), &self.queues[cell].claims);
         if queue.len() < size {
             return false;
         }
         let (mut places, mut actors, mut until) =
             (vec![None; size], FxHashSet::default(), now.upper + within);
-        for (claim, waiter) in queue.iter().map(|claim| (*claim, &self.waiters[claim])) {
+        for (claim, waiter) in queue.values().map(|claim| (*claim, &self.waiters[claim])) {
             let fits =
                 |&place: &usize| places[place].is_none() && waiter.touches[0].role == rule.patterns[place].0;
             let able = waiter.place.is_none()
@@ -319,13 +357,16 @@ impl Keeper {
 
     /// Forgets claims that are not renewed, and says again what may have been lost.
     pub(crate) fn sweep(&mut self, kept: Kept<'_>, now: Moment, out: &mut Vec<Action>) {
-        let silent = self.waiters.iter().filter(|(_, waiter)| waiter.heard + RENEW * 3 < now.upper);
-        for claim in silent.map(|(&claim, _)| claim).collect::<Vec<_>>() {
+        self.claimants.retain(|_, heard| now.upper <= *heard + RENEW * 3);
+        let patience = RENEW * 3 + TURN * self.waiters.len() as i64;
+        let silent = self.waiters.iter().filter(|(claim, waiter)| {
+            waiter.heard + patience < now.upper || !self.claimants.contains_key(&(claim.shard, claim.term))
+        });
+        for claim in silent.map(|(&claim, _)| claim).take(SLICE).collect::<Vec<_>>() {
             self.remove(claim);
         }
-        for waiter in self.waiters.values().filter(|waiter| waiter.retry <= now.lower) {
-            self.stirred.extend(cells_of(&waiter.touches).cloned());
-        }
+        let due = self.queues.iter().filter(|(_, queue)| queue.retry <= now.lower);
+        self.stirred.extend(due.map(|(cell, _)| (cell.clone(), FRONT)));
         let overdue = kept.loans.iter().filter(|(_, loan)| loan.since.upper + REPEAT <= now.upper);
         out.extend(overdue.flat_map(|(&pass, loan)| loan.advance(pass, kept, now, Action::Insist)));
     }

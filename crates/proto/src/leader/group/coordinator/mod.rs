@@ -137,6 +137,10 @@ impl Coordinator {
         self.tallies.len()
     }
 
+    pub(crate) fn knows(&self, group: GroupId) -> bool {
+        self.tallies.contains_key(&group)
+    }
+
     /// Takes on what an earlier leader has logged.
     pub fn resume(&mut self, group: GroupId, decision: &Decision, at: &Present) {
         let mut tally = Tally::new(self.term, decision.keep);
