@@ -10,4 +10,4 @@ Fix: a timer with a deadline also logs its time on the upper clock, and its own 
 
 Test: `timing::a_timers_own_deadline_holds_in_true_time_and_a_rules_allows_for_drift` and the test after it, in `crates/tidegate/tests/turns`.
 
-Cost: a table. A timer whose own deadline is under 0.2% of its wait is now always missed, and is reported only when it rings.
+Cost: a table. A timer whose own deadline is under 0.2% of its wait is now always missed, and is reported only when it rings. For safety timers that was a bug, stops-1.

@@ -8,4 +8,4 @@ Each node's register knew that the shard had run, but only the roll call read re
 
 Members now say it in their standings. The register has the same weakness, since it lies in `planning/`: so it is made before `identity.toml`, and one that is missing or damaged afterwards counts as naming every shard.
 
-The tests are `a_shard_that_all_three_nodes_have_lost_waits_if_one_register_names_it_or_is_damaged` and `a_register_that_is_lost_does_not_pass_for_a_new_one`. A shard that is added at the very start at which a node finds its register lost waits for `go-on-without`.
+The tests are `a_shard_that_all_three_nodes_have_lost_waits_if_one_register_names_it_or_is_damaged` and `a_register_that_is_lost_does_not_pass_for_a_new_one`. At first a shard that was added at such a start waited too: see procedures-1.

@@ -53,7 +53,8 @@ const SETUP_BYTES: usize = 6 << 20;
 
 /// A running node. Dropping this [stops](Self::stop) it.
 pub struct NodeHandle {
-    cluster_name: String,
+    identity: Identity,
+    data_dir: PathBuf,
     inbox: Inbox,
     outcome: Outcome,
     _directory_watch: mpsc::Sender<()>,
@@ -61,12 +62,12 @@ pub struct NodeHandle {
 
 /// Both steps of [`Starting`], with nothing checked between them.
 pub fn run_node(setup: NodeSetup) -> Result<NodeHandle, Error> {
-    Starting::new(setup, |_| Ok::<_, Error>(()))?.0.run(&[])
+    Starting::new(setup, |_| Ok::<_, Error>(((), None)))?.0.run(&[])
 }
 
 /// A node that has its ports, and has locked and read its disk. It has written and sent nothing.
 pub struct Starting {
-    cluster_name: String,
+    identity: Identity,
     id: NodeId,
     node: Node,
     wire: Wire,
@@ -78,14 +79,15 @@ pub struct Starting {
 
 impl Starting {
     /// `check` is given the disk before its shards are decoded, which under a wrong layout could fail obscurely.
+    /// It also gives the number of shards that the data was written under, if it knows.
     pub fn new<T, E: From<Error>>(
         setup: NodeSetup,
-        check: impl FnOnce(&Opening) -> Result<T, E>,
+        check: impl FnOnce(&Opening) -> Result<(T, Option<usize>), E>,
     ) -> Result<(Self, T), E> {
         let NodeSetup { id, cluster_name, cluster, network, listen, keys, rules, program, data_dir, faults } =
             setup;
         crate::sys::warm_heap(SETUP_BYTES);
-        let marks: BTreeSet<_> = keys.secrets.iter().map(|secret| secret.mark()).collect();
+        let marks = marks_of(&keys);
         let link = Link::node(id, network, keys).map_err(Error::setup)?;
         let mut address = link.network().nodes[id.0 as usize];
         address.set_ip(listen.unwrap_or(address.ip()));
@@ -101,13 +103,14 @@ impl Starting {
         }
 
         let name = cluster.nodes[id.0 as usize].name.clone();
-        let identity = Identity { cluster: cluster_name, node: name, keys: marks.into_iter().collect() };
+        let identity = Identity { cluster: cluster_name, node: name, keys: marks };
         let mut opening =
             Opening::read(&data_dir, &identity, disk_faults).map_err(|error| Error::Open(error.into()))?;
-        let checked = check(&opening)?;
+        let (checked, old_shards) = check(&opening)?;
         let (mut stored, unread) = (opening.take_stored(), opening.take_unread());
         stored.extend(unread.iter().map(Unread::outline));
-        let node = Node::new(wire.clock.now(), id, cluster.clone(), rules, program, stored);
+        let old_shards = old_shards.unwrap_or(cluster.shards.len());
+        let node = Node::grown(wire.clock.now(), id, cluster.clone(), rules, program, stored, old_shards);
         let mut node = node.map_err(|error| Error::Start(error.into()))?;
         let set_aside =
             |unread: Unread| Some(Reading { restorer: node.set_aside(unread.outline().shard)?, unread });
@@ -117,8 +120,7 @@ impl Starting {
         );
         node.list_nodes(cluster, wire.link.network().nodes.clone());
         host::tell_boot(&mut node, &wire.clock);
-        let cluster_name = identity.cluster;
-        Ok((Self { cluster_name, id, node, wire, opening, readings, damaged: Vec::new(), data_dir }, checked))
+        Ok((Self { identity, id, node, wire, opening, readings, damaged: Vec::new(), data_dir }, checked))
     }
 
     /// Also reads the large planning shards, which are otherwise left until the node runs.
@@ -140,7 +142,7 @@ impl Starting {
 
     /// Writes these records, and runs the node on threads of its own.
     pub fn run(self, records: &[Record]) -> Result<NodeHandle, Error> {
-        let Self { cluster_name, id, node, wire, opening, readings, damaged, data_dir } = self;
+        let Self { identity, id, node, wire, opening, readings, damaged, data_dir } = self;
         let (sender, notices) = mpsc::channel();
         let inbox = Inbox { notices: sender, alarm: wire.alarm.clone() };
         let (disk_inbox, may_raise) = (inbox.clone(), !crate::device::syncs_need_threads(&data_dir));
@@ -159,8 +161,12 @@ impl Starting {
             stopper.post(Lane::Prompt, Notice::Stop(Err(error)))
         })?;
         let outcome = Engine::start(id, node, wire, store, (inbox.clone(), notices))?;
-        Ok(NodeHandle { cluster_name, inbox, outcome, _directory_watch: watch })
+        Ok(NodeHandle { identity, data_dir, inbox, outcome, _directory_watch: watch })
     }
+}
+
+fn marks_of(keys: &NodeKeys) -> Vec<String> {
+    keys.secrets.iter().map(|secret| secret.mark()).collect::<BTreeSet<_>>().into_iter().collect()
 }
 
 impl NodeHandle {
@@ -171,11 +177,13 @@ impl NodeHandle {
         answer.recv().ok()
     }
 
-    /// Ends every session that the new keys do not allow.
+    /// Ends every session that the new keys do not allow, and marks the data as theirs for the next start.
     pub fn set_keys(&self, keys: NodeKeys) -> Result<(), Error> {
         keys.current().map_err(Error::setup)?;
+        let identity = Identity { keys: marks_of(&keys), ..self.identity.clone() };
+        // First, since no revocation may wait for the disk.
         self.inbox.post(Lane::Prompt, Notice::Keys(keys));
-        Ok(())
+        identity.rewrite(&self.data_dir).map_err(|error| Error::Open(Arc::new(error.into())))
     }
 
     /// Any key may read the detail.
@@ -185,7 +193,7 @@ impl NodeHandle {
 
     /// Takes a cluster that is the present one with further nodes at the end, and the addresses of all.
     pub fn add_nodes(&self, cluster: Arc<Cluster>, addresses: Vec<SocketAddr>) {
-        self.inbox.post(Lane::Prompt, Notice::Nodes(self.cluster_name.clone(), cluster, addresses));
+        self.inbox.post(Lane::Prompt, Notice::Nodes(self.identity.cluster.clone(), cluster, addresses));
     }
 
     /// Hands over every shard that the node leads. It goes on as a follower.

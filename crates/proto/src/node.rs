@@ -75,10 +75,24 @@ impl Node {
         program: Arc<dyn Program>,
         stored: Vec<StoredShard>,
     ) -> Result<Self, StartError> {
+        let old_shards = cluster.shards.len();
+        Self::grown(now, id, cluster, rules, program, stored, old_shards)
+    }
+
+    /// A node whose cluster had only `old_shards` when it last ran.
+    pub fn grown(
+        now: Instant,
+        id: NodeId,
+        cluster: Arc<Cluster>,
+        rules: Arc<Rules>,
+        program: Arc<dyn Program>,
+        stored: Vec<StoredShard>,
+        old_shards: usize,
+    ) -> Result<Self, StartError> {
         let mut stored: FxHashMap<_, _> = stored.into_iter().map(|stored| (stored.shard, stored)).collect();
         let untold = 0..if stored.is_empty() { 0 } else { cluster.nodes.len() as u32 };
         let whereabouts = Whereabouts::new(now, id, &cluster, !stored.is_empty());
-        let register = Register::read(stored.get(&ShardId::REGISTER), cluster.shards.len());
+        let register = Register::read(stored.get(&ShardId::REGISTER), old_shards);
         let mut own: Vec<_> = (0..).map(ShardId).zip(&cluster.shards).collect();
         own.retain(|(shard, spec)| spec.members.contains(&id) || stored.contains_key(shard));
         own.sort_by_key(|(_, spec)| spec.pool != Pool::Equipment);

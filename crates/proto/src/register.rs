@@ -26,7 +26,7 @@ pub(crate) struct Register {
 }
 
 impl Register {
-    /// One that is damaged may have named any of the cluster's `shards`.
+    /// One that is damaged may have named any of the `shards` that the node knew of.
     pub(crate) fn read(stored: Option<&StoredShard>, shards: usize) -> Self {
         let mut register =
             Self { bits: stored.map_or_else(Vec::new, |stored| stored.meta.to_vec()), ..Self::default() };

@@ -1,13 +1,13 @@
 //! Whose data a directory holds, and in which format.
 
-use std::{fmt, path::Path};
+use std::{fmt, path::Path, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tidegate_proto::{STATE_VERSION, ShardId};
 
 use crate::{
     DiskError, OpenError,
-    disk::{Directories, Directory},
+    disk::{Directories, Directory, RealDisk},
     files,
     store::POOLS,
 };
@@ -28,6 +28,13 @@ pub struct Identity {
     /// Marks of the cluster's secrets, which tell it from another of the same name. One in common is enough.
     #[serde(default)]
     pub keys: Vec<String>,
+}
+
+impl Identity {
+    /// For the process whose store has the directory open.
+    pub fn rewrite(&self, path: &Path) -> Result<(), DiskError> {
+        claim(&Directory::new(Arc::new(RealDisk), path.into()), self)
+    }
 }
 
 impl fmt::Display for Identity {

@@ -32,7 +32,7 @@ fn stops_are_served_while_planners_are_being_read_and_a_damaged_copy_is_replaced
 
     // A pipe in the snapshot's place stands for a read that takes as long as the test likes.
     let started = [0, 1, 2].map(|at| {
-        let (starting, ()) = Starting::new(site.setup(at), |_| Ok::<_, Error>(())).unwrap();
+        let (starting, ()) = Starting::new(site.setup(at), |_| Ok::<_, Error>(((), None))).unwrap();
         let path = snapshot_of(at).unwrap();
         let bytes = fs::read(&path).unwrap();
         fs::remove_file(&path).unwrap();

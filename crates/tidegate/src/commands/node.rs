@@ -149,7 +149,7 @@ fn reload_keys(node: &NodeHandle, key_file: &Path, mut revocations: Revocations,
         };
         let mut result = reload().inspect_err(|why| tracing::error!(%why, "keeping the old keys"));
         while result.is_err() {
-            let detail = "its key file cannot be read, or its revocations cannot be saved";
+            let detail = "its key file cannot be read, or its marks or revocations cannot be saved";
             node.report_trouble(KEYS_STALE, detail.into());
             thread::sleep(millis(500));
             result = reload();

@@ -101,14 +101,15 @@ pub(crate) struct Records {
 }
 
 impl Records {
-    /// Checks that the directory's data can be read under this layout and these rules by this app.
+    /// Checks that the directory's data can be read under this layout and these rules by this app. Also gives
+    /// the number of shards that it was written under.
     pub(crate) fn check(
         disk: &Opening,
         directory: &Path,
         cluster: &Cluster,
         app: &Catalogue,
         rules: &Rules,
-    ) -> Result<Self, Error> {
+    ) -> Result<(Self, Option<usize>), Error> {
         let read =
             |name, since| disk.record(name, since).map_err(|why| tidegate_node::Error::Open(why.into()));
         let (layout, shapes, keepers) = (read(LAYOUT, 1)?, read("shapes.txt", 1)?, read("keepers.txt", 4)?);
@@ -117,11 +118,13 @@ impl Records {
             Err(why) if old.is_verified => Err(why),
             Err(why) => Err(RecordError::Unverified { path: directory.join(old.name), cause: why.into() }),
         };
-        Ok(Self {
+        let records = Self {
             layout: renew(&layout, extend_layout(&layout, directory, cluster))?,
             shapes: renew(&shapes, keep_shapes(&shapes, directory, app))?,
             keepers: renew(&keepers, extend_keepers(&keepers, directory, cluster, rules))?,
-        })
+        };
+        let shards = (0..cluster.shards.len()).take_while(|&shard| has_shard(&layout.text, shard));
+        Ok((records, layout.text.contains(HEADER).then(|| shards.count())))
     }
 
     /// Whether this is the program that last ran here.
@@ -178,12 +181,16 @@ fn check_new_shards(stored: &str, cluster: &Cluster) -> Result<(), RecordError> 
     }
     for (shard, spec) in cluster.shards.iter().enumerate() {
         if let Some(node) = spec.members.iter().find(|node| cluster.retired.contains(node))
-            && !stored.contains(&format!("\nshard {shard}: "))
+            && !has_shard(stored, shard)
         {
             return Err(RecordError::OnRetired { shard, node: cluster.nodes[node.0 as usize].name.clone() });
         }
     }
     Ok(())
+}
+
+fn has_shard(layout: &str, shard: usize) -> bool {
+    layout.contains(&format!("\nshard {shard}: "))
 }
 
 /// Releases before 0.4.0 listed their states here. An actor that has had no turn since still has one of those.

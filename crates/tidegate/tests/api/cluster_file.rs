@@ -128,3 +128,37 @@ fn a_node_refuses_data_that_the_file_contradicts() {
     }
     start(&appended).unwrap();
 }
+
+#[test]
+fn a_node_starts_again_under_the_keys_that_it_was_last_given() {
+    let (data, (text, _ports)) = (tempfile::tempdir().unwrap(), crate::client::nodes_on_free_ports());
+    let deployment = Deployment::new(parse(&(text + ENTRIES)).layout, &app(), "").unwrap();
+    let start = |keys: &NodeKeys| deployment.start_node(NodeId(0), keys.clone(), data.path());
+    let (old, new) = (NodeKeys::generate(), NodeKeys::generate());
+    start(&old).unwrap().set_keys(new.clone()).unwrap();
+    start(&new).map(drop).unwrap();
+    assert!(start(&old).is_err());
+}
+
+#[test]
+fn shards_that_are_appended_start_although_one_node_has_lost_its_register() {
+    let (data, keys) = (tempfile::tempdir().unwrap(), NodeKeys::generate());
+    let (text, _ports) = crate::client::nodes_on_free_ports();
+    let run_until_led = |entries: &str| {
+        let layout = parse(&(text.clone() + entries)).layout;
+        let (shards, deployment) =
+            (layout.cluster().shards.len(), Deployment::new(layout, &app(), "").unwrap());
+        let start =
+            |n| deployment.start_node(NodeId(n), keys.clone(), data.path().join(format!("n{n}"))).unwrap();
+        let (nodes, began) = ([0, 1, 2].map(start), std::time::Instant::now());
+        let led = || nodes[1].status().unwrap().node.shards.iter().filter(|it| it.leader.is_some()).count();
+        while led() < shards {
+            assert!(began.elapsed().as_secs() < 60, "{} of {shards} shards have a leader", led());
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+        shards
+    };
+    let before = run_until_led(ENTRIES);
+    std::fs::remove_file(data.path().join("n0/planning/shard-4294967295.checkpoint")).unwrap();
+    assert!(run_until_led(&format!("{ENTRIES}\n[[actors]]\ntype = 'planner'\ncount = 5\n")) > before);
+}

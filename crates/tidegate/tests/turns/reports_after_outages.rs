@@ -1,6 +1,7 @@
 //! A known issue, which is expected to fail.
 
 use tidegate::{NodeId, prelude::*};
+use tidegate_sim::{Conditions, Ends};
 
 use crate::site::*;
 
@@ -16,7 +17,8 @@ fn a_report_keeps_its_bound_after_a_loss_of_power() {
     site.sim.run_for(secs(5));
     (0..3).for_each(|number| site.sim.world().restart(NodeId(number)));
     site.sim.run_for(secs(3));
-    site.sim.world().partition((0..3).map(node));
+    let (own, other) = (Ends::only((0..3).map(node)), Ends::only((3..6).map(node)));
+    site.sim.world().impair(own, other, true, Conditions::CUT);
     site.sim.run_for(secs(13));
     assert_eq!(site.state(0).reports.len(), 1, "drill-9");
 }

@@ -53,6 +53,8 @@ pub(crate) enum Step {
     CallOff,
     /// Sets a timer for its own [`Stop`].
     OwnStopIn(u64),
+    /// The same, with a deadline.
+    OwnStopWithin(u64, u64),
     ResumeIn(u64),
     Ask(u32),
     Join(String),
@@ -211,6 +213,12 @@ impl Machine {
             Step::StopIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Shout {}),
             Step::CallOff => cx.cancel_safety_timer::<Self, Shout>(0),
             Step::OwnStopIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Stop {}),
+            Step::OwnStopWithin(after, within) => {
+                cx.set_safety_timer::<Self, _>(
+                    Timer::after(millis(after)).deadline(millis(within)),
+                    &Stop {},
+                );
+            }
             Step::ResumeIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Resume {}),
             Step::Cancel(key) => cx.cancel_timer::<Chat>(key),
             Step::CancelDrive(key) => cx.cancel_timer::<Drive>(key),

@@ -181,3 +181,13 @@ fn on_an_idle_cluster_a_timer_keeps_a_deadline_of_about_a_tick() {
         assert_eq!(site.state(0).count("drive"), 40, "within {deadline} ms");
     }
 }
+
+#[test]
+fn the_drift_of_a_long_wait_never_ends_a_stop() {
+    for (rules, after) in [("", 9_000), ("", 60_000), (TRIP, 12_000)] {
+        let mut site = Site::new(rules);
+        site.run(0, &[Step::OwnStopWithin(after, 20)]);
+        site.sim.run_for(millis(after + 1000));
+        assert_eq!((site.latch(0).stops, timer_reports(&site.state(0))), (1, vec![]), "{after} ms");
+    }
+}

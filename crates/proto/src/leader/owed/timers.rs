@@ -152,9 +152,12 @@ impl Owed {
         let (kind, payload, mut deadline) =
             (timer.kind, timer.payload.clone(), terms.deadline.unwrap_or(ENDLESS));
         if let Some(&due) = view.state.added.timer_dues.get(&id) {
-            // Its own deadline holds in true time. Rules allow it the drift of its wait, but no time that was lost.
+            // Rules allow it the drift of its wait, but no time that was lost.
             sent.upper = sent.upper.min(due + parting(terms.waited, view.host.net.drift_ppm()));
-            deadline = terms.deadline.map_or(ENDLESS, |within| due + within - sent.upper);
+            // Its own deadline holds in true time, unless it may be a stop, which drift alone must never end.
+            if part == Part::Body || gateways::is_resume(view, slot, kind) {
+                deadline = terms.deadline.map_or(ENDLESS, |within| due + within - sent.upper);
+            }
         }
         let (from, release) = (super::address(view, slot), Span::ZERO);
         let mut message =
