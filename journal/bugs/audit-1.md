@@ -14,4 +14,6 @@ Status: fixed
 
 **Test.** `crates/tidegate/tests/turns/withdrawals.rs`: `a_deposed_leader_withdraws_no_command_of_its_successor`.
 
+The first form of that test passed without the fix: its lift had a deadline below the handler's budget, and never ran.
+
 **Cost.** None. A closing whose turn does not count can still withdraw an earlier command from its gateway, which errs on the safe side.

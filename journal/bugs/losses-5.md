@@ -12,4 +12,6 @@ Status: fixed
 
 **Test.** `crates/sim/tests/contract/restore.rs`: `a_group_from_after_a_restore_is_not_taken_for_one_from_before`.
 
+The first form of that test passed without the fix. It had restored only the sender's zone, and tears a group only if both are restored.
+
 **Cost.** About eight more bytes in each word about an actor's group. Two epochs are equal once in four billion.

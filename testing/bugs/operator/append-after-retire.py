@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A node is drained and retired as documented. Later, actors are appended as documented. --control only drains it."""
+"""A node is drained and retired as documented. Later, actors are appended as documented. --control only drains it.
+With `unchecked`, nobody runs `check` first."""
 
 from lib import *
 
@@ -24,7 +25,7 @@ def test():
         '\n[[actors]]\ntype = "crane"\ncount = 2\nequipment = true\nsets = ["quay"]\n\n[[endpoint]]\nname = "hoist"\neach = "crane"\n',
         "a",
     )
-    if site.show("check", "--shards").returncode != 0:
+    if "unchecked" not in sys.argv and site.show("check", "--shards").returncode != 0:
         need(not CONTROL, "check refuses the file")
         return False
     site.start(*running)

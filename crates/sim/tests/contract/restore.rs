@@ -131,16 +131,18 @@ fn a_group_from_after_a_restore_is_not_taken_for_one_from_before() {
             let (trigger, letters) = (lab.note(SENDER), members.map(|to| lab.note(to)));
             let wait = (release - lab.now()).0 / 1_000_000;
             let (terms, group) =
-                (Terms { report_success: true, ..window(wait, wait + 5_000) }, letters.clone());
+                (Terms { report_success: true, ..window(wait, wait + 20_000) }, letters.clone());
             lab.script(&trigger, move |turn, _| _ = turn.send(group.clone(), Together::Atomic, terms));
             lab.send(&trigger, control(500));
             lab.run_for(ms(600));
             letters
         };
         send_group(&mut lab);
-        restore(&mut lab, &backup);
+        let later = back_up(&mut lab, 3..6);
+        lab.nodes().for_each(|node| lab.kill(Peer::Node(node)));
+        restore(&mut lab, &[backup, later].concat());
         let letters = send_group(&mut lab);
-        lab.run_for(Span::secs(30));
+        lab.run_for(Span::secs(50));
         let ran = letters.map(|letter| lab.turn_of(&letter).is_some());
         let told = lab.reports_to(SENDER).pop().expect("the sender is told").2;
         assert_eq!(ran, [matches!(told, Outcome::Delivered(_)); 2], "{told:?}");

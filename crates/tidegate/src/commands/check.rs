@@ -21,7 +21,7 @@ impl Check {
         let file = self.cluster.load()?;
         let deployment = Deployment::from_file(&file, app)?;
         let cluster = deployment.layout().cluster();
-        cluster.nodes.iter().try_for_each(|node| check_appended(&file.data.join(&node.name), cluster))?;
+        check_appended(&file.data, cluster)?;
         let zones: BTreeSet<_> = cluster.nodes.iter().map(|node| &node.zone).collect();
         let actors: usize = cluster.shards.iter().map(|shard| shard.actors.len()).sum();
         say!(

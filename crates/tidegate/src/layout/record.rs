@@ -34,7 +34,7 @@ pub enum RecordError {
     },
     /// New actors would have a replica on a node that never comes.
     #[error(
-        "the new actors of shard {shard} would be kept on {node}, which is retired, so they would never start"
+        "the data here lacks shard {shard}. If its actors are new, they would wait for {node}, which is retired"
     )]
     #[diagnostic(help(
         "take them out again; or remove its `retired`, and start it with the others, on any machine and with an \
@@ -163,25 +163,24 @@ fn extend_layout(record: &Record, directory: &Path, cluster: &Cluster) -> Result
         let now = instead.map_or("no such thing".into(), |fact| format!("`{fact}`"));
         return Err(RecordError::Contradicted { directory: directory.into(), stored: broken.into(), now });
     }
-    check_new_shards(&record.text, cluster)?;
     Ok(current)
 }
 
-/// As a node with this data directory would, if that can be read from here.
-#[cfg(feature = "cli")]
-pub(crate) fn check_appended(directory: &Path, cluster: &Cluster) -> Result<(), RecordError> {
-    check_new_shards(&std::fs::read_to_string(directory.join(LAYOUT)).unwrap_or_default(), cluster)
-}
-
 /// Placement cannot go by `retired`, since that would move old shards too. A shard's first start needs all its nodes.
-fn check_new_shards(stored: &str, cluster: &Cluster) -> Result<(), RecordError> {
+///
+/// A shard is new if none of the nodes' directories in `data` has it. No node may judge by its own, which can be old.
+#[cfg(feature = "cli")]
+pub(crate) fn check_appended(data: &Path, cluster: &Cluster) -> Result<(), RecordError> {
+    let read =
+        |node: &tidegate_proto::NodeSpec| std::fs::read_to_string(data.join(&node.name).join(LAYOUT)).ok();
+    let stored: String = cluster.nodes.iter().filter_map(read).collect();
     // An empty directory does not say which shards are new.
     if !stored.contains(HEADER) {
         return Ok(());
     }
     for (shard, spec) in cluster.shards.iter().enumerate() {
         if let Some(node) = spec.members.iter().find(|node| cluster.retired.contains(node))
-            && !has_shard(stored, shard)
+            && !has_shard(&stored, shard)
         {
             return Err(RecordError::OnRetired { shard, node: cluster.nodes[node.0 as usize].name.clone() });
         }

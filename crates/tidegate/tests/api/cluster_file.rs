@@ -162,3 +162,17 @@ fn shards_that_are_appended_start_although_one_node_has_lost_its_register() {
     std::fs::remove_file(data.path().join("n0/planning/shard-4294967295.checkpoint")).unwrap();
     assert!(run_until_led(&format!("{ENTRIES}\n[[actors]]\ntype = 'planner'\ncount = 5\n")) > before);
 }
+
+#[test]
+fn a_node_that_was_away_while_shards_were_appended_and_their_node_retired_starts() {
+    let (data, keys) = (tempfile::tempdir().unwrap(), NodeKeys::generate());
+    let (text, _ports) = crate::client::nodes_on_free_ports();
+    let start = |text: &str| {
+        let deployment = Deployment::new(parse(text).layout, &app(), "").unwrap();
+        deployment.start_node(NodeId(0), keys.clone(), data.path()).map(drop).unwrap()
+    };
+    let first = text + ENTRIES;
+    start(&first);
+    let appended = "retired = true\n[[actors]]\ntype = 'planner'\ncount = 1\nnode = 'n3'\n";
+    start(&(first + &nodes(3..4, "main") + appended));
+}

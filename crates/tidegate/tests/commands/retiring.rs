@@ -31,9 +31,7 @@ pub(crate) fn actors_are_not_appended_on_a_retired_node_and_leave_a_drained_one(
     site.run("drain node-3").unwrap();
     drop(nodes);
     edit(site, |file| file + "retired = true\n" + MORE_ACTORS);
-    for command in ["check", "node node-0"] {
-        site.fails(command, "node-3, which is retired");
-    }
+    site.fails("check", "node-3, which is retired");
 
     // As the refusal advises.
     edit(site, |file| file.replace("retired = true\n", ""));

@@ -212,11 +212,15 @@ fn a_deposed_leader_withdraws_no_command_of_its_successor() {
     // These turns run on the old leader alone, and never count.
     let (old, others) = (Ends::only([node(0)]), Ends::only([node(1), node(2)]));
     quay.sim.world().impair(old, others, false, Conditions::CUT);
-    quay.sim.send(quay.cranes[0], &Lift { key: "B".into(), held: Some(0) }, control(10));
-    quay.sim.run_for(millis(3));
-    quay.sim.send(quay.cranes[0], &Revoke { key: "B".into() }, control(10));
-    quay.sim.run_for(millis(5));
+    quay.sim.send(quay.cranes[0], &Lift { key: "B".into(), held: Some(0) }, control(100));
+    quay.sim.run_for(millis(12));
+    quay.sim.send(quay.cranes[0], &Revoke { key: "B".into() }, control(20));
+    quay.sim.run_for(millis(12));
     quay.sim.world().kill(node(0));
+    // They expire before the next leader could run them.
+    [1, 2].into_iter().for_each(|number| quay.sim.world().pause(node(number)));
+    quay.sim.run_for(millis(200));
+    [1, 2].into_iter().for_each(|number| quay.sim.world().resume(node(number)));
     quay.sim.run_for(secs(1));
     quay.lift("C", Some(0));
     assert_eq!(quay.end(), (2, vec![]));
