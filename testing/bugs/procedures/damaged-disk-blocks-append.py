@@ -26,7 +26,9 @@ def test():
     site.start(0, 1, 2, 3)
     is_ready = site.is_ready(0, 1, 2, 3, within=12)
     print("every node ready within 12 s:", is_ready)
-    stop = site.show("send", "quay", "stop", "--broadcast", "--priority", "safety", "--within", "1s", timeout=4)
+    stop = site.show(
+        "send", "quay", "stop", "--broadcast", "--priority", "safety", "--within", "1s", timeout=4
+    )
     if not is_ready:
         site.show("status")
         site.kill(0)

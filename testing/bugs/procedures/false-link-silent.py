@@ -11,7 +11,10 @@ from lib import *
 
 def test():
     site = Site(nodes=3)
-    copy = lambda a, b: (shutil.rmtree(site.path(b), ignore_errors=True), shutil.copytree(site.path(a), site.path(b)))
+    copy = lambda a, b: (
+        shutil.rmtree(site.path(b), ignore_errors=True),
+        shutil.copytree(site.path(a), site.path(b)),
+    )
     safety = lambda kind: site.must("send", "crane/0", kind, "--priority", "safety", "--within", "1s")
     site.up(0, 1, 2)
     site.stop(0, 1, 2)
@@ -32,7 +35,9 @@ def test():
     blames = "link_silent" in site.show("status").stdout
     site.show("go-on-without", "node-1", "--accept-loss", "--timeout", "6")
     is_ready = site.is_ready(0, 1, 2, within=6)
-    is_stopped = is_ready and json.loads(site.must("inspect", "crane/0", "--json").stdout)["latch"]["value"]["on"]
+    is_stopped = (
+        is_ready and json.loads(site.must("inspect", "crane/0", "--json").stdout)["latch"]["value"]["on"]
+    )
     print("blames the network:", blames, " ready:", is_ready, " still stopped:", is_stopped)
     is_ready or site.show("status")
     return blames or not is_stopped

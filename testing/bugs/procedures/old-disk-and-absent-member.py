@@ -48,7 +48,10 @@ def test():
         site.show("status")
         return False
     print("crane/0 is still stopped:", is_stopped())
-    lines = [{"to": "crane/0", "kind": it, "message": {"container": "X"}, "within_ms": 500} for it in ("locked", "lift")]
+    lines = [
+        {"to": "crane/0", "kind": it, "message": {"container": "X"}, "within_ms": 500}
+        for it in ("locked", "lift")
+    ]
     print("lift:", site.send(*lines)[-1])
     return not is_stopped()
 

@@ -34,7 +34,9 @@ def test():
             site.must("key", "rotate", step, binary=command)
             site.hup()
         os.remove(site.path("keys/operator.key"))
-        site.must("key", "issue", "operator", "--operator", "--priority", "safety", "--any-target", "--any-kind")
+        site.must(
+            "key", "issue", "operator", "--operator", "--priority", "safety", "--any-target", "--any-kind"
+        )
     need(site.is_healthy(), "not healthy under the new key")
     site.must("send", "crane/0", "stop", "--priority", "safety", "--within", "1s")
     site.kill(0, 1, 2)

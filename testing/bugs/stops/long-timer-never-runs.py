@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 """Safety timers with a wait of 12 s and a deadline of 20 ms do not run on an idle cluster (--control: a wait of 1 s)."""
-import os, sys
+
+import os
+import sys
+
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "timers"))
 from rig import *
