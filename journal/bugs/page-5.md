@@ -11,3 +11,5 @@ Fix: the page says "Stops or resumes have failed", and names its figure likewise
 Test: the browser test of failed stops.
 
 Cost: none.
+
+To see what is left: broadcast a stop, and send one crane a resume with `backdate_ms: 2000` and `within_ms: 5000`. It is rightly missed, and the page turns red.

@@ -1,6 +1,6 @@
 # timers-8: one actor's crashes paused its neighbours' timers and reports
 
-Status: fixed
+Status: partly fixed
 
 Found by an independent test of timers and alarms (a model). A sound timer of 200 ms stood still for 16 s. Script: `testing/bugs/timers/crashing-timer-pauses-neighbours.py`.
 

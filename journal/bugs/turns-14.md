@@ -1,6 +1,6 @@
 # turns-14: one alarm counted again and again during a one-way cut
 
-Status: fixed
+Status: partly fixed
 
 Found by an independent test of turns (a model). The recipient's zone could hear but not answer, and had one turn for each `settle_within`. Script: `testing/bugs/turns/alarm-runs-again.py`.
 

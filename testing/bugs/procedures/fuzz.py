@@ -209,7 +209,7 @@ def check(strict=True):
     time.sleep(0.8)
     got = {}
     names = [f"cell/{k}" for k in range(cells)] + ["desk/0", "desk/1"]
-    for t in range(3):
+    for _ in range(3):
         out = s.send(*[{"ask": a, "kind": "dump", "within_ms": 2000} for a in names], timeout=8)
         got = {names[o["line"] - 1]: o["answer"]["message"]["ids"] for o in out if "answer" in o}
         if len(got) == len(names):

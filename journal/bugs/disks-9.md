@@ -1,0 +1,15 @@
+# disks-9: a disk with no free inodes: the node cannot start again
+
+Status: open
+
+Found by an independent test of disks (a model). Lines of code below are those of 27bd9fb.
+
+- Promise: P240.
+- Kind: broken promise.
+- Takes: another program fills an ext4 disk with small files.
+- Seen: `status` is healthy, and a restart ends with "cannot open keepers.txt.draft: No space left on device": 3 of 3 runs. The control, one large file, passed 2 of 2.
+- Cause: the reserve and the gauge know only bytes (`crates/store/src/disk.rs:65`), and each start makes new files (`opening.rs:76`).
+
+No fix has been tried yet: worse bugs came first.
+
+Test, expected to fail: `testing/bugs/disks/disk-out-of-inodes.py`.
