@@ -4,7 +4,7 @@ Status: open
 
 Found by an independent test of the clients (a model). Lines of code below are those of 27bd9fb.
 
-- Promise: P69, P247 (a grant may take 1,024 bytes); docs/cluster-file.md (`mtu` is "the largest IP packet to send"). Kind: broken promise.
+- Promised: a grant may take 1,024 bytes; `mtu` is "the largest IP packet to send". Kind: broken promise.
 - Saw: on a network that drops packets over 576 bytes, a key that names 60 actors gets "no node answered", 3 of 3. Control (10 actors): connects, 2 of 2.
 - Cause: the Hello carries the whole grant in one datagram, whatever the MTU (crates/link/src/handshake.rs, `Attempt::new`).
 

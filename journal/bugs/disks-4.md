@@ -4,7 +4,7 @@ Status: open
 
 Found by an independent test of disks (a model). Lines of code below are those of 27bd9fb.
 
-- Promise: P240 ("can be killed and restarted"), P42, P231.
+- Promised: "can be killed and restarted".
 - Kind: hang.
 - Takes: one full disk, and an absence of over 2 MiB of log. The equipment shard's state is 60 KB.
 - Seen: the node is seated again, and stays at "catching up". The next death halts the shard's stops: 3 of 3 runs; the control passed 2 of 2. Likewise a spare with a full disk is given a dead node's seat and keeps it, although a sound spare stands by: 2 of 2; the control passed.

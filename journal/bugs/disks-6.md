@@ -4,7 +4,6 @@ Status: open
 
 Found by an independent test of disks (a model). Lines of code below are those of 27bd9fb.
 
-- Promise: P238. At the advised limit, both survivors would run out together. That was not tried.
 - Kind: broken promise.
 - Takes: a wiped node dies during its catch-up, under steady writes of 100 KB to the usual six shards.
 - Seen: peaks of 947, 989 and 1,052 MB against a bound of 608, in 3 of 3 runs. The control, which dies after it has caught up, peaked at 447.

@@ -4,7 +4,6 @@ Status: open
 
 Found by an independent test of disks (a model). Lines of code below are those of 27bd9fb.
 
-- Promise: P238.
 - Kind: broken promise.
 - Takes: 50 ms a sync on one follower, and steady writes of 100 KB to 6 MB of equipment state.
 - Seen: 986 to 1,081 MB on that disk after 90 s, against a bound of 518, in 3 of 3 runs. `status` exits with 0 throughout. The control peaked at 122 MB, and a planning shard at 202. At 100 ms the bound held.

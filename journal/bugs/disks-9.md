@@ -4,7 +4,6 @@ Status: open
 
 Found by an independent test of disks (a model). Lines of code below are those of 27bd9fb.
 
-- Promise: P240.
 - Kind: broken promise.
 - Takes: another program fills an ext4 disk with small files.
 - Seen: `status` is healthy, and a restart ends with "cannot open keepers.txt.draft: No space left on device": 3 of 3 runs. The control, one large file, passed 2 of 2.

@@ -4,7 +4,7 @@ Status: open
 
 Found by an independent test of backups and losses (a model). Lines of code below are those of 27bd9fb.
 
-- Promise: P245 ("Such a cluster runs"), P29, P30 ("A waiting group holds no actor"). Kind: hang. `status` is healthy.
+- Promised: "Such a cluster runs"; "A waiting group holds no actor". Kind: hang. `status` is healthy.
 - Takes: the sender's shard is the older one, and has sent to one member's shard between the copies. Its first group has an hour to run.
 - Saw: the sender is told `Refused(Restored)` at once, but the other member waits on, with 59 minutes left. Each later message to that member is `Refused(DeadlineTooShort)`, 5 of 5 over 8 s. With `decided`, new groups that meet no used number wait alike, with no word to the sender. Control, nothing sent between the copies: all are delivered.
 - Cause: only the sender learns that a member was displaced (stream/outbound/news.rs:55), and it tells no decider. With `decided`, the new group has the id of an old one (see 5), whose `Commit` the decider keeps until its deadline and repeats (leader/group/coordinator/voting.rs:24). A member with no turn ignores that (leader/group/participant/following.rs:148).

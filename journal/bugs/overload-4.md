@@ -4,7 +4,7 @@ Status: open
 
 Found by an independent test of overload (a model). Lines of code below are those of 27bd9fb.
 
-- Promise: P20, P3, P227. Kind: broken promise.
+- Kind: broken promise.
 - It takes: no fault and idle cores. 200 actors each send 200 messages with 60 ms, inside their budgets, to a shard that can run 1,000 of them. Or, with a fault, 20,000 sends with one deadline to a paused zone.
 - Seen: 24,832 of the first burst's 40,000 reports were late, up to deadline + 168 ms, and 0 to 15,410 of each later one's. With the zone paused, 19,488 of 20,000. A tenth of the load: none. A client with 32,000 messages due together to paused nodes had 15,887 late, by up to 7.5 ms, and 4 of its other messages.
 - Cause: nothing reserves time for reports when sends are taken on. `make_room` (crates/proto/src/stream/outbound/mod.rs:101-141) refuses only by memory, by the age of the queue or after a refusal has come back, so a first burst is taken whole, and so is any that follows a pause of 50 ms (`LASTS_ABOVE_BULK`, stream/throttle.rs:13). It waits for the stream's window. `review` (stream/outflow.rs:443-486) then gives up on all of it together at deadline + 30 ms (timeouts.rs:43), even on messages that never left, which could be refused at the deadline or before. Each report is a turn of 2 to 3 us, so the 20 ms that remain hold about 8,000. `head_start` (net/delay.rs:52) looks at late ticks, not at how many are due, and is zero at a load's start.

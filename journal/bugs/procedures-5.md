@@ -5,10 +5,8 @@ Status: open
 Found by an independent test of the operator's procedures (a model). Lines of code below are those of a build on the way to 0.5.0.
 
 - At 7c12b0a. Minor.
-- Promise. docs/observing.md: `status` says what is wrong and what to do.
 - How it shows. A pair waits for a choice between histories, on loopback with no fault. For as long as it waits (44 s seen), `status` has `link_silent` for the member that is out: "it does not hear node-1 or node-2 on its first or third port; both ends run, so check the network between them". 4 of 4; `--control` passes. `go-on-without` for the wrong disk works, and loses nothing. It also showed once just after a node's plain restart.
 - Cause. Not traced. crates/tidegate/src/observe/health.rs:42-45 reports `observation.silent`, which seems to count members that have no reason to speak.
-- Script. `false-link-silent.py`
 
 No fix has been tried yet: worse bugs came first.
 

@@ -4,7 +4,7 @@ Status: open
 
 Found by an independent test of a record of requests against the promises (a model). Lines of code below are those of 27bd9fb.
 
-- Promise: P20; docs/guarantees.md ("`Report::held` gives the wait behind a long turn", and after a group's verdict "says how long that took").
+- Promised: "`Report::held` gives the wait behind a long turn", and after a group's verdict "says how long that took".
 - Kind: broken promise, and a wrong `held`. The large turn is known, with loss; the long turn, the group and `held` are new.
 - Takes: plain use, inside the declared budget: a turn that sends with a 20 ms deadline, and either works for 200 ms or changes 2 MB (2 ms each way, no loss).
 - Seen: long: 12 of 12 reports came about 190 ms after the deadline, with `held` 0. Large: 12 of 12 came 79 to 240 ms after it, with `held` 0. The first word is mostly `Unconfirmed` ("go safe, and do not send it again") for a message that was past its deadline before it could leave; `Refused(Expired)` follows. Controls: none late. In the random runs a group member's send came 2.2 s late with `held` 0, when a cut delayed the verdict while its shard served.

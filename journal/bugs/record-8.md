@@ -4,7 +4,7 @@ Status: open
 
 Found by an independent test of a record of requests against the promises (a model). Lines of code below are those of 27bd9fb.
 
-- Promise: P17 (every send has a true outcome).
+- Promised: every send has a true outcome.
 - Kind: wrong answer (the reason; the miss itself is true). Known, and now shown.
 - Takes: a 15 ms SIGSTOP, or any loss of the core for over 2 ms, inside a turn near its deadline.
 - Seen: `Missed(HandlerFailed("it took 15.47ms and passed the deadline"))` for a handler that works 0.1 ms and returns `Ok`: 2, 32 and 36 of 6,000 sends in three runs of 200 pauses. Control: 0 of 6,000. With busy cores the random runs also had "it was still running at the deadline" for a message whose handler had never been entered, and for one whose handler had long returned.

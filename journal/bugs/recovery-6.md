@@ -4,7 +4,7 @@ Status: open
 
 Found by an independent test of recovery (a model). Lines of code below are those of 27bd9fb.
 
-- Promise: P67, P27; docs/machines.md ("an allocation that fails: its node goes on"). Kind: crash.
+- Promised: "an allocation that fails: its node goes on". Kind: crash.
 - Takes: nodes under `ulimit -d`, a handler that takes memory in pieces, and 1,500 other messages a second.
 - Seen: the leader's process ended in 10 of 10 runs. In 6 a second node ended too, and 42 to 60 of about 465 stops were `Unconfirmed`. The control, one large allocation, lost no node: 2 of 2. A control group's limit was not tried.
 - With raw `exit_group` (documented as not contained) nothing ends it: 15 deaths in 12 s, and 25 in 20 s, with 60 to 76% of stops `Unconfirmed`, 3 of 3. The message had an hour left. The control, the library's `exit`, cost one restart and no stop.

@@ -4,7 +4,7 @@ Status: open
 
 Found by an independent test of the rules (a model). Lines of code below are those of 27bd9fb.
 
-- Promise: P64. Kind: broken promise. Takes: two turns in one shard that spawn before either is logged.
+- Kind: broken promise. Takes: two turns in one shard that spawn before either is logged.
 - Seen: 2 of 2: 102,000 are spawned. Control (one turn after the other): the second is told that the shard is full.
 - Cause: `leader/execute/batch.rs:270` counts only logged actors, not those of turns that are being logged or are provisional.
 

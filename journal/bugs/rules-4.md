@@ -4,7 +4,7 @@ Status: open
 
 Found by an independent test of the rules (a model). Lines of code below are those of 27bd9fb.
 
-- Promise: P16, P30, P10 ("faults may cost time", but a healthy shard works).
+- Promised: "faults may cost time", but a healthy shard works.
 - Kind: hang, for up to 24 h.
 - Takes: all hosts of the members' and the decider's shards reboot while an atomic group with a far deadline is undecided.
 - Seen: with a 1 h deadline, 2 of 6 power cuts left both members refusing every ordinary message (`deadline_too_short`) for the 30 s watched, while `status` said healthy. With a 15 s deadline, 4 of 8 were held, and came free after 15 s. Control (killed, no reboot): 0 of 8.

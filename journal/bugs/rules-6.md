@@ -4,7 +4,6 @@ Status: open
 
 Found by an independent test of the rules (a model). Lines of code below are those of 27bd9fb.
 
-- Promise: P31 (these work), P10, P23, P20.
 - Kind: hang of the nodes' own threads, for the group's whole window.
 - Takes: plain use. One atomic group of 4,096 empty turns on three idle nodes, with 10 s to go.
 - Seen: 4 of 4: `Unconfirmed` or `Missed(VotesMissing)` after 10 s (once also with 20 s), and about 110 of 185 stops to a crane in another shard were not delivered in time. 2,000 members take 1.6 s and cost 5 of 59 stops. Control (1,000): 0.2 s.

@@ -4,7 +4,7 @@ Status: open
 
 Found by an independent test of turns (a model). Lines of code below are those of 27bd9fb.
 
-- Promise: P57 (an alarm is for an unmet demand). Kind: wrong answer, on the safe side. It may be the right choice, but no document says so.
+- Promised: an alarm is for an unmet demand. Kind: wrong answer, on the safe side. It may be the right choice, but no document says so.
 - Takes: plain use: the heartbeat is a member of a group with a slow member.
 - Saw: heartbeats count at 0 and 375 ms, and the cancel at 780 ms, under a limit of 500 ms. The stop runs all the same. Control, a quick group: none.
 - Cause: `review_cells` (leader/rules/review.rs:24) does not look at provisional turns, which rules remember only at the verdict.
