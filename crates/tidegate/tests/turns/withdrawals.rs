@@ -209,21 +209,22 @@ fn a_deposed_leader_withdraws_no_command_of_its_successor() {
     let mut quay = Quay::new(RULES[0].0);
     quay.lift("A", Some(0));
     assert!(quay.sim.deliver(quay.cranes[0], &Permit { key: "B".into() }, control(100)).is_delivered());
-    // These turns run on the old leader alone, and never count.
+    // Both turns run on the old leader, and do not count there. The next one runs the lift again.
     let (old, others) = (Ends::only([node(0)]), Ends::only([node(1), node(2)]));
     quay.sim.world().impair(old, others, false, Conditions::CUT);
-    quay.sim.send(quay.cranes[0], &Lift { key: "B".into(), held: Some(0) }, control(100));
+    let lift = quay.sim.send(quay.cranes[0], &Lift { key: "B".into(), held: Some(0) }, control(100));
     quay.sim.run_for(millis(12));
-    quay.sim.send(quay.cranes[0], &Revoke { key: "B".into() }, control(20));
+    let revoke = quay.sim.send(quay.cranes[0], &Revoke { key: "B".into() }, control(20));
     quay.sim.run_for(millis(12));
     quay.sim.world().kill(node(0));
-    // They expire before the next leader could run them.
+    // The revocation expires before it could run again.
     [1, 2].into_iter().for_each(|number| quay.sim.world().pause(node(number)));
     quay.sim.run_for(millis(200));
     [1, 2].into_iter().for_each(|number| quay.sim.world().resume(node(number)));
     quay.sim.run_for(secs(1));
+    assert!(quay.sim.outcome(lift).is_delivered() && !quay.sim.outcome(revoke).is_delivered());
     quay.lift("C", Some(0));
-    assert_eq!(quay.end(), (2, vec![]));
+    assert_eq!(quay.end(), (3, vec![]));
 }
 
 #[test]
