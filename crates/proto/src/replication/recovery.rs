@@ -292,7 +292,10 @@ impl Replica {
         } else if self.impasse.blanks.is_empty() {
             // Before data is given up, all that is left of it is weighed.
             let displaced = blanks.into_iter().rfind(|&node| Some(node) != waived);
-            let mut unweighed = displaced.map_or_else(Vec::new, |_| self.roll.unweighed(self.seats));
+            // An outdated member knows of a pair only from its fellow, whose disk may be from before a restore.
+            let is_hearsay = self.seats.out().is_some() && all.iter().any(|(.., it)| it.outdated);
+            let mut unweighed =
+                if displaced.is_some() || is_hearsay { self.roll.unweighed(self.seats) } else { Vec::new() };
             unweighed.extend(self.seated_rivals());
             let has_roll = self.roll.is_complete(self.seats, if founds { 0 } else { SILENT_MAX });
             // A pair's survivor was in every quorum, so nothing can have happened without it.

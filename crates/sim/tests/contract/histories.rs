@@ -175,6 +175,36 @@ fn one_disk_from_before_a_restore_overrules_nothing() {
 }
 
 #[test]
+fn nor_does_it_make_a_pair_with_a_member_that_slept_through_the_restore() {
+    // In a zone of three, only the member that is out can know better.
+    let mut lab = Lab::new(1, |_| {});
+    let run_without = |lab: &mut Lab, missing: u32| {
+        (0..3).for_each(|number| lab.kill(node(number)));
+        (0..3).for_each(|number| lab.restart(NodeId(number)));
+        lab.run_for(CHANGES * 2);
+        lab.kill(node(missing));
+        lab.run_for(CHANGES * 2);
+        (0..3).for_each(|number| lab.kill(node(number)));
+        [0, 1, 2].map(|number| lab.copy_disk(NodeId(number)))
+    };
+    let backup = run_without(&mut lab, 0);
+    let later = run_without(&mut lab, 2);
+    lab.replace_disk(NodeId(0), backup[0].clone());
+    lab.swap_disks(1..3, &backup[1..]);
+    let stop = lab.stop_crane();
+    lab.run_for(CHANGES);
+
+    lab.kill(node(2));
+    lab.swap_disks(0..2, &[backup[0].clone(), later[1].clone()]);
+    lab.run_for(CHANGES);
+    assert_eq!(lab.leaders(SHARD), []);
+    lab.restart(NodeId(2));
+    lab.run_for(CHANGES);
+    lab.insist(Order::GoOnWithout { missing: NodeId(1), new: NodeId(1) });
+    lab.expect_kept(&stop);
+}
+
+#[test]
 fn two_histories_with_nothing_to_choose_between_them_wait_for_an_operator() {
     let mut lab = one_zone(1);
     let backup = lab.back_up();
