@@ -4,6 +4,7 @@
 One node is cut off from its two peers, but not from clients. rig/0 then crosses from `quay` to `yard`. 3 s after `joined`:
   (default)  `quay` is stopped and resumed. The button is told of no recipient, yet the carrier is latched, and stays so.
   --member   the two peers die, and `yard` is stopped. The one replica passes no trip.
+  --no-roll  the same, but the button starts only once they are dead, so nobody tells it who is in `yard`.
 With --control the node is cut off only after the crossing.
 """
 
@@ -32,8 +33,10 @@ def test():
     c.cut_nodes([2], [0, 1])
     sleep(2.5)
     pressed = now()
-    if "--member" in sys.argv:
+    if "--member" in sys.argv or "--no-roll" in sys.argv:
         c.kill(0, 1)
+        if "--no-roll" in sys.argv:
+            button = Button(c, "--braked")
         say("yard's stop:", button.send("yard", "stop", how="broadcast"))
         sleep(1)
         say("gateway:", gateway.show(pressed))

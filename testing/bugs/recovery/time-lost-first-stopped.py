@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """All nodes get a SIGTERM, node-2 a little before the others (2.5 s, or the first argument). Only the hosts of node-0 and
-node-1 reboot. An accepted message has time left. --control stops node-2 that much after the others."""
+node-1 reboot. An accepted message has time left. --control stops node-2 that much after the others.
+
+With --late node-2 starts 2 s after the other two, and not before them. It is back well before the message's release."""
 
 import sys
 
@@ -30,9 +32,16 @@ def has_bug():
     time.sleep(gap)
     site.stop(*last)
     site.reboot(0, 1)
-    site.start(2)
-    time.sleep(0.5)
-    site.up(0, 1)
+    if "--late" in sys.argv and not CONTROL:
+        site.start(0, 1)
+        time.sleep(2)
+        site.up(2)
+        need(site.ready(0, 1), "the pair is not ready")
+        need(time.time() < began + 14, "the nodes came back too late for the message")
+    else:
+        site.start(2)
+        time.sleep(0.5)
+        site.up(0, 1)
     time.sleep(max(0, began + 11.5 - time.time()))
     ran = lambda: [it for it in site.history("--actor", "crane/0") if it.get("kind") == "locked"]
     until(ran, 12)

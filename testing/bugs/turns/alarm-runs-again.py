@@ -2,6 +2,7 @@
 """One silence, and its alarm counts several times at an actor whose zone cannot answer for longer than `settle_within` (here 2 s).
 
 The packets from zone b to zone a are dropped for 10 s, from just before the alarm.
+  --endpoint  the alarm goes to an endpoint instead, and what its gateway sends is dropped
   --control   for 1 s
 """
 
@@ -18,7 +19,27 @@ otherwise = { send = "plain", with = { then = "count alarm" }, to = ["rig/1"], d
 """
 
 
+def to_endpoint():
+    rules = RULES.replace('"plain"', '"drive"').replace('to = ["rig/1"]', 'to = ["motor/0"]')
+    c = Cluster(rigs(1) + MOTORS, rules, head='[settings]\nsettle_within = "2s"')
+    b, gateway = Button(c), Gateway(c, "motor/0")
+    ports = ",".join(map(str, udp_ports(gateway.proc.pid)))
+    began = now()
+    b.must("rig/0", "beat", None, "control")
+    sleep(0.3)
+    c.cut(f"udp sport {{{ports}}}")
+    sleep(1 if CONTROL else 10)
+    c.heal()
+    sleep(6)
+    handed = gateway.since(began).count("drive")
+    say("commands handed over for the one alarm:", handed, "| gateway:", gateway.show(began))
+    need(handed, "no alarm")
+    return handed > 1
+
+
 def test():
+    if "--endpoint" in sys.argv:
+        return to_endpoint()
     c = Cluster(
         rigs(1, 'zone = "a"') + rigs(1, 'zone = "b"'),
         RULES,
