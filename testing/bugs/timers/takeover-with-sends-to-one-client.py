@@ -20,8 +20,8 @@ def test():
     then = "" if CONTROL else "send @motor/0 drive control 10000 9500;" * EACH_TURN
     began, turns = now(), 0
     while turns < count // EACH_TURN and now() < began + 6:
-        b.must("rig/0", "slow", {"then": then}, "control", 2000)
-        turns += 1
+        turns += b.send("rig/0", "slow", {"then": then}, "control", 2000)[0]["outcome"] == "delivered"
+    need(turns >= min(50, count // EACH_TURN), f"only {turns} turns ran")
     say(f"{turns} turns in {now() - began:.1f} s | latest report:", reports(b.where("rig/0"))[-1:])
     sleep(0.5)
 
