@@ -11,3 +11,5 @@ Fix: each letter of a broadcast says what its sender knows: that the recipient i
 Test: `stopped_sets::a_replica_that_missed_a_crossing_goes_by_the_senders_roll` in `crates/tidegate/tests/turns`.
 
 Cost: none. If the sender has no roll either, the replica can only go by what it last knew, and can still be wrong both ways.
+
+What is left has a test that is expected to fail: `testing/bugs/brakes/lagging-replica-and-sets.py --no-roll`.

@@ -13,3 +13,5 @@ It costs those refusals, and in the first moments of such a takeover a stop supe
 A new leader also pushed all its shard's unsettled sends in one step. It now pushes 2,048 a step, the shortest backlog first, and sends to a shard wait until that shard's are all pushed. The test is `slices::a_new_leader_takes_on_its_unsettled_sends_in_slices`.
 
 Still done in one step: all sends to one client, and all to a shard that is also sent a safety message meanwhile.
+
+What is left has a test that is expected to fail: `testing/bugs/timers/takeover-with-sends-to-one-client.py`.

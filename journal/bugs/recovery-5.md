@@ -8,8 +8,10 @@ Cause: a pair elects without the member that is out, and only voters gave their 
 
 Fix: one of a pair that has no time of its own asks that member, and holds its election for up to 250 ms after its start.
 
-Left: if that member starts later, or is still reading a large planning shard, the messages are `Missed(TimeLost)` as before. The pair cannot know whether it will come, and stops must not wait for it.
+Left: if that member starts later, or is still reading a large planning shard, the messages are missed as before. The pair cannot know whether it will come, and stops must not wait for it.
 
 Test: `restarts::the_host_of_a_member_that_is_out_keeps_the_time_for_the_pair`.
 
 Cost: a pair whose third node stays away serves up to 250 ms later after one of its hosts has booted.
+
+What is left has a test that is expected to fail: `testing/bugs/recovery/time-lost-first-stopped.py --late`.

@@ -13,3 +13,5 @@ Test: `hangs::a_kind_that_blocks_in_two_actors_holds_up_no_worker_in_the_rest` i
 The script then had 4 of 50 messages fail, against 21 to 28, and still two takeovers.
 
 Cost: the first few such turns still hold up their neighbours for some tens of milliseconds, since nothing marks them beforehand.
+
+What is left has a test that is expected to fail: `testing/bugs/timers/blocked-handlers-delay-neighbours.py --any`.

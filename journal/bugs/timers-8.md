@@ -11,3 +11,5 @@ Fix: they are counted for each actor. Each crash costs a thread, so the pause fo
 Test: the unit test in `crates/proto/src/leader/execute/crashes.rs`.
 
 Cost: a node can lose some more threads before the pause. With nine or more crashing actors of one type, their neighbours still wait.
+
+What is left has a test that is expected to fail: `testing/bugs/timers/crashing-timer-pauses-neighbours.py --many`.

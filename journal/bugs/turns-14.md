@@ -11,3 +11,5 @@ Fix: each hand-over names its row and how often that has been raised. The receiv
 Test: `origins::each_silence_counts_once_at_a_zone_that_cannot_answer` in `crates/tidegate/tests/turns`.
 
 Cost: a row in the receiving shard for each alarm that it has lately taken over.
+
+What is left has a test that is expected to fail: `testing/bugs/turns/alarm-runs-again.py --endpoint`.
