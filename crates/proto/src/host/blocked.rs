@@ -79,10 +79,11 @@ impl Blocked {
         self.returns
     }
 
-    /// Whether a turn of this kind must wait for one.
+    /// Whether a turn of this kind must wait for one. Safety turns have a reserve that no other can use up.
     #[inline]
-    pub(crate) fn has_no_thread_for(&self, kind: Option<Kind>) -> bool {
-        self.threads() >= self.threads_max && self.kinds.contains_key(&kind)
+    pub(crate) fn has_no_thread_for(&self, kind: Option<Kind>, is_safety: bool) -> bool {
+        let reserve = if is_safety { self.threads_max.div_ceil(2) } else { 0 };
+        self.threads() >= self.threads_max + reserve && self.kinds.contains_key(&kind)
     }
 
     /// Whether a turn of this kind should have a thread to itself from its start.

@@ -108,3 +108,21 @@ fn a_kind_that_blocks_in_two_actors_holds_up_no_worker_in_the_rest() {
     }
     sends.iter().for_each(|sent| lab.expect_delivered(sent));
 }
+
+#[test]
+fn one_hung_stop_bars_no_other_actors_when_ordinary_turns_have_their_share_of_threads() {
+    let mut lab = crowded_lab();
+    lab.nodes().for_each(|node| lab.limit_threads(node, 30));
+    // A hung stop moves the shard, until no replica wants it.
+    for _ in 0..3 {
+        block_all(&mut lab, FOR_GOOD);
+        lab.run_for(Span::secs(2));
+        let hung = lab.stop(carrier(0, 1));
+        lab.script(&hung, |turn, _| turn.clock().spend(FOR_GOOD));
+        lab.send(&hung, terms(Priority::Safety, 100));
+        lab.run_for(Span::secs(1));
+        let stop = lab.stop(carrier(0, 0));
+        let sent = lab.send(&stop, terms(Priority::Safety, 20));
+        lab.expect_delivered(&sent);
+    }
+}

@@ -160,7 +160,7 @@ impl Executor {
             return;
         }
         let kind = cleared.cause.kind();
-        if view.host.blocked.has_no_thread_for(kind) {
+        if view.host.blocked.has_no_thread_for(kind, part == Part::Latch) {
             return self.await_thread(number);
         }
         let actor = self.occupancy(slot);
