@@ -28,7 +28,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 900  # The first script of each folder also builds its program.
 WORDS = {0: "passes", 1: "BUG"}
-HEAVY = {"overload", "record", "backlogs", "core", "drills"}
+HEAVY = {"overload", "record", "backlogs", "core", "drills", "slices"}
 
 
 BUGS = tomllib.loads((HERE / "bugs.toml").read_text())["bug"]
