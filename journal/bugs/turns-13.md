@@ -9,6 +9,8 @@ Found by an independent test of turns (a model). Lines of code below are those o
 - Saw: heartbeats count at 0 and 375 ms, and the cancel at 780 ms, under a limit of 500 ms. The stop runs all the same. Control, a quick group: none.
 - Cause: `review_cells` (leader/rules/review.rs:24) does not look at provisional turns, which rules remember only at the verdict.
 
-No fix has been tried yet: worse bugs came first.
+No fix is possible. At the limit, the actor's shard holds a provisional turn and no verdict. Two runs look the same there: in one the group goes on to count, and in the other its decider has lost its quorum, and it is undone a minute later. The second needs its alarm within a tick, so the first gets it too.
+
+Two ways round were weighed. Holding the alarm until the verdict makes it late by as long as any fault in any of the group's zones. Giving the group the demand's limit as its own would make accepted groups miss, and a verdict that is logged just inside the limit can still arrive after it. The manual now says that a turn meets a demand only once it counts.
 
 Test, expected to fail: `testing/bugs/turns/timely-heartbeat-raises-alarm.py`.

@@ -16,7 +16,10 @@ use serde::{Deserialize, Serialize};
 use crate::{
     ActorId, Address, Blob, Kind, Letter, Moment, SetId, ShardId, Term, Terms, Ticket, Turn, name_hash,
     program::Effect,
-    wire::{MessageId, Stamp, line::Mark},
+    wire::{
+        MessageId, Stamp,
+        line::{Mark, Tally},
+    },
 };
 
 pub(crate) use self::{canvass::Canvasses, untold::Untold};
@@ -201,7 +204,9 @@ pub(crate) fn unwrap(kind: Kind, payload: &[u8]) -> Option<(SetId, Kind, &[u8])>
 /// A message as its sender wrote it. The payload is left out unless it is to be given back.
 pub(crate) fn as_written(kind: Kind, payload: &Blob, give_back: bool) -> (Kind, Option<Blob>) {
     let marked = || Mark::read(kind, payload).map(|(_, kind, payload)| (kind, payload));
-    match unwrap(kind, payload).map(|(_, kind, payload)| (kind, payload)).or_else(marked) {
+    let tallied = |(kind, payload)| Tally::read(kind, payload).map(|(_, kind, payload)| (kind, payload));
+    let inner = unwrap(kind, payload).map(|(_, kind, payload)| (kind, payload)).or_else(marked);
+    match tallied(inner.unwrap_or((kind, payload))).or(inner) {
         None => (kind, give_back.then(|| payload.clone())),
         Some((kind, payload)) => (kind, give_back.then(|| payload.into())),
     }

@@ -98,7 +98,7 @@ pub(crate) struct Waiting {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Progress {
     received: u64,
-    /// When the turn of the last one received ended.
+    /// When the turn of the last one ended that it has received, or that was before its time.
     ended: Option<Moment>,
     /// What that one said.
     said: Option<(Kind, Blob)>,
@@ -225,6 +225,10 @@ impl Gate {
         self.clear_at = self.clear_at.max(Some(shift.lower(welcome.clear_at)));
         for (slot, kind) in welcome.owed {
             self.owe((ActorId { shard, slot }, kind, None), shift.ours);
+        }
+        if let (Some((slot, kind, payload)), Some(ended)) = (welcome.latest.clone(), welcome.ended) {
+            let line = self.lines.entry(ActorId { shard, slot }).or_default();
+            (line.ended, line.said) = (Some(shift.moment(ended)), Some((kind, payload)));
         }
         if is_first || welcome.latest.is_some() {
             let (slot, kind, payload) = welcome.latest.unwrap_or((0, GO_SAFE, Blob::default()));

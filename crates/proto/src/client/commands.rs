@@ -12,7 +12,7 @@ use std::{
 
 use rustc_hash::FxHashMap;
 
-use super::{confirmations::Confirmations, endpoints::Endpoints};
+use super::{confirmations::Confirmations, endpoints::Endpoints, tallies::Tallies};
 use crate::{
     Address, Blob, ClientId, Command, EndpointId, Instant, Lane, Moment, Reason, ShardId, Span, Timeline,
     brake::{Addressed, FromGateway, Mark, gate::Passage},
@@ -51,6 +51,7 @@ pub(super) struct Commands {
     releases: BinaryHeap<Reverse<Instant>>,
     /// Word of these has overtaken them.
     withdrawn: BTreeSet<MessageId>,
+    tallies: Tallies,
 }
 
 impl Commands {
@@ -70,6 +71,7 @@ impl Commands {
             ask_at: Instant::NEVER,
             releases: BinaryHeap::new(),
             withdrawn: BTreeSet::new(),
+            tallies: Tallies::default(),
         }
     }
 
@@ -173,6 +175,9 @@ impl Commands {
             message.expires() - now.upper,
         );
         let Address::Actor(from) = id.stream.party.address(message.sender) else { return None };
+        if !self.tallies.count(from.shard, message) {
+            return self.take(net, to, endpoints, is_wanted);
+        }
         let expires = Command::local_expiry(&self.timeline, message.expires());
         let (kind, payload) = as_written(message.kind, &message.payload, true);
         Some(Command { from, to, kind, priority: inbound.priority, payload: payload?, expires, trip: None })

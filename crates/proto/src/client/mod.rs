@@ -9,6 +9,7 @@ mod endpoints;
 mod events;
 mod failed_stops;
 mod sets;
+mod tallies;
 
 use std::{
     collections::{BTreeMap, VecDeque},

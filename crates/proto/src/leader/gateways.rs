@@ -24,7 +24,7 @@ use crate::{
     net::frame::{Run, Stamp},
     observe::Trouble,
     sets::sent_before,
-    state::{Author, Gateway, LineChange, Op, Outgoing, SafetyCommand, State, Told},
+    state::{Alarm, Author, Gateway, Issued, LineChange, Op, Outgoing, SafetyCommand, State, Told},
     stream::{Message, MessageId, Outbound, Party, Status, local_part},
 };
 
@@ -136,6 +136,8 @@ impl Gateways {
                     let expired = issued.command.outgoing.message.expired();
                     if expired + waits(issued.told) > now {
                         *at = (expired + waits(issued.told)).min(*at);
+                    } else if issued.told == Told::Unconfirmed && must_settle(cx.state(), line, issued) {
+                        *at = (now + settings.settle_within).min(*at);
                     } else {
                         overdue.push((line, number, issued.told == Told::Unconfirmed));
                         *at = (expired + settings.settle_within).min(*at);
@@ -152,6 +154,12 @@ impl Gateways {
             record_report(cx, line, number..number + 1, Status::Unconfirmed { last });
         }
     }
+}
+
+/// An alarm that stayed unconfirmed would be sent again, so it waits for as long as its gateway can still answer.
+fn must_settle(state: &State, line: Line, issued: &Issued) -> bool {
+    Alarm::key_of(issued.command.outgoing.ticket).is_some()
+        && state.attached(line.endpoint).map(|(_, epoch)| epoch) == issued.epoch
 }
 
 /// The line on which this actor may send to an endpoint.
@@ -342,7 +350,10 @@ fn welcome(cx: &mut Context, client: ClientId, endpoint: EndpointId) {
     };
     let lines = cx.state().added.commands.keys().filter(|line| line.endpoint == endpoint);
     let last = lines.filter_map(|&line| cx.state().last_issued(line).map(|(_, issued)| (line, issued)));
-    let latest = last.max_by_key(|(line, issued)| (issued.index, line.slot)).map(|(line, issued)| {
+    let last = last.max_by_key(|(line, issued)| (issued.index, line.slot));
+    let spec = cx.host.net.cluster.endpoints.get(endpoint.0 as usize);
+    let ended = last.filter(|_| spec.is_some_and(|it| it.shards.len() > 1)).map(|(_, it)| it.command.ended);
+    let latest = last.map(|(line, issued)| {
         let message = &issued.command.outgoing.message;
         // A repeated welcome must not name a command that is still to come, behind earlier ones.
         match issued.epoch == Some(epoch) {
@@ -350,10 +361,10 @@ fn welcome(cx: &mut Context, client: ClientId, endpoint: EndpointId) {
             false => (line.slot, message.kind, Blob::clone(&message.payload)),
         }
     });
-    let owner = cx.host.net.cluster.endpoints.get(endpoint.0 as usize).and_then(|spec| spec.actor);
+    let owner = spec.and_then(|spec| spec.actor);
     let trips = owner.filter(|_| may_owe).into_iter().flat_map(|actor| cx.host.rules.trips().of(actor));
     let owed = trips.filter(|spec| spec.endpoint == endpoint).map(|spec| (spec.actor.slot, spec.stop));
-    let welcome = Welcome { epoch, clear_at, latest, owed: owed.collect() };
+    let welcome = Welcome { epoch, clear_at, latest, ended, owed: owed.collect() };
     // A deposed leader must not welcome a gateway that has since been replaced.
     cx.log.record(Op::Nothing);
     tell_gateway(cx, client, endpoint, ToGateway::Attached { attempt, welcome });

@@ -16,6 +16,8 @@ use crate::{
 
 /// A join takes longer, so a replica that was in step so lately knows of every member.
 const IN_STEP_WITHIN: Span = Span(LEASE.0 * 3 / 4);
+/// A leader has turned a stop away by then, or by half its deadline, if it was for no member.
+const ANSWERED_WITHIN: Span = Span::millis(10);
 
 impl Shard {
     /// Passes on the declared stops in a frame. In an ordinary stream those are the ones that a rule raises.
@@ -57,9 +59,13 @@ impl Shard {
             if specs.peek().is_none() || !stream.track.is_safety() && !host.rules().raises(kind) {
                 continue;
             }
+            let is_unanswered =
+                submit.stamp.moment.since(message.sent).least >= ANSWERED_WITHIN.min(message.deadline / 2);
             let is_member = |of: SetId| match Listing::of(message.kind).filter(|_| set == Some(of)) {
                 Some(Listing::Witness) => false,
                 Some(Listing::Listed) if !is_in_step => true,
+                // Nobody can say that it has not joined, and a needless trip is safe.
+                Some(Listing::Unknown) if !is_in_step && is_unanswered => true,
                 _ => {
                     // Whoever has left lately may still be meant by the set's own stop.
                     let ours = self.timeline.map(|timeline| timeline.at(now));

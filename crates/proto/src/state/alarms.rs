@@ -122,7 +122,7 @@ impl Alarm {
         Ticket(FIRST_TICKET + key)
     }
 
-    pub(super) fn key_of(ticket: Ticket) -> Option<u64> {
+    pub(crate) fn key_of(ticket: Ticket) -> Option<u64> {
         ticket.0.checked_sub(FIRST_TICKET).filter(|&key| key < KEYS)
     }
 

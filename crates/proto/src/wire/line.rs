@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{MessageId, Party};
-use crate::{Blob, ClientId, EndpointId, Kind, Span, name_hash};
+use crate::{Blob, ClientId, EndpointId, Kind, LowerTime, Span, name_hash};
 
 /// Stands for a safety command that its turn did not send, or could not.
 pub(crate) const GO_SAFE: Kind = Kind(name_hash("tidegate/go-safe"));
@@ -20,6 +20,9 @@ pub(crate) const DEFAULT_STOP_SENDER: u32 = u32::MAX >> 1;
 
 /// An ordinary command. Its payload starts with a [`Mark`] and the true kind.
 pub(crate) const MARKED: Kind = Kind(name_hash("tidegate/command"));
+
+/// An alarm that is an ordinary command. Inside its mark, its payload starts with a [`Tally`] and the true kind.
+const TALLIED: Kind = Kind(name_hash("tidegate/alarm-command"));
 
 /// Takes the place of a command or reply that may no longer be handed over.
 pub(crate) const WITHDRAWN: Kind = Kind(name_hash("tidegate/withdrawn"));
@@ -58,17 +61,45 @@ pub(crate) struct Mark {
 
 impl Mark {
     pub(crate) fn put(self, kind: Kind, payload: &[u8]) -> (Kind, Blob) {
-        let mut bytes = Vec::with_capacity(MARK_BYTES_MAX + payload.len());
-        crate::codec::append(&(self, kind), &mut bytes);
-        bytes.extend_from_slice(payload);
-        (MARKED, bytes.into())
+        (MARKED, with_head(self, kind, payload))
     }
 
     /// The mark, kind and payload of an ordinary command.
     pub(crate) fn read(kind: Kind, payload: &[u8]) -> Option<(Self, Kind, &[u8])> {
-        let ((mark, kind), rest) = postcard::take_from_bytes((kind == MARKED).then_some(payload)?).ok()?;
-        Some((mark, kind, rest))
+        split_head((kind == MARKED).then_some(payload)?)
     }
+}
+
+/// How often an alarm had been raised at one of its tries. By this a gateway knows a try that it has had before.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    /// The alarm's key, and when its row was made.
+    pub row: (u64, LowerTime),
+    /// This many need no more tries.
+    pub settled: u64,
+    pub raised: u64,
+}
+
+impl Tally {
+    pub(crate) fn put(self, kind: Kind, payload: &[u8]) -> (Kind, Blob) {
+        (TALLIED, with_head(self, kind, payload))
+    }
+
+    pub(crate) fn read(kind: Kind, payload: &[u8]) -> Option<(Self, Kind, &[u8])> {
+        split_head((kind == TALLIED).then_some(payload)?)
+    }
+}
+
+fn with_head(head: impl Serialize, kind: Kind, payload: &[u8]) -> Blob {
+    let mut bytes = Vec::with_capacity(MARK_BYTES_MAX + payload.len());
+    crate::codec::append(&(head, kind), &mut bytes);
+    bytes.extend_from_slice(payload);
+    bytes.into()
+}
+
+fn split_head<'a, Head: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(Head, Kind, &'a [u8])> {
+    let ((head, kind), rest) = postcard::take_from_bytes(bytes).ok()?;
+    Some((head, kind, rest))
 }
 
 /// Counts a shard's attachments to one endpoint, from 1.

@@ -1,6 +1,7 @@
 //! An alarm keeps the time of its raising and its raiser, through every try and hand-over.
 
-use tidegate::prelude::*;
+use tidegate::{prelude::*, proto::Peer};
+use tidegate_sim::Conditions;
 
 use crate::site::*;
 
@@ -63,6 +64,57 @@ fn nor_does_it_follow_a_later_stop_from_another_shard() {
             site.sim.commands("gate").iter().map(|it| it.message::<Drive>().is_some()).collect();
         assert_eq!(is_drive, [false, !stops_later], "{priority}");
         assert_eq!(timer_reports(&site.state(0)), vec!["superseded"; stops_later.into()], "{priority}");
+    }
+}
+
+#[test]
+fn nor_one_that_came_before_its_gateway_attached() {
+    for (priority, stops_later) in
+        [("control", false), ("control", true), ("safety", false), ("safety", true)]
+    {
+        let alarm = |send, priority| {
+            watchdog(&format!("send = '{send}', to = 'gate', priority = '{priority}', deadline = '100ms'"))
+        };
+        let file = synchronizer("a", "machine/0", &alarm("drive", priority))
+            + &synchronizer("b", "machine/1", &alarm("stop", "safety"));
+        let mut site = Site::apart(&file);
+        let gate = site.sim.directory().endpoint("gate").unwrap();
+        assert!(site.passes(0, &Permit::default()));
+        let cut = site.sim.world().partition((0..3).map(node));
+        site.sim.run_for(millis(500));
+        assert!(!stops_later || site.passes(1, &Permit::default()));
+        site.sim.run_for(millis(500));
+        site.sim.session(|it| it.detach(gate));
+        site.sim.run_for(secs(2));
+        site.sim.session(|it| it.attach(gate));
+        site.sim.run_for(secs(1));
+        site.sim.world().heal(cut);
+        site.sim.run_for(secs(15));
+        let drives = site.sim.commands("gate").iter().filter(|it| it.message::<Drive>().is_some()).count();
+        assert_eq!(drives, usize::from(!stops_later), "{priority}");
+    }
+}
+
+#[test]
+fn each_silence_is_handed_once_to_a_gateway_that_cannot_answer() {
+    for priority in ["control", "safety"] {
+        let alarm =
+            watchdog(&format!("send = 'drive', to = 'motor/0', priority = '{priority}', deadline = '200ms'"));
+        let mut site = Site::apart(&synchronizer("site", "machine/0", &alarm));
+        assert!(site.passes(0, &Permit { steps: vec![later("permit", 3000, 0, &[])] }));
+        site.sim.run_for(millis(100));
+        let is_mute = |from: Peer| matches!(from, Peer::Client(_));
+        let cut = site
+            .sim
+            .world()
+            .impair_each(move |from, _| if is_mute(from) { Conditions::CUT } else { Conditions::PERFECT });
+        site.sim.run_for(secs(12));
+        site.sim.world().heal(cut);
+        site.sim.run_for(secs(15));
+        assert_eq!(site.sim.commands("motor/0").len(), 2, "{priority}");
+        assert!(site.passes(0, &Permit::default()));
+        site.sim.run_for(secs(1));
+        assert_eq!(site.sim.commands("motor/0").len(), 1, "{priority}");
     }
 }
 

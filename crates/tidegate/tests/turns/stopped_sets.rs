@@ -282,8 +282,8 @@ fn a_trip_goes_by_a_messages_true_kind() {
     }
 }
 
-#[test]
-fn a_replica_that_missed_a_crossing_goes_by_the_senders_roll() {
+/// Node 2 has not heard that `rig/0` has crossed into the yard.
+fn with_lagging_replica() -> Port {
     let mut port = Port::new(YARD, &trip());
     port.sim.world().impair_each(|from, to| match (from, to) {
         (Peer::Node(NodeId(2)), Peer::Node(_)) | (Peer::Node(_), Peer::Node(NodeId(2))) => Conditions::CUT,
@@ -291,6 +291,29 @@ fn a_replica_that_missed_a_crossing_goes_by_the_senders_roll() {
     });
     port.tell(0, [join("yard"), leave("chargers")]);
     port.sim.run_for(secs(4));
+    port
+}
+
+#[test]
+fn with_no_roll_either_it_trips_all_who_may_have_joined_unless_a_leader_answers() {
+    for is_alone in [false, true] {
+        let mut port = with_lagging_replica();
+        [0, 1].into_iter().filter(|_| is_alone).for_each(|it| port.sim.world().kill(node(it)));
+        // The keeper is there.
+        (3..6).for_each(|it| port.sim.world().kill(node(it)));
+        let targets = Some(vec!["yard".into()]);
+        let (grant, yard) = (Grant { targets, ..Grant::everything() }, port.sim.set("yard"));
+        port.as_client(grant, |it| _ = it.broadcast(yard, &Stop::default(), urgent()));
+        port.sim.run_for(millis(20));
+        assert_eq!(trips(&mut port, 0), 1);
+        port.sim.run_for(secs(1));
+        assert_eq!(trips(&mut port, 1), usize::from(is_alone));
+    }
+}
+
+#[test]
+fn a_replica_that_missed_a_crossing_goes_by_the_senders_roll() {
+    let mut port = with_lagging_replica();
     port.broadcast("chargers", &Stop::default(), urgent());
     assert_eq!((trips(&mut port, 0), port.flags(0)), (0, vec![]));
 

@@ -19,6 +19,7 @@ use crate::{
     program::Effect,
     state::{Alarm, AlarmChange, Author, Delta, LineCauses, Op},
     stream::{Outbound, Status},
+    wire::line::Tally,
 };
 
 /// A hand-over that keeps failing gets up to this much more time, in case its deadline is too short for the way.
@@ -166,9 +167,9 @@ impl Owed {
         let (mut ops, mut letter) =
             (vec![Op::Alarm(AlarmChange::Out(key))], Letter { to, kind, payload: alarm.payload.clone() });
         let (mut sender, mut author) = (from.slot, Author::Rule);
+        let times = cx.state().added.alarms.get(&key).map_or(1, |owed| owed.times);
         match (to, cx.state().actors.get(&from.slot)) {
             (Address::Actor(_), _) => {
-                let times = cx.state().added.alarms.get(&key).map_or(1, |owed| owed.times);
                 letter.payload = self.hand_overs.payload(cx.view(), key, &alarm, times);
                 (letter.kind, sender) = (HAND_OVER, HANDED_BY);
                 let failures = self.ledger.failures(Debt::Alarm { key });
@@ -181,7 +182,13 @@ impl Owed {
                 ops.push(Op::State { slot: from.slot, part, delta, tickets, whole: None });
                 author = Author::Latch;
             }
-            _ => {}
+            _ if priority == Priority::Safety => {}
+            _ => {
+                let origin = cx.state().alarm_origin(key);
+                let raised = origin.settled + u64::from(times);
+                let tally = Tally { row: (key, origin.born), settled: origin.settled, raised };
+                (letter.kind, letter.payload) = tally.put(kind, &alarm.payload);
+            }
         }
         let mut backdate = Span::ZERO;
         if is_for_shared_endpoint(cx.view(), &alarm) {
