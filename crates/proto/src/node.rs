@@ -465,6 +465,7 @@ impl Node {
             | Frame::Group { to: shard, .. }
             | Frame::Operation { shard, .. }
             | Frame::RollCall { shard, .. } => Party::Shard(*shard),
+            Frame::OldMark(answer) => Party::Shard(answer.shard),
             Frame::FromGateway(said) => Party::Shard(said.shard),
             Frame::ToGateway(said) => return (**said).clone().send(net),
             &Frame::Where(shard) => return net.send_route(from, shard),

@@ -71,6 +71,8 @@ pub(crate) enum Operation {
     Here,
     /// Asks the member that is out for its marks of the time.
     WantsMarks,
+    /// Asks for a mark from before the outage in which the shard lost the time. Its last entry before that had this.
+    WantsOldMark(crate::Moment),
     /// A leader misses this member, and asks its other follower to hail it.
     Missing(NodeId),
     /// That has long been in vain.

@@ -140,6 +140,15 @@ pub(crate) enum Frame {
     Ping,
     Pong,
     Detour(Box<Detour>),
+    OldMark(Box<OldMark>),
+}
+
+/// Answers [`Operation::WantsOldMark`], with a mark as in [`Frame::Mark`] if the member has one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct OldMark {
+    pub shard: ShardId,
+    pub lost: Moment,
+    pub mark: Option<(Position, Stamp, bool)>,
 }
 
 /// From one leader to another, through a third node.
@@ -334,6 +343,7 @@ impl Frame {
     pub(crate) fn stamp_mut(&mut self) -> Option<&mut Stamp> {
         match self {
             Self::Mark { reading, .. } => Some(reading),
+            Self::OldMark(answer) => answer.mark.as_mut().map(|(_, reading, _)| reading),
             Self::Replicate(Replicate { note: Note::Log { stamp, .. }, .. }) => stamp.as_mut(),
             Self::Submit(Submit { stamp, .. }) | Self::Receipt(Receipt { stamp, .. }) => Some(stamp),
             Self::Transfer { what, .. } => what.stamp_mut(),

@@ -5,6 +5,9 @@
 //! of all members, each gives the winner its marks, and so does a member that is out. The winner uses those whose
 //! entries it holds.
 //!
+//! A pair does not wait long for the member that is out, and so may lose the time though that has kept it. Its leader
+//! goes on asking for a mark from before the loss, which saves the messages that still wait.
+//!
 //! # Why it is safe
 //!
 //! A mark bounds the time since its entry. The two entries' own times bound how much of that had passed when the
@@ -21,7 +24,7 @@ use super::Shard;
 use crate::{
     Boot, HORIZON, Instant, Lane, LowerTime, Moment, NodeId, Peer, Position, Role, Span, Timeline, codec,
     host::Host,
-    net::frame::{Frame, Stamp},
+    net::frame::{Frame, OldMark, Stamp},
     operations::Operation,
     state::{Outages, Record},
 };
@@ -53,6 +56,10 @@ pub(super) struct Marks {
     seen: Position,
     /// What others have given it: their latest, and their settled ones.
     given: BTreeMap<(NodeId, bool), (Position, Stamp)>,
+    /// The latest and the settled one from before the others lost the time.
+    before_loss: [Option<Mark>; 2],
+    /// The members that have none from before a loss, and which loss.
+    lacking: BTreeMap<NodeId, Moment>,
 }
 
 fn parted(moment: Moment, by: Span) -> Moment {
@@ -67,6 +74,18 @@ impl Mark {
     /// The same on a clock that is this much ahead.
     fn shifted(self, by: Span) -> Self {
         Self { reading: Stamp { at: self.reading.at + by, ..self.reading }, ..self }
+    }
+
+    /// False if the time was lost between its entry and its reading.
+    fn is_narrow(self) -> bool {
+        Span(self.reading.moment.upper.0) - Span(self.made.0) < HORIZON
+    }
+
+    /// Whether its entry is no later than the last before a loss of the time. With its entry's width taken out, a
+    /// reading's lower clock is close to that entry's upper one, which the loss makes jump.
+    fn is_from_before(self, lost: Moment) -> bool {
+        let jump = Span(self.reading.moment.lower.0) - Span(lost.upper.0);
+        self.is_narrow() && self.made <= lost.lower && jump < HORIZON
     }
 }
 
@@ -121,6 +140,13 @@ impl Shard {
             return;
         }
         let reading = Stamp { at: now, moment: parted(timeline.at(now), Span::ZERO - width(time)) };
+        let has_jumped = |old: Mark| {
+            let age = reading.moment.since(old.reading.timeline(host.net.drift_ppm()).at(now));
+            old.is_narrow() && age.least.max(age.most) > HORIZON
+        };
+        if marks.latest.is_some_and(has_jumped) {
+            marks.before_loss = [marks.latest, marks.settled];
+        }
         marks.latest = Some(Mark { entry, made: time.lower, reading });
         marks.given.clear();
         self.keep_marks(host);
@@ -181,6 +207,62 @@ impl Shard {
     /// Whether an election had better wait.
     pub(super) fn awaits_marks(&self, now: Instant) -> bool {
         now - self.opened.0 < ABSENT_MARKS_WITHIN && self.absent_timekeeper().is_some()
+    }
+
+    /// Call it now and then.
+    pub(super) fn ask_for_old_marks(&mut self, host: &mut Host) {
+        let Some(lost) = self.awaited_loss() else { return };
+        self.take_old_mark(host, host.id(), self.old_mark(lost));
+        for node in self.replica.members() {
+            if self.awaited_loss().is_some() && self.marks.lacking.get(&node) != Some(&lost) {
+                host.send_operation(Peer::Node(node), self.id, Operation::WantsOldMark(lost));
+            }
+        }
+    }
+
+    pub(super) fn give_old_mark(&mut self, host: &mut Host, to: NodeId, lost: Moment) {
+        let frame = Frame::OldMark(Box::new(self.old_mark(lost)));
+        host.net.send(Peer::Node(to), host.net.step.at_once(Lane::Prompt), frame);
+    }
+
+    pub(super) fn take_old_mark(
+        &mut self,
+        host: &mut Host,
+        from: NodeId,
+        OldMark { lost, mark, .. }: OldMark,
+    ) {
+        if self.awaited_loss() != Some(lost) {
+            return;
+        }
+        let mark = mark.filter(|&(entry, _, is_settled)| self.replica.log().descends_from(entry, is_settled));
+        let old_time = mark.map(|(_, it, _)| Stamp { moment: parted(it.moment, width(lost)), ..it });
+        if old_time.is_none() {
+            self.marks.lacking.insert(from, lost);
+        }
+        let all_lack = self.replica.members().iter().all(|node| self.marks.lacking.get(node) == Some(&lost));
+        if (old_time.is_some() || all_lack)
+            && let Some((router, ref mut cx)) = self.lead(host)
+        {
+            router.take_old_time(cx, old_time);
+        }
+    }
+
+    /// The loss of the time whose waiting messages this leader may still save.
+    fn awaited_loss(&self) -> Option<Moment> {
+        self.leader
+            .as_ref()
+            .filter(|it| it.router.awaits_old_time())
+            .and_then(|_| self.state.outages().time_lost)
+    }
+
+    /// A settled one comes first, since the asker is sure to hold its entry.
+    fn old_mark(&self, lost: Moment) -> OldMark {
+        let Marks { latest, settled, before_loss, .. } = self.marks;
+        let marks = [(settled, true), (before_loss[1], true), (latest, false), (before_loss[0], false)];
+        let mark = marks.into_iter().find_map(|(mark, is_settled)| {
+            mark.filter(|it| it.is_from_before(lost)).map(|it| (it.entry, it.reading, is_settled))
+        });
+        OldMark { shard: self.id, lost, mark }
     }
 
     /// Those of all marks that are good for this log.

@@ -158,6 +158,12 @@ impl Shard {
             (Peer::Node(node), Frame::Operation { what, .. }) if matches!(*what, Operation::WantsMarks) => {
                 self.give_marks(host, node)
             }
+            (Peer::Node(node), Frame::Operation { what, .. })
+                if let Operation::WantsOldMark(lost) = *what =>
+            {
+                self.give_old_mark(host, node, lost)
+            }
+            (Peer::Node(node), Frame::OldMark(answer)) => self.take_old_mark(host, node, *answer),
             // Only an operator can say that it does have a seat.
             (_, Frame::Operation { what, .. })
                 if !self.is_seated() && self.replica.waiting_for().0 == Wait::History =>
@@ -268,6 +274,7 @@ impl Shard {
             self.tend_snapshots(host);
             self.tend_seats(host);
             self.settle_first_mark(host);
+            self.ask_for_old_marks(host);
             self.report_program(host);
             self.desk.tend(host.net.now());
             self.log_order(host);

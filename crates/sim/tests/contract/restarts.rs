@@ -191,6 +191,70 @@ fn the_host_of_a_member_that_is_out_keeps_the_time_for_the_pair() {
     }
 }
 
+/// Node 2 is voted out and keeps its boot. The others boot again and serve for two seconds without it.
+fn reboot_the_pair(lab: &mut Lab, third: Way) {
+    third(lab, NodeId(2));
+    lab.run_for(Span::secs(2));
+    [0, 1].into_iter().for_each(|it| lab.cut_power(NodeId(it)));
+    lab.run_for(OUTAGE);
+    [0, 1].into_iter().for_each(|it| lab.restart(NodeId(it)));
+    lab.run_for(Span::secs(2));
+    assert_eq!(lab.leaders(planner(0, 0).shard).len(), 1);
+}
+
+#[test]
+fn it_saves_waiting_messages_even_if_it_returns_after_the_pair_has_served() {
+    for (is_paused, changes_leader) in [(false, false), (false, true), (true, false)] {
+        in_lab(|lab| {
+            let (sent, held) = hold_within_shard(lab, window(9_000, 9_200));
+            reboot_the_pair(lab, if is_paused { |lab, node| lab.pause(Peer::Node(node)) } else { KILLED });
+            // Its sender's other messages do not wait for it.
+            let (first, other) = (lab.note(planner(0, 0)), lab.note(planner(0, 2)));
+            lab.relay(&first, &other, control(100));
+            lab.send(&first, control(500));
+            lab.run_for(ms(500));
+            assert!(lab.turn_of(&other).is_some());
+            if changes_leader {
+                let leader = lab.leaders(planner(0, 0).shard)[0];
+                lab.kill(Peer::Node(leader));
+                lab.restart(leader);
+                lab.run_for(ms(500));
+            }
+            if is_paused {
+                lab.resume(node(2))
+            } else {
+                lab.restart(NodeId(2))
+            }
+            lab.run_for(Span::secs(6));
+            let turn = lab.turn_of(&held).expect("it has run");
+            assert!(sent + ms(9_000) <= turn.started && turn.ended <= sent + ms(9_200), "{turn:?}");
+        });
+    }
+}
+
+#[test]
+fn but_none_that_a_later_one_has_passed_or_that_has_expired_meanwhile() {
+    for is_passed in [false, true] {
+        in_lab(|lab| {
+            let terms = if is_passed { window(9_000, 9_200) } else { window(4_000, 4_200) };
+            let (_, held) = hold_within_shard(lab, terms);
+            reboot_the_pair(lab, KILLED);
+            if is_passed {
+                let (first, later) = (lab.note(planner(0, 0)), lab.note(planner(0, 1)));
+                lab.relay(&first, &later, control(100));
+                lab.send(&first, control(500));
+                lab.run_for(ms(500));
+                assert!(lab.turn_of(&later).is_some());
+            }
+            lab.restart(NodeId(2));
+            lab.run_for(Span::secs(6));
+            assert!(lab.turn_of(&held).is_none());
+            let reports = lab.reports_to(planner(0, 0));
+            assert!(reports.iter().any(|it| matches!(it.2, Outcome::Missed(_))), "{reports:?}");
+        });
+    }
+}
+
 #[test]
 fn a_host_s_only_mark_keeps_the_time_through_a_later_change_of_leader() {
     in_lab(|lab| {

@@ -10,6 +10,7 @@
 //! out, or, if it is a safety message, fenced off. A message with a provisional turn has no earlier one that waits.
 
 mod channels;
+mod parked;
 mod timeless;
 
 pub(super) use self::timeless::is_timeless;
@@ -44,12 +45,13 @@ struct Unresumed {
 pub(super) struct Backlog {
     unresumed: BTreeMap<Party, Unresumed>,
     timeless: BTreeMap<Party, timeless::Inquiry>,
+    parked: parked::Parked,
     /// How many more this step may give out ahead of their turn.
     spare: usize,
 }
 
 impl Backlog {
-    /// Whether all has been given out, apart from what waits for its sender's word.
+    /// Whether all has been given out, apart from what waits for word of the time.
     pub(super) fn is_empty(&self) -> bool {
         self.unresumed.is_empty()
     }

@@ -1,7 +1,7 @@
 //! Messages that were waiting when the shard lost the time, until their senders have said how old they are.
 //!
 //! Such a message looks expired. Its sender may have run on, so it is kept off the schedule and the sender is asked.
-//! An answer is logged as a new time of sending. A message that gets none is missed, with the time lost.
+//! An answer is logged as a new time of sending. A message that gets none is [parked](super::parked), or missed with the time lost.
 //!
 //! # Why it is safe
 //!
@@ -159,7 +159,7 @@ pub(in crate::leader) fn is_timeless(view: View, message: &Message) -> bool {
 }
 
 /// `None` if the sender has lost the time too, or says less than this shard knows to have passed.
-fn convert_send_time(view: View, message: &Message, sent: Moment, stamp: Stamp) -> Option<Moment> {
+pub(super) fn convert_send_time(view: View, message: &Message, sent: Moment, stamp: Stamp) -> Option<Moment> {
     let net = &*view.host.net;
     let age = stamp.timeline(net.drift_ppm()).at(net.now()).since(sent);
     let Moment { upper, lower } = view.now.before(age);

@@ -17,6 +17,7 @@ use crate::{
         schedule::{Claim, Cost, Place, Schedule},
         staged::{Arrived, Whole},
     },
+    net::frame::Stamp,
     observe::Hold,
     state::{FragmentQueue, Op},
     stream::{Arrival, Inbound, Message, MessageId, Party, Slot, Status, StreamKey, Track},
@@ -165,6 +166,7 @@ impl Router {
             if !is_in_order {
                 stops::fence_earlier(cx, id.stream.party, &inbound.message, u64::MAX);
             }
+            it.backlog.pass_parked(cx, id.stream.party, &inbound.message, u64::MAX);
             admission::accept(cx, &mut it.schedule, (id, inbound), (cost, place), overtaken)
         })
     }
@@ -375,6 +377,21 @@ impl Router {
         cx.urgency.again_if(!self.backlog.is_empty());
     }
 
+    pub(super) fn tend_timeless(&mut self, cx: &mut Context) {
+        self.call(cx, |it, cx| it.backlog.ask_for_send_times(cx));
+        self.backlog.take_expired(cx.now.lower).into_iter().for_each(|id| self.resume(cx, id));
+    }
+
+    pub(crate) fn awaits_old_time(&self) -> bool {
+        self.backlog.awaits_old_time()
+    }
+
+    /// With the shard's clocks as they would have run on, had it not lost the time, or none if no member can say.
+    pub(crate) fn take_old_time(&mut self, cx: &mut Context, old_time: Option<Stamp>) {
+        self.backlog.take_old_time(cx.view(), old_time);
+        cx.urgency.again();
+    }
+
     /// Schedules the inherited messages that this one must follow. False if that would take too long.
     fn resume_ahead_of(&mut self, cx: &mut Context, party: Party, message: &Message, arrival: u64) -> bool {
         let Some(ahead) = self.backlog.ahead_of(party, message, arrival) else { return false };
@@ -392,9 +409,15 @@ impl Router {
         if id.stream.track.is_safety() && !self.resume_ahead_of(cx, party, &logged.message, arrival) {
             self.call(cx, |_, cx| stops::fence_earlier(cx, party, &logged.message, arrival));
         }
-        if self.schedule.get(arrival).is_some() {
+        if self.schedule.get(arrival).is_some()
+            || !self.call(cx, |it, cx| it.backlog.restore_time(cx, id, &logged.message, arrival))
+        {
             return;
         }
+        let Some(Slot::Pending { inbound: logged, .. }) = cx.state().inbox.item(id.stream, id.seq).cloned()
+        else {
+            return;
+        };
         let inbound = self.rules.with_present_terms(cx.view(), id, &logged);
         // A rule has made it a safety message, and a later one may have run already.
         let is_passed =

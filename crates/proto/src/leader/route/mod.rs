@@ -250,8 +250,7 @@ impl Router {
         self.feed_staged(cx);
         self.tend_groups(cx);
         if cx.host.net.step.on_tick {
-            self.backlog.ask_for_send_times(cx);
-            self.route(cx);
+            self.tend_timeless(cx);
             self.resume_groups(cx);
             self.clear_retired(cx);
             self.tend_sets(cx);
