@@ -256,6 +256,7 @@ fn word(
             kind: message.kind,
             payload: message.payload.clone(),
             expires: message.expires(),
+            began: message.sent,
             ended: command.ended,
             stop: command.stop,
             opens_epoch: *opens_epoch,

@@ -104,6 +104,8 @@ struct Progress {
     said: Option<(Kind, Blob)>,
     /// Names the latest that it has gone safe for without receiving it.
     warned_of: Option<UpperTime>,
+    /// When it did. Nobody could say when that command's turn ended, but it was before then.
+    warned_at: Option<Moment>,
     /// One replica has synced the commands below this number.
     voucher: Option<(Term, NodeId, u64)>,
 }
@@ -120,8 +122,8 @@ struct Known {
 /// Trips that were traded for a default stop.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Debt {
-    /// When the latest of them was sent.
-    sent: Moment,
+    /// When the latest of them was sent, unless only an earlier gateway may have had one.
+    sent: Option<Moment>,
     /// The default stops that were asked for since. Any of them pays it.
     asked: Vec<MessageId>,
     /// The one that is outstanding, and when to ask again.
@@ -211,10 +213,10 @@ impl Gate {
     }
 
     /// A replica has this line's command, whose turn ended then on its shard's timeline, and cannot send it.
-    pub(crate) fn handle_warning(&mut self, from: ActorId, number: u64, ended: UpperTime) {
+    pub(crate) fn handle_warning(&mut self, from: ActorId, number: u64, ended: UpperTime, now: Moment) {
         let line = self.lines.entry(from).or_default();
         if line.received < number && line.warned_of < Some(ended) {
-            line.warned_of = Some(ended);
+            (line.warned_of, line.warned_at, line.said) = (Some(ended), Some(now), None);
             self.go_safe(from, GO_SAFE, Blob::default());
         }
     }
@@ -223,8 +225,8 @@ impl Gate {
         let is_first = self.epochs.is_empty();
         self.epochs.insert(shard, welcome.epoch);
         self.clear_at = self.clear_at.max(Some(shift.lower(welcome.clear_at)));
-        for (slot, kind) in welcome.owed {
-            self.owe((ActorId { shard, slot }, kind, None), shift.ours);
+        for (slot, kind, set) in welcome.owed {
+            self.owe((ActorId { shard, slot }, kind, set), None);
         }
         if let (Some((slot, kind, payload)), Some(ended)) = (welcome.latest.clone(), welcome.ended) {
             let line = self.lines.entry(ActorId { shard, slot }).or_default();
@@ -274,12 +276,13 @@ impl Gate {
             if number <= line.received {
                 continue;
             }
-            let CommandWord { kind, payload, expires, ended, stop, opens_epoch } = command;
+            let CommandWord { kind, payload, expires, began, ended, stop, opens_epoch } = command;
             let lost = line.received + 1..number;
             let (ended, said) = (shift.moment(ended), Some((kind, payload.clone())));
             (line.received, line.ended, line.said) = (number, Some(ended), said.clone());
             // Where two say the same, as at a zone's stop, their order does not matter.
-            let is_overtaken = self.may_follow(from, ended, shift.ours).any(|line| line.said != said);
+            let is_overtaken =
+                self.may_follow(from, shift.moment(began), shift.ours).any(|line| line.said != said);
             if !lost.is_empty() && !opens_epoch {
                 let first = lost.start.max(word.floor).min(lost.end);
                 let count = (lost.end - first) as u32;
@@ -370,7 +373,7 @@ impl Gate {
             trip.expires + COMMAND_GRACE <= now.upper && !commands.iter().any(names_it)
         };
         for (shard, trip) in self.open.extract_if(.., is_overdue).collect::<Vec<_>>() {
-            self.owe((ActorId { shard, slot: trip.slot }, trip.kind, trip.set), trip.sent);
+            self.owe((ActorId { shard, slot: trip.slot }, trip.kind, trip.set), Some(trip.sent));
         }
     }
 
@@ -384,7 +387,7 @@ impl Gate {
             if self.epochs.contains_key(&actor.shard)
                 && debt.last.is_none_or(|(_, again_at)| again_at <= now.lower)
                 && let Some(id) =
-                    ask(actor, DefaultStop { kind, set: set.map(|set| (set, now.since(debt.sent))) })
+                    ask(actor, DefaultStop { kind, set, age: set.and(debt.sent).map(|sent| now.since(sent)) })
             {
                 if debt.asked.len() == WAITING_MAX {
                     debt.asked.remove(0);
@@ -407,10 +410,13 @@ impl Gate {
         self.commands.push_back(Waiting::go_safe(from, kind, payload));
     }
 
-    /// The other actors' lines whose last command may be from after this time. Their numbers say nothing of that.
+    /// The lines whose last command may be from after this time. Numbers say that only of an actor's own line, and
+    /// only of commands that have been received.
     fn may_follow(&self, from: ActorId, time: Moment, now: Moment) -> impl Iterator<Item = &Progress> {
-        let others = self.lines.iter().filter(move |(actor, _)| **actor != from).map(|(_, line)| line);
-        others.filter(move |line| line.ended.is_some_and(|ended| sent_before(time, ended, now)))
+        self.lines.iter().filter_map(move |(&actor, line)| {
+            let mut ends = line.ended.filter(|_| actor != from).into_iter().chain(line.warned_at);
+            ends.any(|ended| sent_before(time, ended, now)).then_some(line)
+        })
     }
 
     /// Not all that a stop's turn sends need brake, so it passes no trip but those that it closes.
@@ -428,9 +434,10 @@ impl Gate {
     }
 
     /// A default stop that was asked for before now may have run before the trip that this stands for.
-    fn owe(&mut self, stop: (ActorId, Kind, Option<SetId>), sent: Moment) {
+    fn owe(&mut self, stop: (ActorId, Kind, Option<SetId>), sent: Option<Moment>) {
         let debt = self.debts.entry(stop).or_insert(Debt { sent, asked: Vec::new(), last: None });
-        debt.sent.lower = debt.sent.lower.max(sent.lower);
+        let latest = |(old, new): (Moment, Moment)| Moment { lower: old.lower.max(new.lower), ..old };
+        debt.sent = debt.sent.zip(sent).map(latest).or(debt.sent).or(sent);
         debt.asked.clear();
     }
 

@@ -195,6 +195,7 @@ impl World {
             },
             payload: vec![number as u8].into(),
             expires: moment(at).upper + DEADLINE,
+            began: moment(at),
             ended: moment(at),
             stop: id(turn).map(|id| Stop { id: Some(id) }),
             opens_epoch: false,

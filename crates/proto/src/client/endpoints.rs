@@ -278,6 +278,7 @@ impl Endpoints {
                     ActorId { shard, slot },
                     number,
                     ended,
+                    shift.ours,
                 );
             }
             (ToGateway::Commands(commands), Stage::Attached(epoch)) if commands.epoch == epoch => {

@@ -233,7 +233,7 @@ pub(super) fn unwrap_default_stop(
     if message.kind != DEFAULT_STOP {
         return Ok(false);
     }
-    let (endpoint, DefaultStop { kind, set }) =
+    let (endpoint, asked @ DefaultStop { kind, .. }) =
         postcard::from_bytes(&message.payload).map_err(|_| Reason::NoHandler)?;
     if cx.state().attached(endpoint).is_none_or(|(client, _)| id.stream.party != Party::Client(client)) {
         return Err(Reason::Forbidden);
@@ -242,7 +242,7 @@ pub(super) fn unwrap_default_stop(
     let trips = cx.host.rules.trips().of(ActorId { shard: cx.shard, slot: message.target });
     let stops = trips.filter(|spec| spec.endpoint == endpoint).map(|spec| spec.stop);
     let kind = stops.min_by_key(|&stop| stop != kind).unwrap_or(kind);
-    let payload = super::sets::default_stop(cx, endpoint, DefaultStop { kind, set }, message);
+    let payload = super::sets::default_stop(cx, endpoint, DefaultStop { kind, ..asked }, message);
     let absence =
         (!cx.state().actors.contains_key(&message.target)).then(|| cx.state().absence(message.target));
     if let (Some(payload), None) = (payload, &absence) {
@@ -362,9 +362,8 @@ fn welcome(cx: &mut Context, client: ClientId, endpoint: EndpointId) {
         }
     });
     let owner = spec.and_then(|spec| spec.actor);
-    let trips = owner.filter(|_| may_owe).into_iter().flat_map(|actor| cx.host.rules.trips().of(actor));
-    let owed = trips.filter(|spec| spec.endpoint == endpoint).map(|spec| (spec.actor.slot, spec.stop));
-    let welcome = Welcome { epoch, clear_at, latest, ended, owed: owed.collect() };
+    let owed = owner.filter(|_| may_owe).map(|actor| super::sets::possible_stops(cx.view(), actor, endpoint));
+    let welcome = Welcome { epoch, clear_at, latest, ended, owed: owed.unwrap_or_default() };
     // A deposed leader must not welcome a gateway that has since been replaced.
     cx.log.record(Op::Nothing);
     tell_gateway(cx, client, endpoint, ToGateway::Attached { attempt, welcome });

@@ -82,8 +82,9 @@ pub(crate) struct Welcome {
     pub latest: Option<(u32, Kind, Blob)>,
     /// When that one's turn ended, if other shards command the endpoint too. They may still owe it an older alarm.
     pub ended: Option<Moment>,
-    /// The stops that its predecessor may have been handed, and owed. Each with its actor's slot.
-    pub owed: Vec<(u32, Kind)>,
+    /// The stops that its predecessor may have been handed, and owed. Each with its actor's slot, and with a set if
+    /// the actor is in several whose stops differ.
+    pub owed: Vec<(u32, Kind, Option<SetId>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -103,8 +104,10 @@ pub(crate) struct TripWord {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct DefaultStop {
     pub kind: Kind,
-    /// It stands for a broadcast to this set, which was so old when it was asked for.
-    pub set: Option<(SetId, Age)>,
+    /// It wants this set's.
+    pub set: Option<SetId>,
+    /// It stands for a broadcast to that set, which was so old when it was asked for.
+    pub age: Option<Age>,
 }
 
 /// Consecutive safety commands of one line. Any before them that the gateway lacks have expired.
@@ -125,7 +128,8 @@ pub(crate) struct CommandWord {
     pub kind: Kind,
     pub payload: Blob,
     pub expires: UpperTime,
-    /// When its turn ended.
+    /// When its turn began, and ended.
+    pub began: Moment,
     pub ended: Moment,
     pub stop: Option<Stop>,
     /// Those before it were for earlier gateways.

@@ -8,6 +8,7 @@ mod origins;
 mod owed;
 mod reports_after_outages;
 mod resetting;
+mod shared_gate;
 mod site;
 mod stopped_sets;
 mod storm;

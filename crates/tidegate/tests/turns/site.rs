@@ -20,6 +20,8 @@ const ENTRIES: &str = "
 pub(crate) enum Step {
     /// Sends [`Run`] to its motor, with a deadline of a second.
     Command,
+    /// Sends [`Drive`] to the gate that all share, at `safety` or else with this release.
+    DriveGate(Option<u64>),
     Reply,
     /// Makes a send that is refused, and has the turn of that report command its motor.
     CommandOnRefusal,
@@ -192,6 +194,11 @@ impl Machine {
         let directory = cx.directory();
         match step {
             Step::Command => _ = cx.send(cx.own_endpoint("motor")?, &Run(cx.now()), control(1000)),
+            Step::DriveGate(release) => {
+                let held = |release| control(release + 1000).release(millis(release));
+                let terms = release.map_or(Terms::safety(secs(1)), held);
+                cx.send(directory.endpoint("gate")?, &Drive::default(), terms);
+            }
             Step::CommandOnRefusal => {
                 self.commands_on_report = true;
                 cx.send(directory.nth::<Self>(1)?, &Chat::default(), control(0));

@@ -207,13 +207,27 @@ fn the_shard_that_adopts_a_stop_alarm_tells_the_warden() {
     assert_eq!(port.enter(5), STOPPED);
 }
 
+/// A trip with a default for this zone.
+fn own(zone: &str) -> String {
+    let trip =
+        format!("trips = [{{ message = 'stop', default = {{ zone = '{zone}' }}, resume = 'resume' }}]");
+    synchronizer(&format!("'{zone}'"), &trip)
+}
+
+#[test]
+fn a_crashed_gateway_costs_the_stop_of_each_zone_that_its_actor_is_in() {
+    let mut port = Port::new(YARD, &(own("quay") + &own("chargers") + &own("yard")));
+    let motor = port.directory.endpoint("motor/0").unwrap();
+    port.as_client(Grant::everything(), |it| it.attach(motor));
+    port.sim.run_for(secs(2));
+    assert_eq!(port.flags(0), ["chargers", "quay"]);
+    port.tell(2, [join("quay")]);
+    port.sim.run_for(secs(3));
+    assert_eq!(port.flags(2), FREE, "it stops no set");
+}
+
 #[test]
 fn a_joiner_is_stopped_for_the_zone_that_it_joins() {
-    let own = |zone| {
-        let trip =
-            format!("trips = [{{ message = 'stop', default = {{ zone = '{zone}' }}, resume = 'resume' }}]");
-        synchronizer(&format!("'{zone}'"), &trip)
-    };
     for rules in [own("yard") + &own("quay"), own("quay") + &own("yard"), own("quay"), trip()] {
         let mut port = Port::new(YARD, &rules);
         port.broadcast("yard", &Stop { zone: "yard".into() }, urgent());

@@ -12,7 +12,7 @@ mod stops;
 mod warden;
 
 pub(super) use self::{
-    news::{adopted_news, broadcast_news, default_stop, overhear, set_news, turn_news},
+    news::{adopted_news, broadcast_news, default_stop, overhear, possible_stops, set_news, turn_news},
     stops::fall_back_on_default,
 };
 

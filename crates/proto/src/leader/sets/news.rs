@@ -7,11 +7,11 @@
 //! if its sender may resume the whole set. Each member is *held* from a stop until a resume of its own counts, so one
 //! that a resume has passed by keeps the set stopped.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{is_granted, is_in, is_member, spec};
 use crate::{
-    Blob, EndpointId, Kind, Moment, Priority, SAFETY_BYTES_MAX, SetId, Span, Terms,
+    ActorId, Blob, EndpointId, Kind, Moment, Priority, SAFETY_BYTES_MAX, SetId, Span, Terms,
     brake::DefaultStop,
     leader::{
         context::{Context, View},
@@ -142,21 +142,44 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
 pub(in crate::leader) fn default_stop(
     cx: &mut Context,
     endpoint: EndpointId,
-    DefaultStop { kind, set }: DefaultStop,
+    DefaultStop { kind, set, age }: DefaultStop,
     message: &Message,
 ) -> Option<Blob> {
     let (view, slot) = (cx.view(), message.target);
-    let may_join = |&(set, _): &(SetId, _)| {
+    let may_join = |&set: &SetId| {
         spec(view, set).is_some_and(|spec| spec.candidates.binary_search(&view.actor(slot)).is_ok())
     };
     let set = set.filter(may_join);
-    let is_chosen = |of| set.map_or_else(|| is_member(view, of, message), |(set, _)| set == of);
+    let is_chosen = |of| set.map_or_else(|| is_member(view, of, message), |set| set == of);
     let spec = view.host.rules.trips().in_set((view.actor(slot), Some(endpoint)), kind, is_chosen);
     let payload = spec.map(|spec| spec.default.clone());
-    if let Some((set, age)) = set {
+    if let Some((set, age)) = set.zip(age) {
         note_stop(cx, (slot, set, kind), None, message.sent.before(age));
     }
     payload
+}
+
+/// The default stops that stand for any trip which a gateway may have had. That may have come from any of its
+/// actor's sets, and one set's resume must not end another's stop.
+pub(in crate::leader) fn possible_stops(
+    view: View,
+    actor: ActorId,
+    endpoint: EndpointId,
+) -> Vec<(u32, Kind, Option<SetId>)> {
+    let (trips, mut stops) = (view.host.rules.trips(), Vec::new());
+    for stop in
+        trips.of(actor).filter(|it| it.endpoint == endpoint).map(|it| it.stop).collect::<BTreeSet<_>>()
+    {
+        let sets = view.host.net.cluster.changing_sets.keys().filter(|&&set| is_in(view, actor.slot, set));
+        let default =
+            |set| trips.in_set((actor, Some(endpoint)), stop, |it| it == set).map(|it| &it.default[..]);
+        let defaults: BTreeMap<_, _> = sets.map(|&set| (default(set), set)).collect();
+        match defaults.len() {
+            0 | 1 => stops.push((actor.slot, stop, None)),
+            _ => stops.extend(defaults.into_values().map(|set| (actor.slot, stop, Some(set)))),
+        }
+    }
+    stops
 }
 
 /// Takes a replica's word of a stop. Its time is on this shard's timeline.

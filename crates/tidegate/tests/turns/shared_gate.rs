@@ -1,0 +1,47 @@
+//! No older move follows a stop, at an endpoint that several shards command.
+
+use tidegate::{NodeId, prelude::*, proto::Peer};
+use tidegate_sim::Conditions;
+
+use crate::site::*;
+
+/// With `stops`, `machine/1` stops the gate in 200 ms.
+fn site(stops: bool) -> Site {
+    let alarm = "otherwise = { send = 'stop', to = 'gate', priority = 'safety', deadline = '100ms' }";
+    let rule = format!("demand = [{{ after = 'permit', expect = 'permit', within = '200ms', {alarm} }}]");
+    let mut site = Site::apart(&synchronizer("watch", "machine/1", &rule));
+    assert!(!stops || site.passes(1, &Permit::default()));
+    site
+}
+
+fn drives(site: &mut Site) -> usize {
+    site.sim.run_for(secs(5));
+    site.sim.commands("gate").iter().filter(|it| it.message::<Drive>().is_some()).count()
+}
+
+#[test]
+fn a_held_move_does_not_follow_a_lone_replicas_call_to_go_safe() {
+    for stops in [false, true] {
+        let mut site = site(stops);
+        site.run(0, &[Step::DriveGate(Some(4000))]);
+        site.sim.run_for(millis(50));
+        let fade = site.sim.world().impair_each(|_, to| match to {
+            Peer::Client(_) => Conditions::CUT,
+            Peer::Node(_) => Conditions::PERFECT,
+        });
+        site.sim.run_for(millis(250));
+        (3..6).for_each(|number| site.sim.world().cut_power(NodeId(number)));
+        site.sim.world().restart(NodeId(3));
+        site.sim.world().heal(fade);
+        assert_eq!(drives(&mut site), usize::from(!stops));
+    }
+}
+
+#[test]
+fn a_safety_command_does_not_follow_a_stop_that_came_during_its_turn() {
+    for stops in [false, true] {
+        let mut site = site(stops);
+        site.run(0, &[Step::DriveGate(None), Step::Spend(300)]);
+        assert_eq!(drives(&mut site), usize::from(!stops));
+    }
+}
