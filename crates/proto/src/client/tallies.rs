@@ -11,8 +11,10 @@ use crate::{
 /// Only an alarm whose outcome its shard has not heard is tried again, so the oldest are long since settled.
 const REMEMBERED_MAX: usize = 4096;
 
+type Row = (ShardId, (u64, LowerTime));
+
 #[derive(Debug, Default)]
-pub(super) struct Tallies(VecDeque<((ShardId, (u64, LowerTime)), u64)>);
+pub(super) struct Tallies(VecDeque<(Row, u64)>);
 
 impl Tallies {
     /// Counts a command as handed over. False if it is an alarm that has been handed over as often as it was raised.
