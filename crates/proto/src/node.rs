@@ -418,7 +418,7 @@ impl Node {
             return;
         }
         if let Frame::Detour(detour) = frame {
-            let arrived = self.host.net.handle_detour(detour);
+            let arrived = self.host.handle_detour(from, detour);
             return arrived.into_iter().for_each(|(from, frame)| self.route(from, frame));
         }
         let net = &mut self.host.net;
@@ -472,6 +472,7 @@ impl Node {
             Frame::Question(question) => return self.host.handle_question(from, (**question).clone()),
             &Frame::Census { known } => return self.host.answer_census(from, known),
             Frame::Introduce { client, name, grant } => {
+                net.note_introduction(*client, from);
                 let (now, cluster) = (net.now(), net.cluster.clone());
                 return self.host.permits_mut().introduce(
                     now,
@@ -490,6 +491,8 @@ impl Node {
             | Frame::Ping
             | Frame::Pong
             | Frame::Detour(_)
+            | Frame::Seek(_)
+            | Frame::Found(_)
             | Frame::Braked { .. }
             | Frame::Roll { .. }
             | Frame::Answer(_) => return,

@@ -12,6 +12,8 @@ mod looking_back;
 mod outlasting;
 #[path = "api/ports.rs"]
 mod ports;
+#[path = "commands/reaching.rs"]
+mod reaching;
 #[path = "api/releases.rs"]
 mod releases;
 #[path = "commands/retiring.rs"]
@@ -40,6 +42,7 @@ use guarding::*;
 use libtest_mimic::{Arguments, Trial};
 use looking_back::*;
 use outlasting::*;
+use reaching::*;
 use retiring::*;
 use rustix::process::{Pid, Signal, kill_process};
 use seeing::*;
@@ -101,6 +104,8 @@ fn main() -> ExitCode {
         a_shard_goes_on_without_a_lost_node_only_when_told_what_that_risks,
         two_empty_directories_wait_for_their_data_or_for_an_operator,
         a_drain_sees_the_shards_that_another_zone_has_moved_to_the_node,
+        a_gateway_that_missed_the_replacement_of_all_nodes_reads_its_file_again,
+        a_gateway_that_missed_the_replacement_of_its_zone_asks_another,
         up_leaves_a_retired_node_out,
         actors_are_not_appended_on_a_retired_node_and_leave_a_drained_one,
         a_drain_sees_the_shards_of_a_node_whose_zone_was_changed,

@@ -212,6 +212,11 @@ impl Gate {
         self.go_safe(NOBODY, GO_SAFE, Blob::default());
     }
 
+    /// No replica of one of its shards has answered for long.
+    pub(crate) fn lose_touch(&mut self) {
+        self.go_safe(NOBODY, GO_SAFE, Blob::default());
+    }
+
     /// A replica has this line's command, whose turn ended then on its shard's timeline, and cannot send it.
     pub(crate) fn handle_warning(&mut self, from: ActorId, number: u64, ended: UpperTime, now: Moment) {
         let line = self.lines.entry(from).or_default();

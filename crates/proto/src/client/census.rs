@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc};
 
 use super::Client;
-use crate::{Instant, Lane, NodeId, Peer, Span, net::frame::Frame, operations::Newcomer};
+use crate::{Instant, Lane, NodeId, NodeSpec, Peer, Span, net::frame::Frame, operations::Newcomer};
 
 /// Well within the time that a node must have answered before a sound shard moves to it.
 const ASK_EVERY: Span = Span::millis(500);
@@ -41,22 +41,33 @@ impl Client {
         let is_content = self.census.is_complete
             && !self.contacts.needs_ticks()
             && !self.contacts.has_sent()
+            && !self.net.is_searching()
             && self.contacts.nodes().iter().all(|node| node.0 < known);
         if now < self.census.ask_at || is_content {
             return;
         }
-        let mut in_turn = (1..=known).map(|step| NodeId((self.census.asked.0 + step) % known));
-        if let Some(node) = in_turn.find(|&node| self.net.is_warm(node)) {
+        let last = self.census.asked;
+        let in_turn = || (1..=known).map(move |step| NodeId((last.0 + step) % known));
+        if let Some(node) = in_turn().find(|&node| self.net.is_warm(node)) {
             (self.census.ask_at, self.census.asked) = (now + ASK_EVERY, node);
             self.net.send(Peer::Node(node), self.net.step.at_once(Lane::Lazy), Frame::Census { known });
+        } else if self.net.is_searching() {
+            // All the nodes that it knows in its zone may have been replaced. Those of any other know by which.
+            let mut in_service = in_turn().filter(|node| !self.net.cluster.retired.contains(node));
+            let Some(node) = in_service.next() else { return };
+            (self.census.ask_at, self.census.asked) = (now + ASK_EVERY, node);
+            self.net.call(node);
         }
     }
 
     pub(super) fn handle_newcomer(&mut self, newcomer: Option<Newcomer>) {
         self.census.is_complete = newcomer.is_none();
-        if let Some(Newcomer { id, spec, address }) = newcomer
-            && id.0 as usize == self.net.cluster.nodes.len()
-        {
+        newcomer.into_iter().for_each(|Newcomer { id, spec, address }| self.add_node(id, spec, address));
+    }
+
+    /// Takes a node that has been added, if it is the next that the client lacks.
+    pub fn add_node(&mut self, id: NodeId, spec: NodeSpec, address: SocketAddr) {
+        if id.0 as usize == self.net.cluster.nodes.len() {
             Arc::make_mut(&mut self.net.cluster).nodes.push(spec);
             self.census.addresses.push_back(address);
             self.contacts.relist();

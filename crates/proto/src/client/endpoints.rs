@@ -23,6 +23,8 @@ use crate::{
 /// In a round a gateway asks each replica, on the safety lane, whether it still counts. That keeps firewalls open and
 /// clock bounds narrow, finds a node that has restarted, and makes up for lost word of a successor.
 const ROUND_EVERY: Span = Span::secs(1);
+/// After this many rounds that no replica has answered, stops may never come again, so the machine is told to go safe.
+const SILENT_ROUNDS_MAX: u32 = 10;
 /// A gateway that loses a shard this soon after gaining it may have started together with its rival.
 const CONTEST_LASTS: Span = Span::secs(2);
 /// Programs take no signal until they are attached, so one shard that is out of reach delays that only this long.
@@ -51,6 +53,8 @@ struct Bond {
     stage: Stage,
     /// The replicas that owe an answer to its word.
     silent: SmallVec<[NodeId; 3]>,
+    /// How many have begun since a replica last spoke. They are counted, not timed, so a pause of the gateway is one.
+    rounds: u32,
     round_at: Instant,
     again_at: Instant,
     /// What the attachment that has ended still had to say. It goes ahead of each word until one is answered.
@@ -223,6 +227,7 @@ impl Endpoints {
         let is_repeat = said.is_repeat;
         let bond = self.bonds.get_mut(&(endpoint, shard))?;
         bond.silent.retain(|other| *other != node);
+        bond.rounds = 0;
         self.wake = now;
         match (said.word, bond.stage) {
             (ToGateway::Occupied { epoch, named }, Stage::Asking { attempt, replaces })
@@ -433,6 +438,10 @@ impl Endpoints {
             if bond.next_wake() <= now {
                 let word = bond.word();
                 let is_round = matches!(bond.stage, Stage::Attached(_)) && bond.round_at <= now;
+                bond.rounds = bond.rounds.saturating_add(is_round.into());
+                if is_round && bond.rounds == SILENT_ROUNDS_MAX + 1 {
+                    self.attachments.get_mut(&key.0).into_iter().for_each(|it| it.gate.lose_touch());
+                }
                 let send_by = net.step.at_once(if is_round { Lane::Safety } else { word.lane() });
                 for node in bond.hearers(net, key.1) {
                     for said in &bond.last_words {
@@ -523,7 +532,7 @@ impl Receipt {
 impl Bond {
     fn new(stage: Stage, now: Instant) -> Self {
         let (silent, last_words, refused) = Default::default();
-        Self { stage, silent, round_at: now, again_at: Instant::NEVER, last_words, refused }
+        Self { stage, silent, rounds: 0, round_at: now, again_at: Instant::NEVER, last_words, refused }
     }
 
     /// It first says so `at` this time.

@@ -446,6 +446,10 @@ impl Client {
             Frame::WhenSent { stream, range } => {
                 self.outbound.tell_send_times(&mut self.net, &self.timeline, from, stream, range)
             }
+            Frame::Detour(detour) if detour.to == self.net.me => {
+                let arrived = self.net.handle_detour(from, detour);
+                arrived.into_iter().for_each(|(from, frame)| self.handle_frame(from, frame))
+            }
             Frame::Newcomer(newcomer) => self.handle_newcomer(newcomer.map(|boxed| *boxed)),
             Frame::Roll { set, asked, bits } => self.handle_roll(set, asked, &bits),
             Frame::ToGateway(said) => {

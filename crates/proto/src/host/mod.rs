@@ -15,7 +15,7 @@ use crate::{
     net::{
         Net,
         download::Pacer,
-        frame::{Frame, Note, Replicate},
+        frame::{Detour, Frame, Note, Replicate},
     },
     observe::{Observer, Trouble},
     operations::{Build, Newcomer, Operation},
@@ -153,6 +153,24 @@ impl Host {
 
     pub(crate) fn is_safety(&self, stream: StreamKey) -> bool {
         self.permits.is_safety(self.net.now(), stream)
+    }
+
+    /// What vouches for a client of this node's to another.
+    pub(crate) fn introduction(&self, client: ClientId) -> Option<Frame> {
+        let permit = self.permits.get(&client)?;
+        Some(Frame::Introduce { client, name: permit.name.clone(), grant: Box::new(permit.grant.clone()) })
+    }
+
+    /// A client's grant goes ahead of each of its frames, and one that comes without counts as lost.
+    pub(crate) fn handle_detour(&mut self, via: Peer, detour: Box<Detour>) -> Option<(Peer, Frame)> {
+        match detour.from {
+            Peer::Client(client) if detour.to == self.net.me => _ = self.permit(client)?,
+            Peer::Client(client) => {
+                self.net.send(detour.to, self.net.step.at_once(Lane::Prompt), self.introduction(client)?)
+            }
+            Peer::Node(_) => {}
+        }
+        self.net.handle_detour(via, detour)
     }
 
     pub(crate) fn send_operation(&mut self, to: Peer, shard: ShardId, what: Operation) {

@@ -1,4 +1,5 @@
-//! A way round a broken link between two leaders, through the followers of the one that does not answer.
+//! A way round a broken link, through nodes that reach both its ends. Between two leaders those are the followers of
+//! the one that does not answer. [A client's links](super::client_ways) have more to them.
 //!
 //! # Why it is safe
 //!
@@ -8,49 +9,77 @@ use smallvec::SmallVec;
 
 use super::{
     Net,
+    client_ways::Search,
     frame::{Carried, Detour, Frame},
 };
 use crate::{Instant, Lane, NodeId, Peer, ShardId, Span};
 
 /// For the answer to a ping, on a calm network.
 const PATIENCE: Span = Span::millis(100);
-const PING_EVERY: Span = Span::millis(250);
-/// An answer clears a node for this long, or two ends could keep each other on their detours.
+pub(super) const PING_EVERY: Span = Span::millis(250);
+/// An answer clears a peer for this long, or two ends could keep each other on their detours.
 const CLEARED_FOR: Span = Span::secs(1);
-/// A node that nothing has been sent to for this long is pinged no more.
+/// A peer that nothing has been sent to for this long is pinged no more. A client is, while it has a session.
 const FORGET_AFTER: Span = Span::secs(60);
 
-/// A node that is pinged until it answers. Hearing it is not enough, since a link can fail one way.
+pub(super) type Relays = SmallVec<[NodeId; 2]>;
+
+/// A peer that is pinged until it answers. Hearing it is not enough, since a link can fail one way.
 #[derive(Debug)]
 pub(super) struct Suspect {
-    node: NodeId,
-    since: Instant,
+    pub since: Instant,
     pinged: Instant,
-    needed: Instant,
-    /// The followers through which it was last sent something.
-    relays: SmallVec<[NodeId; 2]>,
+    pub needed: Instant,
+    /// It has shown that it misses this process too, by a detour or by its pings.
+    pub is_cut_off: bool,
+    /// The nodes through which it was last sent something, or has last come.
+    pub relays: Relays,
+    pub search: Search,
+}
+
+impl Suspect {
+    pub(super) fn add_relay(&mut self, node: NodeId) {
+        self.relays.retain(|it| *it != node);
+        self.relays.truncate(1);
+        self.relays.insert(0, node);
+    }
 }
 
 impl Net {
-    /// What a leader owes this node is overdue.
-    pub(super) fn suspect(&mut self, node: NodeId) {
-        self.suspect_since(node, self.now());
+    /// What this peer owes is overdue. `None` if it has just answered.
+    pub(super) fn suspect(&mut self, peer: Peer) -> Option<&mut Suspect> {
+        self.suspect_since(peer, self.now())
     }
 
-    fn suspect_since(&mut self, node: NodeId, since: Instant) {
-        let (now, peer) = (self.now(), Peer::Node(node));
+    pub(super) fn suspect_since(&mut self, peer: Peer, since: Instant) -> Option<&mut Suspect> {
+        let now = self.now();
         let is_cleared = self.links.get(&peer).is_some_and(|link| now - link.answered < CLEARED_FOR);
-        if matches!(self.me, Peer::Node(me) if me != node)
-            && !is_cleared
-            && self.suspects.iter().all(|it| it.node != node)
-        {
-            self.suspects.push(Suspect { node, since, pinged: now, needed: now, relays: SmallVec::new() });
+        if peer != self.me && !is_cleared && !self.suspects.contains_key(&peer) {
             self.send(peer, self.step.at_once(Lane::Prompt), Frame::Ping);
+            let (is_cut_off, relays, search) = Default::default();
+            self.suspects
+                .insert(peer, Suspect { since, pinged: now, needed: now, is_cut_off, relays, search });
+        }
+        self.suspects.get_mut(&peer)
+    }
+
+    pub(super) fn answer_ping(&mut self, from: Peer) {
+        self.send(from, self.step.at_once(Lane::Prompt), Frame::Pong);
+        // A gateway that cannot hear its leader has nothing to send round, so its pings must tell.
+        let given_up = self.now() - self.patience();
+        if self.is_client_link(from)
+            && let Some(suspect) = self.suspect(from)
+        {
+            suspect.is_cut_off |= suspect.since <= given_up;
         }
     }
 
+    fn is_client_link(&self, peer: Peer) -> bool {
+        matches!(peer, Peer::Client(_)) || matches!(self.me, Peer::Client(_))
+    }
+
     pub(super) fn clear(&mut self, peer: Peer) {
-        self.suspects.retain(|it| Peer::Node(it.node) != peer);
+        self.suspects.remove(&peer);
         if let Some(link) = self.links.get_mut(&peer) {
             link.answered = self.step.now;
         }
@@ -59,11 +88,17 @@ impl Net {
     /// Call it on each tick.
     pub(super) fn tend_suspects(&mut self) {
         let (now, mut suspects) = (self.now(), std::mem::take(&mut self.suspects));
-        suspects.retain(|it| now - it.needed < FORGET_AFTER && !self.cluster.retired.contains(&it.node));
-        for suspect in suspects.iter_mut().filter(|it| now - it.pinged >= PING_EVERY) {
+        suspects.retain(|peer, it| match peer {
+            Peer::Node(node) => now - it.needed < FORGET_AFTER && !self.cluster.retired.contains(node),
+            Peer::Client(_) => now - it.needed < FORGET_AFTER || self.links.get(peer).is_some(),
+        });
+        for (&peer, suspect) in suspects.iter_mut().filter(|(_, it)| now - it.pinged >= PING_EVERY) {
             suspect.pinged = now;
-            self.send(Peer::Node(suspect.node), self.step.at_once(Lane::Prompt), Frame::Ping);
-            self.doubt(suspect.node);
+            suspect.search.drop_old(now);
+            self.send(peer, self.step.at_once(Lane::Prompt), Frame::Ping);
+            if let Peer::Node(node) = peer {
+                self.doubt(node);
+            }
             suspect.relays.iter().for_each(|&relay| self.keep_fresh(relay));
         }
         self.suspects = suspects;
@@ -71,48 +106,56 @@ impl Net {
 
     /// The nodes that have answered no ping for this long.
     pub(crate) fn unreached(&self, span: Span) -> impl Iterator<Item = NodeId> {
-        self.suspects.iter().filter(move |it| self.now() - it.since > span).map(|it| it.node)
+        let unreached = self.suspects.iter().filter(move |(_, it)| self.now() - it.since > span);
+        unreached.filter_map(|(peer, _)| if let Peer::Node(node) = *peer { Some(node) } else { None })
     }
 
-    /// Also sends a frame through a shard's followers, if its leader does not answer.
+    pub(super) fn patience(&self) -> Span {
+        PATIENCE + self.unease()
+    }
+
+    /// Also sends a node's frame through a shard's followers, if its leader does not answer.
     #[inline]
     pub(super) fn send_around(&mut self, shard: ShardId, frame: &Frame) {
         let (false, Peer::Node(from)) = (self.suspects.is_empty(), self.me) else { return };
         let Some(route) = self.route(shard) else { return };
-        let (now, to, patience) = (self.now(), route.leader.node, PATIENCE + self.unease());
-        let Some(suspect) = self.suspects.iter_mut().find(|it| it.node == to) else { return };
+        let (now, to, patience) = (self.now(), route.leader.node, self.patience());
+        let Some(suspect) = self.suspects.get_mut(&Peer::Node(to)) else { return };
         suspect.needed = now;
         // Where the link is short, the answer is probably just late, and copies would make it later.
         if now - suspect.since < patience || self.window.is_short() {
             return;
         }
-        let carried = match frame.clone() {
-            Frame::Submit(submit) => Carried::Submit(submit),
-            Frame::Receipt(receipt) => Carried::Receipt(receipt),
-            Frame::Group { to, message, .. } => Carried::Group { to, message },
-            _ => return,
+        let Some(carried @ (Carried::Submit(_) | Carried::Receipt(_) | Carried::Group { .. })) =
+            Carried::of(frame)
+        else {
+            return;
         };
         suspect.relays = route.seats.seated().filter(|node| ![from, to].contains(node)).collect();
-        let frame = Frame::Detour(Box::new(Detour { from, to, carried }));
-        for relay in suspect.relays.clone() {
+        let relays = suspect.relays.clone();
+        self.send_through(&relays, Peer::Node(to), carried);
+    }
+
+    pub(super) fn send_through(&mut self, relays: &[NodeId], to: Peer, carried: Carried) {
+        let frame = Frame::Detour(Box::new(Detour { from: self.me, to, carried }));
+        for &relay in relays {
             self.send_shared(Peer::Node(relay), self.step.at_once(Lane::Prompt), &frame);
         }
     }
 
     /// Passes it on, or gives its sender and its frame if it has arrived.
-    pub(crate) fn handle_detour(&mut self, detour: Box<Detour>) -> Option<(Peer, Frame)> {
-        let to = Peer::Node(detour.to);
-        if to != self.me {
-            self.send(to, self.step.at_once(Lane::Prompt), Frame::Detour(detour));
+    pub(crate) fn handle_detour(&mut self, via: Peer, detour: Box<Detour>) -> Option<(Peer, Frame)> {
+        if detour.to != self.me {
+            self.send(detour.to, self.step.at_once(Lane::Prompt), Frame::Detour(detour));
             return None;
         }
         // Its sender has waited already, and the answer may need the same way.
-        self.suspect_since(detour.from, self.now() - PATIENCE - self.unease());
-        let frame = match detour.carried {
-            Carried::Submit(submit) => Frame::Submit(submit),
-            Carried::Receipt(receipt) => Frame::Receipt(receipt),
-            Carried::Group { to, message } => Frame::group(to, message),
-        };
-        Some((Peer::Node(detour.from), frame))
+        if let Some(suspect) = self.suspect_since(detour.from, self.now() - self.patience()) {
+            suspect.is_cut_off = true;
+        }
+        if self.is_client_link(detour.from) {
+            self.learn_relay(detour.from, via);
+        }
+        Some((detour.from, detour.carried.into_frame()))
     }
 }

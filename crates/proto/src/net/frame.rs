@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{clock_bound::true_span, slices::Slice};
 use crate::{
-    Age, Blob, ClientId, Grant, Instant, Lane, Moment, NodeId, Position, SetId, ShardId, Span, Term, Ticket,
+    Age, Blob, ClientId, Grant, Instant, Lane, Moment, Peer, Position, SetId, ShardId, Span, Term, Ticket,
     Timeline,
     group::GroupMessage,
     observe::{Answer, Question},
@@ -141,6 +141,9 @@ pub(crate) enum Frame {
     Pong,
     Detour(Box<Detour>),
     OldMark(Box<OldMark>),
+    /// Asks whether the receiver hears this client.
+    Seek(ClientId),
+    Found(ClientId),
 }
 
 /// Answers [`Operation::WantsOldMark`], with a mark as in [`Frame::Mark`] if the member has one.
@@ -151,11 +154,11 @@ pub(crate) struct OldMark {
     pub mark: Option<(Position, Stamp, bool)>,
 }
 
-/// From one leader to another, through a third node.
+/// Between a leader and another leader or a client, through a third node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Detour {
-    pub from: NodeId,
-    pub to: NodeId,
+    pub from: Peer,
+    pub to: Peer,
     pub carried: Carried,
 }
 
@@ -165,6 +168,71 @@ pub(crate) enum Carried {
     Submit(Submit),
     Receipt(Receipt),
     Group { to: ShardId, message: GroupMessage },
+    Fetch { what: Download, offset: u64 },
+    Chunk { what: Download, offset: u64, bytes: Blob },
+    ToGateway(Box<Addressed<ToGateway>>),
+    FromGateway(Box<Addressed<FromGateway>>),
+    RollCall { shard: ShardId, set: SetId, asked: Instant },
+    Roll { set: SetId, asked: Instant, bits: Blob },
+    Operation { shard: ShardId, what: Box<Operation> },
+    WhenSent { stream: StreamId, range: Range<u64> },
+    SendTimes(Box<SendTimes>),
+}
+
+impl Carried {
+    /// `None` for what any replica can say or take, and for what concerns only the link.
+    pub(crate) fn of(frame: &Frame) -> Option<Self> {
+        Some(match frame.clone() {
+            Frame::Submit(submit) => Self::Submit(submit),
+            Frame::Receipt(receipt) => Self::Receipt(receipt),
+            Frame::Group { to, message, .. } => Self::Group { to, message },
+            Frame::Fetch { what, offset } => Self::Fetch { what, offset },
+            Frame::Chunk { what, offset, bytes } => Self::Chunk { what, offset, bytes },
+            Frame::ToGateway(said) if matches!(said.word, ToGateway::Standing { .. }) => {
+                Self::ToGateway(said)
+            }
+            Frame::FromGateway(said) if matches!(said.word, FromGateway::Waiting) => Self::FromGateway(said),
+            Frame::RollCall { shard, set, asked } => Self::RollCall { shard, set, asked },
+            Frame::Roll { set, asked, bits } => Self::Roll { set, asked, bits },
+            Frame::Operation { shard, what } => Self::Operation { shard, what },
+            Frame::WhenSent { stream, range } => Self::WhenSent { stream, range },
+            Frame::SendTimes(answer) => Self::SendTimes(answer),
+            _ => return None,
+        })
+    }
+
+    pub(crate) fn into_frame(self) -> Frame {
+        match self {
+            Self::Submit(submit) => Frame::Submit(submit),
+            Self::Receipt(receipt) => Frame::Receipt(receipt),
+            Self::Group { to, message } => Frame::group(to, message),
+            Self::Fetch { what, offset } => Frame::Fetch { what, offset },
+            Self::Chunk { what, offset, bytes } => Frame::Chunk { what, offset, bytes },
+            Self::ToGateway(said) => Frame::ToGateway(said),
+            Self::FromGateway(said) => Frame::FromGateway(said),
+            Self::RollCall { shard, set, asked } => Frame::RollCall { shard, set, asked },
+            Self::Roll { set, asked, bits } => Frame::Roll { set, asked, bits },
+            Self::Operation { shard, what } => Frame::Operation { shard, what },
+            Self::WhenSent { stream, range } => Frame::WhenSent { stream, range },
+            Self::SendTimes(answer) => Frame::SendTimes(answer),
+        }
+    }
+
+    fn stamp_mut(&mut self) -> Option<&mut Stamp> {
+        match self {
+            Self::Submit(Submit { stamp, .. }) | Self::Receipt(Receipt { stamp, .. }) => Some(stamp),
+            Self::Group { message, .. } => message.stamp_mut(),
+            Self::ToGateway(said) => Some(&mut said.stamp),
+            Self::FromGateway(said) => Some(&mut said.stamp),
+            Self::SendTimes(answer) => Some(&mut answer.stamp),
+            Self::Fetch { .. }
+            | Self::Chunk { .. }
+            | Self::RollCall { .. }
+            | Self::Roll { .. }
+            | Self::Operation { .. }
+            | Self::WhenSent { .. } => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -351,12 +419,7 @@ impl Frame {
             Self::Group { message, .. } => message.stamp_mut(),
             Self::ToGateway(said) => Some(&mut said.stamp),
             Self::FromGateway(said) => Some(&mut said.stamp),
-            Self::Detour(detour) => match &mut detour.carried {
-                Carried::Submit(Submit { stamp, .. }) | Carried::Receipt(Receipt { stamp, .. }) => {
-                    Some(stamp)
-                }
-                Carried::Group { message, .. } => message.stamp_mut(),
-            },
+            Self::Detour(detour) => detour.carried.stamp_mut(),
             _ => None,
         }
     }

@@ -1,5 +1,6 @@
 //! A node's or client's links, and its best guess of who leads each shard.
 
+mod client_ways;
 mod clock_bound;
 mod clock_watch;
 mod cold;
@@ -21,7 +22,10 @@ mod slices;
 mod window;
 
 pub(crate) use self::seats::ASK_EACH_FOR;
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use smallvec::SmallVec;
 
@@ -102,7 +106,9 @@ pub(crate) struct Net {
     /// Shards whose leader has changed since the owner last looked.
     rerouted: Vec<ShardId>,
     disagreements: Disagreements,
-    suspects: Vec<detour::Suspect>,
+    suspects: BTreeMap<Peer, detour::Suspect>,
+    /// When all the known nodes of some shard were last found silent.
+    searched_at: Instant,
     to_self: VecDeque<Frame>,
     transmits: VecDeque<Transmit>,
 }
@@ -141,7 +147,8 @@ impl Net {
             routes: cluster.shards.iter().map(|shard| route(shard.members)).collect(),
             rerouted: Vec::new(),
             disagreements: Disagreements::default(),
-            suspects: Vec::new(),
+            suspects: BTreeMap::new(),
+            searched_at: Instant::LONG_AGO,
             to_self: VecDeque::new(),
             transmits: VecDeque::new(),
             cluster,
@@ -230,7 +237,10 @@ impl Net {
         if has_restarted {
             self.forget_envelopes(peer);
         }
-        self.clear(peer);
+        // A client calls again and again while it hears nothing, and only its answer to a ping counts.
+        if new_run || matches!(peer, Peer::Node(_)) {
+            self.clear(peer);
+        }
         new_run
     }
 
@@ -331,8 +341,10 @@ impl Net {
                     self.window.handle_echo(now, node, number, delay)
                 }
                 (Frame::TryLanes(wanted), Peer::Node(_)) => self.show_lanes(from, wanted),
-                (Frame::Ping, Peer::Node(_)) => self.send(from, self.step.at_once(Lane::Prompt), Frame::Pong),
-                (Frame::Pong, Peer::Node(_)) => self.clear(from),
+                (Frame::Ping, _) => self.answer_ping(from),
+                (Frame::Pong, _) => self.clear(from),
+                (Frame::Seek(client), Peer::Node(_)) => self.answer_seek(from, client),
+                (Frame::Found(client), Peer::Node(_)) => self.learn_relay(Peer::Client(client), from),
                 (frame, _) => frames.push(frame),
             }
         }
@@ -406,6 +418,7 @@ impl Net {
         if send_by.lane == Lane::Lazy && matches!(self.me, Peer::Client(_)) {
             self.offer_sample(to);
         }
+        self.send_around_client(to, frame);
         let (step, drift_ppm) = (self.step, self.drift_ppm());
         if let Some(bytes) =
             self.listed(to, send_by).and_then(|link| link.push(step, drift_ppm, send_by, frame))

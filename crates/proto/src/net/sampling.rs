@@ -37,11 +37,16 @@ impl Net {
         if !is_due {
             return;
         }
+        let was_ignored = link.pinged > link.heard;
         (link.pinged, link.wants_reply) = (now, true);
         let can_wait = is_sound && matches!(self.me, Peer::Client(_)) && now - link.offered < WARM_FOR;
         self.schedule(peer, self.step.at_once(if can_wait { Lane::Lazy } else { Lane::Prompt }));
         if unanswered {
             self.doubt(node);
+        }
+        // So a client knows before it sends that it must go round.
+        if was_ignored && matches!(self.me, Peer::Client(_)) {
+            self.suspect(peer);
         }
     }
 

@@ -7,7 +7,7 @@ use super::{
     Net, WARM_FOR,
     frame::{Frame, Leadership},
 };
-use crate::{Instant, Lane, NodeId, Peer, ShardId, Span, Term, replication::Seats, wire::Party};
+use crate::{Instant, Lane, NodeId, Peer, ShardId, Span, Term, Transmit, replication::Seats, wire::Party};
 
 /// A shard that cannot be found is asked for at each node of its zone in turn.
 pub(crate) const ASK_EACH_FOR: Span = Span::millis(250);
@@ -96,7 +96,7 @@ impl Net {
     pub(crate) fn doubt_replicas(&mut self, shard: ShardId) {
         let Some(route) = self.route(shard) else { return };
         route.seats.members.into_iter().for_each(|node| self.doubt(node));
-        self.suspect(route.leader.node);
+        self.suspect(Peer::Node(route.leader.node));
         self.search_for(shard);
     }
 
@@ -105,6 +105,7 @@ impl Net {
         let Some(route) = self.route(shard) else { return };
         let (members, now) = (route.seats.members, self.now());
         if members.iter().all(|&node| now - self.heard(node) > WARM_FOR) {
+            self.searched_at = now;
             let zone: Vec<_> =
                 self.cluster.nodes_near(shard).into_iter().filter(|node| !members.contains(node)).collect();
             let turn = (now.0 / ASK_EACH_FOR.0).unsigned_abs() as usize;
@@ -117,6 +118,16 @@ impl Net {
                 (None, _) => {}
             }
         }
+    }
+
+    /// Whether some shard is still being [searched for](Self::search_for).
+    pub(crate) fn is_searching(&self) -> bool {
+        self.now() - self.searched_at < WARM_FOR
+    }
+
+    /// Tries once for a session with a node, which then counts as heard.
+    pub(crate) fn call(&mut self, node: NodeId) {
+        self.transmits.push_back(Transmit::Connect(node));
     }
 
     pub(crate) fn is_warm(&self, node: NodeId) -> bool {

@@ -38,6 +38,11 @@ pub(crate) fn allows(from: Peer, frame: &Frame, cluster: &Cluster) -> bool {
         }
         Frame::Where(_) | Frame::RollCall { .. } | Frame::Question(_) | Frame::Census { .. } => true,
         Frame::Operation { what, .. } => matches!(**what, Operation::Order(_) | Operation::Inquiry(_)),
+        // What it carries is screened where it arrives.
+        Frame::Detour(detour) => {
+            detour.from == from
+                && matches!(detour.to, Peer::Node(to) if (to.0 as usize) < cluster.nodes.len())
+        }
         _ => false,
     }
 }

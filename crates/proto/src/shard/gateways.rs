@@ -16,7 +16,7 @@ impl Shard {
     pub(super) fn handle_gateway(&mut self, host: &mut Host, from: Peer, said: Addressed<FromGateway>) {
         let Addressed { client, endpoint, .. } = said;
         let is_direct = from == Peer::Client(client);
-        if is_direct && !host.permits().get(&client).is_some_and(|permit| permit.may_attach(endpoint)) {
+        if is_direct && !host.permit(client).is_some_and(|permit| permit.may_attach(endpoint)) {
             return said.answer(&host.net, ToGateway::Detached { epoch: None }).send(&mut host.net);
         }
         if !matches!(said.word, FromGateway::Waiting) {

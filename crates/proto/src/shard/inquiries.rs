@@ -19,7 +19,7 @@ type Reading = Box<dyn FnOnce() -> Finding + Send>;
 impl Shard {
     pub(super) fn handle_inquiry(&mut self, host: &mut Host, client: ClientId, inquiry: Inquiry) {
         let case = (client, inquiry.attempt);
-        if !host.permits().get(&client).is_some_and(|permit| permit.grant.may_read()) {
+        if !host.permit(client).is_some_and(|permit| permit.grant.may_read()) {
             return self.respond(host, case, Response::Forbidden);
         }
         let leads = (self.role() == Role::Leader).then(|| (self.replica.term(), self.replica.committed()));

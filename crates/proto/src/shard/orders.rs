@@ -20,7 +20,7 @@ impl Shard {
             (Peer::Node(node), Operation::Build { build, asks }) => self.hear_build(host, node, build, asks),
             (Peer::Client(client), Operation::Inquiry(inquiry)) => self.handle_inquiry(host, client, inquiry),
             (Peer::Client(client), Operation::Order(order)) => {
-                let operator = host.permits().get(&client).filter(|permit| permit.grant.operator);
+                let operator = host.permit(client).filter(|permit| permit.grant.operator);
                 let (key, operator) = (operator.map(|permit| (*permit.name).into()), operator.is_some());
                 if let Some(key) = key {
                     let record = recorder::of_shard(&host.services(), &Happened::Order { key, order });

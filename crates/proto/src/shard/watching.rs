@@ -94,10 +94,9 @@ impl Shard {
         // A leader that ignored a client that it has never met would be deposed for it.
         if let Party::Client(client) = submit.stream.from
             && host.is_safety(submit.stream.at_receiver())
-            && let Some(permit) = host.permits().get(&client)
+            && let Some(introduction) = host.introduction(client)
         {
-            let grant = Box::new(permit.grant.clone());
-            self.forward(host, lane, Frame::Introduce { client, name: permit.name.clone(), grant });
+            self.forward(host, lane, introduction);
         }
         self.forward(host, lane, Frame::Submit(submit));
     }

@@ -30,6 +30,7 @@ mod order;
 mod overload;
 mod puppet;
 mod quiet;
+mod reach;
 mod recovery;
 mod reports;
 mod restarts;

@@ -13,6 +13,7 @@ use tidegate_proto::{self as proto, Address, Instant, ShardId, Ticket};
 use super::{
     attachment::Post,
     inquiries::{Answered, ReadError, result_of},
+    rereading::Rereading,
     sent::Progress,
 };
 use crate::{Command, Directory, Endpoint, Event, QuestionId, Session};
@@ -30,12 +31,17 @@ pub(super) struct Hub {
     pub(super) inquiries: FxHashMap<u64, (ShardId, Answered)>,
     pub(super) next_sender: u32,
     pub(super) next_question: u32,
+    rereading: Rereading,
     /// Closed when the I/O thread has ended, so that nothing more will arrive.
     open: async_channel::Sender<Infallible>,
 }
 
 impl Hub {
-    pub(super) fn new(directory: Arc<Directory>, open: async_channel::Sender<Infallible>) -> Self {
+    pub(super) fn new(
+        directory: Arc<Directory>,
+        rereading: Rereading,
+        open: async_channel::Sender<Infallible>,
+    ) -> Self {
         Self {
             directory,
             tickets: FxHashMap::default(),
@@ -46,6 +52,7 @@ impl Hub {
             inquiries: FxHashMap::default(),
             next_sender: 0,
             next_question: 0,
+            rereading,
             open,
         }
     }
@@ -106,6 +113,7 @@ impl Hub {
 
 impl ClientTask for Hub {
     fn step(&mut self, client: &mut proto::Client, now: Instant) -> Instant {
+        self.rereading.step(client, now);
         while let Some((number, result)) = client.poll_reply() {
             if let Some((shard, answered)) = self.inquiries.remove(&number) {
                 // Nobody may be waiting any more.

@@ -5,6 +5,7 @@ mod hub;
 mod inquiries;
 mod orders;
 mod quiet;
+mod rereading;
 mod sender;
 mod sent;
 
@@ -28,7 +29,7 @@ use tidegate_node::{
 };
 use tidegate_proto::{self as proto, Lane};
 
-use self::hub::Hub;
+use self::{hub::Hub, rereading::Rereading};
 use crate::{
     ClusterFile, Command, Directory, Endpoint, Error, Layout, Session, layout::seeds_in, millis, secs,
 };
@@ -126,10 +127,12 @@ impl Client {
 
     /// Starts connecting, and does not wait.
     pub(crate) fn start(layout: &Layout, key: ClientKey) -> Result<Self, Error> {
+        let rereading = Rereading::new(layout.clone(), key.clone());
         let setup =
             ClientSetup { cluster: layout.cluster().clone(), network: layout.network(), key, faults: None };
         let (closer, open) = async_channel::bounded(1);
-        let handle = tidegate_node::run_client(setup, Hub::new(layout.directory().clone(), closer))?;
+        let handle =
+            tidegate_node::run_client(setup, Hub::new(layout.directory().clone(), rereading, closer))?;
         Ok(Self { first: Sender::new(Arc::new(Connection { handle, layout: layout.clone(), open })) })
     }
 

@@ -82,6 +82,7 @@ pub(super) fn build(plan: &Plan) -> Checked<Layout> {
         host_names,
         name: plan.name.clone(),
         mtu: plan.mtu,
+        source: None,
     })
 }
 

@@ -46,7 +46,11 @@ impl ClusterFile {
                 "give the file's path",
             ));
         }
-        Self::parse(path, &file_error::read(path, "make one with `init`, or name it with `--cluster`")?)
+        let text = file_error::read(path, "make one with `init`, or name it with `--cluster`")?;
+        let mut file = Self::parse(path, &text)?;
+        // A pipe cannot be read again, and a terminal must not be.
+        file.layout.source = std::path::absolute(path).ok().filter(|path| path.is_file());
+        Ok(file)
     }
 
     /// Reads `text` as if it were the file at `path`.

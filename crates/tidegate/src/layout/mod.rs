@@ -24,7 +24,12 @@ mod plan;
 pub(crate) mod record;
 mod seeds;
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 pub(crate) use build::check_plain_name;
 pub use file::ClusterFile;
@@ -45,6 +50,8 @@ pub struct Layout {
     host_names: BTreeMap<NodeId, String>,
     mtu: usize,
     name: String,
+    /// What [`open`](Self::open) would read it from again, unless it was made in code.
+    source: Option<PathBuf>,
 }
 
 impl Layout {
@@ -87,6 +94,10 @@ impl Layout {
             cluster,
             rules: Default::default(),
         }
+    }
+
+    pub(crate) fn source(&self) -> Option<&Path> {
+        self.source.as_deref()
     }
 
     /// Whether it differs from `earlier` at most by further nodes, with no actors.

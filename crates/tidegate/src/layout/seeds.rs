@@ -66,7 +66,8 @@ impl Layout {
             }
         }
         let directory = Arc::new(Directory::new(Arc::new(cluster)));
-        Ok(Self { directory, addresses: addresses.into(), host_names, mtu, name })
+        let source = Some(format!("{SCHEME}{}", seeds.join(",")).into());
+        Ok(Self { directory, addresses: addresses.into(), host_names, mtu, name, source })
     }
 }
 

@@ -1,0 +1,50 @@
+//! Clients that must find their nodes.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use super::{Running, Site, eventually, ports};
+
+fn append_node(site: &Site, number: usize, port: u16, more: &str) {
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    let entry = format!("[[node]]\nname = \"node-{number}\"\naddress = \"127.0.0.1:{port}\"\n{more}");
+    fs::write(site.path("cluster.toml"), format!("{file}\n{entry}\n")).unwrap();
+}
+
+/// Nodes 0 to 2 are replaced while a gateway that reads this file is paused. It must then get a stop.
+fn gateway_misses_the_replacement(site: &Site, file: &str, mut nodes: Vec<Running>) {
+    site.run("key issue gateway --endpoint hoist/0").unwrap();
+    let line = format!("watch --cluster {file} --as hoist/0 --key keys/gateway.key --count 1");
+    let mut gateway = site.spawn(&line);
+    gateway.says("go_safe");
+    gateway.signal(Signal::STOP);
+    let (port, _ports) = ports::reserve(9);
+    for old in 0..3 {
+        let new = nodes.len();
+        append_node(site, new, port + 3 * old as u16, "");
+        nodes[old..].iter().for_each(|node| node.signal(Signal::HUP));
+        nodes.push(site.node(new));
+        nodes[new].says("is ready");
+        site.run(&format!("replace node-{old} --with node-{new}")).unwrap();
+        nodes[old].ends_well_on(Signal::TERM);
+    }
+    gateway.signal(Signal::CONT);
+    eventually(|| {
+        _ = site.run("send crane/0 stop --priority safety --within 1s");
+        gateway.child.try_wait().unwrap().is_some()
+    });
+    gateway.says("\"command\"");
+}
+
+pub(crate) fn a_gateway_that_missed_the_replacement_of_all_nodes_reads_its_file_again(site: &Site) {
+    gateway_misses_the_replacement(site, "cluster.toml", site.nodes().into());
+}
+
+pub(crate) fn a_gateway_that_missed_the_replacement_of_its_zone_asks_another(site: &Site) {
+    append_node(site, 3, site.port + 9, "zone = \"south\"");
+    fs::copy(site.path("cluster.toml"), site.path("old.toml")).unwrap();
+    let mut nodes = Vec::from([0, 1, 2, 3].map(|number| site.node(number)));
+    nodes.iter_mut().for_each(|node| node.says("is ready"));
+    gateway_misses_the_replacement(site, "old.toml", nodes);
+}
