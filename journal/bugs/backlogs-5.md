@@ -1,6 +1,6 @@
 # backlogs-5: five more walks depose live leaders
 
-Status: open
+Status: partly fixed
 
 Found by an independent test of backlogs (a model). Lines of code below are those of 27bd9fb.
 
@@ -8,6 +8,12 @@ Found by an independent test of backlogs (a model). Lines of code below are thos
 - Takes: plain use, no fault. Beside each load go 200 stops a second, and 200 control messages with 50 ms to two other planners of that shard.
 - Saw: the table, for 16 s (`group` and `timers`: 31 s). Every control had no takeover and no failure, at least twice. | argument | load | takeovers | also | cause | |---|---|---|---|---| | `broadcast` | one planner's bulk to 60,000, every 3 s | 29, 29, 32, 32 | 1 to 4 stops failed; 3 to 8 control messages missed | A2: the turn is applied whole (state/mod.rs:343,281) | | `retire` | 20 retirements a second beside 500,000 waiting | 20, 22, 21, 27 | 56 to 85 of the 300 spawning messages failed | A3: leader/route/upkeep.rs:96 walks all items every 50 ms | | `retire-keys` | the same beside 500,000 keys | 52, 45, 51, 47 | 0 to 3 control messages missed | A3: upkeep.rs:99 walks all cells | | `group` | a group every 6 s beside 200,000 waiting | 9, 33, 31, 34 | 0 to 2 control messages missed | A6: leader/schedule/mod.rs:183 builds an index, which upkeep.rs:81 drops | | `timers` | checkpoints with 500,000 timers that have deadlines | 18, 9, 17 | 1 control message missed, in one run | A7: shard/snapshots.rs:212 copies `timer_terms` (state/added.rs:66) | As many timers without deadlines (`timers --act plain-timers`) gave 1 takeover.
 
-No fix has been tried yet: worse bugs came first.
+Fixes, with their tests in `step_work` and `ruled_backlogs`:
 
-Test, expected to fail: `testing/bugs/backlogs/walks-depose-leaders.py broadcast`, `testing/bugs/backlogs/walks-depose-leaders.py retire`, `testing/bugs/backlogs/walks-depose-leaders.py retire-keys`, `testing/bugs/backlogs/walks-depose-leaders.py group`, `testing/bugs/backlogs/walks-depose-leaders.py timers`.
+- `retire`, `group`: the schedule always keeps its items by actor, and counts each actor's items. So nothing is built for the first group or the first long turn, and a retired actor's items are found directly and ended 512 a step. It costs every turn an insertion and a removal in a tree and in a map.
+- `retire-keys`: cells are looked through 8,192 a tick (`leader/route/clearing.rs`), in an order that misses none while the table grows or shrinks. Beside 500,000 keys, a retired actor's stay for about a second.
+- `timers`: the terms of timers, fences and groups' decisions now lie in the shared buckets that timers had (`tables/buckets.rs`). The format is the same.
+
+The simulator now counts each step's work (`meter.rs`), and fails a node that passes a bound.
+
+Test, expected to fail: `testing/bugs/backlogs/walks-depose-leaders.py broadcast`.

@@ -26,6 +26,7 @@ mod leader;
 mod load;
 mod manifest;
 mod message;
+mod meter;
 mod net;
 mod node;
 pub mod observe;
@@ -76,6 +77,8 @@ pub use io::*;
 pub use job::{Job, JobResult, Turns};
 pub use manifest::{Form, Manifest, Misfit, Purpose};
 pub use message::*;
+#[doc(hidden)]
+pub use meter::take_work;
 pub use node::Node;
 pub use operations::{Seating, Wishes};
 pub use outcome::*;

@@ -81,6 +81,7 @@ pub struct World {
     agreement: Agreement,
     hosts: Vec<Host<Thread>>,
     stalls: Vec<Stall>,
+    largest_step: u64,
     /// Kept only for its capacity.
     inputs: Vec<Input>,
 }
@@ -120,6 +121,7 @@ impl World {
             agreement: Agreement::default(),
             hosts: Vec::new(),
             stalls: Vec::new(),
+            largest_step: 0,
             inputs: Vec::new(),
         };
         for node in world.nodes() {

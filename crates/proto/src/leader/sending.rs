@@ -6,12 +6,14 @@
 //! outbox until its outcome is logged, and the receiver may forget that outcome only once this is committed too. So the
 //! next leader finds every message that may have left, and the receiver still knows each that it asks about.
 //!
-//! A new leader takes on a long backlog to a shard in slices, in send order. Until the last, nothing to that shard is
-//! published or pushed out of turn, and its receipts are dropped like lost packets.
+//! A new leader takes on a long backlog to a shard or client in slices, in send order. Until the last, no ordinary
+//! message to that party is published or pushed out of turn, and their receipts are dropped like lost packets. A safety
+//! message does not wait. It names the last earlier message of each ordinary stream as its predecessor, whatever that
+//! one's sender and target, so its receiver lets none of its true predecessors follow it.
 
 use std::{collections::BTreeMap, hash::BuildHasher};
 
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::{
     LogWriter,
@@ -33,12 +35,18 @@ use crate::{
 const SKIP_MAX: u64 = SEQ_MAX >> 6;
 /// Inherited messages that one step takes on.
 const SLICE: usize = 2048;
+/// So few to one party are taken on for the sake of a safety message, which then need not supersede them.
+const OUT_OF_TURN: usize = 128;
 
 #[derive(Debug, Default)]
 pub(super) struct Sender {
     wide_sends: WideSends,
     /// The parties whose inherited messages have not all been pushed, the longest backlog first.
     unresumed: Vec<Party>,
+    /// The same, less those that have been caught up out of turn.
+    resuming: FxHashSet<Party>,
+    /// Commands that were withdrawn before they had been pushed.
+    withdrawn: FxHashSet<MessageId>,
 }
 
 impl Sender {
@@ -60,11 +68,12 @@ impl Sender {
         let (mut lengths, mut urgent) = (BTreeMap::<Party, u64>::new(), Vec::new());
         for (stream, outbox) in log.state().outbox.iter().filter(|(_, outbox)| !outbox.is_empty()) {
             *lengths.entry(stream.party).or_default() += outbox.end() - outbox.first();
-            if stream.track.is_safety() || !matches!(stream.party, Party::Shard(_)) {
+            if stream.track.is_safety() {
                 urgent.push(stream.party);
             }
         }
         self.unresumed = lengths.keys().copied().collect();
+        self.resuming = lengths.keys().copied().collect();
         self.unresumed.sort_by_key(|party| std::cmp::Reverse(lengths[party]));
         urgent.into_iter().for_each(|party| self.catch_up(log, outbound, settings, party));
         self.resume_slice(log, outbound, settings);
@@ -79,39 +88,62 @@ impl Sender {
     ) -> bool {
         let mut left = SLICE;
         while let Some(&party) = self.unresumed.last().filter(|_| left > 0) {
-            left = self.resume_party(log, outbound, settings, party, left);
+            if self.resuming.contains(&party) {
+                left = self.push_inherited(log, outbound, settings, (party, |_| true), left);
+            }
+            if left > 0 {
+                self.unresumed.pop();
+                self.resuming.remove(&party);
+            }
         }
-        self.unresumed.is_empty()
+        self.resuming.is_empty()
     }
 
-    pub(super) fn is_resuming(&self, party: Party) -> bool {
-        self.unresumed.contains(&party)
+    pub(super) fn is_resuming(&self, stream: StreamKey) -> bool {
+        !stream.track.is_safety() && self.resuming.contains(&stream.party)
     }
 
-    /// For what cannot wait for the slices.
-    pub(super) fn catch_up(
+    pub(super) fn withdraw(&mut self, outbound: &mut Outbound, id: MessageId) {
+        if self.is_resuming(id.stream) && outbound.end(id.stream) <= id.seq {
+            self.withdrawn.insert(id);
+        }
+        outbound.withdraw(id);
+    }
+
+    /// Pushes a party's safety messages, and all the rest if that is little.
+    fn catch_up(
         &mut self,
         log: &mut LogWriter<'_>,
         outbound: &mut Outbound,
         settings: &Settings,
         party: Party,
     ) {
-        if self.is_resuming(party) {
-            self.resume_party(log, outbound, settings, party, usize::MAX);
+        if !self.resuming.contains(&party) {
+            return;
         }
+        let rest = Track::all().map(|track| StreamKey { party, track }).filter_map(|stream| {
+            Some(log.state().outbox.get(&stream)?.range(outbound.end(stream)..u64::MAX))
+        });
+        let wanted: fn(Track) -> bool = if rest.flatten().nth(OUT_OF_TURN).is_none() {
+            self.resuming.remove(&party);
+            |_| true
+        } else {
+            Track::is_safety
+        };
+        self.push_inherited(log, outbound, settings, (party, wanted), usize::MAX);
     }
 
-    /// Gives what is left of its allowance of messages.
-    fn resume_party(
+    /// Gives what is left of its allowance of messages. If any is, the `wanted` tracks are all pushed.
+    fn push_inherited(
         &mut self,
         log: &mut LogWriter<'_>,
         outbound: &mut Outbound,
         settings: &Settings,
-        party: Party,
+        (party, wanted): (Party, fn(Track) -> bool),
         mut left: usize,
     ) -> usize {
         let state = log.state();
-        let streams = Track::all().map(|track| StreamKey { party, track });
+        let streams = Track::all().filter(|&track| wanted(track)).map(|track| StreamKey { party, track });
         let busy: Vec<_> =
             streams.filter_map(|it| Some((it, state.outbox.get(&it).filter(|it| !it.is_empty())?))).collect();
         let mut rests: Vec<_> = busy
@@ -135,6 +167,12 @@ impl Sender {
                 }
                 None => outbound.push(id, Message::tombstone(), Ticket(0), settings),
             }
+            if self.withdrawn.remove(&id) {
+                outbound.withdraw(id);
+            }
+            if let Some(unsettled) = unsettled.as_ref().filter(|_| !Track::all().all(wanted)) {
+                outbound.follow(id, last_before(state, party, unsettled.order));
+            }
             if unsettled.as_ref().is_none_or(|unsettled| unsettled.unconfirmed) {
                 outbound.restore_told(id, unsettled.is_none(), settings);
             } else if let Some(unsettled) = unsettled {
@@ -147,7 +185,6 @@ impl Sender {
         if left == 0 {
             return 0;
         }
-        self.unresumed.retain(|&it| it != party);
         let busy: Vec<_> =
             busy.into_iter().map(|(stream, it)| (stream, it.first(), it.base, it.end())).collect();
         for (stream, floor, base, end) in busy {
@@ -171,7 +208,7 @@ impl Sender {
     ) {
         if id.stream.track.is_safety() {
             self.catch_up(log, outbound, settings, id.stream.party);
-        } else if self.is_resuming(id.stream.party) {
+        } else if self.is_resuming(id.stream) {
             return log.seal_by(log.step().at_once(Lane::Prompt));
         }
         let Some(Some(unsettled)) = log.state().outbox.item(id.stream, id.seq) else { return };
@@ -215,14 +252,14 @@ impl Sender {
         }
         let mut settled = Vec::new();
         outbound.handle_receipt(net, from, receipt, &mut collect(log.state(), &mut settled));
-        self.wide_sends.filter(log.state(), settled, self.unresumed.is_empty())
+        self.wide_sends.filter(log.state(), settled, self.resuming.is_empty())
     }
 
     /// Sends what is due, and gives the outcomes that are to be logged. [`sift`](Self::sift) must follow them.
     pub(super) fn advance(&mut self, state: &State, outbound: &mut Outbound, net: &mut Net) -> Vec<Settled> {
         let mut settled = Vec::new();
         outbound.advance(net, &mut collect(state, &mut settled));
-        self.wide_sends.filter(state, settled, self.unresumed.is_empty())
+        self.wide_sends.filter(state, settled, self.resuming.is_empty())
     }
 
     /// Fetches what the commit is about to touch: all the streams at once, and then their messages.
@@ -276,6 +313,23 @@ impl Sender {
             log.after_commit(AfterCommit::Sieve { stream, sieve });
         }
     }
+}
+
+/// On each ordinary stream to a party, the last message that was sent before this place in the order.
+fn last_before(state: &State, party: Party, order: u64) -> impl Iterator<Item = (Track, u64)> {
+    Track::all().filter(|track| !track.is_safety()).filter_map(move |track| {
+        // Those set aside have arrived or expired.
+        let outbox = state.outbox.get(&StreamKey { party, track })?;
+        let (mut low, mut high) = (outbox.base, outbox.end());
+        while low < high {
+            let middle = low.midpoint(high);
+            match outbox.range(middle..high).find_map(|(seq, it)| Some((seq, it.as_ref()?.order))) {
+                Some((seq, earlier)) if earlier < order => low = seq + 1,
+                _ => high = middle,
+            }
+        }
+        (low > outbox.base).then(|| (track, low - 1))
+    })
 }
 
 /// Gathers news of sent messages into runs. That one is accepted is no news to an actor.

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
 
 use super::{Cell, CellKey, RuleId};
-use crate::{UpperTime, tables::scatter, wire::Outages};
+use crate::{UpperTime, meter, tables::scatter, wire::Outages};
 
 /// The table has a bucket for about this many cells.
 const LOAD: usize = 64;
@@ -31,6 +31,15 @@ struct Bucket {
     rows: Arc<FxHashMap<CellKey, Cell>>,
     /// None of them is due before this.
     due: UpperTime,
+}
+
+/// A walk that meets every cell that stays, at least once, however the table grows or shrinks meanwhile. It goes
+/// through the remainders of their hashes.
+#[derive(Debug)]
+pub(crate) struct Scan {
+    next: usize,
+    /// A power of two.
+    divisor: usize,
 }
 
 impl Default for Bucket {
@@ -56,11 +65,23 @@ impl Cells {
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &CellKey> {
-        self.buckets.iter().flat_map(|bucket| bucket.rows.keys())
+        self.iter().map(|(key, _)| key)
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (&CellKey, &Cell)> {
-        self.buckets.iter().flat_map(|bucket| bucket.rows.iter())
+        meter::walk(self.buckets.iter().flat_map(|bucket| bucket.rows.iter()))
+    }
+
+    pub(crate) fn scan(&self) -> Scan {
+        Scan { next: 0, divisor: self.buckets.len().next_power_of_two() }
+    }
+
+    /// About a bucket's worth, until the scan is over.
+    pub(crate) fn next_keys(&self, scan: &mut Scan) -> Option<impl Iterator<Item = &CellKey> + use<'_>> {
+        let remainder = Some(scan.next).filter(|&next| next < scan.divisor && !self.is_empty())?;
+        scan.next += 1;
+        let buckets = self.buckets[self.fold(remainder)..].iter().step_by(scan.divisor);
+        Some(meter::walk(buckets.flat_map(|bucket| bucket.rows.keys())))
     }
 
     /// Whether any key of this rule has a place taken, a wait running or a demand open.
@@ -126,11 +147,13 @@ impl Cells {
     }
 
     fn home(&self, key: &CellKey) -> usize {
+        if self.buckets.len() <= 1 { 0 } else { self.fold(scatter(key, 1 << 32) as usize) }
+    }
+
+    /// The bucket for a hash.
+    fn fold(&self, hash: usize) -> usize {
         let (count, span) = (self.buckets.len(), self.buckets.len().next_power_of_two());
-        if count <= 1 {
-            return 0;
-        }
-        let at = scatter(key, span as u64) as usize;
+        let at = hash & (span - 1);
         if at < count { at } else { at - span / 2 }
     }
 
@@ -182,7 +205,7 @@ impl<'de> Deserialize<'de> for Cells {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::{BTreeMap, BTreeSet};
 
     use proptest::prelude::*;
 
@@ -191,6 +214,23 @@ mod tests {
 
     fn key(number: u32) -> CellKey {
         CellKey { shard: ShardId(0), slot: number % 3, rule: RuleId(7), key: number.to_string().into() }
+    }
+
+    #[test]
+    fn a_scan_meets_every_cell_that_stays_while_the_table_grows_or_shrinks() {
+        for (before, after) in [(1_000, 20_000), (20_000, 1_000), (9_000, 5_000)] {
+            let (mut cells, cell) = (Cells::default(), Cell::due_at(UpperTime(0)));
+            (0..before).for_each(|number| _ = cells.put(key(number), Some(cell.clone())));
+            let (mut scan, mut met) = (cells.scan(), BTreeSet::new());
+            let mut changes = before.min(after)..before.max(after);
+            while let Some(keys) = cells.next_keys(&mut scan).map(|keys| Vec::from_iter(keys.cloned())) {
+                met.extend(keys);
+                for number in changes.by_ref().take(2_000) {
+                    cells.put(key(number), (before < after).then(|| cell.clone()));
+                }
+            }
+            assert!((0..before.min(after)).all(|number| met.contains(&key(number))));
+        }
     }
 
     proptest! {

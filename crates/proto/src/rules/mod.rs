@@ -24,6 +24,7 @@ use book::Phase;
 pub(crate) use book::{Book, Page, Pages};
 pub use cell::{Cell, CellKey, Timing};
 pub use cells::Cells;
+pub(crate) use cells::Scan;
 pub use keys::Fields;
 pub(crate) use keys::READ_AT_ONCE_MAX;
 use keys::{Keys, UNREADABLE, touches};
@@ -66,8 +67,8 @@ pub struct Rules {
     perishable: Vec<Kind>,
     /// Those whose terms a rule changes.
     termed: Vec<Kind>,
-    /// Those of them that one raises to safety.
-    raised: Vec<Kind>,
+    /// Those of them that one raises to safety or control.
+    raised: Vec<(Kind, Priority)>,
     /// The patterns of rules on one actor, of rules across actors, and of those that only change terms.
     local: Index,
     shared: Index,
@@ -115,8 +116,11 @@ impl Rules {
         let (role, pattern) = &rule.patterns[place];
         let (word, bit) = place_of(pattern.kind);
         self.named[word] |= bit;
-        if matches!(rule.form, Form::Terms(Tightened { priority: Some(Priority::Safety), .. })) {
-            self.raised.push(pattern.kind);
+        if let Form::Terms(Tightened {
+            priority: Some(to @ (Priority::Safety | Priority::Control)), ..
+        }) = rule.form
+        {
+            self.raised.push((pattern.kind, to));
         }
         let paired_by =
             if let Form::Interlock { paired_by, .. } = &rule.form { Some(paired_by) } else { None };

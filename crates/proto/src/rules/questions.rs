@@ -4,7 +4,7 @@ use super::{
     Cell, CellKey, Change, Footprint, Form, Match, Role, Rule, Rules, Subject, Timing, Touch, UNREADABLE,
     cells::Cells,
 };
-use crate::{Kind, Moment, Reason, UpperTime};
+use crate::{Kind, Moment, Priority, Reason, UpperTime};
 
 impl Rules {
     /// Whether a `deadline` or a `not_before` is about this kind. Asked for every turn.
@@ -14,11 +14,20 @@ impl Rules {
 
     /// Whether a `deadline` makes a safety message of this kind, at any priority that it is sent with.
     pub(crate) fn raises(&self, kind: Kind) -> bool {
-        self.raised.contains(&kind)
+        self.raised.contains(&(kind, Priority::Safety))
+    }
+
+    pub(crate) fn raises_any(&self) -> bool {
+        !self.raised.is_empty()
+    }
+
+    /// The most urgent that a `deadline` may make a message of this kind, if that is safety or control.
+    pub(crate) fn may_raise_to(&self, kind: Kind) -> Option<Priority> {
+        self.raised.iter().filter(|it| it.0 == kind).map(|it| it.1).min()
     }
 
     pub(crate) fn raises_a_stop(&self) -> bool {
-        self.raised.iter().any(|&kind| self.trips.is_stop(kind) == Some(true))
+        self.raised.iter().any(|&(kind, to)| to == Priority::Safety && self.trips.is_stop(kind) == Some(true))
     }
 
     /// Whether any rule is about this kind.

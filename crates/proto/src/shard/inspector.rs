@@ -12,7 +12,7 @@ use crate::{
     inquiry::{Inspection, Membership, Pending, TimerView},
     program::guarded,
     rules::{Gate, RuleId, RuleView, Rules, Subject, Ties},
-    state::{Standing, State, Timers},
+    state::{Standing, State},
     stream::{Inbound, Slot},
 };
 
@@ -66,7 +66,7 @@ impl Inspector {
     }
 
     pub(crate) fn timers(&self, slot: u32) -> (Vec<TimerView>, usize) {
-        let all = (0..Timers::BUCKETS).flat_map(|at| self.state.timers.bucket(at));
+        let all = self.state.timers.iter();
         let mut own: Vec<_> = all.filter(|(id, _)| id.0 == slot).collect();
         own.sort_by_key(|(id, timer)| (timer.due, **id));
         let views = own.iter().take(LISTED_MAX).map(|(_, timer)| TimerView {

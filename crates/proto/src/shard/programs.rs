@@ -14,7 +14,7 @@ use crate::{
     name_hash,
     observe::Trouble,
     operations::Operation,
-    state::{Op, Timers},
+    state::Op,
 };
 
 const NO_PROGRAM: Trouble = Trouble::condition(
@@ -204,7 +204,7 @@ impl Shard {
     }
 
     fn first_unknown_timer(&self, host: &Host) -> Option<Misfit> {
-        (0..Timers::BUCKETS).flat_map(|at| self.state.timers.bucket(at)).find_map(|(&(slot, _), timer)| {
+        self.state.timers.iter().find_map(|(&(slot, _), timer)| {
             let actor_type = self.state.actors.get(&slot)?.actor_type;
             (!host.program().takes_timer(actor_type, timer.kind))
                 .then(|| self.unknown_timer(host, slot, timer.kind))

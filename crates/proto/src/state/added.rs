@@ -63,7 +63,7 @@ macro_rules! added {
 
 added! {
     1 => outages: super::Table<(), super::Outages>,
-    20 => timer_terms: crate::tables::journal::Table<super::TimerId, super::TimerTerms>,
+    20 => timer_terms: super::LargeTable<super::TimerId, super::TimerTerms>,
     21 => alarms: crate::tables::journal::Table<u64, super::alarms::OwedAlarm>,
     22 => guards: super::guards::Guards,
     23 => timer_lists: crate::tables::journal::Table<u32, crate::timer_lists::TimerList>,
@@ -72,11 +72,11 @@ added! {
     141 => adoptions: crate::tables::journal::Table<u64, super::Adoption>,
     142 => line_causes: crate::tables::journal::Table<crate::wire::line::Line, super::LineCauses>,
     /// With the version of the latch that last set or cancelled each.
-    143 => touched_timers: crate::tables::journal::Table<super::TimerId, u64>,
-    144 => told_timers: crate::tables::journal::Table<super::TimerId, ()>,
+    143 => touched_timers: super::LargeTable<super::TimerId, u64>,
+    144 => told_timers: super::LargeTable<super::TimerId, ()>,
     145 => stand_ins: crate::tables::journal::Table<u32, super::stand_ins::StandIn>,
     146 => stood_in: crate::tables::journal::Table<super::Owing, u32>,
-    147 => timer_dues: crate::tables::journal::Table<super::TimerId, UpperTime>,
+    147 => timer_dues: super::LargeTable<super::TimerId, UpperTime>,
     /// Each with the entry that put it here.
     40 => gateways: super::Table<crate::EndpointId, (u64, super::Gateway)>,
     41 => commands: super::Windows<crate::wire::line::Line, super::Issued>,

@@ -48,6 +48,7 @@ use crate::{
     },
     stream::{Inbound, MessageId, REJECTED_MAX, Slot, Status, StreamKey},
     tables::{
+        buckets::LargeTable,
         journal::{Journaled, Table, counted},
         window::Windows,
     },
@@ -105,12 +106,12 @@ pub(crate) struct State {
     pub outbox: Windows<StreamKey, Option<Unsettled>>,
     pub notices: Windows<u32, Option<PendingReport>>,
     pub timers: Timers,
-    pub fences: Table<Channel, Fence>,
+    pub fences: LargeTable<Channel, Fence>,
     pub cells: CellTable,
     /// Written only by state versions up to 3, whose gateways have all gone.
     attachments: Table<EndpointId, ClientId>,
     pub provisionals: Table<MessageId, Arc<Provisional>>,
-    pub decisions: Table<GroupId, Decision>,
+    pub decisions: LargeTable<GroupId, Decision>,
     pub rules: Table<(), u64>,
     pub loans: Table<Serial, Box<Loan>>,
     pub uses: Table<Serial, Box<Timing>>,

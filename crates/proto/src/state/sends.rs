@@ -8,6 +8,7 @@ use super::{Alarm, Author, Event, Events, Outgoing, PendingReport, Reports, Stat
 use crate::{
     Address, Reason, Span,
     cache::Prefetch,
+    meter,
     sets::as_written,
     stream::{MessageId, Party, Status, StreamKey},
 };
@@ -62,6 +63,7 @@ impl State {
         mut outgoing: Outgoing,
         events: &mut Events<'_>,
     ) {
+        meter::add(meter::CHANGE);
         let (slot, is_command) = (outgoing.message.sender, matches!(stream.party, Party::Client(_)));
         let is_superseded = is_overtaken
             || self.is_overtaken(slot, author, stream.party.address(outgoing.message.target))

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, ops::Range};
 
 use super::{Epoch, Message, MessageId, Party, REJECTED_MAX, Seen, Sieve, StreamKey, Track};
 use crate::{
-    BYTES_MAX, Blob, Instant, Lane, Moment, Span, Timeline,
+    BYTES_MAX, Blob, Instant, Lane, Moment, Priority, Span, Timeline,
     net::{
         Net, SendBy,
         download::{Downloader, ROUND_BYTES, widened},
@@ -71,6 +71,8 @@ pub(crate) struct Inflow {
     pulled_bytes: usize,
     /// When a full frame last waited.
     burst_at: Option<Instant>,
+    /// The end of the messages that a rule may raise to safety, and to control.
+    raised_until: [u64; 2],
 }
 
 pub(crate) struct Intake {
@@ -253,9 +255,32 @@ impl Intake {
 
     /// Whether a message of another stream waits for this one.
     pub(crate) fn is_awaited(&self, stream: StreamKey) -> bool {
-        let others = Track::all().filter(|&track| track != stream.track);
-        let mut flows = others.filter_map(|track| self.flows.get(&StreamKey { track, ..stream }));
-        flows.any(|flow| flow.missing.as_ref().is_some_and(|(track, ..)| *track == stream.track))
+        self.awaiting(stream).next().is_some()
+    }
+
+    fn awaiting(&self, stream: StreamKey) -> impl Iterator<Item = (Track, &Inflow)> {
+        let others = Track::all().filter(move |&track| track != stream.track);
+        let flows =
+            others.filter_map(move |track| Some((track, self.flows.get(&StreamKey { track, ..stream })?)));
+        flows.filter(move |(_, flow)| flow.missing.as_ref().is_some_and(|(track, ..)| *track == stream.track))
+    }
+
+    /// A rule may give this message, which has been offered, the priority safety or control.
+    pub(crate) fn note_raised(&mut self, id: MessageId, to: Priority) {
+        let flow = self.flows.get_mut(&id.stream);
+        if let Some(until) = flow.and_then(|flow| flow.raised_until.get_mut(to as usize)) {
+            *until = id.seq.saturating_add(1).max(*until);
+        }
+    }
+
+    /// The most urgent of those that wait in this stream or for it, if that is above the stream's own priority.
+    /// `next` gives the first unseen on each track.
+    pub(crate) fn raised(&self, stream: StreamKey, next: impl Fn(Track) -> u64) -> Option<Priority> {
+        let own = self.flows.get(&stream).map(|flow| (stream.track, flow));
+        let raised = own.into_iter().chain(self.awaiting(stream)).filter_map(|(track, flow)| {
+            flow.raised_until.iter().position(|&until| until > 0 && next(track) < until)
+        });
+        raised.min().map(|at| Priority::ALL[at]).filter(|&to| to < stream.track.priority())
     }
 
     /// Whether at least a full frame of this stream waits, or just has, and the first of it has over half its time left.

@@ -13,7 +13,8 @@ use rustc_hash::FxHashMap;
 
 use super::{Epoch, Message, Party, Room, Share, Sieve, Status, StreamKey, Track, throttle::Throttle};
 use crate::{
-    Instant, LowerTime, NodeId, Settings, Span, Term, Ticket, net::SendBy, tables::journal::shrink_queue,
+    Instant, LowerTime, NodeId, Settings, Span, Term, Ticket, meter, net::SendBy,
+    tables::journal::shrink_queue,
 };
 
 /// The most messages that one frame asks about.
@@ -211,7 +212,8 @@ impl Outflow {
     pub(super) fn range_mut(&mut self, range: Range<u64>) -> impl Iterator<Item = (u64, &mut Flight)> {
         let start = range.start.clamp(self.base, self.end());
         let end = range.end.clamp(start, self.end());
-        (start..).zip(self.flights.range_mut((start - self.base) as usize..(end - self.base) as usize))
+        let flights = self.flights.range_mut((start - self.base) as usize..(end - self.base) as usize);
+        meter::walk((start..).zip(flights))
     }
 
     pub(super) fn flight(&self, seq: u64) -> Option<&Flight> {
@@ -252,6 +254,7 @@ impl Outflow {
     }
 
     pub(super) fn push(&mut self, flight: Flight, settings: &Settings) {
+        meter::add(meter::CHANGE);
         self.review_at = self.review_at.min(flight.message.expired() + settings.ask_after());
         self.bytes += flight.message.bytes();
         self.flights.push_back(flight);
@@ -449,7 +452,7 @@ impl Outflow {
         let (mut given_up, mut give_up_at) = (Vec::new(), LowerTime::NEVER);
         let mut look = |flights: &mut dyn Iterator<Item = (u64, &Flight)>| {
             let mut next = LowerTime::NEVER;
-            for (seq, flight) in flights.filter(|(_, flight)| flight.told == Told::Nothing) {
+            for (seq, flight) in meter::walk(flights).filter(|(_, flight)| flight.told == Told::Nothing) {
                 let expired = flight.message.expired();
                 if expired + settings.ask_after() > now {
                     next = next.min(expired + settings.ask_after());

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::direct::{DirectMap, Numbered};
-use crate::{cache::fetch_after, wire::SEQ_MAX};
+use crate::{cache::fetch_after, meter, wire::SEQ_MAX};
 
 pub(crate) trait Journaled {
     /// Undoes the changes of the entries after `index`.
@@ -89,6 +89,8 @@ pub(crate) trait Map<K, V>: Default {
     /// Gives the row that was there.
     fn put(&mut self, key: K, value: Option<V>) -> Option<V>;
     fn shrink(&mut self);
+    /// How many rows a copy does not share.
+    fn unshared(&self) -> usize;
 }
 
 impl<K: Hash + Eq, V> Map<K, V> for FxHashMap<K, V> {
@@ -98,6 +100,10 @@ impl<K: Hash + Eq, V> Map<K, V> for FxHashMap<K, V> {
 
     fn shrink(&mut self) {
         shrink(self);
+    }
+
+    fn unshared(&self) -> usize {
+        self.len()
     }
 }
 
@@ -112,9 +118,13 @@ impl<K: Numbered, V> Map<K, V> for DirectMap<K, V> {
     fn shrink(&mut self) {
         DirectMap::shrink(self);
     }
+
+    fn unshared(&self) -> usize {
+        self.len()
+    }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 #[serde(bound = "M: Serialize + DeserializeOwned")]
 pub(crate) struct Table<K, V, M = FxHashMap<K, V>> {
     rows: M,
@@ -124,6 +134,13 @@ pub(crate) struct Table<K, V, M = FxHashMap<K, V>> {
 
 /// For one that plain messages look at.
 pub(crate) type DirectTable<K, V> = Table<K, V, DirectMap<K, V>>;
+
+impl<K: Clone, V: Clone, M: Map<K, V> + Clone> Clone for Table<K, V, M> {
+    fn clone(&self) -> Self {
+        meter::add(self.rows.unshared() * meter::CHANGE);
+        Self { rows: self.rows.clone(), journal: self.journal.clone() }
+    }
+}
 
 impl<K, V, M: Default> Default for Table<K, V, M> {
     fn default() -> Self {

@@ -16,7 +16,7 @@ use super::{
     direct::{DirectMap, Numbered},
     journal::{Journal, Journaled, counted, shrink_queue},
 };
-use crate::cache::Prefetch;
+use crate::{cache::Prefetch, meter};
 
 /// Consecutively numbered items, of which the oldest are dropped.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,13 +88,13 @@ impl<T> Window<T> {
     pub(crate) fn range(&self, range: Range<u64>) -> impl Iterator<Item = (u64, &T)> {
         let Range { start, end } = self.clamp(range.clone());
         let items = self.items.range((start - self.base) as usize..(end - self.base) as usize);
-        self.aside(range).chain((start..).zip(items))
+        meter::walk(self.aside(range).chain((start..).zip(items)))
     }
 
     /// All its items, the latest first.
     pub(crate) fn backwards(&self) -> impl Iterator<Item = (u64, &T)> {
         let items = (self.base..self.end()).rev().filter_map(|seq| Some((seq, self.get(seq)?)));
-        items.chain(self.aside(0..self.base).rev())
+        meter::walk(items.chain(self.aside(0..self.base).rev()))
     }
 
     /// The same as [`range`](Self::range), in less code than the iterator takes.
@@ -257,6 +257,7 @@ impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
     /// Gives the new item's number.
     #[inline]
     pub(crate) fn push(&mut self, item: T) -> u64 {
+        meter::add(1);
         if self.window.pushed.0 != self.index {
             self.window.pushed = (self.index, self.window.end());
         }

@@ -6,7 +6,9 @@ use std::{
 };
 
 use rustc_hash::FxBuildHasher;
-use tidegate_proto::{ENVELOPE_BYTES_MAX, Instant, Job, Lane, Output, Peer, ShardId, Span, Transmit, Write};
+use tidegate_proto::{
+    ENVELOPE_BYTES_MAX, Instant, Job, Lane, Output, Peer, ShardId, Span, Transmit, Write, take_work,
+};
 
 use super::{Sign, World, threads::Stay};
 use crate::{
@@ -21,6 +23,8 @@ use crate::{
 
 /// A process spins if it wants to wake at once after this many wakes in a row.
 const SPINS_MAX: u32 = 200;
+/// The most work of one step of a node, in looks at an item.
+const STEP_WORK_MAX: u64 = 1_000_000;
 
 pub(super) enum Event {
     Arrive(usize, Packet),
@@ -150,6 +154,7 @@ impl World {
 
     pub(super) fn feed(&mut self, index: usize, input: Input) {
         let now = self.machines[index].oscillator.read(self.now);
+        take_work();
         match (input, &mut self.process(index).core) {
             (Input::Packet(packet), _) => self.receive(index, packet),
             (Input::Synced(shard, number, took), Core::Node(node)) => {
@@ -161,6 +166,7 @@ impl World {
             (Input::JobDone(result), Core::Node(node)) => node.handle_job(now, *result),
             (_, Core::Client(..)) => unreachable!("a client has no disk and no jobs"),
         }
+        self.weigh_step(index);
     }
 
     /// Returns when a client's driver wants to run.
@@ -175,7 +181,26 @@ impl World {
             process.swept_at = time;
             process.links.end_idle(time).into_iter().for_each(|peer| node.handle_session_end(peer));
         }
-        process.core.advance(now)
+        take_work();
+        let driver_wake = process.core.advance(now);
+        self.weigh_step(index);
+        driver_wake
+    }
+
+    /// Call it after each call to a process. A stop may have had to wait for all that a node did in it.
+    fn weigh_step(&mut self, index: usize) {
+        let (work, Peer::Node(node)) = (take_work(), self.machines[index].peer) else { return };
+        self.largest_step = self.largest_step.max(work);
+        assert!(
+            work <= STEP_WORK_MAX || !self.setup.checks_invariants,
+            "{node:?} did {work} units of work in one step at {:?}",
+            self.now
+        );
+    }
+
+    /// The most work that a node has done in one step since the last call, in looks at an item.
+    pub fn take_largest_step(&mut self) -> u64 {
+        std::mem::take(&mut self.largest_step)
     }
 
     /// Ends a step whose outputs have been taken. Gives the true time at which the process wants another.

@@ -5,27 +5,34 @@ use tidegate_proto::*;
 use crate::{lab::*, puppet::QUIET};
 
 const MANY: usize = 12_000;
-const HOLDER: u32 = 1;
+pub(crate) const HOLDER: u32 = 1;
 
-fn held(deadline: Span) -> Terms {
+pub(crate) fn held(deadline: Span) -> Terms {
     Terms { release: Span::secs(100), deadline, ..terms(Priority::Bulk, 0) }
 }
 
 /// A client that the lab's audit does not follow.
-struct Flooder(ClientId);
+pub(crate) struct Flooder(ClientId);
 
 impl Flooder {
-    fn new(lab: &mut Lab) -> Self {
+    pub(crate) fn new(lab: &mut Lab) -> Self {
         let client = lab.add_client(Grant::everything());
         lab.await_settled(Span::secs(1));
         Self(client)
     }
 
-    fn send(&self, lab: &mut Lab, sender: u32, letters: Vec<Letter>, how: Together, terms: Terms) -> Ticket {
+    pub(crate) fn send(
+        &self,
+        lab: &mut Lab,
+        sender: u32,
+        letters: Vec<Letter>,
+        how: Together,
+        terms: Terms,
+    ) -> Ticket {
         lab.with_client(self.0, |client, now| client.send(now, sender, letters, how, terms))
     }
 
-    fn fill(&self, lab: &mut Lab, to: ActorId, count: usize, terms: impl Fn(usize) -> Terms) {
+    pub(crate) fn fill(&self, lab: &mut Lab, to: ActorId, count: usize, terms: impl Fn(usize) -> Terms) {
         for at in 0..count {
             let letter = lab.note(to);
             self.send(lab, HOLDER, vec![letter], Together::Independent, terms(at));
@@ -36,11 +43,11 @@ impl Flooder {
         lab.run_for(ms(300));
     }
 
-    fn count(&self, lab: &Lab, wanted: impl Fn(&Report) -> bool) -> usize {
+    pub(crate) fn count(&self, lab: &Lab, wanted: impl Fn(&Report) -> bool) -> usize {
         lab.journal(self.0).reports.iter().filter(|(_, report)| wanted(report)).count()
     }
 
-    fn delivered(&self, lab: &Lab, ticket: Ticket) -> usize {
+    pub(crate) fn delivered(&self, lab: &Lab, ticket: Ticket) -> usize {
         self.count(lab, |it| it.ticket == ticket && matches!(it.outcome, Outcome::Delivered(_)))
     }
 

@@ -94,17 +94,33 @@ pub(in crate::leader) fn reserve(
     claim: &Claim,
     hindrances: Hindrances,
 ) -> Result<Place, Reason> {
-    let (net, priority) = (&*view.host.net, claim.priority);
-    let has_room = priority <= net.load.affordable()
-        && has_log_for(view, priority, hindrances)
-        && has_memory_for(view, schedule, id.stream.party, message, priority);
-    let placed =
-        if has_room { schedule.place(view.now.upper, net.step, claim) } else { Err(Unfit::Overloaded) };
-    placed.map_err(|unfit| match unfit {
+    let placed = match has_room(view, schedule, (id, message), claim.priority, hindrances) {
+        true => schedule.place(view.now.upper, view.host.net.step, claim),
+        false => Err(Unfit::Overloaded),
+    };
+    placed.map_err(|unfit| reason(view, message, unfit))
+}
+
+pub(in crate::leader) fn reason(view: View<'_>, message: &Message, unfit: Unfit) -> Reason {
+    match unfit {
         Unfit::TooShort(short_by) => too_narrow(view, message, short_by),
         Unfit::Hurried => too_short(view, message),
-        Unfit::Overloaded => Reason::Overloaded { retry_after: net.cluster.settings.retry_after() },
-    })
+        Unfit::Overloaded => Reason::Overloaded { retry_after: view.host.net.cluster.settings.retry_after() },
+    }
+}
+
+/// In every budget but its worker's.
+#[inline]
+pub(in crate::leader) fn has_room(
+    view: View<'_>,
+    schedule: &Schedule,
+    (id, message): (MessageId, &Message),
+    priority: Priority,
+    hindrances: Hindrances,
+) -> bool {
+    priority <= view.host.net.load.affordable()
+        && has_log_for(view, priority, hindrances)
+        && has_memory_for(view, schedule, id.stream.party, message, priority)
 }
 
 #[inline]

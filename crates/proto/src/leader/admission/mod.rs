@@ -38,6 +38,8 @@ use crate::{
     Part, Reason, Span, UpperTime,
     invariants::Check,
     net::frame::Submit,
+    rules::Rules,
+    sets,
     state::{Op, State, Window},
     stream::{Inbound, Intake, Message, MessageId, Party, Slot, Status, StreamKey, Track},
 };
@@ -103,7 +105,7 @@ impl Visit {
 }
 
 /// Takes a frame of messages, and answers its questions.
-pub(super) fn offer(cx: &mut Context<'_>, intake: &mut Intake, mut submit: Submit) {
+pub(super) fn offer(cx: &mut Context<'_>, intake: &mut Intake, rules: &Rules, mut submit: Submit) {
     let stream = submit.stream.at_receiver();
     if matches!(stream.party, Party::Client(client) if cx.host.permit(client).is_none()) {
         return;
@@ -120,7 +122,15 @@ pub(super) fn offer(cx: &mut Context<'_>, intake: &mut Intake, mut submit: Submi
         cx.log.seal_by(cx.host.net.step.within(Span::ZERO));
         cx.log.after_commit(AfterCommit::Receipt { stream, range, needed: cx.now.upper });
     }
+    let items = submit.range().zip(&submit.items).filter(|_| rules.raises_any());
+    let raised = items.filter_map(|(seq, item)| {
+        let Message { kind, ref payload, .. } = item.message;
+        let (kind, payload) = sets::unwrap(kind, payload).map_or((kind, &payload[..]), |it| (it.1, it.2));
+        Some((MessageId { stream, seq }, rules.may_raise_to(cx.host.program.true_kind(kind, payload))?))
+    });
+    let raised: Vec<_> = raised.collect();
     intake.offer(cx.host.net, submit);
+    raised.into_iter().for_each(|(id, to)| intake.note_raised(id, to));
 }
 
 impl Admission {
@@ -154,6 +164,7 @@ impl Admission {
         if priority > net.load.affordable()
             && intake.is_patient_burst(stream, net.now())
             && !intake.is_awaited(stream)
+            && intake.raised(stream, |track| cx.state().inbox.end(StreamKey { track, ..stream })).is_none()
         {
             return None;
         }

@@ -106,7 +106,7 @@ pub(in crate::leader) fn make_way(
 
 /// Keeps all that arrived before `number` on a party's ordinary streams, between this sender and target, from starting.
 pub(in crate::leader) fn fence_earlier(cx: &mut Context<'_>, party: Party, between: &Message, number: u64) {
-    for stream in Track::all().filter(|track| !track.is_safety()).map(|track| StreamKey { party, track }) {
+    for stream in ordinary_streams(cx.state(), party).collect::<Vec<_>>() {
         let is_earlier =
             |(_, slot): &(u64, &Slot)| matches!(slot, Slot::Pending { arrival, .. } if *arrival < number);
         if let Some((seq, _)) = cx.state().inbox.get(&stream).and_then(|it| it.backwards().find(is_earlier)) {
@@ -114,6 +114,13 @@ pub(in crate::leader) fn fence_earlier(cx: &mut Context<'_>, party: Party, betwe
             fence(cx, MessageId { stream, seq }, between);
         }
     }
+}
+
+/// Those on which [`fence_earlier`] may need a fence.
+pub(in crate::leader) fn ordinary_streams(state: &State, party: Party) -> impl Iterator<Item = StreamKey> {
+    let streams =
+        Track::all().filter(|track| !track.is_safety()).map(move |track| StreamKey { party, track });
+    streams.filter(|stream| state.inbox.get(stream).is_some_and(|inbox| !inbox.is_empty()))
 }
 
 /// Keeps message `id`, and those before it between the same sender and target, from starting.

@@ -18,7 +18,7 @@ pub(super) use self::timeless::is_timeless;
 use std::{collections::BTreeMap, ops::Range};
 
 use self::channels::Channels;
-use super::context::View;
+use super::{context::View, schedule::Loan};
 use crate::{
     state::State,
     stream::{Message, MessageId, Party, Slot, StreamKey, Track},
@@ -48,6 +48,8 @@ pub(super) struct Backlog {
     parked: parked::Parked,
     /// How many more this step may give out ahead of their turn.
     spare: usize,
+    /// The last that was given out in its turn, if it has had to wait for a loan, and what is left of that.
+    pub lender: Option<(MessageId, Option<Loan>)>,
 }
 
 impl Backlog {

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::{Address, Span, UpperTime, group::GroupId};
+use crate::{Address, Span, UpperTime, group::GroupId, meter};
 
 /// So little work goes ahead of a group without making it late.
 pub(crate) const CHEAP: Span = Span::micros(500);
@@ -165,6 +165,7 @@ impl Calendar {
     }
 
     fn position(&self, member: u64) -> Result<usize, usize> {
+        meter::add(1);
         self.entries.binary_search_by_key(&member, |it| it.member)
     }
 

@@ -12,7 +12,8 @@ use crate::{
     LowerTime, Part, Span,
     invariants::Check,
     leader::schedule::{Item, Schedule},
-    state::{State, TimerId, Timers},
+    state::{State, TimerId},
+    tables::buckets::BUCKETS,
 };
 
 /// By [`Part`], the most timers that may be on the schedule before dispatch has looked at them. A stop can wait
@@ -177,7 +178,7 @@ impl Ledger {
 
     /// Whether some timer may be neither here nor on the schedule.
     pub(super) fn is_resuming(&self) -> bool {
-        !self.is_rereading && self.unread < Timers::BUCKETS
+        !self.is_rereading && self.unread < BUCKETS
     }
 
     pub(super) fn check_invariants(&self, check: Check, state: &State, schedule: &Schedule) {
@@ -206,10 +207,10 @@ impl Ledger {
     }
 
     pub(super) fn next_bucket(&mut self) -> Option<usize> {
-        if self.unread == Timers::BUCKETS && std::mem::take(&mut self.wants_rereading) {
+        if self.unread == BUCKETS && std::mem::take(&mut self.wants_rereading) {
             (self.unread, self.is_rereading) = (0, true);
         }
-        let at = Some(self.unread).filter(|&at| at < Timers::BUCKETS)?;
+        let at = Some(self.unread).filter(|&at| at < BUCKETS)?;
         self.unread += 1;
         Some(at)
     }

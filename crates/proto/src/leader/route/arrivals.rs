@@ -63,6 +63,7 @@ impl Router {
     fn admit_stream(&mut self, cx: &mut Context, stream: StreamKey) {
         if self.is_open_to(cx, stream)
             && !self.staging.holds_stream(stream)
+            && !self.has_lender(stream)
             && let Some(mut visit) =
                 self.call(cx, |it, cx| it.admission.begin_visit(cx, &mut it.intake, stream))
         {
@@ -73,14 +74,27 @@ impl Router {
     }
 
     fn is_open_to(&self, cx: &Context, stream: StreamKey) -> bool {
-        let priority = stream.track.priority();
-        // Less urgent traffic waits until a new leader knows all that has been promised.
-        let may_enter = self.backlog.is_empty()
-            || priority <= Priority::Control && self.backlog.is_ready_for(stream.party);
-        may_enter
-            && cx.log.has_share(LOG_SHARE[priority as usize])
+        self.is_open_by_itself(cx, stream)
+            || self.raised(cx, stream).is_some_and(|to| self.lets_in(cx, stream.party, to))
+    }
+
+    fn is_open_by_itself(&self, cx: &Context, stream: StreamKey) -> bool {
+        self.lets_in(cx, stream.party, stream.track.priority())
             && link_share::has_link_share(cx, &self.intake, &self.staging, stream)
-            || cx.host.is_safety(stream)
+    }
+
+    /// What a rule may make of a message that this stream holds up. All ahead of that one must be decided at once.
+    fn raised(&self, cx: &Context, stream: StreamKey) -> Option<Priority> {
+        let next = |track: Track| cx.state().inbox.end(StreamKey { track, ..stream });
+        self.rules.raises_any().then(|| self.intake.raised(stream, next))?
+    }
+
+    fn lets_in(&self, cx: &Context, party: Party, priority: Priority) -> bool {
+        // Less urgent traffic waits until a new leader knows all that has been promised.
+        let may_enter =
+            self.backlog.is_empty() || priority <= Priority::Control && self.backlog.is_ready_for(party);
+        may_enter && cx.log.has_share(LOG_SHARE[priority as usize])
+            || cx.host.is_safety(StreamKey { party, track: Track::of(priority, Span::ZERO) })
     }
 
     fn admit_messages(&mut self, cx: &mut Context, visit: &mut Visit) {
@@ -88,6 +102,7 @@ impl Router {
         while let Some(id @ MessageId { stream, .. }) = visit.next()
             && (heard.is_none() || self.is_open_to(cx, stream))
         {
+            let is_forced = self.raised(cx, stream).is_some() && !self.is_open_by_itself(cx, stream);
             let inbox = &cx.log.state().inbox;
             let next = |track: Track| inbox.end(StreamKey { track, ..stream });
             let Some(arrival) = self.intake.pull(&mut *cx.host.net, id, cx.now, next) else {
@@ -103,8 +118,7 @@ impl Router {
                     visit.pass(&message, false);
                     forgetting::extend_horizon(cx, stream, message.deadline);
                     self.route(cx);
-                    let retry_after = cx.host.net.cluster.settings.retry_after();
-                    self.refuse(cx, id, &message, Reason::Overloaded { retry_after });
+                    self.refuse(cx, id, &message, overloaded(cx));
                 }
                 Arrival::Message { message, overtaken, epoch } => {
                     if heard.replace(epoch) != Some(epoch) {
@@ -115,64 +129,90 @@ impl Router {
                     forgetting::extend_horizon(cx, stream, message.deadline);
                     self.route(cx);
                     let has_groups = self.participant.has_groups(message.target);
-                    let large = self.admit(cx, id, message, &overtaken);
+                    let holds_stream = self.admit(cx, id, message, &overtaken, is_forced);
                     if !cx.host.is_safety(stream) {
                         visit.charge(self.schedule.take_effort());
                         if has_groups {
                             visit.charge_for_groups(self.schedule.messages());
                         }
                     }
-                    if let Some(large) = large {
-                        // Its stream waits while it is logged in pieces.
-                        return self.staging.add_arrival(id, large);
+                    if holds_stream {
+                        return;
                     }
                 }
             }
         }
     }
 
+    /// True if its stream must wait for it. `is_forced` says that it would have waited itself, but for a raised message.
     fn admit(
         &mut self,
         cx: &mut Context,
         id: MessageId,
         mut message: Message,
         overtaken: &[(Track, u64)],
-    ) -> Option<Arc<Inbound>> {
+        is_forced: bool,
+    ) -> bool {
         if self.adopt_alarm(cx, id, &message) {
-            return None;
+            return false;
         }
         let vetted = admission::vet(cx, &mut self.rules, &mut self.costs, id, &mut message);
         self.route(cx);
-        let judged = vetted.and_then(|vetted| {
-            let (party, is_safety) = (id.stream.party, vetted.priority == Priority::Safety);
-            let is_in_order = self.resume_ahead_of(cx, party, &message, u64::MAX);
-            if !is_in_order && !is_safety {
-                return Err(Reason::Overloaded { retry_after: cx.host.net.cluster.settings.retry_after() });
-            }
-            let (claim, place) = self.reserve(cx, id, &message, vetted)?;
-            self.admission.reserve_fences(cx.state(), id.stream.party, overtaken.len())?;
-            let is_doubtful = self.vet_for_groups(cx, id, &message, vetted.cost.time)?;
-            Ok((vetted, place, !is_safety && (is_doubtful || !claim.is_promised), is_in_order))
+        let reason = match vetted {
+            Ok(vetted) if is_forced && !self.lets_in(cx, id.stream.party, vetted.priority) => overloaded(cx),
+            Ok(vetted) => return self.judge(cx, id, message, vetted, overtaken),
+            Err(reason) => reason,
+        };
+        self.refuse(cx, id, &message, reason);
+        false
+    }
+
+    /// Accepts or refuses a sound message. True if its stream must wait, while it lends its deadline or is logged in pieces.
+    pub(super) fn judge(
+        &mut self,
+        cx: &mut Context,
+        id: MessageId,
+        message: Message,
+        vetted: Vetted,
+        overtaken: &[(Track, u64)],
+    ) -> bool {
+        let (Vetted { priority, cost }, party) = (vetted, id.stream.party);
+        let (is_safety, is_in_order) =
+            (priority == Priority::Safety, self.resume_ahead_of(cx, party, &message, u64::MAX));
+        if !is_in_order && !is_safety {
+            self.refuse(cx, id, &message, overloaded(cx));
+            return false;
+        }
+        let judged = self.reserve(cx, id, &message, vetted).and_then(|(claim, place)| {
+            let passed = if is_in_order { 0 } else { stops::ordinary_streams(cx.state(), party).count() };
+            self.admission.reserve_fences(cx.state(), party, overtaken.len() + passed)?;
+            let is_doubtful = self.vet_for_groups(cx, id, &message, cost.time)?;
+            Ok((place, !is_safety && (is_doubtful || !claim.is_promised)))
         });
-        let (Vetted { priority, cost }, place, waitlisted, is_in_order) = match judged {
+        let (place, waitlisted) = match judged {
             Ok(judged) => judged,
+            Err(Reason::Overloaded { .. }) if let Some(loan) = self.long_loan(cx, id, &message, vetted) => {
+                self.add_lender(cx, id, message, vetted, loan);
+                return true;
+            }
             Err(reason) => {
                 self.refuse(cx, id, &message, reason);
-                return None;
+                return false;
             }
         };
         let inbound = Inbound { message, priority, waitlisted };
-        self.call(cx, |it, cx| {
+        let large = self.call(cx, |it, cx| {
             if !is_in_order {
-                stops::fence_earlier(cx, id.stream.party, &inbound.message, u64::MAX);
+                stops::fence_earlier(cx, party, &inbound.message, u64::MAX);
             }
             it.backlog.pass_parked(cx, id.stream.party, &inbound.message, u64::MAX);
             admission::accept(cx, &mut it.schedule, (id, inbound), (cost, place), overtaken)
-        })
+        });
+        large.map(|large| self.staging.add_arrival(id, large)).is_some()
     }
 
     #[inline]
-    fn hindrances(&self, cx: &Context, message: &Message, priority: Priority) -> Hindrances {
+    pub(super) fn hindrances(&self, cx: &Context, message: &Message, priority: Priority) -> Hindrances {
         Hindrances {
             is_actor_logging: !self.staging.is_idle() && self.staging.wants_actor(message.target),
             has_groups: self.participant.has_groups(message.target),
@@ -233,7 +273,7 @@ impl Router {
         self.on_scheduled(cx, id, &inbound, arrival);
     }
 
-    fn refuse(&mut self, cx: &mut Context, id: MessageId, message: &Message, reason: Reason) {
+    pub(super) fn refuse(&mut self, cx: &mut Context, id: MessageId, message: &Message, reason: Reason) {
         if matches!(reason, Reason::Overloaded { .. }) {
             self.intake.note_refused(id.stream);
         }
@@ -367,10 +407,15 @@ impl Router {
             return;
         }
         self.backlog.begin_step(cx.view());
-        let mut spent = 0;
+        let (mut spent, mut lender) = (0, self.backlog.lender.take());
         while spent < backlog::SLICE
-            && let Some(id) = self.backlog.next(cx.view())
+            && let Some((id, loan)) = lender.take().or_else(|| Some((self.backlog.next(cx.view())?, None)))
         {
+            if let Some(mut loan) = loan.or_else(|| self.inherited_loan(cx, id)) {
+                let is_pending = self.schedule.advance_loan(cx.now.upper, &mut loan, None).is_pending();
+                self.backlog.lender = Some((id, is_pending.then_some(loan)));
+                break;
+            }
             self.resume(cx, id);
             spent += 1 + self.schedule.take_effort();
         }
@@ -436,4 +481,8 @@ impl Router {
         }
         is_alarm
     }
+}
+
+fn overloaded(cx: &Context) -> Reason {
+    Reason::Overloaded { retry_after: cx.host.net.cluster.settings.retry_after() }
 }

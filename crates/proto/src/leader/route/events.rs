@@ -120,8 +120,7 @@ impl Router {
     }
 
     pub(super) fn on_withdrawn(&mut self, cx: &mut Context, id: MessageId) {
-        self.sender.catch_up(&mut cx.log, &mut self.outbound, &cx.host.net.cluster.settings, id.stream.party);
-        self.outbound.withdraw(id);
+        self.sender.withdraw(&mut self.outbound, id);
         self.standing.on_withdrawn(cx.state(), cx.now.lower, id);
     }
 

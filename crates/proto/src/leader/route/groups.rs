@@ -132,7 +132,6 @@ impl Router {
         let Some(new) = Joiner::of(id, message, number, cost) else { return };
         // Over a link that has long been quiet, its vote would seem older than the group's deadline.
         cx.host.net.needs_sample(Party::Shard(new.membership.decider), || message.expires() - cx.now.upper);
-        self.schedule.index_promises();
         self.participant.join(new.logged(inbound, is_inherited), &at);
     }
 

@@ -4,18 +4,20 @@
 //! through their methods. After a call that may have logged, it [routes](Router::route) the log's events.
 
 mod arrivals;
+mod clearing;
 mod commits;
 mod debts;
 mod dispatch;
 mod events;
 mod groups;
+mod loans;
 mod queries;
 mod results;
 mod upkeep;
 
 use std::ops::Range;
 
-use self::upkeep::Upkeep;
+use self::{clearing::Clearing, loans::Lender, upkeep::Upkeep};
 use super::{
     admission::{self, Admission, stops::Superseded},
     backlog::Backlog,
@@ -50,6 +52,7 @@ pub(crate) struct Router {
     schedule: Schedule,
     backlog: Backlog,
     admission: Admission,
+    lenders: Vec<Lender>,
     superseded: Superseded,
     costs: Costs,
     owed: Owed,
@@ -64,6 +67,7 @@ pub(crate) struct Router {
     sender: Sender,
     rules: RuleGate,
     upkeep: Upkeep,
+    clearing: Clearing,
     sets: Sets,
     gateways: Gateways,
     standing: Standing,
@@ -78,6 +82,7 @@ impl Router {
             schedule: Schedule::new(1),
             backlog: Backlog::default(),
             admission: Admission::default(),
+            lenders: Vec::new(),
             superseded: Superseded::default(),
             costs: Costs::default(),
             owed: Owed::default(),
@@ -90,6 +95,7 @@ impl Router {
             sender: Sender::default(),
             rules: RuleGate::new(shard, leadership.term),
             upkeep: Upkeep::default(),
+            clearing: Clearing::default(),
             sets: Sets::default(),
             gateways: Gateways::default(),
             standing: Standing::default(),
@@ -154,12 +160,12 @@ impl Router {
         }
         match frame {
             Frame::Submit(submit) if self.call(cx, |it, cx| it.backlog.may_pass_timeless(cx, &submit)) => {
-                admission::offer(cx, &mut self.intake, submit);
+                admission::offer(cx, &mut self.intake, &self.rules, submit);
                 self.route(cx);
             }
             // An answer would rest on part of the stream. Both are asked for again.
-            Frame::WhenSent { stream, .. } if self.sender.is_resuming(stream.to) => {}
-            Frame::Receipt(receipt) if self.sender.is_resuming(receipt.stream.to) => {}
+            Frame::WhenSent { stream, .. } if self.sender.is_resuming(stream.at_sender()) => {}
+            Frame::Receipt(receipt) if self.sender.is_resuming(receipt.stream.at_sender()) => {}
             Frame::WhenSent { stream, range } => {
                 self.outbound.tell_send_times(cx.host.net, cx.timeline, from, stream, range)
             }
@@ -242,6 +248,7 @@ impl Router {
         self.watch_jobs(cx);
         self.resume_backlog(cx);
         self.end_superseded(cx);
+        self.advance_lenders(cx);
         self.admit_arrivals(cx);
         self.rules.advance_across(cx, &mut self.schedule, &|slot| self.executor.is_held(slot));
         self.route(cx);
@@ -249,10 +256,10 @@ impl Router {
         self.dispatch(cx);
         self.feed_staged(cx);
         self.tend_groups(cx);
+        self.clear_retired(cx);
         if cx.host.net.step.on_tick {
             self.tend_timeless(cx);
             self.resume_groups(cx);
-            self.clear_retired(cx);
             self.tend_sets(cx);
             self.sets.tend_set_stops(cx);
             self.route(cx);

@@ -8,12 +8,10 @@ use crate::{
         forgetting::{self, SWEEP_EVERY},
         rules,
     },
-    state::{Life, Op, Window},
+    state::{Op, Window},
     stream::Party,
 };
 
-/// Clearing looks at every item and cell of the shard, so it is done for many actors at once.
-const CLEAR_EVERY: Span = Span::millis(50);
 const FADE_EVERY: Span = Span::millis(250);
 /// After a takeover, since the next may not be far off, and while room is short.
 const SWEEP_SOON: Span = Span::secs(1);
@@ -24,7 +22,6 @@ const OUTBOXES_SLICE: usize = 4096;
 pub(super) struct Upkeep {
     sweep_at: Option<Instant>,
     fade_at: Instant,
-    clear_at: Option<Instant>,
 }
 
 impl Router {
@@ -78,40 +75,7 @@ impl Router {
         self.intake.forget_silent(now - settle_within, |stream| cx.state().inbox.contains_key(stream));
         self.schedule.tidy(cx.now.upper);
         self.participant.tidy(cx.now.upper);
-        if self.participant.is_idle() {
-            self.schedule.drop_index();
-        }
         self.executor.forget_ended(&self.schedule);
-    }
-
-    pub(super) fn clear_retired(&mut self, cx: &mut Context) {
-        let now = cx.host.net.now();
-        if cx.state().leaving.is_empty()
-            || self.upkeep.clear_at.is_some_and(|at| now < at)
-            || !cx.has_log_room()
-        {
-            return;
-        }
-        self.upkeep.clear_at = Some(now + CLEAR_EVERY);
-        self.owed.reread();
-        for number in self.schedule.of_actors(|slot| cx.state().leaving.contains_key(&slot)) {
-            self.dismiss(cx, number);
-        }
-        for key in cx
-            .state()
-            .cells
-            .keys()
-            .filter(|key| self.rules.is_orphan(cx.view(), key))
-            .cloned()
-            .collect::<Vec<_>>()
-        {
-            self.record(cx, Op::Cell { key, cell: None });
-        }
-        for slot in cx.state().leaving.keys().copied().collect::<Vec<_>>() {
-            self.record(cx, Op::Life { slot, life: Life::Cleared });
-            self.executor.unpark(cx, &mut self.schedule, slot);
-            self.executor.forget_actor(slot);
-        }
     }
 
     pub(super) fn tend_sets(&mut self, cx: &mut Context) {

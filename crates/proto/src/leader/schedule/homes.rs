@@ -7,7 +7,7 @@
 //! While its home is busy with another actor's long turn, an actor's short turn may be a *guest* of another worker.
 //! A guest is due by the time that its home is free, and the home starts no long turn of that actor before then.
 //!
-//! A shard with one worker for short turns, and no long ones, keeps none of this.
+//! A shard with one worker for short turns, and no long ones, only counts each actor's items.
 
 use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
@@ -32,8 +32,6 @@ pub(super) struct Home {
     items: u32,
     long_turns: u32,
     pub guests: u32,
-    /// Some have gone.
-    numbers: SmallVec<[u64; 4]>,
 }
 
 pub(super) type Homes = FxHashMap<u32, Home>;
@@ -47,7 +45,7 @@ impl Schedule {
     }
 
     pub(super) fn home_of(&self, slot: u32) -> Option<&Home> {
-        self.homes.as_ref()?.get(&slot)
+        self.homes.get(&slot)
     }
 
     pub(super) fn worker_of(&self, slot: u32) -> &Worker {
@@ -75,10 +73,11 @@ impl Schedule {
         wants: impl Fn(&Worker) -> bool,
     ) -> SmallVec<[Choice; 4]> {
         if is_long {
-            self.keep_homes(now);
+            (self.long_turn_at, self.uses_homes) = (now, true);
+        } else if !self.uses_homes {
+            return smallvec![(WorkerId::FIRST, None)];
         }
-        let Some(homes) = &self.homes else { return smallvec![(WorkerId::FIRST, None)] };
-        let Some(&Home { worker: home, items, long_turns, guests, .. }) = homes.get(&slot) else {
+        let Some(&Home { worker: home, items, long_turns, guests, .. }) = self.homes.get(&slot) else {
             return self.pool(now, is_long);
         };
         if is_long == self.takes_long_turns(home) {
@@ -101,23 +100,12 @@ impl Schedule {
         visits.then_some((pool[0].0, Some(busy_until))).into_iter().chain([(home, None)]).collect()
     }
 
-    fn keep_homes(&mut self, now: UpperTime) {
-        self.long_turn_at = now;
-        if self.homes.is_none() {
-            let mut homes = Homes::default();
-            for (number, item) in self.items.iter().filter(|(_, item)| item.part == Part::Body) {
-                enter(&mut homes, number, item);
-            }
-            homes.values_mut().for_each(|home| home.numbers.sort_unstable());
-            self.homes = Some(homes);
-        }
-    }
-
     /// All or nothing. What is running, or due before the new home is free, stays where it is as a guest.
     fn try_move(&mut self, now: UpperTime, slot: u32, to: WorkerId) -> bool {
-        let home = self.home_of(slot).expect("only an actor with a home moves");
-        let (from, mut numbers) = (home.worker, home.numbers.to_vec());
-        numbers.retain(|&number| self.items.contains(number));
+        let from = self.home_of(slot).expect("only an actor with a home moves").worker;
+        let mut numbers: Vec<_> = self.of_actor(slot, None).map(|(.., number)| number).collect();
+        numbers.retain(|&number| self.get(number).is_some_and(|item| item.part == Part::Body));
+        numbers.sort_unstable();
         let (old, new) = (&self.workers[from.at()], &self.workers[to.at()]);
         let is_running =
             |&number: &u64| self.items.get(number).is_some_and(|item| item.stage == Stage::Running);
@@ -152,7 +140,7 @@ impl Schedule {
             }
             self.shift(now, number, to);
         }
-        let home = self.homes.as_mut().and_then(|homes| homes.get_mut(&slot)).expect("it has one");
+        let home = self.homes.get_mut(&slot).expect("it has one");
         (home.worker, home.guests) = (to, guests.len() as u32);
         for number in guests {
             self.items.get_mut(number).expect("it was listed").place.guest_until = Some(until);
@@ -176,14 +164,13 @@ impl Schedule {
     /// For an item that has just been inserted.
     #[inline(never)]
     pub(super) fn enter_home(&mut self, number: u64) {
-        let (Some(homes), Some(item)) = (&mut self.homes, self.items.get(number)) else { return };
-        let home = enter(homes, number, item);
+        let Some(item) = self.items.get(number) else { return };
+        let new = Home { worker: item.place.worker, items: 0, long_turns: 0, guests: 0 };
+        let home = self.homes.entry(item.slot).or_insert(new);
+        (home.items, home.long_turns) = (home.items + 1, home.long_turns + u32::from(item.is_long()));
         if let Some(until) = item.place.guest_until {
             home.guests += 1;
             self.workers[home.worker.at()].expect_guest(until);
-        }
-        if home.numbers.len() > 2 * home.items as usize + 2 {
-            home.numbers.retain(|&mut number| self.items.contains(number));
         }
     }
 
@@ -193,11 +180,10 @@ impl Schedule {
         if item.place.guest_until.is_some() {
             self.end_visit(item.slot);
         }
-        let Some(homes) = &mut self.homes else { return };
-        let home = homes.get_mut(&item.slot).expect("every item has a home");
+        let home = self.homes.get_mut(&item.slot).expect("every item has a home");
         (home.items, home.long_turns) = (home.items - 1, home.long_turns - u32::from(item.is_long()));
         if home.items == 0 {
-            homes.remove(&item.slot);
+            self.homes.remove(&item.slot);
         }
     }
 
@@ -212,7 +198,7 @@ impl Schedule {
     }
 
     fn end_visit(&mut self, slot: u32) -> WorkerId {
-        let home = self.homes.as_mut().and_then(|homes| homes.get_mut(&slot)).expect("a guest has a home");
+        let home = self.homes.get_mut(&slot).expect("a guest has a home");
         let (id, worker) = (home.worker, &mut self.workers[home.worker.at()]);
         (home.guests, worker.guests) = (home.guests - 1, worker.guests - 1);
         if worker.guests == 0 {
@@ -223,17 +209,16 @@ impl Schedule {
     }
 
     pub(super) fn tidy_homes(&mut self, now: UpperTime) {
-        /// Homes are kept for this long after a long turn, so that other shards do not pay for them.
+        /// Homes are used for this long after a long turn, so that other shards do not pay for them.
         const KEPT_FOR: Span = Span::secs(60);
         let is_needless = self.workers.len() == 3 && now - self.long_turn_at > KEPT_FOR;
         let is_plain = |home: &Home| home.worker == WorkerId::FIRST && home.long_turns == 0;
-        self.homes.take_if(|homes| is_needless && homes.values().all(is_plain));
-        self.homes.iter_mut().for_each(shrink);
+        self.uses_homes = self.uses_homes && !(is_needless && self.homes.values().all(is_plain));
+        shrink(&mut self.homes);
     }
 
     pub(super) fn check_homes(&self) {
-        let Some(homes) = &self.homes else { return };
-        let mut counted = FxHashMap::<u32, [u32; 3]>::default();
+        let (homes, mut counted) = (&self.homes, FxHashMap::<u32, [u32; 3]>::default());
         for (number, item) in self.items.iter().filter(|(_, item)| item.part == Part::Body) {
             let (home, is_guest) = (&homes[&item.slot], item.place.guest_until.is_some());
             assert_eq!(item.place.worker != home.worker, is_guest, "item {number} is away from its home");
@@ -244,15 +229,6 @@ impl Schedule {
         let kept = homes.iter().map(|(&slot, home)| (slot, [home.items, home.long_turns, home.guests]));
         assert_eq!(kept.collect::<FxHashMap<_, _>>(), counted, "homes have miscounted their items");
     }
-}
-
-fn enter<'a>(homes: &'a mut Homes, number: u64, item: &Item) -> &'a mut Home {
-    let new =
-        || Home { worker: item.place.worker, items: 0, long_turns: 0, guests: 0, numbers: SmallVec::new() };
-    let home = homes.entry(item.slot).or_insert_with(new);
-    (home.items, home.long_turns) = (home.items + 1, home.long_turns + u32::from(item.is_long()));
-    home.numbers.push(number);
-    home
 }
 
 impl Worker {

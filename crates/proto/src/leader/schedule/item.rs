@@ -71,6 +71,9 @@ pub(in crate::leader) enum Stage {
     Provisional,
 }
 
+/// An item's actor, its deadline if it is an ordinary message that was accepted, and its number.
+pub(in crate::leader) type ActorKey = (u32, UpperTime, u64);
+
 /// Items of one queue run in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(in crate::leader) enum Queue {
@@ -226,10 +229,9 @@ impl Item {
         matches!(self.stage, Stage::Ready | Stage::Blocked)
     }
 
-    /// Its place among the promises, if it is an ordinary message that was accepted.
-    pub(super) fn promise(&self, number: u64) -> Option<(u32, UpperTime, u64)> {
-        let (_, inbound) = self.message().filter(|(_, it)| self.part == Part::Body && !it.waitlisted)?;
-        Some((self.slot, inbound.message.expires(), number))
+    pub(super) fn actor_key(&self, number: u64) -> ActorKey {
+        let accepted = self.message().filter(|(_, it)| self.part == Part::Body && !it.waitlisted);
+        (self.slot, accepted.map_or(UpperTime::NEVER, |(_, inbound)| inbound.message.expires()), number)
     }
 
     pub(in crate::leader) fn queue(&self) -> Option<Queue> {

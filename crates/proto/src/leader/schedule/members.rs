@@ -22,8 +22,7 @@ impl Schedule {
             // It is booked already, and counts again only where it would move ahead.
             let takes = if due + takes * 2 < item.due { takes } else { Span::ZERO };
             // The word to go may come at the last moment.
-            let rigid =
-                self.homes.is_some().then(|| (due - worker.plan.stretched(item.place.takes), Span::ZERO));
+            let rigid = self.uses_homes.then(|| (due - worker.plan.stretched(item.place.takes), Span::ZERO));
             item.due <= due || worker.fits(now, &Need { rank: OWED, due, takes, ahead: Span::ZERO, rigid })
         };
         let mut starts = (0..TRIES_MAX).map(|tries| from + Span::millis((1 << tries) - 1));
@@ -32,7 +31,7 @@ impl Schedule {
 
     /// Moves a member's claim on its worker into this time.
     pub(in crate::leader) fn pin(&mut self, now: UpperTime, number: u64, from: UpperTime, until: UpperTime) {
-        if let Some(item) = self.items.get_mut(number).filter(|_| self.homes.is_some()) {
+        if let Some(item) = self.items.get_mut(number).filter(|_| self.uses_homes) {
             let worker = &mut self.workers[item.place.worker.at()];
             let was_booked = worker.cancel(number, item);
             let has_long = item.place.rigidity.as_ref().is_some_and(|it| it.has_long);

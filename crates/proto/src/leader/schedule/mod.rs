@@ -26,6 +26,7 @@ mod worker;
 
 use std::{
     collections::{BTreeSet, hash_map::Entry},
+    ops::Bound,
     sync::Arc,
 };
 
@@ -36,7 +37,8 @@ use self::{
 };
 pub(super) use self::{
     costs::{Cost, Costs, saving},
-    item::{Carried, Item, Place, Queue, Stage, Work},
+    item::{ActorKey, Carried, Item, Place, Queue, Stage, Work},
+    lending::Loan,
     lines::Awaited,
     placing::{Claim, HURRIED_MAX, Unfit},
     speed::LogSpeed,
@@ -78,7 +80,9 @@ pub(super) struct Schedule {
     queues: FxHashMap<Queue, Ends>,
     /// By [`WorkerId`].
     workers: Vec<Worker>,
-    homes: Option<Homes>,
+    homes: Homes,
+    /// Otherwise every actor's home is the first worker, and no other is looked at.
+    uses_homes: bool,
     /// When a long turn was last offered.
     long_turn_at: UpperTime,
     bars: ActorBars,
@@ -86,8 +90,8 @@ pub(super) struct Schedule {
     faded_at: UpperTime,
     alarms: Alarms,
     lines: Lines,
-    /// Accepted messages by actor and deadline. Only groups need it, so a shard without any does not pay for it.
-    promises: Option<BTreeSet<(u32, UpperTime, u64)>>,
+    /// All items. It is always kept, since to make it when it is first needed would take a whole backlog in one step.
+    by_actor: BTreeSet<ActorKey>,
     internal: u64,
     /// By [`Part`].
     messages: [u64; 2],
@@ -99,19 +103,20 @@ pub(super) struct Schedule {
 impl Schedule {
     /// There are `workers` for short turns, as many for long ones, and one for safety.
     pub(super) fn new(workers: usize) -> Self {
-        let (items, queues, bars, alarms, lines, promises, internal, messages, room) = Default::default();
+        let (items, queues, bars, alarms, lines, by_actor, internal, messages, room) = Default::default();
         Self {
             items,
             queues,
             workers: (0..=2 * workers).map(|_| Worker::new()).collect(),
-            homes: (workers > 1).then(Homes::default),
+            homes: Homes::default(),
+            uses_homes: workers > 1,
             long_turn_at: UpperTime::LONG_AGO,
             bars,
             speed: Speed::new(workers),
             faded_at: UpperTime::LONG_AGO,
             alarms,
             lines,
-            promises,
+            by_actor,
             internal,
             messages,
             room,
@@ -175,39 +180,24 @@ impl Schedule {
         self.worker_of(slot).plan.shares.share(priority)
     }
 
-    /// The items of some actors, oldest first.
-    pub(super) fn of_actors(&self, wanted: impl Fn(u32) -> bool) -> Vec<u64> {
-        let mut found: Vec<_> =
-            self.items.iter().filter(|(_, item)| wanted(item.slot)).map(|(number, _)| number).collect();
-        found.sort_unstable();
-        found
+    /// An actor's items, or those of them that come `after` one.
+    pub(super) fn of_actor(&self, slot: u32, after: Option<ActorKey>) -> impl Iterator<Item = ActorKey> {
+        let from = after.map_or(Bound::Included((slot, UpperTime(i64::MIN), 0)), Bound::Excluded);
+        self.by_actor.range((from, Bound::Unbounded)).copied().take_while(move |key| key.0 == slot)
     }
 
-    pub(super) fn index_promises(&mut self) {
-        let all = || self.items.iter().filter_map(|(number, item)| item.promise(number)).collect();
-        self.promises.get_or_insert_with(all);
-    }
-
-    pub(super) fn drop_index(&mut self) {
-        self.promises = None;
-    }
-
-    /// An actor's accepted messages with their own deadlines, the earliest first. They must have been indexed.
+    /// An actor's accepted messages with their own deadlines, the earliest first.
     pub(super) fn promised(&self, slot: u32) -> impl Iterator<Item = (u64, &Item, UpperTime)> {
-        let of_actor = (slot, UpperTime::LONG_AGO, 0)..=(slot, UpperTime::NEVER, u64::MAX);
-        let promises = self.promises.iter().flat_map(move |promises| promises.range(of_actor.clone()));
-        promises.filter_map(|&(_, expires, number)| Some((number, self.get(number)?, expires)))
+        let promises = self.of_actor(slot, None).take_while(|&(_, expires, _)| expires != UpperTime::NEVER);
+        promises.filter_map(|(_, expires, number)| Some((number, self.get(number)?, expires)))
     }
 
     /// A waiting message has new terms.
     pub(super) fn amend(&mut self, number: u64, work: Work) {
         let Some(item) = self.items.get_mut(number) else { return };
-        let before = item.promise(number);
+        self.by_actor.remove(&item.actor_key(number));
         item.work = work;
-        if let (Some(promises), Some(before)) = (&mut self.promises, before) {
-            promises.remove(&before);
-            promises.extend(item.promise(number));
-        }
+        self.by_actor.insert(item.actor_key(number));
     }
 
     pub(super) fn length(&self, queue: Queue) -> usize {
@@ -257,9 +247,6 @@ impl Schedule {
         item.place = place;
         self.messages[item.part as usize] += 1;
         self.alarms.watch_deadline(number, self.messages() == 1);
-        if let Some(promises) = &mut self.promises {
-            promises.extend(item.promise(number));
-        }
         self.enter(now, number, item, true);
     }
 
@@ -280,6 +267,7 @@ impl Schedule {
 
     #[inline(always)]
     fn enter(&mut self, now: UpperTime, number: u64, item: Item, ready: bool) {
+        self.by_actor.insert(item.actor_key(number));
         let item = self.items.insert(number, item);
         item.previous = item.queue().and_then(|queue| {
             let ends = self.queues.entry(queue).or_insert(Ends { first: number, last: number, length: 0 });
@@ -294,7 +282,7 @@ impl Schedule {
         if ready && previous.is_none() {
             worker.list(number, item);
         }
-        if self.homes.is_some() && part == Part::Body {
+        if part == Part::Body {
             self.enter_home(number);
         }
         if let Some(before) = previous.and_then(|previous| self.items.get_mut(previous)) {
@@ -331,14 +319,10 @@ impl Schedule {
         if self.workers[item.place.worker.at()].cancel(number, &mut item) && item.place.rigidity.is_some() {
             self.open_line(Awaited::Rigid);
         }
-        if self.homes.is_some() && item.part == Part::Body {
+        if item.part == Part::Body {
             self.leave_home(&item);
         }
-        if let Some(promises) = &mut self.promises
-            && let Some(promise) = item.promise(number)
-        {
-            promises.remove(&promise);
-        }
+        self.by_actor.remove(&item.actor_key(number));
         if let Some((id, inbound)) = item.message() {
             self.messages[item.part as usize] -= 1;
             self.room.give_back(
@@ -467,7 +451,7 @@ impl Schedule {
             }
         }
         assert!(self.workers.iter().map(|it| it.plan.total()).eq(booked), "a plan differs from its bookings");
-        assert_eq!(self.messages, messages);
+        assert_eq!((self.messages, self.by_actor.len()), (messages, self.items.len()));
         self.check_homes();
     }
 }

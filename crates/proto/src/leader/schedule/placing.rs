@@ -47,16 +47,31 @@ pub(in crate::leader) enum Unfit {
 }
 
 /// What a new item's queue asks of it.
-#[derive(Debug, Default)]
-struct Behind {
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Behind {
     /// Predecessors that are due later, and the rigid ones among them.
-    ahead: Span,
-    rigid_ahead: Span,
+    pub ahead: Span,
+    pub rigid_ahead: Span,
     /// When those will all have been released.
-    cleared: Option<UpperTime>,
+    pub cleared: Option<UpperTime>,
     rigidity: Option<Rigidity>,
     /// The last is waiting on its actor's own worker.
     is_at_home: bool,
+}
+
+impl Behind {
+    /// Counts a predecessor that is due later.
+    pub(super) fn add(&mut self, now: UpperTime, group_wait: Span, item: &Item) {
+        let rigidity = item.place.rigidity.as_deref();
+        let is_member = item.message().is_some_and(|(_, inbound)| inbound.message.group.is_some());
+        let cleared =
+            rigidity.map_or(now, |it| it.opens.max(now)) + if is_member { group_wait } else { Span::ZERO };
+        self.cleared = self.cleared.max(Some(cleared));
+        if item.booking.is_some() {
+            self.ahead += item.place.takes;
+            self.rigid_ahead += rigidity.map_or(Span::ZERO, |_| item.place.takes);
+        }
+    }
 }
 
 impl Schedule {
@@ -77,7 +92,7 @@ impl Schedule {
         let id = if is_safety { WorkerId::SAFETY } else { WorkerId::FIRST };
         let worker = &self.workers[id.at()];
         // If it would be in time behind all else, neither its queue nor the others' deadlines matter.
-        let is_plain = (is_safety || self.homes.is_none() && takes <= LONG_TURN)
+        let is_plain = (is_safety || !self.uses_homes && takes <= LONG_TURN)
             && claim.opens <= now
             && !worker.plan.has_rigid()
             && worker.plan.shares.is_open_to(now, claim.priority)
@@ -90,16 +105,18 @@ impl Schedule {
         if is_plain {
             return Ok(Place { worker: id, takes, early, ..Place::default() });
         }
-        self.place_among_others(now, step, claim, takes).map(|place| Place { early, ..place })
+        self.place_among_others(now, step, claim, takes, None).map(|place| Place { early, ..place })
     }
 
+    /// With `counted`, its queue is not looked at.
     #[inline(never)]
-    fn place_among_others(
+    pub(super) fn place_among_others(
         &mut self,
         now: UpperTime,
         step: Step,
         claim: &Claim,
         takes: Span,
+        counted: Option<Behind>,
     ) -> Result<Place, Unfit> {
         // Only its handler must end by its deadline.
         let is_large = claim.priority != Priority::Safety && takes > LONG_TURN;
@@ -107,7 +124,8 @@ impl Schedule {
         let claim = &Claim { due: claim.due + grace, ..*claim };
         let &Claim { queue, priority: rank, due, window, .. } = claim;
         let (slot, is_safety) = (queue.slot(), rank == Priority::Safety);
-        let (is_long, behind) = (!is_safety && takes > LONG_TURN, self.behind(now, claim));
+        let (is_long, behind) =
+            (!is_safety && takes > LONG_TURN, counted.unwrap_or_else(|| self.behind(now, claim)));
         let rigidity = rigidity(now, step, claim, is_long, &behind);
         let alone = STRETCH_MIN.of(takes);
         let opens =
@@ -158,7 +176,7 @@ impl Schedule {
 
     fn is_barred_by_actor(&mut self, now: UpperTime, claim: &Claim, takes: Span) -> bool {
         let is_long = takes > LONG_TURN;
-        if !is_long && (self.long_turn_at == UpperTime::LONG_AGO || self.homes.is_none()) {
+        if !is_long && (self.long_turn_at == UpperTime::LONG_AGO || !self.uses_homes) {
             return false;
         }
         let narrowest = self.bars.note(now, claim.queue.slot(), claim.priority, claim.window);
@@ -166,26 +184,25 @@ impl Schedule {
     }
 
     fn behind(&self, now: UpperTime, claim: &Claim) -> Behind {
-        let mut behind = Behind::default();
-        for (count, (_, item)) in self.backwards(claim.queue).enumerate() {
-            let rigidity = item.place.rigidity.as_deref().copied();
-            if count == 0 && item.is_waiting() {
-                behind.rigidity = rigidity.filter(|it| it.has_long || it.opens > now);
-                behind.is_at_home = item.place.guest_until.is_none();
-            }
+        let mut behind = self.behind_last(now, claim.queue);
+        for (_, item) in self.backwards(claim.queue) {
             if item.due <= claim.due || now + behind.ahead > claim.due {
                 break;
             }
-            let is_member = item.message().is_some_and(|(_, inbound)| inbound.message.group.is_some());
-            let cleared = rigidity.map_or(now, |it| it.opens.max(now))
-                + if is_member { claim.group_wait } else { Span::ZERO };
-            behind.cleared = behind.cleared.max(Some(cleared));
-            if item.booking.is_some() {
-                behind.ahead += item.place.takes;
-                behind.rigid_ahead += rigidity.map_or(Span::ZERO, |_| item.place.takes);
-            }
+            behind.add(now, claim.group_wait, item);
         }
         behind
+    }
+
+    /// What the last of the queue asks, whenever that is due.
+    pub(super) fn behind_last(&self, now: UpperTime, queue: Queue) -> Behind {
+        let last = self.backwards(queue).next().map(|(_, item)| item).filter(|item| item.is_waiting());
+        let rigidity = last.and_then(|last| last.place.rigidity.as_deref().copied());
+        Behind {
+            rigidity: rigidity.filter(|it| it.has_long || it.opens > now),
+            is_at_home: last.is_some_and(|last| last.place.guest_until.is_none()),
+            ..Behind::default()
+        }
     }
 
     /// For a message that was accepted already, by an earlier leader.
@@ -194,9 +211,7 @@ impl Schedule {
         if claim.priority == Priority::Safety {
             return Place { worker: WorkerId::SAFETY, takes, ..Place::default() };
         }
-        // Only the last of its queue matters.
-        let (is_long, behind) =
-            (takes > LONG_TURN, self.behind(now, &Claim { due: UpperTime::NEVER, ..*claim }));
+        let (is_long, behind) = (takes > LONG_TURN, self.behind_last(now, claim.queue));
         let rigidity = rigidity(now, step, claim, is_long, &behind).map(Box::new);
         let worker = self.choices(now, claim.queue.slot(), (is_long, false), |_| true)[0].0;
         Place { worker, takes, is_long, guest_until: None, rigidity, early: self.loan(now, claim).1 }

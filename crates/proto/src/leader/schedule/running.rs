@@ -19,10 +19,10 @@ const REPORT_TAKES: Span = Span::micros(2);
 
 impl Schedule {
     pub(in crate::leader) fn workers_of(&self, part: Part) -> impl Iterator<Item = WorkerId> + use<> {
-        match (part, &self.homes) {
+        match (part, self.uses_homes) {
             (Part::Latch, _) => 0..1,
-            (Part::Body, None) => 1..2,
-            (Part::Body, Some(_)) => 1..self.workers.len() as u32,
+            (Part::Body, false) => 1..2,
+            (Part::Body, true) => 1..self.workers.len() as u32,
         }
         .map(WorkerId)
     }

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use crate::meter;
+
 /// It grows a page at a time, so that no step copies a long backlog.
 const PAGE: usize = 64;
 const TABLE_MIN: usize = 128;
@@ -44,6 +46,7 @@ impl<T> Slab<T> {
 
     #[inline(always)]
     fn find(&self, number: u64) -> Option<usize> {
+        meter::add(1);
         match self.table[self.row(number)] {
             (there, at) if there == !number => Some(at as usize),
             _ => self.find_overtaken(number),
@@ -133,9 +136,9 @@ impl<T> Slab<T> {
     pub(super) fn iter(&self) -> impl Iterator<Item = (u64, &T)> {
         let rows =
             self.table.iter().chain(&self.last.0).filter(|&&row| row != VACANT).map(|&(it, at)| (!it, at));
-        rows.chain(self.overtaken.iter().map(|(&number, &at)| (number, at))).filter_map(|(number, at)| {
-            Some((number, self.pages[at as usize / PAGE][at as usize % PAGE].as_ref()?))
-        })
+        meter::walk(rows.chain(self.overtaken.iter().map(|(&number, &at)| (number, at)))).filter_map(
+            |(number, at)| Some((number, self.pages[at as usize / PAGE][at as usize % PAGE].as_ref()?)),
+        )
     }
 
     /// Gives back the memory of a backlog that has gone.

@@ -9,7 +9,7 @@ use super::{
     plan::{Need, Plan},
     speed::STRETCH_MIN,
 };
-use crate::{Span, UpperTime};
+use crate::{Span, UpperTime, meter};
 
 /// A stop undoes its actor's turns in a batch that began one after it, so a backlog leaves time to run those again.
 const UNDONE_MAX: Span = Span::micros(1_250);
@@ -107,6 +107,7 @@ impl Worker {
 
     #[inline(always)]
     pub(super) fn book(&mut self, now: UpperTime, number: u64, item: &mut Item) {
+        meter::add(meter::CHANGE);
         let (takes, plan) = (item.place.takes, &mut self.plan);
         let opens = item.place.rigidity.as_ref().map(|it| it.surely_starts(item.due - plan.stretched(takes)));
         if item.message().is_none() {

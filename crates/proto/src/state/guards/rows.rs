@@ -58,6 +58,10 @@ impl Map<Guarded, Guard> for Rows {
     fn shrink(&mut self) {
         self.rows.shrink();
     }
+
+    fn unshared(&self) -> usize {
+        self.rows.len()
+    }
 }
 
 impl Deref for Rows {

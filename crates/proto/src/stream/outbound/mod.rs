@@ -35,6 +35,8 @@ const WIDE_STOP_STREAMS: usize = 32;
 const RECEIPTS_PAUSE: Span = Span::millis(1);
 /// The first messages of a stream that decide whether it is overdue.
 const LOOKED_AT_MAX: usize = 256;
+/// So many messages that are published together need wait for no company.
+const WEIGHED_MAX: usize = 4096;
 const RETRY_WAIT_MAX: Span = Span::millis(200);
 
 pub(crate) struct Outbound {
@@ -210,6 +212,14 @@ impl Outbound {
         }
     }
 
+    /// A safety message has been pushed ahead of its turn. These stand for its ordinary predecessors.
+    pub(crate) fn follow(&mut self, id: MessageId, earlier: impl Iterator<Item = (Track, u64)>) {
+        if let Some(flight) = self.flows.get_mut(&id.stream).and_then(|flow| flow.flight_mut(id.seq)) {
+            flight.after.retain(|(track, _)| track.is_safety());
+            flight.after.extend(earlier);
+        }
+    }
+
     /// The number that a stream's next message gets, unless this sender took the stream over.
     pub(crate) fn end(&self, stream: StreamKey) -> u64 {
         self.flows.get(&stream).map_or(0, Outflow::end)
@@ -270,9 +280,12 @@ impl Outbound {
         let now = self.timeline.at(step.now);
         let Some(flow) = self.flows.get_mut(&stream) else { return };
         let (mut wanted_by, mut messages, mut bytes) = (UpperTime::NEVER, 0, 0);
-        for (_, Flight { message, .. }) in flow.range_mut(flow.published..end) {
+        for (_, Flight { message, .. }) in flow.range_mut(flow.published..end).take(WEIGHED_MAX) {
             wanted_by = wanted_by.min(message.wanted_by(step.tick));
             (messages, bytes) = (messages + 1, bytes + message.bytes());
+        }
+        if messages as usize == WEIGHED_MAX {
+            wanted_by = wanted_by.min(now.upper);
         }
         (flow.published, flow.floor) = (flow.published.max(end), flow.floor.max(flow.began_at));
         flow.tidy(stream, &mut self.room, now.lower);

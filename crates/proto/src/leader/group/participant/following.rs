@@ -16,7 +16,7 @@ impl Participant {
     /// A member's provisional turn of this round is in the log, by this leader's doing or an earlier one's.
     pub fn handle_turn(&mut self, group: GroupId, number: u64, round: u32, at: &Present) {
         let Some(part) = self.parts.get_mut(&group) else { return };
-        let Some(member) = part.members.iter_mut().find(|it| it.number == number) else { return };
+        let Some(member) = part.position(number).map(|at| &mut part.members[at]) else { return };
         member.turn = Turn::Logged { at: at.now.upper };
         match (part.stage, member.next) {
             (Stage::Begun { is_inherited: false, .. }, Some(to)) => {
@@ -30,11 +30,13 @@ impl Participant {
         // Unless other turns can go ahead, the actor is held until the verdict, and nothing on the way may linger.
         let ran = Committed::Fact(group, Fact::Ran { member: number, round });
         self.actions.extend([Action::Seal { at_once: !part.is_slow() }, Action::AfterCommit(ran)]);
-        let is_awaited = part
-            .places()
-            .any(|(actor, member, _)| self.calendars.get(&actor).is_some_and(|it| it.has_rival(member)));
+        // They mostly run in order, so the last soon says no.
+        let is_awaited = part.members.iter().rev().all(|it| it.turn != Turn::None)
+            && part
+                .places()
+                .any(|(actor, member, _)| self.calendars.get(&actor).is_some_and(|it| it.has_rival(member)));
         let is_own = matches!(part.stage, Stage::Begun { is_inherited: false, .. });
-        if is_awaited && is_own && !part.is_slow() && part.members.iter().all(|it| it.turn != Turn::None) {
+        if is_awaited && is_own && !part.is_slow() {
             let yes =
                 Ballot::Yes { count: part.members.len() as u16, next: 0, is_inherited: false, is_awaited };
             let said = part.vote((self.shard, self.term), yes, Post::Prompt, false);
@@ -54,7 +56,7 @@ impl Participant {
             Fact::Ran { round, .. } if round != part.round => return,
             Fact::Admitted { member } | Fact::Ran { member, .. } => member,
         };
-        let Some(member) = part.members.iter_mut().find(|it| it.number == number) else { return };
+        let Some(member) = part.position(number).map(|at| &mut part.members[at]) else { return };
         member.is_committed = true;
         if let (Fact::Ran { .. }, Turn::Logged { at: logged }) = (fact, member.turn) {
             member.turn = Turn::Committed;
@@ -111,11 +113,8 @@ impl Participant {
                     part.repeat_at = UpperTime::NEVER;
                     // A message that comes before the next review can no longer go ahead of the hold.
                     let ends = at.now.upper + booking.length;
-                    part.claim = part.claim_as(Standing::Begun { ends, is_ending: false });
-                    for (actor, member, _) in part.places() {
-                        self.calendars.entry(actor).or_default().set(member, part.claim);
-                        self.stirred.insert(actor);
-                    }
+                    let claim = part.claim_as(Standing::Begun { ends, is_ending: false });
+                    part.set_claim(claim, &mut self.calendars, &mut self.stirred);
                 } else {
                     // It has taken its grant back without an answer.
                     let said = part.vote((self.shard, self.term), Ballot::GiveWay, Post::Prompt, false);

@@ -15,8 +15,6 @@ mod offering;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use smallvec::SmallVec;
-
 use super::{
     Present,
     action::{Action, Committed, Fact, Post, Said},
@@ -32,6 +30,7 @@ use crate::{
 
 /// Groups with turns that are not cheap also book the worker, as if it were an actor.
 const WORKER: u32 = u32::MAX;
+const DEAR: Span = Span(CHEAP.0 * 2);
 /// A window of fewer ticks has no room beside a slow hold.
 const NARROW_TICKS: i64 = 10;
 const HURRIED_FOR: Span = Span::secs(10);
@@ -123,7 +122,7 @@ enum Stage {
 struct Part {
     group: GroupId,
     membership: GroupMembership,
-    members: SmallVec<[Member; 2]>,
+    members: VecDeque<Member>,
     priority: Priority,
     sent: Moment,
     /// When the window began, as nearly as is known, and by how much that may be out.
@@ -238,7 +237,8 @@ impl Participant {
         let is_committed = new.is_promised || matches!(new.group.from, Address::Actor(_));
         let (Joiner { number, actor, sender, cost, .. }, GroupMembership { index, next, .. }) =
             (new, new.membership);
-        part.members.push(Member {
+        let stands_for_worker = cost > DEAR && !part.members.iter().any(Member::is_dear);
+        part.members.push_back(Member {
             number,
             actor,
             sender,
@@ -255,14 +255,15 @@ impl Participant {
         if !matches!(part.stage, Stage::Begun { .. } | Stage::Unbooked) {
             (part.stage, part.booking, part.proposed) = (Stage::Queued, None, None);
         }
-        for (actor, member, sender) in part.places().filter(|_| part.stage != Stage::Unbooked) {
+        let places = [(actor, Some(sender))].into_iter().chain(stands_for_worker.then_some((WORKER, None)));
+        for (actor, sender) in places.filter(|_| part.stage != Stage::Unbooked) {
             let calendar = self.calendars.entry(actor).or_default();
-            calendar.insert(new.group, member, sender, part.expires, at.now.upper);
-            calendar.set(member, if part.stage == Stage::Queued { Claim::NEW } else { part.claim });
+            calendar.insert(new.group, number, sender, part.expires, at.now.upper);
+            calendar.set(number, part.claim);
             self.stirred.insert(actor);
         }
-        if part.stage == Stage::Queued {
-            part.claim = Claim::NEW;
+        if part.stage == Stage::Queued && part.claim != Claim::NEW {
+            part.set_claim(Claim::NEW, &mut self.calendars, &mut self.stirred);
         }
         if !is_committed {
             self.actions.push_back(Action::AfterCommit(Committed::Fact(
@@ -276,7 +277,7 @@ impl Participant {
     /// A member has ended with this status.
     pub fn leave(&mut self, group: GroupId, number: u64, status: &Status, at: &Present) {
         let Some(part) = self.parts.get_mut(&group) else { return };
-        let Some(gone) = part.members.iter().position(|it| it.number == number) else { return };
+        let Some(gone) = part.position(number) else { return };
         if let Status::Missed(why) | Status::Refused(why) = status
             && !matches!(**why, Reason::GroupAborted { .. })
         {
@@ -287,18 +288,20 @@ impl Participant {
             let again = part.was_booked.then(|| Committed::Say(Said { post: Post::ToAll, ..said.clone() }));
             self.actions.extend([Action::Say(said)].into_iter().chain(again.map(Action::AfterCommit)));
         }
-        for (actor, member, _) in part.places().filter(|&(_, member, _)| member == number) {
-            self.calendars.entry(actor).or_default().remove(member);
+        let stood_for_worker =
+            part.members[gone].is_dear() && !part.members.range(..gone).any(Member::is_dear);
+        for actor in [part.members[gone].actor].into_iter().chain(stood_for_worker.then_some(WORKER)) {
+            self.calendars.entry(actor).or_default().remove(number);
             self.stirred.insert(actor);
         }
         part.members.remove(gone);
-        // Another member may now stand for the worker.
-        for (actor, member, sender) in
-            part.places().filter(|it| it.0 == WORKER && part.stage != Stage::Unbooked)
+        if stood_for_worker
+            && part.stage != Stage::Unbooked
+            && let Some(next) = part.members.iter().find(|it| it.is_dear())
         {
-            let calendar = self.calendars.entry(actor).or_default();
-            calendar.insert(group, member, sender, part.expires, at.now.upper);
-            calendar.set(member, part.claim);
+            let calendar = self.calendars.entry(WORKER).or_default();
+            calendar.insert(group, next.number, None, part.expires, at.now.upper);
+            calendar.set(next.number, part.claim);
         }
         if part.members.is_empty() {
             self.alarms.replace(group, &mut part.alarm, Alarm::NONE);
@@ -322,7 +325,7 @@ impl Participant {
     /// The round in which this member may run now. Otherwise [`Action::Run`] will say when.
     pub fn clearance(&self, group: GroupId, number: u64) -> Option<u32> {
         let part = self.parts.get(&group)?;
-        part.cleared_members().any(|it| it == number).then_some(part.round)
+        part.is_cleared(&part.members[part.position(number)?]).then_some(part.round)
     }
 
     /// A shard's new leader has heard no votes.
@@ -376,9 +379,11 @@ impl Participant {
         loop {
             if let Some(group) = self.stale.pop_first().or_else(|| self.alarms.ringing(at.now.upper)) {
                 self.review(group, around, at);
-            } else if let Some(actor) = self.stirred.pop_first() {
-                self.stale
-                    .extend(self.calendars.get(&actor).into_iter().flat_map(|it| it.concerned(at.now.upper)));
+            } else if !self.stirred.is_empty() {
+                // All at once, since a review goes through all of a group's members.
+                let calendars =
+                    std::mem::take(&mut self.stirred).into_iter().filter_map(|it| self.calendars.get(&it));
+                self.stale.extend(calendars.flat_map(|it| it.concerned(at.now.upper)));
             } else {
                 return;
             }
@@ -446,14 +451,17 @@ impl Participant {
         if part.is_blocked {
             self.blocked.insert(group);
         }
-        if std::mem::replace(&mut part.claim, claim) != claim {
-            for (actor, member, _) in part.places() {
-                self.calendars.entry(actor).or_default().set(member, claim);
-                self.stirred.insert(actor);
-            }
+        if part.claim != claim {
+            part.set_claim(claim, &mut self.calendars, &mut self.stirred);
             // It may now be first.
             self.stale.insert(group);
         }
+    }
+}
+
+impl Member {
+    fn is_dear(&self) -> bool {
+        self.cost > DEAR
     }
 }
 
@@ -463,7 +471,7 @@ impl Part {
         Self {
             group: first.group,
             membership: first.membership,
-            members: SmallVec::new(),
+            members: VecDeque::new(),
             priority: first.priority,
             sent: first.sent,
             origin: first.sent.upper + doubt,
@@ -499,8 +507,27 @@ impl Part {
 
     /// Its entries in calendars: the actor, the member, and the sender whose order binds it there.
     fn places(&self) -> impl Iterator<Item = (u32, u64, Option<Address>)> {
-        let dear = self.members.iter().filter(|it| it.cost > CHEAP * 2).map(|it| (WORKER, it.number, None));
+        let dear = self.members.iter().filter(|it| it.is_dear()).map(|it| (WORKER, it.number, None));
         self.members.iter().map(|it| (it.actor, it.number, Some(it.sender))).chain(dear.take(1))
+    }
+
+    /// Members are in order of arrival, unless they were gathered.
+    fn position(&self, number: u64) -> Option<usize> {
+        let found = self.members.binary_search_by_key(&number, |it| it.number).ok();
+        found.or_else(|| self.members.iter().position(|it| it.number == number))
+    }
+
+    fn set_claim(
+        &mut self,
+        claim: Claim,
+        calendars: &mut BTreeMap<u32, Calendar>,
+        stirred: &mut BTreeSet<u32>,
+    ) {
+        self.claim = claim;
+        for (actor, member, _) in self.places() {
+            calendars.entry(actor).or_default().set(member, claim);
+            stirred.insert(actor);
+        }
     }
 
     fn work(&self) -> Span {
@@ -512,17 +539,18 @@ impl Part {
     }
 
     fn has_voted(&self) -> bool {
-        self.members.iter().all(|it| it.turn == Turn::Committed)
+        // They mostly run in order, so the last soon says no.
+        self.members.iter().rev().all(|it| it.turn == Turn::Committed)
+    }
+
+    fn is_cleared(&self, member: &Member) -> bool {
+        matches!(self.stage, Stage::Begun { is_inherited: false, .. })
+            && member.turn == Turn::None
+            && (!self.membership.ordered || self.cleared.0 == self.attempt && member.index <= self.cleared.1)
     }
 
     fn cleared_members(&self) -> impl Iterator<Item = u64> {
-        let may_run = matches!(self.stage, Stage::Begun { is_inherited: false, .. });
-        let is_up = move |it: &&Member| {
-            may_run
-                && it.turn == Turn::None
-                && (!self.membership.ordered || self.cleared.0 == self.attempt && it.index <= self.cleared.1)
-        };
-        self.members.iter().filter(is_up).map(|it| it.number)
+        self.members.iter().filter(|it| self.is_cleared(it)).map(|it| it.number)
     }
 
     fn claim_as(&self, standing: Standing) -> Claim {
