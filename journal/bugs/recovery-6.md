@@ -1,6 +1,6 @@
 # recovery-6: one runaway planning message takes down nodes, and with them stops
 
-Status: open
+Status: partly fixed
 
 Found by an independent test of recovery (a model). Lines of code below are those of 27bd9fb.
 
@@ -10,6 +10,10 @@ Found by an independent test of recovery (a model). Lines of code below are thos
 - With raw `exit_group` (documented as not contained) nothing ends it: 15 deaths in 12 s, and 25 in 20 s, with 60 to 76% of stops `Unconfirmed`, 3 of 3. The message had an hour left. The control, the library's `exit`, cost one restart and no stop.
 - Cause: the guard does not know rlimits (`crates/node/src/memory.rs:27`). The halted thread keeps all the memory, so the node's next allocation or thread fails. The second death is inferred to be the turn's rerun, when the failure was not logged first.
 
-No fix has been tried yet: worse bugs came first.
+Fix, for memory: the guard counts the limits on data and on addresses. That alone would have had the node exit at three quarters, so the thread is now halted by a signal at three fifths, in the way of one that overflows its stack. A node is worn out once halted threads hold three quarters of what was free, not half. The share of threads for blocked handlers also allows for those limits, since stacks count in them.
 
-Test, expected to fail: `testing/bugs/recovery/one-message-ends-all-nodes.py`, `testing/bugs/recovery/one-message-ends-all-nodes.py exit`.
+Tests: `crashes::a_turn_that_takes_memory_in_pieces_is_halted_short_of_the_limit_of_its_process` in `crates/node/tests/cluster`, and `testing/bugs/recovery/one-message-ends-all-nodes.py`, which lost no node and no stop.
+
+Cost: a turn that takes between three fifths and three quarters of the free memory no longer gives it back by ending.
+
+Open: a raw `exit_group`. Test, expected to fail: `testing/bugs/recovery/one-message-ends-all-nodes.py exit`.

@@ -109,19 +109,24 @@ struct Runner {
 
 impl Runner {
     /// The job catches its handlers' panics, so any other is the runtime's own.
-    fn run(&self, job: Job) -> (Lane, Notice) {
+    fn run(&self, job: Job, is_on_worker: bool) -> (Lane, Notice) {
         let lane = job.lane();
         let is_background = job.is_background();
         let turns = job.turns();
         let run = |turn: &_| catch_unwind(AssertUnwindSafe(|| job.run_noting(&self.clock, turn)));
-        let run = || self.casualties.watch(turns, run);
+        let run = || self.casualties.watch(turns, is_on_worker, run);
         if is_background { run() } else { self.overruns.watch(run) }
             .map_or((Lane::Prompt, Notice::Stop(Err(Error::Panicked))), |result| (lane, Notice::Job(result)))
     }
 
     fn workers(self: &Arc<Self>, name: &'static str, rank: Rank) -> Workers<Job, (Lane, Notice)> {
         let (runner, inbox) = (self.clone(), self.inbox.clone());
-        Workers::new(name, rank, move |job| runner.run(job), move |(lane, notice)| inbox.post(lane, notice))
+        Workers::new(
+            name,
+            rank,
+            move |job| runner.run(job, true),
+            move |(lane, notice)| inbox.post(lane, notice),
+        )
     }
 }
 
@@ -140,9 +145,10 @@ impl Engine {
         store: Store,
         (inbox, notices): (Inbox, mpsc::Receiver<Notice>),
     ) -> Result<Outcome, Error> {
-        let (overruns, casualties, outcome): (_, _, Outcome) = Default::default();
+        let (overruns, outcome): (_, Outcome) = Default::default();
+        let casualties = Casualties::start(inbox.clone())?;
         let runner = Arc::new(Runner { clock: wire.clock.clone(), inbox, overruns, casualties });
-        let standby = Self::standby_for(&wire)?;
+        let standby = Self::standby_for(&wire, &runner)?;
         node.limit_threads(crate::workers::threads_allowed());
         let engine = Box::new(Self {
             id,
@@ -174,13 +180,19 @@ impl Engine {
         Ok(outcome)
     }
 
-    fn standby_for(wire: &Wire) -> Result<Standby<Box<Self>>, Error> {
-        Standby::start(wire.safety_socket(), wire.boost.enlist_standby(), Self::take_over)
+    fn standby_for(wire: &Wire, runner: &Arc<Runner>) -> Result<Standby<Box<Self>>, Error> {
+        let runner = Arc::downgrade(runner);
+        let overruns =
+            move |thread| runner.upgrade().is_some_and(|runner| runner.casualties.overruns(thread));
+        Standby::start(wire.safety_socket(), wire.boost.enlist_standby(), overruns, Self::take_over)
     }
 
-    fn take_over(mut self: Box<Self>) {
+    fn take_over(mut self: Box<Self>, has_overrun: bool) {
         self.jobs.overtaken += 1;
-        match Self::standby_for(&self.wire) {
+        if has_overrun {
+            self.inline_tasks.note_overrun(self.wire.clock.now());
+        }
+        match Self::standby_for(&self.wire, &self.runner) {
             Ok(standby) => self.standby = standby,
             Err(error) => return self.ending.result = Err(error),
         }
@@ -200,7 +212,7 @@ impl Engine {
                 ControlFlow::Break(result) => return self.ending.result = result,
             };
             let (notice, engine) = self.standby.arm().lend(self, || match task {
-                InlineTask::Job(job) => Some(runner.run(job)),
+                InlineTask::Job(job) => Some(runner.run(job, false)),
                 InlineTask::Write(write) => write.run().map(Notice::of_disk),
             });
             let Some(engine) = engine else {
@@ -358,6 +370,7 @@ impl Engine {
                 }
             }
             Notice::Job(result) => self.node.handle_job(now, result),
+            Notice::Sighting => {}
             Notice::Status(asker) => {
                 let (node, io, jobs) = (self.node.status(now), self.wire.counters(), self.jobs.clone());
                 let _ = asker.send(Status { observation: self.node.observation(&node), node, io, jobs });
@@ -416,7 +429,7 @@ impl Engine {
                 Output::Compact { shard, snapshot } => self.store.compact(shard, snapshot),
                 Output::Stash { shard, pool, offset, bytes } => self.store.stash(shard, pool, offset, bytes),
                 Output::Job(job) => {
-                    if let Err(error) = self.place(job) {
+                    if let Err(error) = self.place(now, job) {
                         return ControlFlow::Break(Err(error));
                     }
                 }
@@ -426,8 +439,8 @@ impl Engine {
         ControlFlow::Continue(())
     }
 
-    fn place(&mut self, job: Job) -> Result<(), Error> {
-        let Some(job) = self.inline_tasks.offer(job) else { return Ok(()) };
+    fn place(&mut self, now: Instant, job: Job) -> Result<(), Error> {
+        let Some(job) = self.inline_tasks.offer(now, job) else { return Ok(()) };
         self.jobs.on_workers += 1;
         if job.is_background() { &self.background_workers } else { &self.urgent_workers }.start(job)
     }

@@ -24,6 +24,8 @@ pub(crate) enum Notice {
     Room(DiskRoom),
     Read(Read),
     Job(JobResult),
+    /// The lookout has found something about a job that is still out.
+    Sighting,
     Status(mpsc::Sender<Status>),
     Keys(NodeKeys),
     Nodes(String, Arc<Cluster>, Vec<SocketAddr>),

@@ -1,11 +1,13 @@
 //! Which jobs and syncs the I/O thread does itself, and in what order.
 
-use tidegate_proto::{Job, Lane, Span};
+use tidegate_proto::{Instant, Job, Lane, Span};
 use tidegate_store::BriefWrite;
 
 /// Handing a job to another thread costs two wake-ups, and moves its data between caches. So the I/O
 /// thread runs jobs up to this cost itself, and reads its sockets again once it has run this much.
 const INLINE_COST_MAX: Span = Job::BRIEF;
+/// Handlers that block come in rows, and a few such waits in a row would get the node deposed.
+const WARY_FOR: Span = Span::millis(250);
 
 /// Work that should be brief, though it may not return.
 #[allow(clippy::large_enum_variant, reason = "a box would cost each batch an allocation")]
@@ -22,16 +24,24 @@ pub(crate) struct InlineTasks {
     cost: Span,
     /// The last task was for a stop.
     pub(crate) is_hurried: bool,
+    /// Until then only safety jobs are run here.
+    wary_until: Option<Instant>,
 }
 
 impl InlineTasks {
     /// Gives back a job that needs a thread of its own.
-    pub(crate) fn offer(&mut self, job: Job) -> Option<Job> {
-        if job.is_background() || job.cost() > INLINE_COST_MAX {
+    pub(crate) fn offer(&mut self, now: Instant, job: Job) -> Option<Job> {
+        let is_wary = self.wary_until.is_some_and(|until| now < until) && job.lane() != Lane::Safety;
+        if job.is_background() || job.cost() > INLINE_COST_MAX || is_wary {
             return Some(job);
         }
         self.jobs.push(job);
         None
+    }
+
+    /// A handler has kept this thread for far longer than was planned.
+    pub(crate) fn note_overrun(&mut self, now: Instant) {
+        self.wary_until = Some(now + WARY_FOR);
     }
 
     pub(crate) fn add_writes(&mut self, writes: impl IntoIterator<Item = BriefWrite>) {

@@ -2,25 +2,64 @@
 
 use std::{fs::read_to_string, path::Path};
 
-use rustix::process::Pid;
+use rustix::process::{Pid, Resource, getrlimit};
 
-/// Of the process, or for `faults` of one thread.
+use crate::sys::stack_mapped_bytes;
+
+/// The limits on what a process may map, whether it touches that or not.
+const LIMITS: [Resource; 2] = [Resource::Data, Resource::As];
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Usage {
     /// Pages that were touched for the first time.
     pub(crate) faults: u64,
     pub(crate) resident_bytes: u64,
+    /// By [`LIMITS`].
+    mapped_bytes: [u64; 2],
+    threads: u64,
 }
 
 /// Held by each test that measures the whole process.
 #[cfg(test)]
 pub(crate) static MEASURING: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
 
-pub(crate) fn usage(thread: Option<Pid>) -> Option<Usage> {
-    let task = thread.map_or_else(String::new, |thread| format!("task/{}/", thread.as_raw_pid()));
-    let text = read_to_string(format!("/proc/self/{task}stat")).ok()?;
-    let field = |at| text.rsplit_once(") ")?.1.split(' ').nth(at)?.parse::<u64>().ok();
-    Some(Usage { faults: field(7)?, resident_bytes: field(21)? * rustix::param::page_size() as u64 })
+pub(crate) fn usage() -> Option<Usage> {
+    let (stat, pages) = (read_to_string("/proc/self/stat").ok()?, read_to_string("/proc/self/statm").ok()?);
+    let bytes = |at| Some(pages.split(' ').nth(at)?.parse::<u64>().ok()? * rustix::param::page_size() as u64);
+    let (faults, threads) = (field(&stat, 7)?, field(&stat, 17)?);
+    Some(Usage { faults, resident_bytes: bytes(1)?, mapped_bytes: [bytes(5)?, bytes(0)?], threads })
+}
+
+pub(crate) fn faults(thread: Pid) -> Option<u64> {
+    field(&read_to_string(format!("/proc/self/task/{}/stat", thread.as_raw_pid())).ok()?, 7)
+}
+
+fn field(stat: &str, at: usize) -> Option<u64> {
+    stat.rsplit_once(") ")?.1.split(' ').nth(at)?.parse().ok()
+}
+
+impl Usage {
+    /// How much more the process can take before an allocation fails. An allocator may map far ahead of its need, so
+    /// what was mapped `before` counts as gone only if the growth since has needed more.
+    pub(crate) fn room_in_limits(&self, before: &Self) -> u64 {
+        let grown = self.resident_bytes.saturating_sub(before.resident_bytes);
+        let room = |at: usize| {
+            let mapped = self.mapped_bytes[at];
+            let used = if mapped.saturating_sub(before.mapped_bytes[at]) > grown / 2 {
+                before.mapped_bytes[at] + grown
+            } else {
+                self.resident_bytes + self.threads * stack_mapped_bytes()[at]
+            };
+            Some(getrlimit(LIMITS[at]).current?.saturating_sub(used.min(mapped)))
+        };
+        (0..LIMITS.len()).filter_map(room).min().unwrap_or(u64::MAX)
+    }
+}
+
+/// How many threads for jobs the limits on mappings have room for.
+pub(crate) fn stacks_allowed() -> Option<u64> {
+    let stacks = |(limit, bytes)| Some(getrlimit(limit).current? / bytes);
+    LIMITS.into_iter().zip(stack_mapped_bytes()).filter_map(stacks).min()
 }
 
 /// How much more it can take before the kernel kills something: on the machine, or in any of its control groups.

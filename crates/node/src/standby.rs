@@ -13,6 +13,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
 };
+use rustix::{process::Pid, thread::gettid};
 use tidegate_proto::{Instant, Span};
 
 use crate::{
@@ -26,7 +27,8 @@ use crate::{
 const PERIOD: Span = Span::millis(2);
 /// It takes over from a job that has run this long, if a stop is waiting.
 const PATIENCE: Span = Span::micros(1500);
-/// Taking over costs a new thread, so without a stop, having to queue for a core must not be enough.
+/// Taking over costs a new thread, so without a stop, having to queue for a core must not be enough. A job
+/// that is known to overrun gets no such patience.
 const PATIENCE_WITHOUT_STOP: Span = Span::millis(12);
 
 /// Dropping it ends the standby thread.
@@ -45,16 +47,18 @@ struct Shared<S> {
 
 enum Slot<S> {
     Empty,
-    Lent { state: S, since: Instant },
+    Lent { state: S, since: Instant, by: Pid },
     Closed,
 }
 
 impl<S: Send + 'static> Standby<S> {
-    /// A standby takes over at most once, by calling `take_over`. The state then needs a new one.
+    /// A standby takes over at most once, by calling `take_over`, with whether the job `overruns`. The
+    /// state then needs a new one.
     pub(crate) fn start(
         safety_socket: Weak<OwnedFd>,
         enlist: impl FnOnce() + Send + 'static,
-        take_over: fn(S),
+        overruns: impl Fn(Pid) -> bool + Send + 'static,
+        take_over: fn(S, bool),
     ) -> Result<Self, Error> {
         let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC);
         let timer = timer.map_err(Error::system("create a timer"))?;
@@ -62,7 +66,9 @@ impl<S: Send + 'static> Standby<S> {
         let watched = shared.clone();
         spawn_for_jobs("tidegate-io", Rank::Urgent, move || {
             enlist();
-            watched.watch(safety_socket).into_iter().for_each(take_over)
+            if let Some((state, from)) = watched.watch(safety_socket, &overruns) {
+                take_over(state, overruns(from));
+            }
         })?;
         Ok(Self { post: Post(shared), is_armed: false })
     }
@@ -85,7 +91,8 @@ impl<S: Send + 'static> Standby<S> {
 impl<S> Post<S> {
     /// Runs `job`, and gives the state back unless the standby has taken it.
     pub(crate) fn lend<R>(self, state: S, job: impl FnOnce() -> R) -> (R, Option<S>) {
-        *self.0.slot.lock() = Slot::Lent { state, since: host_now() };
+        thread_local!(static THREAD: Pid = gettid());
+        *self.0.slot.lock() = Slot::Lent { state, since: host_now(), by: THREAD.with(|thread| *thread) };
         let result = job();
         let slot = std::mem::replace(&mut *self.0.slot.lock(), Slot::Empty);
         (result, if let Slot::Lent { state, .. } = slot { Some(state) } else { None })
@@ -93,15 +100,15 @@ impl<S> Post<S> {
 }
 
 impl<S> Shared<S> {
-    fn watch(&self, safety_socket: Weak<OwnedFd>) -> Option<S> {
-        let is_overdue = |since| {
+    fn watch(&self, safety_socket: Weak<OwnedFd>, overruns: impl Fn(Pid) -> bool) -> Option<(S, Pid)> {
+        let is_overdue = |since, thread| {
             let has_stop = |socket: Arc<OwnedFd>| {
                 poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&timespec(Span::ZERO))) == Ok(1)
             };
             let taken = host_now() - since;
             taken >= PATIENCE_WITHOUT_STOP
                 || last_halt() >= since
-                || taken >= PATIENCE && safety_socket.upgrade().is_some_and(has_stop)
+                || taken >= PATIENCE && (safety_socket.upgrade().is_some_and(has_stop) || overruns(thread))
         };
         loop {
             // A signal only makes it look early.
@@ -109,9 +116,9 @@ impl<S> Shared<S> {
             let mut slot = self.slot.lock();
             match std::mem::replace(&mut *slot, Slot::Empty) {
                 Slot::Closed => return None,
-                Slot::Lent { state, since } if is_overdue(since) => {
+                Slot::Lent { state, since, by } if is_overdue(since, by) => {
                     self.set_timer(Span::ZERO);
-                    return Some(state);
+                    return Some((state, by));
                 }
                 unchanged => *slot = unchanged,
             }
@@ -139,8 +146,13 @@ mod tests {
 
     #[test]
     fn the_standby_takes_the_state_from_a_job_that_does_not_return() {
-        let mut standby =
-            Standby::start(Weak::new(), || (), |state: mpsc::Sender<()>| state.send(()).unwrap()).unwrap();
+        let mut standby = Standby::start(
+            Weak::new(),
+            || (),
+            |_| false,
+            |state: mpsc::Sender<()>, _| state.send(()).unwrap(),
+        )
+        .unwrap();
         let (state, taken_over) = mpsc::channel();
         let hang = || taken_over.recv_timeout(Duration::from_secs(30));
         let (result, state) = standby.arm().lend(state, hang);

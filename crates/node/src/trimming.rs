@@ -55,7 +55,7 @@ impl MemoryWatch {
 }
 
 fn resident_bytes() -> Option<u64> {
-    Some(memory::usage(None)?.resident_bytes)
+    Some(memory::usage()?.resident_bytes)
 }
 
 #[cfg(all(test, target_env = "gnu"))]

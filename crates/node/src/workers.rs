@@ -7,7 +7,7 @@ use rustix::process::{Resource, getrlimit};
 
 use crate::{
     Error, host_now,
-    memory::number_after,
+    memory::{number_after, stacks_allowed},
     overruns::OVERRUN,
     sys::{Rank, spawn_for_jobs},
 };
@@ -99,7 +99,7 @@ impl<T, R> Drop for Workers<T, R> {
     }
 }
 
-/// How many threads the system lets this process have: by its user's limit, or that of any of its control groups.
+/// How many threads the system lets this process have: by its own limits, or that of any of its control groups.
 pub(crate) fn threads_allowed() -> usize {
     let groups = read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limits = groups.lines().flat_map(|line| {
@@ -109,7 +109,7 @@ pub(crate) fn threads_allowed() -> usize {
         own.ancestors()
             .filter_map(move |group| number_after(&Path::new(root).join(group).join("pids.max"), ""))
     });
-    let least = limits.chain(getrlimit(Resource::Nproc).current).min();
+    let least = limits.chain(getrlimit(Resource::Nproc).current).chain(stacks_allowed()).min();
     least.and_then(|it| it.try_into().ok()).unwrap_or(usize::MAX)
 }
 

@@ -74,7 +74,7 @@ pub use codec::append_postcard;
 pub use footprint::Footprint;
 pub use ids::*;
 pub use io::*;
-pub use job::{Job, JobResult, Turns};
+pub use job::{Job, JobResult, Overrun, Turns};
 pub use manifest::{Form, Manifest, Misfit, Purpose};
 pub use message::*;
 #[doc(hidden)]

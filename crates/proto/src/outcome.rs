@@ -123,6 +123,7 @@ pub struct Report {
     pub outcome: Outcome,
     /// The message itself, unless it was delivered or accepted.
     pub payload: Option<crate::Blob>,
-    /// How long it lay in an actor's mailbox while an undecided group, a long turn or the logging of a large one held that actor.
+    /// How long it waited while an undecided group, a long turn or the logging of a large one held its actor. Behind the
+    /// turn that sent, that counts from the deadline, or for a send that was refused at once from the turn's start.
     pub held: Span,
 }

@@ -17,12 +17,13 @@ use std::{
     ptr,
     sync::{
         OnceLock,
-        atomic::{AtomicI64, AtomicU8, AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicI64, AtomicU8, AtomicU64, Ordering::SeqCst},
     },
     thread,
     time::Duration,
 };
 
+use rustix::process::Pid;
 use tidegate_proto::Instant;
 
 use crate::host_now;
@@ -53,14 +54,17 @@ pub(crate) enum Crash {
     /// Memory may be corrupt.
     Fault,
     Exit,
+    /// It was [told to halt](LastWords::demand) before it had used up the memory.
+    Greed,
 }
 
 impl Crash {
-    const ALL: [Self; 5] = [Self::Overflow, Self::OverflowInLibrary, Self::Abort, Self::Fault, Self::Exit];
+    const ALL: [Self; 6] =
+        [Self::Overflow, Self::OverflowInLibrary, Self::Abort, Self::Fault, Self::Exit, Self::Greed];
 
     /// Whether the rest of the process is sound.
     pub(crate) fn is_survivable(self) -> bool {
-        matches!(self, Self::Overflow | Self::Abort)
+        matches!(self, Self::Overflow | Self::Abort | Self::Greed)
     }
 }
 
@@ -99,12 +103,29 @@ impl Pulse {
 
 /// Where a halted thread says what happened to it.
 #[derive(Default)]
-pub(crate) struct LastWords(AtomicU8);
+pub(crate) struct LastWords {
+    said: AtomicU8,
+    are_demanded: AtomicBool,
+}
 
 impl LastWords {
     pub(crate) fn read(&self) -> Option<Crash> {
-        let said = self.0.load(SeqCst);
+        let said = self.said.load(SeqCst);
         Crash::ALL.into_iter().find(|&crash| crash as u8 == said)
+    }
+
+    /// Halts the thread, if it is still in the job that has these words.
+    pub(crate) fn demand(&self, thread: Pid) {
+        if self.are_demanded.swap(true, SeqCst) {
+            return;
+        }
+        // SAFETY: the kernel reads a plain struct. The signal looks like a reminder, which is ignored outside a job.
+        unsafe {
+            let mut info: libc::siginfo_t = mem::zeroed();
+            (info.si_signo, info.si_code) = (libc::SIGABRT, libc::SI_TIMER);
+            let (process, thread) = (libc::getpid(), thread.as_raw_pid());
+            libc::syscall(libc::SYS_rt_tgsigqueueinfo, process, thread, libc::SIGABRT, &raw const info);
+        }
     }
 }
 
@@ -131,6 +152,12 @@ pub(super) fn stack_bytes() -> usize {
     STACK_BYTES.max(asked.unwrap_or(0)).saturating_add(RESERVE_BYTES)
 }
 
+/// What such a stack counts for in the limit on data, and in that on addresses.
+pub(crate) fn stack_mapped_bytes() -> [u64; 2] {
+    let whole = stack_bytes();
+    [whole - RESERVE_BYTES, whole].map(|bytes| bytes as u64)
+}
+
 // These have no destructor, so a signal handler may use them.
 thread_local! {
     static CONTAINED: Cell<Option<(*const LastWords, *const Pulse)>> = const { Cell::new(None) };
@@ -144,11 +171,11 @@ thread_local! {
 pub(crate) fn contain<R>(words: &LastWords, pulse: &Pulse, job: impl FnOnce() -> R) -> R {
     thread_local!(static STACKS: Stacks = Stacks::prepare());
     STACKS.with(|_| ());
-    CONTAINED.set(Some((words, pulse)));
     JOBS.fetch_add(1, SeqCst);
+    CONTAINED.set(Some((words, pulse)));
     let result = job();
-    JOBS.fetch_sub(1, SeqCst);
     CONTAINED.set(None);
+    JOBS.fetch_sub(1, SeqCst);
     if let Some((timer, ..)) = LENT.take() {
         // SAFETY: the timer is this thread's own.
         unsafe { libc::syscall(libc::SYS_timer_delete, timer) };
@@ -342,11 +369,20 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut
         }
         return;
     }
+    // SAFETY: `contain` borrows the words, and its frame is still on this thread's stack.
+    let is_demanded = CONTAINED.get().is_some_and(|(words, _)| unsafe { &*words }.are_demanded.load(SeqCst));
+    if is_reminder && !is_demanded && LENT.get().is_none() {
+        // It was meant for this thread's last job.
+        return;
+    }
     let crash = if !overflows && !is_reminder {
         if signal == libc::SIGABRT && !process.library_aborted() { Crash::Abort } else { Crash::Fault }
     } else if place.is_some_and(|(at, _)| !process.library.contains(&at)) {
-        Crash::Overflow
+        if is_demanded { Crash::Greed } else { Crash::Overflow }
     } else if (is_reminder || LENT.get().is_none()) && run_a_little_longer(place).is_some() {
+        return;
+    } else if is_reminder && is_demanded {
+        // It waits in the library, and so takes no more for now.
         return;
     } else {
         Crash::OverflowInLibrary
@@ -398,7 +434,7 @@ fn halt(crash: Crash) {
     let Some((words, pulse)) = CONTAINED.take() else { return };
     // SAFETY: `contain` borrows both, and its frame is still on this thread's stack.
     let (words, pulse) = unsafe { (&*words, &*pulse) };
-    words.0.store(crash as u8, SeqCst);
+    words.said.store(crash as u8, SeqCst);
     JOBS.fetch_sub(1, SeqCst);
     LAST_HALT.store(host_now().0, SeqCst);
     let mut naps = 0;

@@ -6,9 +6,9 @@ mod heap;
 mod priority;
 mod socket;
 
-pub(crate) use crash::{Crash, LastWords, Pulse, contain, last_halt, stray_halt};
+pub(crate) use crash::{Crash, LastWords, Pulse, contain, last_halt, stack_mapped_bytes, stray_halt};
 pub(crate) use heap::{trim_heap, warm_heap};
 #[cfg(test)]
 pub(crate) use priority::real_time_priority;
-pub(crate) use priority::{Rank, RealTime, own_threads, spawn, spawn_for_jobs};
+pub(crate) use priority::{Rank, RealTime, own_threads, spawn, spawn_for_jobs, time_worked};
 pub(crate) use socket::{Inbound, Socket};

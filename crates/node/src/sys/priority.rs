@@ -4,6 +4,7 @@ use std::{io, sync::Once, thread};
 
 use parking_lot::Mutex;
 use rustix::process::{Pid, getpid, getpriority_process};
+use tidegate_proto::Span;
 
 use crate::Error;
 
@@ -83,6 +84,15 @@ impl Drop for RealTime {
             let _ = set(self.thread, libc::sched_attr { sched_nice, sched_flags, ..self.before });
         }
     }
+}
+
+/// For how long a thread of this process has had a core. Zero once it has ended.
+pub(crate) fn time_worked(thread: Pid) -> Span {
+    // This is how the kernel, and so `pthread_getcpuclockid`, names a thread's clock.
+    let (clock, mut time) = (!thread.as_raw_pid() << 3 | 6, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    // SAFETY: it fills a plain struct.
+    unsafe { libc::clock_gettime(clock, &raw mut time) };
+    Span::secs(time.tv_sec) + Span(time.tv_nsec)
 }
 
 /// Zero for an ordinary thread.

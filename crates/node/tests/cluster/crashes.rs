@@ -2,8 +2,12 @@
 
 use std::{ffi::c_int, hint::black_box, process::Command};
 
+use rustix::{
+    param::page_size,
+    process::{Resource, Rlimit, getrlimit, setrlimit},
+};
 use tidegate_node::{Error, NodeHandle};
-use tidegate_proto::{Outcome, Reason};
+use tidegate_proto::{ActorId, Outcome, Pool, Reason, Span, Terms};
 
 use crate::fixture::*;
 
@@ -36,6 +40,16 @@ pub(crate) fn misbehave(how: &[u8]) {
         b"overflow in malloc" => _ = recurse(0, || drop(black_box(Vec::<u8>::with_capacity(4096)))),
         b"abort" => std::process::abort(),
         b"allocate" => drop(black_box(Vec::<u8>::with_capacity(1 << 60))),
+        b"take memory" => {
+            let mut kept = std::collections::LinkedList::new();
+            loop {
+                black_box(&mut kept).push_back(vec![1_u8; 4_000]);
+                // Slowly, so that a busy machine still has time to notice.
+                if kept.len() % 100 == 0 {
+                    std::thread::sleep(std::time::Duration::from_millis(2));
+                }
+            }
+        }
         b"another thread" => _ = std::thread::spawn(|| recurse(0, || ())).join(),
         b"exit" => std::process::exit(3),
         b"exit at once" => _exit(3),
@@ -170,6 +184,67 @@ fn a_turn_counts_before_a_thread_that_it_left_behind_ends_the_process() {
     }
     let ways = ["exit behind its back", "abort behind its back"];
     pass_in_children("a_turn_counts_before_a_thread_that_it_left_behind_ends_the_process", &ways);
+}
+
+#[test]
+fn a_turn_that_takes_memory_in_pieces_is_halted_short_of_the_limit_of_its_process() {
+    if let Ok(how) = std::env::var(AS_CHILD) {
+        let site = Site::new();
+        let (nodes, client) = (site.start_all(), site.client());
+        let pages = std::fs::read_to_string("/proc/self/statm").unwrap();
+        let mapped = pages.split(' ').nth(5).unwrap().parse::<u64>().unwrap() * page_size() as u64;
+        setrlimit(
+            Resource::Data,
+            Rlimit { current: Some(mapped + (400 << 20)), ..getrlimit(Resource::Data) },
+        )
+        .unwrap();
+        let long = Terms { deadline: Span::secs(60), ..terms(CRASH) };
+        let outcome = client.outcome(client.send_on(long, COUNTER, 1, CRASH, how.as_bytes()));
+        assert!(
+            matches!(&outcome, Outcome::Missed(Reason::HandlerFailed(why)) if why.contains("using up")),
+            "{outcome:?}"
+        );
+        for count in 1..=30 {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            assert_eq!(client.count(10_000), count);
+        }
+        assert!(nodes.iter().all(|node| node.status().is_some()));
+        println!("{PASSED}");
+        std::process::abort();
+    }
+    pass_in_children(
+        "a_turn_that_takes_memory_in_pieces_is_halted_short_of_the_limit_of_its_process",
+        &["take memory"],
+    );
+}
+
+/// The reads of files that the nodes' own threads have made.
+fn reads_by_io_threads() -> u64 {
+    let reads = |task: std::path::PathBuf| {
+        let read = |file| std::fs::read_to_string(task.join(file)).ok();
+        read("comm").filter(|name| name.trim() == "tidegate-io")?;
+        read("io")?.lines().find_map(|line| line.strip_prefix("syscr: ")?.parse::<u64>().ok())
+    };
+    std::fs::read_dir("/proc/self/task").unwrap().filter_map(|task| reads(task.ok()?.path())).sum()
+}
+
+#[test]
+fn the_nodes_own_thread_asks_the_kernel_nothing_about_each_handler_that_hangs() {
+    const HUNG: u32 = 100;
+    if std::env::var(AS_CHILD).is_ok() {
+        let site = Site::with(&[(Pool::Equipment, 1), (Pool::Planning, HUNG as usize)]);
+        let (_nodes, client) = (site.start_all(), site.client());
+        let long = Terms { deadline: Span::secs(60), ..terms(HANG) };
+        (0..HUNG).for_each(|slot| _ = client.send_on(long, ActorId { slot, ..PLANNERS[0] }, slot, HANG, &[]));
+        (0..HUNG).for_each(|_| site.hangs.recv_timeout(PATIENCE).unwrap());
+        let (before, began) = (reads_by_io_threads(), std::time::Instant::now());
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        let each_second = reads_by_io_threads().saturating_sub(before) as f64 / began.elapsed().as_secs_f64();
+        assert!(before > 0 && each_second < f64::from(50 * HUNG), "{each_second}");
+        println!("{PASSED}");
+        std::process::abort();
+    }
+    pass_in_children("the_nodes_own_thread_asks_the_kernel_nothing_about_each_handler_that_hangs", &["hang"]);
 }
 
 fn pass_in_children(test: &str, ways: &[&str]) {

@@ -124,7 +124,7 @@ impl Site {
     }
 
     /// With how many actors each shard has.
-    fn with(shards: &[(Pool, usize)]) -> Self {
+    pub(crate) fn with(shards: &[(Pool, usize)]) -> Self {
         let node = |at| NodeSpec { name: format!("node{at}"), zone: "quay".into(), domain: None };
         let actor = ActorSpec { name: "counter".into(), actor_type: ActorType(1) };
         let shard = |&(pool, count)| ShardSpec {
@@ -227,9 +227,20 @@ impl Caller {
     }
 
     pub(crate) fn send_to(&self, to: ActorId, sender: u32, kind: Kind, payload: &[u8]) -> Ticket {
+        self.send_on(terms(kind), to, sender, kind, payload)
+    }
+
+    pub(crate) fn send_on(
+        &self,
+        terms: Terms,
+        to: ActorId,
+        sender: u32,
+        kind: Kind,
+        payload: &[u8],
+    ) -> Ticket {
         let letter = Letter { to: Address::Actor(to), kind, payload: payload.into() };
         let send = |_: &mut Log, client: &mut Client, now| {
-            client.send(now, sender, [letter], Together::Independent, terms(kind))
+            client.send(now, sender, [letter], Together::Independent, terms)
         };
         self.handle.with(Lane::Prompt, send)
     }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{ActorId, Instant, Kind, ShardId, Span, Term};
+use crate::{ActorId, ActorType, Instant, Kind, ShardId, Span, Term};
 
 /// Where the system sets no lower limit.
 const THREADS_MAX: usize = 1024;
@@ -15,6 +15,8 @@ const SUSPECT_FOR: Span = Span::secs(1);
 const ASIDE_MAX: usize = 32;
 
 pub(crate) type JobKey = (ShardId, Term, u64);
+/// An actor's start and its reports count as one.
+pub(crate) type Handler = (ActorType, Option<Kind>);
 
 #[derive(Debug, Default)]
 struct Blockers {
@@ -25,11 +27,11 @@ struct Blockers {
 
 #[derive(Debug)]
 pub(crate) struct Blocked {
-    /// Each overdue job, with the kind of its turn if it has only one. Hooks and reports count as one kind.
-    overdue: BTreeMap<JobKey, Option<Option<Kind>>>,
+    /// Each overdue job, with the handler of its turn if it has only one.
+    overdue: BTreeMap<JobKey, Option<Handler>>,
     /// Those that run beside the workers, and are not overdue yet.
-    aside: Vec<JobKey>,
-    kinds: BTreeMap<Option<Kind>, Blockers>,
+    aside: Vec<(JobKey, Handler)>,
+    kinds: BTreeMap<Handler, Blockers>,
     threads_max: usize,
     returns: u64,
 }
@@ -47,12 +49,12 @@ impl Blocked {
         self.threads_max = (limit / 3).clamp(1, THREADS_MAX);
     }
 
-    pub(crate) fn note_aside(&mut self, job: JobKey) {
-        self.aside.push(job);
+    pub(crate) fn note_aside(&mut self, job: JobKey, handler: Handler) {
+        self.aside.push((job, handler));
     }
 
-    pub(crate) fn note_overdue(&mut self, now: Instant, job: JobKey, lone: Option<(ActorId, Option<Kind>)>) {
-        self.aside.retain(|&other| other != job);
+    pub(crate) fn note_overdue(&mut self, now: Instant, job: JobKey, lone: Option<(ActorId, Handler)>) {
+        self.aside.retain(|&(other, _)| other != job);
         self.overdue.insert(job, lone.map(|(_, kind)| kind));
         if let Some((actor, kind)) = lone {
             let blockers = self.kinds.entry(kind).or_default();
@@ -66,7 +68,7 @@ impl Blocked {
     #[inline]
     pub(crate) fn note_return(&mut self, job: JobKey) {
         let before = self.threads();
-        self.aside.retain(|&other| other != job);
+        self.aside.retain(|&(other, _)| other != job);
         if let Some(Some(kind)) = self.overdue.remove(&job) {
             self.kinds.entry(kind).and_modify(|blockers| blockers.count -= 1);
             self.kinds.retain(|_, blockers| blockers.count > 0);
@@ -79,18 +81,26 @@ impl Blocked {
         self.returns
     }
 
-    /// Whether a turn of this kind must wait for one. Safety turns have a reserve that no other can use up.
+    /// Whether a turn of this handler must wait for one. Safety turns have a reserve that no other can use up, and so
+    /// have the handlers that hold few of the threads.
     #[inline]
-    pub(crate) fn has_no_thread_for(&self, kind: Option<Kind>, is_safety: bool) -> bool {
-        let reserve = if is_safety { self.threads_max.div_ceil(2) } else { 0 };
-        self.threads() >= self.threads_max + reserve && self.kinds.contains_key(&kind)
+    pub(crate) fn has_no_thread_for(&self, handler: impl FnOnce() -> Handler, is_safety: bool) -> bool {
+        let limit = self.threads_max + if is_safety { self.threads_max.div_ceil(2) } else { 0 };
+        if self.threads() < limit {
+            return false;
+        }
+        let handler = handler();
+        let Some(blockers) = self.kinds.get(&handler) else { return false };
+        let held = blockers.count + self.aside.iter().filter(|(_, other)| *other == handler).count();
+        held > self.threads_max / 8 || self.threads() >= limit + self.threads_max / 4
     }
 
-    /// Whether a turn of this kind should have a thread to itself from its start.
+    /// Whether a turn of this handler should have a thread to itself from its start.
     #[inline]
-    pub(crate) fn sets_aside(&self, now: Instant, kind: Option<Kind>) -> bool {
-        self.aside.len() < ASIDE_MAX
-            && self.kinds.get(&kind).is_some_and(|it| it.suspect_until.is_some_and(|until| now < until))
+    pub(crate) fn sets_aside(&self, now: Instant, handler: impl FnOnce() -> Handler) -> bool {
+        !self.kinds.is_empty()
+            && self.aside.len() < ASIDE_MAX
+            && self.kinds.get(&handler()).is_some_and(|it| it.suspect_until.is_some_and(|until| now < until))
     }
 
     fn threads(&self) -> usize {

@@ -52,6 +52,10 @@ impl Batch {
             }
         }
         refused.sort_unstable();
+        if !refused.is_empty() {
+            // Saving a large state takes time too.
+            *now = clock.now();
+        }
         for &(sent, shortest) in &refused {
             self.refuse_in_job(at, sent, Reason::DeadlineTooShort { shortest }, clock, now);
         }

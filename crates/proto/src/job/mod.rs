@@ -4,8 +4,10 @@
 //! has been replaced, can simply be forgotten.
 
 pub(crate) mod large_turns;
+mod overrun;
 mod shedding;
 
+pub use self::overrun::Overrun;
 pub(crate) use crate::program::guarded;
 use std::{
     fmt,
@@ -64,6 +66,8 @@ pub(crate) struct Crashed {
     /// Unless several turns may be to blame.
     pub item: Option<u64>,
     pub how: &'static str,
+    /// The node has lost so many threads or so much memory that it must be sparing with more.
+    pub is_wearing: bool,
 }
 
 /// What a job notes while no one turn is answerable for it.
@@ -71,9 +75,9 @@ const NO_TURN: u64 = u64::MAX;
 
 impl Turns {
     /// Stands in for the job's result. `turn` is what [`Job::run_noting`] noted last, and `how` follows "it".
-    pub fn crashed(self, turn: u64, how: &'static str) -> JobResult {
+    pub fn crashed(self, turn: u64, how: &'static str, is_wearing: bool) -> JobResult {
         let item = (turn != NO_TURN).then_some(turn);
-        JobResult { shard: self.shard, done: Done::Crashed(Crashed { turns: self, item, how }) }
+        JobResult { shard: self.shard, done: Done::Crashed(Crashed { turns: self, item, how, is_wearing }) }
     }
 }
 
@@ -116,6 +120,7 @@ pub(crate) struct Batch {
     pub program: Arc<dyn Program>,
     pub timeline: Timeline,
     pub cancelled: Arc<AtomicBool>,
+    pub overrun: Overrun,
     pub slot_allocator: SlotAllocator,
     pub actors: Vec<BatchActor>,
     pub turns: Vec<PlannedTurn>,
@@ -244,9 +249,9 @@ impl Job {
     }
 
     /// `None` unless it runs handlers.
-    pub fn turns(&self) -> Option<Turns> {
+    pub fn turns(&self) -> Option<(Turns, Overrun)> {
         let Task::Turns(batch) = &self.task else { return None };
-        Some(Turns { shard: self.shard, term: batch.term, number: batch.number })
+        Some((Turns { shard: self.shard, term: batch.term, number: batch.number }, batch.overrun.clone()))
     }
 
     /// Catches handlers' panics, but never returns if one hangs.

@@ -3,7 +3,7 @@
 //! A refusal that goes through the log costs as much as a send, so shedding would free nothing. Here the
 //! actor hears of it straight after the turn that sent, and both turns count together or not at all.
 
-use super::Batch;
+use super::{Batch, TurnEnd};
 use crate::{
     Clock, Input, Instant, Outcome, Reason, Report, Span, Turn, UpperTime,
     program::{Effect, guarded},
@@ -50,7 +50,9 @@ impl Batch {
         let shed = Effect::Shed { to, kind, terms: *terms, reason: reason.clone() };
         let Effect::Send { letter, .. } = std::mem::replace(&mut effects[sent], shed) else { return };
         let (outcome, payload) = (Outcome::Refused(reason), Some(letter.payload));
-        let report = Report { ticket, to, kind, outcome, payload, held: Span::ZERO };
+        let held =
+            if let TurnEnd::Ran { started: sent, .. } = planned.end { started - sent } else { Span::ZERO };
+        let report = Report { ticket, to, kind, outcome, payload, held };
         let mut turn = Turn {
             actor: batch_actor.actor,
             now: timeline.at(started),

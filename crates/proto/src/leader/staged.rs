@@ -123,6 +123,11 @@ impl Staging {
         self.turns.iter().map(Staged::bytes_left).sum()
     }
 
+    /// The changes of the turns that are being logged.
+    pub(super) fn turn_ops(&self) -> impl Iterator<Item = &Op> {
+        self.turns.iter().flat_map(|staged| &staged.ops)
+    }
+
     pub(super) fn holds_actor(&self, slot: u32) -> bool {
         self.turns.iter().any(|staged| staged.holds.slot == slot)
     }

@@ -379,7 +379,7 @@ impl World {
             sprung: Cell::new(None),
         };
         let (lane, cost) = (job.lane(), Span((job.cost().0 as f64 * stretch) as i64));
-        let result = job.run(&clock);
+        let (turns, result) = (job.turns(), job.run(&clock));
         // A job that never looked at its clock ran no handler, and takes as long as it said.
         let ended = if true_clock.now() == self.now { self.now + cost } else { true_clock.now() };
         true_clock.set(self.now);
@@ -391,6 +391,8 @@ impl World {
         }
         self.schedule(index, ended, Local::FinishJob(lane, Input::JobDone(Box::new(result))));
         let paused = sprung.map_or(Span::ZERO, |(from, until)| until - from);
-        ended - self.now - paused
+        let own_time = ended - self.now - paused;
+        turns.into_iter().for_each(|(_, overrun)| overrun.observe(own_time));
+        own_time
     }
 }

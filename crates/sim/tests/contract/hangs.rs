@@ -126,3 +126,36 @@ fn one_hung_stop_bars_no_other_actors_when_ordinary_turns_have_their_share_of_th
         lab.expect_delivered(&sent);
     }
 }
+
+#[test]
+fn the_first_turns_that_block_make_no_urgent_neighbour_miss() {
+    for offset in 0..8 {
+        let mut lab = crowded_lab();
+        let (sends, _) = block_all(&mut lab, Span::secs(3));
+        lab.run_for(ms(3) * offset);
+        for _ in 0..10 {
+            let beside = lab.send_note(carrier(0, 0), control(20));
+            lab.expect_delivered(&beside);
+        }
+        sends.iter().for_each(|sent| lab.expect_delivered(sent));
+    }
+}
+
+#[test]
+fn one_hung_hook_bars_no_other_actors_reports_when_blocked_turns_have_their_share_of_threads() {
+    let mut lab = crowded_lab();
+    lab.nodes().for_each(|node| lab.limit_threads(node, 90));
+    let fail_a_send = |lab: &mut Lab, actor, hook_takes| {
+        let (trigger, onward) = (lab.note(actor), lab.letter(Address::Actor(planner(1, 0)), UNKNOWN, 4));
+        lab.relay(&trigger, &onward, control(50));
+        lab.script_report(&onward, move |turn, _| turn.clock().spend(hook_takes));
+        lab.send(&trigger, control(100));
+        lab.run_for(Span::secs(1));
+    };
+    fail_a_send(&mut lab, planner(0, 0), FOR_GOOD);
+    block_all(&mut lab, FOR_GOOD);
+    lab.run_for(Span::secs(2));
+    assert!(is_troubled(&lab));
+    fail_a_send(&mut lab, planner(0, 1), Span::ZERO);
+    assert_eq!(lab.reports_to(planner(0, 1)).len(), 1);
+}

@@ -2,6 +2,7 @@
 
 mod attaching;
 mod backlogs;
+mod blame;
 mod bookings;
 mod brakes;
 mod catch_up;
@@ -28,6 +29,7 @@ mod memory;
 mod observing;
 mod order;
 mod overload;
+mod own_turns;
 mod puppet;
 mod quiet;
 mod reach;
@@ -40,6 +42,7 @@ mod safety;
 mod schedule;
 mod seats;
 mod slices;
+mod spawning;
 mod step_work;
 mod takeover;
 mod time;

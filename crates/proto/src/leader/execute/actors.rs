@@ -1,5 +1,7 @@
 //! What holds each actor, and what waits for it.
 
+use smallvec::SmallVec;
+
 use super::{Draft, Executor};
 use crate::{
     Instant, Kind, Live, Part,
@@ -33,6 +35,8 @@ pub(super) struct Occupancy {
     pub suspect_turns: [u32; 2],
     /// Its reports each need a turn that can fail alone.
     pub fails_reports: bool,
+    /// The kinds of its timers and alarms, and with none its reports, whose last turn returned in this term.
+    pub proven: SmallVec<[Option<Kind>; 2]>,
     /// Its jobs that were written off and have not returned.
     pub hung: Vec<(u64, Part, Option<Kind>)>,
     /// While too many are.

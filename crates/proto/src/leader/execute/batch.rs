@@ -5,10 +5,10 @@ use std::sync::Arc;
 use super::{
     Executor,
     actors::Occupancy,
-    jobs::{Class, Running},
+    jobs::{self, Class, Running},
 };
 use crate::{
-    ActorId, Blob, Instant, Job, Lane, Part, Pool, SHARD_ACTORS_MAX, Span, UpperTime,
+    ActorId, Blob, Instant, Job, Lane, Overrun, Part, Pool, Span, UpperTime,
     cache::{Prefetch, fetch},
     job::{Batch, BatchActor, Cause, PlannedTurn, Task, TurnEnd, large_turns::PiecePace},
     leader::{
@@ -18,6 +18,7 @@ use crate::{
         log::UNIT_BYTES_MAX,
         rules::RuleGate,
         schedule::{Schedule, Shift, Stage, WorkerId, saving},
+        staged::Staging,
     },
     rules::Mark,
     spawning::SlotAllocator,
@@ -76,7 +77,8 @@ pub(in crate::leader) struct Cleared {
 }
 
 /// What a job is told of the rest of its shard.
-pub(in crate::leader) struct Circumstances {
+pub(in crate::leader) struct Circumstances<'a> {
+    pub staging: &'a Staging,
     pub send_budget: Option<Box<SendBudget>>,
     pub piece_pace: PiecePace,
     pub has_arrivals: bool,
@@ -160,7 +162,8 @@ impl Executor {
             return;
         }
         let kind = cleared.cause.kind();
-        if view.host.blocked.has_no_thread_for(kind, part == Part::Latch) {
+        let handler = || (view.state.actor_type(slot), kind);
+        if view.host.blocked.has_no_thread_for(handler, part == Part::Latch) {
             return self.await_thread(number);
         }
         let actor = self.occupancy(slot);
@@ -169,7 +172,7 @@ impl Executor {
         }
         let is_aside = class == Class::Short
             && cleared.round.is_none()
-            && view.host.blocked.sets_aside(view.host.net.now(), kind);
+            && view.host.blocked.sets_aside(view.host.net.now(), handler);
         let alone = class == Class::Long || is_aside || actor.suspect_turns[part as usize] > 0;
         let batch_actor = (actor.job[part as usize] == Some(job)).then_some(actor.batch_actor);
         let overtaken = actor.provisional.filter(|_| part == Part::Body);
@@ -225,7 +228,7 @@ impl Executor {
         mut draft: Draft,
         circumstances: Circumstances,
     ) -> bool {
-        let Circumstances { send_budget, piece_pace, has_arrivals } = circumstances;
+        let Circumstances { staging, send_budget, piece_pace, has_arrivals } = circumstances;
         let Draft { job, part, worker, .. } = draft;
         draft.later.iter().for_each(|&number| schedule.wake(number));
         let more = schedule.ready(worker) > 0;
@@ -253,9 +256,11 @@ impl Executor {
         }
         let is_aside = draft.isolated && class == Class::Short;
         if draft.isolated {
-            cx.host.blocked.note_aside((cx.shard, cx.leadership.term, job));
+            let handler = (draft.actors[0].actor_type, draft.turns[0].cause.kind());
+            cx.host.blocked.note_aside((cx.shard, cx.leadership.term, job), handler);
         }
         draft.cost += draft.saving;
+        let overrun = Overrun::after(jobs::time_allowed(draft.cost));
         self.jobs.push(Running {
             may_shed: send_budget.is_some(),
             number: job,
@@ -269,6 +274,7 @@ impl Executor {
             cost: draft.cost,
             overdue_at: now + draft.cost * 2 + patience + cx.host.net.lag(),
             cancelled: Arc::clone(&cancelled),
+            overrun: overrun.clone(),
         });
         let room = draft.turns.capacity();
         let batch = Batch {
@@ -280,9 +286,10 @@ impl Executor {
             program: cx.host.program.clone(),
             timeline: *cx.timeline,
             cancelled,
+            overrun,
             slot_allocator: SlotAllocator {
                 next: self.next_slot.clone(),
-                room: SHARD_ACTORS_MAX.saturating_sub(cx.state().actors.len()),
+                room: self.spawns.room(cx.state(), staging),
             },
             actors: draft.actors,
             turns: draft.turns,

@@ -99,6 +99,7 @@ impl Compiler<'_> {
             cx.host.counters.handler_time[cx.pool as usize] += ended - started + turn.shedding;
             let (started, ended) = (cx.timeline.at(started), cx.timeline.at(ended));
             unit.items.push(turn.item);
+            self.executor.note_sound(slot, &turn.cause);
             unit.rule_bytes += self.rules.rule_bytes(cx.view(), self.schedule.get(turn.item)?);
             let item = self.schedule.get_mut(turn.item)?;
             item.ran = Some((started, ended));

@@ -2,13 +2,16 @@
 //!
 //! Each is failed in the log, so no leader tries it again. But each also costs a thread for good, and a sender
 //! that retries could wear out one node after another. So turns like it are paused, for ever longer.
+//!
+//! Nothing tells which other actors would crash alike, so theirs are paused only to save a node that is wearing out. Those
+//! that have run such a turn well are then judged apart from those that have not.
 
 use rustc_hash::FxHashMap;
 
 use super::{Executor, Failed, jobs::Running};
 use crate::{
     ActorType, Instant, Kind, Part, Reason, Span,
-    job::Crashed,
+    job::{Cause, Crashed},
     leader::{
         context::{Context, View},
         owed::{self, Again},
@@ -20,7 +23,7 @@ use crate::{
 
 /// This many crashes of one source cause no pause.
 const TOLERATED: u32 = 2;
-/// Nor do this many actors or senders pause the work of their neighbours.
+/// Nor do this many more actors or senders pause the work of their neighbours, once the node is wearing out.
 const ACTORS_TOLERATED: u32 = 8;
 const PAUSE: Span = Span::millis(250);
 /// By [`Part`].
@@ -43,6 +46,8 @@ struct Source {
     part: Part,
     /// Only ordinary messages are alike whichever actor they are for.
     actor: Option<u32>,
+    /// Only of kin: whether it stands for the actors whose last such turn returned.
+    is_proven: bool,
 }
 
 impl Source {
@@ -55,12 +60,12 @@ impl Source {
     ) -> Self {
         let actor = (part == Part::Latch || from.is_none()).then_some(slot);
         let (party, sender) = from.unzip();
-        Self { actor_type, kind, party, sender, part, actor }
+        Self { actor_type, kind, party, sender, part, actor, is_proven: false }
     }
 
     /// The same ordinary work of all actors, or of all a party's senders, whose crashes could wear a node out between them.
-    fn kin(self) -> Option<Self> {
-        (self.part == Part::Body).then_some(Self { actor: None, sender: None, ..self })
+    fn kin(self, is_proven: bool) -> Option<Self> {
+        (self.part == Part::Body).then_some(Self { actor: None, sender: None, is_proven, ..self })
     }
 }
 
@@ -73,9 +78,9 @@ struct Record {
 pub(super) struct Crashes(FxHashMap<Source, Record>);
 
 impl Crashes {
-    fn note(&mut self, now: Instant, source: Source) {
+    fn note(&mut self, now: Instant, source: Source, kin: Option<Source>) {
         self.0.retain(|_, record| now - record.paused_until < FORGOTTEN_AFTER);
-        if let Some(kin) = source.kin().filter(|_| !self.0.contains_key(&source)) {
+        if let Some(kin) = kin.filter(|_| !self.0.contains_key(&source)) {
             self.count(now, kin, ACTORS_TOLERATED);
         }
         self.count(now, source, TOLERATED);
@@ -89,8 +94,8 @@ impl Crashes {
         record.paused_until = now + pause.min(PAUSE_MAX[source.part as usize]);
     }
 
-    fn paused_until(&self, now: Instant, source: Source) -> Option<Instant> {
-        let records = source.kin().into_iter().chain([source]).filter_map(|it| self.0.get(&it));
+    fn paused_until(&self, now: Instant, source: Source, kin: Option<Source>) -> Option<Instant> {
+        let records = kin.into_iter().chain([source]).filter_map(|it| self.0.get(&it));
         records.map(|record| record.paused_until).max().filter(|&until| now < until)
     }
 }
@@ -119,8 +124,33 @@ impl Executor {
         let name = name_of(cx.view(), slot);
         cx.host.report_trouble(HANDLER_CRASHED, format_args!("a turn of {name} {how}"));
         cx.host.counters.failed_turns += 1;
-        self.crashes.note(cx.host.net.now(), source);
+        self.note_crash(cx.host.net.now(), slot, source, crashed.is_wearing);
         Some(Failed { item, reason: Reason::HandlerFailed(format!("it {how}").into()), again: Again::Never })
+    }
+
+    fn note_crash(&mut self, now: Instant, slot: u32, source: Source, is_wearing: bool) {
+        self.crashes.note(now, source, self.kin_of(slot, source).filter(|_| is_wearing));
+        self.occupancy(slot).proven.retain(|kind| *kind != source.kind);
+    }
+
+    /// A turn has returned.
+    #[inline]
+    pub(super) fn note_sound(&mut self, slot: u32, cause: &Cause) {
+        if !matches!(cause, Cause::Message { .. } | Cause::Start)
+            && let proven = &mut self.occupancy(slot).proven
+            && !proven.contains(&cause.kind())
+        {
+            proven.push(cause.kind());
+        }
+    }
+
+    fn kin_of(&self, slot: u32, source: Source) -> Option<Source> {
+        let is_proven = self.actors.get(&slot).is_some_and(|actor| actor.proven.contains(&source.kind));
+        source.kin(is_proven && source.sender.is_none())
+    }
+
+    fn paused_for_crashes(&self, now: Instant, slot: u32, source: Source) -> Option<Instant> {
+        self.crashes.paused_until(now, source, self.kin_of(slot, source))
     }
 
     /// Follows once that turn has been failed. With none to blame, they run alone until one crashes alone.
@@ -153,8 +183,8 @@ impl Executor {
         if self.crashes.0.is_empty() {
             return false;
         }
-        let Some((_, source)) = source_of(cx.view(), schedule, number) else { return false };
-        let Some(until) = self.crashes.paused_until(cx.host.net.now(), source) else { return false };
+        let Some((slot, source)) = source_of(cx.view(), schedule, number) else { return false };
+        let Some(until) = self.paused_for_crashes(cx.host.net.now(), slot, source) else { return false };
         if source.sender.is_some() {
             let is_own = self.crashes.0.get(&source).is_some_and(|record| record.paused_until == until);
             let whose = if is_own { "this sender's" } else { "many other senders'" };
@@ -193,28 +223,50 @@ fn name_of(view: View, slot: u32) -> String {
 mod tests {
     use super::*;
 
+    fn timer(slot: u32) -> Source {
+        Source::new(ActorType::default(), Some(Kind(1)), None, Part::Body, slot)
+    }
+
     #[test]
     fn a_senders_messages_are_paused_for_its_own_crashes_or_for_those_of_many_beside_it() {
         let from = |sender| Some((Party::Shard(crate::ShardId(1)), sender));
         let message =
             |sender, slot| Source::new(ActorType::default(), Some(Kind(1)), from(sender), Part::Body, slot);
-        let (mut crashes, now) = (Crashes::default(), Instant(0));
-        (0..20).for_each(|slot| crashes.note(now, message(0, slot)));
-        assert_eq!(crashes.paused_until(now, message(0, 99)), Some(now + PAUSE_MAX[0]));
-        assert_eq!(crashes.paused_until(now, message(99, 0)), None);
-        (1..=ACTORS_TOLERATED).for_each(|sender| crashes.note(now, message(sender, 0)));
-        assert_eq!(crashes.paused_until(now, message(99, 0)), Some(now + PAUSE));
+        let (mut executor, now) = (Executor::new(0), Instant(0));
+        (0..20).for_each(|slot| executor.note_crash(now, slot, message(0, slot), true));
+        assert_eq!(executor.paused_for_crashes(now, 99, message(0, 99)), Some(now + PAUSE_MAX[0]));
+        assert_eq!(executor.paused_for_crashes(now, 0, message(99, 0)), None);
+        (1..=ACTORS_TOLERATED).for_each(|sender| executor.note_crash(now, 0, message(sender, 0), true));
+        assert_eq!(executor.paused_for_crashes(now, 0, message(99, 0)), Some(now + PAUSE));
     }
 
     #[test]
     fn an_actors_timers_are_paused_for_its_own_crashes_or_for_those_of_many_actors() {
-        let timer = |slot| Source::new(ActorType::default(), Some(Kind(1)), None, Part::Body, slot);
-        let (mut crashes, now) = (Crashes::default(), Instant(0));
-        (0..20).for_each(|_| crashes.note(now, timer(0)));
-        (1..ACTORS_TOLERATED).for_each(|slot| crashes.note(now, timer(slot)));
-        assert_eq!(crashes.paused_until(now, timer(0)), Some(now + PAUSE_MAX[0]));
-        assert_eq!(crashes.paused_until(now, timer(99)), None);
-        crashes.note(now, timer(ACTORS_TOLERATED));
-        assert_eq!(crashes.paused_until(now, timer(99)), Some(now + PAUSE));
+        let (mut executor, now) = (Executor::new(0), Instant(0));
+        (0..20).for_each(|_| executor.note_crash(now, 0, timer(0), true));
+        (1..ACTORS_TOLERATED).for_each(|slot| executor.note_crash(now, slot, timer(slot), true));
+        assert_eq!(executor.paused_for_crashes(now, 0, timer(0)), Some(now + PAUSE_MAX[0]));
+        assert_eq!(executor.paused_for_crashes(now, 99, timer(99)), None);
+        executor.note_crash(now, ACTORS_TOLERATED, timer(ACTORS_TOLERATED), true);
+        assert_eq!(executor.paused_for_crashes(now, 99, timer(99)), Some(now + PAUSE));
+    }
+
+    #[test]
+    fn no_neighbour_is_paused_while_the_node_can_bear_the_crashes() {
+        let (mut executor, now) = (Executor::new(0), Instant(0));
+        (0..90).for_each(|slot| executor.note_crash(now, slot, timer(slot), false));
+        assert_eq!(executor.paused_for_crashes(now, 99, timer(99)), None);
+    }
+
+    #[test]
+    fn a_timer_that_has_run_well_is_paused_only_for_the_crashes_of_others_that_had() {
+        let (mut executor, now) = (Executor::new(0), Instant(0));
+        let rung = Cause::Timer { key: 0, kind: Kind(1), payload: Default::default() };
+        (50..100).for_each(|slot| executor.note_sound(slot, &rung));
+        (0..50 + ACTORS_TOLERATED).for_each(|slot| executor.note_crash(now, slot, timer(slot), true));
+        assert_eq!(executor.paused_for_crashes(now, 100, timer(100)), Some(now + PAUSE_MAX[0]));
+        assert_eq!(executor.paused_for_crashes(now, 99, timer(99)), None);
+        executor.note_crash(now, 98, timer(98), true);
+        assert_eq!(executor.paused_for_crashes(now, 99, timer(99)), Some(now + PAUSE));
     }
 }

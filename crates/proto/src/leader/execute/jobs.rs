@@ -7,7 +7,7 @@ use std::sync::{
 
 use super::{Executor, Failed, hangs::HUNG_MAX};
 use crate::{
-    Instant, Kind, Part, Reason, Span,
+    Instant, Kind, Overrun, Part, Reason, Span,
     job::{Batch, PlannedTurn},
     leader::{
         context::Context,
@@ -21,9 +21,9 @@ const HUNG_AFTER: [Span; 2] = [Span::secs(10), Span::millis(100)];
 /// A longer gap between two steps is the node's own pause, and not a handler's hang.
 const STEP_TICKS_MAX: i64 = 3;
 
-/// Whether a handler can be blamed for taking this long. An interrupt alone makes a tiny turn take many times its cost.
-pub(super) fn is_overrun(took: Span, cost: Span) -> bool {
-    took > cost * 2 + LONG_TURN
+/// Only for longer can a handler be blamed. An interrupt alone makes a tiny turn take many times its cost.
+pub(super) fn time_allowed(cost: Span) -> Span {
+    cost * 2 + LONG_TURN
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +52,7 @@ pub(in crate::leader) struct Running {
     /// Until then it counts as occupying a worker.
     pub(super) overdue_at: Instant,
     pub(super) cancelled: Arc<AtomicBool>,
+    pub(super) overrun: Overrun,
 }
 
 impl Running {
@@ -65,6 +66,23 @@ impl Running {
 
     fn is_overdue(&self) -> bool {
         self.overdue_at == Instant::NEVER
+    }
+
+    /// Whether its own handlers have kept it out for far longer than was planned.
+    fn overruns(&self, now: Instant) -> bool {
+        self.overrun.is_seen() && now - self.started > self.overrun.allowed()
+    }
+
+    /// Patience is for a thread that may only be short of a core. One that overruns gets none that others cannot afford.
+    fn is_in_the_way(&self, cx: &Context, schedule: &Schedule) -> bool {
+        let now = cx.host.net.now();
+        if self.class != Class::Short || self.is_overdue() || !self.overruns(now) {
+            return false;
+        }
+        let beside = self.items.iter().filter(|_| self.items.len() > 1);
+        let beside = beside.filter_map(|&item| schedule.get(item)).filter(|item| item.message().is_some());
+        let mut dues = beside.map(|item| item.due).chain(schedule.first_due_behind(self.number));
+        dues.any(|due| due < cx.now.upper + (self.overdue_at - now) + cx.host.net.step.tick)
     }
 }
 
@@ -109,9 +127,9 @@ impl Executor {
         self.jobs.iter().filter(lasts).for_each(|job| job.cancelled.store(true, Ordering::Relaxed));
     }
 
-    /// Whether an item has a job to itself, which has been out for far longer than it was planned to.
+    /// Whether an item has a job to itself, and has kept that out for far longer than was planned.
     pub(in crate::leader) fn overruns_alone(&self, item: u64, now: Instant) -> bool {
-        self.jobs.iter().any(|job| job.items == [item] && is_overrun(now - job.started, job.cost))
+        self.jobs.iter().any(|job| job.items == [item] && job.overruns(now))
     }
 
     /// The next job that is not worth waiting for.
@@ -124,9 +142,11 @@ impl Executor {
         while let Some(job) = self.jobs.get_mut(at) {
             let gap = (now - job.watched.0).min(cx.host.net.step.tick * STEP_TICKS_MAX);
             job.watched = (now, job.watched.1 + gap);
-            if job.overdue_at <= now {
+            if job.overdue_at <= now || job.is_in_the_way(cx, schedule) {
                 job.overdue_at = Instant::NEVER;
-                let lone = (job.items.len() == 1).then(|| (cx.view().actor(job.slots[0]), job.kind));
+                let (view, slot) = (cx.view(), job.slots[0]);
+                let lone = (job.items.len() == 1)
+                    .then(|| (view.actor(slot), (view.state.actor_type(slot), job.kind)));
                 cx.host.blocked.note_overdue(now, (cx.shard, cx.leadership.term, job.number), lone);
                 schedule.release(job.number);
                 cx.urgency.hurry();

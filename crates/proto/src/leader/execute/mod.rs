@@ -13,8 +13,10 @@ mod compile;
 mod crashes;
 mod hangs;
 mod jobs;
+mod late_sends;
 mod redo;
 mod results;
+mod spawns;
 
 pub(super) use self::{
     batch::{BATCH_TURNS_MAX, Circumstances, Cleared, Draft},
@@ -39,6 +41,8 @@ pub(super) struct Executor {
     actors: DirectMap<u32, Occupancy>,
     crashes: Crashes,
     hangs: hangs::Hangs,
+    spawns: spawns::Spawns,
+    pub(super) late_sends: late_sends::LateSends,
     /// When work last came that could not wait for a tick.
     pressed_at: Instant,
     /// For the actors that turns spawn.
@@ -61,6 +65,8 @@ impl Executor {
             actors,
             crashes,
             hangs: Default::default(),
+            spawns: Default::default(),
+            late_sends: Default::default(),
             pressed_at: Instant::LONG_AGO,
             next_slot: Arc::new(first_free_slot.into()),
         }

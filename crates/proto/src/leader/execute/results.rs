@@ -6,6 +6,7 @@ use super::{
     Executor, Failed,
     compile::Compiler,
     jobs::{self, Class, Running},
+    spawns,
 };
 use crate::{
     Address, Instant, Part, Reason,
@@ -17,8 +18,8 @@ use crate::{
         log::{LogWriter, UNIT_BYTES_MAX},
         owed::Again,
         rules::RuleGate,
-        schedule::{Costs, Item, Schedule, Work},
-        staged::HeldActor,
+        schedule::{Costs, LONG_TURN, Schedule, Work},
+        staged::{HeldActor, Staging},
     },
     program::Effect,
     state::Op,
@@ -98,6 +99,8 @@ pub(in crate::leader) struct Returned {
     next: usize,
     unit: Unit,
     changes: Changes,
+    /// Other turns have taken the room for the actors that it spawned.
+    is_crowded_out: bool,
 }
 
 /// The components that turns are judged and compiled by.
@@ -157,7 +160,7 @@ impl Executor {
         returned: &mut Returned,
         turns: Range<usize>,
     ) {
-        let Returned { job, batch, redos, bundle_bytes, unit, changes, .. } = returned;
+        let Returned { job, batch, redos, bundle_bytes, unit, changes, is_crowded_out, .. } = returned;
         let (Lent { schedule, costs, outbound, rules, participant }, turns) = (lent, &batch.turns[turns]);
         let batch_actor = &mut batch.actors[turns[0].batch_actor];
         if batch_actor.suspects > 0 {
@@ -168,7 +171,9 @@ impl Executor {
         }
         let mut compiler = Compiler { executor: self, job, schedule, rules, participant, outbound };
         let redo = batch.redone.iter().position(|&ahead| ahead == turns[0].batch_actor).map(|at| &redos[at]);
-        if compiler.may_count(cx, batch_actor, turns)
+        let spawns = |turn: &PlannedTurn| matches!(&turn.end, TurnEnd::Ran { effects, .. } if spawns::count(&batch.effects[effects.clone()]) > 0);
+        if !(*is_crowded_out && turns.iter().chain(redo).any(spawns))
+            && compiler.may_count(cx, batch_actor, turns)
             && compiler.compile(cx, batch_actor, turns, &batch.effects, unit).is_some()
             && redo.is_none_or(|redo| {
                 compiler.add_redo(cx, &mut batch.actors[redo.batch_actor], redo, &batch.effects, unit)
@@ -176,6 +181,12 @@ impl Executor {
         {
             let actor_type = batch.actors[turns[0].batch_actor].actor_type;
             costs.observe_bytes(actor_type, turns, unit.bytes());
+            if let TurnEnd::Ran { started, .. } = turns[0].end
+                && cx.host.net.now() - started > LONG_TURN
+                && unit.bytes() <= UNIT_BYTES_MAX
+            {
+                self.late_sends.note(cx.now, unit.slot, cx.timeline.at(started).upper, &unit.ops);
+            }
             changes.add(unit, batch.turns.len(), *bundle_bytes);
         }
     }
@@ -188,6 +199,7 @@ impl Executor {
         cx: &mut Context,
         schedule: &mut Schedule,
         outbound: &Outbound,
+        staging: &Staging,
         mut batch: Batch,
         bundle_bytes: usize,
     ) -> Option<Returned> {
@@ -200,7 +212,8 @@ impl Executor {
         let redos = batch.turns.split_off(batch.turns.len() - batch.redone.len());
         batch.turns.sort_by_cached_key(|turn| turn.batch_actor as u32);
         let (changes, unit, next) = Default::default();
-        Some(Returned { job, batch, redos, bundle_bytes, next, unit, changes })
+        let is_crowded_out = !self.spawns.fit(cx.state(), staging, spawns::count(&batch.effects));
+        Some(Returned { job, batch, redos, bundle_bytes, next, unit, changes, is_crowded_out })
     }
 
     /// Frees the worker, and the actors whose turns have been logged. Gives those that are to be logged in pieces.
@@ -264,16 +277,16 @@ pub(in crate::leader) fn review_turn(
     match &turn.end {
         TurnEnd::NotRun | TurnEnd::Ran { .. } => None,
         TurnEnd::Overran { took } => {
-            let is_to_blame = |item: &Item| match item.message() {
-                Some((_, inbound)) => {
-                    turn.until == inbound.message.expires() && jobs::is_overrun(*took, item.cost)
-                }
+            let item = schedule.get(turn.item)?;
+            let is_to_blame = *took > jobs::time_allowed(item.cost) && returned.job.overrun.is_seen();
+            let fails = match item.message() {
+                Some((_, inbound)) => turn.until == inbound.message.expires() && is_to_blame,
                 // It would be given a fresh deadline at once, and overrun that too.
                 None => matches!(item.work, Work::Alarm { .. }),
             };
-            schedule.get(turn.item).filter(|item| is_to_blame(item))?;
-            let why = format!("it took {took:?} and passed the deadline").into();
-            Some(Failed { item: turn.item, reason: Reason::HandlerFailed(why), again: Again::Later })
+            let why = || format!("it took {took:?} and passed the deadline").into();
+            let reason = if is_to_blame { Reason::HandlerFailed(why()) } else { Reason::Expired };
+            fails.then_some(Failed { item: turn.item, reason, again: Again::Later })
         }
         TurnEnd::Failed(error) => {
             cx.host.counters.failed_turns += 1;

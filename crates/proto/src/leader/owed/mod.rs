@@ -102,6 +102,11 @@ impl Owed {
         self.ledger.holds(slot)
     }
 
+    /// Its item, if it is on the schedule.
+    pub(super) fn number(&self, debt: Debt) -> Option<u64> {
+        self.ledger.number(debt)
+    }
+
     /// Dispatch has looked at it.
     pub(super) fn seen(&mut self, debt: Debt) {
         self.ledger.seen(debt);

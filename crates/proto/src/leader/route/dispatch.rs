@@ -84,7 +84,7 @@ impl Router {
             &self.rules,
             &self.participant,
             draft,
-            Circumstances { send_budget, piece_pace, has_arrivals },
+            Circumstances { staging: &self.staging, send_budget, piece_pace, has_arrivals },
         )
     }
 

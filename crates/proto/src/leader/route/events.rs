@@ -85,6 +85,7 @@ impl Router {
             Event::OutboxFloor { stream, floor } => cx.log.after_commit(AfterCommit::Floor { stream, floor }),
             Event::Noticed { slot, seq } => {
                 self.owed.on_noticed(cx.view(), &mut self.schedule, &mut self.costs, slot, seq);
+                self.note_held_by_sender(cx, slot, seq);
                 let (step, settings) = (cx.host.net.step, &cx.host.net.cluster.settings);
                 // The news may have come at the last moment. A tick for the turn and one for its entry must still fit.
                 if step.tick * 2 > settings.report_bound - settings.give_up_after() {

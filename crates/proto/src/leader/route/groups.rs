@@ -312,6 +312,9 @@ impl Router {
         if let Some((_, since)) = item.ran {
             self.note_held(cx, slot, since.upper);
         }
+        if let Some(turn) = cx.state().provisionals.get(&id).filter(|_| counts) {
+            self.executor.late_sends.note(cx.now, slot, turn.started.upper, &turn.ops);
+        }
         self.let_pass(cx, slot);
         self.log_deliveries(cx, vec![Op::Resolve { id, counts }], counts.then_some(number).as_slice());
         if !counts {

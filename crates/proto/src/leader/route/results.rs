@@ -9,6 +9,7 @@ use crate::{
         execute::{self, Failed, Lent},
         link_share,
         log::UNIT_BYTES_MAX,
+        owed::Debt,
         staged::HeldActor,
     },
     rules::Fields,
@@ -18,9 +19,14 @@ use crate::{
 impl Router {
     pub(crate) fn handle_batch(&mut self, cx: &mut Context, batch: Batch) {
         let (part, bundle_bytes) = (batch.part, link_share::bundle_bytes(cx.view(), batch.part));
-        let Some(mut returned) =
-            self.executor.take_back(cx, &mut self.schedule, &self.outbound, batch, bundle_bytes)
-        else {
+        let Some(mut returned) = self.executor.take_back(
+            cx,
+            &mut self.schedule,
+            &self.outbound,
+            &self.staging,
+            batch,
+            bundle_bytes,
+        ) else {
             return;
         };
         while let Some(turns) = returned.next_actor() {
@@ -77,6 +83,7 @@ impl Router {
         }
         if cx.host.net.step.on_tick {
             self.executor.tend_hangs(cx, &mut self.schedule);
+            self.executor.late_sends.forget_before(cx.now.upper - cx.host.net.cluster.settings.report_bound);
         }
     }
 
@@ -96,6 +103,9 @@ impl Router {
     ) {
         self.note_held(cx, slot, since);
         if items.iter().all(|&item| self.schedule.get(item).is_some() && self.round_of(item) == round) {
+            if let Some((began, _)) = items.first().and_then(|&item| self.schedule.get(item)?.ran) {
+                self.executor.late_sends.note(cx.now, slot, began.upper, &ops);
+            }
             let assemble = Op::Assemble { queue: FragmentQueue::Turns, whole: Some(ops) };
             self.log_deliveries(cx, vec![assemble], if round.is_none() { &items } else { &[] });
         } else {
@@ -104,6 +114,17 @@ impl Router {
         }
         execute::put_back_running(cx, &mut self.schedule, &items);
         self.executor.vacate(cx, &mut self.schedule, slot, Part::Body);
+    }
+
+    /// A report has just been scheduled, which its own turn may have held.
+    pub(super) fn note_held_by_sender(&mut self, cx: &Context, slot: u32, seq: u64) {
+        if !self.executor.late_sends.is_empty()
+            && let Some(Some(notice)) = cx.state().notices.item(slot, seq)
+            && let Some(number) = self.owed.number(Debt::PendingReport { slot, seq })
+            && let Some(item) = self.schedule.get_mut(number)
+        {
+            item.held += self.executor.late_sends.held(slot, notice.ticket);
+        }
     }
 
     /// Frees the actor of an accepted message from a turn that is being logged, if that can wait no longer.

@@ -141,6 +141,12 @@ impl Schedule {
         self.workers[id.at()].backlog = None;
     }
 
+    /// When the most urgent item is due that waits for this job's worker.
+    pub(in crate::leader) fn first_due_behind(&self, job: u64) -> Option<UpperTime> {
+        let worker = self.workers.iter().find(|worker| worker.job == Some(job))?;
+        worker.ready.peek().map(|first| first.0.0)
+    }
+
     /// A job has come back, or is so late that another thread takes its worker's place.
     pub(in crate::leader) fn release(&mut self, job: u64) {
         if let Some(worker) = self.workers.iter_mut().find(|worker| worker.job == Some(job)) {

@@ -1,0 +1,132 @@
+//! Weighs the memory that a turn has taken against what is left.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use rustix::process::Pid;
+
+use crate::{
+    memory::{self, Usage},
+    sys::own_threads,
+};
+
+/// Less than this is never held against a turn.
+const GROWTH_MIN_BYTES: u64 = 8 << 20;
+
+/// The process at one moment. All turns share it, so that their number adds little to the cost.
+pub(crate) struct Reading {
+    process: Usage,
+    available_bytes: Option<u64>,
+    census: Option<Arc<Census>>,
+}
+
+/// The memory of the process and of a turn's thread, when that turn was first seen.
+pub(crate) struct Scale {
+    thread: Pid,
+    process: Usage,
+    own_faults: u64,
+    /// From when the process had first grown by much.
+    census: Option<Arc<Census>>,
+}
+
+/// In bytes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Weight {
+    pub(crate) taken: u64,
+    pub(crate) left: u64,
+}
+
+/// Who has taken the memory, if not the runtime.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Taker {
+    Turn,
+    /// They may be working for any turn.
+    ProgramsThreads,
+}
+
+/// The page faults of the process, and of each of the runtime's threads.
+struct Census {
+    process: u64,
+    threads: FxHashMap<Pid, u64>,
+}
+
+impl Reading {
+    pub(crate) fn take() -> Option<Self> {
+        Some(Self { process: memory::usage()?, available_bytes: None, census: None })
+    }
+
+    fn census(&mut self) -> Option<Arc<Census>> {
+        if self.census.is_none() {
+            let faults = |thread| Some((thread, memory::faults(thread)?));
+            let threads = own_threads().into_iter().filter_map(faults).collect();
+            self.census = Some(Arc::new(Census { process: memory::usage()?.faults, threads }));
+        }
+        self.census.clone()
+    }
+}
+
+impl Scale {
+    pub(crate) fn new(thread: Pid, now: &Reading) -> Option<Self> {
+        Some(Self { thread, process: now.process, own_faults: memory::faults(thread)?, census: None })
+    }
+
+    /// What the process has gained since, if that is much.
+    pub(crate) fn growth(&mut self, now: &mut Reading) -> Option<Weight> {
+        let taken = now.process.resident_bytes.checked_sub(self.process.resident_bytes);
+        let taken = taken.filter(|&taken| taken >= GROWTH_MIN_BYTES)?;
+        self.census = self.census.take().or_else(|| now.census());
+        now.available_bytes = now.available_bytes.or_else(memory::available_bytes);
+        Some(Weight { taken, left: now.available_bytes?.min(now.process.room_in_limits(&self.process)) })
+    }
+
+    /// Threads share their memory, but each has its own count of pages that it touched first.
+    pub(crate) fn taker(&self, now: &mut Reading) -> Option<Taker> {
+        let own_faults = memory::faults(self.thread)?.saturating_sub(self.own_faults);
+        if own_faults * 2 > now.process.faults - self.process.faults {
+            return Some(Taker::Turn);
+        }
+        let (before, after) = (self.census.as_ref()?, now.census()?);
+        let gained =
+            |(thread, faults): (&Pid, &u64)| faults.saturating_sub(*before.threads.get(thread).unwrap_or(&0));
+        let others: u64 = after.threads.iter().filter(|it| *it.0 != self.thread).map(gained).sum();
+        (others * 2 < after.process - before.process).then_some(Taker::ProgramsThreads)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::thread::gettid;
+
+    use super::*;
+    use crate::sys::{Rank, spawn};
+
+    /// Whom a turn on this thread takes for the taker, while another thread takes memory.
+    fn taker_beside(start: impl FnOnce(Box<dyn FnOnce() + Send>)) -> Option<Taker> {
+        let (_alone, now) = (memory::MEASURING.lock(), || Reading::take().unwrap());
+        let (mut bystander, (said, heard)) =
+            (Scale::new(gettid(), &now()).unwrap(), std::sync::mpsc::channel());
+        start(Box::new(move || {
+            let mut own = Scale::new(gettid(), &now()).unwrap();
+            let first = std::hint::black_box(vec![1_u8; 64 << 20]);
+            bystander.growth(&mut now());
+            let second = std::hint::black_box(vec![1_u8; 128 << 20]);
+            let Weight { taken, left } = own.growth(&mut now()).unwrap();
+            assert!(taken > (first.len() + second.len()) as u64 / 2 && left > 0, "{taken}");
+            assert_eq!(own.taker(&mut now()), Some(Taker::Turn));
+            let taker = bystander.taker(&mut now());
+            drop((first, second));
+            said.send(taker).unwrap();
+        }));
+        heard.recv().unwrap()
+    }
+
+    #[test]
+    fn memory_that_another_thread_of_the_runtime_took_is_not_held_against_a_turn() {
+        assert_eq!(taker_beside(|body| drop(spawn("greedy", Rank::Background, body))), None);
+    }
+
+    #[test]
+    fn memory_that_the_programs_own_threads_took_is_held_against_a_turn() {
+        assert_eq!(taker_beside(|body| drop(std::thread::spawn(body))), Some(Taker::ProgramsThreads));
+    }
+}
