@@ -379,7 +379,7 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut
         if signal == libc::SIGABRT && !process.library_aborted() { Crash::Abort } else { Crash::Fault }
     } else if place.is_some_and(|(at, _)| !process.library.contains(&at)) {
         if is_demanded { Crash::Greed } else { Crash::Overflow }
-    } else if (is_reminder || LENT.get().is_none()) && run_a_little_longer(place).is_some() {
+    } else if (is_reminder || LENT.get().is_none()) && run_a_little_longer(place, is_demanded).is_some() {
         return;
     } else if is_reminder && is_demanded {
         // It waits in the library, and so takes no more for now.
@@ -392,7 +392,7 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut
 }
 
 /// Opens the reserve, and has the thread interrupted again in a moment.
-fn run_a_little_longer(place: Option<Place>) -> Option<()> {
+fn run_a_little_longer(place: Option<Place>, is_demanded: bool) -> Option<()> {
     // SAFETY: the kernel reads and fills plain structs. The timer is made without the C library, which may allocate.
     unsafe {
         let (timer, wait, before) = LENT.get().or_else(|| {
@@ -404,7 +404,13 @@ fn run_a_little_longer(place: Option<Place>) -> Option<()> {
             (made == 0 && protect_reserve(libc::PROT_READ | libc::PROT_WRITE)).then_some((timer, 0, None))
         })?;
         // Leaving this handler can take longer than the wait, and the thread would then never move.
-        let wait = if place == before { wait * 5 / 4 } else { wait * 7 / 8 } + LOOK_AGAIN_NANOSECONDS;
+        let wait = match (is_demanded, place == before) {
+            (false, true) => wait * 5 / 4,
+            (false, false) => wait * 7 / 8,
+            // It may be asleep, and must not get far when it wakes.
+            (true, true) => wait,
+            (true, false) => wait / 2,
+        } + LOOK_AGAIN_NANOSECONDS;
         LENT.set(Some((timer, wait, place)));
         let mut setting: libc::itimerspec = mem::zeroed();
         setting.it_value.tv_nsec = wait;
