@@ -255,6 +255,8 @@ impl Process {
             let mut action: libc::sigaction = mem::zeroed();
             action.sa_sigaction = on_signal as *const () as usize;
             action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESTART;
+            // A reminder that fell into the handler would find the thread outside the C library, and halt it there.
+            libc::sigaddset(&mut action.sa_mask, libc::SIGABRT);
             let before = SIGNALS.map(|signal| {
                 let mut before = mem::zeroed();
                 libc::sigaction(signal, &action, &mut before);
@@ -484,5 +486,24 @@ fn die(signal: c_int) {
     unsafe {
         libc::signal(signal, libc::SIG_DFL);
         libc::raise(signal);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_reminder_interrupts_the_handler_of_a_signal() {
+        PROCESS.get_or_init(Process::prepare);
+        for signal in SIGNALS {
+            // SAFETY: the calls fill and read a plain struct.
+            let is_held_back = unsafe {
+                let mut action: libc::sigaction = mem::zeroed();
+                libc::sigaction(signal, ptr::null(), &mut action);
+                libc::sigismember(&action.sa_mask, libc::SIGABRT) == 1
+            };
+            assert!(is_held_back, "{signal}");
+        }
     }
 }
