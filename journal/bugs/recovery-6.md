@@ -16,4 +16,6 @@ Tests: `crashes::a_turn_that_takes_memory_in_pieces_is_halted_short_of_the_limit
 
 Cost: a turn that takes between three fifths and three quarters of the free memory no longer gives it back by ending.
 
-Open: a raw `exit_group`. Test, expected to fail: `testing/bugs/recovery/one-message-ends-all-nodes.py exit`.
+Open: a raw `exit_group`. The next leader cannot tell it from any other loss of a node, and runs the turn again within milliseconds. Two fixes were weighed, and neither was tried. Counting deaths for each turn needs several of them, and would blame a sound turn for an operator's kills. A seccomp filter could trap the call, but would pass to every program that the node's threads start, and needs `no_new_privs`.
+
+Test, expected to fail: `testing/bugs/recovery/one-message-ends-all-nodes.py exit`.
