@@ -12,27 +12,30 @@ use crate::Span;
 
 /// Shared by a job, its leader and whoever watches its thread.
 #[derive(Clone, Debug)]
-pub struct Overrun {
+pub struct Overrun(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
     allowed: Span,
-    is_seen: Arc<AtomicBool>,
+    is_seen: AtomicBool,
 }
 
 impl Overrun {
     pub fn after(allowed: Span) -> Self {
-        Self { allowed, is_seen: Arc::default() }
+        Self(Arc::new(Shared { allowed, is_seen: AtomicBool::new(false) }))
     }
 
     /// How long the job may take before its handlers are to blame.
     pub fn allowed(&self) -> Span {
-        self.allowed
+        self.0.allowed
     }
 
     /// The job's thread is known to have worked, or to have slept, for this long in it.
     pub fn observe(&self, own_time: Span) {
-        self.is_seen.fetch_or(own_time > self.allowed, Relaxed);
+        self.0.is_seen.fetch_or(own_time > self.0.allowed, Relaxed);
     }
 
     pub fn is_seen(&self) -> bool {
-        self.is_seen.load(Relaxed)
+        self.0.is_seen.load(Relaxed)
     }
 }
