@@ -24,6 +24,8 @@ pub(crate) enum Type {
     Whole,
     Piece,
     LastPiece,
+    /// Of a [long Hello](crate::long_hello).
+    HelloPart,
 }
 
 /// Tells most foreign traffic apart at once.
@@ -44,13 +46,13 @@ impl Prefix {
 
     pub(crate) fn encode(self) -> [u8; PREFIX_BYTES] {
         let [a, b, c, d] = self.session.to_le_bytes();
-        [MARK | (self.kind as u8) << 2 | self.lane as u8, a, b, c, d]
+        [MARK ^ ((self.kind as u8) << 2 | self.lane as u8), a, b, c, d]
     }
 
     pub(crate) fn decode(datagram: &[u8]) -> Option<Self> {
         use Type::*;
         let [first, session @ ..] = *datagram.first_chunk::<PREFIX_BYTES>()?;
-        let kind = [Hello, Refusal, Reply, Unknown, Confirm, Whole, Piece, LastPiece];
+        let kind = [Hello, Refusal, Reply, Unknown, Confirm, Whole, Piece, LastPiece, HelloPart];
         Some(Self {
             kind: *kind.get(usize::from((first ^ MARK) >> 2))?,
             lane: *LANES.get(usize::from(first & 3))?,

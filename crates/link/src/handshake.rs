@@ -23,6 +23,7 @@ use crate::{
     crypto::{Key, MAC_BYTES, Mac, Purpose, random},
     datagram::{Dropped, PREFIX_BYTES, Prefix, SessionId, Type},
     keys::Claim,
+    long_hello,
     session::Session,
 };
 
@@ -166,7 +167,9 @@ impl Agreed {
 /// A Hello that waits for its Reply.
 pub(crate) struct Attempt {
     pub(crate) to: NodeId,
-    pub(crate) hello: Vec<u8>,
+    session: SessionId,
+    hello: Vec<u8>,
+    tries: u32,
     key: Key,
 }
 
@@ -177,7 +180,16 @@ impl Attempt {
         let body = (LINK_VERSION, &me.versions, body);
         let mut hello = append(&body, Prefix::plain(Type::Hello, session).encode().into());
         hello.extend(me.key.sign(Purpose::Hello, &[&hello]));
-        Self { to, hello, key: me.key.clone() }
+        Self { to, session, hello, tries: 0, key: me.key.clone() }
+    }
+
+    /// For the next try. A long Hello that fits `room` goes whole every other time, since any version can refuse that.
+    pub(crate) fn datagrams(&mut self, room: usize) -> Vec<Vec<u8>> {
+        self.tries += 1;
+        match self.hello.len() <= if self.tries % 2 == 1 { room } else { long_hello::DATAGRAM_BYTES_MAX } {
+            true => vec![self.hello.clone()],
+            false => long_hello::split(self.session, &self.hello).collect(),
+        }
     }
 
     pub(crate) fn finish(&self, session: SessionId, reply: &[u8]) -> Result<Agreed, Dropped> {

@@ -17,7 +17,7 @@ const FILE_VERSION: u32 = 1;
 const GRANT_VERSION: u8 = 2;
 const READS: u8 = 3;
 const ENDPOINT_NAMES: u8 = 4;
-/// A client's name and grant travel in its first datagram.
+/// A client's name and grant travel in its Hello.
 const CLAIM_BYTES_MAX: usize = 1024;
 
 #[derive(Debug, thiserror::Error)]

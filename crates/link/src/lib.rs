@@ -8,6 +8,7 @@ mod datagram;
 mod handshake;
 mod keys;
 mod link;
+mod long_hello;
 mod network;
 mod outbox;
 mod path;

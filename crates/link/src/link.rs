@@ -11,6 +11,7 @@ use crate::{
     datagram::{Dropped, PREFIX_BYTES, Prefix, Probe, SessionId, Type},
     handshake::{self, Answer, Attempt, Caller, Identity},
     lane_address,
+    long_hello::LongHellos,
     peers::{Offer, Peers},
     reassembly::Reassembly,
     session::{Content, SEAL_BYTES, Salt, could_be_sealed, draw_salt},
@@ -84,6 +85,7 @@ pub struct Link {
     network: Network,
     peers: Peers,
     reassembly: [Reassembly; 3],
+    long_hellos: LongHellos,
     outboxes: [Outbox; 3],
     counters: Counters,
     refusal: Option<Refusal>,
@@ -125,6 +127,7 @@ impl Link {
             network,
             peers: Peers::default(),
             reassembly: Default::default(),
+            long_hellos: LongHellos::default(),
             outboxes: Default::default(),
             counters: Counters::default(),
             refusal: None,
@@ -302,6 +305,12 @@ impl Link {
                 Type::Hello => {
                     self.on_hello(now, from, prefix.session, datagram).map(|()| Received::default())
                 }
+                Type::HelloPart => {
+                    let hello = self.long_hellos.add((from, prefix.session), datagram)?;
+                    let taken =
+                        hello.map_or(Ok(()), |hello| self.on_hello(now, from, prefix.session, &hello));
+                    taken.map(|()| Received::default())
+                }
                 Type::Reply => self.on_reply(now, prefix.session, datagram),
                 Type::Refusal => self.on_refusal(now, prefix.session, datagram).map(|()| Received::default()),
                 Type::Unknown if datagram.len() > PREFIX_BYTES => Err(Dropped::Malformed),
@@ -328,11 +337,13 @@ impl Link {
     fn connect(&mut self, now: Instant, peer: Peer) {
         if let Peer::Node(node) = peer
             && let Some(&address) = self.network.nodes.get(node.0 as usize)
-            && let Some(hello) =
+            && let Some(attempt) =
                 self.peers.hello(now, node, |id| Attempt::new(&self.me, &self.network, node, id))
             && !address.ip().is_unspecified()
         {
-            self.outboxes[Lane::Prompt as usize].push(lane_address(address, Lane::Prompt), hello);
+            for datagram in attempt.datagrams(self.network.mtu - self.network.header_bytes()) {
+                self.outboxes[Lane::Prompt as usize].push(lane_address(address, Lane::Prompt), &datagram);
+            }
         }
     }
 

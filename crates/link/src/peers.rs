@@ -123,13 +123,13 @@ impl Peers {
         self.contacts.entry(peer).and_modify(|contact| contact.hello_gap = HELLO_GAP_MIN);
     }
 
-    /// The Hello to send to `node`, unless one was sent too recently.
+    /// The attempt whose Hello to send to `node`, unless one was sent too recently.
     pub(crate) fn hello(
         &mut self,
         now: Instant,
         node: NodeId,
         begin: impl FnOnce(SessionId) -> Attempt,
-    ) -> Option<&[u8]> {
+    ) -> Option<&mut Attempt> {
         let contact = self.contacts.entry(Peer::Node(node)).or_default();
         if contact.last_hello.is_some_and(|last| now - last < contact.hello_gap) {
             return None;
@@ -144,7 +144,7 @@ impl Peers {
             self.attempts.insert(id, begin(id));
             contact.attempt = Some((id, now));
         }
-        Some(&self.attempts[&contact.attempt?.0].hello)
+        self.attempts.get_mut(&contact.attempt?.0)
     }
 
     /// Keeps a session that is not in use until it is [adopted](Self::adopt).

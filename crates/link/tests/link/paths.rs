@@ -1,7 +1,7 @@
 //! Paths that drop large packets without a word.
 
 use tidegate_link::*;
-use tidegate_proto::{Lane, Span};
+use tidegate_proto::{Grant, Lane, Span};
 
 use crate::net::*;
 
@@ -86,4 +86,26 @@ fn a_sparse_link_is_seldom_probed_until_its_packets_are_repeated() {
     assert!((0..50).map(|_| send(Span::secs(1), MTU_DEFAULT).0).sum::<usize>() <= 54);
     assert!(!send(Span::secs(1), 1000).1);
     assert!((0..10).any(|_| send(Span::millis(11), 1000).1));
+}
+
+#[test]
+fn the_longest_grant_gets_through_the_narrowest_path_in_any_order() {
+    for (mtu, tries) in [(576, 1), (MTU_DEFAULT, 2)] {
+        let mut net = Net::new();
+        let grant = |count| Grant { targets: Some(vec!["x".into(); count]), ..Grant::everything() };
+        let key = (0..600).rev().find_map(|count| net.keys.issue("gate", grant(count)).ok()).unwrap();
+        let granted = key.grant().clone();
+        net.links[CLIENT] = Link::client(Network { mtu, ..network() }, key).unwrap();
+        for _ in 0..tries {
+            net.pass(Span::secs(1));
+            net.connect(CLIENT, A);
+            while let Some(datagram) = net.in_flight.pop_back() {
+                if datagram.bytes.len() + 28 <= 576 {
+                    net.deliver(datagram);
+                }
+            }
+        }
+        assert_eq!(net.sessions(A).pop().map(|it| &it.grant), Some(&granted));
+        assert!(net.history.iter().all(|datagram| datagram.bytes.len() + 28 <= mtu));
+    }
 }
