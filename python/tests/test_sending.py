@@ -1,6 +1,8 @@
 import json
 import math
 import pickle
+import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -125,3 +127,24 @@ def test_a_time_must_be_one(ms: float) -> None:
 def test_a_priority_must_be_one() -> None:
     with pytest.raises(ValueError, match="safety"):
         Terms(json.loads('"urgent"'), within_ms=1)
+
+
+def test_other_threads_run_while_a_large_group_is_sent(client: Client) -> None:
+    members = [(f"carrier/{n}", "bring", bring("x" * 3_000_000)) for n in range(2)]
+    go, has_run = threading.Event(), threading.Event()
+    other = threading.Thread(target=lambda: go.wait() and has_run.set())
+    other.start()
+    # Then it runs only if this thread lets go of the interpreter's lock.
+    interval = sys.getswitchinterval()
+    sys.setswitchinterval(1000)
+    try:
+        go.set()
+        for _ in range(200):
+            # It is checked and copied, and then refused before it leaves.
+            client.send_atomic(members, SAFETY)
+            if has_run.is_set():
+                break
+        assert has_run.is_set()
+    finally:
+        sys.setswitchinterval(interval)
+        other.join()

@@ -8,13 +8,14 @@ use tidegate::Client;
 use crate::{
     arguments::{Timeout, output, path},
     handles::{self, Object},
-    status::{Failure, Result, call, failed},
+    status::{Failure, Result, call, failed, timed_out},
     tidegate_client, tidegate_status,
 };
 
 pub(crate) struct Connection {
     client: Client,
-    /// Shared by sends, and taken whole to close. So a send is made with its ticket before the close, or not at all.
+    /// Shared by sends, and taken whole to close. So a send is made with its ticket before the close, or not at all,
+    /// unless the close times out.
     pub open: RwLock<()>,
 }
 
@@ -88,10 +89,12 @@ pub extern "C" fn tidegate_close(client: tidegate_client, timeout_us: i64) -> ti
     call(|| {
         let timeout = Timeout::after(timeout_us)?;
         let connection = handles::get::<Connection>(client.id)?;
-        let closing = connection.open.write();
+        let closing = match timeout.left() {
+            Some(left) => connection.open.try_write_for(left).ok_or_else(timed_out),
+            None => Ok(connection.open.write()),
+        };
         handles::remove::<Connection>(client.id)?;
-        drop(closing);
-        let flushed = timeout.wait(connection.flush());
+        let flushed = closing.map(drop).and(timeout.wait(connection.flush()));
         let ended = connection.disconnect().map_err(failed);
         handles::remove_belongings(client).and(ended).and(flushed)
     })

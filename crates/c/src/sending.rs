@@ -95,8 +95,12 @@ unsafe fn post<T: Into<Broadcast>>(
         // It may have been closed meanwhile.
         handles::get::<Connection>(client.id)?;
         let sent = send(&sender, connection.directory(), terms.read()?)?.map_err(invalid)?.into();
-        if let Some(ticket) = ticket {
-            ticket.id = handles::insert(Some(client), Open { sent, client: connection.clone() })?;
+        if handles::get::<Connection>(client.id).is_err() && connection.has_ended() {
+            return Err(invalid("the client was closed during the call, and its timeout ran out"));
+        } else if let Some(ticket) = ticket {
+            // A close that has timed out releases every ticket, but the send has been made.
+            let open = Open { sent, client: connection.clone() };
+            ticket.id = handles::insert(Some(client), open).unwrap_or_default();
         }
         Ok(())
     })

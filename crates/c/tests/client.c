@@ -10,6 +10,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -299,6 +300,36 @@ static void a_send_beside_a_close_is_made_whole_or_not_at_all(void) {
     }
 }
 
+static char *unreadable;
+static int stuck[2], freed[2];
+
+static void holds_the_reader(int number) {
+    char byte = (char)number;
+    CHECK(write(stuck[1], &byte, 1) == 1 && read(freed[0], &byte, 1) == 1);
+}
+
+static void *sends_the_unreadable(void *client) {
+    CHECK(tidegate_send(*(tidegate_client *)client, "crane/0", "locked", unreadable, CONTROL, NULL) != TIDEGATE_OK);
+    return NULL;
+}
+
+static void a_close_keeps_its_timeout_beside_a_send_that_is_stuck(void) {
+    tidegate_client client = connected();
+    size_t page = (size_t)sysconf(_SC_PAGESIZE);
+    struct sigaction hold = {.sa_handler = holds_the_reader}, before;
+    pthread_t sender;
+    char byte;
+    CHECK(posix_memalign((void **)&unreadable, page, page) == 0 && pipe(stuck) == 0 && pipe(freed) == 0);
+    strcpy(unreadable, BOX);
+    CHECK(mprotect(unreadable, page, PROT_NONE) == 0 && sigaction(SIGSEGV, &hold, &before) == 0);
+    CHECK(pthread_create(&sender, NULL, sends_the_unreadable, &client) == 0 && read(stuck[0], &byte, 1) == 1);
+    CHECK(tidegate_close(client, 10000) == TIDEGATE_TIMEOUT);
+    CHECK(mprotect(unreadable, page, PROT_READ | PROT_WRITE) == 0 && write(freed[1], &byte, 1) == 1);
+    pthread_join(sender, NULL);
+    sigaction(SIGSEGV, &before, NULL);
+    free(unreadable);
+}
+
 static tidegate_client last;
 
 static void calls_work_in_an_exit_handler(void) {
@@ -320,6 +351,7 @@ int main(void) {
     a_wait_ends_when_its_endpoint_does();
     signals_and_forks_stay_the_programs_own();
     a_send_beside_a_close_is_made_whole_or_not_at_all();
+    a_close_keeps_its_timeout_beside_a_send_that_is_stuck();
     last = connected();
     atexit(calls_work_in_an_exit_handler);
 }

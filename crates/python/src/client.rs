@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use futures_lite::FutureExt;
+use futures_lite::{FutureExt, future};
 use pyo3::prelude::*;
 use tidegate::{Address, AskError, Attachment, Broadcast, Group, Json, Signal, plain};
 
@@ -205,20 +205,39 @@ impl Sender {
         ordered: bool,
     ) -> PyResult<Ticket> {
         let sender = self.sender.timed_from_now();
-        let mut group = if ordered { Group::ordered() } else { Group::atomic() };
+        let mut texts = Vec::new();
         for (to, kind, message) in &members {
-            group = group.with_json(self.shared.actor(to)?, Json { kind, text: &encode(message)? });
+            texts.push((self.shared.actor(to)?, kind, encode(message)?));
         }
-        self.post(py, 0, || sender.send_group(group, terms.0))
+        self.post(py, texts.iter().map(|(.., text)| text.len()).sum(), || {
+            let group = if ordered { Group::ordered() } else { Group::atomic() };
+            let group =
+                texts.iter().fold(group, |group, (to, kind, text)| group.with_json(*to, Json { kind, text }));
+            sender.send_group(group, terms.0)
+        })
     }
 
-    fn ask(&self, to: &str, kind: String, message: &Bound<'_, PyAny>, terms: &Terms) -> PyResult<Wait> {
+    fn ask(
+        &self,
+        py: Python<'_>,
+        to: &str,
+        kind: String,
+        message: &Bound<'_, PyAny>,
+        terms: &Terms,
+    ) -> PyResult<Wait> {
         let sender = self.sender.timed_from_now();
         self.shared.check_open()?;
         let text = encode(message)?;
         let (to, terms) = (Address::Actor(self.shared.actor(to)?), terms.0);
+        let is_long = text.len() > HOLD_LOCK_BYTES_MAX;
+        let mut asked =
+            async move { sender.ask_json(to, Json { kind: &kind, text: &text }, terms).await }.boxed();
+        // Its first poll sends it.
+        if is_long && let Some(result) = py.detach(|| future::block_on(future::poll_once(&mut asked))) {
+            asked = future::ready(result).boxed();
+        }
         Ok(self.shared.wait(|shared| async move {
-            match sender.ask_json(to, Json { kind: &kind, text: &text }, terms).await {
+            match asked.await {
                 Ok(answer) => Command::new(shared, answer),
                 Err(AskError::NotDelivered(report)) => {
                     Err(errors::NotDelivered::new_err(Report::new(shared, *report)))
