@@ -1,15 +1,15 @@
 # operator-2: appended actors were placed on a retired node, and never started
 
-Status: partly fixed
+Status: fixed
 
 Found by an independent test of the operator's procedures (a model). The old file was refused too, since the nodes had recorded the new one. See `testing/bugs/operator/append-after-retire.py`.
 
 Cause: placement ignores `retired`, and a shard's first start needs all three nodes.
 
-Fix: `check`, where it can see the nodes' data, refuses a new shard on a retired node, and says how to add the actors: with that node back for one start. Placement cannot skip the node, since the file does not say which shards are older than the mark. Starting such a shard on a spare was considered and not tried: empty replicas cannot tell it from an old shard whose disks are lost. A cluster whose directories are all empty is not checked, and still waits.
+Fix: such a shard starts on other nodes of its zone (`crates/proto/src/founding.rs`). One node asks the whole zone whether the shard has ever run. If none says so, it gives the retired nodes' seats to stand-ins, and an ordinary first start follows. The nodes' registers tell a new shard from one whose disks are lost. Placement cannot skip the node, since the file does not say which shards are older than the mark.
 
-A fix that failed: nodes refused such a file too. That shut out sound nodes with old disks (procedures-3), and was undone. So an operator who skips `check` still gets shards that wait. The script shows that with `unchecked`, which is expected to fail.
+Fixes that failed: at first nodes refused such a file. That shut out sound nodes with old disks (procedures-3). Then only `check` refused, so an operator who skipped it still got shards that waited. And the first draft of this fix would have started a zone anew, empty, after a restore of copies that were all of retired nodes. So the zone's first shard must be known to have run. Until then the shard waits, and `status` says what to do.
 
-Test: `actors_are_not_appended_on_a_retired_node_and_leave_a_drained_one`, which also follows the advice.
+Tests: `actors_that_are_appended_on_a_retired_node_start_without_it`, and `founding::*` in `crates/sim/tests/contract`.
 
-Cost: such an append takes further steps.
+Cost: none. `check` no longer refuses the file.

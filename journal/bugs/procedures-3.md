@@ -10,4 +10,4 @@ Fix: nodes no longer refuse. `check` does, if no directory that it can read has 
 
 Test: `cluster_file::a_node_that_was_away_while_shards_were_appended_and_their_node_retired_starts` in `crates/tidegate/tests/api`. The test of operator-2 no longer expects a node's refusal.
 
-Cost: operator-2 is open again for an operator who does not run `check`.
+Cost: operator-2 was open again for an operator who did not run `check`. Its later fix needs no refusal at all.

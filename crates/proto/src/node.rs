@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     Boot, Cluster, Counters, DiskRoom, Grant, Instant, JobResult, Misfit, NodeId, NodeStatus, Output, Peer,
     Pool, Program, Restored, Restorer, ShardId, ShardStatus, Span, StartError, StoredShard, Term,
+    founding::Founding,
     group::GroupMessage,
     host::{Host, Owner},
     invariants::Check,
@@ -64,6 +65,7 @@ pub struct Node {
     /// The nodes that it has yet to tell of its restart. Until told, they would speak into a dead session.
     untold: Range<u32>,
     whereabouts: Whereabouts,
+    founding: Founding,
 }
 
 impl Node {
@@ -92,6 +94,7 @@ impl Node {
         let mut stored: FxHashMap<_, _> = stored.into_iter().map(|stored| (stored.shard, stored)).collect();
         let untold = 0..if stored.is_empty() { 0 } else { cluster.nodes.len() as u32 };
         let whereabouts = Whereabouts::new(now, id, &cluster, !stored.is_empty());
+        let founding = Founding::new(id, &cluster);
         let register = Register::read(stored.get(&ShardId::REGISTER), old_shards);
         let mut own: Vec<_> = (0..).map(ShardId).zip(&cluster.shards).collect();
         own.retain(|(shard, spec)| spec.members.contains(&id) || stored.contains_key(shard));
@@ -111,6 +114,7 @@ impl Node {
             frames: Vec::new(),
             stage: Stage::Over,
             whereabouts,
+            founding,
             untold,
         })
     }
@@ -284,6 +288,7 @@ impl Node {
     /// Takes a cluster that differs at most by further or retired nodes, and where all are. Clients are told of those
     /// that they lack.
     pub fn list_nodes(&mut self, cluster: Arc<Cluster>, addresses: Vec<SocketAddr>) {
+        self.founding = Founding::new(self.host.id(), &cluster);
         self.host.list_nodes(cluster, addresses);
         self.shards.iter_mut().for_each(|shard| shard.join(&mut self.host));
     }
@@ -307,6 +312,9 @@ impl Node {
             let (me, own) = (self.host.id(), || self.shards.iter().chain(&self.unread));
             let holds = |shard| own().any(|it| it.id == shard && it.replica().members().contains(&me));
             self.whereabouts.tend(&mut self.host.net, holds);
+            for (id, seats) in self.founding.tend(&mut self.host) {
+                self.shards.iter_mut().filter(|it| it.id == id).for_each(|it| it.start_on(seats));
+            }
             if let Some(node) = self.untold.next().map(NodeId).filter(|&node| node != self.host.id()) {
                 self.host.net.keep_warm(node);
             }
@@ -459,7 +467,10 @@ impl Node {
                 let own = self.shards.iter().chain(&self.unread).find(|own| own.id == shard);
                 return self.host.answer_roll(from, shard, own.map(Shard::replica), round);
             }
-            Frame::Replicate(replicate) => Party::Shard(replicate.shard),
+            Frame::Replicate(replicate) => {
+                self.founding.hear(from, replicate);
+                Party::Shard(replicate.shard)
+            }
             Frame::Transfer { shard, .. }
             | Frame::Mark { shard, .. }
             | Frame::Group { to: shard, .. }

@@ -41,6 +41,8 @@ pub struct ShardStatus {
     pub committed: u64,
     /// The replica started empty or damaged, and has not caught up.
     pub is_blank: bool,
+    /// Its disk is known to be an old copy, and it has not caught up.
+    pub is_outdated: bool,
     /// Accepted messages that have not run. Counted by the leader alone.
     pub backlog: u64,
     /// How many keys the rules remember something about.

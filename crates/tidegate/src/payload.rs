@@ -108,10 +108,11 @@ impl<'a> Typed<'a> {
 struct JsonPayload<'a> {
     #[serde(borrow)]
     kind: std::borrow::Cow<'a, str>,
-    #[serde(borrow)]
-    message: &'a RawValue,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     thread: Option<Thread>,
+    /// It comes last, so that the protocol can tell its size from the wrapper's.
+    #[serde(borrow)]
+    message: &'a RawValue,
 }
 
 pub(crate) fn encode<M: Message>(

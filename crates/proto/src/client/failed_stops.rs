@@ -21,6 +21,8 @@ impl FailedStops {
     /// Takes a report on a safety message.
     pub(super) fn observe(&mut self, to: Address, outcome: &Outcome) {
         let has_failed = match outcome {
+            // That is right for a stale resume, and its shard tells of any other.
+            Outcome::Missed(Reason::Superseded) => false,
             Outcome::Refused(reason) | Outcome::Missed(reason) => *reason != Reason::NotAMember,
             Outcome::Unconfirmed { .. } => true,
             Outcome::Accepted | Outcome::Delivered(_) => false,

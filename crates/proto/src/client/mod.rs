@@ -265,6 +265,12 @@ impl Client {
         !nodes.is_empty() && nodes.iter().all(|&node| self.has_reached(node))
     }
 
+    /// Whether a stop would reach two of this shard's replicas, which is all that it needs.
+    pub fn can_stop(&self, shard: ShardId) -> bool {
+        let seated = self.net.route(shard).into_iter().flat_map(|route| route.seats.seated());
+        seated.filter(|&node| self.has_reached(node)).count() >= 2
+    }
+
     /// How many nodes it has a clock bound with, and has heard in the last four seconds.
     pub fn nodes_connected(&self) -> usize {
         let nodes = (0..self.net.cluster.nodes.len() as u32).map(NodeId);

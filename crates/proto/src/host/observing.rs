@@ -23,9 +23,11 @@ impl Host {
             started: observer.started,
             now,
             failures: observer.failures.counts(),
+            stale_resumes: observer.failures.stale_resumes,
             stops: observer.stops.clone(),
             events: observer.events.latest(),
             troubles: observer.troubles.reports(now),
+            unanswering: silent.iter().copied().filter(|&node| self.net.has_tried_lanes(node)).collect(),
             silent,
             closed_lanes: closed_lanes.into_iter().collect(),
             unreached: self.net.unreached(SILENT_AFTER).collect(),
@@ -39,8 +41,16 @@ impl Host {
         let Question::Layout { offset } = question else {
             return self.observer.take_question(from, question);
         };
-        if let Some(part) = self.observer.handout.part(self.net.now(), offset) {
-            self.net.send(from, self.net.step.at_once(Lane::Lazy), Frame::Answer(part));
+        self.observer.handout.ask(from, offset);
+        self.hand_out_layout();
+        if self.observer.handout.is_queued(from) {
+            self.net.send(from, self.net.step.at_once(Lane::Lazy), Frame::Answer(Answer::LayoutQueued));
+        }
+    }
+
+    fn hand_out_layout(&mut self) {
+        while let Some((to, part)) = self.observer.handout.poll(self.net.now()) {
+            self.net.send(to, self.net.step.at_once(Lane::Lazy), Frame::Answer(part));
         }
     }
 
@@ -61,6 +71,7 @@ impl Host {
         let (now, events) = (self.net.now(), &mut self.observer.events);
         roles.for_each(|(shard, role)| events.watch_recovery(now, shard, role == Role::Recovering));
         events.watch_clock(now, self.net.contradictions, self.net.clock_is_suspect());
+        self.hand_out_layout();
         self.report_clocks();
         self.report_slow_handlers();
         if let Some((fate, reason)) = self.observer.failures.take_failed_stop() {

@@ -61,7 +61,7 @@ pub(super) fn is_safety_command(author: Author, letter: &Letter, terms: &Terms) 
     terms.priority == Priority::Safety
         || matches!(author, Author::Latch)
             && terms.release <= Span::ZERO
-            && letter.payload.len() <= SAFETY_BYTES_MAX
+            && !crate::sizes::exceeds(SAFETY_BYTES_MAX, letter.kind, &letter.payload)
 }
 
 pub(super) fn issue(line: Line, author: Author, outgoing: Outgoing, ended: Moment) -> Op {

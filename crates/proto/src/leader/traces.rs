@@ -12,10 +12,11 @@ use super::{
     schedule::{Item, Schedule, Stage},
 };
 use crate::{
-    Address, Instant, Kind, Part, Priority, Reason, ShardId, Span, Terms, UpperTime,
+    ActorId, Address, Instant, Kind, Part, Priority, Reason, ShardId, Span, Terms, UpperTime,
     brake::Line,
     net::{Net, frame::Submit},
     observe::{Failure, Fate, Hold, Observer, Route, Trace},
+    rules::Rules,
     stream::{Message, MessageId, Party, Slot, Status, StreamKey},
 };
 
@@ -113,7 +114,7 @@ impl Traces {
     /// For a safety message, or one that was not delivered. With `is_busy`, a job or a group has its actor.
     pub(super) fn note_decided(
         &mut self,
-        log: &LogWriter,
+        (log, rules): (&LogWriter, &Rules),
         schedule: &Schedule,
         arrival: u64,
         item: &Item,
@@ -124,6 +125,8 @@ impl Traces {
         let (message, sent) = (&inbound.message, inbound.message.sent.upper);
         let mut failure = self.failure(inbound.priority, status);
         let delivered = failure.fate == Fate::Late;
+        failure.is_stale_resume = failure.reason == Some(Reason::Superseded)
+            && rules.trips().is_resume(ActorId { shard: self.shard, slot: item.slot }, message.kind);
         if !delivered && self.is_folded(log, &failure) {
             return;
         }
@@ -259,8 +262,8 @@ impl Traces {
     fn is_folded(&mut self, log: &LogWriter, failure: &Failure) -> bool {
         let (index, sort, failures) = (log.last_change(), failure.sort(), &mut self.failures);
         let is_full = failures.len() >= UNCOMMITTED_MAX;
-        let alike =
-            failures.iter_mut().rev().take_while(|_| is_full).find(|last| last.failure.sort() == sort);
+        let is_alike = |it: &Failure| it.sort() == sort && it.is_stale_resume == failure.is_stale_resume;
+        let alike = failures.iter_mut().rev().take_while(|_| is_full).find(|last| is_alike(&last.failure));
         alike
             .map(|last| (last.index, last.failure.count) = (index, last.failure.count + failure.count))
             .is_some()
@@ -268,7 +271,17 @@ impl Traces {
 
     fn bare(&self, priority: Priority, fate: Fate) -> Failure {
         let (reason, route, trace, ago) = Default::default();
-        Failure { shard: self.shard, priority, fate, reason, route, trace, count: 1, ago }
+        Failure {
+            shard: self.shard,
+            priority,
+            fate,
+            reason,
+            route,
+            trace,
+            is_stale_resume: false,
+            count: 1,
+            ago,
+        }
     }
 
     fn failure(&self, priority: Priority, status: &Status) -> Failure {

@@ -1,25 +1,44 @@
 //! Whether each of a link's lanes gets through. A firewall may pass only some ports, and an unused lane shows nothing.
 
-use super::{CONNECT_EVERY, Net, frame::Frame, link::LANES};
+use super::{
+    CONNECT_EVERY, Net,
+    frame::Frame,
+    link::{LANES, Link},
+};
 use crate::{Lane, NodeId, Peer, Span, Transmit};
 
 /// A lane that has brought nothing for this long is asked for.
 const ASK_AFTER: Span = Span::millis(1500);
 const ASK_EVERY: Span = Span(CONNECT_EVERY.0 * 4);
+const ANSWER_WITHIN: Span = Span::secs(1);
 
 impl Net {
     /// Has a fellow replica send on the lanes on which it has been quiet.
     pub(crate) fn try_lanes(&mut self, node: NodeId) {
         let (now, to) = (self.now(), Peer::Node(node));
-        let Some(link) = self.links.get_mut(&to).filter(|link| link.is_open()) else { return };
+        if to == self.me {
+            return;
+        }
+        let link = self.links.get_or_insert_with(to, Link::new);
         let quiet = link.heard_on.map(|heard| now - heard >= ASK_AFTER);
-        if quiet.contains(&true) && now - link.lanes_asked >= ASK_EVERY {
+        if !quiet.contains(&true) {
+            link.asked_in_vain = Span::ZERO;
+        } else if now - link.lanes_asked >= ASK_EVERY {
+            let since = now - std::mem::replace(&mut link.lanes_asked, now);
+            link.asked_in_vain = if since < ASK_AFTER { link.asked_in_vain + since } else { Span::ZERO };
+            if !link.is_open() {
+                return self.keep_warm(node);
+            }
             // The first question can wait for company.
-            let is_first = now - link.lanes_asked >= ASK_AFTER && !quiet[Lane::Lazy as usize];
-            link.lanes_asked = now;
-            let lane = if is_first { Lane::Lazy } else { Lane::Prompt };
+            let lane =
+                if since >= ASK_AFTER && !quiet[Lane::Lazy as usize] { Lane::Lazy } else { Lane::Prompt };
             self.send(to, self.step.at_once(lane), Frame::TryLanes(quiet));
         }
+    }
+
+    /// Whether it has had the time to answer for its quiet lanes. Until then their silence shows nothing.
+    pub(crate) fn has_tried_lanes(&self, node: NodeId) -> bool {
+        self.links.get(&Peer::Node(node)).is_some_and(|link| link.asked_in_vain >= ANSWER_WITHIN)
     }
 
     /// An envelope of its own for each, since a queued one could ride along on another lane.

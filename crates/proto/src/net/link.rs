@@ -42,6 +42,8 @@ pub(super) struct Link {
     /// The same by lane.
     pub heard_on: [Instant; 3],
     pub lanes_asked: Instant,
+    /// For how long it has been asked to show its quiet lanes.
+    pub asked_in_vain: Span,
     /// When it last showed that it hears this process.
     pub answered: Instant,
     /// When it was last heard on a lane that is read at once, which renews the clock bound.
@@ -73,6 +75,7 @@ impl Link {
             heard: Instant::LONG_AGO,
             heard_on: [Instant::LONG_AGO; 3],
             lanes_asked: Instant::LONG_AGO,
+            asked_in_vain: Span::ZERO,
             answered: Instant::LONG_AGO,
             sampled: Instant::LONG_AGO,
             offered: Instant::LONG_AGO,

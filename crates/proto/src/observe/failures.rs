@@ -36,6 +36,8 @@ pub struct Failure {
     pub route: Option<Route>,
     /// `None` if it was not decided at its target.
     pub trace: Option<Trace>,
+    /// A resume that was not surely sent after the latest stop. It was right to miss it, and no stop has failed.
+    pub is_stale_resume: bool,
     /// How many of its sort it stands for, itself included.
     pub count: u64,
     /// How long before the answer that was.
@@ -185,12 +187,16 @@ pub(crate) struct Failures {
     tallies: Vec<Tally>,
     /// The sort of the latest failed stop that is yet to be reported as a trouble.
     failed_stop: Option<Sort>,
+    /// They are in the tallies too.
+    pub stale_resumes: u64,
 }
 
 impl Failures {
     pub(crate) fn record(&mut self, now: Instant, failure: Failure) {
         let sort = failure.sort();
-        if failure.priority == Priority::Safety && failure.reason != Some(Reason::NotAMember) {
+        if failure.is_stale_resume {
+            self.stale_resumes += failure.count;
+        } else if failure.priority == Priority::Safety && failure.reason != Some(Reason::NotAMember) {
             self.failed_stop = Some(sort);
         }
         let at = self.tallies.iter().position(|tally| tally.sort == sort).unwrap_or_else(|| {

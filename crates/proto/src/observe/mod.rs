@@ -43,10 +43,14 @@ pub enum Answer {
     Failures(Vec<Failure>),
     Noted(ActorId),
     Layout {
+        /// Of the whole.
+        digest: u64,
         offset: usize,
         total: usize,
         bytes: crate::Blob,
     },
+    /// That part will come in its turn.
+    LayoutQueued,
 }
 
 /// What has happened at a node since it started.
@@ -56,12 +60,16 @@ pub struct Observation {
     pub started: Instant,
     pub now: Instant,
     pub failures: Vec<FailureCount>,
+    /// How many of those are [stale resumes](Failure::is_stale_resume).
+    pub stale_resumes: u64,
     pub stops: StopTimes,
     /// The latest few, the oldest first.
     pub events: Vec<NodeEvent>,
     pub troubles: Vec<TroubleReport>,
     /// Fellow replicas that it has not heard lately on every lane.
     pub silent: Vec<NodeId>,
+    /// Those of them that it has also asked in vain, so not one that has only just started.
+    pub unanswering: Vec<NodeId>,
     /// The lanes that fail, to those of them that it hears on another.
     pub closed_lanes: Vec<Lane>,
     /// Leaders of other shards that it has something for, and that do not answer it.

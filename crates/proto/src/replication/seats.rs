@@ -241,12 +241,28 @@ impl Replica {
         self.seats.without(blank, holder).into_iter().for_each(|seats| self.adopt_and_tell(seats));
     }
 
+    /// Takes other first seats, unless it knows that the shard has run or moved.
+    pub fn start_on(&mut self, seats: Seats) {
+        if self.seats.version() == 0 && self.log.last().index == 0 && !self.roll.has_run() {
+            self.adopt_and_tell(seats);
+        }
+    }
+
     /// Gives away a seat without the log: that of the one replica that this lost one cannot hear, or of the
     /// other half of a pair. If only that replica's disk still has a committed entry, the entry is lost. True if
     /// it did.
     pub fn go_on_without(&mut self, missing: NodeId, joining: NodeId) -> bool {
         let is_awaited = self.unheard() == [missing] || self.is_seated() && self.others().eq([missing]);
-        let Some(seats) = self.seats.without(missing, joining).filter(|_| is_awaited) else { return false };
+        is_awaited && self.give_away(missing, joining)
+    }
+
+    /// Likewise for a node that can never answer, whoever else is awaited. A backup can seat two of those.
+    pub fn go_on_without_retired(&mut self, retired: NodeId, joining: NodeId) -> bool {
+        self.unheard().contains(&retired) && self.give_away(retired, joining)
+    }
+
+    fn give_away(&mut self, missing: NodeId, joining: NodeId) -> bool {
+        let Some(seats) = self.seats.without(missing, joining) else { return false };
         self.step_down();
         self.adopt_and_tell(seats);
         true

@@ -232,7 +232,8 @@ impl Shard {
             let first = self.id.0 as usize % stand_ins.len().max(1);
             stand_ins.rotate_left(first);
             let free = |node: &NodeId| !members.contains(node) && !wishes.drained.contains(node);
-            let candidates = wishes.places.into_iter().chain(stand_ins).filter(free);
+            let places = wishes.places.into_iter().filter(|node| !cluster.retired.contains(node));
+            let candidates = places.chain(stand_ins).filter(free);
             let candidates = candidates.filter(|_| away || !wishes.wants(leaving));
             swaps.extend(candidates.map(|joining| Swap { leaving, joining, urgent }));
             swaps.extend(is_out.then_some(Swap { leaving, joining: leaving, urgent: true }));

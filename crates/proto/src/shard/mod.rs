@@ -254,6 +254,9 @@ impl Shard {
         self.settle(host, Lane::Prompt);
         if !self.replica.is_seated() {
             self.relay.drop_late(&host.net);
+            if host.net.step.on_tick {
+                self.try_lanes(host);
+            }
             return self.courier = Courier::default();
         }
         self.tend_program(host);
@@ -279,9 +282,7 @@ impl Shard {
             self.desk.tend(host.net.now());
             self.log_order(host);
             self.replica.others().for_each(|node| host.net.keep_fresh(node));
-            if self.is_member(host) {
-                self.replica.members().into_iter().for_each(|node| host.net.try_lanes(node));
-            }
+            self.try_lanes(host);
         }
         self.settle(host, Lane::Prompt);
     }
@@ -339,6 +340,7 @@ impl Shard {
             leader: self.replica.leader(),
             committed: self.replica.committed(),
             is_blank: self.replica.is_blank(),
+            is_outdated: self.replica.is_outdated(),
             backlog: self.leader.as_ref().map_or(0, |leader| leader.router.backlog()),
             rule_keys: self.state.cells.len() as u64,
             wait,

@@ -74,8 +74,11 @@ impl Shard {
             Order::MoveTo(new) | Order::Replace { new, .. } | Order::GoOnWithout { new, .. }
                 if !is_near(new) => {}
             Order::GoOnWithout { missing, new } => {
-                if is_silent(host, missing) {
-                    self.replica.go_on_without(missing, new);
+                if is_silent(host, missing)
+                    && !self.replica.go_on_without(missing, new)
+                    && host.net.cluster.retired.contains(&missing)
+                {
+                    self.replica.go_on_without_retired(missing, new);
                 }
             }
             _ => {

@@ -6,6 +6,7 @@ use crate::{
     host::Host,
     net::frame::{Frame, Leadership, Path, Submit},
     operations::Operation,
+    replication::Seats,
 };
 
 impl Shard {
@@ -16,6 +17,13 @@ impl Shard {
     /// Whether it has a seat, or is out and waits to return.
     pub(crate) fn is_member(&self, host: &Host) -> bool {
         self.replica.members().contains(&host.id())
+    }
+
+    /// A member that is out has nothing else to say, and the others' silence would pass for the network's.
+    pub(super) fn try_lanes(&self, host: &mut Host) {
+        if self.is_member(host) {
+            self.replica.members().into_iter().for_each(|node| host.net.try_lanes(node));
+        }
     }
 
     /// Learns its zone, and lets the other shards on this node find this one.
@@ -36,6 +44,11 @@ impl Shard {
         if self.leader.is_some() && seats.out().map(Peer::Node) == Some(peer) {
             host.send_operation(peer, self.id, Operation::Invite);
         }
+    }
+
+    /// The cluster file's seats are of [retired nodes](crate::founding).
+    pub(crate) fn start_on(&mut self, seats: Seats) {
+        self.replica.start_on(seats);
     }
 
     pub(super) fn note_logged_seats(&mut self) {

@@ -4,12 +4,13 @@ use std::{collections::VecDeque, ops::Range};
 
 use super::{Epoch, Message, MessageId, Party, REJECTED_MAX, Seen, Sieve, StreamKey, Track};
 use crate::{
-    BYTES_MAX, Blob, Instant, Lane, Moment, Priority, Span, Timeline,
+    Blob, Instant, Lane, Moment, Priority, Span, Timeline,
     net::{
         Net, SendBy,
         download::{Downloader, ROUND_BYTES, widened},
         frame::{Download, Frame, Item, Leadership, Receipt, Stamp, StreamId, Submit},
     },
+    sizes::WRAPPED_BYTES_MAX,
     tables::direct::DirectMap,
 };
 
@@ -101,7 +102,7 @@ impl Batch {
 impl Inflow {
     fn bytes(&self) -> usize {
         let fetching = self.download.as_ref().and_then(|_| self.batches.front()?.items.front());
-        let large = fetching.map_or(0, |item| BYTES_MAX.min(item.large as usize));
+        let large = fetching.map_or(0, |item| WRAPPED_BYTES_MAX.min(item.large as usize));
         large + self.batches.iter().map(|batch| batch.bytes).sum::<usize>()
     }
 
@@ -399,7 +400,7 @@ impl Intake {
         flow.download.take_if(|download| download.what != what);
         let batch = flow.batches.front()?;
         let (item, has_successor) = (batch.items.front()?, batch.items.len() > 1 || flow.batches.len() > 1);
-        let bytes = BYTES_MAX.min(item.large as usize);
+        let bytes = WRAPPED_BYTES_MAX.min(item.large as usize);
         let rounds = bytes.div_ceil(ROUND_BYTES).max(1) as i64;
         if flow.download.is_none() {
             let left = item.message.expires() - batch.timeline.at(net.now()).upper;

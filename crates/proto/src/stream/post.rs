@@ -112,7 +112,7 @@ pub(crate) fn check_terms(letter: &Letter, terms: &Terms, tick: Span) -> Result<
     let marked = if let Address::Endpoint(_) = letter.to { MARK_BYTES_MAX } else { 0 };
     let limit = if safety { SAFETY_BYTES_MAX } else { BYTES_MAX - marked };
     let backdate = terms.backdate.max(Span::ZERO);
-    if letter.payload.len() > limit {
+    if crate::sizes::exceeds(limit, letter.kind, &letter.payload) {
         return Err(Reason::TooLarge { limit: limit as u32 });
     } else if terms.deadline > HORIZON {
         return Err(Reason::DeadlineTooFar);

@@ -463,6 +463,19 @@ fn a_resume_that_crosses_a_stop_is_missed() {
 }
 
 #[test]
+fn a_resume_that_is_rightly_missed_is_no_failed_stop() {
+    with_trips(|quay| {
+        quay.press(STOP);
+        let (crossing, _) = quay.press(RESUME);
+        assert_eq!(quay.lab.failure(&crossing), Reason::Superseded);
+        quay.lab.run_for(Span::secs(1));
+        let seen: Vec<_> = quay.lab.nodes().filter_map(|node| quay.lab.observation(node)).collect();
+        assert!(seen.iter().all(|it| it.troubles.is_empty()), "{seen:?}");
+        assert_eq!(seen.iter().map(|it| it.stale_resumes).sum::<u64>(), 1);
+    });
+}
+
+#[test]
 fn a_node_that_has_lost_its_seat_trips_no_later_gateway() {
     let one_zone =
         |cluster: &mut Cluster| cluster.nodes.iter_mut().for_each(|node| node.zone = "zone".into());

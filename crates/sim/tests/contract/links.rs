@@ -26,11 +26,29 @@ fn a_lane_that_is_closed_between_replicas_shows_with_no_traffic_on_it() {
             });
             lab.run_for(Span::secs(4));
             assert_eq!(seen(lab), (vec![NodeId(1)], vec![lane]));
+            assert_eq!(lab.observation(NodeId(0)).unwrap().unanswering, [NodeId(1)]);
             is_closed.set(false);
             lab.run_for(Span::secs(1));
             assert_eq!(seen(lab), (vec![], vec![]));
         });
     }
+}
+
+#[test]
+fn neither_a_restart_nor_a_member_that_stays_out_is_taken_for_a_silent_link() {
+    in_lab(|lab| {
+        lab.kill(node(0));
+        lab.run_for(Span::secs(3));
+        // The pair that is left cannot serve, so nobody calls the third back.
+        (1..3).for_each(|number| lab.kill(node(number)));
+        (0..2).for_each(|number| lab.restart(NodeId(number)));
+        let seen = |lab: &Lab| [0, 1].map(|number| lab.observation(NodeId(number)).unwrap());
+        for _ in 0..800 {
+            lab.run_for(ms(10));
+            assert!(seen(lab).iter().all(|it| it.unanswering.iter().all(|&node| node == NodeId(2))));
+        }
+        assert!(seen(lab).iter().all(|it| it.silent == [NodeId(2)] && it.unanswering == it.silent));
+    });
 }
 
 /// Runs the test with the link between the leaders of carriers 0 and 3 cut both ways, and each one way.

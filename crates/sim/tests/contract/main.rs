@@ -11,6 +11,7 @@ mod delivery;
 mod disks;
 mod endpoints;
 mod finding;
+mod founding;
 mod fuzz;
 mod gathering;
 mod groups;

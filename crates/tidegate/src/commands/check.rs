@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, net::SocketAddr};
 use tidegate_proto::{Cluster, ShardSpec};
 
 use super::{ClusterOption, say};
-use crate::{App, Deployment, layout::record::check_appended};
+use crate::{App, Deployment};
 
 #[derive(Debug, clap::Args)]
 pub struct Check {
@@ -21,7 +21,6 @@ impl Check {
         let file = self.cluster.load()?;
         let deployment = Deployment::from_file(&file, app)?;
         let cluster = deployment.layout().cluster();
-        check_appended(&file.data, cluster)?;
         let zones: BTreeSet<_> = cluster.nodes.iter().map(|node| &node.zone).collect();
         let actors: usize = cluster.shards.iter().map(|shard| shard.actors.len()).sum();
         say!(

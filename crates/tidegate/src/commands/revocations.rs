@@ -1,4 +1,4 @@
-//! A node remembers every revocation that it has read, so that an older key file undoes none.
+//! A node remembers every revocation and rotation that it has read, so that an older key file undoes none.
 
 use std::{
     collections::BTreeSet,
@@ -7,53 +7,102 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tidegate_node::link::{KeyError, NodeKeys};
-
-const FILE: &str = "revoked.json";
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tidegate_node::link::{Digest, KeyError, NodeKeys, Secret};
 
 pub(super) struct Revocations {
-    data: PathBuf,
-    names: BTreeSet<String>,
-    saved: usize,
+    names: Kept<BTreeSet<String>>,
+    rotations: Kept<Vec<Rotation>>,
+}
+
+/// Two secrets that one key file had together. A secret that is merely missing may be of a newer file, or the right one.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Rotation {
+    old: Digest,
+    new: Digest,
+    /// A later file had only the new one.
+    is_over: bool,
 }
 
 impl Revocations {
     pub(super) fn read(data: &Path) -> Result<Self, KeyError> {
-        let path = data.join(FILE);
-        let names: BTreeSet<_> = match fs::read(&path) {
-            Ok(bytes) => serde_json::from_slice(&bytes).map_err(|why| KeyError::Invalid {
-                path,
-                why: format!("{why}; copy it from another node"),
-            })?,
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => BTreeSet::new(),
-            Err(cause) => return Err(KeyError::Io { path, cause }),
-        };
-        Ok(Self { data: data.into(), saved: names.len(), names })
+        Ok(Self { names: Kept::read(data, "revoked.json")?, rotations: Kept::read(data, "rotations.json")? })
     }
 
-    /// The file's keys, with every name that was ever revoked.
+    /// The file's keys, with every name that was ever revoked, and no secret that was rotated out.
     pub(super) fn load_keys(&mut self, file: &Path) -> Result<NodeKeys, KeyError> {
-        let keys = NodeKeys::load(file)?;
-        for name in self.names.difference(&keys.revoked) {
+        let NodeKeys { mut secrets, revoked } = NodeKeys::load(file)?;
+        let names = &mut self.names.value;
+        for name in names.difference(&revoked) {
             tracing::warn!(name, "the key file lacks an earlier revocation, which still holds");
         }
-        self.names.extend(keys.revoked);
-        Ok(NodeKeys { revoked: self.names.clone(), ..keys })
+        names.extend(revoked);
+        let rotations = &mut self.rotations.value;
+        note_rotation(rotations, &secrets);
+        let is_out =
+            |secret: &mut Secret| rotations.iter().any(|it| it.is_over && it.old == Digest::of(secret));
+        if secrets.extract_if(.., is_out).count() > 0 {
+            tracing::warn!("the key file has a secret that was rotated out, which stays out");
+        }
+        if secrets.is_empty() {
+            let kept = self.rotations.path.display();
+            let why =
+                format!("its secret was rotated out; use the newest file, or delete {kept} and restart");
+            return Err(KeyError::Invalid { path: file.into(), why });
+        }
+        Ok(NodeKeys { secrets, revoked: self.names.value.clone() })
     }
 
     /// Only once the node has taken the directory as its own.
     pub(super) fn save(&mut self) -> Result<(), KeyError> {
-        let path = self.data.join(FILE);
-        let write = || {
-            let mut file = tempfile::NamedTempFile::new_in(&self.data)?;
-            file.write_all(&serde_json::to_vec(&self.names)?)?;
-            file.as_file().sync_all()?;
-            file.persist(&path)?;
-            File::open(&self.data)?.sync_all()
+        self.names.save().and(self.rotations.save())
+    }
+}
+
+/// While `key rotate` is under way, a file ends with the old secret and the new.
+fn note_rotation(rotations: &mut Vec<Rotation>, secrets: &[Secret]) {
+    let secrets: Vec<_> = secrets.iter().map(Digest::of).collect();
+    if let [.., old, new] = secrets[..]
+        && !rotations.iter().any(|it| (it.old, it.new) == (old, new))
+    {
+        rotations.push(Rotation { old, new, is_over: false });
+    }
+    rotations.iter_mut().for_each(|it| it.is_over |= secrets.contains(&it.new) && !secrets.contains(&it.old));
+}
+
+/// A value in a file of the data directory, which is there only once it has something.
+struct Kept<T> {
+    path: PathBuf,
+    value: T,
+    saved: T,
+}
+
+impl<T: Clone + Default + PartialEq + Serialize + DeserializeOwned> Kept<T> {
+    fn read(data: &Path, name: &str) -> Result<Self, KeyError> {
+        let path = data.join(name);
+        let value: T = match fs::read(&path) {
+            Ok(bytes) => serde_json::from_slice(&bytes).map_err(|why| KeyError::Invalid {
+                path: path.clone(),
+                why: format!("{why}; copy it from another node"),
+            })?,
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => T::default(),
+            Err(cause) => return Err(KeyError::Io { path, cause }),
         };
-        if self.saved < self.names.len() {
-            write().map_err(|cause| KeyError::Io { path, cause })?;
-            self.saved = self.names.len();
+        Ok(Self { path, saved: value.clone(), value })
+    }
+
+    fn save(&mut self) -> Result<(), KeyError> {
+        let write = || {
+            let data = self.path.parent().ok_or(io::ErrorKind::NotFound)?;
+            let mut file = tempfile::NamedTempFile::new_in(data)?;
+            file.write_all(&serde_json::to_vec(&self.value)?)?;
+            file.as_file().sync_all()?;
+            file.persist(&self.path)?;
+            File::open(data)?.sync_all()
+        };
+        if self.saved != self.value {
+            write().map_err(|cause| KeyError::Io { path: self.path.clone(), cause })?;
+            self.saved = self.value.clone();
         }
         Ok(())
     }

@@ -32,20 +32,6 @@ pub enum RecordError {
         /// What the file says instead.
         now: String,
     },
-    /// New actors would have a replica on a node that never comes.
-    #[error(
-        "the data here lacks shard {shard}. If its actors are new, they would wait for {node}, which is retired"
-    )]
-    #[diagnostic(help(
-        "take them out again; or remove its `retired`, and start it with the others, on any machine and with an \
-         empty directory. Then drain and retire it again"
-    ))]
-    OnRetired {
-        /// Their shard's number.
-        shard: usize,
-        /// The node's name.
-        node: String,
-    },
     /// The program would misread or drop something in the data.
     #[error("this program does not fit the data in {}: {misfit}", directory.display())]
     #[diagnostic(help("no file has been changed, so the program that ran before can be started again"))]
@@ -164,28 +150,6 @@ fn extend_layout(record: &Record, directory: &Path, cluster: &Cluster) -> Result
         return Err(RecordError::Contradicted { directory: directory.into(), stored: broken.into(), now });
     }
     Ok(current)
-}
-
-/// Placement cannot go by `retired`, since that would move old shards too. A shard's first start needs all its nodes.
-///
-/// A shard is new if none of the nodes' directories in `data` has it. No node may judge by its own, which can be old.
-#[cfg(feature = "cli")]
-pub(crate) fn check_appended(data: &Path, cluster: &Cluster) -> Result<(), RecordError> {
-    let read =
-        |node: &tidegate_proto::NodeSpec| std::fs::read_to_string(data.join(&node.name).join(LAYOUT)).ok();
-    let stored: String = cluster.nodes.iter().filter_map(read).collect();
-    // An empty directory does not say which shards are new.
-    if !stored.contains(HEADER) {
-        return Ok(());
-    }
-    for (shard, spec) in cluster.shards.iter().enumerate() {
-        if let Some(node) = spec.members.iter().find(|node| cluster.retired.contains(node))
-            && !has_shard(&stored, shard)
-        {
-            return Err(RecordError::OnRetired { shard, node: cluster.nodes[node.0 as usize].name.clone() });
-        }
-    }
-    Ok(())
 }
 
 fn has_shard(layout: &str, shard: usize) -> bool {

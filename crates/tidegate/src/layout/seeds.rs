@@ -22,10 +22,12 @@ use super::{
 use crate::{Directory, Error, millis, secs};
 
 const SCHEME: &str = "tidegate://";
-/// Without a further part.
+/// Without a further answer.
 const PATIENCE: Duration = secs(5);
 const PATIENCE_WITH_ONE: Duration = secs(1);
 const ASK_AGAIN: Duration = millis(50);
+/// While it waits for its turn.
+const ASK_AGAIN_IN_QUEUE: Duration = millis(250);
 
 type Visitor = ClientHandle<fn(&mut proto::Client, proto::Instant) -> proto::Instant>;
 
@@ -95,32 +97,37 @@ fn visit(seeds: &[Place], key: &ClientKey) -> Result<Visitor, Error> {
     Ok(tidegate_node::run_client(ClientSetup { cluster, network, key: key.clone(), faults: None }, idle)?)
 }
 
-/// All parts come from one node, since another may have a newer file.
+/// It stays with one node while that answers. Another may have a newer file, and then it starts again.
 async fn download(visitor: &Visitor, seeds: u32) -> Option<Vec<u8>> {
-    let (mut layout, mut asked, mut advanced, mut ask_at) =
-        (Vec::new(), NodeId(0), Instant::now(), Instant::now());
-    while advanced.elapsed() < PATIENCE
-        && (visitor.refusal().is_none() || advanced.elapsed() < PATIENCE_WITH_ONE)
+    let (mut layout, mut digest, mut asked) = (Vec::new(), 0, None);
+    let (mut answered, mut ask_at) = (Instant::now(), Instant::now());
+    while answered.elapsed() < PATIENCE
+        && (visitor.refusal().is_none() || asked.is_some() || answered.elapsed() < PATIENCE_WITH_ONE)
     {
         let is_whole = visitor.with(Lane::Lazy, |_, client, now| {
             while let Some((from, answer)) = client.poll_answer() {
-                if let Answer::Layout { offset, total, bytes } = answer
-                    && offset == layout.len()
-                    && (from == asked || offset == 0)
-                {
-                    layout.extend_from_slice(&bytes);
-                    (asked, advanced, ask_at) = (from, Instant::now(), Instant::now());
-                    if layout.len() >= total {
-                        return true;
+                match answer {
+                    _ if asked.is_some_and(|asked| asked != from) => continue,
+                    Answer::LayoutQueued => ask_at = Instant::now() + ASK_AGAIN_IN_QUEUE,
+                    Answer::Layout { digest: theirs, .. } if theirs != digest && !layout.is_empty() => {
+                        layout.clear()
                     }
+                    Answer::Layout { digest: theirs, offset, total, bytes } if offset == layout.len() => {
+                        layout.extend_from_slice(&bytes);
+                        (digest, ask_at) = (theirs, Instant::now());
+                        if layout.len() >= total {
+                            return true;
+                        }
+                    }
+                    _ => continue,
                 }
+                (asked, answered) = (Some(from), Instant::now());
             }
-            if advanced.elapsed() > PATIENCE_WITH_ONE {
-                layout.clear();
-            }
+            asked.take_if(|_| answered.elapsed() > PATIENCE_WITH_ONE);
             let reached = (0..seeds).map(NodeId).filter(|&node| client.has_reached(node)).collect::<Vec<_>>();
-            let next = if layout.is_empty() { fastrand::choice(reached) } else { Some(asked) };
-            if let Some(node) = next.filter(|_| ask_at <= Instant::now()) {
+            if let Some(node) =
+                asked.or_else(|| fastrand::choice(reached)).filter(|_| ask_at <= Instant::now())
+            {
                 client.ask(now, node, Question::Layout { offset: layout.len() });
                 ask_at = Instant::now() + ASK_AGAIN;
             }

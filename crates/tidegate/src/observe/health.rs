@@ -39,12 +39,12 @@ pub(super) fn troubles(cluster: &Cluster, readings: &[Option<&Reading>]) -> Vec<
         for trouble in observation.troubles.iter().filter(|trouble| trouble.stands) {
             add(&trouble.name, &trouble.detail, &trouble.advice);
         }
-        let unheard = node_names(cluster, observation.silent.iter().copied().filter(answers));
+        let unheard = node_names(cluster, observation.unanswering.iter().copied().filter(answers));
         if !unheard.is_empty() {
             let detail = format!("it does not hear {}{}", unheard.join(" or "), on_ports(observation));
             add("link_silent", &detail, "both ends run, so check the network between them");
         }
-        let unreached = observation.unreached.iter().filter(|node| !observation.silent.contains(node));
+        let unreached = observation.unreached.iter().filter(|node| !observation.unanswering.contains(node));
         let unreached = node_names(cluster, unreached.copied().filter(answers));
         if !unreached.is_empty() {
             let detail = format!("it has no answer from {}", unreached.join(" or "));
@@ -71,7 +71,7 @@ mod tests {
             plan.node(Node::new(format!("node-{n}"), ([127, 0, 0, 1], 7400 + 3 * n).into()));
         }
         let (layout, well, mut deaf) = (plan.build().unwrap(), Reading::default(), Reading::default());
-        deaf.1.silent.push(NodeId(0));
+        deaf.1.unanswering.push(NodeId(0));
         let seen = |last| {
             let overview = Overview::new(&layout, &[Some(&well), Some(&well), last]);
             (overview.healthy, overview.troubles.into_iter().map(|it| it.name).collect::<String>())
@@ -91,7 +91,7 @@ mod tests {
         let members = [0, 1, 2].map(NodeId);
         let spec = ShardSpec { pool: Pool::Equipment, members, actors: Vec::new() };
         cluster.shards.push(spec.clone());
-        let waiting = |is_blank| ShardStatus {
+        let waiting = |(is_blank, is_outdated)| ShardStatus {
             shard: ShardId(0),
             pool: spec.pool,
             members,
@@ -102,16 +102,23 @@ mod tests {
             leader: None,
             committed: 0,
             is_blank,
+            is_outdated,
             backlog: 0,
             rule_keys: 0,
             wait: Wait::Replicas,
             waiting_for: vec![members[0]],
         };
-        for is_blank in [false, true] {
-            let replicas = [(members[1], &waiting(is_blank)), (members[2], &waiting(false))];
-            let advice = shard_view(&cluster, ShardId(0), &spec, &replicas).trouble.unwrap();
-            assert_eq!(advice.contains("an empty disk will do"), !is_blank, "{advice}");
-        }
+        let advice = |cluster: &Cluster, lacks| {
+            let replicas = [(members[1], &waiting(lacks)), (members[2], &waiting((false, false)))];
+            shard_view(cluster, ShardId(0), &spec, &replicas).trouble.unwrap()
+        };
+        let lacks = [(false, false), (true, false), (false, true)];
+        assert_eq!(
+            lacks.map(|it| advice(&cluster, it).contains("an empty disk will do")),
+            [true, false, false]
+        );
+        cluster.retired.insert(members[0]);
+        assert!(advice(&cluster, lacks[0]).contains("take `retired` off node-0"));
     }
 
     #[test]

@@ -274,6 +274,8 @@ pub(super) fn shard_view(
         (None, true) => unheard,
     };
     let (all, any) = (waiting_for.join(" and "), waiting_for.join(" or "));
+    let is_awaited = |node: &NodeId| cluster.retired.contains(node) && leader.is_none() && is_missed(node);
+    let retired = node_names(cluster, members.into_iter().filter(is_awaited));
     let has_spare = cluster.zone_of(spec.members[0]).nth(3).is_some();
     let trouble = match (leader, waiting_for.len()) {
         _ if members.iter().any(|node| node.0 as usize >= cluster.nodes.len()) => {
@@ -308,10 +310,15 @@ pub(super) fn shard_view(
         (None, 1) if recovering.is_empty() && out.is_none() => {
             Some(format!("choosing a leader without {all}"))
         }
+        (None, _) if let Some(first) = retired.first() => Some(format!(
+            "stopped: waiting for {all}; take `retired` off {}, and start each on any machine, with its copy after \
+             a restore; or see `go-on-without {first}`",
+            retired.join(" and ")
+        )),
         (None, 1)
-            if members
-                .into_iter()
-                .any(|node| out != Some(node) && of(node).is_some_and(|it| it.is_blank)) =>
+            if members.into_iter().any(|node| {
+                out != Some(node) && of(node).is_some_and(|it| it.is_blank || it.is_outdated)
+            }) =>
         {
             Some(format!(
                 "stopped: waiting for {all}; start it with its disk, which may have the only copy of the latest turns"

@@ -30,7 +30,7 @@ pub struct OutcomeCount {
 pub struct StopFigures {
     /// One for each recipient.
     pub delivered: u64,
-    /// Refused, missed, late or unconfirmed.
+    /// Refused, missed, late or unconfirmed, but for resumes that a stop had superseded.
     pub failed: u64,
     /// The median.
     pub p50_ms: Option<f64>,
@@ -46,6 +46,7 @@ type Sort = (Priority, Option<Fate>, String);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Totals {
     outcomes: BTreeMap<Sort, u64>,
+    stale_resumes: u64,
     stops: StopTimes,
     pub(super) takeovers: u64,
 }
@@ -58,6 +59,7 @@ impl Totals {
         let failed = failures.map(|it| ((it.priority, Some(it.fate), it.reason.to_string()), it.count));
         Self {
             outcomes: delivered.into_iter().chain(failed).collect(),
+            stale_resumes: observation.stale_resumes,
             stops: observation.stops.clone(),
             takeovers: status.counters.takeovers,
         }
@@ -87,6 +89,7 @@ impl Totals {
             *self.outcomes.entry(sort.clone()).or_default() += gain;
         }
         self.takeovers += after.takeovers.saturating_sub(before.takeovers);
+        self.stale_resumes += after.stale_resumes.saturating_sub(before.stale_resumes);
         self.stops.add_gain(&before.stops, &after.stops);
     }
 
@@ -102,7 +105,7 @@ impl Totals {
     pub(super) fn stops(&self) -> StopFigures {
         let failed = self.outcomes.iter().filter(|(sort, _)| sort.0 == Priority::Safety && sort.1.is_some());
         let [p50_ms, p99_ms, max_ms] = [0.5, 0.99, 1.0].map(|quantile| self.stops.quantile(quantile).map(ms));
-        let failed = failed.map(|(_, count)| count).sum();
+        let failed = failed.map(|(_, count)| count).sum::<u64>().saturating_sub(self.stale_resumes);
         StopFigures { delivered: self.stops.count(), failed, p50_ms, p99_ms, max_ms }
     }
 }
@@ -112,6 +115,16 @@ mod tests {
     use tidegate_proto::observe::FailureCount;
 
     use super::*;
+
+    #[test]
+    fn a_stale_resume_is_among_the_outcomes_but_is_no_failed_stop() {
+        let mut reading = Reading::default();
+        let (priority, fate, reason) = (Priority::Safety, Fate::Missed, "superseded".into());
+        reading.1.failures.push(FailureCount { priority, fate, reason, count: 3 });
+        reading.1.stale_resumes = 2;
+        let totals = Totals::sum([&Totals::of(&reading)]);
+        assert_eq!((totals.stops().failed, totals.outcomes().map(|it| it.count).sum::<u64>()), (1, 3));
+    }
 
     #[test]
     fn a_stop_for_one_who_is_not_in_the_set_has_not_failed() {

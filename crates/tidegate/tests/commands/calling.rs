@@ -137,3 +137,25 @@ pub(crate) fn a_message_without_fields_is_any_object_or_null(_: &Site) {
     site.run(r#"send mirror/0 count {"why":1} --ask --within 20s"#).unwrap();
     site.fails("send mirror/0 count 7 --ask --within 20s", "not delivered");
 }
+
+pub(crate) fn json_may_take_the_whole_limit_and_no_more(site: &Site) {
+    let (_nodes, client) = (site.nodes(), site.client("operator").unwrap());
+    let [crane, other] =
+        ["crane/0", "crane/1"].map(|it| tidegate::Address::Actor(client.directory().actor(it).unwrap()));
+    let padded = |fields: &str, bytes: usize| format!("{{{fields}{}}}", " ".repeat(bytes - fields.len() - 2));
+    let (normal, safety) = (Terms::normal(secs(20)), Terms::safety(secs(20)));
+    for over in [0, 1] {
+        let is_right = |report: tidegate::Report| match over {
+            0 => report.is_delivered(),
+            _ => matches!(report.failure(), Some(tidegate::Reason::TooLarge { .. })),
+        };
+        let locked = tidegate::Json { kind: "locked", text: &padded(r#""container":"A""#, (4 << 20) + over) };
+        assert!(is_right(client.send_json(crane, locked, normal).unwrap().blocking_outcome()));
+        let stop = tidegate::Json { kind: "stop", text: &padded("", (8 << 10) + over) };
+        assert!(is_right(client.send_json(other, stop, safety).unwrap().blocking_outcome()));
+        let query =
+            tidegate::Json { kind: <super::Query as Message>::NAME, text: &padded("", (4 << 20) + over) };
+        let answer = futures_lite::future::block_on(client.ask_json(crane, query, normal));
+        assert_eq!(answer.is_ok(), over == 0, "{:?}", answer.err().map(|why| why.to_string()));
+    }
+}

@@ -79,6 +79,29 @@ pub(crate) fn an_older_key_file_undoes_no_revocation(site: &Site) {
     assert!(site.client("lost").is_err() && site.client("operator").is_ok());
 }
 
+pub(crate) fn an_older_key_file_undoes_no_rotation(site: &Site) {
+    let path = site.path("keys/cluster.key");
+    let first = fs::read(&path).unwrap();
+    site.run("key rotate add").unwrap();
+    site.run("key rotate switch").unwrap();
+    site.run("key issue fresh --target crane").unwrap();
+    let (nodes, midway) = (site.nodes(), fs::read(&path).unwrap());
+    site.run("key rotate retire").unwrap();
+    nodes.iter().for_each(|node| node.signal(Signal::HUP));
+    let kept = |number| fs::read_to_string(site.path(&format!("data/node-{number}/rotations.json")));
+    eventually(|| {
+        site.client("operator").is_err() && (0..3).all(|n| kept(n).is_ok_and(|it| it.contains("true")))
+    });
+
+    drop(nodes);
+    fs::write(&path, &midway).unwrap();
+    let nodes = site.nodes();
+    assert!(site.client("operator").is_err() && site.client("fresh").is_ok());
+    drop(nodes);
+    fs::write(&path, &first).unwrap();
+    site.fails("node node-0", "was rotated out");
+}
+
 pub(crate) fn a_cluster_file_that_is_slow_to_read_holds_up_no_signal(site: &Site) {
     let mut nodes = site.nodes();
     // Opening a pipe waits for a writer, as a look-up waits for a name server.

@@ -1,12 +1,12 @@
 //! Clients that must find their nodes.
 
-use std::fs;
+use std::{fs, time::Instant};
 
 use rustix::process::Signal;
 
 use super::{Running, Site, eventually, ports};
 
-fn append_node(site: &Site, number: usize, port: u16, more: &str) {
+pub(crate) fn append_node(site: &Site, number: usize, port: u16, more: &str) {
     let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
     let entry = format!("[[node]]\nname = \"node-{number}\"\naddress = \"127.0.0.1:{port}\"\n{more}");
     fs::write(site.path("cluster.toml"), format!("{file}\n{entry}\n")).unwrap();
@@ -47,4 +47,15 @@ pub(crate) fn a_gateway_that_missed_the_replacement_of_its_zone_asks_another(sit
     let mut nodes = Vec::from([0, 1, 2, 3].map(|number| site.node(number)));
     nodes.iter_mut().for_each(|node| node.says("is ready"));
     gateway_misses_the_replacement(site, "old.toml", nodes);
+}
+
+pub(crate) fn a_stop_from_the_command_line_does_not_wait_for_a_dead_node(site: &Site) {
+    let mut nodes = site.nodes();
+    nodes[2].ends_well_on(Signal::TERM);
+    // Waiting for it takes half a second every time, so one quick run shows that it did not.
+    eventually(|| {
+        let began = Instant::now();
+        site.run("send quay stop --broadcast --priority safety --within 20s").unwrap();
+        began.elapsed() < tidegate::millis(500)
+    });
 }

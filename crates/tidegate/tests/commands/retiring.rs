@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use super::{Running, Site, eventually};
+use super::{Running, Site, append_node, eventually, note, ports};
 
 const MORE_ACTORS: &str = "\n[[actors]]\ntype = \"planner\"\ncount = 1\nnode = \"node-3\"\n";
 
@@ -25,16 +25,27 @@ pub(crate) fn up_leaves_a_retired_node_out(site: &Site) {
     site.up().ends_well_on(Signal::INT);
 }
 
-pub(crate) fn actors_are_not_appended_on_a_retired_node_and_leave_a_drained_one(site: &Site) {
+pub(crate) fn actors_that_are_appended_on_a_retired_node_start_without_it(site: &Site) {
     site.append_fourth_node();
     let nodes = four_nodes(site);
     site.run("drain node-3").unwrap();
     drop(nodes);
-    edit(site, |file| file + "retired = true\n" + MORE_ACTORS);
-    site.fails("check", "node-3, which is retired");
+    let hoists = "\n[[endpoint]]\nname = \"hoist\"\neach = \"crane\"\n";
+    let cranes =
+        "\n[[actors]]\ntype = \"crane\"\ncount = 1\nequipment = true\nnode = \"node-3\"\nsets = [\"new\"]\n";
+    edit(site, |file| file + "retired = true\n" + cranes + MORE_ACTORS + hoists);
+    assert!(site.run("check --shards").unwrap().contains("(Equipment) on node-3"));
+    let _nodes = [0, 1, 2].map(|number| site.node(number));
+    eventually(|| site.run("status").is_ok());
+    site.run("send new stop --broadcast --priority safety --within 20s").unwrap();
+}
 
-    // As the refusal advises.
-    edit(site, |file| file.replace("retired = true\n", ""));
+pub(crate) fn actors_that_are_appended_on_a_drained_node_leave_it(site: &Site) {
+    site.append_fourth_node();
+    let nodes = four_nodes(site);
+    site.run("drain node-3").unwrap();
+    drop(nodes);
+    edit(site, |file| file + MORE_ACTORS);
     fs::remove_dir_all(site.path("data/node-3")).unwrap();
     let _nodes = four_nodes(site);
     eventually(|| {
@@ -60,4 +71,29 @@ pub(crate) fn a_name_that_leads_to_another_nodes_address_is_no_mistake_in_the_fi
     site.run("send crane/0 stop --priority safety --within 20s").unwrap();
     edit(site, |file| file + &entry("node-4"));
     site.fails("check", "would both use port");
+}
+
+pub(crate) fn a_backup_from_before_two_nodes_were_retired_goes_on_without_both(site: &Site) {
+    let mut nodes = site.nodes();
+    note(&site.client("operator").unwrap(), 1);
+    // The one copy that is left must have it.
+    nodes[0].ends_well_on(Signal::TERM);
+    note(&site.client("operator").unwrap(), 2);
+    nodes[0] = site.node(0);
+    eventually(|| site.run("status").is_ok());
+    drop(nodes);
+
+    // The directories stand for the backup, and the file is of a later day.
+    let (port, _ports) = ports::reserve(6);
+    for old in 0..2 {
+        append_node(site, old + 3, port + 3 * old as u16, "");
+        let name = format!("name = \"node-{old}\"\n");
+        edit(site, |file| file.replace(&name, &format!("{name}retired = true\n")));
+    }
+    let _nodes = [2, 3, 4].map(|number| site.node(number));
+    let status = || String::from_utf8(site.command("status").output().unwrap().stdout).unwrap();
+    eventually(|| status().contains("take `retired` off"));
+    eventually(|| site.run("go-on-without node-0").unwrap_err().contains("nothing was changed"));
+    assert!(site.run("go-on-without node-0 --accept-loss").unwrap().contains("a stop may be forgotten"));
+    assert_eq!(note(&site.client("operator").unwrap(), 3), [1, 2, 3]);
 }

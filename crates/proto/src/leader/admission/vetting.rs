@@ -59,7 +59,7 @@ pub(in crate::leader) fn vet(
     let (handled_by, cost) = costs.plan(&**view.host.program, actor_type, message.kind);
     if handled_by != Some(part) {
         Err(Reason::NoHandler)
-    } else if message.payload.len() > limit {
+    } else if crate::sizes::exceeds(limit, message.kind, &message.payload) {
         Err(Reason::TooLarge { limit: limit as u32 })
     } else if message.expires() - view.now.upper > HORIZON {
         Err(Reason::DeadlineTooFar)

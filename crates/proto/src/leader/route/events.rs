@@ -242,7 +242,7 @@ impl Router {
 
     fn note_decided(&mut self, cx: &mut Context, arrival: u64, item: &Item, status: &Status) {
         let is_busy = self.executor.is_busy(item.slot);
-        cx.traces.note_decided(&cx.log, &self.schedule, arrival, item, status, is_busy);
+        cx.traces.note_decided((&cx.log, cx.host.rules), &self.schedule, arrival, item, status, is_busy);
     }
 
     pub(super) fn conclude(&mut self, cx: &mut Context, number: u64, item: &Item, counts: bool) {

@@ -36,7 +36,10 @@ pub(in crate::leader) fn set_news(
         Some(true) => {
             let is_new =
                 view.state.added.set_payloads.get(&(set, kind)).is_none_or(|old| old[..] != *payload);
-            if is_new && payload.len() <= SAFETY_BYTES_MAX && view.host.rules.trips().lacks_default(kind) {
+            if is_new
+                && !crate::sizes::exceeds(SAFETY_BYTES_MAX, kind, payload)
+                && view.host.rules.trips().lacks_default(kind)
+            {
                 ops.push(Op::Set(SetChange::Payload { key: (set, kind), payload: Some(payload.into()) }));
             }
             ops.extend(owe(view, Chore::Tell { set, kind, is_stop: true }, came_now(view, sent)));

@@ -5,7 +5,7 @@ mod operator;
 use std::collections::{BTreeMap, BTreeSet};
 
 use clap::{Args, Subcommand};
-use miette::{IntoDiagnostic, bail, ensure};
+use miette::{IntoDiagnostic, ensure};
 use tidegate_proto::{NodeId, Order, Seating, ShardId, Wait};
 
 use self::operator::{Operator, OperatorOptions};
@@ -100,7 +100,7 @@ impl OneNode {
         for &shard in &shards {
             let held = operator.seating(shard).is_some_and(|seating| seating.members.contains(&node));
             ensure!(
-                !held || operator.spare_for(shard).is_some_and(|spare| spare != node),
+                !held || operator.spares_for(shard).first().is_some_and(|&spare| spare != node),
                 help = "add a node to the zone first. A restart needs no drain: SIGTERM hands over",
                 "no running node can take {}'s place in {}",
                 self.node,
@@ -173,45 +173,58 @@ impl GoOnWithout {
         let ((mut operator, missing), name) = (self.missing.connect()?, &self.missing.node);
         let (is_running, shards) = (operator.client.has_reached(missing), operator.shards_near(missing));
         operator.survey(&shards)?;
-        let (mut spares, mut waits) = (BTreeMap::<ShardId, NodeId>::new(), BTreeSet::new());
+        let (mut orders, mut waits) = (BTreeMap::<ShardId, Vec<Order>>::new(), BTreeSet::new());
+        let is_retired = |node: &NodeId| operator.layout.cluster().retired.contains(node);
+        let waive = |missing| Order::GoOnWithout { missing, new: missing };
         for shard in shards {
             let ((wait, awaited), which) = (operator.waiting_for(shard), operator.describe(shard));
-            let spare = match wait {
-                Wait::Replicas if !is_running && awaited == [missing] => {
-                    let Some(spare) = operator.spare_for(shard) else {
-                        bail!(
-                            help = format!("start {name} on another machine, with an empty data directory"),
-                            "no running node can take {name}'s place in {which}"
-                        );
-                    };
-                    say!("{which} waits for its replica on {name}");
-                    spare
+            let own = match wait {
+                _ if !awaited.contains(&missing) => continue,
+                Wait::Replicas if !is_running && (awaited == [missing] || awaited.iter().all(is_retired)) => {
+                    let (spares, names) = (operator.spares_for(shard), operator.names(awaited));
+                    ensure!(
+                        spares.len() >= awaited.len(),
+                        help = match is_retired(&missing) {
+                            true => "add a node to the cluster file, and start it".into(),
+                            false => format!("start {name} on another machine, with an empty data directory"),
+                        },
+                        "no running node can take {name}'s place in {which}"
+                    );
+                    say!("{which} waits for its replica on {names}");
+                    let swaps = awaited.iter().zip(&spares);
+                    let mut own: Vec<_> =
+                        swaps.map(|(&missing, &new)| Order::GoOnWithout { missing, new }).collect();
+                    // With two empty newcomers, it goes on from one disk.
+                    if awaited.len() > 1 {
+                        own.push(waive(spares[0]));
+                        waits.insert(Wait::Data);
+                    }
+                    own
                 }
-                Wait::Zone if !is_running && awaited.contains(&missing) => {
+                Wait::Zone if !is_running => {
                     say!("{which} waits for {name} to say that it has not moved");
-                    missing
+                    vec![waive(missing)]
                 }
-                Wait::Data if awaited.contains(&missing) => {
+                Wait::Data => {
                     say!("{which} has lost its data on {name} and on another node");
-                    missing
+                    vec![waive(missing)]
                 }
-                Wait::History if awaited.contains(&missing) => {
+                Wait::History => {
                     say!("{which} has one history on {name}, and another elsewhere");
-                    missing
+                    vec![waive(missing)]
                 }
                 _ => continue,
             };
-            spares.insert(shard, spare);
+            orders.insert(shard, own);
             waits.insert(wait);
         }
-        ensure!(!spares.is_empty() || !is_running, "{name} is running, and no shard waits for its data");
-        ensure!(!spares.is_empty(), "no shard waits for {name} alone");
+        ensure!(!orders.is_empty() || !is_running, "{name} is running, and no shard waits for its data");
+        ensure!(!orders.is_empty(), "no shard waits for {name} alone");
         waits.into_iter().for_each(|wait| say!("{}", risk_of_ending(wait, name)));
         ensure!(self.accept_loss, help = "to do it, add --accept-loss", "nothing was changed");
-        let orders = |shard| vec![Order::GoOnWithout { missing, new: spares[&shard] }];
         let done = |_, seating: &Seating| seating.in_step.len() + usize::from(seating.out.is_some()) == 3;
-        operator.insist(&spares.keys().copied().collect::<Vec<_>>(), orders, done)?;
-        say!("{} shards go on without {name}", spares.len());
+        operator.insist(&orders.keys().copied().collect::<Vec<_>>(), |shard| orders[&shard].clone(), done)?;
+        say!("{} shards go on without {name}", orders.len());
         Ok(())
     }
 }

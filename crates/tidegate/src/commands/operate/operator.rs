@@ -81,16 +81,17 @@ impl Operator {
         Ok(shards)
     }
 
-    /// A running node that could join the shard.
-    pub(super) fn spare_for(&self, shard: ShardId) -> Option<NodeId> {
-        let seating = self.seating(shard)?;
-        let mut nodes =
-            seating.wishes.places.into_iter().chain(self.layout.cluster().zone_of(seating.wishes.places[0]));
-        nodes.find(|node| {
-            (!seating.members.contains(node) || seating.out == Some(*node))
-                && !seating.wishes.drained.contains(node)
-                && self.client.has_reached(*node)
-        })
+    /// The running nodes that could join the shard, the best first.
+    pub(super) fn spares_for(&self, shard: ShardId) -> Vec<NodeId> {
+        let Some(Seating { members, out, wishes, .. }) = self.seating(shard) else { return Vec::new() };
+        let mut spares = Vec::new();
+        for node in wishes.places.into_iter().chain(self.layout.cluster().zone_of(wishes.places[0])) {
+            let is_free = (!members.contains(&node) || *out == Some(node)) && !wishes.drained.contains(&node);
+            spares.extend(
+                (is_free && self.client.has_reached(node) && !spares.contains(&node)).then_some(node),
+            );
+        }
+        spares
     }
 
     pub(super) fn require_running(&self, node: NodeId) -> miette::Result<()> {
@@ -210,7 +211,7 @@ impl Operator {
         spec.map_or_else(|| format!("node number {}", node.0), |spec| spec.name.clone())
     }
 
-    fn names(&self, nodes: &[NodeId]) -> String {
+    pub(super) fn names(&self, nodes: &[NodeId]) -> String {
         nodes.iter().map(|&node| self.name(node)).collect::<Vec<_>>().join(", ")
     }
 }

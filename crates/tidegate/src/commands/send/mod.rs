@@ -112,7 +112,7 @@ impl Window {
 impl Send {
     pub(super) fn run(self) -> miette::Result<()> {
         let (layout, key) = self.access.load()?;
-        let client = Client::blocking_connect(&layout, key)?;
+        let client = block_on(Client::connect_to_stop(&layout, key, &self.stopped(layout.directory())))?;
         let listener = client.clone();
         let replies = thread::spawn(move || print_replies(&listener));
 
@@ -132,6 +132,16 @@ impl Send {
         replied.into_diagnostic().wrap_err("cannot write the replies")?;
         ensure!(failed == 0, "not delivered: {failed} of {sends}");
         Ok(())
+    }
+
+    /// The actors that its one safety message may go to.
+    fn stopped(&self, directory: &crate::Directory) -> Vec<crate::ActorId> {
+        match self.to.as_deref().filter(|_| self.terms.priority == Priority::Safety && !self.ask) {
+            Some(set) if self.broadcast => {
+                directory.set(set).map_or(&[][..], |set| directory.members(set)).into()
+            }
+            name => name.and_then(|name| directory.actor(name).ok()).into_iter().collect(),
+        }
     }
 
     fn post_all(&self, client: &Client, mut window: Window) -> miette::Result<()> {

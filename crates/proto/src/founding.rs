@@ -1,0 +1,114 @@
+//! Starts a new shard that the cluster file puts on retired nodes, with others of its zone in their seats.
+//!
+//! Placement cannot pass over a retired node, since the file does not say which shards are older than its mark.
+//!
+//! # Why it is safe
+//!
+//! One node picks the seats, and only once every node that could hold the shard has said that it never ran. That is
+//! the test of any first start, and the first election repeats it in its roll call. An older shard has left each
+//! retired node by a change of seats, so these seats are no newer than its own, and could not overrule them.
+//!
+//! A zone in which nothing has run may have its data on the retired nodes, as after a restore. So that node must also
+//! know that the zone's first shard has run.
+
+use std::collections::BTreeSet;
+
+use crate::{
+    Cluster, Instant, Lane, NodeId, Peer, ShardId, Span,
+    host::Host,
+    net::frame::{Frame, Note, Replicate},
+    replication::{Message, Seats},
+};
+
+const ASK_EVERY: Span = Span::millis(250);
+/// No replica's own roll call gets this far, so none takes these answers for its own.
+const ROUND: u32 = u32::MAX;
+
+struct Unfounded {
+    shard: ShardId,
+    seats: Seats,
+    unheard: BTreeSet<NodeId>,
+}
+
+/// The shards that this node has to start, unless they have run.
+pub(crate) struct Founding {
+    shards: Vec<Unfounded>,
+    /// Of its zone.
+    first: Option<ShardId>,
+    ask_at: Instant,
+}
+
+impl Founding {
+    pub(crate) fn new(me: NodeId, cluster: &Cluster) -> Self {
+        let own = |shard| {
+            let (founder, seats) = stand_ins(cluster, shard)?;
+            let unheard = cluster.nodes_near(shard).into_iter().filter(|&node| node != me).collect();
+            (founder == me).then_some(Unfounded { shard, seats, unheard })
+        };
+        let shards = (0..cluster.shards.len() as u32).map(ShardId).filter_map(own).collect();
+        Self { shards, first: cluster.shards_near(me).next(), ask_at: Instant::LONG_AGO }
+    }
+
+    pub(crate) fn hear(&mut self, from: Peer, Replicate { shard, message, .. }: &Replicate) {
+        if let (Peer::Node(node), Message::Present { round: ROUND, has_run, held }) = (from, message) {
+            let has_run = *has_run || held.as_ref().is_some_and(|(_, last)| last.index > 0);
+            self.shards.retain(|it| it.shard != *shard || !has_run);
+            self.shards
+                .iter_mut()
+                .filter(|it| it.shard == *shard)
+                .for_each(|it| _ = it.unheard.remove(&node));
+        }
+    }
+
+    /// Call it on each tick. Gives the shards that are new, with their seats.
+    pub(crate) fn tend(&mut self, host: &mut Host) -> Vec<(ShardId, Seats)> {
+        let is_unmoved = |shard| host.net.route(shard).is_some_and(|route| route.seats.version() == 0);
+        self.shards.retain(|it| is_unmoved(it.shard) && !host.has_run(it.shard));
+        if !self.first.is_some_and(|first| host.has_run(first)) {
+            return Vec::new();
+        }
+        let net = &mut host.net;
+        if self.ask_at <= net.now() {
+            self.ask_at = net.now() + ASK_EVERY;
+            for &Unfounded { shard, ref unheard, .. } in &self.shards {
+                for &node in unheard {
+                    let call = Replicate {
+                        shard,
+                        mark: 0,
+                        message: Message::Roll { round: ROUND },
+                        note: Note::None,
+                    };
+                    net.send(Peer::Node(node), net.step.at_once(Lane::Prompt), Frame::Replicate(call));
+                    net.doubt(node);
+                }
+            }
+        }
+        self.shards.extract_if(.., |it| it.unheard.is_empty()).map(|it| (it.shard, it.seats)).collect()
+    }
+}
+
+/// Who starts a shard, and on which seats. `None` if no member is retired, or too few nodes are left.
+fn stand_ins(cluster: &Cluster, shard: ShardId) -> Option<(NodeId, Seats)> {
+    let (members, is_retired) =
+        (cluster.shard(shard)?.members, |node: &NodeId| cluster.retired.contains(node));
+    let spec = |node: NodeId| &cluster.nodes[node.0 as usize];
+    let mut seats = Seats::first(members);
+    for retired in members.into_iter().filter(is_retired) {
+        let mut spares =
+            Vec::from_iter(cluster.nodes_near(shard).into_iter().filter(|&it| seats.rank(it).is_none()));
+        // Each shard starts elsewhere, so that they spread over the zone.
+        let first = shard.0 as usize % spares.len().max(1);
+        spares.rotate_left(first);
+        let shares_domain = |node| {
+            let mut others = seats.seated().filter(|it| !is_retired(it));
+            spec(node).domain.is_some() && others.any(|it| spec(it).domain == spec(node).domain)
+        };
+        let spare = spares
+            .into_iter()
+            .min_by_key(|&it| (spec(it).zone != spec(members[0]).zone, shares_domain(it)))?;
+        seats = seats.swap(retired, spare)?;
+    }
+    // A member of the file's, if one is left, since the shard cannot start on those seats without it.
+    let founder = members.into_iter().find(|it| !is_retired(it)).unwrap_or(seats.members[0]);
+    (seats.version() > 0).then_some((founder, seats))
+}
