@@ -87,6 +87,8 @@ pub(crate) struct Permit {
     changing_sets: Vec<SetId>,
     /// It names all who may join these.
     whole_sets: Vec<SetId>,
+    /// It names some who may join these.
+    touched_sets: Vec<SetId>,
 }
 
 impl Permit {
@@ -111,7 +113,9 @@ impl Permit {
         };
         let whole = cluster.changing_sets.iter().filter(|(_, spec)| spec.candidates.iter().all(is_named));
         let whole_sets = whole.map(|(&set, _)| set).collect();
-        Self { name, endpoints: grant.endpoints_in(cluster), grant, actors, types, changing_sets, whole_sets }
+        let touched = cluster.changing_sets.iter().filter(|(_, spec)| spec.candidates.iter().any(is_named));
+        let (touched_sets, endpoints) = (touched.map(|(&set, _)| set).collect(), grant.endpoints_in(cluster));
+        Self { name, endpoints, grant, actors, types, changing_sets, whole_sets, touched_sets }
     }
 
     pub(crate) fn may_send(
@@ -128,6 +132,13 @@ impl Permit {
                 || self.actors.contains(&to)
                 || self.types.contains(&actor_type)
                 || self.changing_sets.iter().copied().any(is_member))
+    }
+
+    /// Whether its broadcast of a declared stop or resume counts for the set itself, whichever actor that reaches.
+    pub(crate) fn may_tell_set(&self, set: SetId, kind: Kind, is_stop: bool) -> bool {
+        self.grant.priority == Priority::Safety
+            && self.grant.kinds.contains(kind)
+            && (self.covers(set) || is_stop && self.touched_sets.contains(&set))
     }
 
     /// Whether its targets include whoever is in this set, now or later.

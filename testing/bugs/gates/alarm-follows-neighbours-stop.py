@@ -2,7 +2,7 @@
 """An alarm's move to its actor's own endpoint is handed over after a later stop from another actor of the shard.
 
 motor/0 is declared with `each`, and has no trip, so rig/3, in the same shard, may command it too (docs/cluster-file.md). While the gateway is in
-a fade, rig/0's demand sends `drive`. 800 ms later rig/3 sends `stop`. With --safety the alarm is a safety command.
+a fade, rig/0's demand sends `drive`. 800 ms later rig/3 sends `stop`.
 With --control the endpoint is declared with `from = ["rig"]`, and the alarm is superseded.
 """
 
@@ -12,15 +12,14 @@ import sys
 sys.path.insert(0, os.path.abspath("testing/bugs/brakes"))
 from rig import *
 
-PRIORITY = "safety" if "--safety" in sys.argv else "control"
-RULE = f"""[[synchronizer]]
+RULE = """[[synchronizer]]
 name = "park"
 scope = ["rig/0"]
 [[synchronizer.demand]]
 after = "beat"
 expect = "beat"
 within = "200ms"
-otherwise = {{ send = "drive", to = "motor/0", deadline = "100ms", priority = "{PRIORITY}" }}
+otherwise = { send = "drive", to = "motor/0", deadline = "100ms" }
 """
 
 

@@ -75,6 +75,8 @@ pub(crate) enum Passage {
     Now,
     Later,
     Never,
+    /// It was for an earlier attachment.
+    Elsewhere,
 }
 
 /// A safety command that has been received.
@@ -331,7 +333,9 @@ impl Gate {
             let status = if next.is_late || next.expires <= now.upper || next.kind == GO_SAFE {
                 Status::missed(Reason::Expired)
             } else if self.bars(next, now) {
-                Status::missed(Reason::Superseded)
+                // An alarm that is superseded may end for good, and one that only came too soon must not.
+                let is_passed = next.is_overtaken || self.has_open_trip();
+                Status::missed(if is_passed { Reason::Superseded } else { Reason::NotAttached })
             } else if go_safe.is_none() {
                 Status::Delivered { from: now.upper, until: now.lower }
             } else {
@@ -354,7 +358,9 @@ impl Gate {
     pub(crate) fn passage(&self, from: ActorId, mark: Mark, sent: Moment, now: Moment) -> Passage {
         let Some(epoch) = self.epoch(from.shard) else { return Passage::Later };
         let is_overtaken = || self.may_follow(from, sent, now).next().is_some();
-        if mark.epoch != epoch || mark.number < self.received(from) || is_overtaken() {
+        if mark.epoch != epoch {
+            Passage::Elsewhere
+        } else if mark.number < self.received(from) || is_overtaken() {
             Passage::Never
         } else if mark.number > self.received(from) || self.has_signal() || self.is_barred(now) {
             Passage::Later

@@ -150,6 +150,9 @@ impl Commands {
         };
         if let Address::Endpoint(_) = to {
             self.drop_waiting(net, to..=to, Reason::Superseded, |id, it| passage(id, it) == Passage::Never);
+            self.drop_waiting(net, to..=to, Reason::NotAttached, |id, it| {
+                passage(id, it) == Passage::Elsewhere
+            });
         }
         let mut held = Vec::new();
         let ready = |(id, inbound): &(MessageId, Arc<Inbound>)| {

@@ -27,6 +27,8 @@ const ROUND_EVERY: Span = Span::secs(1);
 const SILENT_ROUNDS_MAX: u32 = 10;
 /// A gateway that loses a shard this soon after gaining it may have started together with its rival.
 const CONTEST_LASTS: Span = Span::secs(2);
+/// Longer than a round. A successor that came since then still contests its shards.
+const HEARD_WITHIN: Span = Span::millis(1500);
 /// Programs take no signal until they are attached, so one shard that is out of reach delays that only this long.
 const OTHER_SHARDS_WITHIN: Span = Span::millis(500);
 const ASK_AGAIN_AFTER: Span = Span::millis(100);
@@ -81,6 +83,8 @@ struct Attachment {
     gate: Gate,
     /// When each shard first welcomed it.
     welcomed: BTreeMap<ShardId, Instant>,
+    /// When a shard last said that it is attached.
+    heard_at: Option<Instant>,
     /// Its program has been told that it is attached.
     is_announced: bool,
     receipts: BTreeMap<ActorId, Receipt>,
@@ -230,7 +234,13 @@ impl Endpoints {
         bond.rounds = 0;
         self.wake = now;
         match (said.word, bond.stage) {
-            (ToGateway::Occupied { epoch, named }, Stage::Asking { attempt, replaces })
+            (ToGateway::Heard, Stage::Attached(_)) => {
+                self.attachments.get_mut(&endpoint)?.heard_at = Some(now)
+            }
+            // It may have been replaced where it is attached, and so be about to displace its own successor.
+            (ToGateway::Occupied { is_served: true, .. }, _)
+                if self.attachments.get(&endpoint)?.heard_at.is_some_and(|at| now - at > HEARD_WITHIN) => {}
+            (ToGateway::Occupied { epoch, named, .. }, Stage::Asking { attempt, replaces })
                 if named == replaces && replaces != Some(epoch) =>
             {
                 bond.enter(Stage::Asking { attempt, replaces: Some(epoch) }, now);
@@ -242,6 +252,7 @@ impl Endpoints {
                 *bond = Bond::new(Stage::Attached(welcome.epoch), now);
                 let attachment = self.attachments.get_mut(&endpoint)?;
                 attachment.welcomed.entry(shard).or_insert(now);
+                attachment.heard_at = Some(now);
                 attachment.gate.handle_welcome(shard, welcome, shift);
                 return self.announce(now, endpoint);
             }
@@ -360,7 +371,7 @@ impl Endpoints {
 
     pub(super) fn passage(&self, to: EndpointId, from: ActorId, mark: Mark, times: [Moment; 2]) -> Passage {
         let [sent, now] = times;
-        self.attachments.get(&to).map_or(Passage::Never, |it| it.gate.passage(from, mark, sent, now))
+        self.attachments.get(&to).map_or(Passage::Elsewhere, |it| it.gate.passage(from, mark, sent, now))
     }
 
     /// `ask` sends a default stop, and gives the name that its shard will know it by.

@@ -30,6 +30,8 @@ use crate::{
 
 /// An older request to attach may be from a program that has given up.
 const ATTACH_AGE_MAX: Span = Span::secs(1);
+/// A gateway speaks every second.
+const ALIVE_FOR: Span = Span::secs(3);
 
 const LATE_AT_GATEWAY: Trouble = Trouble::event(
     "stop_late_at_gateway",
@@ -278,7 +280,10 @@ pub(super) fn handle_gateway(cx: &mut Context, said: Addressed<FromGateway>) {
             attach(cx, (client, attempt), endpoint, known.map(|(_, gateway)| gateway))
         }
         FromGateway::Attach { replaces: named, .. } => {
-            let word = said.answer(&*cx.host.net, ToGateway::Occupied { epoch: current, named });
+            let is_heard =
+                |(other, _)| other != client && cx.host.net.has_heard(Party::Client(other), ALIVE_FOR);
+            let is_served = cx.state().attached(endpoint).is_some_and(is_heard);
+            let word = said.answer(&*cx.host.net, ToGateway::Occupied { epoch: current, named, is_served });
             word.send_by_all(cx.host.net, Lane::Prompt);
         }
         FromGateway::Leave { epoch, clean } if is_attached(epoch) => {
@@ -393,7 +398,8 @@ fn settle_commands(
 
 fn record_report(cx: &mut Context, line: Line, numbers: std::ops::Range<u64>, status: Status) {
     if !matches!(status, Status::Delivered { .. }) {
-        if status != (Status::Unconfirmed { last: true }) && status != Status::missed(Reason::Superseded) {
+        let is_barred = [Reason::Superseded, Reason::NotAttached].map(Status::missed).contains(&status);
+        if status != (Status::Unconfirmed { last: true }) && !is_barred {
             cx.host.counters.late_brakes += 1;
             let cluster = cx.host.net.cluster.clone();
             let name = cluster.endpoints.get(line.endpoint.0 as usize).map_or("", |spec| &spec.name);

@@ -74,7 +74,9 @@ fn is_own_group(membership: &GroupMembership, cluster: &Cluster) -> bool {
 fn is_hand_over(run: &Run) -> bool {
     match &run.status {
         Status::Accepted | Status::Delivered { .. } | Status::Unconfirmed { last: true } => true,
-        Status::Refused(why) | Status::Missed(why) => matches!(**why, Reason::Expired | Reason::Superseded),
+        Status::Refused(why) | Status::Missed(why) => {
+            matches!(**why, Reason::Expired | Reason::Superseded | Reason::NotAttached)
+        }
         Status::Unconfirmed { last: false } | Status::Waitlisted => false,
     }
 }

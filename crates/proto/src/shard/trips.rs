@@ -95,8 +95,14 @@ impl Shard {
                     specs.map(|spec| (spec.endpoint, gateway(spec.endpoint))),
                 );
             }
-            if let Some(set) = set.filter(|set| has_right && host.net.cluster.changing_sets.contains_key(set))
-            {
+            let stops_set = |set: &SetId| match stream.party {
+                _ if !host.net.cluster.changing_sets.contains_key(set) => false,
+                Party::Client(client) if !has_right => {
+                    host.permit(client).is_some_and(|it| it.may_tell_set(*set, kind, true))
+                }
+                _ => true,
+            };
+            if let Some(set) = set.filter(stops_set) {
                 self.untold.add(now, SeenStop { id, slot: to.slot, set, kind, sent });
             }
         }

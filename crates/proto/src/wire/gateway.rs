@@ -46,6 +46,8 @@ pub(crate) enum ToGateway {
     Occupied {
         epoch: Epoch,
         named: Option<Epoch>,
+        /// A gateway has that epoch, and has been heard lately.
+        is_served: bool,
     },
     Attached {
         attempt: u32,

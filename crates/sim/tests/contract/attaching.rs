@@ -223,6 +223,28 @@ fn a_replica_that_hears_late_of_a_stop_or_its_answer_does_not_trip_the_next_gate
 }
 
 #[test]
+fn a_gateway_that_was_replaced_long_ago_does_not_displace_its_successor_at_another_shard() {
+    let far = carrier(3, 0).shard;
+    let lab = Lab::new(1, |setup| std::sync::Arc::make_mut(&mut setup.cluster).endpoints[0].shards.push(far));
+    lab.run(|lab| {
+        (3..6).for_each(|number| lab.kill(node(number)));
+        let old = lab.attach_gateway();
+        let cut = |lab: &mut Lab, nodes: std::ops::Range<u32>| {
+            lab.impair(Ends::only([Peer::Client(old)]), Ends::only(nodes.map(node)), false, Conditions::CUT)
+        };
+        let cuts = [cut(lab, 3..6), cut(lab, 0..3)];
+        let new = lab.attach_gateway();
+        (3..6).for_each(|number| lab.restart(NodeId(number)));
+        lab.run_for(Span::secs(6));
+        for cut in cuts {
+            lab.heal(cut);
+            lab.run_for(Span::secs(3));
+        }
+        assert_eq!((lab.journal(old).detached.len(), lab.journal(new).detached.len()), (1, 0));
+    });
+}
+
+#[test]
 fn a_gateway_is_attached_though_one_of_its_shards_is_out_of_reach() {
     let far = carrier(3, 0).shard;
     let lab = Lab::new(1, |setup| std::sync::Arc::make_mut(&mut setup.cluster).endpoints[0].shards.push(far));

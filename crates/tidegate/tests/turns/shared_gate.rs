@@ -1,6 +1,10 @@
 //! No older move follows a stop, at an endpoint that several shards command.
 
-use tidegate::{NodeId, prelude::*, proto::Peer};
+use tidegate::{
+    NodeId,
+    prelude::*,
+    proto::{EndpointId, Peer},
+};
 use tidegate_sim::Conditions;
 
 use crate::site::*;
@@ -44,4 +48,24 @@ fn a_safety_command_does_not_follow_a_stop_that_came_during_its_turn() {
         site.run(0, &[Step::DriveGate(None), Step::Spend(300)]);
         assert_eq!(drives(&mut site), usize::from(!stops));
     }
+}
+
+#[test]
+fn a_watchdogs_stop_outlasts_the_wait_of_a_new_gateway() {
+    let mut site = site(false);
+    let gate = site.sim.directory().endpoint("gate").unwrap();
+    site.sim.session(|it| it.detach(gate));
+    let crashed = site.sim.world().add_client(tidegate::Grant::everything());
+    site.sim.run_for(millis(500));
+    let id = site.sim.world().cluster().endpoints.iter().position(|it| it.name == "gate").unwrap();
+    site.sim.world().with_client(crashed, |it, now| it.attach(now, EndpointId(id as u32)));
+    site.sim.run_for(secs(3));
+    site.sim.world().kill(Peer::Client(crashed));
+    site.run(0, &[Step::DriveGate(Some(2000))]);
+    site.sim.session(|it| it.attach(gate));
+    site.sim.run_for(millis(200));
+    assert!(site.passes(1, &Permit::default()));
+    site.sim.run_for(secs(15));
+    let stops = site.sim.commands("gate").iter().filter(|it| it.message::<Stop>().is_some()).count();
+    assert_eq!((stops, timer_reports(&site.state(1))), (1, vec![]));
 }

@@ -22,6 +22,8 @@ pub(crate) enum Step {
     Command,
     /// Sends [`Drive`] to the gate that all share, at `safety` or else with this release.
     DriveGate(Option<u64>),
+    /// Sends [`Stop`] to another machine's motor.
+    StopMotor(u32),
     Reply,
     /// Makes a send that is refused, and has the turn of that report command its motor.
     CommandOnRefusal,
@@ -199,6 +201,9 @@ impl Machine {
                 let terms = release.map_or(Terms::safety(secs(1)), held);
                 cx.send(directory.endpoint("gate")?, &Drive::default(), terms);
             }
+            Step::StopMotor(of) => {
+                _ = cx.send(directory.endpoint(&format!("motor/{of}"))?, &Stop {}, Terms::safety(secs(5)))
+            }
             Step::CommandOnRefusal => {
                 self.commands_on_report = true;
                 cx.send(directory.nth::<Self>(1)?, &Chat::default(), control(0));
@@ -372,6 +377,13 @@ impl Site {
     pub(crate) fn apart(file: &str) -> Self {
         let defects = Defects::default();
         Self::of(Simulation::of(&two_zones(file, &defects), 0), defects)
+    }
+
+    /// With all machines in one shard.
+    pub(crate) fn together(file: &str) -> Self {
+        let entries = ENTRIES.replace("equipment = true", "equipment = true, node = 'node-0'");
+        let defects = Defects::default();
+        Self::of(Simulation::new(&app(&defects), &entries, file).unwrap(), defects)
     }
 
     fn of(mut sim: Simulation, defects: Defects) -> Self {

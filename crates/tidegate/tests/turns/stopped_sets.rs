@@ -207,6 +207,53 @@ fn the_shard_that_adopts_a_stop_alarm_tells_the_warden() {
     assert_eq!(port.enter(5), STOPPED);
 }
 
+#[test]
+fn a_resume_alarm_that_is_raised_late_does_not_end_a_later_stop_of_an_empty_set() {
+    let yard = "members = [], may_join = ['rig/3', 'rig/5'], kept_by = ['rig/3']";
+    let mut port = Port::new(yard, &(trip() + &watchdog("send = 'resume'")));
+    port.sim.deliver(port.rig(0), &Beat, patient());
+    (0..3).for_each(|it| port.sim.world().pause(node(it)));
+    port.sim.run_for(secs(2));
+    port.broadcast("yard", &Stop::default(), urgent());
+    (0..3).for_each(|it| port.sim.world().resume(node(it)));
+    port.sim.run_for(secs(3));
+    assert_eq!(port.enter(5), STOPPED);
+}
+
+#[test]
+fn a_key_that_names_those_who_may_join_stops_and_resumes_an_empty_set() {
+    let key = |target: &str| Grant { targets: Some(vec![target.into()]), ..Grant::everything() };
+    for (target, is_resumed) in [("rig", true), ("rig/1", false)] {
+        let mut port = Port::new(EMPTY_YARD, &trip());
+        let yard = port.sim.set("yard");
+        let button = port.as_client(key(target), |_| {});
+        port.tell(3, [Step::Retire]);
+        port.tell(0, [Step::Retire]);
+        port.sim.run_for(secs(2));
+        port.act_as(button, |it| _ = it.broadcast(yard, &Stop::default(), urgent()));
+        port.sim.run_for(secs(1));
+        assert_eq!(port.enter(1), STOPPED, "{target}");
+        port.tell(1, [leave("yard")]);
+        port.sim.run_for(secs(2));
+        port.act_as(button, |it| _ = it.broadcast(yard, &Resume::default(), urgent()));
+        port.sim.run_for(secs(1));
+        assert_eq!(port.enter(2).is_empty(), is_resumed, "{target}");
+    }
+}
+
+#[test]
+fn a_member_that_joins_again_gets_the_stop_that_it_has_missed() {
+    let mut port =
+        Port::new("members = ['rig/0', 'rig/3'], may_join = ['rig'], kept_by = ['rig/3']", &trip());
+    assert_eq!(port.enter(0), FREE);
+    (0..3).for_each(|it| port.sim.world().kill(node(it)));
+    assert_eq!(port.broadcast("yard", &Stop::default(), urgent()), 1);
+    port.sim.run_for(secs(12));
+    port.start(0..3);
+    assert_eq!(port.flags(0), FREE);
+    assert_eq!(port.enter(0), STOPPED);
+}
+
 /// A trip with a default for this zone.
 fn own(zone: &str) -> String {
     let trip =

@@ -28,7 +28,7 @@ pub(in crate::leader) fn vet(
     id: MessageId,
     message: &mut Message,
 ) -> Result<Vetted, Reason> {
-    overhear(cx, id, message);
+    overhear(cx, id, message)?;
     let broadcast = unwrap_for_member(cx.view(), message)?;
     message.kind = cx.host.program.true_kind(message.kind, &message.payload);
     let is_default_stop = unwrap_default_stop(cx, id, message)?;

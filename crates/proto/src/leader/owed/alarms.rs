@@ -140,8 +140,8 @@ impl Owed {
     ) -> bool {
         let is_safety = schedule.get(number).is_some_and(|item| item.part == Part::Latch);
         let (raised, state) = (cx.state().raised(key).upper, cx.state());
-        let is_in_order =
-            rival_lines(cx.view(), line).into_iter().all(|it| state.last_cause(it, key) <= raised);
+        let is_in_order = (state.added.commands.keys())
+            .all(|&it| it.endpoint != line.endpoint || state.last_cause(it, key) <= raised);
         if !is_in_order {
             // A safety command never vanishes, and this one may not have been tried.
             if is_safety && self.ledger.failures(Debt::Alarm { key }) == 0 {
@@ -249,13 +249,4 @@ pub(super) fn on_alarm_failed(cx: &mut Context, key: u64, failures: u32) {
         gateways::brake_all(cx, slot);
         crate::leader::sets::fall_back_on_default(cx, key, &alarm);
     }
-}
-
-/// The lines to an endpoint whose safety commands order this one's.
-fn rival_lines(view: View, line: Line) -> Vec<Line> {
-    let spec = view.host.net.cluster.endpoints.get(line.endpoint.0 as usize);
-    if spec.is_some_and(|spec| spec.actor == Some(view.actor(line.slot))) {
-        return vec![line];
-    }
-    view.state.added.commands.keys().filter(|it| it.endpoint == line.endpoint).copied().collect()
 }

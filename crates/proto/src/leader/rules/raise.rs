@@ -44,7 +44,7 @@ pub(in crate::leader) fn compile_alarm(view: View, change: Change, ops: &mut Vec
     };
     let wanted = alarms.into_iter().filter(|alarm| !is_void(view, alarm));
     if let (Recipient::Members(set), Priority::Safety) = (to, priority) {
-        leader::sets::set_news(view, (set, kind, &payload), view.now, ops);
+        leader::sets::set_news(view, (set, kind, &payload), raised, ops);
     }
     ops.extend(wanted.map(|alarm| alarm.raise(Raisings::once(raised))));
 }

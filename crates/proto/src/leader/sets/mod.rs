@@ -170,22 +170,33 @@ impl Sets {
 
     /// `None` for a place that is at rest. With `joining`, the actor may not leave any set yet.
     fn next_step(&mut self, cx: &mut Context, slot: u32, place: Place, joining: bool) -> Option<Place> {
+        if place.standing == Standing::In && !place.owed_word {
+            self.announcements.remove(&(slot, place.set));
+        }
         let announced = |standing| Place { standing, version: place.version + 1, ..place };
         Some(match (place.wanted, place.standing) {
             (true, Standing::Never | Standing::Left { .. }) => announced(Standing::Entering),
             (true, Standing::Entering) => match self.run_announcement(cx, slot, place) {
                 Some(leases_end) if leases_end <= cx.now.lower && self.catch_up_on_stops(cx, slot, place) => {
-                    Place { standing: Standing::In, ..place }
+                    tell_joined(cx, slot, Place { standing: Standing::In, ..place })
                 }
                 _ => place,
             },
-            (true, Standing::In) if place.owed_word => {
-                let payload = Blob::from(&place.set.0.to_le_bytes()[..]);
-                let timer = Timer { due: cx.now.lower, slack: cx.host.net.step.tick, kind: JOINED, payload };
-                cx.log.make_room(2 * Op::SET_CHANGE_BYTES);
-                cx.log.append(Op::Timer { slot, key: sets::joined_key(place.set), timer: Some(timer) });
-                Place { owed_word: false, ..place }
+            (true, Standing::In) if place.owed_word && !needs_stops(cx.view(), slot) => {
+                tell_joined(cx, slot, place)
             }
+            // A member that joins again may have missed a stop. A new version keeps out the warden's earlier answers.
+            (true, Standing::In)
+                if place.owed_word && !self.announcements.contains_key(&(slot, place.set)) =>
+            {
+                self.move_to(cx, slot, announced(Standing::In));
+                self.run_announcement(cx, slot, announced(Standing::In));
+                place
+            }
+            (true, Standing::In) if place.owed_word => match self.run_announcement(cx, slot, place) {
+                Some(_) if self.catch_up_on_stops(cx, slot, place) => tell_joined(cx, slot, place),
+                _ => place,
+            },
             (false, Standing::Entering | Standing::In) if joining => place,
             (false, Standing::Entering | Standing::In) => {
                 announced(Standing::Left { at: cx.now, keepers_know: false })
@@ -202,7 +213,7 @@ impl Sets {
     fn catch_up_on_stops(&mut self, cx: &mut Context, slot: u32, Place { set, version, .. }: Place) -> bool {
         let (now, actor) = (cx.host.net.now(), cx.view().actor(slot));
         let Some(announcement) = self.announcements.get_mut(&(slot, set)) else { return false };
-        if cx.host.rules.trips().of(actor).next().is_none() || !cx.state().actors.contains_key(&slot) {
+        if !needs_stops(cx.view(), slot) {
             return true;
         } else if let Some(stops) = announcement.stops.take() {
             stops::stop_joiner(cx, set, actor, &stops);
@@ -243,11 +254,27 @@ impl Sets {
         }
         if announcement.repeat_at <= now {
             announcement.repeat_at = now + REPEAT;
-            let word = SetWord::Enrol { set, actor, version, member: standing == Standing::Entering };
+            let member = matches!(standing, Standing::Entering | Standing::In);
+            let word = SetWord::Enrol { set, actor, version, member };
             announcement.unaware.clone().into_iter().for_each(|keeper| say(cx, keeper, word.clone()));
         }
         None
     }
+}
+
+fn needs_stops(view: View, slot: u32) -> bool {
+    view.host.rules.trips().of(view.actor(slot)).next().is_some() && view.state.actors.contains_key(&slot)
+}
+
+/// Sets the timer that ends a join, if that is owed. The place that it gives must be logged next.
+fn tell_joined(cx: &mut Context, slot: u32, place: Place) -> Place {
+    if place.owed_word {
+        let payload = Blob::from(&place.set.0.to_le_bytes()[..]);
+        let timer = Timer { due: cx.now.lower, slack: cx.host.net.step.tick, kind: JOINED, payload };
+        cx.log.make_room(2 * Op::SET_CHANGE_BYTES);
+        cx.log.append(Op::Timer { slot, key: sets::joined_key(place.set), timer: Some(timer) });
+    }
+    Place { owed_word: false, ..place }
 }
 
 fn spec<'a>(view: View<'a>, set: SetId) -> Option<&'a ChangingSet> {

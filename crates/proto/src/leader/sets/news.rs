@@ -11,13 +11,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{is_granted, is_in, is_member, spec};
 use crate::{
-    ActorId, Blob, EndpointId, Kind, Moment, Priority, SAFETY_BYTES_MAX, SetId, Span, Terms,
+    ActorId, Blob, EndpointId, Kind, Moment, Priority, Reason, SAFETY_BYTES_MAX, SetId, Span, Terms,
     brake::DefaultStop,
     leader::{
         context::{Context, View},
         schedule::{Item, Work},
     },
-    sets::{self, FOR_MEMBER, SeenStop, sent_before},
+    sets::{self, FOR_MEMBER, Listing, SeenStop, sent_before},
     state::{Alarm, Chore, Op, SetChange, SetHold},
     stream::{Message, MessageId, Party},
 };
@@ -73,24 +73,28 @@ pub(in crate::leader) fn adopted_news(view: View, alarm: &Alarm, raised: Moment,
     }
 }
 
-/// Takes note of a message for a member of a set, whether its target is one or not.
+/// Takes note of a message for a member of a set, whether its target is one or not. A sender hears nothing of those
+/// that are none, so a stop or resume that counts for nothing is refused here.
 #[inline]
-pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Message) {
+pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Message) -> Result<(), Reason> {
     let (view, slot, priority) = (cx.view(), message.target, id.stream.track.priority());
     let Some(broadcast @ (set, kind, _)) = declared(view, message.kind, &message.payload, priority) else {
-        return;
+        return Ok(());
     };
     let (is_stop, actor_type) = (is_stop(view, kind), view.state.actor_type(slot));
     let has_right = match id.stream.party {
         Party::Shard(_) => true,
         Party::Client(client) => view.host.permit(client).is_some_and(|permit| {
             let is_in = |of| of == set || is_granted(view, of, None, message);
-            permit.may_send(Priority::Safety, kind, view.actor(slot), actor_type, is_in)
-                && (is_stop || permit.covers(set))
+            permit.may_tell_set(set, kind, is_stop)
+                || is_stop && permit.may_send(Priority::Safety, kind, view.actor(slot), actor_type, is_in)
         }),
     };
     let mut ops = Vec::new();
     if !has_right {
+        if Listing::of(message.kind) == Some(Listing::Witness) || is_stop && !is_member(view, set, message) {
+            return Err(Reason::Forbidden);
+        }
     } else if is_stop {
         set_news(view, broadcast, message.sent, &mut ops);
         ops.extend(hold(view, (slot, set, kind), Some(id), came_now(view, message.sent)));
@@ -100,6 +104,7 @@ pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Mes
         set_news(view, broadcast, message.sent, &mut ops);
     }
     ops.into_iter().for_each(|op| cx.log.record(op));
+    Ok(())
 }
 
 /// The changes that count with a safety turn.
