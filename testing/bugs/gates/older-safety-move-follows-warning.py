@@ -42,7 +42,9 @@ def once():
         c.start(leader)
         c.start(third)
         sleep(2)
-    named = [(it["stands_for"] or {}).get("kind") for at, it in gateway.raw if at > stopped and "stands_for" in it]
+    named = [
+        (it["stands_for"] or {}).get("kind") for at, it in gateway.raw if at > stopped and "stands_for" in it
+    ]
     say("since the stop:", gateway.show(stopped), "| go safe stood for:", named)
     moved = "drive" in gateway.since(stopped)[1:]
     c.close()

@@ -18,7 +18,9 @@ def test():
     gateway, planner, operator, moved = Gateway(c, "gate"), Button(c), Button(c), 0
     for _ in range(3):
         began, priority = now(), "control" if CONTROL else "safety"
-        planner.post("rig/0", "slow", {"then": f"spend 300; send @gate drive {priority} 1000"}, "control", 3000)
+        planner.post(
+            "rig/0", "slow", {"then": f"spend 300; send @gate drive {priority} 1000"}, "control", 3000
+        )
         sleep(0.1)
         stopper = "rig/0" if "--own" in sys.argv else "rig/1"
         operator.must(stopper, "urgent", {"then": "send @gate stop safety 200"})

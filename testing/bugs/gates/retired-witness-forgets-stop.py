@@ -16,7 +16,11 @@ from rig import *
 
 
 def once():
-    yard = changing("yard", '"rig/0"') if "--member" in sys.argv else changing("yard", "", more='kept_by = ["rig/0"]')
+    yard = (
+        changing("yard", '"rig/0"')
+        if "--member" in sys.argv
+        else changing("yard", "", more='kept_by = ["rig/0"]')
+    )
     c = Cluster(rigs(2) + MOTORS + yard, TRIP)
     target = "yard" if "--set" in sys.argv else "rig/1" if "--other" in sys.argv else "rig"
     key = c.key("button", "--priority", "safety", "--kind", "stop", "--target", target)
@@ -30,7 +34,14 @@ def once():
     sleep(1)
     operator.joins("rig/1", "join yard | drive 500")
     sleep(0.5)
-    say("the stop:", reports, "| joiner:", operator.where("rig/1")["notes"], "| gateway:", gateway.show(stopped))
+    say(
+        "the stop:",
+        reports,
+        "| joiner:",
+        operator.where("rig/1")["notes"],
+        "| gateway:",
+        gateway.show(stopped),
+    )
     moved = "drive" in gateway.since(stopped)
     c.close()
     return moved

@@ -30,7 +30,9 @@ def once():
     sleep(4 if CONTROL else 0)
     operator.do("rig/1", "join quay; leave yard | drive 2000")
     sleep(4)
-    say([(it["to"], it["outcome"]) for it in reports], operator.where("rig/1")["notes"], gateway.show(stopped))
+    say(
+        [(it["to"], it["outcome"]) for it in reports], operator.where("rig/1")["notes"], gateway.show(stopped)
+    )
     moved = "drive" in gateway.since(stopped)
     c.close()
     return moved

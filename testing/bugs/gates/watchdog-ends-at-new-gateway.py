@@ -25,7 +25,9 @@ otherwise = { send = "stop", to = "gate", deadline = "100ms", priority = "safety
 
 def test():
     senders = '"rig/0"' if CONTROL else '"rig"'
-    entries = rigs(1, 'zone = "a"') + rigs(1, 'zone = "b"') + f'[[endpoint]]\nname = "gate"\nfrom = [{senders}]\n'
+    entries = (
+        rigs(1, 'zone = "a"') + rigs(1, 'zone = "b"') + f'[[endpoint]]\nname = "gate"\nfrom = [{senders}]\n'
+    )
     c = Cluster(lab(), entries, RULE, zones="aaabbb")
     gateway, operator, lost = Gateway(c, "gate"), Button(c), 0
     for _ in range(3):

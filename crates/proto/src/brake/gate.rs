@@ -106,8 +106,8 @@ struct Progress {
     said: Option<(Kind, Blob)>,
     /// Names the latest that it has gone safe for without receiving it.
     warned_of: Option<UpperTime>,
-    /// When it did. Nobody could say when that command's turn ended, but it was before then.
-    warned_at: Option<Moment>,
+    /// That one's number, and when it did. Nobody could say when its turn ended, but it was before then.
+    warned_at: Option<(u64, Moment)>,
     /// One replica has synced the commands below this number.
     voucher: Option<(Term, NodeId, u64)>,
 }
@@ -223,7 +223,7 @@ impl Gate {
     pub(crate) fn handle_warning(&mut self, from: ActorId, number: u64, ended: UpperTime, now: Moment) {
         let line = self.lines.entry(from).or_default();
         if line.received < number && line.warned_of < Some(ended) {
-            (line.warned_of, line.warned_at, line.said) = (Some(ended), Some(now), None);
+            (line.warned_of, line.warned_at, line.said) = (Some(ended), Some((number, now)), None);
             self.go_safe(from, GO_SAFE, Blob::default());
         }
     }
@@ -287,6 +287,10 @@ impl Gate {
             let lost = line.received + 1..number;
             let (ended, said) = (shift.moment(ended), Some((kind, payload.clone())));
             (line.received, line.ended, line.said) = (number, Some(ended), said.clone());
+            // If the one that it has gone safe for was overruled, later turns use the numbers again.
+            let is_passed =
+                |(warned, at)| number < warned && sent_before(shift.moment(began), at, shift.ours);
+            let is_passed = line.warned_at.is_some_and(is_passed);
             // Where two say the same, as at a zone's stop, their order does not matter.
             let is_overtaken =
                 self.may_follow(from, shift.moment(began), shift.ours).any(|line| line.said != said);
@@ -297,17 +301,12 @@ impl Gate {
                 self.go_safe(from, GO_SAFE, Blob::default());
             }
             let (expires, closed, is_late) = (shift.upper(expires), None, false);
-            self.commands.push_back(Waiting {
-                from,
-                kind,
-                payload,
-                expires,
-                closed,
-                number,
-                stop,
-                is_late,
-                is_overtaken,
-            });
+            let mut waiting =
+                Waiting { from, kind, payload, expires, closed, number, stop, is_late, is_overtaken };
+            if is_passed {
+                waiting.settle(Status::missed(Reason::Superseded), outcomes);
+            }
+            self.commands.push_back(waiting);
         }
     }
 
@@ -425,7 +424,8 @@ impl Gate {
     /// only of commands that have been received.
     fn may_follow(&self, from: ActorId, time: Moment, now: Moment) -> impl Iterator<Item = &Progress> {
         self.lines.iter().filter_map(move |(&actor, line)| {
-            let mut ends = line.ended.filter(|_| actor != from).into_iter().chain(line.warned_at);
+            let mut ends =
+                line.ended.filter(|_| actor != from).into_iter().chain(line.warned_at.map(|(_, at)| at));
             ends.any(|ended| sent_before(time, ended, now)).then_some(line)
         })
     }

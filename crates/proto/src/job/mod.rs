@@ -22,7 +22,8 @@ use std::{
 use self::large_turns::PiecePace;
 use crate::{
     ActorId, ActorType, Address, BYTES_MAX, Blob, Clock, Input, Instant, Kind, LATCH_BYTES_MAX, Lane, Live,
-    Part, Position, Priority, Program, Report, ShardId, Snapshot, Span, Term, Timeline, Turn, UpperTime,
+    Moment, Outcome, Part, Position, Priority, Program, Report, ShardId, Snapshot, Span, Term, Timeline,
+    Turn, UpperTime,
     cache::fetch,
     program::{Effect, SlotAllocator},
     reassembly::{Chore, ChoreDone},
@@ -184,10 +185,22 @@ pub(crate) struct PlannedTurn {
 
 pub(crate) enum Cause {
     Start,
-    Message { from: Address, inbound: Arc<Inbound> },
-    Timer { key: u64, kind: Kind, payload: Blob },
-    Alarm { from: Address, kind: Kind, payload: Blob },
-    Report(Box<Report>),
+    Message {
+        from: Address,
+        inbound: Arc<Inbound>,
+    },
+    Timer {
+        key: u64,
+        kind: Kind,
+        payload: Blob,
+    },
+    Alarm {
+        from: Address,
+        kind: Kind,
+        payload: Blob,
+    },
+    /// With the moment from which its age is counted.
+    Report(Box<(Report, Moment)>),
 }
 
 impl Cause {
@@ -392,7 +405,7 @@ impl Batch {
             }
             Cause::Alarm { from, kind, payload } => Input::Message { from: *from, kind: *kind, payload },
             Cause::Start => Input::Start,
-            Cause::Report(report) => Input::Report(report),
+            Cause::Report(report) => Input::Report(&report.0),
         };
         let live = match &mut batch_actor.live {
             Some(live) => live,
@@ -414,6 +427,15 @@ impl Batch {
             batch_actor.closed = true;
             return TurnEnd::NotRun;
         }
+        let aged;
+        let input = match &planned.cause {
+            Cause::Report(report) if let Outcome::Delivered(age) = report.0.outcome => {
+                aged =
+                    Report { outcome: Outcome::Delivered(age + start.since(report.1)), ..report.0.clone() };
+                Input::Report(&aged)
+            }
+            _ => input,
+        };
         let (actor, latch, next_ticket) =
             (batch_actor.actor, &batch_actor.latch[..], &mut batch_actor.tickets);
         let mut turn = Turn {

@@ -154,11 +154,12 @@ fn in_order(id: TimerId, author: Author, change: Op) -> Op {
     }
 }
 
-/// The notes of the timers that a safety turn has set or cancelled. Its own timer is left out, or an ordinary turn
+/// The notes of the timers that a safety turn has set or cancelled. Its own renewal is left out, or an ordinary turn
 /// could never end one that renews itself.
 pub(super) fn touched_timers(slot: u32, effects: &[Effect], own: Option<u64>) -> impl Iterator<Item = Op> {
     effects.iter().filter_map(move |effect| match *effect {
-        Effect::SetTimer { key, .. } | Effect::CancelTimer { key } if Some(key) != own => {
+        Effect::SetTimer { key, .. } if Some(key) == own => None,
+        Effect::SetTimer { key, .. } | Effect::CancelTimer { key } => {
             Some(Op::TimerNote { id: (slot, key), note: TimerNote::Touched })
         }
         _ => None,

@@ -74,7 +74,7 @@ impl Cell {
         self.holders().into_iter().flat_map(Holders::names)
     }
 
-    fn holders(&self) -> Option<&Holders> {
+    pub(super) fn holders(&self) -> Option<&Holders> {
         if let Memory::Holders(holders) = &*self.memory { Some(holders) } else { None }
     }
 
@@ -226,13 +226,20 @@ impl Rule {
         }
     }
 
-    /// Of a cell that lets a message by: whether a safety turn may have opened it only since then. An ordinary turn
-    /// cannot have, for a timer that was overdue then, since it is due later than that timer.
-    pub(super) fn has_let_go_since(&self, cell: &Cell, time: UpperTime) -> bool {
+    /// Of a cell that lets a message by: whether a safety turn may have opened it only since then. A new permit may as
+    /// well have renewed one, so that counts only where the openings are not known.
+    pub(super) fn has_let_go_since(&self, cell: &Cell, time: UpperTime, knows_openings: bool) -> bool {
         match &*cell.memory {
             Memory::Holders(holders) => holders.was_closed_since(time),
-            Memory::Permits(permits) => self.sees_safety && permits.are_all_after(time),
+            Memory::Permits(permits) => !knows_openings && self.sees_safety && permits.are_all_after(time),
             Memory::Demands(_) | Memory::Latest { .. } => false,
+        }
+    }
+
+    pub(super) fn separation_ends(&self, cell: &Cell) -> Option<LowerTime> {
+        match (&self.form, &*cell.memory) {
+            (&Form::Separation { at_least }, &Memory::Latest { ended, .. }) => Some(ended + at_least),
+            _ => None,
         }
     }
 

@@ -51,6 +51,12 @@ impl Holders {
         self.0.values().any(|hold| hold.closed >= Some(time))
     }
 
+    /// A stop from nobody is any holder's.
+    pub(super) fn holds_since(&self, holder: &str, time: UpperTime) -> bool {
+        let mut holds = [holder, NOBODY].into_iter().filter_map(|name| self.0.get(name));
+        holds.any(|hold| hold.places > 0 && hold.closed > Some(time))
+    }
+
     pub(super) fn has_room_for(&self, holder: &str) -> bool {
         self.0.contains_key(holder) || holder == NOBODY || fit(self.names())
     }

@@ -10,6 +10,7 @@ mod cells;
 mod demand;
 mod interlock;
 mod keys;
+mod openings;
 mod permits;
 mod polls;
 mod questions;
@@ -17,6 +18,8 @@ mod replace;
 mod rule;
 mod scope;
 mod view;
+
+pub(crate) use self::openings::Openings;
 
 use std::borrow::Cow;
 

@@ -1,8 +1,8 @@
 //! What a leader asks of the rules besides the gate: about a turn's limit, and about turns that are no message.
 
 use super::{
-    Cell, CellKey, Change, Footprint, Form, Match, Role, Rule, Rules, Subject, Timing, Touch, UNREADABLE,
-    cells::Cells,
+    Cell, CellKey, Change, Footprint, Form, Match, Openings, Role, Rule, Rules, Subject, Timing, Touch,
+    UNREADABLE, cells::Cells,
 };
 use crate::{Kind, Moment, Priority, Reason, UpperTime};
 
@@ -93,11 +93,36 @@ impl Rules {
     }
 
     /// For a message that may run now: a rule that held it then, or since.
-    pub(crate) fn held_since(&self, cells: &Cells, footprint: &Footprint, time: UpperTime) -> Option<Reason> {
+    pub(crate) fn held_since(
+        &self,
+        (cells, openings): (&Cells, &Openings),
+        footprint: &Footprint,
+        then: Moment,
+    ) -> Option<Reason> {
         footprint.binding.iter().filter(|touch| touch.role == Role::Gated).find_map(|touch| {
-            let rule = self.rule(touch.cell.rule)?;
-            rule.has_let_go_since(cells.get(&touch.cell)?, time).then(|| rule.reason(&touch.cell.key))
+            let (rule, cell) = (self.rule(touch.cell.rule)?, cells.get(&touch.cell));
+            let was_opened = openings.is_since(touch.cell.fingerprint(), then.upper);
+            let has_let_go = |cell| rule.has_let_go_since(cell, then.upper, was_opened.is_some());
+            let has_waited = |cell| rule.verdict(Some(cell), touch, then).is_err();
+            (was_opened == Some(true) || cell.is_some_and(|it| has_let_go(it) || has_waited(it)))
+                .then(|| rule.reason(&touch.cell.key))
         })
+    }
+
+    /// Whether a turn would end a hold that began after this time. Only a rule that sees safety messages knows.
+    pub(crate) fn closed_since(&self, cells: &Cells, footprint: &Footprint, time: UpperTime) -> bool {
+        footprint.binding.iter().filter(|touch| touch.role == Role::Ends).any(|touch| {
+            cells
+                .get(&touch.cell)
+                .and_then(Cell::holders)
+                .is_some_and(|it| it.holds_since(&touch.holder, time))
+        })
+    }
+
+    /// When a separation ended, if it has. Its cell is then dropped.
+    pub(crate) fn lifted_at(&self, key: &CellKey, cell: &Cell, now: Moment) -> Option<UpperTime> {
+        let ends = self.rule(key.rule)?.separation_ends(cell).filter(|&ends| ends <= now.lower)?;
+        Some(now.upper - (now.lower - ends))
     }
 
     /// The cells that a turn, which they now remember, has closed.
@@ -116,6 +141,11 @@ impl Rules {
             })
         };
         touches.iter().filter(opens).map(|touch| touch.cell.fingerprint()).collect()
+    }
+
+    /// Likewise for a turn's own cells.
+    pub(crate) fn opened_by(&self, cells: &Cells, footprint: &Footprint, now: Moment) -> Vec<u64> {
+        self.may_open(cells, &footprint.binding, now)
     }
 
     /// The first of these rules that can be opened, and for whose cell `was_opened` holds.

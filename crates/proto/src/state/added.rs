@@ -68,6 +68,7 @@ added! {
     22 => guards: super::guards::Guards,
     23 => timer_lists: crate::tables::journal::Table<u32, crate::timer_lists::TimerList>,
     24 => permitted: crate::tables::journal::Table<u64, Vec<(crate::ShardId, crate::LowerTime)>>,
+    25 => openings: crate::tables::journal::Table<u16, UpperTime>,
     140 => alarm_origins: crate::tables::journal::Table<u64, super::alarms::Origin>,
     141 => adoptions: crate::tables::journal::Table<u64, super::Adoption>,
     142 => line_causes: crate::tables::journal::Table<crate::wire::line::Line, super::LineCauses>,

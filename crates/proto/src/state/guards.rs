@@ -54,6 +54,11 @@ pub(crate) enum GuardChange {
         cell: u64,
         from: UpperTime,
     },
+    /// A keeper has opened a cell in this [bin](crate::rules::Openings).
+    Opened {
+        bin: u16,
+        at: UpperTime,
+    },
 }
 
 impl Outgoing {
@@ -80,6 +85,10 @@ impl State {
                 self.withdraw(index, hit, events);
             }
             GuardChange::Forget(command) => guards.set(index, command, None),
+            GuardChange::Opened { bin, at } => {
+                let last = self.added.openings.get(&bin).copied();
+                self.added.openings.set(index, bin, last.max(Some(at)));
+            }
             GuardChange::Permitted { cell, ref shards } => {
                 self.added.permitted.set(index, cell, (!shards.is_empty()).then(|| shards.clone()));
             }

@@ -5,6 +5,7 @@ mod crossings;
 mod gathered;
 mod limits;
 mod origins;
+mod overdue;
 mod owed;
 mod reports_after_outages;
 mod resetting;

@@ -95,3 +95,12 @@ fn a_timers_failure_is_told_once_however_many_leaders_try_it() {
     site.sim.run_for(secs(1));
     assert_eq!(timer_reports(&site.state(0)), ["handler_failed"; 2]);
 }
+
+#[test]
+fn a_safety_timer_that_cancels_its_own_key_holds_over_an_earlier_turn() {
+    let mut site = Site::new("");
+    site.run(0, &[Step::FuseIn(100)]);
+    site.run(0, &[Step::FuseIn(1000), Step::Spend(300)]);
+    site.sim.run_for(secs(2));
+    assert_eq!(site.latch(0).stops, 1);
+}

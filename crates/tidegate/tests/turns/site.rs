@@ -60,6 +60,10 @@ pub(crate) enum Step {
     /// The same, with a deadline.
     OwnStopWithin(u64, u64),
     ResumeIn(u64),
+    /// Sets a timer for [`Fuse`].
+    FuseIn(u64),
+    /// Sends [`Chat`] to another machine and asks for the report. Each report then takes it a millisecond.
+    TellAndHear(u32),
     Ask(u32),
     Join(String),
     Leave(String),
@@ -134,7 +138,18 @@ pub(crate) struct Arm(pub(crate) Option<u64>);
 /// A safety message that takes this long.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Linger(pub(crate) u64);
-messages!(Linger = "linger", Arm = "arm", Run = "run", Stop = "stop", Resume = "resume", Shout = "shout");
+/// A safety message that counts as a stop, and cancels its own timer.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Fuse {}
+messages!(
+    Fuse = "fuse",
+    Linger = "linger",
+    Arm = "arm",
+    Run = "run",
+    Stop = "stop",
+    Resume = "resume",
+    Shout = "shout"
+);
 
 macro_rules! ordinary {
     ($($kind:ident = $name:literal),*) => {
@@ -198,7 +213,7 @@ impl Machine {
             Step::Command => _ = cx.send(cx.own_endpoint("motor")?, &Run(cx.now()), control(1000)),
             Step::DriveGate(release) => {
                 let held = |release| control(release + 1000).release(millis(release));
-                let terms = release.map_or(Terms::safety(secs(1)), held);
+                let terms = release.map_or(Terms::safety(secs(5)), held);
                 cx.send(directory.endpoint("gate")?, &Drive::default(), terms);
             }
             Step::StopMotor(of) => {
@@ -232,6 +247,12 @@ impl Machine {
                 );
             }
             Step::ResumeIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Resume {}),
+            Step::FuseIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Fuse {}),
+            Step::TellAndHear(to) => {
+                self.turns.push(("told".into(), cx.now()));
+                let terms = control(100).report_success();
+                cx.send(directory.nth::<Self>(to)?, &Chat::default(), terms);
+            }
             Step::Cancel(key) => cx.cancel_timer::<Chat>(key),
             Step::CancelDrive(key) => cx.cancel_timer::<Drive>(key),
             Step::Ask(whom) => _ = cx.ask(directory.nth::<Self>(whom)?, &Chat::default(), control(100)),
@@ -254,6 +275,9 @@ impl Actor for Machine {
     }
 
     fn outcome(&mut self, report: Report, cx: &mut Context<Self>) -> Handled {
+        if self.count("told") > 0 {
+            cx.spend(millis(1));
+        }
         self.reports.push((report.is_timer(), report.outcome));
         if std::mem::take(&mut self.commands_on_report) {
             self.act(Step::Command, cx)?;
@@ -309,6 +333,15 @@ impl HandleSafety<Arm> for Machine {
     }
 }
 
+impl HandleSafety<Fuse> for Machine {
+    const BUDGET: Duration = micros(5);
+    fn handle(latch: &mut Latch, _: Fuse, cx: &mut SafetyContext) -> Handled {
+        latch.stops += 1;
+        cx.cancel_safety_timer::<Self, Fuse>(0);
+        Ok(())
+    }
+}
+
 impl HandleSafety<Linger> for Machine {
     const BUDGET: Duration = micros(5);
     fn handle(_: &mut Latch, Linger(work): Linger, cx: &mut SafetyContext) -> Handled {
@@ -332,7 +365,9 @@ pub(crate) fn node(number: u32) -> Peer {
 pub(crate) fn app(defects: &Defects) -> App {
     let machine = machine().handles_safety::<Stop>().handles_safety::<Resume>().handles_safety::<Shout>();
     App::new()
-        .actor(machine.handles_safety::<Arm>().handles_safety::<Linger>().spawnable())
+        .actor(
+            machine.handles_safety::<Arm>().handles_safety::<Linger>().handles_safety::<Fuse>().spawnable(),
+        )
         .provide(defects.clone())
 }
 

@@ -24,6 +24,8 @@ use crate::{
 
 /// A hand-over that keeps failing gets up to this much more time, in case its deadline is too short for the way.
 const LENIENCE_MAX: Span = Span::millis(500);
+/// An alarm is raised within one tick of its lapse.
+const OVERDUE_TICKS: i64 = 2;
 
 const ALARM_FAILED: Trouble = Trouble::event(
     "alarm_failed",
@@ -235,7 +237,10 @@ fn item_of(view: View, costs: &mut Costs, rules: &RuleGate, key: u64, alarm: &Al
     let cost = own
         .map(|slot| costs.plan(&**view.host.program, view.state.actor_type(slot), alarm.kind).1)
         .unwrap_or_default();
-    let due = view.now.upper + alarm.deadline.min(message.deadline);
+    let (raised, within) = (view.state.raised(key).upper, alarm.deadline.min(message.deadline));
+    // Those that an outage has held up run in the order of their lapses.
+    let is_overdue = own.is_some() && raised + view.host.net.step.tick * OVERDUE_TICKS < view.now.upper;
+    let due = if is_overdue { raised } else { view.now.upper + within };
     let carried = Arc::new(Carried { from, message, gives_up: [UpperTime::NEVER; 2] });
     Item::new(slot, part, Work::Alarm { key, carried }, cost, due)
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    LowerTime, Part, Span,
+    Address, LowerTime, Part, Span, Ticket,
     invariants::Check,
     leader::schedule::{Item, Schedule},
     state::{State, TimerId},
@@ -50,7 +50,14 @@ struct Entry {
     fresh: Option<Part>,
     /// The actor whose ordinary turns wait for it.
     holds: Option<u32>,
+    /// The send that it reports as unconfirmed for now.
+    unconfirmed: Option<Sending>,
+    /// That send's final report is owed too, or has counted.
+    is_outdated: bool,
 }
+
+/// By its actor's slot, its ticket and its recipient.
+pub(super) type Sending = (u32, Ticket, Address);
 
 #[derive(Debug, Default)]
 pub(super) struct Ledger {
@@ -63,6 +70,8 @@ pub(super) struct Ledger {
     fresh: [usize; 2],
     /// How many safety alarms each actor is owed.
     holds: FxHashMap<u32, u32>,
+    /// The reports that say for now that a send is unconfirmed.
+    unconfirmed: FxHashMap<Sending, Debt>,
     /// The next bucket of the log's timers to read. A new leader reads them all at once, in slices.
     unread: usize,
     /// Later readings only clear away the timers of actors that have retired.
@@ -100,12 +109,28 @@ impl Ledger {
     pub(super) fn settle(&mut self, debt: Debt) -> Option<u64> {
         let entry = self.entries.remove(&debt)?;
         self.uncount(entry.fresh);
+        entry.unconfirmed.and_then(|send| self.unconfirmed.remove(&send));
         if let Some(slot) = entry.holds
             && let Some(count) = self.holds.remove(&slot).filter(|&count| count > 1)
         {
             self.holds.insert(slot, count - 1);
         }
         entry.number
+    }
+
+    /// Call it for each of an actor's reports, in their order.
+    pub(super) fn note_report(&mut self, debt: Debt, send: Sending, is_final: bool) {
+        if !is_final {
+            self.entries.entry(debt).or_default().unconfirmed = Some(send);
+            self.unconfirmed.insert(send, debt);
+        } else if let Some(entry) = self.unconfirmed.get(&send).and_then(|it| self.entries.get_mut(it)) {
+            entry.is_outdated = true;
+        }
+    }
+
+    /// Whether it is a report that has failed, and that its send's final one may have passed.
+    pub(super) fn is_outdated(&self, debt: Debt) -> bool {
+        self.entries.get(&debt).is_some_and(|entry| entry.is_outdated && entry.failures > 0)
     }
 
     /// Counts a failed try. Gives how many there have been, and how long the next should wait.
@@ -178,7 +203,7 @@ impl Ledger {
 
     /// Whether some timer may be neither here nor on the schedule.
     pub(super) fn is_resuming(&self) -> bool {
-        !self.is_rereading && self.unread < BUCKETS
+        !self.is_rereading && self.unread <= BUCKETS
     }
 
     pub(super) fn check_invariants(&self, check: Check, state: &State, schedule: &Schedule) {
@@ -207,11 +232,12 @@ impl Ledger {
     }
 
     pub(super) fn next_bucket(&mut self) -> Option<usize> {
-        if self.unread == BUCKETS && std::mem::take(&mut self.wants_rereading) {
+        if self.unread > BUCKETS && std::mem::take(&mut self.wants_rereading) {
             (self.unread, self.is_rereading) = (0, true);
         }
-        let at = Some(self.unread).filter(|&at| at < BUCKETS)?;
+        let at = Some(self.unread).filter(|&at| at <= BUCKETS)?;
         self.unread += 1;
-        Some(at)
+        // It has resumed only once the last bucket's timers have been entered.
+        (at < BUCKETS).then_some(at)
     }
 }

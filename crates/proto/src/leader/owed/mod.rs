@@ -23,13 +23,11 @@ mod stand_ins;
 mod timers;
 mod unread;
 
-use std::sync::Arc;
-
 use self::{hand_over::HandOvers, ledger::Ledger, unread::Unread};
 use super::{
     context::{Context, View},
     rules::{A_PASS, RuleGate},
-    schedule::{Carried, Costs, Item, Schedule, Stage, Work},
+    schedule::{Costs, Item, Schedule, Stage, Work},
 };
 use crate::{
     ActorId, Address, Blob, LowerTime, Moment, Part, Reason, Report, START, Span, Ticket, UpperTime,
@@ -44,7 +42,7 @@ pub(super) use self::{
     hand_over::is_hand_over,
     ledger::Debt,
     stand_ins::{forget_stand_in, stand_in, stand_in_of, stood_in_for},
-    timers::{set_listed_timers, take_timer},
+    timers::{begin_asking, set_listed_timers, take_timer, wait_for_actor},
 };
 
 /// How soon an actor should see an outcome, or have its first turn.
@@ -110,6 +108,11 @@ impl Owed {
     /// Dispatch has looked at it.
     pub(super) fn seen(&mut self, debt: Debt) {
         self.ledger.seen(debt);
+    }
+
+    /// Whether it is a report that would now come after its send's final one.
+    pub(super) fn is_outdated(&self, debt: Debt) -> bool {
+        self.ledger.is_outdated(debt)
     }
 
     /// The log no longer has it. Gives its item.
@@ -205,6 +208,13 @@ impl Owed {
         notice: Option<u64>,
     ) {
         let stored = notice.and_then(|seq| view.state.notices.item(slot, seq)?.as_ref());
+        if let Some((seq, it)) = notice.zip(stored) {
+            self.ledger.note_report(
+                Debt::PendingReport { slot, seq },
+                (slot, it.ticket, it.to),
+                it.status.is_final(),
+            );
+        }
         let logged = stored.and_then(|notice| notice.logged).unwrap_or(view.now.upper);
         // A failure's report has a bound, so it does not queue behind what is overdue if much of that may be gone.
         let is_last_resort = stored.is_some_and(|notice| match notice.status {
@@ -301,16 +311,12 @@ impl Owed {
     }
 
     fn retry_after(&mut self, view: View, schedule: &mut Schedule, mut item: Item, wait: Span) {
-        if let Work::Timer { carried: Some(carried), .. } = &mut item.work {
-            // Each try needs an answer of its own from a keeper.
-            let Carried { from, ref message, gives_up: [slack_ends, answered] } = **carried;
-            let gives_up = [slack_ends, answered.max(view.now.upper + wait + timers::ANSWER_WITHIN)];
-            *carried = Arc::new(Carried { from, message: message.clone(), gives_up });
-        }
         // Failing work must not press on that which is sound.
         item.due = view.now.upper + wait * 2;
         let exact = item.part == Part::Latch;
         let number = self.schedule_owed(view, schedule, item, false);
+        // Each try needs an answer of its own from a keeper.
+        wait_for_actor(schedule, number);
         schedule.start(number, Stage::Blocked);
         schedule.set_alarm(number, view.host.net.now() + wait, exact);
     }
@@ -347,7 +353,7 @@ pub(super) fn cause_of(view: View, schedule: &Schedule, number: u64, slot: u32, 
                 *view.state.notices.item(slot, seq)?.as_ref()?;
             let payload = (!matches!(status, Status::Delivered { .. })).then(|| payload.clone());
             let (outcome, held) = (status.outcome(view.now), schedule.get(number)?.held);
-            Cause::Report(Box::new(Report { ticket, to, kind, outcome, payload, held }))
+            Cause::Report(Box::new((Report { ticket, to, kind, outcome, payload, held }, view.now)))
         }
     })
 }
@@ -425,7 +431,7 @@ fn note_owed_failure(cx: &mut Context, schedule: &Schedule, number: u64, reason:
     }
     let (from, kind) = match cause {
         Some(Cause::Start) => (None, START),
-        Some(Cause::Report(report)) => (None, report.kind),
+        Some(Cause::Report(report)) => (None, report.0.kind),
         Some(Cause::Alarm { from, kind, .. }) => (Some(from), kind),
         cause => (None, cause.and_then(|cause| cause.kind()).unwrap_or(Costs::OTHER)),
     };

@@ -5,7 +5,7 @@
 
 use super::Debt;
 use crate::{
-    Span,
+    Moment, Span,
     group::GroupMembership,
     leader::{
         context::Context,
@@ -38,8 +38,9 @@ pub(in crate::leader) fn stand_in(cx: &mut Context, item: &Item, membership: Gro
     };
     let closes = membership.began(cx.now).upper + membership.deadline;
     let message = Message {
-        sent: cx.now,
-        deadline: closes.min(message.expires()) - cx.now.upper,
+        // As a permit, it is as old as the item.
+        sent: Moment { upper: message.sent.upper, ..cx.now },
+        deadline: closes.min(message.expires()) - message.sent.upper,
         // To `not_before`, it has waited for as long as the item has.
         release: message.release.min(Span::ZERO) - (cx.now.lower - message.sent.lower),
         group: Some(Box::new(membership)),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{Debt, Owed};
 use crate::{
-    Instant, Lane, LowerTime, Part, Reason, Span,
+    Instant, Lane, LowerTime, Part, Reason, Span, UpperTime,
     leader::{
         context::{Context, View},
         effects, gateways,
@@ -24,7 +24,7 @@ const LISTED_BYTES: usize = 16 << 10;
 /// A timer reaches the schedule this many ticks before it rings at the latest.
 const LEAD_TICKS: i64 = 4;
 /// What a timer is given to get an answer from the keeper of a rule across actors, however little slack it has.
-pub(super) const ANSWER_WITHIN: Span = Span::millis(250);
+const ANSWER_WITHIN: Span = Span::millis(250);
 /// The deadline of a timer that names none.
 const ENDLESS: Span = Span(i64::MAX / 2);
 
@@ -60,7 +60,10 @@ impl Owed {
                 }
             }
         }
-        cx.urgency.again_if(self.ledger.is_resuming());
+        // One that is still unread may be due before any of those that have been read.
+        if self.ledger.is_resuming() {
+            return cx.urgency.again();
+        }
         for part in [Part::Latch, Part::Body] {
             for _ in 0..SLICE {
                 let Some(id) = self.ledger.poll(part, cx.now.lower, horizon(cx.view())) else { break };
@@ -84,7 +87,7 @@ impl Owed {
         let rings = rings(view, rules, timer, part, view.state.added.timer_terms.get(&id));
         let owed = &self.ledger;
         let is_next = rings <= horizon(view) && owed.first(part).is_none_or(|first| rings < first);
-        if is_next && owed.has_room(part, rings, view.now.lower) {
+        if is_next && !owed.is_resuming() && owed.has_room(part, rings, view.now.lower) {
             self.schedule_timer(view, schedule, costs, rules, id);
         } else {
             self.ledger.enter(part, rings, id);
@@ -171,11 +174,7 @@ impl Owed {
             let held = tightened.release.filter(|_| !rules.follow_sets(kind));
             message.release = held.unwrap_or(release) - waited.max(Span::ZERO);
         }
-        Carried {
-            from,
-            message,
-            gives_up: [slack_ends, slack_ends.max(view.now.upper.max(sent.upper) + ANSWER_WITHIN)],
-        }
+        Carried { from, message, gives_up: [slack_ends, UpperTime::LONG_AGO] }
     }
 }
 
@@ -220,6 +219,27 @@ fn rings(view: View, rules: &RuleGate, timer: &Timer, part: Part, terms: Option<
 fn end_of_slack(view: View, timer: &Timer) -> LowerTime {
     let tick = view.host.net.step.tick;
     timer.due + if timer.slack < tick { timer.slack * 3 / 4 } else { timer.slack - tick }
+}
+
+/// A timer that has had to wait for its actor has yet to get its time for an answer.
+pub(in crate::leader) fn wait_for_actor(schedule: &mut Schedule, number: u64) {
+    set_answer_time(schedule, number, |_| Some(UpperTime::LONG_AGO));
+}
+
+/// Call it before the rules are asked.
+pub(in crate::leader) fn begin_asking(now: UpperTime, schedule: &mut Schedule, number: u64) {
+    let time =
+        |[slack_ends, by]: [UpperTime; 2]| (by < slack_ends).then(|| slack_ends.max(now + ANSWER_WITHIN));
+    set_answer_time(schedule, number, time);
+}
+
+fn set_answer_time(schedule: &mut Schedule, number: u64, time: impl Fn([UpperTime; 2]) -> Option<UpperTime>) {
+    if let Some(Item { work: Work::Timer { carried: Some(carried), .. }, .. }) = schedule.get_mut(number)
+        && let Some(by) = time(carried.gives_up)
+    {
+        let (from, message) = (carried.from, carried.message.clone());
+        *carried = Arc::new(Carried { from, message, gives_up: [carried.gives_up[0], by] });
+    }
 }
 
 /// Whether it would undo a stop that the turn which set it may not have followed.

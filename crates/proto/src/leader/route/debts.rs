@@ -61,6 +61,10 @@ impl Router {
             return false;
         }
         match debt {
+            Debt::PendingReport { .. } if self.owed.is_outdated(debt) => {
+                self.record(cx, owed::settling(debt));
+                false
+            }
             Debt::Alarm { key } => {
                 let is_ready = self.owed.take_alarm(
                     cx,

@@ -114,7 +114,10 @@ impl Router {
         }
         let is_called_off =
             owed::stand_in_of(cx.state(), &work).is_some() && owed::stood_in_for(cx.state(), &work).is_none();
-        if is_called_off || part == Part::Latch && crosses_stop(cx.view(), &work) {
+        if is_called_off
+            || part == Part::Latch && crosses_stop(cx.view(), &work)
+            || self.rules.undoes_later_stop(cx.view(), &work)
+        {
             self.end_unrun(cx, number, Reason::Superseded);
             return None;
         }
@@ -154,6 +157,7 @@ impl Router {
                 item.held_by.take_if(|_| is_promised);
                 self.participant.stir(slot);
             }
+            owed::wait_for_actor(&mut self.schedule, number);
             if is_taken && part == Part::Body {
                 self.schedule.wait_in_line(Awaited::Actor(slot), number);
             } else {
@@ -202,6 +206,7 @@ impl Router {
     fn pass_gate(&mut self, cx: &mut Context, number: u64, part: Part, work: &Work) -> Option<UpperTime> {
         // No rule can name a report or a hook.
         let Some((from, message)) = work.seen() else { return Some(UpperTime::NEVER) };
+        owed::begin_asking(cx.now.upper, &mut self.schedule, number);
         match self.call(cx, |it, cx| it.rules.pass(cx, &mut it.schedule, number, part, work)) {
             Passage::Open { until } => {
                 let standing = self.rules.standing_limit(cx.view(), from, message);

@@ -11,6 +11,7 @@ use crate::{
         schedule::{Schedule, Stage},
     },
     net::frame::{Frame, Leadership, Stamp},
+    rules::Openings,
     rules::{
         Rules, Timing,
         across::{Action, Claims, Keeper, Kept, Present, REPEAT, RuleMessage, Standing, ToKeeper},
@@ -49,7 +50,9 @@ fn kept<'a>(rules: &'a Rules, state: &'a State) -> Kept<'a> {
 impl RuleGate {
     /// Takes over the passes that are out, and the shard's rules.
     pub(in crate::leader) fn resume_rules(&mut self, cx: &mut Context, inherited: UpperTime) {
-        self.across.keeper.resume(&cx.state().loans, inherited);
+        self.openings = Openings::new(inherited, []);
+        let bins = cx.state().added.openings.iter().map(|(&bin, &at)| (bin, at));
+        self.across.keeper.resume(&cx.state().loans, Openings::new(UpperTime::LONG_AGO, bins));
         self.take_up_rules(cx);
     }
 
@@ -247,6 +250,7 @@ pub(super) fn perform(
             }
             Action::Permit(cell, shards) => cx.log.append(Op::Guard(GuardChange::Permitted { cell, shards })),
             Action::Withdraw(cell) => guards::withdraw_resting(cx, cell),
+            Action::NoteOpening(bin, at) => cx.log.append(Op::Guard(GuardChange::Opened { bin, at })),
             Action::RecordNothing => cx.log.append(Op::Nothing),
             Action::Held(number, reason) => {
                 if let Some(item) = schedule.get_mut(number) {

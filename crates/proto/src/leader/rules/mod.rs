@@ -34,9 +34,10 @@ use super::{
     schedule::{Item, Schedule},
 };
 use crate::{
-    ActorId, Address, Instant, LowerTime, Moment, Part, Reason, ShardId, Span, Term, UpperTime,
+    ActorId, Address, Instant, LowerTime, Moment, Part, Reason, SAFETY_BYTES_MAX, ShardId, Span, Term,
+    UpperTime,
     invariants::Check,
-    rules::{CellKey, Gate, Rules, Subject},
+    rules::{CellKey, Gate, Openings, Rules, Subject},
     state::State,
     stream::{Message, MessageId},
 };
@@ -51,6 +52,7 @@ pub(super) struct RuleGate {
     reviewed_at: Option<Instant>,
     is_catching_up: bool,
     closings: guards::Closings,
+    openings: Openings,
 }
 
 pub(super) enum Passage {
@@ -87,6 +89,7 @@ impl RuleGate {
             reviewed_at,
             is_catching_up,
             closings: guards::Closings::default(),
+            openings: Openings::new(UpperTime::LONG_AGO, []),
         }
     }
 
@@ -164,6 +167,17 @@ impl RuleGate {
         waits
     }
 
+    /// Whether it is a timer or an alarm that would open an interlock which has been closed since it was due.
+    pub(super) fn undoes_later_stop(&self, view: View, work: &Work) -> bool {
+        let Some(carried) = work.carried().filter(|it| it.message.payload.len() <= SAFETY_BYTES_MAX) else {
+            return false;
+        };
+        let (subject, rules) = (self.subject_from(view, carried.from, &carried.message), &self.in_force);
+        let due = super::owed::origin_of(view, work).unwrap_or(carried.message.sent).upper;
+        rules.resumes(&subject)
+            && rules.closed_since(&view.state.cells, &rules.footprint(&**view.host.program, &subject), due)
+    }
+
     /// What the rules that remember say. `None` while it waits for its keys or its passes.
     fn ask_rules(
         &mut self,
@@ -185,7 +199,9 @@ impl RuleGate {
         // Nobody may have looked at a timer when its slack ended, and a resume can have run first since.
         if let (Gate::Open { .. }, Some(carried)) = (&gate, schedule.get(number)?.work.carried())
             && carried.gives_up[0] <= cx.now.upper
-            && let Some(reason) = rules.held_since(&cx.state().cells, &footprint, carried.gives_up[0])
+            && let slack_ended = cx.now + (carried.gives_up[0] - cx.now.upper)
+            && let Some(reason) =
+                rules.held_since((&cx.state().cells, &self.openings), &footprint, slack_ended)
         {
             gate = Gate::Closed { retry: LowerTime::NEVER, reason };
         }

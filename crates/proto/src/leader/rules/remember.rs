@@ -6,8 +6,7 @@ use crate::{
     leader::{
         context::{Context, View},
         log::UNIT_BYTES_MAX,
-        schedule::Item,
-        schedule::Schedule,
+        schedule::{Item, Schedule, Work},
     },
     rules::{Change, Footprint, Timing},
     state::Op,
@@ -83,9 +82,12 @@ impl RuleGate {
         Some(self.in_force.footprint(&**view.host.program, &self.subject_from(view, from, message)))
     }
 
-    fn memory_of(&self, view: View, item: &Item, footprint: &Footprint) -> Vec<Change> {
-        let timing = timing(item).filter(|_| !item.remembered);
-        timing.map_or_else(Vec::new, |timing| self.in_force.delivered(&view.state.cells, footprint, &timing))
+    fn memory_of(&mut self, view: View, item: &Item, footprint: &Footprint) -> Vec<Change> {
+        let Some(timing) = timing(item).filter(|_| !item.remembered) else { return Vec::new() };
+        // Timers that an outage has held up still open in their order.
+        let at = if let Work::Timer { .. } = item.work { timing.sent } else { timing.ended };
+        self.openings.note(self.in_force.opened_by(&view.state.cells, footprint, timing.started), at.upper);
+        self.in_force.delivered(&view.state.cells, footprint, &timing)
     }
 }
 

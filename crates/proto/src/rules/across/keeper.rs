@@ -9,14 +9,12 @@ use super::{
 };
 use crate::{
     ActorId, LowerTime, Moment, Reason, ShardId, Span, Term, UpperTime,
+    rules::Openings,
     rules::{CellKey, Cells, Form, Gate, Rule, Rules, Timing, Touch},
 };
 
 /// A message with less time left than this would only abort the group that it was put in.
 const MARGIN: Span = Span::millis(2);
-
-/// The cells whose last opening is remembered.
-const OPENINGS_MAX: usize = 1 << 16;
 
 /// The claims of one queue that a step judges, and the silent claims that a sweep forgets.
 const SLICE: usize = 256;
@@ -50,9 +48,7 @@ pub(crate) struct Keeper {
     borrowers: FxHashSet<Serial>,
     /// Cells whose queues may be able to move, and the first ticket in each that is still to be judged.
     stirred: BTreeMap<CellKey, u64>,
-    /// When each cell was last opened, by its fingerprint. Until `known_from`, any may have been.
-    openings: FxHashMap<u64, UpperTime>,
-    known_from: UpperTime,
+    openings: Openings,
 }
 
 struct Queue {
@@ -133,14 +129,12 @@ impl Keeper {
             lent: FxHashSet::default(),
             borrowers: FxHashSet::default(),
             stirred: BTreeMap::new(),
-            openings: FxHashMap::default(),
-            known_from: UpperTime::LONG_AGO,
+            openings: Openings::new(UpperTime::LONG_AGO, []),
         }
     }
 
-    /// `inherited` is the time of the last entry of earlier terms.
-    pub(crate) fn resume(&mut self, loans: &Loans, inherited: UpperTime) {
-        self.known_from = inherited;
+    pub(crate) fn resume(&mut self, loans: &Loans, openings: Openings) {
+        self.openings = openings;
         loans.values().for_each(|loan| self.note(loan));
     }
 
@@ -213,7 +207,11 @@ impl Keeper {
                         (used.map(|it| loan.timing(it, present, cells)), pass.term < self.serial.term);
                     let changes = timing.map(|timing| rules.record(cells, &loan.touches, &timing, is_old));
                     if let Some(Timing { ended, .. }) = timing {
-                        self.note_openings(rules.may_open(cells, &loan.touches, present.ours), ended.upper);
+                        let opened = rules.may_open(cells, &loan.touches, present.ours);
+                        out.extend(
+                            opened.iter().map(|&cell| Action::NoteOpening(Openings::bin(cell), ended.upper)),
+                        );
+                        self.openings.note(opened, ended.upper);
                     }
                     out.push(Action::TakeBack(pass, changes.unwrap_or_default()));
                     self.borrowers.remove(&loan.claim);
@@ -227,13 +225,6 @@ impl Keeper {
                 }
             }
         }
-    }
-
-    fn note_openings(&mut self, cells: Vec<u64>, at: UpperTime) {
-        if self.openings.len() >= OPENINGS_MAX {
-            self.known_from = self.openings.drain().map(|(_, at)| at).fold(self.known_from, Ord::max);
-        }
-        self.openings.extend(cells.into_iter().map(|cell| (cell, at)));
     }
 
     fn remove(&mut self, claim: Serial) -> Option<Waiter> {
@@ -278,7 +269,7 @@ impl Keeper {
     fn lend(&mut self, claim: Serial, kept: Kept<'_>, now: Moment, out: &mut Vec<Action>) -> bool {
         let free = |waiter: &&Waiter| !cells_of(&waiter.touches).any(|cell| self.lent.contains(cell));
         let Some(waiter) = self.waiters.get(&claim).filter(free) else { return false };
-        let is_stale = |cell| waiter.stale_at <= self.openings.get(&cell).copied().unwrap_or(self.known_from);
+        let is_stale = |cell| self.openings.is_since(cell, waiter.stale_at).unwrap_or(true);
         let gate = match kept.rules.opened(&waiter.touches, is_stale) {
             Some(reason) => Gate::Closed { retry: LowerTime::NEVER, reason },
             None => kept.rules.judge(kept.cells, &waiter.touches, now),

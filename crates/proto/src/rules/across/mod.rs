@@ -145,6 +145,8 @@ pub(crate) enum Action {
     Permit(u64, Vec<(ShardId, LowerTime)>),
     /// Log the withdrawal of the commands that rest on this cell.
     Withdraw(u64),
+    /// Log that a cell in this bin is opened, ahead of that change.
+    NoteOpening(u16, UpperTime),
     RecordNothing,
     Held(u64, Reason),
     /// The message has its passes.

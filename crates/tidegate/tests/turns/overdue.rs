@@ -1,0 +1,159 @@
+//! What is owed keeps its order and its times, however late it is looked at.
+
+use tidegate::{NodeId, prelude::*};
+
+use crate::site::*;
+
+fn restart_for(site: &mut Site, outage: Duration) {
+    (0..3).for_each(|number| site.sim.world().kill(node(number)));
+    site.sim.run_for(outage);
+    (0..3).for_each(|number| site.sim.world().restart(NodeId(number)));
+    site.sim.run_for(secs(2));
+}
+
+#[test]
+fn timers_that_fall_due_in_one_outage_run_in_their_order() {
+    let mut site = Site::new("");
+    let kinds = ["permit", "drive", "park", "revoke", "drive", "permit", "revoke", "park"];
+    let timers: Vec<_> = (1..).zip(kinds).map(|(at, kind)| later(kind, 300 * at, 20, &[])).collect();
+    site.run(1, &timers);
+    restart_for(&mut site, secs(4));
+    assert_eq!(site.state(1).turns.iter().map(|it| &it.0).collect::<Vec<_>>(), kinds);
+}
+
+#[test]
+fn a_timer_that_a_rule_held_past_its_slack_is_missed_though_an_outage_ends_the_hold() {
+    let rules = [
+        "interlock = [{ message = 'drive', after = 'park', until = 'permit' }]",
+        "separation = [{ message = 'drive', after = 'park', at_least = '1s' }]",
+    ];
+    for (rule, is_held) in rules.into_iter().flat_map(|rule| [(rule, false), (rule, true)]) {
+        let mut site = Site::new(rule);
+        let opens = later("permit", 1000, 20, &[]);
+        let drives = later("drive", if is_held { 500 } else { 1500 }, 50, &[]);
+        assert!(site.passes(1, &Park { steps: vec![opens, drives] }));
+        restart_for(&mut site, secs(4));
+        let machine = site.state(1);
+        let expected = [!is_held, is_held].map(usize::from);
+        assert_eq!([machine.count("drive"), machine.reports.len()], expected, "{rule}");
+    }
+}
+
+#[test]
+fn a_permit_that_is_renewed_does_not_end_a_timer_that_waits_for_its_actor() {
+    let mut site = Site::new("requires = [{ message = 'drive', after = 'resume', within = '2s' }]");
+    assert!(site.sim.deliver(site.at[1], &Resume {}, safety()).is_delivered());
+    site.run(1, &[later("drive", 100, 10, &[])]);
+    site.sim
+        .session(|it| it.sender(5).send(site.at[1], &Chat { steps: vec![Step::Spend(400)] }, control(900)))
+        .unwrap();
+    site.sim.run_for(millis(300));
+    assert!(site.sim.deliver(site.at[1], &Resume {}, safety()).is_delivered());
+    site.sim.run_for(secs(1));
+    let machine = site.state(1);
+    assert_eq!((machine.count("drive"), timer_reports(&machine)), (1, vec![]));
+}
+
+#[test]
+fn an_outage_ends_no_timer_under_a_shared_interlock_that_was_never_closed() {
+    let rule = "interlock = [{ message = 'drive', after = 'park', until = 'permit', shared = true, kept_by = 'machine/1' }]";
+    let mut site = Site::apart(&synchronizer("site", "machine", rule));
+    site.run(0, &[later("drive", 500, 50, &[])]);
+    site.run(1, &[Step::Every(100)]);
+    (0..3).for_each(|number| site.sim.world().pause(node(number)));
+    site.sim.run_for(secs(2));
+    (3..6).for_each(|number| site.sim.world().kill(node(number)));
+    (3..6).for_each(|number| site.sim.world().restart(NodeId(number)));
+    site.sim.run_for(secs(2));
+    (0..3).for_each(|number| site.sim.world().resume(node(number)));
+    site.sim.run_for(secs(2));
+    let machine = site.state(0);
+    assert_eq!((machine.count("drive"), timer_reports(&machine)), (1, vec![]));
+}
+
+#[test]
+fn a_timer_whose_actor_is_busy_has_its_time_to_ask_a_keeper() {
+    let mut site =
+        Site::new("interlock = [{ message = 'drive', after = 'park', until = 'permit', shared = true }]");
+    site.run(1, &[later("drive", 100, 10, &[])]);
+    site.sim.deliver(site.at[1], &Chat { steps: vec![Step::Spend(600)] }, control(900));
+    site.sim.run_for(secs(1));
+    let machine = site.state(1);
+    assert_eq!((machine.count("drive"), timer_reports(&machine)), (1, vec![]));
+}
+
+#[test]
+fn an_alarm_that_opens_an_interlock_does_not_undo_a_closing_that_lapsed_later() {
+    let demand = |after, within, send| {
+        format!(
+            "{{ name = '{send}', after = '{after}', expect = '{after}', within = '{within}ms', \
+             otherwise = {{ send = '{send}', deadline = '{}ms' }} }}",
+            1600 - within
+        )
+    };
+    for (closes, opens) in [("stop", "resume"), ("park", "permit")] {
+        let mut site = Site::new(&format!(
+            "interlock = [{{ message = 'drive', after = '{closes}', until = '{opens}' }}]\ndemand = [{}, {}]",
+            demand("revoke", 1000, opens),
+            demand("revoke", 1500, closes)
+        ));
+        (0..3).for_each(|machine| assert!(site.passes(machine, &Revoke::default())));
+        restart_for(&mut site, secs(3));
+        assert!((0..3).all(|machine| !site.passes(machine, &Drive::default())), "{closes}");
+    }
+}
+
+#[test]
+fn nor_does_an_overdue_timer_undo_a_stop_that_came_while_it_waited() {
+    let mut site = Site::new("interlock = [{ message = 'drive', after = 'stop', until = 'permit' }]");
+    site.run(1, &[later("permit", 100, 20, &[])]);
+    let busy = Chat { steps: vec![Step::Spend(400)] };
+    site.sim.session(|it| it.sender(5).send(site.at[1], &busy, control(900))).unwrap();
+    site.sim.run_for(millis(300));
+    assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+    site.sim.run_for(secs(1));
+    assert!(!site.passes(1, &Drive::default()));
+    assert_eq!(timer_reports(&site.state(1)), ["superseded"]);
+}
+
+#[test]
+fn a_report_gives_the_age_that_its_send_has_when_its_turn_starts() {
+    let mut site = Site::apart("");
+    site.run(0, &[Step::TellAndHear(1), Step::TellAndHear(1)]);
+    site.sim.run_for(secs(1));
+    let reports = site.state(0).reports;
+    let [(_, Outcome::Delivered(first)), (_, Outcome::Delivered(second))] = reports[..] else {
+        panic!("{reports:?}")
+    };
+    assert!(second.most - first.most > micros(900).into(), "{reports:?}");
+}
+
+#[test]
+fn a_gathered_timer_is_as_old_a_permit_as_it_fell_due() {
+    for (waits, is_fresh) in [(50, true), (2000, false)] {
+        let mut site = Site::new(
+            "atomic = [{ members = ['park', 'park'], within = '100ms' }]
+             requires = [{ message = 'drive', after = 'park', sent_within = '500ms' }]",
+        );
+        site.run(0, &[later("park", 10, 5000, &[])]);
+        site.run(1, &[later("park", waits, 5000, &[])]);
+        site.sim.run_for(millis(waits + 200));
+        assert_eq!(site.state(0).count("park"), 1);
+        assert_eq!(site.passes(0, &Drive::default()), is_fresh);
+    }
+}
+
+#[test]
+fn a_report_that_is_tried_again_does_not_follow_the_final_one() {
+    let mut site = Site::apart("");
+    site.run(0, &[Step::Tell { to: 1, release: 100, limited: false }]);
+    site.sim.run_for(millis(50));
+    let cut = site.sim.world().mute((3..6).map(node));
+    site.defects.set("outcome", 7);
+    // The last failure is followed by a wait of 640 ms.
+    site.sim.run_for(millis(1800));
+    site.sim.world().heal(cut);
+    site.sim.run_for(secs(5));
+    let reports = site.state(0).reports;
+    assert!(matches!(reports[..], [(false, Outcome::Delivered { .. })]), "{reports:?}");
+}
