@@ -29,9 +29,10 @@ fn a_timer_that_a_rule_held_past_its_slack_is_missed_though_an_outage_ends_the_h
     ];
     for (rule, is_held) in rules.into_iter().flat_map(|rule| [(rule, false), (rule, true)]) {
         let mut site = Site::new(rule);
-        let opens = later("permit", 1000, 20, &[]);
+        let opens = later("permit", if is_held { 1000 } else { 10 }, 20, &[]);
         let drives = later("drive", if is_held { 500 } else { 1500 }, 50, &[]);
         assert!(site.passes(1, &Park { steps: vec![opens, drives] }));
+        site.sim.run_for(millis(100));
         restart_for(&mut site, secs(4));
         let machine = site.state(1);
         let expected = [!is_held, is_held].map(usize::from);

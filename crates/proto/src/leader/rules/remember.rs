@@ -6,7 +6,7 @@ use crate::{
     leader::{
         context::{Context, View},
         log::UNIT_BYTES_MAX,
-        schedule::{Item, Schedule, Work},
+        schedule::{Item, Schedule},
     },
     rules::{Change, Footprint, Timing},
     state::Op,
@@ -84,9 +84,8 @@ impl RuleGate {
 
     fn memory_of(&mut self, view: View, item: &Item, footprint: &Footprint) -> Vec<Change> {
         let Some(timing) = timing(item).filter(|_| !item.remembered) else { return Vec::new() };
-        // Timers that an outage has held up still open in their order.
-        let at = if let Work::Timer { .. } = item.work { timing.sent } else { timing.ended };
-        self.openings.note(self.in_force.opened_by(&view.state.cells, footprint, timing.started), at.upper);
+        self.openings
+            .note(self.in_force.opened_by(&view.state.cells, footprint, timing.started), timing.ended.upper);
         self.in_force.delivered(&view.state.cells, footprint, &timing)
     }
 }
