@@ -37,7 +37,8 @@ pub type WallTime = i64;
 /// Rings hold it encoded, and one that cannot be decoded is skipped as unknown. So variants may be appended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Happened {
-    /// To the record's actor. `took` is the most that can have passed since it was sent.
+    /// To the record's actor. `took` is the most that can have passed since it was sent, or the least if the shard
+    /// has lost the time since.
     Message {
         from: Source,
         letter: Contents,

@@ -126,7 +126,7 @@ impl Recorder {
             from: source(host, log.state(), from),
             letter: contents(message.kind, priority, &message.payload),
             ending: ending(status),
-            took: log.now().since(message.sent).most,
+            took: log.state().outages().time_taken(message.sent, log.now()),
         };
         self.write(log, note(host, ring, Some(message.target), &what, None));
     }
@@ -222,7 +222,7 @@ impl Recorder {
         }
         let took = match *status {
             Status::Delivered { until, .. } => until - command.sent.lower,
-            _ => log.now().since(command.sent).most,
+            _ => log.state().outages().time_taken(command.sent, log.now()),
         };
         let ring = if priority == Priority::Safety { Ring::Safety } else { Ring::Other };
         let what = Happened::Command { to, letter, ending, took };

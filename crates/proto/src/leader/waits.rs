@@ -6,7 +6,6 @@
 
 use super::{
     admission::claims::too_short,
-    backlog,
     context::{Context, View},
     schedule::{Item, Schedule},
 };
@@ -31,7 +30,7 @@ pub(super) fn expire(cx: &mut Context, schedule: &mut Schedule, number: u64) {
 }
 
 fn lapse_of(view: View, schedule: &Schedule, item: &Item) -> Status {
-    if item.message().is_some_and(|(_, inbound)| backlog::is_timeless(view, &inbound.message)) {
+    if item.message().is_some_and(|(_, inbound)| view.state.outages().cost_it_its_time(&inbound.message)) {
         return Status::missed(Reason::TimeLost);
     } else if let Some(reason) = &item.held_by {
         return Status::missed((**reason).clone());

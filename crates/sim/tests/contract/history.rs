@@ -196,3 +196,24 @@ fn a_gateway_that_keeps_attaching_pushes_out_no_stop() {
         assert_eq!(reader.delivered(), [note_of(&stop.letters[0].payload)]);
     });
 }
+
+#[test]
+fn the_time_that_a_message_took_has_no_jump_of_a_clock_that_lost_the_time() {
+    let chosen = kind_with_budget(Span::micros(7));
+    let mut lab = Lab::new(1, |setup| setup.rules = Arc::new(Rules::default().recording(vec![chosen])));
+    let letter = lab.letter(Address::Actor(MACHINE), chosen, 8);
+    let sent = lab.send(&letter, window(2_000, 3_000));
+    lab.await_acceptance(&sent);
+    let sender = Peer::Client(lab.client);
+    lab.kill(sender);
+    (0..3).for_each(|node| lab.cut_power(NodeId(node)));
+    (0..3).for_each(|node| lab.restart(NodeId(node)));
+    lab.run_for(Span::secs(8));
+    let mut reader = Reader::new(&mut lab);
+    reader.read_on(&mut lab, Freshness::Current);
+    let took = reader.happened.iter().find_map(|what| match what {
+        Happened::Message { took, .. } => Some(*took),
+        _ => None,
+    });
+    assert!((Span::secs(2)..Span::secs(9)).contains(&took.unwrap()), "{:?}", reader.happened);
+}

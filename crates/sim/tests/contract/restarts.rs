@@ -284,3 +284,43 @@ fn a_group_that_is_undecided_in_a_blackout_costs_its_senders_other_messages_noth
         assert!((0..2).all(|at| lab.reports(&group, at).last().is_some_and(|it| it.1.is_final())));
     });
 }
+
+#[test]
+fn a_group_does_not_hold_its_actors_past_a_blackout_at_any_point_of_its_hold() {
+    // The second member is in the zone that loses power, or in the other. The decider changes with the ticket.
+    for (seed, (other, after_ms)) in
+        (1..).zip([1, 3].into_iter().flat_map(|it| (0..24).map(move |ms| (it, ms))))
+    {
+        let lab = &mut Lab::new(seed, |_| {});
+        (0..seed % 4).for_each(|_| _ = lab.send_note(planner(2, 0), control(100)));
+        let (members, has_run) = lab.slow_group(planner(0, 0), planner(other, 0));
+        lab.send_all(members, Together::Atomic, control(3_600_000));
+        assert!(lab.run_until(Span::secs(5), |_| has_run.load(std::sync::atomic::Ordering::Relaxed)));
+        lab.run_for(ms(after_ms * 2));
+        take_down(lab, [REBOOTED; 3]);
+        let sender = Peer::Client(lab.client);
+        lab.kill(sender);
+        lab.client = lab.add_client(Grant::everything());
+        lab.run_for(Span::secs(5));
+        for home in [0, other] {
+            let next = lab.send_note(planner(home, 0), control(100));
+            lab.expect_delivered(&next);
+        }
+    }
+}
+
+#[test]
+fn the_miss_says_that_the_time_was_lost_however_long_the_sender_was_waited_for() {
+    in_lab(|lab| {
+        let (first, held) = (lab.note(planner(3, 0)), lab.note(planner(0, 0)));
+        lab.relay(&first, &held, window(2_000, 3_000));
+        lab.send(&first, control(100));
+        lab.run_for(ms(200));
+        let cut = lab.partition((0..3).map(node));
+        take_down(lab, [REBOOTED; 3]);
+        lab.run_for(Span::secs(5));
+        lab.heal(cut);
+        lab.run_for(Span::secs(3));
+        assert_eq!(lab.reports_to(planner(3, 0)).pop().unwrap().2, Outcome::Missed(Reason::TimeLost));
+    });
+}

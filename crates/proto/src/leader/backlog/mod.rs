@@ -13,8 +13,6 @@ mod channels;
 mod parked;
 mod timeless;
 
-pub(super) use self::timeless::is_timeless;
-
 use std::{collections::BTreeMap, ops::Range};
 
 use self::channels::Channels;

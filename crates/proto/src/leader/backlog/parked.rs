@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use rustc_hash::FxHashSet;
 
-use super::{Backlog, SLICE, Streams, is_timeless, timeless::convert_send_time};
+use super::{Backlog, SLICE, Streams, timeless::convert_send_time, timeless::is_timeless};
 use crate::{
     LowerTime,
     leader::{

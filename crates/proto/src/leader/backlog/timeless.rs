@@ -154,7 +154,7 @@ impl Backlog {
 }
 
 /// Whether it may only seem to have expired.
-pub(in crate::leader) fn is_timeless(view: View, message: &Message) -> bool {
+pub(super) fn is_timeless(view: View, message: &Message) -> bool {
     view.state.outages().lost_time_since(message.sent.upper) && view.now.lower < message.expired()
 }
 
