@@ -106,9 +106,13 @@ pub(crate) enum GroupMessage {
     Accepted(Ticket),
     /// For the sender of a group, whose decider has heard only from these shards.
     Incomplete {
-        ticket: Ticket,
+        group: GroupId,
         heard: Vec<ShardId>,
+        /// The decider, once it has waited for long.
+        answer_to: Option<ShardId>,
     },
+    /// The sender's answer, if it no longer has all of the members under way.
+    Forsaken(GroupId),
     /// For a follower of the shard that says it.
     Vouched(Box<Vouched>),
     /// A shard has logged the commit, and will never ask again.
@@ -152,6 +156,7 @@ impl GroupMessage {
         match word {
             Word::Vote(vote) => Self::Vote { vote: Box::new(vote), leader, stamp },
             Word::Call(call) => Self::Call(Box::new(call)),
+            Word::Forsaken(group) => Self::Forsaken(group),
             Word::Applied { group, shard } => Self::Applied { group, shard },
         }
     }

@@ -422,8 +422,13 @@ impl Client {
                 self.commands.handle_submit(&mut self.net, submit);
             }
             Frame::Group { message: GroupMessage::Accepted(ticket), .. } => self.events.accept_group(ticket),
-            Frame::Group { message: GroupMessage::Incomplete { ticket, heard }, .. } => {
-                self.outbound.repeat_members(&mut self.net, ticket, &heard)
+            Frame::Group { message: GroupMessage::Incomplete { group, heard, answer_to }, .. } => {
+                self.outbound.repeat_members(&mut self.net, group.ticket, &heard);
+                if let Some(decider) = answer_to.filter(|_| self.outbound.has_forsaken(group)) {
+                    let (forsaken, send_by) =
+                        (GroupMessage::Forsaken(group), self.net.step.at_once(Lane::Prompt));
+                    self.net.send_to(Party::Shard(decider), send_by, Frame::group(decider, forsaken));
+                }
             }
             Frame::Route { shard, leader, seats, is_firsthand } => {
                 self.net.learn_route(shard, leader, seats, is_firsthand)

@@ -199,4 +199,6 @@ pub enum Word {
         group: GroupId,
         shard: ShardId,
     },
+    /// From the group's sender, which no longer has all of its members under way.
+    Forsaken(GroupId),
 }

@@ -99,6 +99,11 @@ impl Sender {
         self.resuming.is_empty()
     }
 
+    /// Whether all that is in the outboxes has been pushed.
+    pub(super) fn knows_all(&self) -> bool {
+        self.resuming.is_empty()
+    }
+
     pub(super) fn is_resuming(&self, stream: StreamKey) -> bool {
         !stream.track.is_safety() && self.resuming.contains(&stream.party)
     }
@@ -252,14 +257,14 @@ impl Sender {
         }
         let mut settled = Vec::new();
         outbound.handle_receipt(net, from, receipt, &mut collect(log.state(), &mut settled));
-        self.wide_sends.filter(log.state(), settled, self.resuming.is_empty())
+        self.wide_sends.filter(log.state(), settled, self.knows_all())
     }
 
     /// Sends what is due, and gives the outcomes that are to be logged. [`sift`](Self::sift) must follow them.
     pub(super) fn advance(&mut self, state: &State, outbound: &mut Outbound, net: &mut Net) -> Vec<Settled> {
         let mut settled = Vec::new();
         outbound.advance(net, &mut collect(state, &mut settled));
-        self.wide_sends.filter(state, settled, self.resuming.is_empty())
+        self.wide_sends.filter(state, settled, self.knows_all())
     }
 
     /// Fetches what the commit is about to touch: all the streams at once, and then their messages.

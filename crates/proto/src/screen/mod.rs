@@ -5,7 +5,7 @@
 use crate::{
     Address, Cluster, ENVELOPE_BYTES_MAX, GROUP_MEMBERS_MAX, HORIZON, Peer, Reason,
     brake::FromGateway,
-    group::GroupMembership,
+    group::{GroupMembership, GroupMessage},
     net::frame::{Download, Frame, Item, Run, StreamId, Submit},
     operations::Operation,
     stream::{Party, SEQ_MAX, Sieve, Status, Track},
@@ -35,6 +35,9 @@ pub(crate) fn allows(from: Peer, frame: &Frame, cluster: &Cluster) -> bool {
             said.client == client
                 && spec.is_some_and(|spec| spec.shards.contains(&said.shard))
                 && outcomes.iter().all(|run| run.status.is_final() && is_hand_over(run))
+        }
+        Frame::Group { message: GroupMessage::Forsaken(group), .. } => {
+            matches!(group.from, Address::Client { client: sender, .. } if sender == client)
         }
         Frame::Where(_) | Frame::RollCall { .. } | Frame::Question(_) | Frame::Census { .. } => true,
         Frame::Operation { what, .. } => matches!(**what, Operation::Order(_) | Operation::Inquiry(_)),

@@ -148,3 +148,70 @@ fn a_group_from_after_a_restore_is_not_taken_for_one_from_before() {
         assert_eq!(ran, [matches!(told, Outcome::Delivered(_)); 2], "{told:?}");
     }
 }
+
+/// Has the sender send a group to these.
+fn relay_group(lab: &mut Lab, members: [ActorId; 2], terms: Terms) {
+    let (trigger, letters) = (lab.note(SENDER), members.map(|member| lab.note(member)));
+    lab.script(&trigger, move |turn, _| _ = turn.send(letters.clone(), Together::Atomic, terms));
+    lab.send(&trigger, control(500));
+    lab.run_for(ms(600));
+}
+
+/// One member is in the sender's zone, and one in the other. Over these labs, each gets to decide.
+fn with_pairs(test: impl Fn(&mut Lab, [ActorId; 2])) {
+    for seed in 1..=3 {
+        for members in [[planner(1, 0), planner(3, 0)], [planner(3, 0), planner(1, 0)]] {
+            test(&mut Lab::new(seed, |_| {}), members);
+        }
+    }
+}
+
+#[track_caller]
+fn expect_to_reach(lab: &mut Lab, actor: ActorId) {
+    let next = lab.note(actor);
+    relay(lab, std::slice::from_ref(&next));
+    assert!(lab.turn_of(&next).is_some(), "{:?}", lab.reports_to(SENDER));
+}
+
+#[test]
+fn a_group_with_a_member_whose_number_was_taken_does_not_hold_up_its_sender() {
+    with_pairs(|lab, members| {
+        let backup = back_up(lab, 0..3);
+        let (trigger, plain) = (lab.note(SENDER), lab.note(planner(3, 0)));
+        lab.relay(&trigger, &plain, control(3_600_000));
+        lab.send(&trigger, control(500));
+        lab.run_for(ms(600));
+        restore(lab, &backup);
+        relay_group(lab, members, control(3_600_000));
+        lab.run_for(Span::secs(2));
+        expect_to_reach(lab, planner(1, 0));
+    });
+}
+
+#[test]
+fn nor_does_one_that_has_counted_since_a_member_s_backup() {
+    with_pairs(|lab, members| {
+        relay_group(lab, members, window(8_000, 3_600_000));
+        let backup = back_up(lab, 3..6);
+        lab.run_for(Span::secs(10));
+        restore(lab, &backup);
+        lab.run_for(Span::secs(10));
+        expect_to_reach(lab, planner(3, 0));
+    });
+}
+
+#[test]
+fn nor_does_a_client_s_that_has() {
+    with_pairs(|lab, members| {
+        let (client, letters) = (lab.client, members.map(|member| lab.note(member)));
+        let group = lab.send_all(letters.into(), Together::Atomic, window(8_000, 3_600_000));
+        lab.await_acceptance(&group);
+        let backup = back_up(lab, 3..6);
+        lab.run_for(Span::secs(10));
+        restore(lab, &backup);
+        lab.run_for(Span::secs(10));
+        lab.client = client;
+        let next = lab.send_note(planner(3, 0), control(300));
+        lab.expect_delivered(&next);
+    });
+}

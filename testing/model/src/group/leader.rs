@@ -187,6 +187,7 @@ impl Leader {
                 self.coordinator.handle_vote(vote, age, at)
             }
             Word::Call(call) => self.participant.handle_call(call, at),
+            Word::Forsaken(_) => unreachable!("the model has no sender"),
             Word::Applied { group, shard } => self.coordinator.handle_applied(group, shard),
         }
     }

@@ -44,6 +44,7 @@ pub enum Action {
     Remind {
         group: GroupId,
         heard: Vec<ShardId>,
+        is_repeat: bool,
     },
     EndEra(u32),
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use super::Router;
 use crate::{
-    Address, Lane, Reason, ShardId, Span, UpperTime,
-    group::{GroupId, GroupMessage, Vote},
+    Address, Lane, Reason, ShardId, Span, Term, UpperTime,
+    group::{GroupId, GroupMessage, Vote, Word},
     leader::{
         commits::AfterCommit,
         context::Context,
@@ -91,6 +91,22 @@ impl Router {
     pub(super) fn handle_call(&mut self, cx: &mut Context, call: crate::group::Call) {
         let at = present(cx);
         self.participant.handle_call(call, &at);
+        self.carry_out_groups(cx);
+    }
+
+    pub(super) fn tell_if_forsaken(&mut self, cx: &mut Context, group: GroupId, decider: ShardId) {
+        if self.sender.knows_all() && self.outbound.has_forsaken(group) {
+            // A deposed leader might merely not know of it, but it cannot commit even nothing.
+            self.record(cx, Op::Nothing);
+            let said = Said { to: decider, word: Word::Forsaken(group), post: Post::ToAll };
+            cx.log.after_commit(AfterCommit::Group(Box::new(Committed::Say(said))));
+            cx.log.seal_by(cx.host.net.step.within(Span::ZERO));
+        }
+    }
+
+    pub(super) fn handle_forsaken(&mut self, cx: &mut Context, group: GroupId) {
+        let at = present(cx);
+        self.coordinator.handle_forsaken(group, &at);
         self.carry_out_groups(cx);
     }
 
@@ -265,15 +281,17 @@ impl Router {
                     let accepted = Frame::group(cx.shard, GroupMessage::Accepted(group.ticket));
                     cx.host.net.send_to(id.stream.party, step.at_once(Lane::Lazy), accepted);
                 }
-                Action::Remind { group, heard } => {
+                // A group that a rule has gathered has no sender.
+                Action::Remind { group, .. } if group.term != Term(0) => {}
+                Action::Remind { group, heard, is_repeat } => {
                     let sender = match group.from {
                         Address::Actor(sender) => Party::Shard(sender.shard),
                         Address::Client { client, .. } => Party::Client(client),
                         Address::Endpoint(_) => continue,
                     };
                     let to = if let Party::Shard(shard) = sender { shard } else { cx.shard };
-                    let incomplete =
-                        Frame::group(to, GroupMessage::Incomplete { ticket: group.ticket, heard });
+                    let answer_to = is_repeat.then_some(cx.shard);
+                    let incomplete = Frame::group(to, GroupMessage::Incomplete { group, heard, answer_to });
                     cx.host.net.send_to(sender, step.at_once(Lane::Prompt), incomplete);
                 }
                 Action::EndEra(era) => cx.host.net.end_era(era),

@@ -203,9 +203,11 @@ impl Router {
                 GroupMessage::Vote { vote, stamp, .. } => self.handle_vote(cx, *vote, stamp),
                 GroupMessage::Applied { group, shard } => self.handle_applied(cx, group, shard),
                 GroupMessage::Call(call) => self.handle_call(cx, *call),
-                GroupMessage::Incomplete { ticket, heard } => {
-                    self.outbound.repeat_members(cx.host.net, ticket, &heard)
+                GroupMessage::Incomplete { group, heard, answer_to } => {
+                    self.outbound.repeat_members(cx.host.net, group.ticket, &heard);
+                    answer_to.into_iter().for_each(|decider| self.tell_if_forsaken(cx, group, decider));
                 }
+                GroupMessage::Forsaken(group) => self.handle_forsaken(cx, group),
                 GroupMessage::Accepted(_) | GroupMessage::Vouched(_) => {}
             },
             Frame::Fetch { what: what @ Download::Payload { stream, seq }, offset } => {

@@ -1,16 +1,46 @@
 //! A group's decider notices a lost member long before its sender would, whose receipts wait for company.
+//!
+//! After a restore a member can be lost for good: its number was taken, or the sender has settled it since its shard's
+//! backup. The others would hold up their sender until the deadline, so the decider gives such a group up.
+
+use rustc_hash::FxHashMap;
 
 use super::Outbound;
 use crate::{
     Lane, ShardId, Ticket,
     net::{Net, frame::Path},
-    stream::Party,
+    stream::{Message, Party},
+    wire::{GroupId, local_part},
 };
 
 /// Of each stream, only so many of the latest messages are looked at.
 const LOOKED_AT_MAX: u64 = 64;
 
+/// The groups of which no member has ended, by sender and ticket, with how many members are not yet pushed.
+#[derive(Debug, Default)]
+pub(super) struct OpenGroups(FxHashMap<(u32, Ticket), u16>);
+
+impl OpenGroups {
+    pub(super) fn note_sent(&mut self, message: &Message) {
+        if let Some(group) = &message.group {
+            let unsent = self.0.entry((message.sender, group.ticket)).or_insert(group.size);
+            *unsent = unsent.saturating_sub(1);
+        }
+    }
+
+    pub(super) fn note_ended(&mut self, message: &Message) {
+        if let Some(group) = &message.group {
+            self.0.remove(&(message.sender, group.ticket));
+        }
+    }
+}
+
 impl Outbound {
+    /// Whether some member of this group is not under way.
+    pub(crate) fn has_forsaken(&self, group: GroupId) -> bool {
+        self.open_groups.0.get(&(local_part(group.from), group.ticket)) != Some(&0)
+    }
+
     /// What a group's members carry as its ticket. A restored shard gives its tickets out again, but in another epoch.
     pub(crate) fn name_group(&self, ticket: Ticket) -> Ticket {
         Ticket(ticket.0 ^ u64::from(self.epoch.0) << u32::BITS)

@@ -8,7 +8,7 @@ mod stops;
 
 use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 
-use self::{chores::Chores, stops::Stops};
+use self::{chores::Chores, members::OpenGroups, stops::Stops};
 use super::{
     Epoch, Gathering, Message, MessageId, Party, Room, Share, Status, StreamKey, Track,
     echo::Echoes,
@@ -62,6 +62,7 @@ pub(crate) struct Outbound {
     room: Room,
     chores: Chores,
     stops: Stops,
+    open_groups: OpenGroups,
     /// Of new messages.
     epoch: Epoch,
     affordable: Priority,
@@ -94,6 +95,7 @@ impl Outbound {
             room: Room::default(),
             chores: Chores::default(),
             stops: Stops::default(),
+            open_groups: OpenGroups::default(),
             epoch: Epoch::default(),
             affordable: Priority::Bulk,
             head_start: Span::ZERO,
@@ -176,6 +178,7 @@ impl Outbound {
     /// Takes on a message, which leaves once it is published. Pushes are in send order.
     pub(crate) fn push(&mut self, id: MessageId, message: Message, ticket: Ticket, settings: &Settings) {
         let channel = (message.sender, message.target);
+        self.open_groups.note_sent(&message);
         let tracks = self.tracks.get_or_insert_with(id.stream.party, || 0);
         *tracks |= id.stream.track.bit();
         let others = *tracks & !id.stream.track.bit();
@@ -439,8 +442,12 @@ impl Outbound {
         for at in [&mut flow.check_at, &mut flow.alarm_at].into_iter().filter(|at| **at <= local) {
             *at = Instant::NEVER;
         }
-        let mut tell =
-            |seq, flight: &Flight, status: &Status| tell(MessageId { stream, seq }, flight, status);
+        let mut tell = |seq, flight: &Flight, status: &Status| {
+            if status.is_final() {
+                self.open_groups.note_ended(&flight.message);
+            }
+            tell(MessageId { stream, seq }, flight, status)
+        };
         let ask = flow.review(now.lower + self.head_start, &net.cluster.settings, &mut tell);
         flow.tidy(stream, &mut self.room, now.lower);
         self.chores.note(stream, flow, self.leader.is_none());

@@ -75,6 +75,7 @@ impl Outbound {
                     if status.is_final() {
                         flight.message.payload.prefetch();
                         (flight, settled) = (flow.mark(seq, Told::Final, &net.cluster.settings), true);
+                        self.open_groups.note_ended(&flight.message);
                     }
                     tell(MessageId { stream, seq }, flight, status);
                 }

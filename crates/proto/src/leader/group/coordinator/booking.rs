@@ -1,6 +1,6 @@
 //! The decider's way from the offers to the word to go.
 
-use super::{Deciding, Phase, Plan, Progress, Tally};
+use super::{Deciding, Phase, Plan, Progress, REMIND_EVERY, Tally};
 use crate::{
     Address, Reason, Span, UpperTime,
     group::{Ballot, Offer, Order, Vote, WIDE, scatter},
@@ -21,6 +21,8 @@ impl Deciding<'_> {
             let wait =
                 if tally.is_patient { self.at.tick * 5 } else { (tally.deadline / 8).min(self.at.tick * 2) };
             tally.ask_at = tally.ask_at.min(now + wait);
+        } else if tally.ask_at == UpperTime::NEVER && matches!(tally.phase, Phase::Gathering(_)) {
+            (tally.ask_at, tally.asks) = (now + REMIND_EVERY, 1);
         }
         match (&tally.phase, vote.ballot) {
             (_, Ballot::Queued) => voter.progress = Progress::Heard,

@@ -23,6 +23,7 @@ use super::{
     Present,
     action::Action,
     alarms::{Alarm, Alarms},
+    votes_missing,
 };
 use crate::{
     Age, HORIZON, LowerTime, ShardId, Span, Term, UpperTime,
@@ -181,6 +182,13 @@ impl Coordinator {
         }
     }
 
+    /// Its sender no longer has all of its members under way, so one that is lacking will never come.
+    pub fn handle_forsaken(&mut self, group: GroupId, at: &Present) {
+        if self.tallies.get(&group).is_some_and(Tally::is_lacking) {
+            self.work_on(group, at, |it| it.abort(votes_missing(), true));
+        }
+    }
+
     /// Does what has come due.
     pub fn advance(&mut self, at: &Present) {
         while let Some(group) = self.alarms.ringing(at.now.upper) {
@@ -277,6 +285,11 @@ impl Tally {
             Phase::Decided(verdict) => verdict.commits() && !self.voters.is_empty(),
             _ => self.stalls_at != UpperTime::NEVER,
         }
+    }
+
+    /// Whether it has yet to hear of some member.
+    fn is_lacking(&self) -> bool {
+        matches!(self.phase, Phase::Gathering(_)) && self.sum(|it| it.count) < u32::from(self.size)
     }
 
     fn refuses_at(&self) -> UpperTime {

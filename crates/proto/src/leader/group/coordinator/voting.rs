@@ -122,11 +122,7 @@ impl Deciding<'_> {
             self.retry();
         } else if tally.ask_at <= now {
             if let Phase::Gathering(_) = tally.phase {
-                (tally.ask_at, tally.asks) = (UpperTime::NEVER, 1);
-                let is_lacking = !tally.is_accepted && tally.sum(|it| it.count) < u32::from(tally.size);
-                let remind =
-                    || Action::Remind { group: self.group, heard: tally.voters.keys().copied().collect() };
-                return self.actions.extend(is_lacking.then(remind));
+                return self.remind();
             } else if let Phase::Booking(plan) = tally.phase {
                 if tally.all(Progress::Granted) {
                     return self.go(plan);
@@ -155,6 +151,18 @@ impl Deciding<'_> {
                 let post = if asks < 2 { Post::Prompt } else { Post::ToAll };
                 late.into_iter().for_each(|shard| self.prompt(shard, post));
             }
+        }
+    }
+
+    /// Tells the sender of a group that lacks a member, and goes on doing so more and more seldom.
+    fn remind(&mut self) {
+        let (tally, now) = (&mut *self.tally, self.at.now.upper);
+        let (asks, is_lacking) = (tally.asks, tally.is_lacking());
+        tally.ask_at = if is_lacking { now + REMIND_EVERY * (1 << asks.min(6)) } else { UpperTime::NEVER };
+        tally.asks += 1;
+        if is_lacking && (asks > 0 || !tally.is_accepted) {
+            let heard = tally.voters.keys().copied().collect();
+            self.actions.push_back(Action::Remind { group: self.group, heard, is_repeat: asks > 0 });
         }
     }
 

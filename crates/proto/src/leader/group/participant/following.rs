@@ -2,7 +2,7 @@
 
 use super::{Participant, Stage, Turn};
 use crate::{
-    ShardId, Span, UpperTime,
+    Reason, ShardId, Span, UpperTime,
     group::{Ballot, Call, GroupId, Order, Verdict, Word, scatter},
     leader::group::{
         Present,
@@ -151,6 +151,13 @@ impl Participant {
             {
                 // The word to go came before.
                 self.pace.observe_hold(now, &part.membership, booking, now - since + booking.spare / 6);
+            }
+            let has_run = matches!(part.stage, Stage::Begun { .. })
+                || part.members.iter().any(|it| it.turn != Turn::None);
+            if counts && !has_run {
+                // The group has counted with turns that this shard's backup was too old to have.
+                let restored = Status::missed(Reason::Restored);
+                self.actions.extend(part.members.iter().map(|it| Action::End(it.number, restored.clone())));
             }
             for member in part.members.iter_mut().filter(|it| it.turn != Turn::None) {
                 member.turn = Turn::None;
