@@ -63,6 +63,12 @@ impl World {
         self.setup.rules = rules.into();
     }
 
+    /// For the processes that start from now on.
+    #[doc(hidden)]
+    pub fn settings_mut(&mut self) -> &mut tidegate_proto::Settings {
+        &mut std::sync::Arc::make_mut(&mut self.setup.cluster).settings
+    }
+
     /// Marks a node as retired in every node's cluster file.
     pub fn retire(&mut self, retired: NodeId) {
         std::sync::Arc::make_mut(&mut self.setup.cluster).retired.insert(retired);

@@ -32,5 +32,5 @@ pub(crate) use self::{
     outflow::{Flight, OUTCOMES_LEFT_MAX},
     post::{Poster, Posting, check_terms},
     receipts::{Inbound, Slot, forgotten, runs},
-    room::{Room, Share},
+    room::{Room, Share, within_limits},
 };

@@ -47,6 +47,17 @@ impl Share {
     }
 }
 
+/// What each priority holds together with those below it, if none of those is counted past its own limit. What was
+/// accepted under a larger setting thus takes nothing from the higher priorities.
+#[inline]
+pub(crate) fn within_limits(mut held: [usize; 4], limit: impl Fn(usize) -> usize) -> [usize; 4] {
+    for level in (1..held.len()).rev() {
+        let excess = held[level].saturating_sub(limit(level));
+        held[..level].iter_mut().for_each(|held| *held -= excess);
+    }
+    held
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Room {
     /// By each priority together with those below it.
@@ -60,7 +71,9 @@ impl Room {
     }
 
     pub(crate) fn admits(&self, memory: usize, share: Share) -> bool {
-        let left = |level: usize| (memory / 16 * MEMORY_SHARE[level]).saturating_sub(self.held[level]);
+        let limit = |level: usize| memory / 16 * MEMORY_SHARE[level];
+        let held = within_limits(self.held, limit);
+        let left = |level: usize| limit(level).saturating_sub(held[level]);
         let free = (0..=share.priority as usize).map(left).min().unwrap_or(0);
         let owned = || share.owners().iter().filter_map(|owner| self.owners.get(owner)).sum::<usize>();
         share.bytes <= free && (self.owners.is_empty() || owned() / GREED_MAX <= free - share.bytes)

@@ -203,3 +203,30 @@ fn the_outcomes_of_a_shard_s_last_burst_are_forgotten_though_its_word_was_lost()
         assert!(lab.footprint().growth_since(&before).get("inbox").is_none_or(|&left| left < 10));
     }
 }
+
+#[test]
+fn what_was_accepted_under_a_larger_setting_takes_no_room_from_higher_priorities() {
+    // Many bytes, or many outcomes.
+    for (rounds, each, bytes) in [(100, 4, 10_000), (200, 200, 4)] {
+        let mut lab = with_memory(256 << 20);
+        let waiting = Terms { release: Span::secs(3_000), ..terms(Priority::Bulk, HOUR_MS) };
+        for _ in 0..rounds {
+            let to = Address::Actor(carrier(0, 1));
+            let letters = (0..each).map(|_| lab.letter(to, QUIET, bytes)).collect();
+            lab.send_all(letters, Together::Independent, waiting);
+            lab.run_for(ms(20));
+        }
+        lab.run_for(Span::secs(1));
+        let client = lab.client;
+        assert_eq!(outcomes(&mut lab, client), []);
+        lab.kill(Peer::Client(client));
+        lab.nodes().for_each(|node| lab.kill(Peer::Node(node)));
+        lab.settings_mut().shard_memory = 1 << 20;
+        lab.nodes().for_each(|node| lab.restart(node));
+        lab.await_settled(Span::secs(10));
+        lab.client = connect(&mut lab);
+        lab.keep_stopping(0, ms(500));
+        let note = lab.send_note(carrier(0, 1), control(500));
+        lab.expect_delivered(&note);
+    }
+}

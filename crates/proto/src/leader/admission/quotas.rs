@@ -7,7 +7,7 @@ use crate::{
     invariants::Check,
     leader::{context::View, forgetting::SWEEP_EVERY},
     state::State,
-    stream::{MEMORY_SHARE, MESSAGE_OVERHEAD, Party, StreamKey},
+    stream::{MEMORY_SHARE, MESSAGE_OVERHEAD, Party, StreamKey, within_limits},
 };
 
 /// What a stream takes beyond its outcomes, counted in outcomes.
@@ -23,9 +23,21 @@ pub(super) struct Quotas(Option<Usage>);
 
 #[derive(Debug)]
 struct Usage {
-    /// Of all clients' streams.
-    outcomes: u64,
+    /// Of clients' streams, by priority.
+    outcomes: [u64; 4],
     fences: FxHashMap<Party, u32>,
+}
+
+impl Usage {
+    fn of(&mut self, stream: StreamKey) -> &mut u64 {
+        &mut self.outcomes[stream.track.priority() as usize]
+    }
+
+    /// Of all streams, as far as the present setting would have let them in.
+    fn counted(&self, view: View<'_>) -> u64 {
+        let with_lower = std::array::from_fn(|level| self.outcomes[level..].iter().sum::<u64>() as usize);
+        within_limits(with_lower, |level| 3 * share(view, Priority::ALL[level]) as usize)[0] as u64
+    }
 }
 
 impl Settings {
@@ -43,9 +55,12 @@ fn weight(state: &State, stream: StreamKey) -> u64 {
     state.inbox.get(&stream).map_or(0, |inbox| inbox.len() as u64 + STREAM_OVERHEAD)
 }
 
-fn outcomes(state: &State) -> u64 {
-    let of_clients = state.inbox.iter().filter(|&(&stream, _)| is_a_client_s(stream));
-    of_clients.map(|(_, inbox)| inbox.len() as u64 + STREAM_OVERHEAD).sum()
+fn outcomes(state: &State) -> [u64; 4] {
+    let mut outcomes = [0; 4];
+    for (stream, inbox) in state.inbox.iter().filter(|&(&stream, _)| is_a_client_s(stream)) {
+        outcomes[stream.track.priority() as usize] += inbox.len() as u64 + STREAM_OVERHEAD;
+    }
+    outcomes
 }
 
 fn share(view: View<'_>, priority: Priority) -> u64 {
@@ -62,7 +77,7 @@ impl Quotas {
         let claimed = stream.track.priority();
         let share =
             share(view, if view.host.is_safety(stream) { claimed } else { claimed.max(Priority::Control) });
-        let (own, all) = (weight(view.state, stream), self.usage(view.state).outcomes);
+        let (own, all) = (weight(view.state, stream), self.usage(view.state).counted(view));
         // Each may hold as much as is still free. A lone one gets its whole share, and none gets it all.
         let large = (2 * share).saturating_sub(all + own) / 2;
         let modest = MODEST_OUTCOMES.saturating_sub(own).min((3 * share).saturating_sub(all));
@@ -73,19 +88,19 @@ impl Quotas {
     #[inline]
     pub(super) fn recount(&mut self, state: &State, stream: StreamKey, before: u64) {
         if let Some(usage) = self.0.as_mut().filter(|_| is_a_client_s(stream)) {
-            usage.outcomes = (usage.outcomes + weight(state, stream)).saturating_sub(before);
+            *usage.of(stream) = (*usage.of(stream) + weight(state, stream)).saturating_sub(before);
         }
     }
 
     /// Its stream may be new.
     pub(super) fn count_one(&mut self, stream: StreamKey) {
         if let Some(usage) = self.0.as_mut().filter(|_| is_a_client_s(stream)) {
-            usage.outcomes += 1 + STREAM_OVERHEAD;
+            *usage.of(stream) += 1 + STREAM_OVERHEAD;
         }
     }
 
     pub(super) fn excess(&mut self, view: View<'_>) -> u64 {
-        self.usage(view.state).outcomes.saturating_sub(share(view, Priority::Bulk))
+        self.usage(view.state).outcomes.iter().sum::<u64>().saturating_sub(share(view, Priority::Bulk))
     }
 
     pub(super) fn reserve_fences(&mut self, state: &State, party: Party, count: usize) -> Result<(), Reason> {
@@ -102,7 +117,7 @@ impl Quotas {
     pub(super) fn check_invariants(&self, check: Check, state: &State) {
         if let Some(usage) = self.0.as_ref().filter(|_| check.scans(state.inbox.len())) {
             assert!(
-                usage.outcomes >= outcomes(state),
+                usage.outcomes.into_iter().zip(outcomes(state)).all(|(counted, held)| counted >= held),
                 "clients hold more outcomes than their quotas have counted"
             );
         }
