@@ -45,4 +45,5 @@ pub use node::{NodeHandle, NodeSetup, Starting, Status, run_node};
 pub use published::Published;
 pub use tidegate_link as link;
 pub use tidegate_store::{Opening, Record};
+pub use trimming::trim_heap_with;
 pub use wire::IoCounters;

@@ -2,11 +2,11 @@
 //!
 //! The C library keeps a heap for each thread, and none uses what another has freed. Actors' states move between
 //! them, so each heap would grow to hold them all. Giving memory back stalls whoever wants that heap, so it is
-//! done only near the limit.
+//! done only near the limit. The same goes for an allocator that keeps what is freed.
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     thread,
@@ -25,6 +25,13 @@ const SLACK_BYTES: u64 = 200 << 20;
 /// What is in use cannot be given back, so it tries again only after this much growth.
 const STEP_BYTES: u64 = 48 << 20;
 
+static OWN_HEAP: OnceLock<fn()> = OnceLock::new();
+
+/// Says how the process's allocator gives its free pages back, if that is not the C library's.
+pub fn trim_heap_with(trim: fn()) {
+    OWN_HEAP.get_or_init(|| trim);
+}
+
 /// The watch ends when this is dropped.
 pub(crate) struct MemoryWatch(Arc<AtomicU64>);
 
@@ -41,6 +48,7 @@ impl MemoryWatch {
                 trimmed_to = resident.min(trimmed_to);
                 if resident > limit.max(trimmed_to + STEP_BYTES) {
                     trim_heap();
+                    OWN_HEAP.get().into_iter().for_each(|trim| trim());
                     trimmed_to = resident_bytes().unwrap_or(resident);
                 }
                 thread::sleep(LOOK_EVERY * if resident < limit / 2 { FAR_FACTOR } else { 1 });

@@ -24,11 +24,16 @@ pub(crate) fn keep_free_pages() {
     }
     // SAFETY: no other thread is reading the options.
     unsafe { mi_option_set(PURGE_DELAY, 2 * KEPT_FOR.as_millis() as std::ffi::c_long) }
+    tidegate_node::trim_heap_with(collect);
     thread::spawn(|| {
         loop {
             thread::sleep(KEPT_FOR);
-            // SAFETY: any thread may collect at any time.
-            unsafe { mi_collect(true) }
+            collect();
         }
     });
+}
+
+fn collect() {
+    // SAFETY: any thread may collect at any time.
+    unsafe { mi_collect(true) }
 }

@@ -21,7 +21,8 @@ const SHELF_BLOCKS: usize = 504;
 /// A block is fetched this many allocations before its turn.
 const AHEAD: usize = 2;
 
-/// The allocator of the `tidegate` command, for a node binary of your own. It keeps freed memory for a minute.
+/// The allocator of the `tidegate` command, for a node binary of your own. It keeps freed memory for a minute, unless
+/// the node nears its bound.
 ///
 /// ```
 /// #[global_allocator]
