@@ -1,6 +1,6 @@
 # disks-7: an equipment follower with a slow disk passes the disk bound
 
-Status: open
+Status: fixed
 
 Found by an independent test of disks (a model). Lines of code below are those of 27bd9fb.
 
@@ -9,6 +9,8 @@ Found by an independent test of disks (a model). Lines of code below are those o
 - Seen: 986 to 1,081 MB on that disk after 90 s, against a bound of 518, in 3 of 3 runs. `status` exits with 0 throughout. The control peaked at 122 MB, and a planning shard at 202. At 100 ms the bound held.
 - Cause, read and not traced: an equipment follower is never left behind, and the leader heeds only the roomier one (`crates/proto/src/shard/transfer/source.rs:104,116`). Its frames outrun its checkpoints, so segments pile up.
 
-No fix has been tried yet: worse bugs came first.
+Fix: a follower says when its disk is swamped: its log passes the state by 64 MiB, or the disk is 200 MiB behind. An equipment leader then leaves it behind, as a planning one does much sooner, unless the commit needs it. Its checkpoints get the disk, and it catches up afterwards.
 
-Test, expected to fail: `testing/bugs/disks/slow-follower-outgrows-bounds.py`.
+Tests: `room::an_equipment_follower_whose_disk_is_swamped_is_left_behind_unless_it_is_needed`, and `testing/bugs/disks/slow-follower-outgrows-bounds.py`, which peaked at 216 MB of disk with the fix.
+
+Cost: if another replica fails while this one is behind, stops are confirmed only once it has caught up. Trips still brake.

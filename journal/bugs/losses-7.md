@@ -8,8 +8,8 @@ Cause: the logs had diverged as in [losses-6](losses-6.md), and the failure was 
 
 Fix: the logs no longer diverge. If an entry still does not fit, that replica alone sets its log aside, reports `replica_unreadable`, and recovers as a blank one. An unreadable snapshot is reported and fetched again.
 
-Left: a node that restarts while such an entry is still on its disk refuses to start, and names the shard. Only a defect, or logs that had diverged under 0.4.0, can put one there.
+At first, a node that restarted while such an entry was still on its disk refused to start, with all its other shards. Now the start sets that one log aside too, and likewise for a snapshot that cannot be read.
 
-Test: `histories::a_follower_whose_state_an_entry_does_not_fit_fetches_the_shard_anew`.
+Test: `histories::a_follower_whose_state_an_entry_does_not_fit_fetches_the_shard_anew`, and `a_node_that_restarts_on_such_an_entry_or_snapshot_does_so_too`.
 
 Cost: none.

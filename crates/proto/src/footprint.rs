@@ -27,26 +27,31 @@ const LASTING: [&str; 12] = [
 
 /// Counts, by name. A table's is of the numbers and strings in it.
 #[derive(Clone, Debug, Default)]
-pub struct Footprint(BTreeMap<&'static str, u64>);
+pub struct Footprint {
+    counts: BTreeMap<&'static str, u64>,
+    /// Of the entries in memory, which come and go with snapshots and followers.
+    pub log_bytes: usize,
+}
 
 impl Footprint {
     /// By how much each count has risen, if it has.
     pub fn growth_since(&self, earlier: &Self) -> BTreeMap<&'static str, u64> {
         let risen = self
-            .0
+            .counts
             .iter()
-            .map(|(&name, count)| (name, count.saturating_sub(*earlier.0.get(name).unwrap_or(&0))));
+            .map(|(&name, count)| (name, count.saturating_sub(*earlier.counts.get(name).unwrap_or(&0))));
         risen.filter(|(_, by)| *by > 0).collect()
     }
 
     /// As it should be once every client has gone and been forgotten.
     pub fn without_clients(mut self) -> Self {
-        self.0.retain(|name, _| !["inbox", "outbox", "horizons", "client streams", "permits"].contains(name));
+        self.counts
+            .retain(|name, _| !["inbox", "outbox", "horizons", "client streams", "permits"].contains(name));
         self
     }
 
     pub(crate) fn add(&mut self, name: &'static str, count: usize) {
-        *self.0.entry(name).or_default() += count as u64;
+        *self.counts.entry(name).or_default() += count as u64;
     }
 
     pub(crate) fn add_state(&mut self, state: &State) {

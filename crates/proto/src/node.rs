@@ -101,9 +101,9 @@ impl Node {
         own.sort_by_key(|(_, spec)| spec.pool != Pool::Equipment);
         let open = |(shard, spec)| {
             let stored = stored.remove(&shard).unwrap_or(StoredShard { shard, ..StoredShard::default() });
-            Shard::new(now, id, spec, &stored).map_err(|why| StartError::Unreadable { shard, why: why.0 })
+            Shard::new(now, id, spec, &stored)
         };
-        let mut shards: Vec<Shard> = own.into_iter().map(open).collect::<Result<_, _>>()?;
+        let mut shards: Vec<Shard> = own.into_iter().map(open).collect();
         shards.iter().try_for_each(|shard| shard.check_rules(&rules))?;
         let mut host = Owner::new(now, id, cluster, rules, program, register);
         shards.iter_mut().for_each(|shard| shard.join(&mut host));
@@ -451,9 +451,9 @@ impl Node {
                 Party::Shard(shard)
             }
             Frame::Operation { shard, what }
-                if matches!(**what, Operation::Invite) && !is_unread(Party::Shard(*shard)) =>
+                if matches!(**what, Operation::Invite { .. }) && !is_unread(Party::Shard(*shard)) =>
             {
-                return self.host.answer_invitation(from, *shard);
+                return self.host.answer_invitation(from, *shard, what);
             }
             Frame::WhenSent { stream, .. } => stream.from,
             Frame::SendTimes(answer) => answer.stream.to,
@@ -517,8 +517,7 @@ impl Node {
             // Its members take this node for one of them. An empty replica finds out whether it is.
             let (host, stored) = (&self.host, StoredShard { shard, ..StoredShard::default() });
             let at = if spec.pool == Pool::Equipment { 0 } else { self.shards.len() };
-            let empty =
-                Shard::new(host.net.now(), host.id(), spec, &stored).expect("there is nothing to read");
+            let empty = Shard::new(host.net.now(), host.id(), spec, &stored);
             self.shards.insert(at, empty);
             self.shards[at].join(&mut self.host);
             self.shards[at].handle_frame(&mut self.host, from, frame);

@@ -64,7 +64,10 @@ pub(crate) enum Operation {
     Order(Order),
     Seating(Seating),
     /// Asks a node whether it would take a replica, and where it last knew the shard to be.
-    Invite,
+    Invite {
+        /// The size of the state, unless the node is a member already.
+        new_bytes: Option<u64>,
+    },
     Willing,
     /// Asks a member whether it still works.
     Hail,

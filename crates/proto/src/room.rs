@@ -10,6 +10,8 @@ pub(crate) const DISK_SHORT: Trouble = Trouble::condition(
     "free or add space, up to three times the node's state plus 500 MB. Meanwhile it refuses low priorities",
 );
 
+/// A store writes a snapshot of up to this size even on a full disk.
+pub const SMALL_SNAPSHOT_BYTES: usize = 1 << 20;
 pub(crate) const MIB: u64 = 1 << 20;
 /// Bulk, normal work and control each need this much to spare.
 const SPARE: [u64; 3] = [48 * MIB, 40 * MIB, 32 * MIB];
@@ -17,6 +19,11 @@ const SPARE: [u64; 3] = [48 * MIB, 40 * MIB, 32 * MIB];
 const EXHAUSTED: u64 = 20 * MIB;
 /// Likewise, they may find this much that the disk has yet to write or to file.
 const UNSAVED: [u64; 3] = [96 * MIB, 128 * MIB, 160 * MIB];
+/// With more, its node takes no entries for equipment that the others can do without.
+const SWAMPED: u64 = 200 * MIB;
+/// The log that stays in memory for followers that are catching up: for one shard at least and at most, and for all.
+const PINNED: [usize; 2] = [8 << 20, 128 << 20];
+const PINNED_IN_ALL: usize = 160 << 20;
 
 /// The lowest priority that is within its limit. They are bulk's, normal work's and control's.
 pub(crate) fn lowest_within(limits: [u64; 3], is_within: impl Fn(u64) -> bool) -> Priority {
@@ -31,11 +38,14 @@ pub(crate) struct Room {
     reserved: Vec<(ShardId, Pool, u64)>,
     /// The shards that refuse some priorities, and the lowest that each takes.
     limited: Vec<(ShardId, Priority)>,
+    /// The log that shards hold in memory beyond their usual part.
+    pinned: Vec<(Pool, ShardId, usize)>,
 }
 
 impl Default for Room {
     fn default() -> Self {
-        Self { disk: DiskRoom { free: u64::MAX, unsaved: 0 }, reserved: Vec::new(), limited: Vec::new() }
+        let (reserved, limited, pinned) = Default::default();
+        Self { disk: DiskRoom { free: u64::MAX, unsaved: 0 }, reserved, limited, pinned }
     }
 }
 
@@ -69,8 +79,32 @@ impl Room {
         (reserved + SPARE[0]).checked_sub(self.disk.free).filter(|&bytes| bytes > 0)
     }
 
-    pub(crate) fn fits(&self, snapshot_bytes: u64) -> bool {
-        self.disk.free.saturating_sub(SPARE[2]) >= snapshot_bytes
+    /// Whether a member can install a snapshot, of which the disk has some bytes already.
+    pub(crate) fn fits(&self, snapshot_bytes: u64, stashed: u64) -> bool {
+        snapshot_bytes <= SMALL_SNAPSHOT_BYTES as u64
+            || self.disk.free.saturating_sub(EXHAUSTED) >= snapshot_bytes.saturating_sub(stashed)
+    }
+
+    /// Whether the node can take on one more shard, with a state of this size, and still serve control.
+    pub(crate) fn can_take_on(&self, state_bytes: u64) -> bool {
+        self.disk.free >= SPARE[2].saturating_add(state_bytes)
+    }
+
+    pub(crate) fn is_swamped(&self) -> bool {
+        self.disk.unsaved > SWAMPED
+    }
+
+    pub(crate) fn pin(&mut self, shard: ShardId, pool: Pool, bytes: usize) {
+        self.pinned.retain(|(_, other, _)| *other != shard);
+        self.pinned.extend((bytes > 0).then_some((pool, shard, bytes)));
+    }
+
+    /// How much log this shard may hold for a follower. With equal parts, none might be enough to end a catch-up.
+    /// So shards have their turns, equipment's first, and each may have what those before it have left.
+    pub(crate) fn may_pin(&self, shard: ShardId, pool: Pool) -> usize {
+        let place = |pool, shard| (pool != Pool::Equipment, shard);
+        let before = self.pinned.iter().filter(|&&(of, other, _)| place(of, other) < place(pool, shard));
+        PINNED_IN_ALL.saturating_sub(before.map(|(.., bytes)| bytes).sum()).clamp(PINNED[0], PINNED[1])
     }
 
     pub(crate) fn is_exhausted(&self) -> bool {

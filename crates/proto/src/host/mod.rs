@@ -212,9 +212,10 @@ impl Host {
         }
     }
 
-    pub(crate) fn answer_invitation(&mut self, from: Peer, shard: ShardId) {
+    pub(crate) fn answer_invitation(&mut self, from: Peer, shard: ShardId, invitation: &Operation) {
+        let lacks_room = matches!(*invitation, Operation::Invite { new_bytes: Some(bytes) } if !self.room.can_take_on(bytes));
         let is_sound = !self.net.clock_is_suspect() && self.disk.hung_for().is_none();
-        if !self.resigned && is_sound && self.net.cluster.shard(shard).is_some() {
+        if !self.resigned && is_sound && !lacks_room && self.net.cluster.shard(shard).is_some() {
             self.net.send_route(from, shard);
             // Without the shard's data it cannot tell whether it is able.
             let build = Build { digest: self.program.manifest().digest(), able: false };

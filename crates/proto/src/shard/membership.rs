@@ -31,7 +31,7 @@ pub(super) struct Membership {
     reviewed_at: Instant,
     told_at: Instant,
     drains_told_at: Instant,
-    /// When each member was last heard, by rank.
+    /// When each member was last heard while it had room for the shard, by rank.
     heard: [Instant; 3],
     /// The commit at the last review, or the last order's entry. A follower that has synced it is up to date.
     committed: u64,
@@ -127,7 +127,11 @@ impl Shard {
         // After a pause, it was this node that was away.
         let paused = now - membership.reviewed_at > REVIEW_EVERY * 10;
         for (heard, node) in membership.heard.iter_mut().zip(self.replica.members()) {
-            *heard = if paused || node == host.id() { now } else { host.net.heard(node).max(*heard) };
+            if paused || node == host.id() {
+                *heard = now;
+            } else if !self.snapshots.transfers.lacks_room(now, node) {
+                *heard = host.net.heard(node).max(*heard);
+            }
         }
         membership.reviewed_at = now;
         membership.willing.retain(|willing| now - willing.last < WILLING_FOR);
@@ -190,7 +194,8 @@ impl Shard {
             return;
         }
         for node in swaps.iter().map(|swap| swap.joining).collect::<BTreeSet<_>>() {
-            host.send_operation(Peer::Node(node), self.id, Operation::Invite);
+            let new_bytes = (!self.replica.members().contains(&node)).then_some(self.state_bytes() as u64);
+            host.send_operation(Peer::Node(node), self.id, Operation::Invite { new_bytes });
             host.net.doubt(node);
         }
         self.membership.inviting_since = Some(inviting_since);

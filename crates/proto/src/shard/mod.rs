@@ -46,7 +46,7 @@ use crate::{
     observe::{Happening, TakeoverCause},
     operations::Operation,
     replication::{Action, Effect, Message, Replica},
-    state::{Op, State, Unreadable},
+    state::{Op, State},
     stream::Party,
 };
 
@@ -88,13 +88,8 @@ pub(crate) struct Shard {
 }
 
 impl Shard {
-    pub(crate) fn new(
-        now: Instant,
-        me: NodeId,
-        spec: &ShardSpec,
-        stored: &StoredShard,
-    ) -> Result<Self, Unreadable> {
-        Ok(Self::restored(now, me, spec, Restoring::new(spec, stored)?))
+    pub(crate) fn new(now: Instant, me: NodeId, spec: &ShardSpec, stored: &StoredShard) -> Self {
+        Self::restored(now, me, spec, Restoring::new(spec, stored))
     }
 
     fn restored(now: Instant, me: NodeId, spec: &ShardSpec, restoring: Restoring) -> Self {
@@ -107,7 +102,7 @@ impl Shard {
             membership: Membership::new(now, spec.members, replica.members()),
             service: Service::new(now),
             replica,
-            state,
+            state: State::default(),
             replay: Replay::default(),
             timeline: None,
             marks: Marks::default(),
@@ -129,6 +124,15 @@ impl Shard {
             unlogged_order: None,
             chores_at: now,
         };
+        match state {
+            Ok(state) => shard.state = state,
+            Err(why) => {
+                // Its log is the proof, and is about to go.
+                shard.replica.note_run();
+                shard.give_up_state(why);
+                shard.state.declare(spec);
+            }
+        }
         shard.note_logged_seats();
         shard
     }

@@ -85,11 +85,7 @@ impl Shard {
             bytes += entry.bytes.len();
             match self.state.apply_entry(entry.position.index, &entry.bytes) {
                 Ok(touched) => messages += touched,
-                Err(why) => {
-                    self.replay = Replay { is_void: true, unreported: Some(why), ..Replay::default() };
-                    self.state = State::default();
-                    return self.replica.set_log_aside();
-                }
+                Err(why) => return self.give_up_state(why),
             }
         }
         (self.replay.bytes, self.replay.last_batch) = (self.replay.bytes - bytes, (bytes, messages));
@@ -97,11 +93,18 @@ impl Shard {
         self.note_logged_seats();
     }
 
+    /// Goes on as a blank replica. The log stays on the disk until a leader's replaces it.
+    pub(super) fn give_up_state(&mut self, why: Unreadable) {
+        self.replay = Replay { is_void: true, unreported: Some(why), ..Replay::default() };
+        self.state = State::default();
+        self.replica.set_log_aside();
+    }
+
     pub(super) fn report_unreadable(&mut self, host: &mut Host) {
         if let Some(why) = self.replay.unreported.take() {
             host.report_trouble(
                 UNREADABLE,
-                format_args!("an entry of shard {} does not fit: {why}", self.id.0),
+                format_args!("its data of shard {} cannot be applied: {why}", self.id.0),
             );
         }
     }
@@ -136,6 +139,7 @@ impl Shard {
 
     pub(crate) fn add_footprint(&self, to: &mut crate::Footprint) {
         to.add_state(&self.state);
+        to.log_bytes += self.replica.log().bytes_after(0);
         to.add("uncommitted", self.tail.awaiting());
         self.leader.iter().for_each(|leader| leader.router.add_footprint(to));
     }
@@ -158,7 +162,7 @@ mod tests {
     /// The most entries that wait once it has settled down, if each decides this many messages in a few bytes.
     fn most_put_off(count: u32) -> usize {
         let spec = ShardSpec { pool: Pool::Planning, members: [0, 1, 2].map(NodeId), actors: Vec::new() };
-        let mut shard = Shard::new(Instant(0), NodeId(1), &spec, &StoredShard::default()).unwrap();
+        let mut shard = Shard::new(Instant(0), NodeId(1), &spec, &StoredShard::default());
         let stream =
             StreamKey { party: Party::Shard(ShardId(1)), track: Track::of(Priority::Bulk, Span::ZERO) };
         let ops = vec![Op::Decide { first: MessageId { stream, seq: 0 }, count, status: Status::Accepted }];

@@ -42,7 +42,7 @@ impl Shard {
             host.net.send_route(peer, self.id);
         }
         if self.leader.is_some() && seats.out().map(Peer::Node) == Some(peer) {
-            host.send_operation(peer, self.id, Operation::Invite);
+            host.send_operation(peer, self.id, Operation::Invite { new_bytes: None });
         }
     }
 

@@ -1,6 +1,7 @@
 //! Rebuilds a replica from its disk, in little more memory than its snapshot and its state take.
 //!
 //! Entries that the disk knows to be committed are applied with no way back, and only the last of them are kept.
+//! If one does not fit, this replica alone sets its log aside, as it would have while it ran.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -22,6 +23,8 @@ pub(super) struct Restoring {
     stash: Vec<u8>,
     committed: u64,
     state: State,
+    /// The state is of no use.
+    unreadable: Option<Unreadable>,
     sizes: Sizes,
     base: Position,
     entries: VecDeque<Entry>,
@@ -29,9 +32,11 @@ pub(super) struct Restoring {
 }
 
 impl Restoring {
-    pub(super) fn new(spec: &ShardSpec, stored: &StoredShard) -> Result<Self, Unreadable> {
+    pub(super) fn new(spec: &ShardSpec, stored: &StoredShard) -> Self {
         let Snapshot { position: base, bytes } = stored.snapshot.clone().unwrap_or_default();
-        let mut state = if bytes.is_empty() { State::default() } else { State::decode(&bytes.whole())? };
+        let decoded = if bytes.is_empty() { Ok(State::default()) } else { State::decode(&bytes.whole()) };
+        let (mut state, unreadable) =
+            decoded.map_or_else(|why| (State::default(), Some(why)), |it| (it, None));
         state.declare(spec);
         let committed = noted_commit(&stored.meta);
         state.commit(committed);
@@ -41,17 +46,20 @@ impl Restoring {
             stash: stored.stash.clone(),
             committed,
             state,
+            unreadable,
             sizes: Sizes { state_bytes: bytes.len(), index: base.index, log_bytes: 0 },
             base,
             entries: VecDeque::new(),
             entry_bytes: 0,
         };
-        stored.entries.iter().try_for_each(|entry| restoring.apply(entry.clone()))?;
-        Ok(restoring)
+        stored.entries.iter().for_each(|entry| restoring.apply(entry.clone()));
+        restoring
     }
 
-    fn apply(&mut self, entry: Entry) -> Result<(), Unreadable> {
-        self.state.apply_entry(entry.position.index, &entry.bytes)?;
+    fn apply(&mut self, entry: Entry) {
+        if self.unreadable.is_none() {
+            self.unreadable = self.state.apply_entry(entry.position.index, &entry.bytes).err();
+        }
         self.sizes.add_entry(entry.bytes.len());
         self.entry_bytes += entry.bytes.len();
         self.entries.push_back(entry);
@@ -60,16 +68,18 @@ impl Restoring {
         {
             (self.base, self.entry_bytes) = (old.position, self.entry_bytes - old.bytes.len());
         }
-        Ok(())
     }
 
     /// With what the replica needs to know of the disk.
-    pub(super) fn finish(mut self) -> (State, Snapshots, StoredShard) {
+    pub(super) fn finish(self) -> (Result<State, Unreadable>, Snapshots, StoredShard) {
         let last = self.entries.back().map_or(self.base, |entry| entry.position);
-        self.state.commit(self.committed.min(last.index));
+        let state = self.unreadable.map_or(Ok(self.state), Err).map(|mut state| {
+            state.commit(self.committed.min(last.index));
+            state
+        });
         let snapshot = Some(Snapshot { position: self.base, bytes: Rope::default() });
         (
-            self.state,
+            state,
             Snapshots::new(self.sizes, self.stash),
             StoredShard {
                 shard: self.shard,
@@ -110,20 +120,18 @@ pub struct Restored(pub(crate) Box<Shard>);
 
 impl Restorer {
     /// `more` has the entries after those of `start`.
-    pub fn restore<E: From<StartError>>(
+    pub fn restore<E>(
         &self,
         mut start: StoredShard,
         more: impl IntoIterator<Item = Result<Vec<Entry>, E>>,
     ) -> Result<Restored, E> {
-        let shard = start.shard;
-        let unreadable = |why: Unreadable| StartError::Unreadable { shard, why: why.0 };
-        let spec = self.cluster.shard(shard).expect("its node held it");
+        let spec = self.cluster.shard(start.shard).expect("its node held it");
         // It may be as large as the state, so it is not copied.
         let stash = std::mem::take(&mut start.stash);
-        let mut restoring = Restoring { stash, ..Restoring::new(spec, &start).map_err(unreadable)? };
+        let mut restoring = Restoring { stash, ..Restoring::new(spec, &start) };
         drop(start);
         for entries in more {
-            entries?.into_iter().try_for_each(|entry| restoring.apply(entry)).map_err(unreadable)?;
+            entries?.into_iter().for_each(|entry| restoring.apply(entry));
         }
         Ok(Restored(Box::new(Shard::restored(self.opened, self.node, spec, restoring))))
     }
@@ -131,8 +139,6 @@ impl Restorer {
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
-    #[error("the stored data of shard {} cannot be read: {why}", shard.0)]
-    Unreadable { shard: ShardId, why: String },
     #[error(
         "these rules would open an interlock that an earlier release left closed in shard {}; start once with the \
          rules that it had, and edit them afterwards; or name that interlock in `forget`",

@@ -37,6 +37,8 @@ const NOTE_COMMIT_BYTES: usize = 256 << 10;
 const KEPT_FOR: Span = Span::millis(150);
 /// Beyond what has been logged meanwhile, no more than this is freed at once.
 const FREED_BYTES: usize = 4 << 20;
+/// The log that stays in memory while a snapshot is made. Work is refused well before that.
+const MAKING_BYTES_MAX: usize = 128 << 20;
 /// Keeps the coding off the node's own thread.
 const CODING_COST: Span = Span::millis(10);
 
@@ -71,6 +73,8 @@ pub(super) struct Snapshots {
     compact_from: Instant,
     had_room: bool,
     copied_then: u64,
+    /// Its part of what the node keeps for followers that are catching up.
+    may_pin: usize,
     /// The bytes logged since the commit was noted, and since the log was trimmed.
     unnoted: usize,
     untrimmed: usize,
@@ -90,6 +94,7 @@ impl Snapshots {
             compact_from: Instant::LONG_AGO,
             had_room: true,
             copied_then: 0,
+            may_pin: usize::MAX / 4,
             unnoted: 0,
             untrimmed: 0,
             marked_at: Instant::LONG_AGO,
@@ -125,13 +130,17 @@ impl Snapshots {
 
     /// How much of the log stays in memory for a follower that is catching up.
     pub(super) fn pinned_bytes(&self) -> usize {
-        (128 << 20) + self.sizes.state_bytes / 4
+        self.may_pin + self.sizes.state_bytes / 4
     }
 
     /// The lowest priority that the log has room for.
     fn affords(&self) -> Priority {
         let excess = self.sizes.log_bytes.saturating_sub(self.sizes.state_bytes) as u64;
         lowest_within(LOG_SLACK, |slack| excess <= slack)
+    }
+
+    pub(super) fn is_log_full(&self) -> bool {
+        self.affords() == Priority::Safety
     }
 
     /// `seed` keeps replicas that started together from all being busy with a snapshot at once.
@@ -150,6 +159,7 @@ impl Shard {
     pub(super) fn tend_snapshots(&mut self, host: &mut Host) {
         let now = host.net.now();
         self.take_snapshot(host);
+        self.snapshots.may_pin = host.room.may_pin(self.id, self.pool);
         let affords = self.snapshots.affords().min(host.room.affords(self.pool));
         self.tend_transfers(host, affords);
         host.room.limit(self.id, affords.min(self.followers_afford(now)));
@@ -184,6 +194,8 @@ impl Shard {
         let Snapshots { sizes, saving, transfers, .. } = &self.snapshots;
         let unwritten = sizes.state_bytes.saturating_sub(transfers.stashed_bytes());
         host.room.reserve(self.id, self.pool, if saving.is_some() { 0 } else { unwritten });
+        let pinned = self.replica.log().bytes_after(0).saturating_sub(kept_bytes(sizes.state_bytes));
+        host.room.pin(self.id, self.pool, pinned);
     }
 
     fn make_snapshot(&mut self, host: &mut Host) {
@@ -235,8 +247,10 @@ impl Shard {
         snapshots.marked_at = now;
         snapshots.committed_then = [self.replica.committed(), snapshots.committed_then[0]];
         let (kept_bytes, pinned_bytes) = (kept_bytes(snapshots.sizes.state_bytes), snapshots.pinned_bytes());
-        let pins = snapshots.making.iter().map(|(index, _)| *index).chain(snapshots.transfers.pins());
-        let pinned = pins.filter(|&index| index >= log.base().index).map(|index| (index, pinned_bytes));
+        let own =
+            snapshots.making.map(|(index, _)| (index, MAKING_BYTES_MAX + snapshots.sizes.state_bytes / 4));
+        let pins = snapshots.transfers.pins().map(|index| (index, pinned_bytes)).chain(own);
+        let pinned = pins.filter(|&(index, _)| index >= log.base().index);
         let lagging = self.replica.others().filter_map(|node| {
             // What a follower has not synced, it lacks after a restart.
             let matched = self.replica.progress(node).map(|it| it.synced.unwrap_or(it.matched))?;

@@ -83,9 +83,19 @@ pub(crate) struct Standing {
     pub is_stalled: bool,
     /// The lowest priority that its disk has room for.
     pub affords: Priority,
+    /// Its disk is too full for it to keep up or to catch up.
+    pub lacks_room: bool,
+    /// Its disk is so far behind that more entries would take it past its bounds.
+    pub is_swamped: bool,
 }
 
 impl Standing {
-    pub(crate) const WELL: Self =
-        Self { after: None, fetches: None, is_stalled: false, affords: Priority::Bulk };
+    pub(crate) const WELL: Self = Self {
+        after: None,
+        fetches: None,
+        is_stalled: false,
+        affords: Priority::Bulk,
+        lacks_room: false,
+        is_swamped: false,
+    };
 }

@@ -158,7 +158,7 @@ fn stored_shard(lab: &mut Lab, rng: &mut Rng) -> StoredShard {
 }
 
 #[test]
-fn a_node_reads_or_refuses_any_entry_and_snapshot() {
+fn a_node_reads_or_sets_aside_any_entry_and_snapshot() {
     static REFUSED: AtomicU64 = AtomicU64::new(0);
     for_each_seed(4, |seed| {
         let (mut lab, mut rng) = (lab_with_a_changing_set(seed), Rng::with_seed(seed).fork());
@@ -167,7 +167,11 @@ fn a_node_reads_or_refuses_any_entry_and_snapshot() {
             let program = Arc::new(Puppets::default());
             Node::new(Instant(0), NodeId(2), cluster.clone(), Arc::default(), program, vec![stored])
         };
-        open(stored.clone()).unwrap();
+        let is_set_aside = |stored: StoredShard| {
+            let (shard, status) = (stored.shard, open(stored).unwrap().status(Instant(0)));
+            status.shards.iter().any(|it| it.shard == shard && it.is_blank && it.committed == 0)
+        };
+        assert!(!is_set_aside(stored.clone()));
         for _ in 0..5_000 {
             let (mut damaged, entries) = (stored.clone(), stored.entries.len());
             let mut snapshot = stored.snapshot.as_ref().unwrap().bytes.whole().into_owned().into();
@@ -180,7 +184,7 @@ fn a_node_reads_or_refuses_any_entry_and_snapshot() {
             mutate(&mut rng, &mut bytes, donor);
             *blob = bytes.into();
             damaged.snapshot.as_mut().unwrap().bytes = snapshot.to_vec().into();
-            REFUSED.fetch_add(open(damaged).is_err().into(), Relaxed);
+            REFUSED.fetch_add(is_set_aside(damaged).into(), Relaxed);
         }
     });
     assert!(REFUSED.load(Relaxed) > 0, "no mutation reached a parser");

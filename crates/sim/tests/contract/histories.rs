@@ -313,6 +313,29 @@ fn a_follower_whose_state_an_entry_does_not_fit_fetches_the_shard_anew() {
 }
 
 #[test]
+fn a_node_that_restarts_on_such_an_entry_or_snapshot_does_so_too() {
+    for has_snapshot in [false, true] {
+        let mut lab = one_zone(1);
+        let stop = lab.stop_crane();
+        lab.kill(node(1));
+        let mut disk = lab.copy_disk(NodeId(1));
+        let stored = disk.shards.get_mut(&SHARD).unwrap();
+        let last = stored.entries.last_mut().unwrap();
+        last.bytes = vec![0xff; 20].into();
+        if has_snapshot {
+            stored.snapshot = Some(Snapshot { position: last.position, bytes: vec![0xff; 20].into() });
+            stored.entries.clear();
+        }
+        lab.swap_disks(1..2, &[disk]);
+        let troubles = lab.observation(NodeId(1)).unwrap().troubles;
+        assert!(troubles.iter().any(|it| it.name == "replica_unreadable"), "{troubles:?}");
+        lab.run_for(CHANGES);
+        lab.move_to(1);
+        lab.expect_kept(&stop);
+    }
+}
+
+#[test]
 fn an_election_of_all_three_waits_for_a_slow_disk() {
     for slow in 0..3 {
         let mut lab = one_zone(1);

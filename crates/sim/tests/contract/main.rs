@@ -38,6 +38,7 @@ mod recovery;
 mod reports;
 mod restarts;
 mod restore;
+mod room;
 mod ruled_backlogs;
 mod safety;
 mod schedule;

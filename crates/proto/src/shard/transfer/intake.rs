@@ -2,7 +2,7 @@
 
 use super::{Edition, FRESH_FOR, Offered, Standing, Transfer};
 use crate::{
-    Instant, Output, Priority, Snapshot, Span,
+    Instant, Output, Pool, Priority, Snapshot, Span,
     host::Host,
     reassembly::{Chore, ChoreDone, assembly::Assembly},
     replication::Ancestry,
@@ -13,6 +13,8 @@ use crate::{
 
 /// With no chunk for this long, a follower takes another snapshot if it is offered one.
 const STALLED_AFTER: Span = Span::secs(2);
+/// Time for a leader to make its next offer.
+const DECLINED_FOR: Span = Span::secs(2);
 /// A follower asks for no entries while this much waits for its disk.
 const UNSYNCED_BYTES_MAX: usize = 1 << 20;
 
@@ -72,6 +74,7 @@ impl Intake {
 
 impl Shard {
     pub(super) fn tell_standing(&mut self, host: &mut Host, affords: Priority) {
+        let is_swamped = self.snapshots.is_log_full() || host.room.is_swamped();
         let (now, transfers) = (host.net.now(), &mut self.snapshots.transfers);
         let (intake, edition) = (&transfers.intake, transfers.intake.offered().map(|it| it.edition));
         let pulls_after = matches!(intake, Intake::Pulling(..)).then(|| self.replica.committed());
@@ -81,6 +84,9 @@ impl Shard {
             fetches: edition.filter(|_| !is_fetched),
             is_stalled: intake.is_stalled(now),
             affords,
+            lacks_room: now - transfers.declined_at < DECLINED_FOR
+                || self.pool == Pool::Planning && host.room.is_exhausted(),
+            is_swamped,
         };
         if standing != Standing::WELL {
             transfers.unwell_at = now;
@@ -113,7 +119,8 @@ impl Shard {
         if !is_free || edition.position.index <= self.replica.committed() {
             return;
         }
-        if !host.room.fits(bytes.saturating_sub(self.snapshots.transfers.stash.file_bytes() as u64)) {
+        if !host.room.fits(bytes, self.snapshots.transfers.stash.file_bytes() as u64) {
+            self.snapshots.transfers.declined_at = now;
             let detail =
                 format_args!("it has no room to catch up with {} MB of shard {}", bytes >> 20, self.id.0);
             return host.report_trouble(DISK_SHORT, detail);

@@ -40,6 +40,8 @@ pub(super) struct Transfers {
     stash: Stash,
     /// Its commit when it last needed a snapshot.
     fetched_at_commit: Option<u64>,
+    /// When it last had no room for a snapshot that it was offered.
+    declined_at: Instant,
     /// When it last told the others how it stands, and last had anything to tell.
     told_at: Instant,
     unwell_at: Instant,
@@ -65,6 +67,7 @@ impl Transfers {
             ancestry: Ancestry::default(),
             stash: Stash::new(stashed),
             fetched_at_commit: None,
+            declined_at: never,
             told_at: never,
             unwell_at: never,
             heard,
@@ -112,6 +115,10 @@ impl Transfers {
     /// Others will need the entries after these.
     pub(super) fn pins(&self) -> impl Iterator<Item = u64> {
         self.heard.iter().filter_map(|(_, standing, _)| standing.after).chain(self.offered())
+    }
+
+    pub(super) fn lacks_room(&self, now: Instant, node: NodeId) -> bool {
+        self.standing_of(now, node).lacks_room
     }
 
     fn standing_of(&self, now: Instant, node: NodeId) -> Standing {

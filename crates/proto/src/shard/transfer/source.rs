@@ -100,10 +100,10 @@ impl Shard {
         self.replica.rank(node).is_some_and(|rank| self.feed.is_listening(now, rank))
     }
 
-    /// Whether a follower is better left behind until its disk has room. Equipment cannot spare one.
+    /// Whether a follower is better left behind until its disk has room. Equipment spares one only as a last resort.
     fn is_short(&self, now: Instant, node: NodeId) -> bool {
-        self.pool == Pool::Planning
-            && self.snapshots.transfers.standing_of(now, node).affords < Priority::Normal
+        let standing = self.snapshots.transfers.standing_of(now, node);
+        if self.pool == Pool::Planning { standing.affords < Priority::Normal } else { standing.is_swamped }
     }
 
     /// The lowest priority that one follower has room for, and that lets any other catch up.
