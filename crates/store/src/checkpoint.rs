@@ -9,9 +9,9 @@ use crate::{
 };
 
 /// More entries than this leave the checkpoint, and the memory, for a stretch. Short tests get there too.
-const OWN_BYTES_MAX: usize = if cfg!(test) { 16 << 10 } else { 1 << 20 };
+pub(crate) const OWN_BYTES_MAX: usize = if cfg!(test) { 16 << 10 } else { 1 << 20 };
 /// A stretch is read and written whole.
-const STRETCH_BYTES_MAX: usize = 16 * OWN_BYTES_MAX;
+pub(crate) const STRETCH_BYTES_MAX: usize = 16 * OWN_BYTES_MAX;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
@@ -171,13 +171,13 @@ impl Checkpoint {
     }
 
     /// If it has many entries of its own, moves them to stretches. Gives those, which must be on disk before it is.
-    pub(crate) fn file_entries(&mut self) -> Vec<(String, Vec<Entry>)> {
+    pub(crate) fn file_entries(&mut self, stretch_bytes: usize) -> Vec<(String, Vec<Entry>)> {
         if self.size() <= OWN_BYTES_MAX {
             return Vec::new();
         }
-        let (mut files, mut bytes) = (Vec::new(), STRETCH_BYTES_MAX);
+        let (mut files, mut bytes) = (Vec::new(), stretch_bytes);
         for entry in std::mem::take(&mut self.entries) {
-            if bytes >= STRETCH_BYTES_MAX {
+            if bytes >= stretch_bytes {
                 let stretch = Stretch { tag: random(), terms: Vec::new(), last: 0 };
                 files.push((stretch.name(self.shard), Vec::new()));
                 self.stretches.push(stretch);
@@ -195,6 +195,6 @@ impl Checkpoint {
     }
 }
 
-fn random() -> u64 {
+pub(crate) fn random() -> u64 {
     getrandom::u64().expect("the system provides random numbers")
 }

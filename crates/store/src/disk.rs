@@ -10,7 +10,7 @@ use std::{
     },
 };
 
-use rustix::fs::FallocateFlags;
+use rustix::fs::{CWD, FallocateFlags, RenameFlags};
 use tidegate_proto::Pool;
 
 use crate::{
@@ -18,6 +18,7 @@ use crate::{
     error::Context,
     pace::Pace,
     reserve::{self, Reserve, WhenFull},
+    spares::{Spare, Spares},
     store::{POOLS, name_of},
 };
 
@@ -30,6 +31,8 @@ const DRAFT_WRITE_BYTES: usize = 128 << 10;
 /// With less free, a disk counts as full.
 const TIGHT_BYTES: u64 = 8 << 20;
 const INODES_MIN: u64 = 32;
+/// A padded file ends with the length of its contents.
+const LENGTH_BYTES: usize = size_of::<u64>();
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Mode {
@@ -48,6 +51,16 @@ pub trait Disk: Send + Sync {
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn remove(&self, path: &Path) -> io::Result<()>;
     fn sync_directory(&self, directory: &Path) -> io::Result<()>;
+
+    /// Gives each file the other's name, at once.
+    fn exchange(&self, one: &Path, other: &Path) -> io::Result<()> {
+        Ok(rustix::fs::renameat_with(CWD, one, CWD, other, RenameFlags::EXCHANGE)?)
+    }
+
+    /// Whether some free space is only for root, so that what a process frees may not be its own to use again.
+    fn withholds_space(&self, directory: &Path) -> bool {
+        rustix::fs::statvfs(directory).is_ok_and(|found| found.f_bfree > found.f_bavail)
+    }
 
     /// Creates the file if need be. What it gains is set aside on the device.
     fn resize(&self, path: &Path, bytes: u64) -> io::Result<()> {
@@ -137,6 +150,7 @@ pub(crate) struct Directory {
     /// What is still to come of the snapshots that are being written to this disk.
     promised: Arc<AtomicU64>,
     pub(crate) reserve: Arc<Reserve>,
+    pub(crate) spares: Arc<Spares>,
     when_full: WhenFull,
 }
 
@@ -163,7 +177,8 @@ impl Directory {
     /// The root of a node's data.
     pub(crate) fn new(disk: Arc<dyn Disk>, path: PathBuf) -> Self {
         let reserve = Arc::new(Reserve::new(disk.clone(), path.join(reserve::FILE)));
-        Self { disk, path, pace: None, promised: Arc::default(), reserve, when_full: WhenFull::Draws }
+        let spares = Arc::new(Spares::new(disk.clone(), path.clone()));
+        Self { disk, path, pace: None, promised: Arc::default(), reserve, spares, when_full: WhenFull::Draws }
     }
 
     pub(crate) fn when_full(&self, when_full: WhenFull) -> Self {
@@ -214,6 +229,11 @@ impl Directory {
         self.disk.free_bytes(&self.path).is_ok_and(|free| free < TIGHT_BYTES)
     }
 
+    /// A disk that fails here is for the next write to find broken.
+    pub(crate) fn replenish_spares(&self) {
+        let _ = self.spares.replenish(|| self.is_tight());
+    }
+
     pub(crate) fn damaged(&self, name: &str) -> DiskError {
         DiskError::Damaged(self.path.join(name))
     }
@@ -245,11 +265,16 @@ impl Directory {
         let (path, step) = (self.path.join(name), DRAFT_WRITE_BYTES as u64);
         let is_full = || self.disk.free_bytes(&self.path).is_ok_and(|free| free < step);
         while self.reserve.is_short()
+            && !self.spares.would_hold(self.size(name))
             && is_full()
             && let Some(size) = self.size(name).checked_sub(step)
         {
             self.disk.resize(&path, size).cannot("shorten", &path)?;
             self.reserve.replenish();
+        }
+        if self.spares.are_kept() && self.is_tight() && self.spares.adopt(name).cannot("keep", &path)? {
+            self.reserve.replenish();
+            return Ok(());
         }
         self.remove(name)
     }
@@ -269,10 +294,38 @@ impl Directory {
     }
 
     pub(crate) fn replace(&self, name: &str, body: &[u8], trailer: &[u8]) -> Result<(), DiskError> {
-        let mut draft = self.draft(name)?;
-        draft.append(body)?;
-        draft.append(trailer)?;
-        draft.publish(name)
+        self.put(name, [body, trailer], false)
+    }
+
+    /// Likewise, for a file that is read through [`unpadded`]. It can keep all of a spare's space for the next one.
+    pub(crate) fn replace_padded(&self, name: &str, body: &[u8], trailer: &[u8]) -> Result<(), DiskError> {
+        self.put(name, [body, trailer], true)
+    }
+
+    fn put(&self, name: &str, parts: [&[u8]; 2], may_pad: bool) -> Result<(), DiskError> {
+        let fill = |mut draft: Draft| {
+            parts.into_iter().try_for_each(|part| draft.append(part))?;
+            draft.write(&[]).map(|()| draft)
+        };
+        if self.spares.are_kept() {
+            if !self.is_tight() {
+                match self.when_full(WhenFull::Fails).draft(name).and_then(fill) {
+                    Err(error) if error.is_full() => self.remove(&format!("{name}{DRAFT_SUFFIX}"))?,
+                    draft => return draft?.within(self).publish(name),
+                }
+            }
+            let bytes = parts[0].len() + parts[1].len() + LENGTH_BYTES;
+            let spare = self.spares.take(bytes, self.when_full, self.reserve.is_running());
+            if let Some(spare) = spare.cannot("find a spare file in", &self.path)? {
+                let mut draft = fill(self.resume(&spare.name, 0)?)?;
+                if may_pad && bytes <= spare.bytes {
+                    draft.file.write(&(draft.written as u64).to_le_bytes(), spare.bytes - LENGTH_BYTES)?;
+                    draft.written = spare.bytes;
+                }
+                return draft.publish_from(Some(spare), name);
+            }
+        }
+        fill(self.draft(name)?)?.publish(name)
     }
 
     pub(crate) fn draft(&self, name: &str) -> Result<Draft, DiskError> {
@@ -284,6 +337,12 @@ impl Directory {
     pub(crate) fn resume(&self, name: &str, written: usize) -> Result<Draft, DiskError> {
         Ok(Draft { file: self.open(name, Mode::Kept)?, written, may_have_more: true, gathered: Vec::new() })
     }
+}
+
+/// What a file holds, if it is padded.
+pub(crate) fn unpadded(bytes: &[u8]) -> Option<&[u8]> {
+    let (rest, length) = bytes.split_last_chunk::<LENGTH_BYTES>()?;
+    rest.get(..usize::try_from(u64::from_le_bytes(*length)).ok()?)
 }
 
 fn in_turn<T>(pace: &Option<Arc<Pace>>, bytes: usize, sync: impl FnOnce() -> T) -> T {
@@ -324,8 +383,18 @@ impl Draft {
         self.file.sync()
     }
 
+    fn within(mut self, directory: &Directory) -> Self {
+        self.file.directory = directory.clone();
+        self
+    }
+
     /// Durably gives it the name.
-    pub(crate) fn publish(mut self, name: &str) -> Result<(), DiskError> {
+    pub(crate) fn publish(self, name: &str) -> Result<(), DiskError> {
+        self.publish_from(None, name)
+    }
+
+    /// If it was a spare, the file that had the name becomes one.
+    fn publish_from(mut self, spare: Option<Spare<'_>>, name: &str) -> Result<(), DiskError> {
         self.write(&[])?;
         let (directory, from) = (self.file.directory.clone(), self.file.path.clone());
         if self.may_have_more {
@@ -333,6 +402,12 @@ impl Draft {
         }
         self.file.sync()?;
         let to = directory.path.join(name);
+        if let Some(spare) = spare.as_ref().filter(|_| directory.disk.exchange(&from, &to).is_ok()) {
+            directory.sync()?;
+            directory.spares.shed(&spare.name).cannot("shorten", &from)?;
+            directory.reserve.replenish();
+            return Ok(());
+        }
         directory.with_room(0, || directory.disk.rename(&from, &to)).cannot("replace", &to)?;
         directory.reserve.replenish();
         directory.sync()
@@ -340,12 +415,16 @@ impl Draft {
 }
 
 /// Each pool's directory.
+#[derive(Clone)]
 pub(crate) struct Directories([Directory; 2]);
 
 impl Directories {
     pub(crate) fn inside(disk: Arc<dyn Disk>, path: &Path) -> Self {
         let root = Directory::new(disk, path.into());
-        Self(POOLS.map(|pool| Directory { path: path.join(name_of(pool)), ..root.clone() }))
+        Self(POOLS.map(|pool| {
+            let path = path.join(name_of(pool));
+            Directory { spares: Arc::new(Spares::new(root.disk.clone(), path.clone())), path, ..root.clone() }
+        }))
     }
 
     pub(crate) fn of(&self, pool: Pool) -> &Directory {

@@ -1,18 +1,18 @@
 //! Writes and reads a shard's files: its checkpoint, its snapshot, and stretches of entries between them.
 
-use tidegate_proto::{Entry, Rope, ShardId, Snapshot, StoredShard};
+use tidegate_proto::{Entry, Rope, SMALL_SNAPSHOT_BYTES, ShardId, Snapshot, StoredShard};
 
 use crate::{
     DiskError,
     checkpoint::Checkpoint,
-    disk::{DRAFT_SUFFIX, Directory, Draft},
+    disk::{DRAFT_SUFFIX, Directory, Draft, unpadded},
     reserve::WhenFull,
     stash::{self, Stashed},
 };
 
 const WRITE_BYTES: usize = 1 << 20;
 /// A larger snapshot does not draw on the reserve...
-pub(crate) const SMALL_BYTES: usize = 1 << 20;
+pub(crate) const SMALL_BYTES: usize = SMALL_SNAPSHOT_BYTES;
 /// ...and if it only shortens the log, it is not worth the last of the log's space.
 const KEPT_FREE_BYTES: u64 = 16 << 20;
 
@@ -24,8 +24,12 @@ pub(crate) struct Save {
 }
 
 impl Save {
-    pub(crate) fn of(checkpoint: &mut Checkpoint, snapshot: Option<(Rope, Stashed)>) -> Self {
-        Self { stretches: checkpoint.file_entries(), checkpoint: checkpoint.clone(), snapshot }
+    pub(crate) fn of(
+        checkpoint: &mut Checkpoint,
+        snapshot: Option<(Rope, Stashed)>,
+        stretch_bytes: usize,
+    ) -> Self {
+        Self { stretches: checkpoint.file_entries(stretch_bytes), checkpoint: checkpoint.clone(), snapshot }
     }
 
     pub(crate) fn is_small(&self) -> bool {
@@ -55,8 +59,13 @@ pub(crate) fn write_snapshot(directory: &Directory, name: &str, bytes: Rope) -> 
     if !is_small && directory.free_bytes()? < bytes.len() as u64 + KEPT_FREE_BYTES {
         return Ok(false);
     }
-    let directory = directory.when_full(if is_small { WhenFull::Draws } else { WhenFull::Fails });
-    match directory.draft(name).and_then(|draft| finish_snapshot(&directory, draft, name, bytes, 0)) {
+    let written = if is_small {
+        write_sealed(directory, name, &bytes.whole())
+    } else {
+        let directory = directory.when_full(WhenFull::Fails);
+        directory.draft(name).and_then(|draft| finish_snapshot(&directory, draft, name, bytes, 0))
+    };
+    match written {
         Err(error) if error.is_full() => directory.remove(&format!("{name}{DRAFT_SUFFIX}")).map(|()| false),
         written => written.map(|()| true),
     }
@@ -69,12 +78,14 @@ fn install_snapshot(
     bytes: Rope,
     stashed: Stashed,
 ) -> Result<(), DiskError> {
-    let when_full = if bytes.len() <= SMALL_BYTES { WhenFull::Draws } else { WhenFull::Waits };
+    let is_small = bytes.len() <= SMALL_BYTES;
+    if is_small && (stashed.is_empty() || directory.is_tight()) {
+        write_sealed(directory, name, &bytes.whole())?;
+        return if stashed.is_empty() { Ok(()) } else { directory.remove(&stash::name(shard)) };
+    }
+    let when_full = if is_small { WhenFull::Draws } else { WhenFull::Waits };
     let (directory, written) = (directory.when_full(when_full), stashed.part_of(&bytes));
-    let is_own_file = stashed.is_empty() && bytes.len() <= SMALL_BYTES;
-    let draft =
-        if is_own_file { directory.draft(name) } else { directory.resume(&stash::name(shard), written) };
-    finish_snapshot(&directory, draft?, name, bytes, written)
+    finish_snapshot(&directory, directory.resume(&stash::name(shard), written)?, name, bytes, written)
 }
 
 /// Lets go of each piece once it is written, since it may be the last to hold an actor's old bytes.
@@ -191,14 +202,18 @@ pub(crate) fn sweep(directory: &Directory, shard: ShardId, kept: &[String]) -> R
 pub(crate) fn write_sealed(directory: &Directory, name: &str, bytes: &[u8]) -> Result<(), DiskError> {
     let mut seal = seal_of(name);
     seal.update(bytes);
-    directory.replace(name, bytes, &seal.finalize().to_le_bytes())
+    directory.replace_padded(name, bytes, &seal.finalize().to_le_bytes())
 }
 
 pub(crate) fn read_sealed(directory: &Directory, name: &str) -> Result<Vec<u8>, DiskError> {
-    let checked = directory.read(name)?.and_then(|mut body| {
-        let (trailer, mut seal) = (body.split_off(body.len().checked_sub(4)?), seal_of(name));
-        seal.update(&body);
-        (trailer == seal.finalize().to_le_bytes()).then_some(body)
+    let sealed_bytes = |bytes: &[u8]| {
+        let ((body, trailer), mut seal) = (bytes.split_last_chunk()?, seal_of(name));
+        seal.update(body);
+        (*trailer == seal.finalize().to_le_bytes()).then_some(body.len())
+    };
+    let checked = directory.read(name)?.and_then(|mut bytes| {
+        bytes.truncate(sealed_bytes(&bytes).or_else(|| sealed_bytes(unpadded(&bytes)?))?);
+        Some(bytes)
     });
     checked.ok_or_else(|| directory.damaged(name))
 }

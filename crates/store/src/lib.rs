@@ -41,6 +41,7 @@ mod reserve;
 mod room;
 mod roster;
 mod segments;
+mod spares;
 mod speed;
 mod stash;
 mod store;

@@ -60,6 +60,7 @@ pub(crate) struct Log {
     /// Of the requests that are not durable yet.
     waiting_bytes: usize,
     frame_bytes: usize,
+    stretch_bytes: usize,
 }
 
 impl Log {
@@ -80,6 +81,7 @@ impl Log {
             arrivals: 0,
             waiting_bytes: 0,
             frame_bytes: PIECE_BYTES_MAX,
+            stretch_bytes: directories.of(Pool::Planning).spares.stretch_bytes(),
         })
     }
 
@@ -141,6 +143,12 @@ impl Log {
     /// needs no more.
     pub(crate) fn owed_bytes(&self) -> usize {
         2 * self.waiting_bytes + self.shards.values().map(Queue::unfiled_bytes).sum::<usize>()
+    }
+
+    /// How many shards a pool has, and what they have yet to file.
+    pub(crate) fn needs_of(&self, pool: Pool) -> (usize, usize) {
+        let own = || self.shards.values().filter(|queue| queue.pool == pool && queue.is_stored());
+        (own().count(), own().map(Queue::unfiled_bytes).sum())
     }
 
     /// Which shards this pool's next frame would take from.
@@ -209,7 +217,10 @@ impl Log {
             let pinning = self.shards.iter_mut().filter(|&(&id, _)| segments.age_of(id) > 0);
             pinning.for_each(|(_, queue)| queue.carry_forward());
         }
-        let of_shard = self.shards.values_mut().find_map(|queue| Some((queue.pool, queue.poll_chore()?)));
+        let of_shard = self
+            .shards
+            .values_mut()
+            .find_map(|queue| Some((queue.pool, queue.poll_chore(self.stretch_bytes)?)));
         of_shard.or_else(|| {
             POOLS.into_iter().find_map(|pool| Some((pool, self.segments[pool as usize].poll_chore()?)))
         })

@@ -11,6 +11,7 @@ use tidegate_proto::{Pool, StoredShard};
 
 use crate::{
     Event, Identity, OpenError, Record, Store, Unread,
+    checkpoint::STRETCH_BYTES_MAX,
     disk::{Directories, Directory, Disk, RealDisk},
     error::Context,
     files::Save,
@@ -49,7 +50,8 @@ impl Opening {
             .read_shards(|pool, unread| pool == Pool::Planning && unread.bytes() > READ_AT_ONCE_BYTES_MAX)?;
         let lacks_register = found.register().is_none();
         if lacks_register {
-            let was_used = vintage != Vintage::Unused && !found.has_segments(Pool::Planning);
+            // Earlier releases wrote the identity first, so that alone may be left of a first start that was killed.
+            let was_used = (found.has_data() || found.has_records) && !found.has_segments(Pool::Planning);
             found.add_register(vintage.is_current() || was_used || !found.damage.is_empty());
         }
         Ok(Self { path: path.into(), disk, lock, identity: identity.clone(), vintage, lacks_register, found })
@@ -91,6 +93,7 @@ impl Opening {
         report: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Store, OpenError> {
         let (directory, path) = (self.directory(), &self.path);
+        directory.spares.provide_for_records();
         for record in records {
             if self.read_record(record.name)?.as_ref() != Some(record) {
                 record.write(&directory)?;
@@ -100,7 +103,7 @@ impl Opening {
         let directories = Directories::inside(self.disk, path);
         // Before the identity, so that a directory with that and no register has lost it.
         if let Some(register) = self.found.register().filter(|_| self.lacks_register) {
-            Save::of(&mut register.clone(), None).run(directories.of(Pool::Planning))?;
+            Save::of(&mut register.clone(), None, STRETCH_BYTES_MAX).run(directories.of(Pool::Planning))?;
         }
         // After the records, since it says that they have checksums. Before the log, so that an older program
         // refuses what it would misread.
@@ -111,6 +114,7 @@ impl Opening {
             tracing::warn!("{}: {damage}", path.display());
         }
         let log = Log::open(&directories, SEGMENT_BYTES, &self.found)?;
+        directory.replenish_spares();
         let homes = self.found.shards.iter().map(|shard| (shard.checkpoint.shard, shard.pool)).collect();
         Ok(Store::new(homes, Writer::start(log, &directories, self.lock, Box::new(report))))
     }

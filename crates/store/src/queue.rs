@@ -140,6 +140,10 @@ impl Queue {
         self.unfiled.iter().sum()
     }
 
+    pub(crate) fn is_stored(&self) -> bool {
+        self.state.is_some()
+    }
+
     pub(crate) fn has_stop(&self) -> bool {
         self.stops > 0 && !self.held
     }
@@ -194,7 +198,7 @@ impl Queue {
     }
 
     /// A shard saves one checkpoint at a time. One that it is held for waits for its frames, to be acknowledged after them.
-    pub(crate) fn poll_chore(&mut self) -> Option<Chore> {
+    pub(crate) fn poll_chore(&mut self, stretch_bytes: usize) -> Option<Chore> {
         if let Some(Snapshot { position, bytes }) = self.compaction.take_if(|_| !self.compacting) {
             self.compacting = true;
             return Some(Chore::WriteSnapshot { shard: self.id, file: SnapshotFile::new(position), bytes });
@@ -212,7 +216,7 @@ impl Queue {
         }
         let snapshot = self.unsaved_snapshot.take().map(|bytes| (bytes, before));
         (self.save_wanted, self.saving) = (false, true);
-        let save = self.state.as_mut().map(|state| Box::new(Save::of(state, snapshot)));
+        let save = self.state.as_mut().map(|state| Box::new(Save::of(state, snapshot, stretch_bytes)));
         self.unfiled = [self.state.as_ref().map_or(0, Checkpoint::size), self.unfiled[0]];
         let named = self.state.iter().flat_map(Checkpoint::files).collect();
         let mut obsolete = std::mem::replace(&mut self.files, named);

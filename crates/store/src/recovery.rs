@@ -44,6 +44,8 @@ pub(crate) struct Recovered {
     pub(crate) segments: Vec<FoundSegment>,
     /// By pool.
     rosters: [Option<Listed>; 2],
+    /// Some segment has been written to.
+    pub(crate) has_records: bool,
     pub(crate) damage: Vec<Damage>,
 }
 
@@ -227,6 +229,7 @@ pub(crate) fn read_checkpoints(directories: &Directories) -> Result<Recovered, D
         found.rosters[pool as usize] = Roster::read(directories.of(pool))?;
     }
     let mut scan = scan_segments(directories, &mut found)?;
+    found.has_records = scan.has_records;
     let losses = found.losses(&scan);
     let may_all_be_short = !losses.is_empty() || !scan.damage.is_empty() && !scan.has_witness;
     let Scan { later, witnessed, damage, .. } = &mut scan;
@@ -311,6 +314,10 @@ fn replay(found: &mut Recovered, later: &mut Later) -> Result<(), DiskError> {
 pub(crate) fn make_durable(directories: &Directories, found: &mut Recovered) -> Result<(), DiskError> {
     let reserve = &directories.of(Pool::Planning).reserve;
     reserve.set_owed(found.shards.iter().map(|shard| shard.checkpoint.size()).sum());
+    for pool in POOLS {
+        let shards = found.shards.iter().filter(|shard| shard.pool == pool).count();
+        directories.of(pool).spares.provide_for(shards, 0);
+    }
     // A killed process may have left a rename unsynced, and the files that it replaces are about to go.
     POOLS.into_iter().try_for_each(|pool| directories.of(pool).sync())?;
     // All that can go goes first, since the last run may have ended on a full disk.
@@ -327,12 +334,14 @@ pub(crate) fn make_durable(directories: &Directories, found: &mut Recovered) -> 
     }
     for FoundShard { pool, checkpoint, .. } in &mut found.shards {
         checkpoint.start_lineage();
-        Save::of(checkpoint, None).run(directories.of(*pool))?;
-        files::sweep(directories.of(*pool), checkpoint.shard, &checkpoint.files())?;
+        let directory = directories.of(*pool);
+        Save::of(checkpoint, None, directory.spares.stretch_bytes()).run(directory)?;
+        files::sweep(directory, checkpoint.shard, &checkpoint.files())?;
     }
     found.segments.iter_mut().for_each(|segment| segment.is_needed = false);
     reserve.set_owed(0);
     found.remove_surplus(directories)?;
     reserve.replenish();
+    POOLS.into_iter().for_each(|pool| directories.of(pool).replenish_spares());
     Ok(())
 }

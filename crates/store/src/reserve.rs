@@ -69,6 +69,10 @@ impl Reserve {
         self.is_running.store(is_running, Relaxed);
     }
 
+    pub(crate) fn is_running(&self) -> bool {
+        self.is_running.load(Relaxed)
+    }
+
     pub(crate) fn set_owed(&self, bytes: usize) {
         self.owed.store(bytes as u64, Relaxed);
     }

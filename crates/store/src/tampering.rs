@@ -4,12 +4,14 @@ use std::{fs, io, os::unix::fs::FileExt, path::Path, sync::Arc};
 
 use crate::{
     DiskError,
+    checkpoint::STRETCH_BYTES_MAX,
     disk::{Directories, Directory, RealDisk},
     error::Context,
     files::Save,
     identity,
     recovery::{self, FoundShard},
     roster::{self, Listed},
+    spares,
     stash::Stashed,
     store::{POOLS, create_directory, name_of},
 };
@@ -49,7 +51,7 @@ fn copy_pools(from: &Path, to: &Path) -> Result<(), DiskError> {
             found.stored.iter().find(|stored| stored.shard == checkpoint.shard).cloned().unwrap_or_default();
         (checkpoint.entries, checkpoint.stretches) = (stored.entries, Vec::new());
         let snapshot = stored.snapshot.as_ref().map(|snapshot| (snapshot.bytes.clone(), Stashed::default()));
-        Save::of(&mut checkpoint, snapshot).run(directories(to).of(pool))?;
+        Save::of(&mut checkpoint, snapshot, STRETCH_BYTES_MAX).run(directories(to).of(pool))?;
     }
     Ok(())
 }
@@ -67,6 +69,9 @@ pub fn damage(path: &Path, seed: u64) -> io::Result<()> {
             files.push(entry?.path());
         }
     }
+    files.retain(|path| {
+        !path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(spares::PREFIX))
+    });
     files.sort();
     for _ in 0..DAMAGE_ATTEMPTS {
         let Some(file) = rng.choice(&files) else { break };

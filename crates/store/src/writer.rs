@@ -148,11 +148,12 @@ impl Writer {
             stopping: AtomicBool::new(false),
             _lock: lock,
         });
-        let ((watch, watched), own) = (mpsc::channel(), shared.clone());
+        let ((watch, watched), own, directories) = (mpsc::channel(), shared.clone(), directories.clone());
         shared.gauge.reserve().set_running(true);
         threads.push(spawn("room", Pool::Planning, move || {
             while watched.recv_timeout(own.gauge.rest()) != Err(mpsc::RecvTimeoutError::Disconnected) {
                 own.gauge.reserve().replenish();
+                own.mind_spares(&directories);
                 own.report_room();
                 own.mind_tightness();
             }
@@ -318,6 +319,14 @@ impl Shared {
         if !self.has_failed() {
             self.gauge
                 .measure(self.backlog_bytes.load(Ordering::Relaxed), |room| (self.report)(Event::Room(room)));
+        }
+    }
+
+    fn mind_spares(&self, directories: &Directories) {
+        let needs = self.desk.lock().as_ref().map(|desk| POOLS.map(|pool| (pool, desk.log.needs_of(pool))));
+        for (pool, (shards, owed)) in needs.into_iter().flatten() {
+            directories.of(pool).spares.provide_for(shards, owed);
+            directories.of(pool).replenish_spares();
         }
     }
 

@@ -386,6 +386,29 @@ fn a_register_that_is_lost_does_not_pass_for_a_new_one() {
 }
 
 #[test]
+fn an_earlier_release_s_first_start_that_was_killed_is_told_from_a_lost_register() {
+    let cases = [(false, &["planning"][..]), (false, &["planning", "equipment"]), (true, &["planning"])];
+    for (has_run, lacking) in cases {
+        let scratch = tempfile::tempdir().unwrap();
+        let (path, file) = (scratch.path(), scratch.path().join("identity.toml"));
+        let mut node = Node::open(path, None);
+        if has_run {
+            node.append(CRANES, 1);
+        } else {
+            fs::remove_file(path.join("equipment/roster")).unwrap();
+        }
+        node.close();
+        let current = format!("format = {}", tidegate_store::FORMAT_VERSION);
+        fs::write(&file, fs::read_to_string(&file).unwrap().replace(&current, "format = 3")).unwrap();
+        lacking.iter().for_each(|pool| fs::remove_dir_all(path.join(pool)).unwrap());
+        for _ in 0..2 {
+            let found = Node::open(path, None).found;
+            assert_eq!(found.iter().any(|it| it.shard == ShardId::REGISTER), has_run, "{lacking:?}");
+        }
+    }
+}
+
+#[test]
 fn the_holes_of_a_sparse_copy_are_filled() {
     use std::os::unix::fs::MetadataExt;
 

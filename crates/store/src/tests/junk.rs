@@ -5,7 +5,7 @@ use tidegate_proto::{Pool, ShardId, StoredShard};
 
 use super::{SEGMENT_BYTES, SimulatedDisk, directory, entry, open};
 use crate::{
-    checkpoint::Checkpoint,
+    checkpoint::{Checkpoint, STRETCH_BYTES_MAX},
     disk::{AlignedBuffer, BLOCK},
     files::Save,
     frame::{self, Change, Record},
@@ -44,7 +44,7 @@ proptest! {
     #[test]
     fn junk_under_a_right_checksum_adds_nothing_to_a_shard(junk in vec(prop_oneof![0..3u8, any::<u8>()], 0..300)) {
         let disk = SimulatedDisk::default();
-        Save::of(&mut Checkpoint::empty(ShardId(0)), None).run(&directory(&disk, Pool::Planning)).unwrap();
+        Save::of(&mut Checkpoint::empty(ShardId(0)), None, STRETCH_BYTES_MAX).run(&directory(&disk, Pool::Planning)).unwrap();
         let header = [*b"TGLF", (junk.len() as u32).to_le_bytes(), crc32fast::hash(&junk).to_le_bytes()];
         directory(&disk, Pool::Planning).replace("segment-0.log", header.as_flattened(), &junk).unwrap();
         prop_assert_eq!(open(&disk, SEGMENT_BYTES).unwrap().1, [StoredShard::default()]);
@@ -64,7 +64,7 @@ fn a_damaged_frame_in_the_middle_ends_the_log_there_and_is_reported() {
     let disk = SimulatedDisk::default();
     open(&disk, SEGMENT_BYTES).unwrap();
     let mut state = Checkpoint::empty(ShardId(0));
-    Save::of(&mut state, None).run(&directory(&disk, Pool::Planning)).unwrap();
+    Save::of(&mut state, None, STRETCH_BYTES_MAX).run(&directory(&disk, Pool::Planning)).unwrap();
     let records = (1..=4).map(|index| state.apply(Change::Entry(entry(1, index, vec![7; 10]))).unwrap());
     let mut segment: Vec<u8> = records.flat_map(|record| framed(&[record])).collect();
     segment[BLOCK + 20] ^= 1;

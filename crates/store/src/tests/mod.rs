@@ -6,6 +6,7 @@ mod junk;
 mod losses;
 mod scheduling;
 mod simulated_disk;
+mod spares;
 
 use std::sync::Arc;
 

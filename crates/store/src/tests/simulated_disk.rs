@@ -22,7 +22,7 @@ struct State {
     inodes: Vec<Inode>,
     names: BTreeMap<String, usize>,
     synced_names: BTreeMap<String, usize>,
-    /// Each is atomic: the name that goes, and the name that comes.
+    /// Each is atomic: the name that goes, and the names that come.
     unsynced_names: Vec<NameChange>,
     calls_left: Option<usize>,
     bytes_written: usize,
@@ -30,9 +30,13 @@ struct State {
     claims_room: bool,
     /// Something else takes all that is free before every so many calls, and how many have passed.
     robbed: Option<(usize, usize)>,
+    withholds: bool,
+    /// What is freed is root's at once.
+    is_overdrawn: bool,
+    files_max: Option<usize>,
 }
 
-type NameChange = (Option<String>, Option<(String, usize)>);
+type NameChange = (Option<String>, Vec<(String, usize)>);
 
 #[derive(Default)]
 struct Inode {
@@ -73,7 +77,12 @@ impl State {
     }
 
     fn free_bytes(&self) -> usize {
-        self.capacity.map_or(usize::MAX, |capacity| capacity - self.used_bytes())
+        let free = self.capacity.map_or(usize::MAX, |capacity| capacity - self.used_bytes());
+        if self.is_overdrawn { 0 } else { free }
+    }
+
+    fn lacks_inodes(&self) -> bool {
+        self.files_max.is_some_and(|most| self.names.len() >= most)
     }
 
     fn take_room(&self, inode: usize, size: usize) -> io::Result<()> {
@@ -100,6 +109,24 @@ impl SimulatedDisk {
     pub(super) fn leave_free(&self, bytes: usize) {
         let mut state = self.state();
         state.capacity = Some(state.used_bytes() + bytes);
+    }
+
+    /// As ext4 does for root.
+    pub(super) fn withhold_space(&self) {
+        self.state().withholds = true;
+    }
+
+    /// Root fills it, with the space that it was kept. What was set aside before has reached the device by then.
+    pub(super) fn overdraw(&self) {
+        let state = &mut *self.state();
+        state.is_overdrawn = true;
+        state.inodes.iter_mut().for_each(|inode| inode.synced.resize(inode.cached.len(), 0));
+        state.unsynced_names.drain(..).for_each(|change| change_names(&mut state.synced_names, change));
+    }
+
+    pub(super) fn take_free_inodes(&self) {
+        let mut state = self.state();
+        state.files_max = Some(state.names.len());
     }
 
     pub(super) fn rob_every(&self, calls: usize) {
@@ -176,10 +203,13 @@ impl SimulatedDisk {
 impl Disk for SimulatedDisk {
     fn open(&self, path: &Path, mode: Mode) -> io::Result<Box<dyn DiskFile>> {
         let mut state = self.call()?;
+        if state.inode(path).is_err() && state.lacks_inodes() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         let inode = state.inode(path).unwrap_or_else(|_| {
             let inode = state.inodes.len();
             state.inodes.push(Inode::default());
-            state.change_names((None, Some((name(path), inode))));
+            state.change_names((None, vec![(name(path), inode)]));
             inode
         });
         if mode == Mode::Fresh {
@@ -201,14 +231,25 @@ impl Disk for SimulatedDisk {
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         let mut state = self.call()?;
         let inode = state.inode(from)?;
-        state.change_names((Some(name(from)), Some((name(to), inode))));
+        state.change_names((Some(name(from)), vec![(name(to), inode)]));
         Ok(())
+    }
+
+    fn exchange(&self, one: &Path, other: &Path) -> io::Result<()> {
+        let mut state = self.call()?;
+        let new = vec![(name(one), state.inode(other)?), (name(other), state.inode(one)?)];
+        state.change_names((None, new));
+        Ok(())
+    }
+
+    fn withholds_space(&self, _: &Path) -> bool {
+        self.state().withholds
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
         let mut state = self.call()?;
         state.inode(path)?;
-        state.change_names((Some(name(path)), None));
+        state.change_names((Some(name(path)), Vec::new()));
         Ok(())
     }
 
@@ -237,14 +278,15 @@ impl Disk for SimulatedDisk {
 
     fn free_bytes(&self, _: &Path) -> io::Result<u64> {
         let state = self.state();
-        Ok(if state.claims_room { u64::MAX } else { state.free_bytes() as u64 })
+        let free = if state.lacks_inodes() { 0 } else { state.free_bytes() as u64 };
+        Ok(if state.claims_room { u64::MAX } else { free })
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
         let state = &mut *self.call()?;
         let is_inside = |(gone, new): &mut NameChange| {
             gone.iter()
-                .chain(new.as_ref().map(|(name, _)| name))
+                .chain(new.iter().map(|(name, _)| name))
                 .any(|name| Path::new(name).starts_with(directory))
         };
         for change in state.unsynced_names.extract_if(.., is_inside) {
