@@ -251,7 +251,9 @@ fn pass_in_children(test: &str, ways: &[&str]) {
     for how in ways {
         let mut child = Command::new(std::env::current_exe().unwrap());
         child.args([&format!("crashes::{test}"), "--exact", "--nocapture"]);
-        let output = child.env(AS_CHILD, how).output().unwrap();
+        // A child ends with no chance to remove its nodes' data.
+        let scratch = tempfile::tempdir().unwrap();
+        let output = child.env(AS_CHILD, how).env("TMPDIR", scratch.path()).output().unwrap();
         assert!(String::from_utf8_lossy(&output.stdout).contains(PASSED), "{how}: {output:?}");
         assert!(!output.status.success());
     }
