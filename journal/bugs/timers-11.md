@@ -14,7 +14,7 @@ The script then had 4 of 50 messages fail, against 21 to 28, and still two takeo
 
 Cost: the first few such turns still hold up their neighbours for some tens of milliseconds, since nothing marks them beforehand.
 
-Second fix: the long waits were patience with a thread that may only lack a core. The node can now tell (see [record-8](record-8.md)). A batch that has itself worked or slept for twice its plan plus 2 ms loses the node's thread at once, and its worker if a message behind it could not outlast the patience. After that no message missed, but one cluster in three still had a takeover, since several waits of 4 ms came in a row. So after one, ordinary jobs go to workers for 250 ms.
+Second fix: the long waits were patience with a thread that may only lack a core. The node can now tell (see [record-8](record-8.md)). A batch that has itself worked or slept for twice its plan plus 2 ms loses the node's thread at once, and its worker if a message behind it could not outlast the patience. After that no message missed, but one cluster in three still had a takeover, since several waits of 4 ms came in a row. So after one, ordinary jobs go to workers for 250 ms. Two clusters in seven still had one: the node's thread took 5 to 7 ms to start the threads for 33 such jobs. It now starts one, and each starts the next (`crates/node/src/workers.rs`). Then 18 clusters in a row had no miss and no takeover.
 
 Found beside it: at the limit on threads, one hung `outcome` or `start` barred those of every actor in the node, as did one hung turn for its whole kind. Threads are now counted by type of actor too, and a handler that holds few has a reserve.
 

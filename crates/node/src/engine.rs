@@ -121,12 +121,11 @@ impl Runner {
 
     fn workers(self: &Arc<Self>, name: &'static str, rank: Rank) -> Workers<Job, (Lane, Notice)> {
         let (runner, inbox) = (self.clone(), self.inbox.clone());
-        Workers::new(
-            name,
-            rank,
-            move |job| runner.run(job, true),
-            move |(lane, notice)| inbox.post(lane, notice),
-        )
+        let report = move |result: Result<_, _>| {
+            let (lane, notice) = result.unwrap_or_else(|error| (Lane::Prompt, Notice::Stop(Err(error))));
+            inbox.post(lane, notice)
+        };
+        Workers::new(name, rank, move |job| runner.run(job, true), report)
     }
 }
 
@@ -246,7 +245,7 @@ impl Engine {
             self.wall_clock.tell(&mut self.node, now);
             self.fail_casualties(now);
             self.node.advance(now);
-            self.carry_out(now)?;
+            self.carry_out(now);
             self.wire.boost.set_yielding(self.stop_written_at.is_some_and(|at| now - at > SYNC_OVERDUE));
             self.inline_tasks.add_writes(self.store.submit());
             if let Some(task) = self.next_task(true) {
@@ -411,7 +410,7 @@ impl Engine {
         Some(task)
     }
 
-    fn carry_out(&mut self, now: Instant) -> ControlFlow<Stop> {
+    fn carry_out(&mut self, now: Instant) {
         self.inline_tasks.is_hurried = false;
         let mut early = std::mem::take(&mut self.early_outputs).into_iter();
         while let Some(output) = early.next().or_else(|| self.node.poll_output()) {
@@ -428,19 +427,14 @@ impl Engine {
                 }
                 Output::Compact { shard, snapshot } => self.store.compact(shard, snapshot),
                 Output::Stash { shard, pool, offset, bytes } => self.store.stash(shard, pool, offset, bytes),
-                Output::Job(job) => {
-                    if let Err(error) = self.place(now, job) {
-                        return ControlFlow::Break(Err(error));
-                    }
-                }
+                Output::Job(job) => self.place(now, job),
             }
         }
         self.wire.link.transmit_all(now, &mut self.transmits);
-        ControlFlow::Continue(())
     }
 
-    fn place(&mut self, now: Instant, job: Job) -> Result<(), Error> {
-        let Some(job) = self.inline_tasks.offer(now, job) else { return Ok(()) };
+    fn place(&mut self, now: Instant, job: Job) {
+        let Some(job) = self.inline_tasks.offer(now, job) else { return };
         self.jobs.on_workers += 1;
         if job.is_background() { &self.background_workers } else { &self.urgent_workers }.start(job)
     }

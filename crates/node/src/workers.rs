@@ -1,9 +1,14 @@
 //! A pool that starts every task at once. A thread that hangs is left behind.
+//!
+//! Starting dozens of threads takes longer than the I/O thread may pause, so it starts one, and each starts the next.
 
 use std::{collections::VecDeque, fs::read_to_string, path::Path, sync::Arc, time::Duration};
 
 use parking_lot::{Condvar, Mutex};
-use rustix::process::{Resource, getrlimit};
+use rustix::{
+    process::{Resource, getrlimit},
+    thread::gettid,
+};
 
 use crate::{
     Error, host_now,
@@ -22,7 +27,7 @@ struct Pool<T, R> {
     name: &'static str,
     rank: Rank,
     run: Box<dyn Fn(T) -> R + Send + Sync>,
-    report: Box<dyn Fn(R) + Send + Sync>,
+    report: Box<dyn Fn(Result<R, Error>) + Send + Sync>,
     state: Mutex<State<T>>,
     has_work: Condvar,
 }
@@ -32,6 +37,8 @@ struct State<T> {
     tasks: VecDeque<T>,
     /// Threads that no task has claimed.
     idle: usize,
+    /// Threads that tasks have claimed, and that do not run yet.
+    unborn: usize,
     is_closed: bool,
 }
 
@@ -40,40 +47,59 @@ impl<T: Send + 'static, R: 'static> Workers<T, R> {
         name: &'static str,
         rank: Rank,
         run: impl Fn(T) -> R + Send + Sync + 'static,
-        report: impl Fn(R) + Send + Sync + 'static,
+        report: impl Fn(Result<R, Error>) + Send + Sync + 'static,
     ) -> Self {
-        let state = Mutex::new(State { tasks: VecDeque::new(), idle: 0, is_closed: false });
+        let state = Mutex::new(State { tasks: VecDeque::new(), idle: 0, unborn: 0, is_closed: false });
         let (run, report) = (Box::new(run), Box::new(report));
         Self(Arc::new(Pool { name, rank, run, report, state, has_work: Condvar::new() }))
     }
 
-    pub(crate) fn start(&self, task: T) -> Result<(), Error> {
+    pub(crate) fn start(&self, task: T) {
         let mut state = self.0.state.lock();
         state.tasks.push_back(task);
         let has_idle_thread = state.idle > 0;
         state.idle -= usize::from(has_idle_thread);
+        state.unborn += usize::from(!has_idle_thread);
+        let is_first = state.unborn == 1;
         drop(state);
         if has_idle_thread {
             self.0.has_work.notify_one();
-        } else {
-            let pool = self.0.clone();
-            spawn_for_jobs(pool.name, pool.rank, move || pool.work())?;
+        } else if is_first {
+            self.0.add_thread();
         }
-        Ok(())
     }
 }
 
-impl<T, R> Pool<T, R> {
+impl<T: Send + 'static, R: 'static> Pool<T, R> {
+    fn add_thread(self: &Arc<Self>) {
+        let pool = self.clone();
+        // It takes the pool's rank only once the next no longer waits for it.
+        let started = spawn_for_jobs(self.name, Rank::Urgent, move || {
+            let mut state = pool.state.lock();
+            state.unborn -= 1;
+            let is_last = state.unborn == 0;
+            drop(state);
+            if !is_last {
+                pool.add_thread();
+            }
+            pool.rank.apply(gettid());
+            pool.work();
+        });
+        if let Err(error) = started {
+            (self.report)(Err(error));
+        }
+    }
+
     fn work(&self) {
         while let Some(task) = self.next_task() {
             let began = host_now();
             let result = (self.run)(task);
             if self.rank == Rank::Urgent && host_now() - began > OVERRUN {
-                return (self.report)(result);
+                return (self.report)(Ok(result));
             }
             // Idle before the report, or the task that the report leads to would start another thread.
             self.state.lock().idle += 1;
-            (self.report)(result);
+            (self.report)(Ok(result));
         }
     }
 
@@ -128,11 +154,24 @@ mod tests {
     fn no_task_waits_for_another() {
         let (all_running, (done, results)) = (Barrier::new(20), mpsc::channel());
         let run = move |()| _ = all_running.wait();
-        let workers = Workers::new("test", Rank::Background, run, move |()| done.send(()).unwrap());
+        let workers = Workers::new("test", Rank::Background, run, move |it| done.send(it).unwrap());
         for _ in 0..3 {
-            (0..20).for_each(|_| workers.start(()).unwrap());
-            (0..20).for_each(|_| results.recv_timeout(PATIENCE).unwrap());
+            (0..20).for_each(|_| workers.start(()));
+            (0..20).for_each(|_| results.recv_timeout(PATIENCE).unwrap().unwrap());
         }
+    }
+
+    #[test]
+    fn one_new_thread_starts_all_that_were_asked_for_meanwhile() {
+        let (all_running, (done, results)) = (Barrier::new(20), mpsc::channel());
+        let run = move |()| _ = all_running.wait();
+        let workers = Workers::new("test", Rank::Background, run, move |it| done.send(it).unwrap());
+        // As if the first were slow to come.
+        workers.0.state.lock().unborn = 1;
+        (0..20).for_each(|_| workers.start(()));
+        assert!(results.recv_timeout(Duration::from_millis(200)).is_err());
+        workers.0.add_thread();
+        (0..20).for_each(|_| results.recv_timeout(PATIENCE).unwrap().unwrap());
     }
 
     #[test]
@@ -142,9 +181,9 @@ mod tests {
             "test",
             Rank::Background,
             |()| thread::current().id(),
-            move |id| done.send(id).unwrap(),
+            move |id| done.send(id.unwrap()).unwrap(),
         );
-        let run = || workers.start(()).map(|()| results.recv_timeout(PATIENCE).unwrap()).unwrap();
+        let run = || (workers.start(()), results.recv_timeout(PATIENCE).unwrap()).1;
         let first = run();
         assert!((0..100).all(|_| run() == first));
     }
