@@ -209,6 +209,7 @@ pub(crate) enum Op {
         change: Box<Op>,
     },
     StandIn(Box<super::StandInChange>),
+    SendList(Box<super::SendListChange>),
 }
 
 impl Record {
@@ -258,6 +259,10 @@ impl Op {
                 Self::Timer { timer, .. } => timer.as_ref().map_or(0, |timer| timer.payload.len()),
                 Self::UnlessTouched { change, .. } => change.bytes(),
                 Self::TimerList { list, .. } => list.bytes.len(),
+                Self::SendList(change) => match &**change {
+                    super::SendListChange::Add { bytes, .. } => bytes.len(),
+                    super::SendListChange::Read { .. } => 0,
+                },
                 Self::TimerWithTerms { timer, .. } => timer.payload.len() + Self::OVERHEAD / 2,
                 Self::Provisional { turn, .. } => {
                     MESSAGE_OVERHEAD + turn.ops.iter().map(Self::bytes).sum::<usize>()

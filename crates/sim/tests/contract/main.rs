@@ -43,6 +43,7 @@ mod ruled_backlogs;
 mod safety;
 mod schedule;
 mod seats;
+mod send_lists;
 mod slices;
 mod spawning;
 mod step_work;

@@ -10,7 +10,7 @@ use crate::{
         gateways, link_share, owed,
         rules::Passage,
         schedule::{Awaited, Stage, Work, WorkerId},
-        waits,
+        send_lists, waits,
     },
     state::Standing,
     stream::Message,
@@ -144,6 +144,7 @@ impl Router {
                 || actor.is_stopping
                 || behind_stop
                 || sets_timers
+                || send_lists::is_far_behind(cx.state(), slot)
                 || self.sets.holds(slot);
         }
         if waits
