@@ -11,7 +11,9 @@ use std::{
 
 use rustc_hash::FxHashMap;
 
-use super::{Epoch, Message, Party, Room, Share, Sieve, Status, StreamKey, Track, throttle::Throttle};
+use super::{
+    Epoch, INLINE_BYTES_MAX, Message, Party, Room, Share, Sieve, Status, StreamKey, Track, throttle::Throttle,
+};
 use crate::{
     Instant, LowerTime, NodeId, Settings, Span, Term, Ticket, meter, net::SendBy,
     tables::journal::shrink_queue,
@@ -280,6 +282,16 @@ impl Outflow {
     pub(super) fn stuck_since(&self, track: Track, from: Party) -> Option<LowerTime> {
         let is_shut = self.is_held || !track.is_safety() && self.bytes_in_flight >= track.window(from);
         self.flight(self.sent).filter(|_| is_shut).map(|first| first.message.sent.lower)
+    }
+
+    /// Whether a new message of this sender would wait long behind another's: for the window, or for a large payload.
+    pub(super) fn is_blocked_for(&self, sender: u32) -> bool {
+        self.flight(self.unanswered).is_some_and(|Flight { message, .. }| {
+            message.sender != sender
+                && (self.backed_up.is_some()
+                    || self.end() - self.sent > JAM_MESSAGES
+                    || message.payload.len() > INLINE_BYTES_MAX)
+        })
     }
 
     /// All that an actor queues is replicated, and whatever it sends next to the same actors waits behind it.

@@ -55,16 +55,18 @@ pub(crate) fn local_part(address: Address) -> u32 {
     }
 }
 
-/// Which of the streams between two parties: a priority, and two bits that part its messages further.
+/// Which of the streams between two parties: a priority, and three bits that part its messages further.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Track(u8);
 
 impl Track {
     /// A stream is taken strictly in order, so what is slow to take, or in no hurry, goes beside the rest.
     pub(crate) const ASIDE: u8 = 8;
+    /// A client's sender takes it while another has a backlog on the usual track.
+    const DETOUR: u8 = 16;
 
     pub(crate) fn all() -> impl Iterator<Item = Self> {
-        (0..16).map(Self).filter(|track| track.exists())
+        (0..32).map(Self).filter(|track| track.exists())
     }
 
     pub(crate) fn for_letter(letter: &Letter, terms: &Terms) -> Self {
@@ -78,6 +80,10 @@ impl Track {
         Self((priority as u8) << 1 | u8::from(deadline > SHORT_DEADLINE_MAX))
     }
 
+    pub(crate) fn detour(self) -> Option<Self> {
+        Some(Self(self.0 | Self::DETOUR)).filter(|track| track.exists())
+    }
+
     pub(crate) fn priority(self) -> Priority {
         Priority::ALL[usize::from(self.0 >> 1 & 3)]
     }
@@ -87,7 +93,7 @@ impl Track {
     }
 
     pub(crate) fn exists(self) -> bool {
-        self.0 < Self::ASIDE || self.0 < 16 && !self.is_safety()
+        self.0 < Self::ASIDE || self.0 < 32 && !self.is_safety()
     }
 
     pub(crate) fn is_long(self) -> bool {
@@ -111,7 +117,7 @@ impl Track {
     }
 
     /// Those whose [bits](Self::bit) are set.
-    pub(crate) fn among(mut bits: u16) -> impl Iterator<Item = Self> {
+    pub(crate) fn among(mut bits: u32) -> impl Iterator<Item = Self> {
         std::iter::from_fn(move || {
             let lowest = (bits != 0).then(|| Self(bits.trailing_zeros() as u8))?;
             bits ^= lowest.bit();
@@ -119,8 +125,8 @@ impl Track {
         })
     }
 
-    pub(crate) fn bit(self) -> u16 {
-        1 << (self.0 & 15)
+    pub(crate) fn bit(self) -> u32 {
+        1 << (self.0 & 31)
     }
 }
 

@@ -44,6 +44,7 @@ mod safety;
 mod schedule;
 mod seats;
 mod send_lists;
+mod senders;
 mod slices;
 mod spawning;
 mod step_work;

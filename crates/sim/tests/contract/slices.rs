@@ -12,7 +12,7 @@ pub(crate) fn held(deadline: Span) -> Terms {
 }
 
 /// A client that the lab's audit does not follow.
-pub(crate) struct Flooder(ClientId);
+pub(crate) struct Flooder(pub(crate) ClientId);
 
 impl Flooder {
     pub(crate) fn new(lab: &mut Lab) -> Self {

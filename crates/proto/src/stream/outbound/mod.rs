@@ -45,7 +45,7 @@ pub(crate) struct Outbound {
     timeline: Timeline,
     flows: DirectMap<StreamKey, Outflow>,
     /// The tracks in use to each party, as bits.
-    tracks: DirectMap<Party, u16>,
+    tracks: DirectMap<Party, u32>,
     /// Streams with something to send.
     listed: Vec<StreamKey>,
     send_at: Instant,
@@ -103,6 +103,16 @@ impl Outbound {
             wide_until: Instant::LONG_AGO,
             wide_receipt_at: Instant::LONG_AGO,
         }
+    }
+
+    /// The stream on which a client's sender does not queue behind another. Send order holds across streams.
+    pub(super) fn clear_stream(&self, usual: StreamKey, sender: u32) -> StreamKey {
+        let is_blocked =
+            |stream: &StreamKey| self.flows.get(stream).is_some_and(|flow| flow.is_blocked_for(sender));
+        let detour = usual.track.detour().map(|track| StreamKey { track, ..usual });
+        detour
+            .filter(|detour| self.leader.is_none() && is_blocked(&usual) && !is_blocked(detour))
+            .unwrap_or(usual)
     }
 
     /// Refuses a message that this sender has no memory for, or that its receiver would refuse anyway.
