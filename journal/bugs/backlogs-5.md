@@ -1,6 +1,6 @@
 # backlogs-5: five more walks depose live leaders
 
-Status: partly fixed
+Status: fixed
 
 Found by an independent test of backlogs (a model). Lines of code below are those of 27bd9fb.
 
@@ -13,7 +13,10 @@ Fixes, with their tests in `step_work` and `ruled_backlogs`:
 - `retire`, `group`: the schedule always keeps its items by actor, and counts each actor's items. So nothing is built for the first group or the first long turn, and a retired actor's items are found directly and ended 512 a step. It costs every turn an insertion and a removal in a tree and in a map.
 - `retire-keys`: cells are looked through 8,192 a tick (`leader/route/clearing.rs`), in an order that misses none while the table grows or shrinks. Beside 500,000 keys, a retired actor's stay for about a second.
 - `timers`: the terms of timers, fences and groups' decisions now lie in the shared buckets that timers had (`tables/buckets.rs`). The format is the same.
+- `broadcast`: beyond 2,048 sends to actors, an ordinary turn logs the rest as one list, and the leader sends about 700 a step (`leader/send_lists.rs`). The actor's later sends to actors queue behind the list, which keeps send order. Holding the actor instead, as a list of timers does, would have made its accepted messages miss. It costs those later sends that wait, and each slice can now be refused for memory or a jam. The tests are in `send_lists`.
+
+Still applied whole: a safety turn's sends, and a turn's commands and replies.
 
 The simulator now counts each step's work (`meter.rs`), and fails a node that passes a bound.
 
-Test, expected to fail: `testing/bugs/backlogs/walks-depose-leaders.py broadcast`.
+The script is `testing/bugs/backlogs/walks-depose-leaders.py`.

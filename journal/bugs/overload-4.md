@@ -1,6 +1,6 @@
 # overload-4: reports pass their bound when many sends fail together, worst in a load's first burst (known; here is a cause)
 
-Status: open
+Status: partly fixed
 
 Found by an independent test of overload (a model). Lines of code below are those of 27bd9fb.
 
@@ -9,6 +9,12 @@ Found by an independent test of overload (a model). Lines of code below are thos
 - Seen: 24,832 of the first burst's 40,000 reports were late, up to deadline + 168 ms, and 0 to 15,410 of each later one's. With the zone paused, 19,488 of 20,000. A tenth of the load: none. A client with 32,000 messages due together to paused nodes had 15,887 late, by up to 7.5 ms, and 4 of its other messages.
 - Cause: nothing reserves time for reports when sends are taken on. `make_room` (crates/proto/src/stream/outbound/mod.rs:101-141) refuses only by memory, by the age of the queue or after a refusal has come back, so a first burst is taken whole, and so is any that follows a pause of 50 ms (`LASTS_ABOVE_BULK`, stream/throttle.rs:13). It waits for the stream's window. `review` (stream/outflow.rs:443-486) then gives up on all of it together at deadline + 30 ms (timeouts.rs:43), even on messages that never left, which could be refused at the deadline or before. Each report is a turn of 2 to 3 us, so the 20 ms that remain hold about 8,000. `head_start` (net/delay.rs:52) looks at late ticks, not at how many are due, and is zero at a load's start.
 
-No fix has been tried yet: worse bugs came first.
+Now each of an actor's sends with a deadline of up to 1 s books its report (`stream/report_book.rs`). A shard has about 8,000 such sends unsettled that expire within one bound, and refuses more, the lowest priority first and mostly in the sending job. It starts on its reports up to 25 ms sooner when many are due. Booking alone was tried first: 6,250 reports took 30 ms on a busy machine, and a third of them were late. A leader also gives up on at most 2,048 sends a millisecond, where it gave up on any number in one step.
 
-Test, expected to fail: `testing/bugs/overload/late-reports.py`, `testing/bugs/overload/late-reports.py --cut`.
+It costs those refusals, even of a burst that would have been delivered, and an earlier `Unconfirmed` when thousands are unsettled at their deadline.
+
+A first version gave every job the means to refuse. That showed that such a job's hang was never counted against its actor, so a sender that kept trying cost a thread each time. It now counts (`hangs::even_where_its_jobs_may_refuse_sends`).
+
+What is left: over about 8,000 sends with one far deadline, to a zone that does not answer, are still reported late. To book them would refuse every wide broadcast, and a report cannot be given before its deadline. Nor does a client book its reports.
+
+The tests are in `mass_failures`. The script is `testing/bugs/overload/late-reports.py`, with and without `--cut`.

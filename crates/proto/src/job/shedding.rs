@@ -17,11 +17,13 @@ impl Batch {
         else {
             return;
         };
+        let TurnEnd::Ran { started, .. } = self.turns[at].end else { return };
+        let started = self.timeline.at(started).upper;
         for sent in own {
             let (Some(budget), actor) = (&mut self.send_budget, &mut self.actors[actor]) else { return };
             if !actor.may_shed || actor.closed || actor.spoiled || *now > cut_off {
                 return;
-            } else if budget.refuses(&self.effects[sent], &mut actor.tried) {
+            } else if budget.refuses(&self.effects[sent], started, &mut actor.tried) {
                 let reason = Reason::Overloaded { retry_after: budget.retry_after };
                 self.refuse_in_job(at, sent, reason, clock, now);
             }

@@ -105,7 +105,7 @@ added! {
     /// The fields of each set's latest stop, if some trip declares none.
     153 => set_payloads: super::Table<(crate::SetId, crate::Kind), crate::Blob>,
     /// The first members that their own shard, or the warden, has known of.
-    154 => founders: super::Table<(crate::SetId, crate::ActorId), ()>,
+    154 => founders: super::LargeTable<(crate::SetId, crate::ActorId), ()>,
 }
 
 impl State {

@@ -127,9 +127,9 @@ pub(crate) struct State {
     retired: Table<u32, ()>,
     /// Retired actors that may still have messages, timers, notices or cells.
     pub leaving: Table<u32, ActorType>,
-    pub places: Table<u32, Vec<Place>>,
+    pub places: LargeTable<u32, Vec<Place>>,
     /// Of the sets that this shard keeps.
-    pub rolls: Table<(SetId, ActorId), Enrolment>,
+    pub rolls: LargeTable<(SetId, ActorId), Enrolment>,
     /// Only its order matters, so it is never undone and may differ between replicas.
     #[serde(deserialize_with = "counted")]
     counter: u64,

@@ -12,6 +12,7 @@ mod outbound;
 mod outflow;
 mod post;
 mod receipts;
+mod report_book;
 mod room;
 pub(crate) mod send_budget;
 mod send_times;

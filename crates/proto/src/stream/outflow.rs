@@ -454,11 +454,12 @@ impl Outflow {
         self.sent = self.sent.max(self.unanswered);
     }
 
-    /// Reports what can wait no longer. True if some outcome should be asked for.
+    /// Reports what can wait no longer, or the first `most` of that. True if some outcome should be asked for.
     pub(super) fn review(
         &mut self,
         now: LowerTime,
         settings: &Settings,
+        most: usize,
         tell: &mut impl FnMut(u64, &Flight, &Status),
     ) -> bool {
         let (mut given_up, mut give_up_at) = (Vec::new(), LowerTime::NEVER);
@@ -471,6 +472,9 @@ impl Outflow {
                 } else if expired + settings.give_up_after() > now {
                     give_up_at = give_up_at.min(expired + settings.give_up_after());
                     next = next.min(give_up_at);
+                } else if given_up.len() == most {
+                    give_up_at = expired + settings.give_up_after();
+                    return give_up_at;
                 } else {
                     given_up.push(seq);
                 }
@@ -487,10 +491,14 @@ impl Outflow {
         }
         let is_overdue = give_up_at != LowerTime::NEVER;
         self.give_up_at = give_up_at.min(kept);
+        let left = most - given_up.len();
         for seq in given_up {
             tell(seq, self.mark(seq, Told::Unconfirmed, settings), &Status::Unconfirmed { last: false });
         }
-        while let Some(&Reverse((_, seq))) = self.last_words.peek().filter(|first| first.0.0 <= now) {
+        for _ in 0..left {
+            let Some(&Reverse((_, seq))) = self.last_words.peek().filter(|first| first.0.0 <= now) else {
+                break;
+            };
             self.last_words.pop();
             if self.flight(seq).is_some_and(|flight| flight.told == Told::Unconfirmed) {
                 tell(seq, self.mark(seq, Told::Final, settings), &Status::Unconfirmed { last: true });

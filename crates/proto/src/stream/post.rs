@@ -32,6 +32,7 @@ impl Poster<'_> {
         let stream = StreamKey { party: self.party(letter.to)?, track: Track::for_letter(letter, terms) };
         let stream = self.outbound.clear_stream(stream, message.sender);
         self.outbound.make_room(stream, &message, self.at.upper, &self.cluster.settings)?;
+        self.outbound.book_report(stream, &message, &self.cluster.settings)?;
         if terms.unbatched && !stream.track.is_safety() {
             self.outbound.urge(stream);
         }

@@ -1,8 +1,8 @@
 //! What a shard can still send, for a job to refuse the rest by.
 
-use super::{check_terms, throttle::Refusers};
+use super::{check_terms, report_book::ReportBook, throttle::Refusers};
 use crate::{
-    Address, Priority, Reason, Span,
+    Address, Letter, Priority, Reason, Span, Terms, UpperTime,
     program::Effect,
     wire::{MESSAGE_OVERHEAD, StreamKey},
 };
@@ -18,14 +18,29 @@ pub(crate) struct SendBudget {
     pub shortest: Option<Span>,
     /// How many more messages each throttled stream takes for the actors that are refusing.
     pub streams: Vec<(StreamKey, u64, Refusers)>,
+    pub reports: ReportBook,
+    pub report_bound: Span,
     pub retry_after: Span,
     pub shards: u32,
 }
 
 impl SendBudget {
     /// `tried` has the full streams that this actor has had its one try at. A modest sender may pass there.
-    pub(crate) fn refuses(&mut self, effect: &Effect, tried: &mut Vec<StreamKey>) -> bool {
+    pub(crate) fn refuses(
+        &mut self,
+        effect: &Effect,
+        started: UpperTime,
+        tried: &mut Vec<StreamKey>,
+    ) -> bool {
         let Effect::Send { letter, terms, .. } = effect else { return false };
+        let expires = || started + (terms.deadline - terms.backdate.max(Span::ZERO));
+        self.has_no_room(letter, terms, tried)
+            || matches!(letter.to, Address::Actor(to) if to.shard.0 < self.shards)
+                && check_terms(letter, terms, Span::ZERO).is_ok()
+                && !self.reports.book(self.report_bound, terms.priority, terms.deadline, expires())
+    }
+
+    fn has_no_room(&mut self, letter: &Letter, terms: &Terms, tried: &mut Vec<StreamKey>) -> bool {
         let Address::Actor(to) = letter.to else { return false };
         let checked = check_terms(letter, terms, Span::ZERO);
         // A sender that has fallen behind sends much that is overdue already.

@@ -37,9 +37,18 @@ fn an_actor_whose_turns_hang_is_paused_openly_and_runs_again() {
 
 #[test]
 fn a_sender_that_never_gives_up_costs_few_threads() {
+    expect_few_threads(kind_with_budget(Span::micros(20)));
+}
+
+#[test]
+fn even_where_its_jobs_may_refuse_sends() {
+    expect_few_threads(WRITES_MEGABYTES);
+}
+
+fn expect_few_threads(kind: Kind) {
     let (mut lab, begun) = (Lab::new(1, |_| {}), Arc::new(AtomicUsize::new(0)));
     for _ in 0..200 {
-        let (hung, begun) = (lab.note(carrier(0, 2)), begun.clone());
+        let (hung, begun) = (lab.letter(Address::Actor(carrier(0, 2)), kind, 4), begun.clone());
         lab.script(&hung, move |turn, _| (_ = begun.fetch_add(1, Relaxed), turn.clock().spend(FOR_GOOD)).1);
         lab.send(&hung, control(100));
         lab.run_for(ms(150));

@@ -24,6 +24,7 @@ mod lab;
 mod links;
 mod lossy;
 mod lost_files;
+mod mass_failures;
 mod mayhem;
 mod members;
 mod memory;

@@ -89,6 +89,11 @@ impl Draft {
         self.job
     }
 
+    /// What its turns are planned to log.
+    pub(in crate::leader) fn bytes(&self) -> usize {
+        self.bytes as usize
+    }
+
     /// Whether the job may refuse its turns' sends itself.
     pub(in crate::leader) fn may_shed(&self) -> bool {
         self.part == Part::Body && self.actors.iter().any(|batch_actor| batch_actor.may_shed)

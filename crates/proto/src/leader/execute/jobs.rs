@@ -174,8 +174,12 @@ impl Executor {
         job: &Running,
     ) -> Option<Failed> {
         cx.host.counters.abandoned_jobs += 1;
-        let (&[item], &[slot], false) = (&job.items[..], &job.slots[..], job.may_shed) else { return None };
+        let (&[item], &[slot]) = (&job.items[..], &job.slots[..]) else { return None };
         self.note_hang(cx.host.net.now(), (slot, job.part()), job.number, job.kind);
+        if job.may_shed {
+            // Its actor has hung, but perhaps in a report.
+            return None;
+        }
         let hung = &self.occupancy(slot).hung;
         // One more try could pause the actor. Only an alarm is worth that.
         let is_last = hung.len() + 1 >= HUNG_MAX

@@ -74,7 +74,13 @@ impl Router {
                 break;
             }
         }
-        let budget = || self.outbound.send_budget(&*cx.host.net, link_share::link_budget(cx, &self.staging));
+        let budget = || {
+            self.outbound.send_budget(
+                &*cx.host.net,
+                link_share::link_budget(cx, &self.staging),
+                draft.bytes(),
+            )
+        };
         let send_budget = draft.may_shed().then(budget).flatten();
         let piece_pace = self.schedule.piece_pace(self.staging.turn_bytes());
         let has_arrivals = self.intake.has_waiting();

@@ -10,9 +10,10 @@ use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 
 use self::{chores::Chores, members::OpenGroups, stops::Stops};
 use super::{
-    Epoch, Gathering, Message, MessageId, Party, Room, Share, Status, StreamKey, Track,
+    Epoch, Gathering, MESSAGE_OVERHEAD, Message, MessageId, Party, Room, Share, Status, StreamKey, Track,
     echo::Echoes,
     outflow::{Flight, Outflow, Told},
+    report_book::ReportBook,
     send_budget::SendBudget,
     throttle::Refusers,
 };
@@ -37,6 +38,9 @@ const RECEIPTS_PAUSE: Span = Span::millis(1);
 const LOOKED_AT_MAX: usize = 256;
 /// So many messages that are published together need wait for no company.
 const WEIGHED_MAX: usize = 4096;
+/// A leader gives up on no more messages than this in this time. Each costs it a change in the log, and a turn.
+const GIVEN_UP_MAX: usize = 2048;
+const GIVEN_UP_EVERY: Span = Span::millis(1);
 const RETRY_WAIT_MAX: Span = Span::millis(200);
 
 pub(crate) struct Outbound {
@@ -60,6 +64,10 @@ pub(crate) struct Outbound {
     /// Checks that can wait for a tick, and those that cannot: of safety streams, and for reports that fall due.
     checks: [BinaryHeap<Reverse<(Instant, StreamKey)>>; 2],
     room: Room,
+    /// Only a leader books any.
+    reports: ReportBook,
+    /// How many it has given up on lately, and when it counts afresh.
+    given_up: (usize, Instant),
     chores: Chores,
     stops: Stops,
     open_groups: OpenGroups,
@@ -93,6 +101,8 @@ impl Outbound {
             echoes: Echoes::default(),
             checks,
             room: Room::default(),
+            reports: ReportBook::default(),
+            given_up: (0, Instant::LONG_AGO),
             chores: Chores::default(),
             stops: Stops::default(),
             open_groups: OpenGroups::default(),
@@ -157,9 +167,31 @@ impl Outbound {
         }
     }
 
-    /// What a batch that starts now may send, if anything is being held back.
-    pub(crate) fn send_budget(&mut self, net: &Net, bytes: Option<[usize; 3]>) -> Option<Box<SendBudget>> {
-        if self.throttled.is_empty() && self.affordable == Priority::Bulk && bytes.is_none() {
+    /// Refuses an actor's message if there would be no time to report its failure.
+    pub(super) fn book_report(
+        &mut self,
+        stream: StreamKey,
+        message: &Message,
+        settings: &Settings,
+    ) -> Result<(), Reason> {
+        let (bound, priority) = (settings.report_bound, stream.track.priority());
+        let is_booked =
+            self.leader.is_none() || self.reports.book(bound, priority, message.deadline, message.expires());
+        is_booked.then_some(()).ok_or(Reason::Overloaded { retry_after: settings.retry_after() })
+    }
+
+    /// What a batch that starts now may send, if anything is being held back or may be. It plans to log `planned` bytes.
+    pub(crate) fn send_budget(
+        &mut self,
+        net: &Net,
+        bytes: Option<[usize; 3]>,
+        planned: usize,
+    ) -> Option<Box<SendBudget>> {
+        if self.throttled.is_empty()
+            && self.affordable == Priority::Bulk
+            && bytes.is_none()
+            && self.reports.surely_has_room(net.cluster.settings.report_bound, planned / MESSAGE_OVERHEAD)
+        {
             return None;
         }
         let room = |stream: &StreamKey| {
@@ -176,6 +208,8 @@ impl Outbound {
         // Its entry must be committed before it can leave.
         let shortest = bytes.map(|_| net.round_trip(self.me) * 2);
         Some(Box::new(SendBudget {
+            reports: self.reports.clone(),
+            report_bound: net.cluster.settings.report_bound,
             shortest,
             affordable: self.affordable,
             bytes,
@@ -395,8 +429,7 @@ impl Outbound {
             // A client's lateness may be its own program's doing, and says nothing of the cluster.
             self.affordable = net.load.affordable();
         }
-        self.head_start =
-            net.delay.head_start(net.step.tick).min(net.cluster.settings.give_up_after() * 5 / 6);
+        self.head_start = net.delay.head_start(net.step.tick);
         while (net.step.on_tick || self.echoes.next_wake() <= net.now())
             && let Some((wakes, stream, range)) = self.echoes.poll(net.now())
         {
@@ -409,6 +442,7 @@ impl Outbound {
         }
         if net.step.on_tick {
             self.do_chores(net);
+            self.reports.forget_past(&net.cluster.settings, self.timeline.at(net.now()).upper);
         }
         if net.step.on_tick || self.send_at <= net.now() {
             self.send_at = Instant::NEVER;
@@ -447,18 +481,23 @@ impl Outbound {
         tell: &mut impl FnMut(MessageId, &Flight, &Status),
     ) {
         let (local, now) = (net.now(), self.timeline.at(net.now()));
-        let room = self.room_for(net, stream);
+        let (room, head_start) = (self.room_for(net, stream), self.head_start(stream, &net.cluster.settings));
         let Some(flow) = self.flows.get_mut(&stream) else { return };
         for at in [&mut flow.check_at, &mut flow.alarm_at].into_iter().filter(|at| **at <= local) {
             *at = Instant::NEVER;
         }
+        if self.given_up.1 <= local {
+            self.given_up = (0, local + GIVEN_UP_EVERY);
+        }
+        let most = if self.leader.is_some() { GIVEN_UP_MAX - self.given_up.0 } else { usize::MAX };
         let mut tell = |seq, flight: &Flight, status: &Status| {
             if status.is_final() {
                 self.open_groups.note_ended(&flight.message);
             }
+            self.given_up.0 += usize::from(self.leader.is_some());
             tell(MessageId { stream, seq }, flight, status)
         };
-        let ask = flow.review(now.lower + self.head_start, &net.cluster.settings, &mut tell);
+        let ask = flow.review(now.lower + head_start, &net.cluster.settings, most, &mut tell);
         flow.tidy(stream, &mut self.room, now.lower);
         self.chores.note(stream, flow, self.leader.is_none());
         if flow.resend_at <= local {
@@ -556,12 +595,25 @@ impl Outbound {
         self.tracks.shrink();
     }
 
+    /// How much sooner to start on a stream's next reports, since time is short or they may be many.
+    fn head_start(&self, stream: StreamKey, settings: &Settings) -> Span {
+        let next = self.flows.get(&stream).map(Outflow::review_at).filter(|&at| at != LowerTime::NEVER);
+        let takes = next.map_or(Span::ZERO, |at| {
+            self.reports.takes(settings.report_bound, self.timeline.at(self.timeline.when_lower(at)).upper)
+        });
+        let left = (settings.report_bound - settings.give_up_after()) / 2;
+        self.head_start.max(takes - left).min(settings.give_up_after() * 5 / 6)
+    }
+
     pub(crate) fn schedule_check(&mut self, stream: StreamKey, settings: &Settings) {
+        let head_start = self.head_start(stream, settings);
         let Some(flow) = self.flows.get_mut(&stream).filter(|flow| !flow.is_empty()) else { return };
+        let earliest = if self.given_up.0 == GIVEN_UP_MAX { self.given_up.1 } else { Instant::LONG_AGO };
         let chase = if flow.has_unconfirmed() { Instant::LONG_AGO } else { flow.resend_at };
         let at = self
             .timeline
-            .when_lower(flow.review_at() - self.head_start)
+            .when_lower(flow.review_at() - head_start)
+            .max(earliest)
             .min(chase.max(flow.quiet_until))
             .min(flow.ask_at);
         if at < flow.check_at {
@@ -573,7 +625,8 @@ impl Outbound {
         let due = if ticks_fit { flow.give_up_at } else { flow.review_at() };
         if due != LowerTime::NEVER {
             // On a grid, so that a stream of reports costs few wake-ups.
-            let (at, grid) = (self.timeline.when_lower(due - self.head_start), settings.report_bound / 20);
+            let (at, grid) =
+                (self.timeline.when_lower(due - head_start).max(earliest), settings.report_bound / 20);
             let at = at + Span(grid.0 - at.0.rem_euclid(grid.0));
             if at < flow.alarm_at {
                 flow.alarm_at = at;

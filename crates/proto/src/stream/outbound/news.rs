@@ -74,6 +74,11 @@ impl Outbound {
                     let mut flight = &*flight;
                     if status.is_final() {
                         flight.message.payload.prefetch();
+                        self.reports.cancel(
+                            &net.cluster.settings,
+                            flight.message.deadline,
+                            flight.message.expires(),
+                        );
                         (flight, settled) = (flow.mark(seq, Told::Final, &net.cluster.settings), true);
                         self.open_groups.note_ended(&flight.message);
                     }

@@ -1,0 +1,59 @@
+//! Very many of a shard's sends fail together.
+
+use tidegate_proto::*;
+
+use crate::{
+    lab::*,
+    puppet::QUIET,
+    slices::Flooder,
+    step_work::{expect_steps_within, with_planners},
+};
+
+const SENDERS: u32 = 100;
+const EACH: usize = 200;
+
+/// Has each of the senders send to a zone that is paused, and then one control message elsewhere. A report takes 2 µs.
+fn send_to_a_paused_zone(lab: &mut Lab, terms: Terms) {
+    let (flooder, onward) = (Flooder::new(lab), lab.letter(Address::Actor(planner(3, 0)), QUIET, 4));
+    (3..6).for_each(|number| lab.pause(node(number)));
+    lab.script_report(&onward, |turn, _| turn.clock().spend(Span::micros(2)));
+    let (order, urgent) = (lab.note(planner(0, 0)), lab.note(planner(1, 0)));
+    lab.script(&order, move |turn, _| {
+        turn.send(vec![onward.clone(); EACH], Together::Independent, terms);
+        turn.send([urgent.clone()], Together::Independent, control(500));
+    });
+    let orders = (0..SENDERS).map(|slot| Letter { to: Address::Actor(planner(0, slot)), ..order.clone() });
+    flooder.send(lab, 0, orders.collect(), Together::Independent, control(500));
+}
+
+#[test]
+fn sends_that_could_not_all_be_reported_in_time_are_refused_the_lowest_priority_first() {
+    with_planners(SENDERS, |_| {}).run(|lab| {
+        send_to_a_paused_zone(lab, terms(Priority::Normal, 500));
+        lab.run_for(Span::secs(1));
+        assert_eq!(lab.history(planner(1, 0)).body.len(), 1 + SENDERS as usize);
+        let mut unconfirmed = 0;
+        for actor in (0..SENDERS).map(|slot| planner(0, slot)) {
+            let (sent, reports) = (lab.history(actor).body[1].started, lab.reports_to(actor));
+            let last = reports.iter().map(|it| it.0).max().unwrap();
+            assert!(
+                reports.len() == EACH && last <= sent + ms(551),
+                "{} until {:?}",
+                reports.len(),
+                last - sent
+            );
+            unconfirmed += reports.iter().filter(|it| matches!(it.2, Outcome::Unconfirmed { .. })).count();
+        }
+        assert!(unconfirmed > 4_000, "only {unconfirmed} were sent");
+    });
+}
+
+#[test]
+fn a_leader_gives_up_on_sends_with_a_far_deadline_in_slices() {
+    with_planners(SENDERS, |_| {}).run(|lab| {
+        send_to_a_paused_zone(lab, terms(Priority::Normal, 3_000));
+        lab.run_for(ms(2_900));
+        expect_steps_within(lab, Span::secs(1), 150_000);
+        assert!((0..SENDERS).all(|slot| lab.reports_to(planner(0, slot)).len() == EACH));
+    });
+}
