@@ -73,7 +73,7 @@ typedef enum tidegate_priority {
 typedef enum tidegate_stage {
     // Until it is accepted, or whatever comes in its place.
     TIDEGATE_UNTIL_ACCEPTED = 1,
-    // Until it is delivered, refused, missed or unconfirmed: by its deadline and the cluster's report bound.
+    // Until it is delivered, refused, missed or unconfirmed: by its deadline, 0.2% of that, and the report bound.
     TIDEGATE_UNTIL_OUTCOME = 2,
     // The same, and until what is unconfirmed has settled.
     TIDEGATE_UNTIL_SETTLED = 3,
@@ -189,7 +189,7 @@ enum tidegate_status tidegate_next(struct tidegate_endpoint endpoint,
                                    int64_t timeout_us,
                                    struct tidegate_signal *signal);
 
-// A descriptor for `poll` or `epoll`. Whenever it is readable, call `tidegate_next` with no timeout until that
+// A descriptor for `poll` or `epoll`. Whenever it is readable, call `tidegate_next` with a timeout of 0 until that
 // gives TIDEGATE_TIMEOUT. Neither read nor close it. It lasts until the endpoint is detached or its client closed.
 enum tidegate_status tidegate_descriptor(struct tidegate_endpoint endpoint,
                                          int *fd);

@@ -73,6 +73,25 @@ fn an_added_first_member_is_in_and_stopped_until_it_leaves() {
 }
 
 #[test]
+fn one_in_a_shard_that_is_new_itself_waits_for_the_keeper_too() {
+    let mut port = Port::new(YARD, &trip());
+    assert_eq!(port.broadcast("yard", &Stop::default(), urgent()), 2);
+    let mut disks = port.back_up();
+    disks[..3].fill_with(Default::default);
+    port.lay_out(&YARD.replace("'rig/4'", "'rig/4', 'rig/2'"), &trip(), disks);
+    let runs = |port: &mut Port| {
+        [1, 2].map(|rig| port.sim.deliver(port.rig(rig), &Beat, Terms::control(secs(1))).is_delivered())
+    };
+    port.start(0..3);
+    assert_eq!(runs(&mut port), [true, false]);
+    (0..3).for_each(|it| port.sim.world().kill(node(it)));
+    port.start(0..3);
+    assert_eq!(runs(&mut port), [true, false]);
+    port.start(3..6);
+    assert_eq!((runs(&mut port), port.flags(2).len()), ([true; 2], 1));
+}
+
+#[test]
 fn members_and_rolls_agree_after_a_restore_from_different_moments() {
     // The rig's disks and the keeper's are from before its join, after that, or after its leave.
     for (rigs, keepers) in [(0, 2), (1, 2), (1, 0)] {

@@ -32,7 +32,7 @@ type Question = (SetId, ShardId, u32);
 
 #[derive(Debug, Default)]
 pub(super) struct Checks {
-    /// The sets of which this shard has yet to log the first members.
+    /// The sets of which this shard is the warden, and has yet to log the first members.
     unfounded: Vec<SetId>,
     unanswered: BTreeSet<Question>,
     /// Actors with trips that have been added to a set's first members, until the warden has answered.
@@ -49,7 +49,8 @@ impl Sets {
         for (&set, spec) in &cluster.changing_sets {
             watch_stops(cx, set, spec.candidates_in(cx.shard));
             let view = cx.view();
-            if fact(view, Fact::Founded(set)).is_none() {
+            // Only the warden can tell the set's first start from that of a shard which has been added since.
+            if spec.warden() == view.shard && fact(view, Fact::Founded(set)).is_none() {
                 self.checks.unfounded.push(set);
             } else {
                 let added =
