@@ -2,7 +2,7 @@
 //
 // Any thread may make any call. A null pointer, text that is not UTF-8, a number out of range, and a handle
 // that is zero, closed or of another type are all TIDEGATE_INVALID, and change nothing.
-// Times are in microseconds. A timeout of 0 does not wait, and TIDEGATE_FOREVER has no end.
+// Times are in microseconds. A timeout of 0 does not wait, and TIDEGATE_FOREVER sets no limit.
 
 #ifndef TIDEGATE_H
 #define TIDEGATE_H
