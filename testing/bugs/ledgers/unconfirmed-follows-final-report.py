@@ -24,7 +24,7 @@ def test():
     sleep(8)
     heard = reports(client.where("rig/0"))
     say("rig/0 heard, in this order:", heard)
-    need(len(heard) == 2, "two reports")
+    need(any("last: false" not in it for it in heard), "no final report")
     return "last: false" in heard[-1]
 
 

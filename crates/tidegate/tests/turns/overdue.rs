@@ -22,6 +22,21 @@ fn timers_that_fall_due_in_one_outage_run_in_their_order() {
 }
 
 #[test]
+fn they_keep_that_order_among_many_and_beside_accepted_work() {
+    let mut site = Site::new("");
+    let kinds: Vec<_> = ["permit", "drive", "park", "revoke"].into_iter().cycle().take(400).collect();
+    let timers: Vec<_> = (0..).zip(&kinds).map(|(at, kind)| later(kind, 500 + 2 * at, 1, &[])).collect();
+    site.run(1, &timers);
+    for at in 0..300 {
+        let terms = control(1010 + at / 10).release(millis(1000));
+        site.sim.session(|it| it.sender(5).send(site.at[1], &Chat::default(), terms)).unwrap();
+    }
+    site.sim.run_for(millis(400));
+    restart_for(&mut site, millis(550));
+    assert_eq!(site.state(1).turns.iter().map(|it| &it.0).collect::<Vec<_>>(), kinds);
+}
+
+#[test]
 fn a_timer_that_a_rule_held_past_its_slack_is_missed_though_an_outage_ends_the_hold() {
     let rules = [
         "interlock = [{ message = 'drive', after = 'park', until = 'permit' }]",

@@ -54,11 +54,9 @@ class Judge:
                 after.add(run["run"])
                 self.unsure.add(run["run"])
         self.unsure_ids = {self.runs[run]["id"] for run in self.unsure}
-        self.got, self.retried = defaultdict(list), defaultdict(list)
+        self.got = defaultdict(list)
         for run in self.runs.values():
             # ledgers-5 has its own script.
-            if run["kind"] == "outcome" and run["note"]["fails"]:
-                self.retried[run["actor"]].append(run)
         for turn in self.turns:
             turn["id"] and self.got[turn["id"], turn["actor"]].append(turn)
         self.acts = {a["id"]: {**a, "turn": t} for t in self.turns for a in t["acts"] if "id" in a}
@@ -154,8 +152,7 @@ class Judge:
                             )
                 final = [word for word in words if not word.startswith("Unconfirmed")]
                 self.need("two_outcomes", len(final) <= 1 and len(set(words)) == len(words), a, words)
-                is_retried = any(it["note"].get("ticket") == a.get("ticket") for it in self.retried[sender])
-                is_retried or self.need("final_first", not final or words[-1] == final[-1], a, words)
+                self.need("final_first", not final or words[-1] == final[-1], a, words)
                 if sender not in self.retired and a["do"] != "answer":
                     self.need("no_outcome", words, a, ran)
                     turn and self.need(

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Address, LowerTime, Part, Span, Ticket,
+    Address, LowerTime, Part, Span, Ticket, UpperTime,
     invariants::Check,
     leader::schedule::{Item, Schedule},
     state::{State, TimerId},
@@ -72,6 +72,8 @@ pub(super) struct Ledger {
     holds: FxHashMap<u32, u32>,
     /// The reports that say for now that a send is unconfirmed.
     unconfirmed: FxHashMap<Sending, Debt>,
+    /// For each actor's part, the timer that has been put off furthest: the end of its slack, and when it is due instead.
+    put_off: FxHashMap<(u32, Part), (UpperTime, UpperTime)>,
     /// The next bucket of the log's timers to read. A new leader reads them all at once, in slices.
     unread: usize,
     /// Later readings only clear away the timers of actors that have retired.
@@ -93,6 +95,23 @@ impl Ledger {
         self.fresh[part as usize] += 1;
         let entry = Entry { number: Some(number), fresh: Some(part), ..Entry::default() };
         self.entries.insert(Debt::Timer(id), entry);
+    }
+
+    /// A timer whose slack `ends` then is due only later.
+    pub(super) fn put_off(&mut self, actor: (u32, Part), ends: UpperTime, due: UpperTime) {
+        let known = self.put_off.entry(actor).or_insert((ends, due));
+        if known.1 < due {
+            *known = (ends, due);
+        }
+    }
+
+    /// When a timer whose slack `ends` then is due, if it is to pass none of its actor's earlier ones.
+    pub(super) fn in_order(&self, actor: (u32, Part), ends: UpperTime) -> UpperTime {
+        self.put_off.get(&actor).filter(|earlier| earlier.0 <= ends).map_or(ends, |it| it.1.max(ends))
+    }
+
+    pub(super) fn forget_put_off(&mut self, now: UpperTime) {
+        self.put_off.retain(|_, (_, due)| now < *due);
     }
 
     /// Dispatch has looked at it. Whatever it waits for now must not keep other timers off the schedule.

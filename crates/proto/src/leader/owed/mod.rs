@@ -137,6 +137,7 @@ impl Owed {
     /// Forgets what can no longer matter. `has_open_turn` says whether an actor's ordinary turn may yet count.
     pub(super) fn sweep(&mut self, cx: &mut Context, has_open_turn: impl Fn(u32) -> bool) {
         self.hand_overs.sweep(cx);
+        self.ledger.forget_put_off(cx.now.upper);
         stand_ins::sweep(cx);
         let touched = cx.state().added.touched_timers.keys().filter(|id| !has_open_turn(id.0));
         for id in touched.take(FORGOTTEN_MAX).copied().collect::<Vec<_>>() {

@@ -128,10 +128,14 @@ impl Owed {
         let at = Instant((due + spare).0 - (due + spare).0.rem_euclid(grid));
         let ends = view.now.upper + (timer.due - view.now.lower) + left;
         let (is_due, work) = (at <= step.now, Work::Timer { key, carried });
-        let item = Item::new(slot, part, work, cost, ends.max(view.now.upper));
+        let item =
+            Item::new(slot, part, work, cost, self.ledger.in_order((slot, part), ends).max(view.now.upper));
         let rings = Some((view.now.upper + (at - step.now), step));
         let number = schedule.insert_owed(view.now.upper, item, false, rings);
-        schedule.set_alarm(number, at, exact || is_due && timer.due + left < view.now.lower);
+        if let Some(item) = schedule.get(number).filter(|item| item.due > ends) {
+            self.ledger.put_off((slot, part), ends, item.due);
+        }
+        schedule.set_alarm(number, at, exact || is_due && timer.due + left < view.now.lower + step.tick);
         self.ledger.place_timer(id, number, part);
     }
 
