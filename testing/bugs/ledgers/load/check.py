@@ -55,8 +55,6 @@ class Judge:
                 self.unsure.add(run["run"])
         self.unsure_ids = {self.runs[run]["id"] for run in self.unsure}
         self.got = defaultdict(list)
-        for run in self.runs.values():
-            # ledgers-5 has its own script.
         for turn in self.turns:
             turn["id"] and self.got[turn["id"], turn["actor"]].append(turn)
         self.acts = {a["id"]: {**a, "turn": t} for t in self.turns for a in t["acts"] if "id" in a}
