@@ -10,9 +10,9 @@ Found by an independent test of recovery (a model). Lines of code below are thos
 - With raw `exit_group` (documented as not contained) nothing ends it: 15 deaths in 12 s, and 25 in 20 s, with 60 to 76% of stops `Unconfirmed`, 3 of 3. The message had an hour left. The control, the library's `exit`, cost one restart and no stop.
 - Cause: the guard does not know rlimits (`crates/node/src/memory.rs:27`). The halted thread keeps all the memory, so the node's next allocation or thread fails. The second death is inferred to be the turn's rerun, when the failure was not logged first.
 
-Fix, for memory: the guard counts the limits on data and on addresses. That alone would have had the node exit at three quarters, so the thread is now halted by a signal at three fifths, in the way of one that overflows its stack. The first version let a handler that sleeps between its allocations get away, since the interrupts that lead it out of the C library grew too rare during each sleep. A node is worn out once halted threads hold three quarters of what was free, not half. The share of threads for blocked handlers also allows for those limits, since stacks count in them.
+Fix, for memory: the guard counts the limits on data and on addresses. That alone would have had the node exit at three quarters, so the thread is now halted by a signal at three fifths, in the way of one that overflows its stack. The first version let a handler that sleeps between its allocations get away, since the interrupts that lead it out of the C library grew too rare during each sleep. A node is worn out once halted threads hold three quarters of what was free, not half. The share of threads for blocked handlers also allows for those limits, since stacks count in them. The script then still lost a node in 3 of 13 runs. Memory grew twice as fast in those that were traced, as it does when a batch is given up and its turn runs again beside it. Two threads each had only half of the page faults, so neither was blamed. Turns that take memory side by side are now judged together.
 
-Tests: `crashes::a_turn_that_takes_memory_in_pieces_is_halted_short_of_the_limit_of_its_process` in `crates/node/tests/cluster`, and `testing/bugs/recovery/one-message-ends-all-nodes.py`, which lost no node and no stop.
+Tests: the unit tests in `crates/node/src/scales.rs`, `crashes::a_turn_that_takes_memory_in_pieces_is_halted_short_of_the_limit_of_its_process` in `crates/node/tests/cluster`, and `testing/bugs/recovery/one-message-ends-all-nodes.py`, which then lost no node in 27 of 28 short runs on an overloaded machine. In the other, one node exited with code 1 at about the three quarters where it is meant to; why the thread was not halted sooner is not known.
 
 Cost: a turn that takes between three fifths and three quarters of the free memory no longer gives it back by ending.
 

@@ -166,15 +166,17 @@ impl Watch {
 
 /// The lookout sleeps while no job is out. Each thing that it finds wakes the I/O thread.
 fn look_out(watch: &Mutex<Watch>, inbox: &Inbox) {
-    let mut weigh_at = host_now();
+    let (mut weigh_at, mut halted_threads) = (host_now(), Vec::new());
     while !watch.lock().is_ended {
         let (now, halted) = (host_now(), std::mem::take(&mut watch.lock().unweighed));
         let jobs = watch.lock().jobs.clone();
+        halted_threads.extend(halted.iter().map(|job| job.thread));
         let undecided = Vec::from_iter(jobs.iter().filter(|job| !job.meter.has_overrun()));
         let overruns = undecided.iter().filter(|job| job.meter.look()).count();
         let mut long = jobs.iter().filter(|job| now - job.meter.began >= WEIGHED_EVERY).peekable();
         if (!halted.is_empty() || weigh_at <= now && long.peek().is_some())
-            && let Some(mut reading) = Reading::take()
+            && let Some(mut reading) =
+                Reading::take(jobs.iter().map(|job| job.thread).chain(halted_threads.clone()).collect())
         {
             halted.iter().for_each(|job| _ = job.weigh_leak(&mut reading, watch));
             long.for_each(|job| _ = job.weigh(&mut reading, watch));
@@ -216,10 +218,12 @@ impl Watched {
     fn weigh_leak(&self, now: &mut Reading, watch: &Mutex<Watch>) -> Option<()> {
         let (_, mut scale) = self.scale.lock().take()?;
         let Weight { taken, left } = scale.growth(now)?;
-        if scale.taker(now)? == Taker::Turn || taken > left {
-            let leaked = &mut watch.lock().leaked;
-            *leaked = Some(Weight { taken: taken + leaked.map_or(0, |it| it.taken), left });
-        }
+        let taken = match scale.taker(now)? {
+            Taker::Turn => (taken as f64 * scale.own_share(now)?) as u64,
+            Taker::ProgramsThreads => Some(taken).filter(|&taken| taken > left)?,
+        };
+        let leaked = &mut watch.lock().leaked;
+        *leaked = Some(Weight { taken: taken + leaked.map_or(0, |it| it.taken), left });
         Some(())
     }
 }

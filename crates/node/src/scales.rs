@@ -16,6 +16,8 @@ const GROWTH_MIN_BYTES: u64 = 8 << 20;
 /// The process at one moment. All turns share it, so that their number adds little to the cost.
 pub(crate) struct Reading {
     process: Usage,
+    /// The threads that are in a job, or were halted in one.
+    in_turns: Vec<Pid>,
     available_bytes: Option<u64>,
     census: Option<Arc<Census>>,
 }
@@ -51,8 +53,8 @@ struct Census {
 }
 
 impl Reading {
-    pub(crate) fn take() -> Option<Self> {
-        Some(Self { process: memory::usage()?, available_bytes: None, census: None })
+    pub(crate) fn take(in_turns: Vec<Pid>) -> Option<Self> {
+        Some(Self { process: memory::usage()?, in_turns, available_bytes: None, census: None })
     }
 
     fn census(&mut self) -> Option<Arc<Census>> {
@@ -79,22 +81,37 @@ impl Scale {
         Some(Weight { taken, left: now.available_bytes?.min(now.process.room_in_limits(&self.process)) })
     }
 
-    /// Threads share their memory, but each has its own count of pages that it touched first.
+    /// Threads share their memory, but each has its own count of pages that it touched first. Where turns have taken
+    /// the most between them, each that took half as much as the greediest is a taker.
     pub(crate) fn taker(&self, now: &mut Reading) -> Option<Taker> {
-        let own_faults = memory::faults(self.thread)?.saturating_sub(self.own_faults);
-        if own_faults * 2 > now.process.faults - self.process.faults {
+        if self.own_share(now)? > 0.5 {
             return Some(Taker::Turn);
         }
         let (before, after) = (self.census.as_ref()?, now.census()?);
-        let gained =
-            |(thread, faults): (&Pid, &u64)| faults.saturating_sub(*before.threads.get(thread).unwrap_or(&0));
-        let others: u64 = after.threads.iter().filter(|it| *it.0 != self.thread).map(gained).sum();
+        let gained = |thread: &Pid| {
+            let [before, after] = [before, &after].map(|it| it.threads.get(thread).copied().unwrap_or(0));
+            after.saturating_sub(before)
+        };
+        let (all, turns) = (after.process - before.process, now.in_turns.iter().map(gained));
+        if turns.clone().sum::<u64>() * 2 > all {
+            return (gained(&self.thread) * 2 >= turns.max()?).then_some(Taker::Turn);
+        }
+        let others: u64 = after.threads.keys().filter(|&&it| it != self.thread).map(gained).sum();
         (others * 2 < after.process - before.process).then_some(Taker::ProgramsThreads)
+    }
+
+    /// Of the process's growth.
+    pub(crate) fn own_share(&self, now: &Reading) -> Option<f64> {
+        let own_faults = memory::faults(self.thread)?.saturating_sub(self.own_faults);
+        Some((own_faults as f64 / (now.process.faults - self.process.faults).max(1) as f64).min(1.0))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Barrier;
+
+    use parking_lot::Mutex;
     use rustix::thread::gettid;
 
     use super::*;
@@ -102,7 +119,7 @@ mod tests {
 
     /// Whom a turn on this thread takes for the taker, while another thread takes memory.
     fn taker_beside(start: impl FnOnce(Box<dyn FnOnce() + Send>)) -> Option<Taker> {
-        let (_alone, now) = (memory::MEASURING.lock(), || Reading::take().unwrap());
+        let (_alone, now) = (memory::MEASURING.lock(), || Reading::take(Vec::new()).unwrap());
         let (mut bystander, (said, heard)) =
             (Scale::new(gettid(), &now()).unwrap(), std::sync::mpsc::channel());
         start(Box::new(move || {
@@ -128,5 +145,35 @@ mod tests {
     #[test]
     fn memory_that_the_programs_own_threads_took_is_held_against_a_turn() {
         assert_eq!(taker_beside(|body| drop(std::thread::spawn(body))), Some(Taker::ProgramsThreads));
+    }
+
+    #[test]
+    fn turns_that_take_memory_side_by_side_are_all_takers_and_their_neighbour_is_not() {
+        let (_alone, (said, heard)) = (memory::MEASURING.lock(), std::sync::mpsc::channel());
+        let shared = Arc::new((Barrier::new(4), Mutex::new(Vec::new())));
+        for megabytes in [64, 64, 64, 4] {
+            let (shared, said) = (shared.clone(), said.clone());
+            let turn = move || {
+                let (step, threads) = &*shared;
+                threads.lock().push(gettid());
+                step.wait();
+                let now = || Reading::take(threads.lock().clone()).unwrap();
+                let mut scale = Scale::new(gettid(), &now()).unwrap();
+                let _kept = [megabytes << 18, megabytes << 20].map(|bytes| {
+                    step.wait();
+                    let kept = std::hint::black_box(vec![1_u8; bytes]);
+                    step.wait();
+                    scale.growth(&mut now());
+                    kept
+                });
+                let taker = scale.taker(&mut now());
+                step.wait();
+                said.send((megabytes, taker)).unwrap();
+            };
+            spawn("turn", Rank::Background, turn).unwrap();
+        }
+        for (megabytes, taker) in heard.iter().take(4) {
+            assert_eq!(taker, (megabytes == 64).then_some(Taker::Turn));
+        }
     }
 }
