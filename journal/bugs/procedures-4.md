@@ -11,7 +11,7 @@ Found by an independent test of the operator's procedures (a model). Lines of co
 
 Fix: a pair with an outdated member waits for the answer of the member that is out. Such a member knows of the pair only from its fellow. The answer is then a rival with a seat and a log, so the shard waits for an operator's choice and overwrites nothing.
 
-The model check had missed it, since it takes no backup while a member is out. It still does not.
+The model check had missed it, since it takes no backup while a member is out. It does since [manual-7](manual-7.md), whose rule has replaced this fix.
 
 Test: `histories::nor_does_it_make_a_pair_with_a_member_that_slept_through_the_restore` in `crates/sim/tests/contract`. Script: `testing/bugs/procedures/old-disk-and-absent-member.py`.
 

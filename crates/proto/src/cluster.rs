@@ -61,6 +61,17 @@ impl Cluster {
             .flat_map(|node| self.zone_of(node))
             .collect()
     }
+
+    /// The nodes that no shard starts on, without those that are retired. Their zones can be changed with no other trace.
+    pub fn spares(&self) -> BTreeSet<NodeId> {
+        let mut spares = BTreeSet::from_iter((0..self.nodes.len() as u32).map(NodeId));
+        self.shards
+            .iter()
+            .flat_map(|spec| &spec.members)
+            .chain(&self.retired)
+            .for_each(|it| _ = spares.remove(it));
+        spares
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -51,7 +51,7 @@ impl Founding {
 
     pub(crate) fn hear(&mut self, from: Peer, Replicate { shard, message, .. }: &Replicate) {
         if let (Peer::Node(node), Message::Present { round: ROUND, has_run, held }) = (from, message) {
-            let has_run = *has_run || held.as_ref().is_some_and(|(_, last)| last.index > 0);
+            let has_run = *has_run || held.as_ref().is_some_and(|claim| claim.last.index > 0);
             self.shards.retain(|it| it.shard != *shard || !has_run);
             self.shards
                 .iter_mut()

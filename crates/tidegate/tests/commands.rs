@@ -113,7 +113,7 @@ fn main() -> ExitCode {
         a_backup_from_before_two_nodes_were_retired_goes_on_without_both,
         actors_that_are_appended_on_a_retired_node_start_without_it,
         actors_that_are_appended_on_a_drained_node_leave_it,
-        a_drain_sees_the_shards_of_a_node_whose_zone_was_changed,
+        no_node_starts_if_one_that_holds_a_shard_changes_its_zone,
         a_name_that_leads_to_another_nodes_address_is_no_mistake_in_the_file,
         inspect_shows_all_that_a_shard_has_of_an_actor,
         reading_needs_the_right_and_bad_input_changes_nothing,

@@ -28,6 +28,8 @@ pub const QUICK: &[&str] = &[
      --bad-disks 10 --delayed 3 --snapshots",
     "replication --walks 1500 --spells --restores 2 --takeovers 4 --epochs 30 --proposals 8 --restarts 12 \
      --bad-disks 10 --delayed 3 --spares 2 --swaps 8",
+    "replication --walks 1500 --spells --restores 2 --takeovers 4 --epochs 30 --proposals 8 --restarts 12 \
+     --bad-disks 10 --delayed 3 --swaps 8",
     "replication --walks 1500 --spells --twins --takeovers 6 --epochs 20 --proposals 8 --restarts 10 --bad-disks 2 \
      --delayed 3 --swaps 2",
     "replication --takeovers 2 --instant-syncs",

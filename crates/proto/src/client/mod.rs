@@ -195,7 +195,14 @@ impl Client {
     pub fn order(&mut self, now: Instant, shard: ShardId, order: Order) {
         self.net.set_now(now);
         let frame = Frame::Operation { shard, what: Box::new(Operation::Order(order)) };
-        self.net.send_to_replicas(shard, self.net.step.at_once(Lane::Prompt), &frame);
+        let send_by = self.net.step.at_once(Lane::Prompt);
+        self.net.send_to_replicas(shard, send_by, &frame);
+        // One that gives no seat away may choose between two histories, and a route names the members of only one.
+        if matches!(order, Order::GoOnWithout { missing, new } if missing == new) {
+            let mut rest = self.net.cluster.nodes_near(shard);
+            self.net.replicas(shard).into_iter().for_each(|node| _ = rest.remove(&node));
+            rest.into_iter().for_each(|node| self.net.send(Peer::Node(node), send_by, frame.clone()));
+        }
     }
 
     /// A replica's answer to an [order](Self::order).

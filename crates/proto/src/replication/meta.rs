@@ -10,6 +10,8 @@ pub(super) struct Meta {
     pub seats: Seats,
     pub since_4: Since4,
     pub since_5: Since5,
+    /// Follows the rest, unless 0.5.0 or an earlier release wrote it. See [`tenure`](super::tenure).
+    pub tenure: Option<Seats>,
 }
 
 /// Follows the rest from state version 4 on.
@@ -39,8 +41,9 @@ impl Meta {
         let base = stored.snapshot.as_ref().map_or(0, |snapshot| snapshot.position.index);
         let older = Since4 { blank: base == 0 && stored.entries.is_empty(), ..Since4::default() };
         // Bytes that cannot be read count as an old disk, which recovery allows for.
+        let seats = Seats::first(first);
         let unread =
-            Self { epoch: 0, seats: Seats::first(first), since_4: older.clone(), since_5: Since5::default() };
+            Self { epoch: 0, seats, since_4: older.clone(), since_5: Since5::default(), tenure: Some(seats) };
         Self::decode(&stored.meta, older).unwrap_or(unread)
     }
 
@@ -50,11 +53,18 @@ impl Meta {
         // An earlier release changed seats only in a shard that had run.
         let last = Position { index: u64::from(seats.version() > 0), ..Position::default() };
         let older = || Since5 { proven: Ancestry::up_to(last, &[]), ..Since5::default() };
-        Some(Self { epoch, seats, since_4, since_5: postcard::from_bytes(rest).unwrap_or_else(|_| older()) })
+        let (since_5, rest) = postcard::take_from_bytes(rest).unwrap_or_else(|_| (older(), &[]));
+        Some(Self {
+            epoch,
+            seats,
+            since_4,
+            since_5,
+            tenure: postcard::from_bytes(rest).unwrap_or(Some(seats)),
+        })
     }
 
     fn encode(&self) -> Blob {
-        codec::exactly(&(self.epoch, self.seats, &self.since_4, &self.since_5))
+        codec::exactly(&(self.epoch, self.seats, &self.since_4, &self.since_5, self.tenure))
     }
 
     pub(super) fn write(&self) -> Write {

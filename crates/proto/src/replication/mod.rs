@@ -24,6 +24,8 @@
 //!
 //! *Disks and processes from elsewhere* are no old copies, and none of this holds for them. So a log knows its
 //! [`ancestry`], elections deal with [`forks`], seats travel as [`claims`], and only trusted [`runs`] have a say.
+//! No shard starts, and no replica gives way to [`rivals`], while a node that may be the only witness to the present
+//! history is unheard or objects. A [`tenure`] says which nodes those are.
 
 mod ancestry;
 mod claims;
@@ -32,9 +34,11 @@ mod forks;
 mod log;
 mod meta;
 mod recovery;
+mod rivals;
 mod roll;
 mod runs;
 mod seats;
+mod tenure;
 
 use std::collections::VecDeque;
 
@@ -50,6 +54,7 @@ pub use self::{
 use self::{
     meta::{Meta, Since4, Since5},
     recovery::{FullBid, Health, Impasse, Standing},
+    rivals::Rivals,
     roll::Roll,
     runs::Runs,
     seats::Newcomer,
@@ -135,7 +140,7 @@ pub enum Message {
     FullVote {
         term: Term,
     },
-    /// With `asks`, the receiver answers if its own differ.
+    /// With `asks`, the receiver answers with its own.
     Seats {
         claim: Claim,
         asks: bool,
@@ -150,11 +155,11 @@ pub enum Message {
     Roll {
         round: u32,
     },
-    /// With `has_run`, it knows that the shard has had a leader. `held` has its replica's seats and last entry.
+    /// With `has_run`, it knows that the shard has had a leader. `held` is its replica's claim.
     Present {
         round: u32,
         has_run: bool,
-        held: Option<(Claim, Position)>,
+        held: Option<Claim>,
     },
 }
 
@@ -225,12 +230,10 @@ pub struct Replica {
     newcomer: Option<Newcomer>,
     kept: Since4,
     history: Since5,
+    tenure: Option<Seats>,
     /// The disk still has a log that is not this one.
     is_aside: bool,
-    /// The nodes whose seats are of another history.
-    rivals: Vec<(NodeId, Claim)>,
-    /// It gives way to fellow members only once in a run, or two histories could pass it back and forth.
-    was_outvoted: bool,
+    rivals: Rivals,
     is_serving: bool,
     runs: Runs,
     roll: Roll,
@@ -255,7 +258,7 @@ pub struct Replica {
 impl Replica {
     /// Every start is a recovery, even the first. `members` are those that the shard began with.
     pub fn new(me: NodeId, members: [NodeId; 3], stored: &StoredShard) -> Self {
-        let Meta { epoch, seats, mut since_4, since_5 } = Meta::read(stored, members);
+        let Meta { epoch, seats, mut since_4, since_5, tenure } = Meta::read(stored, members);
         let base = stored.snapshot.as_ref().map_or_else(Position::default, |snapshot| snapshot.position);
         let mut log = Log::starting_after(base, &since_5.ends);
         stored.entries.iter().cloned().for_each(|entry| log.push(entry));
@@ -271,9 +274,9 @@ impl Replica {
             newcomer: None,
             kept: since_4,
             history: since_5,
+            tenure: tenure.filter(|it| it.members.contains(&me)),
             is_aside: false,
-            rivals: Vec::new(),
-            was_outvoted: false,
+            rivals: Rivals::default(),
             is_serving: false,
             runs: Runs::default(),
             roll: Roll::default(),
@@ -622,8 +625,9 @@ impl Replica {
     }
 
     fn write_meta(&mut self, what: Unsynced, epoch: u64) {
+        self.renew_tenure();
         let (since_4, since_5) = (self.kept.clone(), self.history.clone());
-        self.write(what, Meta { epoch, seats: self.seats, since_4, since_5 }.write());
+        self.write(what, Meta { epoch, seats: self.seats, since_4, since_5, tenure: self.tenure }.write());
     }
 
     /// Promises to ignore every lower term.

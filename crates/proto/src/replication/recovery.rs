@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ancestry, Message, Office, Progress, Replica, Unsynced, roll::SILENT_MAX};
+use super::{Ancestry, Message, Office, Progress, Replica, Seats, Unsynced, roll::SILENT_MAX};
 use crate::{NodeId, Position, Term, Wait};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -28,6 +28,7 @@ pub struct Standing {
     pub(super) healthy: bool,
     blank: bool,
     outdated: bool,
+    tenure: Option<Seats>,
     /// It knows that an entry has been committed.
     has_run: bool,
     /// Its node's register says so, whatever became of its log. Members are left out of the roll call.
@@ -53,7 +54,8 @@ pub(super) struct Impasse {
     pub forks: Vec<NodeId>,
     /// The nodes whose answers to the roll call are missing.
     unanswered: Vec<NodeId>,
-    /// An operator has said to go on without this member's data, or without the zone's answers.
+    /// An operator has said to go on without this member's data, or without the answers of those in the zone
+    /// who cannot be the only witness to anything.
     waives_data: Option<NodeId>,
     waives_roll: bool,
 }
@@ -97,7 +99,7 @@ impl Replica {
 
     /// A session with another run of a node has begun. It remembers nothing that the last one said.
     pub fn handle_restart(&mut self, node: NodeId, run: u64) {
-        self.rivals.retain(|(other, _)| *other != node);
+        self.rivals.forget(node);
         self.roll.handle_restart(node);
         self.newcomer.take_if(|newcomer| newcomer.node == node && newcomer.is_welcomed);
         if let Some(rank) = self.rank(node) {
@@ -110,6 +112,7 @@ impl Replica {
     pub(super) fn forget_rank(&mut self, rank: usize) {
         self.forget_standings();
         self.impasse = Impasse::default();
+        self.roll.waived.clear();
         if let Some(FullBid::Candidate(..)) = self.full_bid {
             self.full_bid = None;
         }
@@ -168,16 +171,22 @@ impl Replica {
         let (wait, nodes) = self.waiting_for();
         let is_own = node == self.me && wait != Wait::Data;
         let rival = if wait == Wait::History { nodes.clone() } else { self.rival_fellows() };
-        if let Some((_, claim)) = self.rivals.iter().find(|(it, _)| is_own && rival.contains(it)) {
-            self.give_way(claim.clone());
+        if is_own && self.give_way_to_any(&rival) {
             return true;
         }
         match wait {
             _ if !nodes.contains(&node) => return false,
             Wait::Replicas => return false,
             Wait::Data => self.impasse.waives_data = Some(node),
-            Wait::History if is_own => self.set_log_aside(),
-            Wait::Zone | Wait::History => self.impasse.waives_roll |= self.impasse.unanswered.contains(&node),
+            Wait::History if is_own && !self.impasse.forks.is_empty() => self.set_log_aside(),
+            Wait::Zone => {
+                self.impasse.waives_roll = true;
+                self.roll.waived.insert(node);
+            }
+            Wait::History if self.impasse.unanswered.contains(&node) => {
+                self.roll.waived.extend(self.side_of(node))
+            }
+            Wait::History => {}
         }
         true
     }
@@ -197,6 +206,7 @@ impl Replica {
             healthy: self.health == Health::Healthy,
             blank: self.kept.blank,
             outdated: self.history.outdated,
+            tenure: self.tenure,
             has_run: self.history.proven.last.index > 0,
             is_registered: self.roll.has_run(),
             is_syncing: self.term.epoch() > self.synced_epoch,
@@ -225,10 +235,14 @@ impl Replica {
 
     fn heal(&mut self) {
         (self.health, self.full_bid, self.impasse) = (Health::Healthy, None, Impasse::default());
+        self.roll.waived.clear();
         if !self.log.ancestry().agrees_with(&self.history.proven) {
             self.history.proven = self.log.ancestry_of(self.committed);
         }
         self.fill_blank();
+        if self.renew_tenure() {
+            self.write_meta(Unsynced::Index(0), self.term.epoch());
+        }
     }
 
     fn fill_blank(&mut self) {
@@ -282,6 +296,7 @@ impl Replica {
             .max_by_key(|(_, rank, it)| (it.log.last, !it.blank, Reverse(*rank)))
             .map(|(node, _, it)| (*node, it.log.last))?;
         let founds = last.index == 0 && !all.iter().any(|(.., it)| it.has_run);
+        self.roll.is_first_start = founds;
         let blanks = if founds && !self.roll.has_run() { Vec::new() } else { self.too_many_blanks(&all) };
         let waived = self.impasse.waives_data;
         if waived.is_none() {
@@ -292,17 +307,27 @@ impl Replica {
         } else if self.impasse.blanks.is_empty() {
             // Before data is given up, all that is left of it is weighed.
             let displaced = blanks.into_iter().rfind(|&node| Some(node) != waived);
-            // An outdated member knows of a pair only from its fellow, whose disk may be from before a restore.
-            let is_hearsay = self.seats.out().is_some() && all.iter().any(|(.., it)| it.outdated);
-            let mut unweighed =
-                if displaced.is_some() || is_hearsay { self.roll.unweighed(self.seats) } else { Vec::new() };
-            unweighed.extend(self.seated_rivals());
-            let has_roll = self.roll.is_complete(self.seats, if founds { 0 } else { SILENT_MAX });
+            let mut unweighed = if displaced.is_some() && !self.impasse.waives_roll {
+                self.roll.unweighed(self.seats)
+            } else {
+                Vec::new()
+            };
+            let recalled = self.roll.better_than(last).zip(displaced);
+            if recalled.is_none() {
+                let tenures = all.iter().filter_map(|(.., it)| it.tenure);
+                unweighed.extend(self.roll.silent_witnesses(self.seats, tenures));
+            }
+            unweighed
+                .extend(self.seated_rivals().into_iter().filter(|node| !self.roll.waived.contains(node)));
+            unweighed.sort_unstable();
+            unweighed.dedup();
+            let has_roll = self.impasse.waives_roll
+                || self.roll.is_complete(self.seats, if founds { 0 } else { SILENT_MAX });
             // A pair's survivor was in every quorum, so nothing can have happened without it.
-            let excused = healthy == 1 && self.seats.out().is_some() || self.impasse.waives_roll;
+            let excused = healthy == 1 && self.seats.out().is_some();
             if excused || has_roll && unweighed.is_empty() {
                 let term = Term::of_epoch(highest.epoch() + 1).draw_stem(self.runs.trusted, false);
-                match self.roll.better_than(last).zip(displaced) {
+                match recalled {
                     Some((holder, blank)) => self.recall(holder, blank),
                     None => self.bid_in_full(term.next_for(own_rank), founds, healthy == 0),
                 }

@@ -11,7 +11,8 @@
 //! the round began. A node's first answer shows that its run is alive, and begins a new round.
 //!
 //! A node with [rival](super::claims) seats counts as silent, since either history may be the one that runs.
-//! If it holds a seat and a log in its own, the election waits for an operator.
+//! If it holds a seat and a log in its own, the election waits for an operator. After a restore one node alone may
+//! know better, so none may be silent that is seated in another's [tenure](super::tenure).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,11 +29,16 @@ pub(super) const SILENT_MAX: usize = 1;
 pub(super) struct Roll {
     /// Every node that can come to hold the shard. Until it is known, no roll is complete.
     zone: Option<Arc<[NodeId]>>,
+    /// A first start asks these too. Empty disks cannot tell that the file has moved a shard's nodes to another zone.
+    spares: Vec<NodeId>,
+    pub is_first_start: bool,
     round: u32,
     /// Their present runs have answered some round...
     alive: BTreeSet<NodeId>,
-    /// ...and these have answered this one, with where their logs end.
-    answered: BTreeMap<NodeId, Position>,
+    /// ...and these have answered this one, with where their logs end, and their tenures.
+    answered: BTreeMap<NodeId, (Position, Option<Seats>)>,
+    /// An operator has said to go on without their word.
+    pub waived: BTreeSet<NodeId>,
     has_run: bool,
 }
 
@@ -59,7 +65,10 @@ impl Roll {
     /// The seated members are not asked, since each shows by its vote that it has no news.
     fn silent(&self, seats: Seats) -> impl Iterator<Item = NodeId> {
         let zone = self.zone.as_deref().unwrap_or_default().iter().copied();
-        zone.filter(move |node| seats.rank(*node).is_none() && !self.answered.contains_key(node))
+        let spares = self.spares.iter().copied().filter(|_| self.is_first_start);
+        zone.chain(spares)
+            .filter(|node| !self.waived.contains(node))
+            .filter(move |node| seats.rank(*node).is_none() && !self.answered.contains_key(node))
     }
 
     /// Those that may have a log to offer and have not said: the member that is out, and any that is running.
@@ -67,9 +76,17 @@ impl Roll {
         self.silent(seats).filter(|node| seats.out() == Some(*node) || self.alive.contains(node)).collect()
     }
 
+    /// Those that may be the only witness to another history, by the members' tenures and by those in the answers.
+    pub(super) fn silent_witnesses(&self, seats: Seats, tenures: impl Iterator<Item = Seats>) -> Vec<NodeId> {
+        let tenures = tenures.chain(self.answered.values().filter_map(|(_, tenure)| *tenure));
+        let seated: BTreeSet<_> = tenures.flat_map(Seats::seated).collect();
+        self.silent(seats).filter(|node| seated.contains(node)).collect()
+    }
+
     /// The node without a seat that has the best log, if that is better than this one.
     pub(super) fn better_than(&self, last: Position) -> Option<NodeId> {
-        self.answered.iter().filter(|(_, it)| **it > last).max_by_key(|(_, it)| **it).map(|(node, _)| *node)
+        let logs = self.answered.iter().map(|(node, (end, _))| (*end, *node));
+        logs.filter(|(end, _)| *end > last).max().map(|(_, node)| node)
     }
 
     /// Those that have never answered, unless so few are left that the others' second answers would do.
@@ -78,11 +95,12 @@ impl Roll {
         if unheard.len() > SILENT_MAX { unheard } else { self.silent(seats).collect() }
     }
 
-    fn take_answer(&mut self, node: NodeId, round: u32, last: Position) -> Answer {
+    fn take_answer(&mut self, node: NodeId, round: u32, held: Option<&Claim>) -> Answer {
+        let held = held.map(|claim| (claim.last, claim.tenure)).unwrap_or_default();
         if self.alive.insert(node) {
             self.begin_round();
             Answer::First
-        } else if round == self.round && self.answered.insert(node, last).is_none() {
+        } else if round == self.round && self.answered.insert(node, held).is_none() {
             Answer::Second
         } else {
             Answer::Old
@@ -99,7 +117,7 @@ enum Answer {
 impl Message {
     /// Any node's answer to a [`Message::Roll`], from its replica if it has one.
     pub fn roll_answer(replica: Option<&Replica>, has_run: bool, round: u32) -> Self {
-        let held = replica.map(|replica| (replica.claim().without_service(), replica.log.last()));
+        let held = replica.map(|replica| replica.claim().without_service());
         Self::Present { round, has_run, held }
     }
 }
@@ -110,28 +128,33 @@ impl Replica {
         self.roll.zone = Some(zone);
     }
 
+    /// Names nodes of other zones that a first start must hear too.
+    pub fn set_spares(&mut self, spares: Vec<NodeId>) {
+        self.roll.spares = spares;
+    }
+
     /// This node, or another, knows that the shard has had a leader.
     pub fn note_run(&mut self) {
         self.roll.has_run = true;
+    }
+
+    pub(super) fn rest_of_zone(&self) -> Option<Vec<NodeId>> {
+        Some(self.roll.zone.as_ref()?.iter().copied().filter(|&node| node != self.me).collect())
     }
 
     pub(super) fn ask_for_roll(&mut self, node: NodeId) {
         self.send(node, Message::Roll { round: self.roll.round });
     }
 
-    pub(super) fn on_present(
-        &mut self,
-        node: NodeId,
-        round: u32,
-        has_run: bool,
-        held: Option<&(Claim, Position)>,
-    ) {
+    pub(super) fn on_present(&mut self, node: NodeId, round: u32, has_run: bool, held: Option<&Claim>) {
         let seats = self.seats;
         self.roll.has_run |= has_run;
-        if held.is_some_and(|(claim, _)| !self.hear_claim(node, claim)) || self.seats != seats {
+        let is_rival = held.is_some_and(|claim| !self.hear_claim(node, claim));
+        self.hear_stance(node, held);
+        if is_rival || self.seats != seats || self.rank(node).is_some() {
             return;
         }
-        match self.roll.take_answer(node, round, held.map_or_else(Position::default, |(_, last)| *last)) {
+        match self.roll.take_answer(node, round, held) {
             Answer::First if self.roll.to_ask(self.seats).contains(&node) => {
                 self.roll.to_ask(self.seats).into_iter().for_each(|node| self.ask_for_roll(node))
             }

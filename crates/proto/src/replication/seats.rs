@@ -169,7 +169,9 @@ impl Replica {
     /// Takes on the seats in the log, if they are committed.
     pub fn adopt_committed_seats(&mut self) {
         if let Some((_, seats)) = self.coming_seats.filter(|&(index, _)| index <= self.committed)
-            && self.log.ancestry_of(self.committed).agrees_with(&self.history.proven)
+            && let committed = self.log.ancestry_of(self.committed)
+            && committed.agrees_with(&self.history.proven)
+            && !self.has_given_up(&committed)
         {
             self.prove_commit();
             self.adopt_and_tell(seats);
@@ -189,7 +191,7 @@ impl Replica {
         let stays = follow && self.is_seated() && seats.seated_since(me) == old.seated_since(me);
         let keeps_place = follow && old.place(me).is_some() && old.place(me) == seats.place(me);
         let is_current = stays || keeps_place && seats.version() - old.version() <= OUT_AND_IN;
-        self.rivals.clear();
+        self.rivals.forget_all();
         self.seats = seats;
         self.coming_seats.take_if(|(_, coming)| coming.version() <= seats.version());
         for rank in (0..3).filter(|&rank| !follow || seats.since[rank] != old.since[rank]) {
@@ -217,7 +219,8 @@ impl Replica {
 
     /// One that has left asks whether its log is still needed. Called now and then.
     pub fn ask_to_leave(&mut self) {
-        if self.seats.place(self.me).is_none() && (self.log.last().index > 0 || self.is_aside) {
+        let has_kept = self.log.last().index > 0 || self.is_aside || self.tenure.is_some();
+        if self.seats.place(self.me).is_none() && has_kept {
             self.others().for_each(|node| self.send(node, Message::Leaving));
         }
     }
@@ -234,6 +237,7 @@ impl Replica {
             self.set_log_aside();
         }
         self.erase_what_is_aside();
+        self.end_tenure();
     }
 
     /// Seats a node that has a better log than any member, in place of one that has lost its own.
@@ -274,7 +278,7 @@ impl Replica {
         match *message {
             Message::Seats { ref claim, asks } => {
                 self.hear_claim(from, claim);
-                if asks && mark != self.seats.mark() {
+                if asks {
                     self.send(from, Message::Seats { claim: self.claim(), asks: false });
                 }
             }
@@ -285,7 +289,7 @@ impl Replica {
             Message::Leaving => self.on_leaving(from),
             Message::Dismissed if self.seats.place(self.me).is_none() => self.on_dismissed(),
             _ => {
-                self.rivals.retain(|(node, _)| *node != from);
+                self.rivals.forget(from);
                 let is_heard = self.is_seated() && (self.is_welcome() || *message == Message::Welcome);
                 return is_heard && self.trusts(from, run, message);
             }

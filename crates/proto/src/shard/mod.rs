@@ -82,6 +82,8 @@ pub(crate) struct Shard {
     desk: crate::inquiry::Desk,
     /// The record of an order that came while nobody led.
     unlogged_order: Option<Op>,
+    /// When it was last told to go on without its own history.
+    disowned_at: Instant,
     chores_at: Instant,
     /// When it was read from the disk, and where its log ended then.
     opened: (Instant, Position),
@@ -122,6 +124,7 @@ impl Shard {
             programs: Programs::default(),
             desk: Default::default(),
             unlogged_order: None,
+            disowned_at: Instant::LONG_AGO,
             chores_at: now,
         };
         match state {

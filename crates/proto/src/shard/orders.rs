@@ -2,9 +2,12 @@
 
 use super::{Shard, absence::OUT_AFTER};
 use crate::{
-    NodeId, Order, Peer, Seating, Wait, history::Happened, host::Host, leader::recorder,
+    NodeId, Order, Peer, Seating, Span, Wait, history::Happened, host::Host, leader::recorder,
     operations::Operation, state::Op,
 };
+
+/// A command repeats its order more often than this.
+const NEW_ORDER_AFTER: Span = Span::secs(1);
 
 impl Shard {
     pub(super) fn handle_operation(&mut self, host: &mut Host, from: Peer, operation: Operation) {
@@ -65,6 +68,11 @@ impl Shard {
         if matches!(order, Order::GoOnWithout { missing, .. } if self.waiting_for(host).1.contains(&missing))
         {
             self.unlogged_order.get_or_insert(record.clone());
+        }
+        if matches!(order, Order::GoOnWithout { missing, .. } if missing == host.id())
+            && host.net.now() - std::mem::replace(&mut self.disowned_at, host.net.now()) >= NEW_ORDER_AFTER
+        {
+            self.replica.reconsider();
         }
         // A roll call would not find the shard anywhere else.
         let is_near = |node| host.net.cluster.nodes_near(self.id).contains(&node);

@@ -49,6 +49,7 @@ impl Shard {
         if now - service.asked_to_leave_at >= ASK_EVERY {
             service.asked_to_leave_at = now;
             self.replica.ask_to_leave();
+            self.replica.ask_rivals();
         }
     }
 

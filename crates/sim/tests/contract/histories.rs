@@ -16,7 +16,7 @@ fn one_zone(seed: u64) -> Lab {
 
 impl Lab {
     /// Restarts these nodes together, with the copies that there are for them, and gives their disks as they were.
-    fn swap_disks(&mut self, nodes: Range<u32>, copies: &[DiskImage]) -> Vec<DiskImage> {
+    pub(crate) fn swap_disks(&mut self, nodes: Range<u32>, copies: &[DiskImage]) -> Vec<DiskImage> {
         nodes.clone().for_each(|number| self.kill(node(number)));
         let disks = nodes.clone().map(|number| self.copy_disk(NodeId(number))).collect();
         nodes.clone().zip(copies).for_each(|(number, copy)| self.replace_disk(NodeId(number), copy.clone()));
@@ -26,12 +26,12 @@ impl Lab {
         disks
     }
 
-    fn back_up(&mut self) -> Vec<DiskImage> {
+    pub(crate) fn back_up(&mut self) -> Vec<DiskImage> {
         self.swap_disks(0..NODES, &[])
     }
 
     #[track_caller]
-    fn stop_crane(&mut self) -> Letter {
+    pub(crate) fn stop_crane(&mut self) -> Letter {
         let stop = self.stop(CRANE);
         let sent = self.send(&stop, terms(Priority::Safety, 200));
         self.expect_delivered(&sent);
@@ -87,7 +87,7 @@ impl Lab {
     }
 
     /// Repeats an order, as the operator's commands do.
-    fn insist(&mut self, order: Order) {
+    pub(crate) fn insist(&mut self, order: Order) {
         for _ in 0..20 {
             self.order_as(self.client, SHARD, order);
             self.run_for(ms(70));
@@ -95,7 +95,7 @@ impl Lab {
     }
 
     #[track_caller]
-    fn expect_kept(&mut self, stop: &Letter) {
+    pub(crate) fn expect_kept(&mut self, stop: &Letter) {
         assert_eq!(self.leaders(SHARD).len(), 1, "{:?}", self.waits());
         assert!(self.turn_of(stop).is_some(), "the stop is forgotten");
     }

@@ -53,3 +53,4 @@ mod takeover;
 mod time;
 mod uneven;
 mod wide_groups;
+mod witnesses;

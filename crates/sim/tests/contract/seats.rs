@@ -137,6 +137,12 @@ fn after_a_blackout_a_shard_resumes_on_its_new_nodes_even_if_one_disk_predates_t
             lab.replace_disk(NodeId(old), image);
             (1..NODES).for_each(|node| lab.restart(NodeId(node)));
             lab.run_for(CHANGES);
+            if old < 3 {
+                // So it would look if that disk were intact, and node 0 the only witness to a restore.
+                assert!(lab.waits().contains(&(Wait::Zone, vec![NodeId(0)])), "{:?}", lab.waits());
+                lab.order_all(Order::GoOnWithout { missing: NodeId(0), new: NodeId(0) });
+                lab.run_for(CHANGES);
+            }
             lab.expect_members([1, 2, 3]);
             lab.keep_stopping(0, ms(100));
         });

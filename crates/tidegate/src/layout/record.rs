@@ -3,7 +3,10 @@
 //! Logs name nodes, shards, actors and endpoints by number. If the cluster file came to number them
 //! differently, one crane would wake with another's state.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
 use rustc_hash::FxHashSet;
 use tidegate_node::{Opening, Record};
@@ -13,6 +16,7 @@ use crate::{Catalogue, Error, actor::Edition, directory::actors_of};
 
 const LAYOUT: &str = "layout.txt";
 const PROGRAM: &str = "last program: ";
+const ZONE: &str = "one zone: nodes ";
 const HEADER: &str = "layout format: 1";
 
 /// A node's data does not go with the cluster file or the program.
@@ -31,6 +35,20 @@ pub enum RecordError {
         stored: String,
         /// What the file says instead.
         now: String,
+    },
+    /// The file puts nodes of one zone in two.
+    #[error("the cluster file would split a zone: {node} and {other} were in one when the data in {} was written", directory.display())]
+    #[diagnostic(help(
+        "a shard is looked for only in its zone, and may be on either. Give them the same `zone`, even if one is \
+         retired. To move a machine to another zone, retire its node and add it under a new name"
+    ))]
+    ZoneSplit {
+        /// The node's data.
+        directory: PathBuf,
+        /// One node's name.
+        node: String,
+        /// The other's.
+        other: String,
     },
     /// The program would misread or drop something in the data.
     #[error("this program does not fit the data in {}: {misfit}", directory.display())]
@@ -144,12 +162,29 @@ pub(crate) fn note_nodes(directory: &Path, cluster: &Cluster) -> Result<(), Erro
 fn extend_layout(record: &Record, directory: &Path, cluster: &Cluster) -> Result<String, RecordError> {
     let current = facts(cluster);
     let holding: FxHashSet<_> = current.lines().collect();
-    if let Some(broken) = record.text.lines().find(|fact| !holding.contains(fact)) {
+    let is_broken = |fact: &&str| !holding.contains(fact) && !fact.starts_with(ZONE);
+    if let Some(broken) = record.text.lines().find(is_broken) {
         let instead = current.lines().find(|fact| fact.split(':').next() == broken.split(':').next());
         let now = instead.map_or("no such thing".into(), |fact| format!("`{fact}`"));
         return Err(RecordError::Contradicted { directory: directory.into(), stored: broken.into(), now });
     }
+    check_zones(&record.text, directory, cluster)?;
     Ok(current)
+}
+
+/// A zone may be renamed, or joined with another. But any of its nodes may have come to hold a shard of it.
+fn check_zones(layout: &str, directory: &Path, cluster: &Cluster) -> Result<(), RecordError> {
+    for numbers in layout.lines().filter_map(|fact| fact.strip_prefix(ZONE)) {
+        let mut nodes =
+            numbers.split(' ').filter_map(|number| cluster.nodes.get(number.parse::<usize>().ok()?));
+        if let Some(first) = nodes.next()
+            && let Some(other) = nodes.find(|other| other.zone != first.zone)
+        {
+            let (node, other) = (first.name.clone(), other.name.clone());
+            return Err(RecordError::ZoneSplit { directory: directory.into(), node, other });
+        }
+    }
+    Ok(())
 }
 
 fn has_shard(layout: &str, shard: usize) -> bool {
@@ -198,6 +233,11 @@ fn extend_keepers(
 /// One line for each number, as `subject: meaning`.
 fn facts(cluster: &Cluster) -> String {
     let nodes = cluster.nodes.iter().enumerate().map(|(id, node)| format!("node {id}: {}", node.name));
+    let mut zones = BTreeMap::<_, Vec<_>>::new();
+    (0..)
+        .zip(&cluster.nodes)
+        .for_each(|(id, node)| zones.entry(&node.zone).or_default().push(format!("{id}")));
+    let zones = zones.into_values().map(|numbers| format!("{ZONE}{}", numbers.join(" ")));
     let shards = cluster.shards.iter().enumerate().map(|(id, shard)| {
         let members = shard.members.map(|node| cluster.nodes[node.0 as usize].name.as_str());
         format!("shard {id}: {:?} on {}", shard.pool, members.join(", "))
@@ -225,6 +265,7 @@ fn facts(cluster: &Cluster) -> String {
         .chain(endpoints)
         .chain(keepers)
         .chain(founders)
+        .chain(zones)
         .map(|fact| fact + "\n")
         .collect()
 }

@@ -130,6 +130,24 @@ fn a_node_refuses_data_that_the_file_contradicts() {
 }
 
 #[test]
+fn a_zone_can_be_renamed_or_joined_with_another_but_not_split() {
+    let data = tempfile::tempdir().unwrap();
+    let ((text, _ports), keys) = (crate::client::nodes_on_free_ports(), NodeKeys::generate());
+    let start = |third: &str, fourth: &str| {
+        let text = text.clone() + ENTRIES + &nodes(3..4, third) + &nodes(4..5, fourth);
+        let deployment = Deployment::new(parse(&text).layout, &app(), "").unwrap();
+        deployment.start_node(NodeId(0), keys.clone(), data.path()).map(drop)
+    };
+    let is_split = |result| matches!(result, Err(Error::Record(RecordError::ZoneSplit { .. })));
+    start("north", "north").unwrap();
+    assert!(is_split(start("north", "south")));
+    start("south", "south").unwrap();
+    start("main", "main").unwrap();
+    assert!(is_split(start("north", "north")));
+    start("main", "main").unwrap();
+}
+
+#[test]
 fn a_node_starts_again_under_the_keys_that_it_was_last_given() {
     let (data, (text, _ports)) = (tempfile::tempdir().unwrap(), crate::client::nodes_on_free_ports());
     let deployment = Deployment::new(parse(&(text + ENTRIES)).layout, &app(), "").unwrap();

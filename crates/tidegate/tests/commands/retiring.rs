@@ -54,14 +54,13 @@ pub(crate) fn actors_that_are_appended_on_a_drained_node_leave_it(site: &Site) {
     });
 }
 
-pub(crate) fn a_drain_sees_the_shards_of_a_node_whose_zone_was_changed(site: &Site) {
+pub(crate) fn no_node_starts_if_one_that_holds_a_shard_changes_its_zone(site: &Site) {
     site.append_fourth_node();
     let nodes = four_nodes(site);
     site.run("move crane/0 --to node-3").unwrap();
     drop(nodes);
     edit(site, |file| file + "zone = \"south\"\n");
-    let _nodes = four_nodes(site);
-    site.fails("drain node-3", "no running node can take node-3's place");
+    (0..4).for_each(|node| site.fails(&format!("node node-{node}"), "split a zone"));
 }
 
 pub(crate) fn a_name_that_leads_to_another_nodes_address_is_no_mistake_in_the_file(site: &Site) {

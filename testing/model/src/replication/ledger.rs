@@ -87,6 +87,10 @@ impl Ledger {
         Ok(())
     }
 
+    pub(super) fn committed_count(&self) -> usize {
+        self.committed.len()
+    }
+
     pub(super) fn is_committed(&self, position: Position) -> bool {
         self.committed.get(position.index as usize - 1).is_some_and(|(entry, _)| *entry == position)
     }

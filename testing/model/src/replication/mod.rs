@@ -151,6 +151,7 @@ impl Model for Replication {
             spent: Spent::default(),
             keepers: Seats::first(MEMBERS),
             backup: None,
+            abandoned: Arc::default(),
             twin: None,
             aliases: Vec::new(),
         };
@@ -270,6 +271,14 @@ impl Step<'_> {
         self.begin_session(id, peer, run)
     }
 
+    fn ask_rivals(&mut self, id: usize) -> Result<(), Stop> {
+        if self.model.restores > 0 { self.drive(id, Replica::ask_rivals) } else { Ok(()) }
+    }
+
+    fn connect_all(&mut self) -> Result<(), Stop> {
+        self.ids().try_for_each(|id| self.ids().try_for_each(|peer| if_possible(self.connect(id, peer))))
+    }
+
     fn compact(&mut self, id: usize) -> Result<(), Stop> {
         if self.model.restores > 0 && self.choices.either() {
             self.choices.note(format_args!("{id} writes down its commit"));
@@ -301,10 +310,7 @@ impl Step<'_> {
     fn restart(&mut self, id: usize, version: Option<u32>) -> Result<(), Stop> {
         spend(&mut self.world.spent.restarts, self.model.restarts)?;
         let mut node = Node::clone(&self.world.nodes[id]);
-        for _ in 0..self.choices.pick(node.disk.unsynced.len() + 1) {
-            node.disk.sync_one();
-        }
-        node.disk.unsynced.clear();
+        self.lose_some_writes(&mut node);
         if version.is_some() || self.choices.rarely(3) {
             spend(&mut self.world.spent.bad_disks, self.model.bad_disks)?;
             require(self.may_spoil(id))?;
@@ -327,6 +333,17 @@ impl Step<'_> {
             self.choices.note(format_args!("the process of {id} lives on elsewhere"));
             self.world.twin = Some((id, self.world.nodes[id].clone()));
         }
+        self.start_again(id, node)
+    }
+
+    fn lose_some_writes(&mut self, node: &mut Node) {
+        for _ in 0..self.choices.pick(node.disk.unsynced.len() + 1) {
+            node.disk.sync_one();
+        }
+        node.disk.unsynced.clear();
+    }
+
+    fn start_again(&mut self, id: usize, mut node: Node) -> Result<(), Stop> {
         self.choices.note(format_args!("{id} restarts with {:x?}", node.disk.synced));
         (node.replica, node.is_deluded) = (self.model.open(id, &node.disk.synced), false);
         self.ids()
@@ -381,6 +398,7 @@ impl Step<'_> {
         let is_present = |node: &&NodeId| {
             let replica = self.replica(node.0 as usize);
             (
+                !self.has_abandoned_seats(node.0 as usize),
                 replica.seats() == latest,
                 self.world.ledger.is_whole(replica.log()),
                 !self.world.nodes[node.0 as usize].bad_disk,
@@ -389,6 +407,7 @@ impl Step<'_> {
         let &node = nodes.iter().min_by_key(is_present).expect("it waits for some");
         self.choices.note(format_args!("the history of {node:?} is given up"));
         self.node_mut(node.0 as usize).bad_disk = true;
+        self.node_mut(node.0 as usize).replica.reconsider();
         self.ids().try_for_each(|id| self.drive(id, |replica| replica.waive(node)).map(drop))
     }
 
@@ -405,25 +424,25 @@ impl Step<'_> {
     /// Runs without faults until the seated members are healthy and have committed one log. Gives the leader,
     /// unless the shard rightly waits for two wiped disks.
     fn recover(&mut self) -> Result<Option<usize>, Stop> {
-        for (id, peer) in self.ids().flat_map(|id| self.ids().map(move |peer| (id, peer))).collect::<Vec<_>>()
-        {
-            if_possible(self.connect(id, peer))?;
-        }
+        self.connect_all()?;
         for round in 0..RECOVERY_ROUNDS {
             let members = self.spread_seats()?;
-            for id in self.ids() {
-                while !self.world.nodes[id].disk.unsynced.is_empty() {
-                    self.sync_one(id)?;
-                }
-            }
+            self.ids().try_for_each(|id| self.ask_rivals(id).and_then(|()| self.sync_all(id)))?;
+            let mut sides = Vec::new();
             for &id in &members {
                 match self.replica(id).waiting_for() {
                     (Wait::Data | Wait::History, _) if self.model.wipes => return Ok(None),
                     (Wait::Data, blanks) => _ = self.drive(id, |replica| replica.waive(blanks[0]))?,
-                    (Wait::History, nodes) if round >= RECOVERY_ROUNDS / 2 => self.choose_history(&nodes)?,
+                    (Wait::History, nodes) => sides.extend(nodes),
+                    (Wait::Zone, nodes) if round >= RECOVERY_ROUNDS / 2 => {
+                        require(nodes.iter().all(|node| self.cut & 1 << node.0 == 0))?
+                    }
                     _ => {}
                 }
                 if_possible(self.acknowledge(id, false))?;
+            }
+            if round >= RECOVERY_ROUNDS / 2 && !sides.is_empty() {
+                self.choose_history(&sides)?;
             }
             let latest = self.latest_seats().1;
             let role_of = |id| {

@@ -28,10 +28,14 @@ impl Step<'_> {
             self.choices.note(format_args!("{id} goes on without {leaving:?}, with {joining:?}"));
             return require(self.drive(id, |replica| replica.go_on_without(leaving, joining))?);
         }
-        spend(&mut self.world.spent.swaps, self.model.swaps)?;
         let seats = self.replica(id).seats();
         let vacates = leaving.0 as usize != id && self.choices.rarely(3);
         let seats = if vacates { seats.vacate(leaving) } else { seats.swap(leaving, joining) };
+        self.propose_seats(id, seats)
+    }
+
+    pub(super) fn propose_seats(&mut self, id: usize, seats: Option<Seats>) -> Result<(), Stop> {
+        spend(&mut self.world.spent.swaps, self.model.swaps)?;
         let seats = seats.ok_or(Stop::Disabled)?;
         self.choices.note(format_args!("{id} proposes {seats:?}"));
         let bytes = self.model.entry_bytes();
@@ -61,15 +65,13 @@ impl Step<'_> {
         Ok(seats.seated().map(|node| node.0 as usize).collect())
     }
 
+    pub(super) fn has_abandoned_seats(&self, id: usize) -> bool {
+        self.world.spent.restores > 0 && self.world.ledger.is_abandoned(self.replica(id).claim().proven())
+    }
+
     pub(super) fn latest_seats(&self) -> (usize, Seats) {
-        let is_abandoned = |seats| {
-            let mut entries = self.world.swaps.iter().filter(|(_, it)| *it == seats).peekable();
-            self.world.spent.restores > 0
-                && entries.peek().is_some()
-                && !entries.any(|(at, _)| self.world.ledger.is_committed(*at))
-        };
         let known =
-            self.ids().map(|id| (id, self.replica(id).seats())).filter(|&(_, seats)| !is_abandoned(seats));
+            self.ids().filter(|&id| !self.has_abandoned_seats(id)).map(|id| (id, self.replica(id).seats()));
         known
             .max_by_key(|&(id, seats)| (seats.version(), self.replica(id).role() == Role::Leader))
             .expect("some node has the seats of the present history")

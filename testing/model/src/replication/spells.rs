@@ -8,7 +8,7 @@ use crate::{Stop, require, search::if_possible};
 
 impl Step<'_> {
     pub(super) fn long_step(&mut self) -> Result<(), Stop> {
-        if (self.model.restores > 0 || self.model.twins) && self.choices.rarely(16) {
+        if (self.model.restores > 0 || self.model.twins) && self.choices.rarely(8) {
             let id = self.choices.pick(self.world.nodes.len());
             return self.bring_back(id);
         }
@@ -52,8 +52,8 @@ impl Step<'_> {
         }
         for _ in 0..=self.choices.pick(4) {
             for &id in &awake {
-                while !stalled.contains(&id) && !self.world.nodes[id].disk.unsynced.is_empty() {
-                    self.sync_one(id)?;
+                if !stalled.contains(&id) {
+                    self.sync_all(id)?;
                 }
                 self.do_chores(id)?;
             }
@@ -63,6 +63,7 @@ impl Step<'_> {
 
     fn do_chores(&mut self, id: usize) -> Result<(), Stop> {
         if_possible(self.acknowledge(id, false))?;
+        self.ask_rivals(id)?;
         if self.replica(id).is_changing_seats() && !self.choices.rarely(4) {
             self.drive(id, Replica::adopt_committed_seats)?;
         }

@@ -9,7 +9,7 @@ use tidegate_proto::{
 
 use super::{
     Assumption, Replication,
-    disk::{Disk, snapshot},
+    disk::{Contents, Disk, snapshot},
     ledger::Ledger,
     pasts::Backup,
 };
@@ -87,6 +87,8 @@ pub struct World {
     /// The latest seats whose newcomer has caught up.
     pub(super) keepers: Seats,
     pub(super) backup: Option<Arc<Backup>>,
+    /// Each node's disk as the last restore found it.
+    pub(super) abandoned: Arc<[Contents]>,
     /// A node's process that was replaced and has not ended.
     pub(super) twin: Option<(usize, Arc<Node>)>,
     /// The node, run and name of each that has come back.
@@ -179,6 +181,13 @@ impl<'a> Step<'a> {
         let number = self.node_mut(id).disk.sync_one().ok_or(Stop::Disabled)?;
         self.choices.note(format_args!("{id} syncs write {number}"));
         self.drive(id, |replica| replica.handle_synced(number))
+    }
+
+    pub(super) fn sync_all(&mut self, id: usize) -> Result<(), Stop> {
+        while !self.world.nodes[id].disk.unsynced.is_empty() {
+            self.sync_one(id)?;
+        }
+        Ok(())
     }
 
     pub(super) fn acknowledge(&mut self, id: usize, gap: bool) -> Result<(), Stop> {

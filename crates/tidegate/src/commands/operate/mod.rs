@@ -171,7 +171,7 @@ impl Move {
 impl GoOnWithout {
     fn run(self) -> miette::Result<()> {
         let ((mut operator, missing), name) = (self.missing.connect()?, &self.missing.node);
-        let (is_running, shards) = (operator.client.has_reached(missing), operator.shards_near(missing));
+        let (is_running, shards) = (operator.client.has_reached(missing), operator.shards_that_ask(missing));
         operator.survey(&shards)?;
         let (mut orders, mut waits) = (BTreeMap::<ShardId, Vec<Order>>::new(), BTreeSet::new());
         let is_retired = |node: &NodeId| operator.layout.cluster().retired.contains(node);

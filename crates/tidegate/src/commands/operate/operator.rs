@@ -69,7 +69,14 @@ impl Operator {
         self.layout.cluster().shards_near(node).collect()
     }
 
-    /// Those, and any that say that they have to do with it: its zone in the file may have been changed since.
+    /// Those, or all if it is a spare, which every first start asks.
+    pub(super) fn shards_that_ask(&self, node: NodeId) -> Vec<ShardId> {
+        let cluster = self.layout.cluster();
+        let all = || (0..cluster.shards.len() as u32).map(ShardId).collect();
+        if cluster.spares().contains(&node) { all() } else { self.shards_near(node) }
+    }
+
+    /// Those near it, and any that say that they have to do with it: its zone in the file may have been changed since.
     pub(super) fn shards_for(&mut self, node: NodeId) -> miette::Result<Vec<ShardId>> {
         let mut shards: Vec<_> = (0..self.layout.cluster().shards.len() as u32).map(ShardId).collect();
         self.survey(&shards)?;

@@ -1,0 +1,185 @@
+//! When a replica gives way to the [claims](super::claims) of another history.
+//!
+//! # Why it is safe
+//!
+//! A member with an intact disk may be the only witness to the present history. So a replica gives way only on proof
+//! that it is not that, or on an operator's word. Any number of other nodes may have old disks that agree.
+//!
+//! - A history that is *serving* has passed a [roll call](super::roll), so it is the present one.
+//! - If its own history were, another of its members would have an intact disk too. That one *stands by* it: it has it
+//!   in its [tenure](super::tenure), and holds no seat by a log of another history. So a lost replica is *outvoted* by two
+//!   that hold a seat beside it in theirs, if they are the other members of its own seats too, or if the whole zone has
+//!   answered and none stands by it.
+//!
+//! It keeps its log even then, for an [election](super::forks) to judge or a leader to replace.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use super::{Ancestry, Claim, Health, Replica, claims::Backing};
+use crate::NodeId;
+
+const GIVEN_UP_MAX: usize = 8;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Rivals {
+    /// Of the nodes whose seats are of another history.
+    pub claims: BTreeMap<NodeId, Claim>,
+    /// The nodes that have answered a roll call, and do not stand by it.
+    disowners: BTreeSet<NodeId>,
+    /// What it had proven each time that it gave way, oldest first. It goes back only for a quorum that
+    /// serves, or a new order.
+    given_up: Vec<Ancestry>,
+    /// An operator's order comes many times, and must not pass it back and forth.
+    is_order_new: bool,
+}
+
+impl Rivals {
+    /// What this node has said holds no longer.
+    pub(super) fn forget(&mut self, node: NodeId) {
+        self.claims.remove(&node);
+        self.disowners.remove(&node);
+    }
+
+    pub(super) fn forget_all(&mut self) {
+        (self.claims, self.disowners) = Default::default();
+    }
+}
+
+impl Replica {
+    /// Asks its rivals again, and the members that they name, since either side may have come to serve or given way.
+    /// Called now and then.
+    pub fn ask_rivals(&mut self) {
+        let named = self.rivals.claims.iter().flat_map(|(node, it)| it.seats.seated().chain([*node]));
+        let nodes: BTreeSet<_> = named.filter(|&node| node != self.me).collect();
+        nodes.into_iter().for_each(|node| self.compare_seats(node));
+        if self.outvoters().is_some() {
+            self.rest_of_zone().into_iter().flatten().for_each(|node| self.ask_for_roll(node));
+        }
+    }
+
+    /// An operator gives a new order, which may undo the last.
+    pub fn reconsider(&mut self) {
+        self.rivals.is_order_new = true;
+    }
+
+    pub(super) fn hear_rival(&mut self, from: NodeId, claim: &Claim) {
+        self.rivals.claims.insert(from, claim.clone());
+        if claim.backing == Backing::Service
+            && claim.weight() > self.claim().weight()
+            && !self.is_ahead_of(claim)
+        {
+            self.give_way(claim.clone());
+        } else {
+            self.count_votes();
+        }
+    }
+
+    /// Takes an answer to a roll call, whose claim has been heard.
+    pub(super) fn hear_stance(&mut self, node: NodeId, held: Option<&Claim>) {
+        let has_me = held.and_then(|claim| claim.tenure).is_some_and(|it| it.members.contains(&self.me));
+        if has_me && !self.rivals.claims.get(&node).is_some_and(|it| self.is_opposed_by(it)) {
+            self.rivals.disowners.remove(&node);
+        } else if self.outvoters().is_some() {
+            self.rivals.disowners.insert(node);
+            self.count_votes();
+        }
+    }
+
+    fn count_votes(&mut self) {
+        let Some((voters, claim)) = self.outvoters() else { return };
+        let is_disowned_by = |nodes: Vec<_>| nodes.iter().all(|node| self.rivals.disowners.contains(node));
+        if voters.iter().chain([&self.me]).all(|node| self.members().contains(node))
+            || self.rest_of_zone().is_some_and(is_disowned_by)
+        {
+            self.give_way(claim.clone());
+        }
+    }
+
+    /// Two that hold a seat beside it in another history, and one's claim, if it could give way to them.
+    fn outvoters(&self) -> Option<([NodeId; 2], &Claim)> {
+        let may_count = |(_, it): &(&NodeId, &Claim)| {
+            it.seats.rank(self.me).is_some() && self.is_opposed_by(it) && !self.has_given_up(&it.proven)
+        };
+        let is_lost = self.health != Health::Healthy;
+        let voters = || self.rivals.claims.iter().filter(|_| is_lost).filter(may_count);
+        voters().find_map(|(first, claim)| {
+            let (second, _) = voters().find(|(node, it)| *node != first && it.seats == claim.seats)?;
+            Some(([*first, *second], claim))
+        })
+    }
+
+    /// Whether a rival holds its seat by a log of another history.
+    fn is_opposed_by(&self, rival: &Claim) -> bool {
+        rival.backing >= Backing::Log && !self.is_ahead_of(rival)
+    }
+
+    /// Gives way on an operator's word, if any of these nodes is a rival: to one of them, unless that has been tried.
+    pub(super) fn give_way_to_any(&mut self, nodes: &[NodeId]) -> bool {
+        let is_open = |(_, it): &(_, &Claim)| self.rivals.is_order_new || !self.has_given_up(&it.proven);
+        let best = self.rivals.claims.iter().filter(is_open).max_by_key(|(node, it)| {
+            (Reverse(self.when_given_up(&it.proven)), nodes.contains(node), it.weight())
+        });
+        let claim = best.filter(|_| nodes.iter().any(|&node| self.is_rival(node))).map(|(_, it)| it.clone());
+        let Some(claim) = claim else { return false };
+        // Nobody need wait for those who shared that history.
+        self.tenure.take_if(|tenure| *tenure == self.seats);
+        self.give_way(claim);
+        true
+    }
+
+    fn give_way(&mut self, claim: Claim) {
+        let given_up = &mut self.rivals.given_up;
+        given_up.drain(..given_up.len().saturating_sub(GIVEN_UP_MAX - 1));
+        given_up.push(std::mem::replace(&mut self.history.proven, claim.proven));
+        self.rivals.is_order_new = false;
+        self.take_seats(claim.seats, false);
+    }
+
+    pub(super) fn has_given_up(&self, history: &Ancestry) -> bool {
+        self.when_given_up(history).is_some()
+    }
+
+    fn when_given_up(&self, history: &Ancestry) -> Option<usize> {
+        let is_beyond = |it: &Ancestry| !self.history.proven.covers(it);
+        let is_of = |old: &Ancestry| is_beyond(old) && is_beyond(history) && history.agrees_with(old);
+        self.rivals.given_up.iter().rposition(is_of)
+    }
+
+    pub(super) fn is_rival(&self, node: NodeId) -> bool {
+        self.rivals.claims.contains_key(&node)
+    }
+
+    /// The rivals that hold a seat and a log in their own history, which may be the one that ran last.
+    pub(super) fn seated_rivals(&self) -> Vec<NodeId> {
+        self.rivals
+            .claims
+            .iter()
+            .filter(|(_, it)| it.backing >= Backing::Log)
+            .map(|(node, _)| *node)
+            .collect()
+    }
+
+    /// This rival, and those with the same seats if it holds one by its own log. It may else have just given way to them.
+    pub(super) fn side_of(&self, node: NodeId) -> Vec<NodeId> {
+        let held = self.rivals.claims.get(&node).filter(|it| it.backing >= Backing::Log).map(|it| it.seats);
+        let others = self.rivals.claims.iter().filter(|(_, it)| Some(it.seats) == held);
+        others.map(|(other, _)| *other).chain([node]).collect()
+    }
+
+    /// The rivals that share seats with it in either history. None while it serves, since they will give way.
+    pub(super) fn rival_fellows(&self) -> Vec<NodeId> {
+        let is_fellow = |(node, it): &(&NodeId, &Claim)| {
+            [it.seats, self.seats].iter().any(|seats| seats.rank(self.me).and(seats.rank(**node)).is_some())
+        };
+        self.rivals
+            .claims
+            .iter()
+            .filter(is_fellow)
+            .filter(|_| !self.is_serving)
+            .map(|(node, _)| *node)
+            .collect()
+    }
+}
