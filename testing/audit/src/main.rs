@@ -74,8 +74,8 @@ fn main() -> ExitCode {
         Command::Show(show) => show.run().map(done),
         Command::Load(load) => process::end_with_parent().and_then(|()| load.run()).map(done),
         Command::Standard(standard) => {
-            if std::env::var_os(stalls::WATCHED).is_some() {
-                std::thread::spawn(|| async_io::block_on(stalls::watch()));
+            if let Some(node) = std::env::var(stalls::WATCHED).ok().and_then(|node| node.parse().ok()) {
+                stalls::watch_node(node).expect("a thread can be started");
             }
             process::end_with_parent().map(|()| standard.run(&actors::app()))
         }

@@ -72,13 +72,15 @@ impl Process {
         }
         let mut command = Command::new(std::env::current_exe()?);
         match &self.role {
-            Role::Node(_) => command.arg("node").arg(self.name()),
+            Role::Node(index) => {
+                command.arg("node").arg(self.name()).envs(self.watched.then(|| (WATCHED, index.to_string())))
+            }
             Role::Load(index, pace) => command.args(pace.arguments(*index)),
             Role::Visitor(pace) => command.args(pace.arguments(pace.loads)).arg("--visitor"),
         };
         let log = File::options().append(true).create(true).open(self.records.join(self.name() + ".log"))?;
         command.arg("--cluster").arg(&self.cluster).env(DIRECTORY, &self.records);
-        command.env(HOST, self.host.to_string()).envs(self.watched.then_some((WATCHED, "1")));
+        command.env(HOST, self.host.to_string());
         self.child = Some(command.stdout(log.try_clone()?).stderr(log).spawn()?);
         Ok(())
     }

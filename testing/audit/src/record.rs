@@ -231,7 +231,7 @@ pub(crate) enum Event {
         statement: Statement,
         closing: Option<Stamp>,
     },
-    /// The process's threads wanted a processor and had none for `lost` of the time between these.
+    /// A thread of the process wanted a processor and had none for `lost` of the time between these.
     Stalled {
         from: Stamp,
         to: Stamp,
@@ -250,6 +250,15 @@ pub(crate) enum Event {
     /// A process ended by itself.
     Crashed {
         what: String,
+    },
+    /// This process is the node of this number, and notes its stalls.
+    Watched {
+        node: u32,
+    },
+    /// With no fault, the actor's shard stays on these nodes.
+    Placed {
+        actor: Party,
+        nodes: [u32; 3],
     },
 }
 

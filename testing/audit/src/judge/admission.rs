@@ -1,17 +1,18 @@
 //! What may become of a message once it is accepted.
 
 use super::gateways::Tenure;
-use super::history::{Delivery, History, Message, Origin, delivery};
+use super::history::{Delivery, History, Message, Origin, delivery, lost_between};
 use super::{Check, Verdict};
 use crate::clock::{MS, Stamp};
 use crate::order::{Party, Verb};
 use crate::record::{Event, Run, Sign, Word};
 use crate::site::has_trip;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-/// A node that loses this much of a message's time has not had a processor for each busy thread.
-const STARVED: i64 = 20 * MS;
-pub(super) const DOUBTFUL: &str = "accepted sends that missed, excused only by a sum of short stalls";
+/// A worker's plan has an eighth to spare, so a loss of less than that of a window makes nothing miss.
+const SPARE: i64 = 8;
+pub(super) const EXCUSED: &str =
+    "accepted sends that missed, excused since a node on their way was not running";
 /// Allowed for the clocks' doubt about whether a resume was sent after a stop.
 const DOUBT: i64 = 250 * MS;
 
@@ -22,31 +23,50 @@ pub(super) fn check(history: &History, processes: &[Vec<Event>], verdict: &mut V
     }
 }
 
+/// All its processes are on one machine.
 fn no_accepted_message_misses(history: &History, processes: &[Vec<Event>], verdict: &mut Verdict) {
-    let nodes = processes.iter().enumerate().filter(|(process, _)| !history.sessions.contains_key(process));
-    // The most that one node lost of a message's time, with its stalls put together by `join`.
-    let most_lost = |message: &Message, join: fn(i64, i64) -> i64| {
-        let lost = |event: &Event| match *event {
-            Event::Stalled { from, to, lost }
-                if !history.clocks.before(message.due(), from)
-                    && !history.clocks.before(to, message.sent.0) =>
-            {
-                lost
+    let (mut placed, mut stalls) = (HashMap::new(), HashMap::<u32, Vec<_>>::new());
+    for events in processes {
+        let mut watched = None;
+        for event in events {
+            match (event, watched) {
+                (&Event::Placed { actor, nodes }, _) => drop(placed.insert(actor, nodes)),
+                (&Event::Watched { node }, _) => watched = Some(node),
+                (&Event::Stalled { from, to, lost }, Some(node)) => {
+                    stalls.entry(node).or_default().push((from, to, lost));
+                }
+                _ => {}
             }
-            _ => 0,
+        }
+    }
+    let sends = || history.messages.chunk_by(|a, b| a.order.id == b.order.id);
+    // The most that a node on its way lost of its time, and the least that can have made it miss.
+    let weigh = |send: &[Message]| {
+        let (from, to) = (send[0].sent.0, send[0].due());
+        // A group may have held one of its actors, until the group's slowest shard had spoken.
+        let is_in_the_way = |group: &&[Message]| {
+            group.len() > 1
+                && (group[0].sent.0.ns + group[0].release < to.ns && from.ns < group[0].due().ns)
+                && group.iter().any(|member| send.iter().any(|own| own.to == member.to))
         };
-        nodes.clone().map(|(_, events)| events.iter().map(lost).fold(0, join)).max().unwrap_or(0)
+        let members = send.iter().chain(sends().filter(is_in_the_way).flatten());
+        let nodes: HashSet<_> = members.filter_map(|member| placed.get(&member.to)).flatten().collect();
+        let lost = nodes.into_iter().filter_map(|node| Some(lost_between(stalls.get(node)?, from, to))).max();
+        // A sender that is not run leaves its message less time.
+        let held_up = match send[0].origin {
+            Origin::Client { process, .. } => history.sessions[&process].stalled(from, to),
+            Origin::Actor { .. } => 0,
+        };
+        (lost.unwrap_or(0), ((send[0].deadline - send[0].release.max(held_up)) / SPARE).max(MS))
     };
-    for send in history.messages.chunk_by(|a, b| a.order.id == b.order.id) {
+    for send in sends() {
         let message = &send[0];
         if message.told.iter().any(|told| told.word == Word::Accepted) {
             let missed = message.told.iter().any(|told| matches!(told.word, Word::Missed(_)));
-            let excused = missed && most_lost(message, i64::saturating_add) >= STARVED;
-            verdict.count("accepted sends that missed, excused since a node was not running", excused.into());
-            // On a busy machine short stalls add up in any long window, and can hide a real fault.
-            verdict.count(DOUBTFUL, (excused && most_lost(message, i64::max) < STARVED).into());
-            verdict.check(Check::AcceptedMissed, !missed || excused, || {
-                format!("{message:?} of {}", send.len())
+            let (lost, enough) = if missed { weigh(send) } else { (0, 0) };
+            verdict.count(EXCUSED, (missed && lost >= enough).into());
+            verdict.check(Check::AcceptedMissed, lost >= enough, || {
+                format!("{} ms lost, {} ms needed: {message:?} of {}", lost / MS, enough / MS, send.len())
             });
         }
     }

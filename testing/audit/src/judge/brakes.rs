@@ -124,6 +124,7 @@ impl Machine<'_> {
             };
             let next = (from + 1..ranks.len()).find(|&index| ranks[index].is_some());
             if next.is_none() && !(tenure.outlasted(self.history, turn.end) && self.is_closed(&turn)) {
+                verdict.count("safety commands not judged, since their gateway ended too soon after", 1);
                 continue;
             }
             let handed =

@@ -163,6 +163,8 @@ fn reporting(history: &History, message: &Message, verdict: &mut Verdict) {
         }
     }
     let (listened, to_the_end) = listening(history, message);
+    let is_open = first.is_none() && !listened && message.deadline >= FAR * MS;
+    verdict.count("far messages with no outcome yet, excused since none is due", is_open.into());
     // Only a yard's members are owed an outcome, and only theirs settle.
     if let Shape::Yard(yard) = message.shape {
         if !is_member(history, message.to, yard, message.sent) {

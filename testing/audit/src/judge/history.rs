@@ -123,9 +123,21 @@ impl Session {
 
     /// At most how long it was not running between two readings of its own clock.
     pub(super) fn stalled(&self, from: Stamp, to: Stamp) -> i64 {
-        let overlapping = self.stalls.iter().filter(|stall| stall.0.ns <= to.ns && stall.1.ns >= from.ns);
-        overlapping.map(|stall| stall.2).sum()
+        lost_between(&self.stalls, from, to)
     }
+}
+
+/// At most how much of these stalls lies between two readings of their clock. No moment is lost twice.
+pub(super) fn lost_between(stalls: &[(Stamp, Stamp, i64)], from: Stamp, to: Stamp) -> i64 {
+    let (mut sum, mut covered, mut covered_from) = (0, 0, to.ns);
+    // They are in the order of their ends.
+    for &(began, ended, lost) in stalls.iter().rev().take_while(|stall| stall.1.ns > from.ns) {
+        let began = began.ns.max(from.ns);
+        sum += (ended.ns.min(to.ns) - began).clamp(0, lost);
+        covered += (ended.ns.min(covered_from) - began).max(0);
+        covered_from = covered_from.min(began);
+    }
+    sum.min(covered)
 }
 
 #[derive(Default)]

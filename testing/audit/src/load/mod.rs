@@ -15,7 +15,7 @@ use futures_lite::future::{or, yield_now, zip};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use tidegate::prelude::*;
-use tidegate::{Client, ClientKey, ClusterFile, Grant, NodeKeys, Priority, Report, Sender, Ticket};
+use tidegate::{Address, Client, ClientKey, ClusterFile, Grant, NodeKeys, Priority, Report, Sender, Ticket};
 
 /// How long the actors have to answer once the load has ended, and with it the faults.
 const PATIENCE: i64 = 40 * SECOND;
@@ -99,6 +99,12 @@ impl Load {
 
         if self.orderly {
             record(&Event::Orderly);
+            let layout = ClusterFile::load(&self.cluster)?.layout;
+            for actor in site.actors() {
+                let Address::Actor(id) = actor.address(client.directory()) else { continue };
+                let nodes = layout.cluster().shards[id.shard.0 as usize].members.map(|node| node.0);
+                record(&Event::Placed { actor, nodes });
+            }
         }
 
         let calm = if self.orderly { began } else { began + self.seconds * SECOND };

@@ -138,7 +138,9 @@ impl Local {
         let roles = (0..self.nodes).map(Role::Node).chain(clients);
         let mut processes = Vec::new();
         for (index, role) in roles.enumerate() {
-            let file = site.write(work, &format!("view-{index}"), &relay.view(index), self.replace_after)?;
+            // With no fault to inject, the relay would only add stalls that nobody notes.
+            let view = if orderly { relay.direct()[..nodes].to_vec() } else { relay.view(index) };
+            let file = site.write(work, &format!("view-{index}"), &view, self.replace_after)?;
             let host = if self.separate_clocks { index % nodes } else { 0 };
             let mut process = Process::new(role, file, records, host as u32);
             process.watched = orderly;

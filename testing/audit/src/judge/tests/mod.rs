@@ -379,7 +379,9 @@ fn story(check: Check, kept: bool) -> Story {
             s.call(0, &note);
             s.tell(1, &note, Word::Accepted);
             s.tell(201, &note, missed());
-            s.node.push(Event::Stalled { from: at(150), to: at(190), lost: either(20, 19) * MS });
+            s.events.push(Event::Placed { actor: A, nodes: [0, 1, 2] });
+            s.node.push(Event::Watched { node: 1 });
+            s.node.push(Event::Stalled { from: at(150), to: at(190), lost: either(25, 24) * MS });
         }
         Check::Reply => {
             let echo = one(V, Verb::Echo);
@@ -457,12 +459,34 @@ fn a_message_that_never_ran_may_be_called_only_missed_once_accepted() {
 }
 
 #[test]
-fn a_miss_that_only_short_stalls_excuse_is_counted_apart() {
-    for (stalls, doubtful) in [([11, 11], 1), ([2, 20], 0)] {
+fn a_miss_beside_a_short_stall_or_one_off_its_path_is_caught() {
+    // It has 200 ms, of which an eighth is to spare.
+    for (node, stalls, is_caught) in [
+        (2, &[(100, 130, 13), (150, 190, 13)][..], false),
+        (2, &[(150, 190, 20)], true),
+        (3, &[(0, 200, 200)], true),
+        (2, &[(-500, 20, 500)], true),
+        (2, &[(180, 700, 500)], true),
+        (2, &[(150, 170, 20), (150, 170, 20)], true),
+    ] {
         let mut story = story(Check::AcceptedMissed, true);
-        story.node = stalls.map(|ms| Event::Stalled { from: at(150), to: at(190), lost: ms * MS }).into();
+        story.node = vec![Event::Watched { node }];
+        let stall =
+            |&(from, to, ms): &(i64, i64, i64)| Event::Stalled { from: at(from), to: at(to), lost: ms * MS };
+        story.node.extend(stalls.iter().map(stall));
         let verdict = judge(&story.record());
-        assert_eq!((verdict.broken(), verdict.counts[super::admission::DOUBTFUL]), (vec![], doubtful));
+        assert_eq!(verdict.broken(), [Check::AcceptedMissed][..is_caught.into()], "{stalls:?}");
+        assert_eq!(verdict.counts[super::admission::EXCUSED], u64::from(!is_caught));
+    }
+}
+
+#[test]
+fn a_late_report_is_excused_only_by_as_much_of_a_stall_as_came_after_its_deadline() {
+    for (ended, is_caught) in [(250, false), (240, true)] {
+        let mut story = story(Check::LateReport, true);
+        story.events.retain(|event| !matches!(event, Event::Stalled { .. }));
+        story.events.push(Event::Stalled { from: at(0), to: at(ended), lost: ended * MS });
+        assert_eq!(judge(&story.record()).broken(), [Check::LateReport][..is_caught.into()]);
     }
 }
 
