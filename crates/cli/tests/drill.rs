@@ -1,9 +1,11 @@
-//! Drills on real processes. Deadlines are long and rates low, so a slow machine changes no result.
+//! Drills on real processes. Deadlines are long and rates low, and the checker allows for the time that a busy
+//! machine takes from each process.
 
 use std::{
     fs,
     path::Path,
     process::{Child, Command, Stdio},
+    sync::atomic::{AtomicU16, Ordering::Relaxed},
     thread::sleep,
     time::{Duration, SystemTime},
 };
@@ -77,11 +79,13 @@ impl Yard {
     /// Gives what starts each of three hosts of one drill.
     fn hosts(&self) -> impl Fn(u32) -> Running + Copy {
         assert!(self.command("init").output().unwrap().status.success());
-        let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
-        let (subnet, port) = (fastrand::u8(1..255), fastrand::u16(10_000..16_000));
+        let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 20;
+        // Addresses of this process's own, and ports of this drill's that the kernel hands to nobody.
+        static NEXT_PORT: AtomicU16 = AtomicU16::new(10_000);
+        let ([.., high, low], port) = (std::process::id().to_be_bytes(), NEXT_PORT.fetch_add(100, Relaxed));
         move |index: u32| {
             self.start(&format!(
-            "drill-host tiny.toml --hosts 127.{subnet}.0.{{1..3}} --port {port} --index {index} --start {start} \
+            "drill-host tiny.toml --hosts 127.{high}.{low}.{{11..13}} --port {port} --index {index} --start {start} \
              --keys keys/cluster.key --data data --result {index}.result"
         ))
         }

@@ -12,6 +12,7 @@ use tidegate_proto::{ActorId, Outcome, Pool, Reason, Span, Terms};
 use crate::fixture::*;
 
 const AS_CHILD: &str = "TIDEGATE_TEST_CRASH";
+const RUNS: &str = "the handler runs";
 const PASSED: &str = "the other nodes serve";
 
 fn recurse(depth: u64, each: fn()) -> u64 {
@@ -34,6 +35,9 @@ fn exit_as_a_library_would() {
 }
 
 pub(crate) fn misbehave(how: &[u8]) {
+    if std::env::var_os(AS_CHILD).is_some() && !how.ends_with(b"behind its back") {
+        println!("{RUNS}");
+    }
     match how {
         b"overflow" => _ = recurse(0, || ()),
         // Too large for the allocator's cache, so the stack ends while its lock is held.
@@ -247,13 +251,20 @@ fn the_nodes_own_thread_asks_the_kernel_nothing_about_each_handler_that_hangs() 
     pass_in_children("the_nodes_own_thread_asks_the_kernel_nothing_about_each_handler_that_hangs", &["hang"]);
 }
 
+/// A crash may run on two nodes if a busy host deposes its leader just then. Only such a run is tried again.
 fn pass_in_children(test: &str, ways: &[&str]) {
     for how in ways {
         let mut child = Command::new(std::env::current_exe().unwrap());
         child.args([&format!("crashes::{test}"), "--exact", "--nocapture"]);
         // A child ends with no chance to remove its nodes' data.
         let scratch = tempfile::tempdir().unwrap();
-        let output = child.env(AS_CHILD, how).env("TMPDIR", scratch.path()).output().unwrap();
+        child.env(AS_CHILD, how).env("TMPDIR", scratch.path());
+        let mut output = child.output().unwrap();
+        for _ in 1..3 {
+            if String::from_utf8_lossy(&output.stdout).matches(RUNS).count() > 1 {
+                output = child.output().unwrap();
+            }
+        }
         assert!(String::from_utf8_lossy(&output.stdout).contains(PASSED), "{how}: {output:?}");
         assert!(!output.status.success());
     }

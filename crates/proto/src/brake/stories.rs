@@ -321,7 +321,7 @@ fn the_fence_holds_through_a_takeover() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "takes minutes, so .ci/run asks for it by name"]
 fn the_fence_holds_in_longer_stories() {
     check_all(2, 1, 2, 0);
     check_all(2, 1, 1, 1);

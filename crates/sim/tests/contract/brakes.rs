@@ -173,8 +173,8 @@ fn a_command_that_a_mute_leader_logged_is_undone_or_told_in_time_however_patient
 
 #[test]
 fn a_gateway_finds_replicas_that_have_all_restarted_within_a_round() {
-    for moment in (0..1_000).step_by(100) {
-        at_quay(1, true, |quay| {
+    for (moment, trips) in (0..1_000).step_by(100).flat_map(|moment| [(moment, true), (moment, false)]) {
+        at_quay(1, trips, |quay| {
             quay.lab.run_for(ms(1_000 + moment));
             quay.press(STOP);
             quay.lab.run_for(ms(15));
@@ -188,7 +188,7 @@ fn a_gateway_finds_replicas_that_have_all_restarted_within_a_round() {
                 quay.press(STOP);
             }
             let took = quay.braked_after(at);
-            assert!(took.is_some_and(|took| took <= ms(1_200)), "{took:?} at {moment} ms");
+            assert!(took.is_some_and(|took| took <= ms(1_100)), "{took:?} at {moment} ms, trips: {trips}");
         });
     }
 }

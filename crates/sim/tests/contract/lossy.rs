@@ -25,21 +25,22 @@ fn send_doomed_within(lab: &mut Lab, from: ActorId, bytes: usize, deadline_ms: i
 
 #[track_caller]
 fn expect_reports_in_bound(lab: &mut Lab, from: ActorId, sends: &[(Letter, Letter)]) {
-    expect_reports_within(lab, from, sends, ms(20) + lab.cluster().settings.report_bound);
-}
-
-#[track_caller]
-fn expect_reports_within(lab: &mut Lab, from: ActorId, sends: &[(Letter, Letter)], limit: Span) {
     lab.run_for(Span::secs(3));
     let history = lab.history(from).body;
-    for (trigger, doomed) in sends {
-        let (trigger, doomed) = (Cause::Message(note_of(&trigger.payload)), Some(note_of(&doomed.payload)));
-        let sent = history.iter().find(|seen| seen.cause == trigger).expect("the trigger ran");
-        let is_report =
-            |seen: &&Seen| matches!(seen.cause, Cause::Report { returned, .. } if returned == doomed);
-        let waited = history.iter().find(is_report).expect("it was reported").started - sent.started;
-        assert!(waited <= limit, "waited {waited:?} for {doomed:?}");
+    for send in sends {
+        let (waited, _) = wait_for_report(&history, send).expect("the trigger ran");
+        assert!(waited <= ms(20) + lab.cluster().settings.report_bound, "waited {waited:?} for {send:?}");
     }
+}
+
+/// How long the report took, and how much of that it lay behind a turn. `None` if the trigger never ran.
+#[track_caller]
+fn wait_for_report(history: &[Seen], (trigger, doomed): &(Letter, Letter)) -> Option<(Span, Span)> {
+    let (trigger, doomed) = (Cause::Message(note_of(&trigger.payload)), Some(note_of(&doomed.payload)));
+    let sent = history.iter().find(|seen| seen.cause == trigger)?;
+    let is_report = |seen: &&Seen| matches!(seen.cause, Cause::Report { returned, .. } if returned == doomed);
+    let report = history.iter().find(is_report).expect("it was reported");
+    Some((report.started - sent.started, report.held))
 }
 
 #[test]
@@ -74,23 +75,43 @@ fn a_neighbour_s_large_entries_do_not_keep_an_actor_from_its_reports() {
     });
 }
 
+/// Gives how long each of 8 large turns waited for its report.
+///
+/// The triggers share a datagram that can come too late for their turns. With `spares_client` it does not, and
+/// only all that the turns cause is lossy.
+fn waits_on_slow_nodes(seed: u64, deadline_ms: i64, spares_client: bool) -> Vec<(Span, Span)> {
+    let mut waits = Vec::new();
+    Lab::new(seed, |setup| setup.hardware.wake_latency = ms(3)).run(|lab| {
+        let from = if spares_client { Ends::only((0..NODES).map(node)) } else { Ends::all() };
+        let lossy = lab.impair(from, Ends::all(), true, Conditions { loss: 0.1, ..Conditions::PERFECT });
+        let sends: Vec<_> =
+            (0..8).map(|_| send_doomed_within(lab, carrier(0, 0), 250_000, deadline_ms)).collect();
+        lab.run_for(Span::secs(3));
+        // Only so that the history can be read.
+        lab.heal(lossy);
+        lab.run_for(Span::secs(3));
+        let history = lab.history(carrier(0, 0)).body;
+        waits.extend(sends.iter().filter_map(|send| wait_for_report(&history, send)));
+    });
+    waits
+}
+
 /// Whole envelopes of this size hardly ever arrive, so without slices each leader is deposed for committing nothing.
 #[test]
 fn nodes_that_are_short_of_processor_time_still_commit_and_report_large_turns() {
     // With 20 ms the sends are refused in their turns, and with 900 ms they are logged.
-    for (seed, deadline_ms) in (1..=10).flat_map(|seed| [(seed, 20), (seed, 900)]) {
-        Lab::new(seed, |setup| setup.hardware.wake_latency = ms(3)).run(|lab| {
-            let loss = Conditions { loss: 0.1, ..Conditions::PERFECT };
-            // The triggers share a datagram that is tried three times, the last too late for their turns. So the
-            // client's own packets are spared, and all that the turns cause is not.
-            let lossy = lab.impair(Ends::only((0..NODES).map(node)), Ends::all(), true, loss);
-            let sends: Vec<_> =
-                (0..8).map(|_| send_doomed_within(lab, carrier(0, 0), 250_000, deadline_ms)).collect();
-            lab.run_for(Span::secs(3));
-            // Only so that the history can be read.
-            lab.heal(lossy);
-            expect_reports_within(lab, carrier(0, 0), &sends, Span::secs(1));
-        });
+    for deadline_ms in [20, 900] {
+        let mut ran_unspared = 0;
+        for (seed, spares_client) in (1..=10).flat_map(|seed| [(seed, true), (seed, false)]) {
+            let waits = waits_on_slow_nodes(seed, deadline_ms, spares_client);
+            assert!(waits.len() == 8 || !spares_client, "a trigger never ran");
+            // An actor hears nothing until its own turn has been logged.
+            let is_in_time =
+                |&(waited, held): &(Span, Span)| waited - held <= ms(deadline_ms + 50) && held <= ms(200);
+            assert!(waits.iter().all(is_in_time), "{waits:?}");
+            ran_unspared += if spares_client { 0 } else { waits.len() };
+        }
+        assert!(ran_unspared >= 64, "{ran_unspared} of 80");
     }
 }
 

@@ -1,5 +1,10 @@
 //! Stops: what they never wait for, and what they go ahead of.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
 use tidegate_proto::*;
 use tidegate_sim::{Conditions, Ends, World};
 
@@ -71,11 +76,21 @@ fn a_stop_closes_the_gap_of_a_predecessor_that_was_lost() {
 
 /// Scripts a turn that sends "go" to the gateway and a stop that sends "brake".
 fn go_and_brake(lab: &mut Lab, budget: Span, takes: Span) -> (Letter, Letter, [u32; 2]) {
+    go_and_brake_telling(lab, budget, takes, Arc::default())
+}
+
+fn go_and_brake_telling(
+    lab: &mut Lab,
+    budget: Span,
+    takes: Span,
+    has_run: Arc<AtomicBool>,
+) -> (Letter, Letter, [u32; 2]) {
     let (drive, stop) = (lab.work(carrier(0, 0), budget, takes), lab.stop(carrier(0, 0)));
     let (go, brake) = (lab.command(), lab.command());
     let notes = [&go, &brake].map(|letter| note_of(&letter.payload));
     lab.relay(&stop, &brake, terms(Priority::Safety, 20));
     lab.script(&drive, move |turn, _| {
+        has_run.store(true, Relaxed);
         turn.clock().spend(takes);
         turn.send([go.clone()], Together::Independent, control(1_000));
     });
@@ -126,13 +141,19 @@ fn a_stop_does_not_wait_for_a_hung_turn() {
 
 #[test]
 fn a_stop_does_not_wait_for_a_provisional_turn_whose_go_never_follows_the_brake() {
-    for stop_at in [ms(65), ms(80)] {
+    let phases = (0..Settings::default().tick.0).step_by(Span::micros(500).0 as usize).map(Span);
+    for (phase, after) in phases.flat_map(|phase| [1, 4, 19].map(|after| (phase, ms(after)))) {
         in_lab(|lab| {
+            eprintln!("{phase:?} into a tick, with the stop {after:?} after the turn");
+            lab.run_for(phase);
             let gateway = lab.attach_gateway();
-            let (drive, stop, notes) = go_and_brake(lab, ms(1), Span::ZERO);
+            let has_run = Arc::new(AtomicBool::new(false));
+            let (drive, stop, notes) = go_and_brake_telling(lab, ms(1), Span::ZERO, has_run.clone());
             let slow_member = lab.work(planner(4, 0), ms(40), ms(38));
             let group = lab.send_all(vec![drive, slow_member], Together::Atomic, window(50, 400));
-            lab.run_for(stop_at);
+            // Before it has run, its own sender's stop rightly supersedes it.
+            assert!(lab.run_until(ms(400), |_| has_run.load(Relaxed)));
+            lab.run_for(after);
             expect_brake_last(lab, gateway, &stop, notes);
             lab.expect_delivered(&group);
         });

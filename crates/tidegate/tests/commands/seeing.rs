@@ -134,23 +134,29 @@ pub(crate) fn metrics_and_the_live_page_count_what_was_sent(site: &Site) {
     let client = site.client("operator").unwrap();
     note(&client, 1);
     let quay = client.directory().set("quay").unwrap();
-    let reports = client.broadcast(quay, &Stop, Terms::safety(secs(9))).unwrap().blocking_outcomes();
-    assert!(reports.iter().all(|report| report.is_delivered()));
     let total = |series: &str| -> f64 {
         let pages = [0, 3, 6].map(|offset| get(site.port + offset, "localhost", "/metrics"));
         let lines = pages.iter().flat_map(|page| page.lines());
         lines.filter_map(|line| line.strip_prefix(series)?.trim().parse::<f64>().ok()).sum()
     };
-    // On a slow machine a takeover may repeat a turn, or leave one without its time.
     let delivered = r#"tidegate_messages_total{priority="safety",outcome="delivered",reason="none"}"#;
     let timed = || total(r#"tidegate_stop_seconds_bucket{le="+Inf"}"#);
-    eventually(|| total("tidegate_takeovers_total") > 0.0 || [total(delivered), timed()] == [3.0; 2]);
+    let not_handed = || state()["equipment"]["brakes"]["main"]["not_handed"].as_f64().unwrap_or(0.0);
+    let counts = || [total(delivered), timed(), not_handed()];
+    let changes = || total("tidegate_takeovers_total") + total("tidegate_hand_overs_total");
+    // A change of leader may repeat a turn, or leave one without its time. So one stop must go by without any.
+    eventually(|| {
+        let (changed, expected) = (changes(), counts().map(|count| count + 3.0));
+        let reports = client.broadcast(quay, &Stop, Terms::safety(secs(9))).unwrap().blocking_outcomes();
+        assert!(reports.iter().all(|report| report.is_delivered()));
+        eventually(|| changes() > changed || counts().iter().zip(expected).all(|(&now, due)| now >= due));
+        counts() == expected
+    });
     eventually(|| state()["zones"][0]["stops"]["delivered"].as_f64() == Some(timed()));
 
     eventually(|| {
         state()["equipment"]["stopped"][0]["actors"] == serde_json::json!(["crane/0", "crane/1", "crane/2"])
     });
-    eventually(|| state()["equipment"]["brakes"]["main"]["not_handed"] == 3);
 
     eventually(|| state()["nodes"][0]["leads"].as_u64() > Some(0));
     nodes[0].signal(Signal::KILL);
