@@ -1,14 +1,39 @@
 # checks-1: the checkers excuse too much
 
-Status: open
+Status: fixed
 
 Found by a reading of the project's history (a model), and not by a run.
 
-- Any stall in a zone, however short, excuses an accepted miss, and the product's own load causes such stalls. One run excused 260,558 misses.
-- Any fault excuses a whole zone for a second, and a brake may be 500 ms late.
-- The audit's `--orderly`, which is known to fail, is not in CI.
-- Some tests are looser than their names, or depend on a fast machine.
+- Any stall in a zone, however short, excused an accepted miss. So did any fault there, for a second after it, even a step of the wall clock. One run excused 260,558 misses.
+- An actor's late timer excused its whole shard's reports, and a client's or a gateway's gap between polls its own. The product can cause all three by being busy.
+- A brake could be 500 ms late after any stall of its gateway.
+- `Constraint` and `Superseded` were taken on trust.
+- The audit added up the waits of all threads of any node, and its `--orderly` was not in CI.
+- Some tests were looser than their names, or depended on a fast machine.
 
-Only the audit's false verdict has been fixed: it did not wait for its visitor, and failed about one run in 75. Nothing else has been tried.
+The audit's false verdict was fixed first: it did not wait for its visitor, and failed about one run in 75.
 
-It has no test yet. One would plant a late brake and an accepted miss beside a short stall, and expect both to be caught.
+## The cause, and the fix
+
+A stall or a fault was a period, and any overlap with it was an excuse. Now each is an amount of lost time within a period, and belongs to one node, client or gateway. An excuse needs enough of it on the way of the thing that was late. Only the kernel and the drill's own list of faults supply it. Every verdict prints what it excused. The rules are in [drills](../../docs/drills.md#excuses) and [the audit](../../docs/audit.md).
+
+The first rules were too strict in three ways, each of which the manual allows. Fresh seeds showed them. A node that restarts waits for a fellow that is down (200022, 200033, 200409). A blackout of any length can lose the time (1000900027, 1000900070). A gateway can take 1.1 s to find restarted replicas (1000910037). They were also too loose in one: a group's hold excused a stop's miss.
+
+`testing/check/tests/check/{excuses,equipment,admission}.rs` and the audit's `judge/tests` plant misses, late reports and late brakes beside stalls that are too short and faults that are off their path. The new rules found checks-2.
+
+## The other tests
+
+- The test of a stop beside a provisional turn runs at every phase of a tick. It then failed, since it did not wait for the turn, and a stop rightly supersedes its own sender's message that has not begun. It waits now.
+- Reports of large turns on slow nodes are held to the bound instead of 1 s, also when the client's packets are lost. The first of each run looked like a bug, at up to 146 ms. It had lain behind its actor's own turn, which `Report::held` gives.
+- A gateway finds restarted replicas within the manual's 1.1 s, with trips and without.
+- Priority inversion is looked for at all windows, and needless refusals from 10 ms.
+- The count of stops in the metrics must be exact in one round with no change of leader. Any takeover used to pass it.
+- CI runs the gate's longer model check.
+
+## What is left
+
+- The checker cannot tell whose threads a thread queued behind. A drill that fills its machine has stalls, and they excuse. They are counted.
+- It takes any of a shard's three nodes for its leader, and takes an eighth of a window as enough even where the worker had far more to spare.
+- A new leader still says `Expired` of a message that a rule held, so `expect_withheld` in `crates/tidegate/tests/api/stored.rs` still tries again after a takeover.
+
+The cost: each process of a real drill reads its threads' statistics 50 times a second, which counts in `cores`. Only nodes did before, 10 times a second. That has not been measured.

@@ -55,8 +55,9 @@ fn cost_of_the_load(plan: &Plan) -> Result<(), Box<dyn Error>> {
 
     let dir = tempfile::tempdir()?;
     let (sink, mut chain, started) = (FileSink::create(dir.path())?, Chain::default(), Instant::now());
-    (0..MESSAGES)
-        .for_each(|at| sink.append(chain.append(Author::Client(0), at as i64, Event::Stall { since: 0 })));
+    (0..MESSAGES).for_each(|at| {
+        sink.append(chain.append(Author::Client(0), at as i64, Event::Stall { since: 0, lost: 0 }))
+    });
     println!("writing a record: {:?}", started.elapsed() / MESSAGES as u32);
     Ok(())
 }

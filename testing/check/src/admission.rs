@@ -7,152 +7,199 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tidegate_scenario::Kind;
+use tidegate_scenario::{Kind, Priority};
 
 use crate::{
-    MILLISECOND, MessageId, Nanos, Operation, Plan, Run, STALL, Violation, Why,
-    excuses::{in_zone, join_overlaps},
-    ledger::Message,
-    tally::Tally,
+    Excused, MessageId, Nanos, Operation, Plan, Run, STALL, Violation, Why,
+    chains::Evidence,
+    delays::{Cause, Delays},
+    ledger::{Entry, Ledger, Message},
+    nanos,
+    tally::Findings,
 };
 
-/// A fault accounts for its zone's misses until this long after it has ended.
-const AFTER_FAULT: Nanos = 1000 * MILLISECOND;
+/// A worker's plan has an eighth to spare, so a loss of less than that of a window makes nothing miss.
+const SPARE: Nanos = 8;
+/// A stop has a worker of its own, and a follower takes over within 45% of its time.
+const SPARE_FOR_SAFETY: Nanos = 3;
 
 /// An operation that was accepted and missed, with no rule or stop to account for it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Miss {
     operation: Operation,
+    sent: Nanos,
+    /// The first that missed it, and why.
     target: u32,
     why: Why,
-    /// Of its sender and all its targets.
-    zones: Vec<u32>,
+    /// Of all that missed it.
+    homes: Vec<u32>,
 }
 
 /// Finds the misses among one sender's operations, which it must be shown in send order.
-#[derive(Default)]
-pub(crate) struct Misses {
+pub(crate) struct Misses<'a> {
+    plan: &'a Plan,
+    run: &'a Run,
+    evidence: &'a Evidence,
     /// By target: until when a rule may have held one of the sender's messages, and so all behind it.
     held_until: FxHashMap<u32, Nanos>,
+    /// By target: when each of the sender's safety messages can have been under way.
+    stops: FxHashMap<u32, Vec<(MessageId, Range<Nanos>)>>,
 }
 
-impl Misses {
+fn is_group(kind: Kind) -> bool {
+    matches!(kind, Kind::Group { .. } | Kind::Sequence { .. })
+}
+
+/// From when it was due until its deadline.
+fn life(plan: &Plan, run: &Run, Operation { due, id }: Operation) -> Range<Nanos> {
+    run.epoch + due..run.epoch + due + plan.deadline(id)
+}
+
+impl<'a> Misses<'a> {
+    pub(crate) fn new(plan: &'a Plan, run: &'a Run, evidence: &'a Evidence, ledger: &Ledger) -> Self {
+        let mut stops = FxHashMap::<_, Vec<_>>::default();
+        for entry in
+            ledger.entries.iter().filter(|it| plan.traffic(it.operation.id).priority == Priority::Safety)
+        {
+            let Range { start, end } = life(plan, run, entry.operation);
+            let under_way = (entry.operation.id, start..end.max(entry.sent.unwrap_or(end)));
+            for message in &ledger.messages[entry.messages.clone()] {
+                stops.entry(message.target).or_default().push(under_way.clone());
+            }
+        }
+        Self { plan, run, evidence, held_until: FxHashMap::default(), stops }
+    }
+
+    /// Notes the misses that a rule or a stop accounts for, and gives any other.
     pub(crate) fn find(
         &mut self,
-        plan: &Plan,
-        run: &Run,
-        operation: Operation,
+        entry: &Entry,
         messages: &[Message],
+        findings: &mut Findings,
     ) -> Option<Miss> {
-        let (id, kind) = (operation.id, plan.traffic(operation.id).kind);
-        let (due, deadline) = (run.epoch + operation.due, run.epoch + operation.due + plan.deadline(id));
-        let is_unaccounted = |it: &&Message| {
-            it.missed.is_some_and(|why| !matches!(why, Why::Constraint | Why::Superseded))
-                && self.held_until.get(&it.target).is_none_or(|&until| until < due)
-        };
-        let is_group = matches!(kind, Kind::Group { .. } | Kind::Sequence { .. });
-        let missed = messages.iter().find(is_unaccounted);
+        let (plan, operation) = (self.plan, entry.operation);
+        let (kind, life) = (plan.traffic(operation.id).kind, life(plan, self.run, operation));
+        let sent = entry.sent.unwrap_or(life.start);
+        let account = |it: &Message| self.account(operation.id, it, &(life.start..life.end.max(sent)));
+        let missed = || messages.iter().filter(|it| it.missed.is_some());
+        let excused = missed().find_map(account);
         // What accounts for one member accounts for its group.
-        let is_accounted = |it: &Message| it.missed.is_some() && !is_unaccounted(&it);
-        let missed = missed.filter(|_| !is_group || !messages.iter().any(is_accounted));
-        if matches!(kind, Kind::Lift { .. } | Kind::Group { gathered: true, .. }) && !id.is_confirmation() {
+        let unaccounted: Vec<_> = missed()
+            .filter(|it| if is_group(kind) { excused.is_none() } else { account(it).is_none() })
+            .collect();
+        if matches!(kind, Kind::Lift { .. } | Kind::Group { gathered: true, .. })
+            && !operation.id.is_confirmation()
+        {
             for message in messages.iter().filter(|it| it.refused.is_none()) {
-                let until = self.held_until.entry(message.target).or_insert(due);
-                *until = message.turn.map_or(deadline, |turn| turn.start).max(*until);
-            }
-            // A lift whose confirmation came in good time was not waiting for its rule.
-            if !matches!(kind, Kind::Lift { .. }) || !plan.is_valid(id) {
-                return None;
+                let until = self.held_until.entry(message.target).or_insert(life.start);
+                *until = message.turn.map_or(life.end, |turn| turn.start).max(*until);
             }
         }
-        let missed = missed?;
         // A group is accepted only when every member is.
-        if is_group && messages.iter().any(|it| it.refused.is_some()) {
+        let is_refused =
+            messages.iter().any(|it| it.refused.is_some()) && !messages.iter().any(|it| it.accepted);
+        if is_group(kind) && is_refused {
             return None;
         }
-        let zones = zones_of(plan, id, messages.iter().map(|it| it.target));
-        Some(Miss { operation, target: missed.target, why: missed.missed?, zones })
-    }
-}
-
-fn zones_of(plan: &Plan, id: MessageId, targets: impl Iterator<Item = u32>) -> Vec<u32> {
-    let mut zones: Vec<_> = targets.chain(plan.sender(id)).map(|it| plan.zone_of(it)).collect();
-    zones.sort_unstable();
-    zones.dedup();
-    zones
-}
-
-/// When each zone had a fault, and when one of its nodes was stalled. Each list is sorted and apart.
-pub(crate) struct Upsets {
-    faults: Vec<Vec<Range<Nanos>>>,
-    stalls: Vec<Vec<Range<Nanos>>>,
-}
-
-impl Upsets {
-    /// Each of `stalls` is of a node.
-    pub(crate) fn new(plan: &Plan, run: &Run, stalls: &[(u32, Range<Nanos>)]) -> Self {
-        let of_zone = |zone| {
-            let faults = in_zone(plan, run, zone).map(|it| it.from..it.until.saturating_add(AFTER_FAULT));
-            let stalls = stalls.iter().filter(|(node, _)| plan.scenario.zone_of(*node) == zone);
-            let (mut faults, mut stalls) = (faults.collect(), stalls.map(|it| it.1.clone()).collect());
-            join_overlaps(&mut faults);
-            join_overlaps(&mut stalls);
-            (faults, stalls)
+        let Some(first) = unaccounted.first() else {
+            excused.into_iter().for_each(|excused| findings.excuse(excused));
+            return None;
         };
-        let (faults, stalls) = (0..plan.scenario.terminal.zones).map(of_zone).unzip();
-        Self { faults, stalls }
+        let mut homes: Vec<_> = unaccounted.iter().map(|it| plan.roster.home(it.target)).collect();
+        homes.sort_unstable();
+        homes.dedup();
+        Some(Miss { operation, sent, target: first.target, why: first.missed?, homes })
     }
 
-    pub(crate) fn had_fault(&self, plan: &Plan, run: &Run, miss: &Miss) -> bool {
-        miss.meets(plan, run, &self.faults)
+    /// The runtime's reason counts only where the plan has such a rule, or such a stop.
+    fn account(&self, id: MessageId, message: &Message, life: &Range<Nanos>) -> Option<Excused> {
+        let mut stops = self.stops.get(&message.target).into_iter().flatten();
+        let crosses = |(stop, under_way): &(MessageId, Range<Nanos>)| {
+            *stop != id && under_way.start <= life.end && life.start <= under_way.end
+        };
+        // A resume gives way to any sender's stop, and to a gateway's own.
+        if message.missed == Some(Why::Superseded) && (id.is_resume() || stops.any(crosses)) {
+            return Some(Excused::MissByStop);
+        }
+        let is_held = match self.plan.traffic(id).kind {
+            Kind::Group { gathered, .. } => gathered,
+            Kind::Lift { .. } if id.is_confirmation() => false,
+            Kind::Lift { .. } if !self.plan.is_valid(id) => true,
+            Kind::Lift { fresh, .. } => {
+                let confirmation = self.evidence.confirmations.get(&id.confirmation());
+                let was_free = confirmation
+                    .is_some_and(|it| it.end < life.start && it.start + nanos(fresh) > life.end + STALL);
+                message.missed == Some(Why::Constraint) && !was_free
+            }
+            _ => false,
+        };
+        let is_behind = self.held_until.get(&message.target).is_some_and(|&until| until >= life.start);
+        (is_held || is_behind).then_some(Excused::MissByRule)
     }
+}
 
-    /// Whether a fault in another zone kept a group from its verdict until this deadline. Its member had run here,
-    /// and the actor then stood still for that long.
-    pub(crate) fn explains(
+/// Holds misses against the time that was lost on their way.
+pub(crate) struct Admission<'a> {
+    pub(crate) plan: &'a Plan,
+    pub(crate) run: &'a Run,
+    pub(crate) delays: &'a Delays<'a>,
+}
+
+impl Admission<'_> {
+    /// `holds` are when groups may have held the targets that missed it.
+    pub(crate) fn excuse<'h>(
         &self,
-        plan: &Plan,
-        (hold, group): &(Range<Nanos>, MessageId),
-        deadline: Nanos,
-    ) -> bool {
-        if !(hold.start..hold.end.saturating_add(STALL)).contains(&deadline) {
-            return false;
+        miss: &Miss,
+        holds: impl Iterator<Item = &'h (Range<Nanos>, MessageId)> + Clone,
+    ) -> Option<Excused> {
+        let (id, life) = (miss.operation.id, life(self.plan, self.run, miss.operation));
+        let traffic = self.plan.traffic(id);
+        let window = life.end - miss.sent.max(life.start + nanos(traffic.kind.release()));
+        let enough =
+            (window / if traffic.priority == Priority::Safety { SPARE_FOR_SAFETY } else { SPARE }).max(1);
+        let span = miss.sent..life.end;
+        let was_dark = |&home: &u32| self.delays.of_quorum(home, Cause::Fault, &span) > 0;
+        let is_delayed = |cause| match is_group(traffic.kind) {
+            // A blackout of any length can leave nobody who knows the time.
+            _ if miss.why == Why::TimeLost => miss.homes.iter().any(was_dark),
+            true => self.of_group(id, cause, &span) >= enough,
+            // Once it is accepted, it needs neither its sender nor any other recipient.
+            false => miss.homes.iter().all(|&home| self.delays.of_shard(home, cause, &span) >= enough),
+        };
+        // A member had run here, and the actor then stood still until the deadline. An idle actor stands still
+        // too, so the group must have lost time of its own as well.
+        let is_held = |cause, (hold, group): &(Range<Nanos>, MessageId)| {
+            let undecided = hold.start..life.end.min(hold.start + self.plan.deadline(*group));
+            traffic.priority != Priority::Safety
+                && (hold.start..hold.end.saturating_add(STALL)).contains(&life.end)
+                && self.of_group(*group, cause, &span) >= enough
+                && self.of_group(*group, cause, &undecided) > (undecided.end - undecided.start) / SPARE
+        };
+        let suffices = |&cause: &Cause| is_delayed(cause) || holds.clone().any(|hold| is_held(cause, hold));
+        Cause::ALL.into_iter().find(suffices).map(|cause| match cause {
+            Cause::Fault => Excused::MissByFault,
+            Cause::Stall => Excused::MissByStall,
+        })
+    }
+
+    pub(crate) fn judge(&self, miss: &Miss, excused: Option<Excused>, findings: &mut Findings) {
+        match excused {
+            Some(excused) => findings.excuse(excused),
+            None => findings.add(Violation::BrokenAdmission, || {
+                let what = self.plan.describe(miss.operation, miss.target);
+                format!("{what}: accepted, and then missed ({})", miss.why)
+            }),
         }
-        let mut members = Vec::new();
-        plan.targets(*group, &mut members);
-        let zones = zones_of(plan, *group, members.into_iter());
-        // An idle actor stands still too, so the fault must reach back to the group's own time and last until now.
-        let undecided = hold.start..deadline.min(hold.start + plan.deadline(*group));
-        meets(&zones, &self.faults, undecided) && meets(&zones, &self.faults, deadline..deadline)
     }
 
-    pub(crate) fn judge(&self, plan: &Plan, run: &Run, miss: &Miss, tally: &mut Tally) {
-        if self.had_fault(plan, run, miss) {
-        } else if miss.meets(plan, run, &self.stalls) {
-            tally.misses_in_stalls += 1;
-        } else {
-            tally.findings.add(Violation::BrokenAdmission, || {
-                format!(
-                    "{}: accepted, and then missed ({})",
-                    plan.describe(miss.operation, miss.target),
-                    miss.why
-                )
-            });
-        }
+    /// A group needs its sender, and the shard of every member.
+    fn of_group(&self, group: MessageId, cause: Cause, span: &Range<Nanos>) -> Nanos {
+        let mut parties = Vec::new();
+        self.plan.targets(group, &mut parties);
+        let lost = |party| match self.plan.as_client(party) {
+            Some((zone, _)) => self.delays.of_client(zone, cause, span),
+            None => self.delays.of_shard(self.plan.roster.home(party), cause, span),
+        };
+        parties.into_iter().chain(self.plan.sender(group)).map(lost).max().unwrap_or(0)
     }
-}
-
-impl Miss {
-    fn meets(&self, plan: &Plan, run: &Run, by_zone: &[Vec<Range<Nanos>>]) -> bool {
-        let due = run.epoch + self.operation.due;
-        meets(&self.zones, by_zone, due..due + plan.deadline(self.operation.id))
-    }
-}
-
-fn meets(zones: &[u32], by_zone: &[Vec<Range<Nanos>>], during: Range<Nanos>) -> bool {
-    zones.iter().any(|&zone| {
-        let periods = &by_zone[zone as usize];
-        let next = periods.get(periods.partition_point(|period| period.end < during.start));
-        next.is_some_and(|period| period.start <= during.end)
-    })
 }

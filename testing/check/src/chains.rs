@@ -10,7 +10,7 @@ use crate::{
     Author, Chain, Event, MessageId, Nanos, Packed, Part, Passed, Plan, Record, Run, STALL, Signal,
     Violation,
     equipment::{Heard, Traces, Turn},
-    excuses::{Host, is_left_broken},
+    losses::Loss,
     tally::Findings,
 };
 
@@ -42,8 +42,8 @@ pub(crate) struct Evidence {
     pub(crate) confirmations: FxHashMap<MessageId, Range<Nanos>>,
     /// By actor, its [`Dossier::holds`] with the group of each.
     pub(crate) holds: FxHashMap<u32, Vec<(Range<Nanos>, MessageId)>>,
-    pub(crate) stalls: Vec<(Host, Range<Nanos>)>,
-    pub(crate) node_stalls: Vec<(u32, Range<Nanos>)>,
+    pub(crate) long_turns: FxHashMap<u32, Vec<Range<Nanos>>>,
+    pub(crate) stalls: Vec<(Author, Loss)>,
     pub(crate) traces: Traces,
     pub(crate) findings: Findings,
     pub(crate) unanswered_actors: u64,
@@ -62,8 +62,8 @@ struct Sorted {
     group_turns: Vec<(Nanos, MessageId)>,
     turns: Vec<Nanos>,
     confirmations: Vec<(MessageId, Range<Nanos>)>,
-    stalls: Vec<(Host, Range<Nanos>)>,
-    node_stalls: Vec<(u32, Range<Nanos>)>,
+    long_turns: Vec<(u32, Range<Nanos>)>,
+    stalls: Vec<(Author, Loss)>,
     traces: Traces,
     findings: Findings,
 }
@@ -107,16 +107,16 @@ impl Evidence {
                 Author::ClientSender(sender) if plan.senders().contains(&sender) => {
                     sorted.of_clients.extend(pieces.into_iter().map(|piece| (sender, piece)));
                 }
-                Author::Client(zone) => sorted.client(plan, zone, pieces.concat()),
+                Author::Client(_) => {
+                    let records = sorted.without_stalls(pieces);
+                    sorted.client(plan, records);
+                }
                 Author::Node(node) if node < plan.scenario.cluster.nodes => {
-                    for record in pieces.iter().flatten().filter_map(Packed::unpack) {
-                        if let Event::Stall { since } = record.event {
-                            sorted.node_stalls.push((node, since..record.at));
-                        }
-                    }
+                    drop(sorted.without_stalls(pieces))
                 }
                 Author::Gateway(machine) if machine < plan.scenario.terminal.gateway_count() => {
-                    sorted.gateway(plan, machine, &pieces.concat());
+                    let records = sorted.without_stalls(pieces);
+                    sorted.gateway(plan, machine, &records);
                 }
                 _ => sorted
                     .findings
@@ -138,7 +138,9 @@ impl Evidence {
             }
             self.confirmations.extend(sorted.confirmations);
             self.stalls.extend(sorted.stalls);
-            self.node_stalls.extend(sorted.node_stalls);
+            for (actor, turn) in sorted.long_turns {
+                self.long_turns.entry(actor).or_default().push(turn);
+            }
             self.traces.add(sorted.traces);
             self.findings.merge(sorted.findings);
         }
@@ -183,7 +185,8 @@ pub(crate) fn note_damage(plan: &Plan, actor: u32, findings: &mut Findings) {
 }
 
 pub(crate) fn note_no_answer(plan: &Plan, run: &Run, actor: u32, findings: &mut Findings) {
-    if !is_left_broken(plan, run, plan.roster.zone(actor)) {
+    if !run.faults.iter().any(|fault| fault.until == Nanos::MAX && fault.is_in(plan, plan.roster.zone(actor)))
+    {
         let name = plan.roster.name(actor);
         findings.add(Violation::LostState, || {
             format!("{name} did not answer at the end, with every fault undone")
@@ -216,6 +219,19 @@ pub(crate) fn by_author(records: &[&[Packed]]) -> Vec<(Author, Vec<Vec<Packed>>)
 }
 
 impl Sorted {
+    /// Takes out what the watch on a process wrote in its name.
+    fn without_stalls(&mut self, pieces: Vec<Vec<Packed>>) -> Vec<Packed> {
+        let mut records = pieces.concat();
+        records.retain(|packed| {
+            let Some(Record { author, at, event: Event::Stall { since, lost }, .. }) = packed.unpack() else {
+                return true;
+            };
+            self.stalls.push((author, Loss { during: since..at, lost }));
+            false
+        });
+        records
+    }
+
     /// Walks one chain back from its head, or without one from the latest record.
     fn walk(&mut self, plan: &Plan, actor: u32, head: Option<Chain>, mut records: Vec<Packed>) {
         records.sort_by_key(|record| (record.after().length, record.at()));
@@ -258,7 +274,17 @@ impl Sorted {
         {
             self.turns.push(at);
         }
-        let (sender, stall) = match event {
+        let took = match event {
+            Event::Delivery { took, .. } => took,
+            Event::Sent { .. } if packed.author() == Author::Actor(actor, Part::Body) => {
+                plan.timer_work(actor)
+            }
+            _ => 0,
+        };
+        if took > STALL {
+            self.long_turns.push((actor, at..at + took));
+        }
+        let sender = match event {
             Event::Delivery { message, took, .. } => {
                 if counts && plan.is_passed_to_gateway(message) {
                     let place = packed.after().length + 1;
@@ -281,17 +307,12 @@ impl Sorted {
                 if message.is_confirmation() {
                     self.confirmations.push((message, at..at + took));
                 }
-                (sender, at..at + took)
+                sender
             }
-
             _ if !counts => return,
             Event::Named { name, message } => return self.traces.names.push((name, message)),
-            Event::Sent { stalled_us, .. } => (actor, at - Nanos::from(stalled_us) * 1000..at),
-            _ => (actor, at..at),
+            _ => actor,
         };
-        if stall.end - stall.start > STALL {
-            self.stalls.push((Host::of(plan, actor), stall));
-        }
         self.counted.entry(sender).or_default().push(*packed);
     }
 
@@ -304,10 +325,8 @@ impl Sorted {
             let run = std::iter::successors(Some(first), |record| next.get(&record.chain()).copied());
             let mut heard = Vec::new();
             for record @ Record { at, event, .. } in run.filter_map(Packed::unpack) {
-                match event {
-                    Event::Stall { since } => self.traces.of(machine).stalls.push(since..at),
-                    Event::Signal { signal, doubt_us } => heard.push(Heard { signal, at, doubt_us }),
-                    _ => {}
+                if let Event::Signal { signal, doubt_us } = event {
+                    heard.push(Heard { signal, at, doubt_us });
                 }
                 if let Event::Signal { signal: Signal::Command(Passed { message, turn, stamp }), doubt_us } =
                     event
@@ -323,12 +342,11 @@ impl Sorted {
         }
     }
 
-    fn client(&mut self, plan: &Plan, zone: u32, mut records: Vec<Packed>) {
+    fn client(&mut self, plan: &Plan, mut records: Vec<Packed>) {
         records.sort_by_key(|record| (record.at(), record.after().length));
         let mut last_turns = FxHashMap::default();
         for packed in records {
             match packed.unpack().map(|record| record.event) {
-                Some(Event::Stall { since }) => self.stalls.push((Host::Client { zone }, since..packed.at())),
                 Some(Event::Named { name, message }) => self.traces.names.push((name, message)),
                 Some(Event::HandOver { message, crane, turn, .. }) => {
                     if last_turns.insert(crane, turn).is_some_and(|last| last > turn) {

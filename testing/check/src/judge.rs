@@ -6,11 +6,11 @@ use rustc_hash::FxHashMap;
 use tidegate_scenario::Kind;
 
 use crate::{
-    Nanos, Operation, Part, Plan, Record, Run, Violation,
-    admission::{Misses, Upsets},
+    Excused, Nanos, Operation, Part, Plan, Record, Run, Violation,
+    admission::{Admission, Misses},
     chains::{Dossier, Evidence},
     equipment::{Equipment, LiftFate},
-    excuses::{Excuse, Excuses, report_bound},
+    excuses::{Excuses, report_bound},
     ledger::{Ledger, Message, Turn},
     nanos,
     tally::{Count, Stop, Tally},
@@ -20,9 +20,9 @@ pub(crate) struct Judge<'a> {
     pub(crate) plan: &'a Plan,
     pub(crate) run: &'a Run,
     pub(crate) evidence: &'a Evidence,
-    pub(crate) excuses: &'a Excuses,
+    pub(crate) excuses: &'a Excuses<'a>,
     pub(crate) equipment: &'a Equipment,
-    pub(crate) upsets: &'a Upsets,
+    pub(crate) admission: &'a Admission<'a>,
 }
 
 /// The place of the last turn, by target, and by the run and part of the sender.
@@ -31,8 +31,8 @@ type LastTurns = FxHashMap<(u32, usize, Part), (u32, u32)>;
 impl Judge<'_> {
     pub(crate) fn sender(&self, sender: u32, dossier: Dossier, tally: &mut Tally) {
         let ledger = Ledger::new(self.plan, sender, dossier, &mut tally.findings);
-        let excuse = self.excuses.of(self.plan, sender);
-        let (mut last_turns, mut misses) = (LastTurns::default(), Misses::default());
+        let mut last_turns = LastTurns::default();
+        let mut misses = Misses::new(self.plan, self.run, self.evidence, &ledger);
         for (operation, target) in ledger.behind_stops(self.plan) {
             if self.evidence.answered_at(target).and(self.evidence.answered_at(sender)).is_some() {
                 let example =
@@ -44,17 +44,12 @@ impl Judge<'_> {
             let (operation, messages) = (entry.operation, &ledger.messages[entry.messages.clone()]);
             let due = self.run.epoch + operation.due;
             let deadline = due + self.plan.deadline(operation.id);
-            let was_held = |message: &Message| {
-                let mut holds = self.evidence.holds.get(&message.target).into_iter().flatten();
-                holds.any(|hold| self.upsets.explains(self.plan, hold, deadline))
-            };
-            if let Some(miss) = misses.find(self.plan, self.run, operation, messages)
-                && !messages.iter().filter(|it| it.missed.is_some()).any(was_held)
-            {
-                self.upsets.judge(self.plan, self.run, &miss, tally);
+            if let Some(miss) = misses.find(entry, messages, &mut tally.findings) {
+                let missed = messages.iter().filter(|it| it.missed.is_some());
+                let holds = missed.filter_map(|it| self.evidence.holds.get(&it.target)).flatten();
+                self.admission.judge(&miss, self.admission.excuse(&miss, holds), &mut tally.findings);
             }
-            let mut case =
-                Case { judge: self, excuse, sender, operation, due, deadline, sent: entry.sent, tally };
+            let mut case = Case { judge: self, sender, operation, due, deadline, sent: entry.sent, tally };
             for message in messages {
                 if let Some(turn) = message.turn {
                     case.turn(message, turn, &mut last_turns);
@@ -81,7 +76,6 @@ impl Judge<'_> {
 /// One operation on trial. Times are true times.
 struct Case<'a> {
     judge: &'a Judge<'a>,
-    excuse: &'a Excuse,
     tally: &'a mut Tally,
     sender: u32,
     operation: Operation,
@@ -144,7 +138,8 @@ impl Case<'_> {
             self.find(Violation::LostState, message, what);
         }
         let part = self.judge.plan.sending_part(self.operation.id.traffic());
-        let channel = (message.target, self.excuse.life(self.sent.unwrap_or(self.due)), part);
+        let channel =
+            (message.target, self.judge.excuses.life(self.sender, self.sent.unwrap_or(self.due)), part);
         if last_turns.insert(channel, turn.place).is_some_and(|last| last > turn.place) {
             self.find(Violation::Reordered, message, format_args!("it ran before one that was sent earlier"));
         }
@@ -192,12 +187,18 @@ impl Case<'_> {
         let Some(sent) = self.sent else { return };
         let bound = report_bound(self.deadline.max(sent), self.deadline - self.due);
         let is_owed = message.turn.is_none() || self.judge.plan.hears_of_success(self.operation.id);
-        if message.first_report.map_or(!is_owed, |at| at <= self.excuse.expected(bound)) {
+        if message.first_report.map_or(!is_owed, |at| at <= self.judge.excuses.expected(self.sender, bound)) {
             return;
         }
-        let latest = self.excuse.latest(sent, bound);
+        let silent_until = message.first_report.unwrap_or(self.sender_known_until());
+        if silent_until <= self.judge.excuses.expected(self.sender, bound) {
+            return self.tally.findings.excuse(Excused::ReportUnknown);
+        }
+        if let Some(excused) = self.judge.excuses.of_report(self.sender, sent, bound, silent_until) {
+            return self.tally.findings.excuse(excused);
+        }
         match message.first_report {
-            Some(at) if at > latest => {
+            Some(at) => {
                 let after = ms(at - self.deadline.max(sent));
                 self.find(
                     Violation::LateReport,
@@ -205,17 +206,17 @@ impl Case<'_> {
                     format_args!("first reported {after} ms after the deadline"),
                 );
             }
-            None if latest < self.sender_known_until() && message.turn.is_some() => {
+            None if message.turn.is_some() => {
                 self.find(
                     Violation::LateReport,
                     message,
                     format_args!("delivered, but its sender was never told"),
                 );
             }
-            None if latest < self.sender_known_until() && self.is_certain(message) => {
+            None if self.is_certain(message) => {
                 self.find(Violation::SilentLoss, message, format_args!("neither delivered nor reported"));
             }
-            _ => self.tally.excused_reports += 1,
+            None => self.tally.findings.excuse(Excused::ReportUnknown),
         }
     }
 

@@ -179,7 +179,7 @@ impl Ledger {
     fn enter(&mut self, plan: &Plan, record: &Record) -> Option<()> {
         let at = record.at;
         match (record.event, record.author) {
-            (Event::Sent { first, count, .. }, author) => {
+            (Event::Sent { first, count }, author) => {
                 let part = if let Author::Actor(_, part) = author { part } else { Part::Body };
                 let entries = self.positions[part as usize].get(first as usize..)?.get(..count as usize)?;
                 entries.iter().for_each(|&entry| self.entries[entry as usize].sent = Some(at));

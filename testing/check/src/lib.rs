@@ -7,11 +7,13 @@
 
 mod admission;
 mod chains;
+mod delays;
 mod digest;
 mod equipment;
 mod excuses;
 mod judge;
 mod ledger;
+mod losses;
 mod plan;
 mod record;
 mod sink;
@@ -27,10 +29,13 @@ pub use record::{Author, Chain, Event, Moves, Outcome, Packed, Part, Passed, Rec
 use serde::{Deserialize, Serialize};
 pub use sink::{FileSink, MemorySink, RecordFiles, Sink};
 use tidegate_scenario::Effect;
-pub use verdict::{BrakeFigures, FaultFigures, Moment, Percentiles, TrafficFigures, Verdict, Violation};
+pub use verdict::{
+    BrakeFigures, Excused, FaultFigures, Moment, Percentiles, TrafficFigures, Verdict, Violation,
+};
 
 use crate::{
-    admission::Upsets, chains::Evidence, equipment::Equipment, excuses::Excuses, judge::Judge, tally::Tally,
+    admission::Admission, chains::Evidence, delays::Delays, equipment::Equipment, excuses::Excuses,
+    judge::Judge, tally::Tally,
 };
 
 /// Nanoseconds of true time: the host's monotonic clock, or the simulator's.
@@ -38,11 +43,8 @@ pub type Nanos = i64;
 
 pub const MILLISECOND: Nanos = 1_000_000;
 
-/// A sender that is this much later than it asked to be woken was not running.
+/// A pause of this length is no mere noise.
 pub const STALL: Nanos = 10 * MILLISECOND;
-
-/// One gateway of each process asks to run this often, so that a longer gap shows that it could not hear.
-pub const WATCH_EVERY: Nanos = 50 * MILLISECOND;
 
 /// Scenario files limit their durations to a year, so this cannot overflow.
 pub fn nanos(duration: std::time::Duration) -> Nanos {
@@ -67,16 +69,29 @@ pub struct FaultEvent {
     pub until: Nanos,
 }
 
+impl FaultEvent {
+    fn is_in(&self, plan: &Plan, zone: u32) -> bool {
+        self.nodes.iter().any(|node| plan.scenario.nodes_of(zone).contains(node))
+    }
+}
+
 /// Judges a run from all its records, in any order.
 pub fn check(plan: &Plan, run: &Run, records: &[&[Packed]]) -> Verdict {
     let mut evidence = Evidence::gather(plan, run, records);
-    let excuses = Excuses::new(plan, run, &evidence.stalls);
+    let delays = Delays::new(plan, run, &evidence.stalls);
+    let excuses = Excuses::new(plan, run, &delays, &evidence.long_turns);
     let by_sender = std::mem::take(&mut evidence.by_sender);
     let traces = std::mem::take(&mut evidence.traces);
-    let equipment = Equipment::judge(plan, run, traces, 0, |machine| evidence.answered_at(machine));
-    let upsets = Upsets::new(plan, run, &evidence.node_stalls);
-    let judge =
-        Judge { plan, run, evidence: &evidence, excuses: &excuses, equipment: &equipment, upsets: &upsets };
+    let equipment = Equipment::judge(plan, run, &delays, traces, 0, |machine| evidence.answered_at(machine));
+    let admission = Admission { plan, run, delays: &delays };
+    let judge = Judge {
+        plan,
+        run,
+        evidence: &evidence,
+        excuses: &excuses,
+        equipment: &equipment,
+        admission: &admission,
+    };
     let mut tally = (by_sender.into_par_iter().enumerate())
         .with_max_len(16)
         .fold(

@@ -10,13 +10,13 @@ const TOOK_UNIT: Nanos = 16;
 const INDEX_MAX: u32 = (1 << 24) - 1;
 
 /// The two parts of an actor's state, which commit apart and so have a chain each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Part {
     Body,
     Latch,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Author {
     Actor(u32, Part),
     /// One traffic of one client, by its number among all senders.
@@ -48,6 +48,7 @@ pub enum Why {
     TooLarge,
     SafetyCannotWait,
     Other,
+    TimeLost,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,9 +85,8 @@ pub enum Signal {
 pub enum Event {
     /// A message's turn. `stamp` is the [`Record::stamp`] of the turn that sent it.
     Delivery { message: MessageId, stamp: u32, took: Nanos, latch_turns: u32 },
-    /// The sender sent `count` operations of its schedule, from position `first`. If it was woken a
-    /// [`STALL`](crate::STALL) later than it allowed, `stalled_us` is the time since it wanted to be.
-    Sent { first: u64, count: u32, stalled_us: u32 },
+    /// The sender sent `count` operations of its schedule, from position `first`.
+    Sent { first: u64, count: u32 },
     /// Names the message of later [`Event::TicketReport`]s.
     Ticket { ticket: u64, message: MessageId },
     /// Only a client knows `accepted`. Its `waited_us` is the time since the message was due, on its own
@@ -101,8 +101,8 @@ pub enum Event {
     Head { actor: u32, body: Chain, latch: Chain, intact: bool },
     /// From an actor's answer at the end: one of its [`Moves`].
     Moved { actor: u32, part: Part, chain: Chain },
-    /// Its author was stalled from `since` until [`Record::at`].
-    Stall { since: Nanos },
+    /// The machine took up to `lost` from a node, a client or a gateway, between `since` and [`Record::at`].
+    Stall { since: Nanos, lost: Nanos },
     /// A gateway was handed this, at most `doubt_us` before [`Record::at`].
     Signal { signal: Signal, doubt_us: u32 },
     /// Trips of this stop will go by this name.
@@ -207,7 +207,7 @@ impl Record {
                 let took = (took / TOOK_UNIT).clamp(0, u32::MAX.into()) as u32;
                 (1, 0, latch_turns, message.0, pair(stamp, took))
             }
-            Event::Sent { first, count, stalled_us } => (2, 0, 0, first, pair(count, stalled_us)),
+            Event::Sent { first, count } => (2, 0, 0, first, count.into()),
             Event::Ticket { ticket, message } => (3, 0, 0, message.0, ticket),
             Event::Report { message, target, outcome, accepted, waited_us } => {
                 let (flags, number) = outcome.pack();
@@ -221,7 +221,7 @@ impl Record {
             Event::Head { actor, body, latch, intact } => {
                 (7, intact.into(), actor, body.bits(), latch.bits())
             }
-            Event::Stall { since } => (8, 0, 0, since as u64, 0),
+            Event::Stall { since, lost } => (8, 0, 0, since as u64, lost as u64),
             Event::Moved { actor, part, chain } => (9, part as u8, actor, chain.bits(), 0),
             Event::Signal { signal, doubt_us } => {
                 let words = |it: Passed| (it.message.0, pair(it.turn, it.stamp));
@@ -295,7 +295,7 @@ impl Packed {
                 took: Nanos::from(high) * TOOK_UNIT,
                 latch_turns: index,
             },
-            2 => Event::Sent { first, count: low, stalled_us: high },
+            2 => Event::Sent { first, count: low },
             3 => Event::Ticket { ticket: second, message },
             4 => {
                 let (outcome, accepted) = (Outcome::unpack(flags, low)?, flags & 4 != 0);
@@ -312,7 +312,7 @@ impl Packed {
                 let (body, latch) = (Chain::from_bits(first), Chain::from_bits(second));
                 Event::Head { actor: index, body, latch, intact: flags != 0 }
             }
-            8 => Event::Stall { since: first as Nanos },
+            8 => Event::Stall { since: first as Nanos, lost: second as Nanos },
             9 => {
                 let part = if flags == 0 { Part::Body } else { Part::Latch };
                 Event::Moved { actor: index, part, chain: Chain::from_bits(first) }

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use strum::IntoEnumIterator;
 
 use crate::{
-    FaultFigures, MILLISECOND, Moment, Nanos, Percentiles, Plan, Run, TrafficFigures, Verdict, Violation,
-    Why, equipment::Equipment, ledger::Message,
+    Excused, FaultFigures, MILLISECOND, Moment, Nanos, Percentiles, Plan, Run, TrafficFigures, Verdict,
+    Violation, Why, equipment::Equipment, ledger::Message,
 };
 
 const SECOND: Nanos = 1000 * MILLISECOND;
@@ -19,16 +19,23 @@ const MOMENTS_MAX: Nanos = 600;
 const FAILED: u32 = u32::MAX;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Findings(BTreeMap<Violation, (u64, Vec<String>)>);
+pub(crate) struct Findings {
+    violations: BTreeMap<Violation, (u64, Vec<String>)>,
+    excused: BTreeMap<Excused, u64>,
+}
 
 impl Findings {
+    pub(crate) fn excuse(&mut self, excused: Excused) {
+        *self.excused.entry(excused).or_default() += 1;
+    }
+
     pub(crate) fn add(&mut self, violation: Violation, example: impl FnOnce() -> String) {
         self.add_many(violation, 1, example);
     }
 
     #[cold]
     pub(crate) fn add_many(&mut self, violation: Violation, more: u64, example: impl FnOnce() -> String) {
-        let (count, examples) = self.0.entry(violation).or_default();
+        let (count, examples) = self.violations.entry(violation).or_default();
         *count += more;
         if examples.len() < EXAMPLES_MAX {
             examples.push(example());
@@ -36,8 +43,9 @@ impl Findings {
     }
 
     pub(crate) fn merge(&mut self, other: Self) {
-        for (violation, (more, more_examples)) in other.0 {
-            let (count, examples) = self.0.entry(violation).or_default();
+        other.excused.into_iter().for_each(|(kind, more)| *self.excused.entry(kind).or_default() += more);
+        for (violation, (more, more_examples)) in other.violations {
+            let (count, examples) = self.violations.entry(violation).or_default();
             *count += more;
             examples.extend(more_examples);
             examples.truncate(EXAMPLES_MAX);
@@ -85,8 +93,6 @@ pub(crate) struct Tally {
     pub(crate) stops: Vec<Stop>,
     pub(crate) offered_messages: u64,
     pub(crate) on_time_messages: u64,
-    pub(crate) excused_reports: u64,
-    pub(crate) misses_in_stalls: u64,
     pub(crate) unanswered_actors: u64,
     moment_length: Nanos,
 }
@@ -100,8 +106,6 @@ impl Tally {
             stops: Vec::new(),
             offered_messages: 0,
             on_time_messages: 0,
-            excused_reports: 0,
-            misses_in_stalls: 0,
             unanswered_actors: 0,
             moment_length: match length {
                 _ if length < 10 * SECOND => SECOND / 10,
@@ -128,8 +132,6 @@ impl Tally {
         self.stops.extend(other.stops);
         self.offered_messages += other.offered_messages;
         self.on_time_messages += other.on_time_messages;
-        self.excused_reports += other.excused_reports;
-        self.misses_in_stalls += other.misses_in_stalls;
         self.traffic.iter_mut().zip(other.traffic).for_each(|(ours, theirs)| ours.merge(theirs));
         self
     }
@@ -150,16 +152,29 @@ impl Tally {
                 TrafficFigures { kind, priority, brakes, ..tally.figures(self.moment_length) },
             )
         });
-        let count = |violation| self.findings.0.get(&violation).map_or(0, |(count, _)| *count);
+        let count = |violation| self.findings.violations.get(&violation).map_or(0, |(count, _)| *count);
+        let excused = |kind| self.findings.excused.get(&kind).copied().unwrap_or(0);
+        let reports = [
+            Excused::ReportByFault,
+            Excused::ReportByStall,
+            Excused::ReportByOwnTurn,
+            Excused::ReportUnknown,
+        ];
         Verdict {
+            excused: Excused::iter().map(|kind| (kind, excused(kind))).collect(),
+            excused_reports: reports.into_iter().map(excused).sum(),
+            misses_in_stalls: excused(Excused::MissByStall),
             on_time_messages_per_s: self.on_time_messages as f64 / plan.scenario.duration.as_secs_f64(),
             offered_messages: self.offered_messages,
             violations: Violation::iter().map(|violation| (violation, count(violation))).collect(),
             traffic: traffic.collect(),
             faults,
-            examples: self.findings.0.into_iter().map(|(kind, (_, examples))| (kind, examples)).collect(),
-            excused_reports: self.excused_reports,
-            misses_in_stalls: self.misses_in_stalls,
+            examples: self
+                .findings
+                .violations
+                .into_iter()
+                .map(|(kind, (_, examples))| (kind, examples))
+                .collect(),
             unanswered_actors: self.unanswered_actors,
             losses_unchecked: false,
         }

@@ -46,6 +46,30 @@ pub enum Violation {
     BrokenAdmission,
 }
 
+/// What would have been a violation, and why it is none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::EnumIter)]
+#[serde(rename_all = "snake_case")]
+pub enum Excused {
+    /// An accepted operation missed, and a fault took enough time on its way.
+    MissByFault,
+    /// The same, but only with the time that the machine took.
+    MissByStall,
+    /// A rule held it, or an earlier message of its sender.
+    MissByRule,
+    /// A stop superseded it.
+    MissByStop,
+    /// A report came after its bound, or not at all.
+    ReportByFault,
+    ReportByStall,
+    /// Its actor was in a long turn.
+    ReportByOwnTurn,
+    /// The sender or the target did not say at the end what had counted.
+    ReportUnknown,
+    /// A gateway was told of a safety command after its bound.
+    BrakeByFault,
+    BrakeByStall,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Verdict {
     pub on_time_messages_per_s: f64,
@@ -57,9 +81,11 @@ pub struct Verdict {
     pub examples: BTreeMap<Violation, Vec<String>>,
     pub traffic: BTreeMap<String, TrafficFigures>,
     pub faults: Vec<FaultFigures>,
-    /// Reports that came after the bound, but while their sender was stalled or its zone had a fault.
+    /// Has every kind. Counts the warm-up too.
+    pub excused: BTreeMap<Excused, u64>,
+    /// The reports among them.
     pub excused_reports: u64,
-    /// Operations that were accepted and then missed while a node of their zone lost its processor or disk.
+    /// Those of [`Excused::MissByStall`].
     pub misses_in_stalls: u64,
     /// Actors that did not say at the end which of their turns counted.
     pub unanswered_actors: u64,

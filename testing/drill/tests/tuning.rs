@@ -89,7 +89,7 @@ fn where_commits_halt_the_log_is_kept_short_for_stops() {
 }
 
 #[test]
-fn reports_are_on_time_under_loss_on_starved_nodes() {
+fn under_loss_on_starved_nodes_a_report_is_late_by_no_more_than_its_node_lost() {
     let reports = drills(
         3,
         r#"

@@ -8,9 +8,7 @@ use tidegate::{
     Actor, ActorDef, Address, App, Context, Failure, Handle, HandleSafety, Handled, Message, Report,
     SafetyContext, Terms, Timer, Turn, secs,
 };
-use tidegate_check::{
-    Author, Chain, Cursor, Event, Moves, Nanos, Part, Passed, Record, STALL, Schedule, nanos,
-};
+use tidegate_check::{Author, Chain, Cursor, Event, Moves, Nanos, Part, Passed, Record, Schedule, nanos};
 use tidegate_scenario::{Arrival, Kind, Priority, Sender, Target, Traffic};
 
 use crate::{
@@ -170,7 +168,6 @@ impl<'a> Outbox<'a> {
         let Self { site, me, part, epoch, dispatch } = *self;
         let (schedule, now) = (self.schedule(), dispatch.at - epoch);
         let mut record = |event| trail.record(site, Author::Actor(me, part), dispatch.at, event);
-        let stalled = Alarm::of(site, schedule, cursor).filter(|alarm| now - alarm.latest > STALL);
         let (first, mut count) = (cursor.position(), 0);
         while count < OPERATIONS_AT_ONCE
             && let Some(operation) = schedule.pop(cursor, now)
@@ -184,11 +181,7 @@ impl<'a> Outbox<'a> {
             })?;
             count += 1;
         }
-        record(Event::Sent {
-            first,
-            count,
-            stalled_us: stalled.map_or(0, |alarm| micros(now - alarm.earliest)),
-        });
+        record(Event::Sent { first, count });
         Ok(())
     }
 

@@ -25,11 +25,6 @@ impl Bracket {
         Self { sure_share, reading: None, earliest: now, latest: now, next_tightening: now }
     }
 
-    /// The true time of the last poll.
-    pub(crate) fn latest(&self) -> Nanos {
-        self.latest
-    }
-
     /// Returns the earliest true time of `reading`.
     pub(crate) fn update(&mut self, reading: Instant, now: Nanos) -> Nanos {
         let passed = self.reading.replace(reading).map_or(0, |last| (reading - last).0);

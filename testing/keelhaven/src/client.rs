@@ -5,9 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use rustc_hash::FxHashSet;
 use tidegate::{Address, Command, Report, Session, Signal, Span, Ticket, proto::Instant};
-use tidegate_check::{
-    Author, Chain, Cursor, Event, MILLISECOND, MessageId, Nanos, Part, Passed, STALL, Schedule,
-};
+use tidegate_check::{Author, Chain, Cursor, Event, MILLISECOND, MessageId, Nanos, Part, Passed, Schedule};
 use tidegate_scenario::Sender;
 
 use crate::{
@@ -18,8 +16,8 @@ use crate::{
     site::{Site, micros, recorded},
 };
 
-/// While reports are owed it asks to run this often, so that a longer gap shows that it could not.
-const HEARTBEAT: Nanos = STALL / 2;
+/// While reports are owed it asks to run this often, which keeps its two clocks closely compared.
+const HEARTBEAT: Nanos = 5 * MILLISECOND;
 const IDLE: Nanos = 50 * MILLISECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,10 +173,6 @@ impl ClientLoad {
     /// after the last call returned.
     pub fn poll(&mut self, session: &mut Session<'_>) -> Instant {
         let now = self.site.now();
-        let last_poll = self.bracket.latest();
-        if now - last_poll > STALL && !self.unsettled.is_empty() {
-            self.record(now, Event::Stall { since: last_poll });
-        }
         let earliest = self.bracket.update(session.now(), now);
         let next_send = self.epoch.and_then(|epoch| self.send_due(session, epoch, now, now - earliest));
         let next_round = self.roll.advance(&self.site, session, now);
@@ -256,7 +250,7 @@ impl ClientLoad {
             }
             // Nothing leaves before this poll returns, so a kill cannot part the sends from their record.
             if count > 0 {
-                let event = Event::Sent { first, count, stalled_us: 0 };
+                let event = Event::Sent { first, count };
                 site.record(&mut stream.chain, Author::ClientSender(stream.sender), at, event);
             }
             Alarm::of(site, schedule, &stream.cursor).map(|alarm| epoch + alarm.earliest)

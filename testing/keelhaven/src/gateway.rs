@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tidegate::{Command, Endpoint, Grant, Priority, Session, Span, proto::Instant};
-use tidegate_check::{Author, Chain, Event, Nanos, STALL, Signal, WATCH_EVERY};
+use tidegate::{Command, Endpoint, Grant, Priority, Session, proto::Instant};
+use tidegate_check::{Author, Chain, Event, Nanos, Signal};
 
 use crate::{
     bracket::Bracket,
@@ -19,7 +19,6 @@ pub struct Gateway {
     endpoint: Endpoint,
     bracket: Bracket,
     chain: Chain,
-    keeps_watch: bool,
     asked_to_attach: bool,
     attached: bool,
 }
@@ -31,7 +30,6 @@ impl Gateway {
             endpoint: site.endpoint_of(machine).expect("the terminal has gateways"),
             bracket: Bracket::new(site.now(), site.plan.scenario.clocks.drift_ppm),
             chain: Chain::default(),
-            keeps_watch: site.plan.scenario.machines_beside(machine).first() == Some(&machine),
             asked_to_attach: false,
             attached: false,
             site,
@@ -56,10 +54,7 @@ impl Gateway {
     /// Takes all that has come, and returns when to call again. The session's time must have been read
     /// after the last call returned.
     pub fn poll(&mut self, session: &mut Session<'_>) -> Instant {
-        let (now, last_poll) = (self.site.now(), self.bracket.latest());
-        if self.keeps_watch && now - last_poll > WATCH_EVERY + STALL {
-            self.record(now, Event::Stall { since: last_poll });
-        }
+        let now = self.site.now();
         let earliest = self.bracket.update(session.now(), now);
         if !std::mem::replace(&mut self.asked_to_attach, true) {
             session.attach(self.endpoint);
@@ -75,7 +70,7 @@ impl Gateway {
                 tidegate::Event::Report(_) => {}
             }
         }
-        if self.keeps_watch { session.now() + Span(WATCH_EVERY) } else { Instant::NEVER }
+        Instant::NEVER
     }
 
     fn take_signal(&self, session: &mut Session<'_>) -> Option<Signal> {

@@ -158,6 +158,7 @@ fn why(reason: &Reason) -> Why {
         Reason::NoHandler => Why::NoHandler,
         Reason::TooLarge { .. } => Why::TooLarge,
         Reason::SafetyCannotWait => Why::SafetyCannotWait,
+        Reason::TimeLost => Why::TimeLost,
         _ => Why::Other,
     }
 }

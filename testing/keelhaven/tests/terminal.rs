@@ -223,3 +223,16 @@ fn states_have_about_the_size_that_the_scenario_asks_for() {
         assert!((bytes - 16..=bytes).contains(&saved.len()), "{name}: {}", saved.len());
     }
 }
+
+#[test]
+fn the_checker_knows_which_nodes_hold_each_shard() {
+    for (nodes, placement) in (6..24).flat_map(|nodes| [(nodes, "triples"), (nodes, "ring")]) {
+        let text = EVERY_KIND.replace("nodes = 6", &format!("nodes = {nodes}, placement = '{placement}'"));
+        let scenario = Scenario::parse("test", &text.replace("planners = 12", "planners = 24")).unwrap();
+        let address = |node: u32| ([127, 0, 0, 1], 1024 + 3 * node as u16).into();
+        for shard in &keelhaven::layout(&scenario, address).unwrap().cluster().shards {
+            let members = shard.members.map(|node| node.0);
+            assert_eq!(members, scenario.replicas_of(members[0]), "{nodes} {placement}");
+        }
+    }
+}

@@ -178,6 +178,23 @@ impl Scenario {
         self.nodes_of(zone).start..self.nodes_of(zone).end.min(self.founders())
     }
 
+    /// The nodes that hold the shards of this home, until any is moved.
+    pub fn replicas_of(&self, home: u32) -> [u32; 3] {
+        let mut cell = self.homes_in(self.zone_of(home));
+        if self.cluster.placement != Some(Placement::Ring) {
+            // Cells of three, with any nodes left over added to the last cells.
+            for left in (2..=cell.len() as u32 / 3).rev() {
+                let end = cell.start + cell.len() as u32 / left;
+                if home < end {
+                    cell.end = end;
+                    break;
+                }
+                cell.start = end;
+            }
+        }
+        [0, 1, 2].map(|rank| cell.start + (home - cell.start + rank) % cell.len() as u32)
+    }
+
     /// The carriers and cranes that have this home and a gateway.
     fn machines_at(&self, home: u32) -> impl ExactSizeIterator<Item = u32> + use<> {
         let (zone, zones) = (self.zone_of(home), self.terminal.zones);
@@ -199,12 +216,6 @@ impl Scenario {
             .skip(batch as usize * GATEWAYS_PER_PROCESS)
             .take(GATEWAYS_PER_PROCESS)
             .collect()
-    }
-
-    /// The machines whose gateways share a process with this one's, and itself.
-    pub fn machines_beside(&self, machine: u32) -> Vec<u32> {
-        let mut processes = self.gateways_of(self.home(machine)).map(|party| self.machines_of(party));
-        processes.find(|machines| machines.contains(&machine)).unwrap_or_default()
     }
 
     /// The zone in which a process runs.

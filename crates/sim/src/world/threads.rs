@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use tidegate_proto::{Job, Lane, NodeId, Output, Peer, Span, Transmit, Write};
+use tidegate_proto::{Job, Lane, Output, Peer, Span, Transmit, Write};
 
 use super::{
     World,
@@ -20,15 +20,17 @@ use crate::{
 };
 
 const READ_SLICE: Span = Span::micros(700);
-/// Waits for a core are added up over this long.
-const STALL_PERIOD: Span = Span::millis(100);
+/// Waits for a core are a stall once they add up to this much, within this long.
+const STALL: Span = Span::millis(1);
+const STALL_PERIOD: Span = Span::millis(20);
 const IDLE_PERIOD: Span = Span::millis(100);
 const RAISED_FOR: Span = Span::millis(3);
 
 pub(super) enum Thread {
     /// Of this machine, in the run with this count.
     Io(usize, u32),
-    Worker(usize, u32, Box<Job>),
+    /// The same, and since when it has wanted a core.
+    Worker(usize, u32, Box<Job>, Span),
     /// It only takes time: a busy loop, or the rest of a job.
     Spin(Span),
 }
@@ -51,10 +53,10 @@ pub(super) struct Stay {
     began: Span,
 }
 
-/// A time in which a node's I/O thread waited for a core.
+/// A time in which a thread of a process waited for a core.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stall {
-    pub node: NodeId,
+    pub peer: Peer,
     pub during: Range<Span>,
     /// In all.
     pub waited: Span,
@@ -159,7 +161,7 @@ impl World {
         if job.is_background() || job.cost() > Job::BRIEF {
             let (host, count) = (self.host_of(index), self.machines[index].run.count);
             let ran = self.process(index).io.worker_ran;
-            self.request(host, Thread::Worker(index, count, Box::new(job)), ran);
+            self.request(host, Thread::Worker(index, count, Box::new(job), self.now), ran);
         } else {
             self.process(index).io.errands.push(job);
             self.rouse(index);
@@ -172,10 +174,12 @@ impl World {
             Thread::Io(index, count) if self.is_in_run(index, count) => {
                 (self.work(index), Thread::Io(index, count))
             }
-            Thread::Worker(index, count, job) if self.is_in_run(index, count) => {
+            Thread::Worker(index, count, job, queued_at) if self.is_in_run(index, count) => {
                 // A job runs in one piece, so the share of a core that it will get is judged now.
                 let stretch = if job.cost() > SLICE { self.hosts[stay.host].stretch() } else { 1.0 };
                 let work = self.charge_job(index, *job, stretch) + self.own_work(index, cost::WAKE_UP);
+                let waited = self.now - queued_at + Span((work.0 as f64 * (stretch - 1.0)) as i64);
+                self.note_stall(index, queued_at..queued_at + waited + work, waited);
                 self.process(index).io.worker_ran = stay.runnable.ran + work;
                 (work.min(SLICE), Thread::Spin(work - SLICE))
             }
@@ -260,14 +264,22 @@ impl World {
     }
 
     fn note_wait(&mut self, index: usize) {
-        let (time, peer) = (self.now, self.machines[index].peer);
+        let time = self.now;
         let io = &mut self.process(index).io;
-        io.waited.0 += time - std::mem::replace(&mut io.queued_at, time);
-        if time - io.waited.1 >= STALL_PERIOD {
-            let (waited, since) = std::mem::replace(&mut io.waited, (Span::ZERO, time));
-            if let (Peer::Node(node), true) = (peer, waited > SLICE) {
-                self.stalls.push(Stall { node, during: since..time, waited });
-            }
+        let queued_at = std::mem::replace(&mut io.queued_at, time);
+        if io.waited.0 == Span::ZERO || queued_at - io.waited.1 >= STALL_PERIOD {
+            io.waited = (Span::ZERO, queued_at);
+        }
+        io.waited.0 += time - queued_at;
+        if io.waited.0 >= STALL {
+            let (waited, since) = std::mem::take(&mut io.waited);
+            self.note_stall(index, since..time, waited);
+        }
+    }
+
+    fn note_stall(&mut self, index: usize, during: Range<Span>, waited: Span) {
+        if waited >= STALL {
+            self.stalls.push(Stall { peer: self.machines[index].peer, during, waited });
         }
     }
 

@@ -19,8 +19,9 @@ use tidegate_scenario::Kind;
 use crate::{
     Author, MessageId, Nanos, Packed, Part, Percentiles, Plan, RecordFiles, Run, Schedule, Verdict,
     Violation,
-    admission::Upsets,
+    admission::Admission,
     chains::{note_damage, note_no_answer},
+    delays::Delays,
     equipment::{Equipment, LiftFate},
     excuses::Excuses,
     tally::{Count, Stop, Tally},
@@ -82,11 +83,19 @@ pub fn merge(
     tally.findings.merge(summary.findings.clone());
     tally.traffic.iter_mut().zip(&summary.traffic).for_each(|(ours, theirs)| ours.merge(theirs.clone()));
     tally.on_time_messages = summary.on_time_messages;
-    tally.excused_reports = summary.excused_reports;
     judge_answers(plan, run, digests, all_records_present, &mut tally);
-    judge_times(plan, run, &summary, clock_error, &mut tally);
-    let upsets = Upsets::new(plan, run, &summary.node_stalls);
-    summary.misses.iter().for_each(|miss| upsets.judge(plan, run, miss, &mut tally));
+    let delays = Delays::new(plan, run, &summary.stalls);
+    judge_times(
+        plan,
+        &Excuses::new(plan, run, &delays, &FxHashMap::default()),
+        &summary,
+        clock_error,
+        &mut tally,
+    );
+    let admission = Admission { plan, run, delays: &delays };
+    for miss in &summary.misses {
+        admission.judge(miss, admission.excuse(miss, [].iter()), &mut tally.findings);
+    }
 
     let mut weaker = always_weaker(clock_error);
     let mut note = |count: u64, text: &str| weaker.extend((count > 0).then(|| format!("{count} {text}")));
@@ -112,7 +121,7 @@ pub fn merge(
 
     let known_until = can_balance.then_some(run.epoch + plan.drained());
     let traces = std::mem::take(&mut summary.traces);
-    let equipment = Equipment::judge(plan, run, traces, clock_error, |_| known_until);
+    let equipment = Equipment::judge(plan, run, &delays, traces, clock_error, |_| known_until);
     score_lifts(plan, run, &equipment, &mut summary, &mut valid, &mut tally);
 
     let mut verdict = Verdict { losses_unchecked: !can_balance, ..tally.into_verdict(plan, run, equipment) };
@@ -235,21 +244,20 @@ fn judge_answers(plan: &Plan, run: &Run, digests: &[Digest], all_records_present
     }
 }
 
-fn judge_times(plan: &Plan, run: &Run, summary: &Summary, clock_error: Nanos, tally: &mut Tally) {
+fn judge_times(plan: &Plan, excuses: &Excuses<'_>, summary: &Summary, clock_error: Nanos, tally: &mut Tally) {
     for it in summary.mistimed.iter().filter(|it| it.margin > clock_error) {
         let what = format!("its turn was {} by {} ms", it.violation, it.margin as f64 / 1e6);
         tally.findings.add(it.violation, || describe(plan, it.message, &what));
     }
-    let excuses = Excuses::new(plan, run, &[]);
     for it in &summary.overdue {
         let sender = plan.sender(it.message).expect("it is in its sender's ledger");
         let at = it.by.map_or(Nanos::MAX, |by| it.bound + by);
-        match it.by {
-            _ if at <= excuses.of(plan, sender).latest(it.sent, it.bound) => tally.excused_reports += 1,
-            Some(by) => tally.findings.add(Violation::LateReport, || {
+        match (excuses.of_report(sender, it.sent, it.bound, at), it.by) {
+            (Some(excused), _) => tally.findings.excuse(excused),
+            (None, Some(by)) => tally.findings.add(Violation::LateReport, || {
                 describe(plan, it.message, &format!("first reported {} ms after the bound", by as f64 / 1e6))
             }),
-            None => {
+            (None, None) => {
                 tally.findings.add(Violation::LateReport, || describe(plan, it.message, "never reported"))
             }
         }

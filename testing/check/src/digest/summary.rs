@@ -8,12 +8,14 @@ use serde::{Deserialize, Serialize};
 use tidegate_scenario::Kind;
 
 use crate::{
-    ClockStep, MessageId, Nanos, Packed, Plan, Run, Violation,
-    admission::{Miss, Misses, Upsets},
+    Author, ClockStep, MessageId, Nanos, Packed, Plan, Run, Violation,
+    admission::{Admission, Miss, Misses},
     chains::{Dossier, Evidence},
+    delays::Delays,
     equipment::Traces,
     excuses::{Excuses, report_bound},
     ledger::{Entry, Ledger, Message, Turn},
+    losses::Loss,
     nanos,
     tally::{Count, Findings, TrafficTally},
 };
@@ -42,7 +44,7 @@ pub(super) struct Mistimed {
     pub(super) message: MessageId,
 }
 
-/// A report that is late unless a fault excuses it.
+/// A report that is late unless a fault from outside, or another host's stall, excuses it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Overdue {
     pub(super) message: MessageId,
@@ -67,9 +69,9 @@ pub(super) struct Summary {
     pub(super) balances: BTreeMap<(u16, u16), Balance>,
     pub(super) mistimed: Vec<Mistimed>,
     pub(super) overdue: Vec<Overdue>,
-    /// Those that no planned fault accounts for. Only the merge knows every host's stalls.
+    /// Those that nothing on this host accounts for. Only the merge knows every host's stalls.
     pub(super) misses: Vec<Miss>,
-    pub(super) node_stalls: Vec<(u32, Range<Nanos>)>,
+    pub(super) stalls: Vec<(Author, Loss)>,
     /// Suspicions for which there was no room.
     pub(super) dropped: u64,
     pub(super) stops: Vec<SeenStop>,
@@ -78,7 +80,6 @@ pub(super) struct Summary {
     /// Valid operations on time, by traffic and latency in microseconds, rounded up by at most 3%.
     pub(super) latencies: BTreeMap<(u16, u32), u64>,
     pub(super) on_time_messages: u64,
-    pub(super) excused_reports: u64,
     /// Lifts whose confirmation ran under another leader, or may have.
     pub(super) unchecked_lifts: u64,
     pub(super) borderline_lifts: u64,
@@ -98,7 +99,8 @@ impl Summary {
         steps: &[ClockStep],
     ) -> Self {
         let mut evidence = Evidence::of_counted(plan, records);
-        let excuses = Excuses::new(plan, run, &evidence.stalls);
+        let delays = Delays::new(plan, run, &evidence.stalls);
+        let excuses = Excuses::new(plan, run, &delays, &evidence.long_turns);
         let dossiers = std::mem::take(&mut evidence.by_sender).into_par_iter().enumerate();
         let reader = Reader {
             plan,
@@ -113,9 +115,11 @@ impl Summary {
             .map(|(sender, dossier)| reader.sender(sender as u32, dossier))
             .reduce(|| Self::new(plan), Self::add);
         summary.findings.merge(evidence.findings);
-        (summary.traces, summary.node_stalls) = (evidence.traces, evidence.node_stalls);
-        let upsets = Upsets::new(plan, run, &[]);
-        summary.misses.retain(|miss| !upsets.had_fault(plan, run, miss));
+        (summary.traces, summary.stalls) = (evidence.traces, evidence.stalls);
+        let admission = Admission { plan, run, delays: &delays };
+        summary.misses.retain(|miss| {
+            admission.excuse(miss, [].iter()).map(|excused| summary.findings.excuse(excused)).is_none()
+        });
         summary.keep_the_worst(slice_length(plan));
         summary
     }
@@ -135,14 +139,13 @@ impl Summary {
         self.mistimed.extend(other.mistimed);
         self.overdue.extend(other.overdue);
         self.misses.extend(other.misses);
-        self.node_stalls.extend(other.node_stalls);
+        self.stalls.extend(other.stalls);
         self.stops.extend(other.stops);
         self.traces.add(other.traces);
         self.traffic.iter_mut().zip(other.traffic).for_each(|(ours, theirs)| ours.merge(theirs));
         other.latencies.into_iter().for_each(|(key, more)| *self.latencies.entry(key).or_default() += more);
         self.dropped += other.dropped;
         self.on_time_messages += other.on_time_messages;
-        self.excused_reports += other.excused_reports;
         self.unchecked_lifts += other.unchecked_lifts;
         self.borderline_lifts += other.borderline_lifts;
         self
@@ -179,7 +182,7 @@ struct Reader<'a> {
     plan: &'a Plan,
     run: &'a Run,
     evidence: &'a Evidence,
-    excuses: &'a Excuses,
+    excuses: &'a Excuses<'a>,
     unbroken: &'a Unbroken,
     steps: &'a [ClockStep],
     slice: Nanos,
@@ -200,7 +203,8 @@ impl Reader<'_> {
         let mut summary = Summary::new(self.plan);
         // A report's ticket may be on another host, so a record that fits nothing proves nothing.
         let ledger = Ledger::new(self.plan, sender, dossier, &mut Findings::default());
-        let (mut last_turns, mut misses) = (FxHashMap::default(), Misses::default());
+        let mut last_turns = FxHashMap::default();
+        let mut misses = Misses::new(self.plan, self.run, self.evidence, &ledger);
         for (operation, _) in ledger.behind_stops(self.plan) {
             summary
                 .findings
@@ -213,7 +217,7 @@ impl Reader<'_> {
             if entry.sent.is_none() && hand_overs == 0 && !messages.iter().any(is_seen) {
                 continue;
             }
-            summary.misses.extend(misses.find(self.plan, self.run, entry.operation, messages));
+            summary.misses.extend(misses.find(entry, messages, &mut summary.findings));
             let mut find =
                 |violation, what| summary.findings.add(violation, || describe(self.plan, id, what));
             if hand_overs > 1 {
@@ -223,7 +227,7 @@ impl Reader<'_> {
                 if message.has_second_turn {
                     find(Violation::Duplicate, "two of its turns count");
                 }
-                let life = self.excuses.of(self.plan, sender).life(self.run.epoch + entry.operation.due);
+                let life = self.excuses.life(sender, self.run.epoch + entry.operation.due);
                 let channel = (message.target, life, self.plan.sending_part(id.traffic()));
                 if last_turns.insert(channel, turn.place).is_some_and(|last| last > turn.place) {
                     find(Violation::Reordered, "it ran before one that was sent earlier");
@@ -275,16 +279,14 @@ impl Reader<'_> {
         }
         let lifetime = self.plan.deadline(id);
         let bound = report_bound(sent.max(self.run.epoch + entry.operation.due + lifetime), lifetime);
-        let (excuse, at) = (self.excuses.of(self.plan, sender), message.first_report.unwrap_or(Nanos::MAX));
-        if at > excuse.latest(sent, bound) {
-            summary.overdue.push(Overdue {
-                message: id,
-                sent,
-                bound,
-                by: message.first_report.map(|at| at - bound),
-            });
-        } else if at > excuse.expected(bound) {
-            summary.excused_reports += 1;
+        let at = message.first_report.unwrap_or(Nanos::MAX);
+        if at <= self.excuses.expected(sender, bound) {
+            return;
+        }
+        let by = message.first_report.map(|at| at - bound);
+        match self.excuses.of_report(sender, sent, bound, at) {
+            Some(excused) => summary.findings.excuse(excused),
+            None => summary.overdue.push(Overdue { message: id, sent, bound, by }),
         }
     }
 

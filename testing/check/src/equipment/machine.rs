@@ -62,8 +62,8 @@ struct Replay<'a> {
 }
 
 impl Machine<'_> {
-    pub(super) fn judge(&self, trace: Trace, deafness: &Deafness) -> Fates {
-        let Trace { mut turns, runs, .. } = trace;
+    pub(super) fn judge(&self, trace: Trace, deafness: &Deafness<'_>) -> Fates {
+        let Trace { mut turns, runs } = trace;
         turns.sort_unstable_by_key(|turn| turn.place);
         let commands = turns.into_iter().map(|turn| Command { turn, handed_at: None, told_at: None });
         let (safety, ordinary) = commands.partition(|it| self.is_safety(it.turn.message));
@@ -236,16 +236,22 @@ impl Replay<'_> {
         }
     }
 
-    fn find_losses(&mut self, deafness: &Deafness) {
+    fn find_losses(&mut self, deafness: &Deafness<'_>) {
         let machine = self.machine;
         let Some(known_until) = machine.known_until else { return };
         let mut is_lost = vec![false; self.safety.len()];
         for (index, is_lost) in is_lost.iter_mut().enumerate() {
             let Command { turn, told_at, .. } = self.safety[index];
-            let bound = deafness.latest(turn.start, machine.expiry(turn) + TOLD_WITHIN);
+            let bound = machine.expiry(turn) + TOLD_WITHIN;
             let told_at = self.fates.braked_at.get(&turn.message).copied().or(told_at);
-            *is_lost = told_at.unwrap_or(known_until) - machine.clock_error > bound;
-            if *is_lost {
+            let silent_until = told_at.unwrap_or(known_until) - machine.clock_error;
+            if silent_until <= bound {
+                continue;
+            }
+            if let Some(excused) = deafness.excuse(bound, silent_until) {
+                self.fates.findings.excuse(excused);
+            } else {
+                *is_lost = true;
                 let when = told_at
                     .map_or("never".into(), |at| format!("{} ms later", (at - turn.start) as f64 / 1e6));
                 let what = format_args!("its turn counts, and the gateway was told {when}");

@@ -7,7 +7,7 @@
 mod deafness;
 mod machine;
 
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -19,7 +19,8 @@ use self::{
     machine::{Fates, Machine},
 };
 use crate::{
-    BrakeFigures, MessageId, Nanos, Operation, Plan, Run, STALL, Signal, WATCH_EVERY,
+    BrakeFigures, MessageId, Nanos, Operation, Plan, Run, Signal,
+    delays::Delays,
     tally::{Findings, Stop, micros, percentiles},
 };
 
@@ -48,7 +49,6 @@ pub(crate) struct Trace {
     pub(crate) turns: Vec<Turn>,
     /// What each run of the gateway heard, all in order.
     pub(crate) runs: Vec<Vec<Heard>>,
-    pub(crate) stalls: Vec<Range<Nanos>>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -69,28 +69,8 @@ impl Traces {
             let ours = self.of(machine);
             ours.turns.extend(theirs.turns);
             ours.runs.extend(theirs.runs);
-            ours.stalls.extend(theirs.stalls);
         }
         self.names.extend(other.names);
-    }
-
-    /// One gateway keeps watch for its process. Its stall is the others' too, unless one of them ran meanwhile.
-    fn share_stalls(&mut self, plan: &Plan) {
-        let watchers = self.machines.iter().filter(|(_, trace)| !trace.stalls.is_empty());
-        for (watcher, mut stalls) in
-            watchers.map(|(&it, trace)| (it, trace.stalls.clone())).collect::<Vec<_>>()
-        {
-            let mut others = plan.scenario.machines_beside(watcher);
-            others.retain(|&other| other != watcher);
-            let runs = others.iter().filter_map(|it| self.machines.get(it)).flat_map(|trace| &trace.runs);
-            let mut ran: Vec<_> = runs.flatten().map(|heard| heard.at).collect();
-            ran.sort_unstable();
-            stalls.retain(|stall| {
-                let overdue = ran.partition_point(|&at| at <= stall.start + WATCH_EVERY);
-                ran.get(overdue).is_none_or(|&at| at >= stall.end - STALL)
-            });
-            others.into_iter().for_each(|other| self.of(other).stalls.extend(stalls.clone()));
-        }
     }
 }
 
@@ -120,11 +100,11 @@ impl Equipment {
     pub(crate) fn judge(
         plan: &Plan,
         run: &Run,
+        delays: &Delays<'_>,
         mut traces: Traces,
         clock_error: Nanos,
         known_until: impl Fn(u32) -> Option<Nanos> + Sync,
     ) -> Self {
-        traces.share_stalls(plan);
         let names = traces.names.iter().copied().collect();
         let is_stop = |&traffic: &usize| matches!(plan.scenario.traffic[traffic].kind, Kind::Stop { .. });
         let traffics =
@@ -134,7 +114,7 @@ impl Equipment {
         let machines = 0..plan.scenario.terminal.gateway_count();
         let traces: Vec<_> = machines.map(|it| (it, std::mem::take(traces.of(it)))).collect();
         let judge = |(actor, trace): (u32, Trace)| {
-            let deafness = Deafness::new(plan, run, actor, &trace.stalls);
+            let deafness = Deafness::new(plan, run, actor, delays);
             let machine = Machine {
                 plan,
                 run,
@@ -156,7 +136,7 @@ impl Equipment {
         equipment
     }
 
-    fn score_stops(&mut self, plan: &Plan, run: &Run, traffic: usize, machines: &[(Fates, Deafness)]) {
+    fn score_stops(&mut self, plan: &Plan, run: &Run, traffic: usize, machines: &[(Fates, Deafness<'_>)]) {
         let (mut figures, mut latencies, mut targets) = (BrakeFigures::default(), Vec::new(), Vec::new());
         let mut stops: Vec<_> =
             plan.operations(traffic).filter(|it| plan.measured().contains(&it.due)).collect();

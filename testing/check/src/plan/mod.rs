@@ -248,6 +248,12 @@ impl Plan {
         self.flows[id.traffic()].deadline
     }
 
+    /// How long an actor works each time that its timer has it send.
+    pub(crate) fn timer_work(&self, actor: u32) -> Nanos {
+        let is_its = |it: &&Traffic| self.roster.senders(it.from).is_some_and(|all| all.contains(&actor));
+        self.scenario.traffic.iter().filter(is_its).map(|it| nanos(it.timer_work)).max().unwrap_or(0)
+    }
+
     pub fn senders(&self) -> Range<u32> {
         0..self.client_sender(self.scenario.terminal.zones, 0)
     }

@@ -16,40 +16,47 @@ fn missing(traffic: &str, why: Why) -> (Drill, MessageId, Nanos, u32) {
 
 /// On one host and from digests alike.
 #[track_caller]
-fn assert_counts(drill: &Drill, broken: usize, in_stalls: u64) {
+fn assert_counts(drill: &Drill, broken: usize) {
     for verdict in [drill.verdict(), hosts::merged(drill)] {
         assert_found(&verdict, &[(BrokenAdmission, 1)][..broken]);
-        assert_eq!(verdict.misses_in_stalls, in_stalls);
     }
 }
 
 #[test]
-fn a_miss_breaks_admission_once_for_each_operation_unless_a_rule_or_a_stop_caused_it() {
+fn a_miss_breaks_admission_once_for_each_operation() {
     for traffic in ["stop", "position", "order", "group", "sequence"] {
-        assert_counts(&missing(traffic, Why::Expired).0, 1, 0);
+        assert_counts(&missing(traffic, Why::Expired).0, 1);
     }
-    assert_counts(&missing("order", Why::Constraint).0, 0, 0);
-    assert_counts(&missing("order", Why::Superseded).0, 0, 0);
 }
 
 #[test]
-fn a_fault_accounts_for_its_own_zone_until_a_second_after_it_ends() {
-    for (other_zone, from, until, broken) in
-        [(0, -2000, -990, 0), (0, 90, 200, 0), (0, -2000, -1010, 1), (0, 110, 200, 1), (3, -10, 200, 1)]
+fn a_rule_or_a_stop_accounts_for_a_miss_only_where_the_plan_has_one() {
+    for (traffic, why) in
+        [("order", Why::Constraint), ("order", Why::Superseded), ("sequence", Why::Superseded)]
     {
-        let (mut drill, _, due, home) = missing("order", Why::Expired);
-        drill.fault(Effect::Pause, &[(home + other_zone) % 6], due + from * MS, due + until * MS);
-        assert_counts(&drill, broken, 0);
+        assert_counts(&missing(traffic, why).0, 1);
     }
+    // The last stop has none after it, unless they come closer than their deadline.
+    assert_counts(&missing("stop", Why::Superseded).0, 1);
+    let mut drill = Drill::of(&SCENARIO.replace("rate = 20,", "rate = 400,"));
+    let Operation { id, due } = operations(&drill.plan, "stop")[10];
+    drill.fail(id, Outcome::Missed(Why::Superseded), EPOCH + due + 10 * MS);
+    assert_counts(&drill, 0);
+    assert_eq!(drill.verdict().excused[&Excused::MissByStop], 1);
 }
 
 #[test]
-fn a_measured_stall_accounts_for_misses_only_while_it_lasts_and_they_are_counted_apart() {
-    for (until, broken) in [(10, 0), (-10, 1)] {
-        let (mut drill, _, due, home) = missing("order", Why::Expired);
-        let event = Event::Stall { since: due - 50 * MS };
-        drill.drafts.push(Draft { author: Author::Node(home), at: due + until * MS, event, counts: true });
-        assert_counts(&drill, broken, 1 - broken as u64);
+fn a_rule_accounts_for_a_valid_lift_only_if_its_confirmation_was_not_there_in_time() {
+    for (is_confirmed, broken) in [(true, 1), (false, 0)] {
+        let gap = r#"gap = ["-10ms", "180ms"], unconfirmed = 0.1"#;
+        let mut drill = Drill::of(&SCENARIO.replace(gap, r#"gap = ["20ms", "20ms"]"#));
+        let (id, due) = drill.last("lift");
+        drill.fail(id, Outcome::Missed(Why::Constraint), due + 100 * MS);
+        drill.remove(is_hand_over(id));
+        if !is_confirmed {
+            drill.fail(id.confirmation(), Outcome::Refused(Why::Overloaded), due);
+        }
+        drill.finds(&[(BrokenAdmission, 1)][..broken]);
     }
 }
 
@@ -59,16 +66,33 @@ fn a_group_that_one_member_refused_was_never_accepted() {
     if let Event::Report { outcome, .. } = &mut drill.find(is_report(id)).event {
         *outcome = Outcome::Refused(Why::Overloaded);
     }
-    assert_counts(&drill, 0, 0);
+    assert_counts(&drill, 0);
 }
 
 #[test]
 fn what_accounts_for_one_member_accounts_for_its_group() {
-    let (mut drill, id, ..) = missing("sequence", Why::VotesMissing);
-    if let Event::Report { outcome, .. } = &mut drill.find(is_report(id)).event {
-        *outcome = Outcome::Missed(Why::Superseded);
-    }
-    assert_counts(&drill, 0, 0);
+    // One of its members is behind a lift that a rule holds.
+    let mut drill =
+        Drill::of(&SCENARIO.replace("to = \"carrier\", rate = 5,", "to = \"equipment\", rate = 50,"));
+    let lifts = operations(&drill.plan, "lift");
+    let targets = |id| {
+        let mut targets = Vec::new();
+        drill.plan.targets(id, &mut targets);
+        targets
+    };
+    let is_behind = |group: &Operation, lift: &Operation| {
+        drill.plan.sender(lift.id) == drill.plan.sender(group.id)
+            && (lift.due + 1..lift.due + 90 * MS).contains(&group.due)
+            && targets(group.id).contains(&targets(lift.id)[0])
+            && !drill.drafts.iter().any(is_turn(lift.id))
+    };
+    let groups = operations(&drill.plan, "group");
+    let group = *groups.iter().find(|group| lifts.iter().any(|lift| is_behind(group, lift))).unwrap();
+    let before = drill.verdict();
+    drill.fail(group.id, Outcome::Missed(Why::VotesMissing), EPOCH + group.due + 30 * MS);
+    let after = drill.verdict();
+    assert_eq!(after.violations[&BrokenAdmission], 0);
+    assert_eq!(after.excused[&Excused::MissByRule], before.excused[&Excused::MissByRule] + 1);
 }
 
 #[test]

@@ -174,7 +174,7 @@ fn only_a_default_stop_closes_the_trip_of_a_stop_that_missed() {
     if let Event::Report { outcome, .. } =
         &mut scene.drill.find(|it| is_report(stop.message)(it) && is_mine(it)).event
     {
-        *outcome = Outcome::Missed(Why::Superseded);
+        *outcome = Outcome::Refused(Why::Overloaded);
     }
     scene.hand(1, Signal::Trip(NAME));
     // The default stop is lost, and the resume and the ten lifts before the next stop pass the open trip.
@@ -217,10 +217,11 @@ fn a_command_comes_once_and_from_a_turn_that_counts() {
 #[test]
 fn only_a_struck_gateway_is_left_out_and_it_must_still_be_told() {
     for (effect, nodes, from, until, left_out, lost) in [
-        (Effect::PauseGateway, &[1][..], 15, 100, 2, 0),
+        (Effect::PauseGateway, &[1][..], 15, 300, 2, 0),
         (Effect::KillGateway, &[1], -600, -90, 2, 0),
-        (Effect::Partition { one_way: false }, &[0, 1], -10, 100, 5, 0),
-        (Effect::PauseGateway, &[1], 25, 100, 0, 0),
+        (Effect::Partition { one_way: false }, &[0, 1], -10, 300, 5, 0),
+        (Effect::PauseGateway, &[1], 25, 300, 0, 0),
+        (Effect::PauseGateway, &[1], 15, 100, 2, 1),
         (Effect::Kill, &[1, 2], -10, 100, 0, 0),
         (Effect::KillGateway, &[1], -600, -110, 2, 1),
         (Effect::KillGateway, &[2], -10, 100, 1, 1),
@@ -261,23 +262,58 @@ fn a_lift_that_is_not_handed_over_fails_unless_a_stop_superseded_it() {
     assert_eq!(scene.lifts_lost(), (1, 2));
 }
 
+/// The crane's gateway hears nothing of the stop or its resume for 400 ms. They are promised by 71 and 101 ms.
+fn late_brake() -> Scene {
+    let mut scene = Scene::new();
+    let silence = scene.due..scene.due + 400 * MS;
+    scene.drill.remove(|it| it.author == Author::Gateway(CRANE) && silence.contains(&it.at));
+    scene.hand(400, Signal::GoSafe(None));
+    scene
+}
+
 #[test]
-fn a_stall_of_the_gateway_that_keeps_watch_is_its_neighbours_only_if_none_of_them_ran() {
-    // The crane's gateway hears of a lift 9 ms before the stop.
-    for (since, lost) in [(-55, 0), (-100, 1)] {
-        let mut scene = Scene::new();
-        let beside = scene.drill.plan.scenario.machines_beside(CRANE);
-        assert_ne!(beside[0], CRANE);
-        let silence = scene.due..scene.due + 400 * MS;
-        for &machine in &beside {
-            scene.drill.remove(|it| it.author == Author::Gateway(machine) && silence.contains(&it.at));
-            scene.push(
-                Author::Gateway(machine),
-                400,
-                Event::Signal { signal: Signal::GoSafe(None), doubt_us: 0 },
-            );
+fn a_late_brake_beside_a_short_stall_or_one_off_its_path_is_caught() {
+    let (own, node) = (Author::Gateway(CRANE), Author::Node);
+    for (authors, from, until, lost, is_caught) in [
+        (&[own][..], 0, 400, 400, false),
+        (&[own], 0, 70, 70, true),
+        (&[own], 0, 400, 200, true),
+        (&[own], 110, 400, 290, true),
+        (&[Author::Gateway(0), Author::Client(0), node(3), node(4)], 0, 400, 400, true),
+        (&[node(1)], 0, 400, 400, true),
+        (&[node(1), node(2)], 0, 400, 400, false),
+        (&[node(1), node(2)], 0, 70, 70, true),
+    ] {
+        let mut scene = late_brake();
+        for &author in authors {
+            scene.drill.stall(author, scene.due + from * MS..scene.due + until * MS, lost * MS);
         }
-        scene.push(Author::Gateway(beside[0]), 400, Event::Stall { since: scene.due + since * MS });
-        scene.finds(&[(LostBrake, 2)][..lost]);
+        scene.finds(&[(LostBrake, 2)][..is_caught.into()]);
+        assert_eq!(scene.drill.verdict().excused[&Excused::BrakeByStall], if is_caught { 0 } else { 2 });
+    }
+}
+
+#[test]
+fn a_late_brake_beside_a_slight_fault_or_one_off_its_path_is_caught() {
+    let link = |ms, loss| Effect::SlowLink {
+        delay: Duration::from_millis(ms),
+        jitter: Duration::ZERO,
+        loss,
+        one_way: false,
+    };
+    for (effect, nodes, until, is_caught) in [
+        (link(1, 0.5), &[1][..], 400, false),
+        (link(50, 0.0), &[1], 400, false),
+        (link(1, 0.0), &[1], 400, true),
+        (link(1, 0.5), &[4], 400, true),
+        (Effect::PauseGateway, &[1], 30, true),
+        (Effect::Pause, &[1, 2], 30, true),
+        (Effect::Pause, &[3, 4, 5], 400, true),
+        (Effect::SlowHandler { factor: 100.0 }, &[0, 1, 2], 400, true),
+    ] {
+        let mut scene = late_brake();
+        scene.fault(effect, nodes, 0, until);
+        scene.finds(&[(LostBrake, 2)][..is_caught.into()]);
+        assert_eq!(scene.drill.verdict().excused[&Excused::BrakeByFault], if is_caught { 0 } else { 2 });
     }
 }

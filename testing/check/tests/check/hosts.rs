@@ -90,7 +90,7 @@ fn sums_show_a_message_with_no_fate_or_two() {
             phase.contains(&((EPOCH + it.due) % TERM)) && !drill.plan.hears_of_success(it.id)
         };
         let Operation { id, due } = operations(&drill.plan, "position").into_iter().rfind(is_wanted).unwrap();
-        drill.report(id, Outcome::Missed(Why::Superseded), EPOCH + due + 5 * MS);
+        drill.report(id, Outcome::Refused(Why::Overloaded), EPOCH + due + 5 * MS);
         assert_found(&merged(&drill), &[(Duplicate, 1)]);
         drill.remove(is_turn(id));
         assert_found(&merged(&drill), &[]);
@@ -117,7 +117,7 @@ fn times_are_judged_with_room_for_the_clocks() {
         drill.find(is_turn(id)).at = due + after * MS;
         assert_found(&merged(&drill), &Vec::from_iter(expected.map(|violation| (violation, 1))));
     }
-    drill.fail(id, Outcome::Missed(Why::Superseded), due + 151 * MS);
+    drill.fail(id, Outcome::Refused(Why::Overloaded), due + 151 * MS);
     assert_found(&merged(&drill), &[(LateReport, 1)]);
 }
 
@@ -125,7 +125,7 @@ fn times_are_judged_with_room_for_the_clocks() {
 fn a_late_report_shows_among_many_later_ones_that_a_fault_from_outside_excuses() {
     let mut drill = Drill::of(&SCENARIO.replace("rate = 100,", "rate = 3000,"));
     let (late, due) = drill.last("order");
-    drill.fail(late, Outcome::Missed(Why::Superseded), due + 155 * MS);
+    drill.fail(late, Outcome::Refused(Why::Overloaded), due + 155 * MS);
     let sender = drill.plan.sender(late).unwrap();
     let outage = EPOCH + 1000 * MS..EPOCH + 2000 * MS;
     drill.remove(|it| {

@@ -67,7 +67,7 @@ impl Sender<'_> {
         } else {
             me
         };
-        self.push(part, due, Event::Sent { first, count: 1, stalled_us: 0 });
+        self.push(part, due, Event::Sent { first, count: 1 });
         let mut targets = Vec::new();
         plan.targets(message, &mut targets);
         let free = targets.iter().filter_map(|target| self.busy.get(target)).max().copied().unwrap_or(0);

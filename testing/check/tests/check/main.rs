@@ -2,6 +2,7 @@
 
 mod admission;
 mod equipment;
+mod excuses;
 mod figures;
 mod hosts;
 mod ideal;
@@ -9,10 +10,12 @@ mod plan;
 mod sink;
 mod violations;
 
+use std::{ops::Range, time::Duration};
+
 use ideal::{Draft, EPOCH};
 use tidegate_check::{
-    Author, Event, FaultEvent, MILLISECOND as MS, MessageId, Nanos, Operation, Outcome, Packed, Plan, Run,
-    Schedule, Verdict, Violation, check,
+    Author, Event, Excused, FaultEvent, MILLISECOND as MS, MessageId, Nanos, Operation, Outcome, Packed,
+    Plan, Run, Schedule, Verdict, Violation, check,
 };
 use tidegate_scenario::{Effect, Scenario};
 
@@ -114,6 +117,12 @@ impl Drill {
 
     fn fault(&mut self, effect: Effect, nodes: &[u32], from: Nanos, until: Nanos) {
         self.run.faults.push(FaultEvent { effect, nodes: nodes.into(), from, until });
+    }
+
+    /// The watch has a chain of its own.
+    fn stall(&mut self, author: Author, during: Range<Nanos>, lost: Nanos) {
+        let event = Event::Stall { since: during.start, lost };
+        self.drafts.push(Draft { author, at: during.end, event, counts: false });
     }
 
     fn records(&self) -> Vec<Packed> {

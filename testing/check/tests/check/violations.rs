@@ -4,11 +4,11 @@ use tidegate_check::{Chain, Part, Record, Violation::*, Why};
 
 use super::*;
 
-const MISSED: Outcome = Outcome::Missed(Why::Superseded);
+const FAILED: Outcome = Outcome::Refused(Why::Overloaded);
 const DELIVERED: Outcome = Outcome::Delivered { ago_us: 0 };
 
 /// A delivered message from an actor that did not ask to hear of its success.
-fn quiet_position(drill: &Drill) -> (MessageId, Nanos) {
+pub(crate) fn quiet_position(drill: &Drill) -> (MessageId, Nanos) {
     let all = operations(&drill.plan, "position");
     let found = all.into_iter().rfind(|it| !drill.plan.hears_of_success(it.id)).unwrap();
     (found.id, EPOCH + found.due)
@@ -133,7 +133,7 @@ fn a_message_that_vanishes_or_is_undone_without_a_report_is_a_silent_loss() {
     drill.finds(&[(SilentLoss, 1)]);
     drill.remove(is_turn(id));
     drill.finds(&[(SilentLoss, 1)]);
-    drill.report(id, MISSED, due + 100 * MS);
+    drill.report(id, FAILED, due + 100 * MS);
     drill.finds(&[]);
     drill.find(is_report(id)).counts = false;
     drill.finds(&[(SilentLoss, 1)]);
@@ -143,7 +143,7 @@ fn a_message_that_vanishes_or_is_undone_without_a_report_is_a_silent_loss() {
 fn a_failure_report_on_a_delivered_message_is_false_but_unconfirmed_is_not() {
     let mut drill = Drill::new();
     let (id, due) = drill.last("order");
-    for outcome in [MISSED, Outcome::Refused(Why::Overloaded)] {
+    for outcome in [FAILED, Outcome::Refused(Why::Overloaded)] {
         drill.report(id, outcome, due + 100 * MS);
         drill.finds(&[(FalseOutcome, 1)]);
     }
@@ -184,7 +184,7 @@ fn a_turn_at_the_wrong_actor_is_caught() {
 fn a_report_is_found_through_its_ticket() {
     let mut drill = Drill::new();
     let (message, due) = quiet_position(&drill);
-    drill.report(message, MISSED, due + 100 * MS);
+    drill.report(message, FAILED, due + 100 * MS);
     let draft = *drill.find(is_report(message));
     let Event::Report { target, outcome, .. } = draft.event else { unreachable!() };
     drill.find(is_report(message)).event = Event::TicketReport { ticket: 8, target, outcome, waited_us: 0 };
@@ -200,22 +200,20 @@ fn a_client_must_have_its_report_unless_it_was_stalled_just_then() {
     let (id, due) = drill.last("order");
     // The deadline, 0.2% of it for drift, and 50 ms.
     let bound = due + 100 * MS + MS / 5 + 50 * MS;
-    drill.fail(id, MISSED, bound);
+    drill.fail(id, FAILED, bound);
     drill.finds(&[]);
-    drill.fail(id, MISSED, bound + 1);
+    drill.fail(id, FAILED, bound + 1);
     drill.fault(Effect::Pause, &[0, 1, 2, 3, 4, 5], due, due + 1000 * MS);
     drill.finds(&[(LateReport, 1)]);
 
     let (zone, _) = drill.plan.as_client(drill.plan.sender(id).unwrap()).unwrap();
-    let stall =
-        |since, at| Draft { author: Author::Client(zone), at, event: Event::Stall { since }, counts: true };
-    drill.drafts.push(stall(due, due + 120 * MS));
+    drill.stall(Author::Client(zone), due..due + 120 * MS, 120 * MS);
     drill.finds(&[(LateReport, 1)]);
-    drill.drafts.push(stall(due + 140 * MS, due + 300 * MS));
-    drill.fail(id, MISSED, due + 305 * MS);
+    drill.stall(Author::Client(zone), due + 140 * MS..due + 300 * MS, 160 * MS);
+    drill.fail(id, FAILED, due + 305 * MS);
     drill.finds(&[]);
     assert_eq!(drill.verdict().excused_reports, 1);
-    drill.fail(id, MISSED, due + 400 * MS);
+    drill.fail(id, FAILED, due + 400 * MS);
     drill.finds(&[(LateReport, 1)]);
 }
 
@@ -224,7 +222,7 @@ fn an_actor_is_excused_only_while_its_own_shard_may_lack_a_leader_or_a_quorum() 
     let late_with = |faults: &[(Effect, u32, Nanos)]| {
         let mut drill = Drill::new();
         let (id, due) = quiet_position(&drill);
-        drill.fail(id, MISSED, due + 200 * MS);
+        drill.fail(id, FAILED, due + 200 * MS);
         let own_zone = 3 * drill.plan.roster.zone(drill.plan.sender(id).unwrap());
         for &(effect, node, before) in faults {
             drill.fault(effect, &[(own_zone + node) % 6], due - before, due + 500 * MS);
@@ -240,26 +238,25 @@ fn an_actor_is_excused_only_while_its_own_shard_may_lack_a_leader_or_a_quorum() 
 }
 
 #[test]
-fn an_actor_is_excused_by_a_late_timer_only_on_its_own_shard_and_just_then() {
+fn an_actor_is_excused_by_a_long_turn_only_if_that_is_its_own() {
     // The report is taken 200 ms after its message was due, and is expected by 170 ms.
-    let late_with = |on_own_shard: bool, since_ms: Nanos, until_ms: Nanos| {
+    let late_with = |is_own: bool, from_ms: Nanos, took_ms: Nanos| {
         let mut drill = Drill::new();
         let (id, due) = quiet_position(&drill);
-        drill.fail(id, MISSED, due + 200 * MS);
+        drill.fail(id, FAILED, due + 200 * MS);
         let (roster, sender) = (&drill.plan.roster, drill.plan.sender(id).unwrap());
-        let elsewhere = roster.actors().find(|&actor| roster.home(actor) != roster.home(sender)).unwrap();
-        let author = Author::Actor(if on_own_shard { sender } else { elsewhere }, Part::Body);
-        let event = Event::Sent { first: 0, count: 0, stalled_us: (until_ms - since_ms) as u32 * 1000 };
-        drill.drafts.push(Draft { author, at: due + until_ms * MS, event, counts: true });
+        let beside = roster.actors().find(|&it| it != sender && roster.home(it) == roster.home(sender));
+        let author = Author::Actor(if is_own { sender } else { beside.unwrap() }, Part::Latch);
+        let message = MessageId::default_stop(0);
+        let event = Event::Delivery { message, stamp: 0, took: took_ms * MS, latch_turns: 0 };
+        drill.drafts.push(Draft { author, at: due + from_ms * MS, event, counts: false });
         let verdict = drill.verdict();
-        (verdict.violations[&LateReport], verdict.excused_reports)
+        (verdict.violations[&LateReport], verdict.excused[&Excused::ReportByOwnTurn])
     };
-    assert_eq!(late_with(true, 165, 185), (0, 1));
-    assert_eq!(late_with(false, 165, 185), (1, 0), "another shard");
-    assert_eq!(late_with(true, 150, 175), (1, 0), "it had time to catch up");
-    assert_eq!(late_with(true, 175, 215), (1, 0), "it was late before the stall");
-    assert_eq!(late_with(true, 170, 180), (1, 0), "too short to be a stall");
-    assert_eq!(late_with(true, 100, 140), (1, 0), "a stall before the bound earns no time");
+    assert_eq!(late_with(true, 165, 20), (0, 1));
+    assert_eq!(late_with(false, 165, 20), (1, 0), "another actor");
+    assert_eq!(late_with(true, 175, 25), (1, 0), "it was late before the turn");
+    assert_eq!(late_with(true, 160, 11), (1, 0), "too short");
 }
 
 #[test]
@@ -268,7 +265,7 @@ fn an_actor_s_report_may_lie_in_its_mailbox_only_while_a_group_holds_it() {
     let late_with = |held_ms: u32, group_turn_ms: Option<Nanos>, other_turn_ms: Option<Nanos>| {
         let mut drill = Drill::new();
         let (id, due) = quiet_position(&drill);
-        drill.fail(id, MISSED, due + 200 * MS);
+        drill.fail(id, FAILED, due + 200 * MS);
         let report = drill.find(is_report(id));
         let (Event::Report { waited_us, .. }, author) = (&mut report.event, report.author) else {
             unreachable!()
@@ -282,7 +279,7 @@ fn an_actor_s_report_may_lie_in_its_mailbox_only_while_a_group_holds_it() {
         let turn = *drill.drafts.iter().find(|draft| is_own_group_turn(&drill.plan, draft)).unwrap();
         drill.drafts.retain(|draft| !is_own_group_turn(&drill.plan, draft));
         drill.drafts.extend(group_turn_ms.map(|at| Draft { at: due + at * MS, counts: false, ..turn }));
-        let other = Event::TicketReport { ticket: 8, target: 0, outcome: MISSED, waited_us: 0 };
+        let other = Event::TicketReport { ticket: 8, target: 0, outcome: FAILED, waited_us: 0 };
         drill.drafts.extend(other_turn_ms.map(|at| Draft { at: due + at * MS, event: other, ..turn }));
         drill.verdict().violations[&LateReport]
     };
@@ -373,7 +370,7 @@ fn a_command_is_handed_over_once_in_order_and_from_a_turn_that_counts() {
         drill.drafts.push(again);
     };
     assert_found(&changed(&twice), &[(Duplicate, 1)]);
-    let undone = |drill: &mut Drill, lift, due| drill.fail(lift, MISSED, due + 100 * MS);
+    let undone = |drill: &mut Drill, lift, due| drill.fail(lift, FAILED, due + 100 * MS);
     assert_found(&changed(&undone), &[(LostState, 1)]);
     let overtaken = |drill: &mut Drill, lift, _| {
         let Event::HandOver { turn, .. } = &mut drill.find(is_hand_over(lift)).event else { unreachable!() };

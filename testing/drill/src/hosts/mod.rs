@@ -24,9 +24,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 pub use merge::merge;
 use serde::{Deserialize, Serialize};
-use tidegate_check::{
-    Author, Chain, Digest, Event, FaultEvent, FileSink, MILLISECOND, Plan, Run, Sink, nanos,
-};
+use tidegate_check::{Chain, Digest, Event, FaultEvent, FileSink, MILLISECOND, Plan, Run, Sink, nanos};
 use tidegate_node::link::NodeKeys;
 use tidegate_scenario::{Incident, Party, Scenario};
 
@@ -37,7 +35,8 @@ use self::{
     pulse::Pulses,
 };
 use crate::real::{
-    IDLE, Places, SECOND, conductor::Conductor, fleet::Fleet, host_now, listen_on, orders::Stage, scratch,
+    IDLE, Places, SECOND, conductor::Conductor, fleet::Fleet, host_now, listen_on, orders::Stage,
+    party::stalls::authors_in, scratch,
 };
 
 /// No host can know when the others have collected the final state, so all stay up for this long.
@@ -170,15 +169,13 @@ fn link_clocks(hosts: &Hosts, seat: Seat, keys: &NodeKeys, known: Option<Offset>
     Ok(link)
 }
 
-/// A stall of this host's link is one of each of its nodes.
+/// A stall of this host's link is one of each of its processes.
 fn pulses(stage: &Stage, parties: &[Party], to: Option<SocketAddr>) -> Result<Pulses> {
-    let (sink, parties, mut chain) = (FileSink::create(&stage.records)?, parties.to_vec(), Chain::default());
+    let (sink, mut chain) = (FileSink::create(&stage.records)?, Chain::default());
+    let authors: Vec<_> = parties.iter().flat_map(|&party| authors_in(&stage.scenario, party)).collect();
     let note_stall = Box::new(move |stall: Range<i64>| {
-        for party in &parties {
-            if let &Party::Node(node) = party {
-                sink.append(chain.append(Author::Node(node), stall.end, Event::Stall { since: stall.start }));
-            }
-        }
+        let event = Event::Stall { since: stall.start, lost: stall.end - stall.start };
+        authors.iter().for_each(|&author| sink.append(chain.append(author, stall.end, event)));
     });
     Ok(Pulses { to, note_stall })
 }

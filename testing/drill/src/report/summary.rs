@@ -160,8 +160,9 @@ impl Report {
         stops.map(line).collect()
     }
 
-    /// Crashes, notes and violations.
+    /// Crashes, notes, excuses and violations.
     pub(super) fn write_findings(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        use tidegate_check::Excused::*;
         for crash in &self.crashes {
             let last_words = crash.last_words.replace('\n', "\n    ");
             writeln!(
@@ -172,20 +173,20 @@ impl Report {
         }
         writeln!(f)?;
         self.notes.iter().try_for_each(|note| writeln!(f, "Note: {note}."))?;
-        if self.verdict.excused_reports > 0 {
-            let count = HumanCount(self.verdict.excused_reports);
-            writeln!(
-                f,
-                "Note: {count} reports came late to a sender that was stalled, or whose zone had a fault."
-            )?;
-        }
-        if self.verdict.misses_in_stalls > 0 {
-            let count = HumanCount(self.verdict.misses_in_stalls);
-            writeln!(
-                f,
-                "Note: {count} accepted operations missed while the machine stalled a node of their zone."
-            )?;
-        }
+        let count = |kind| HumanCount(self.verdict.excused.get(&kind).copied().unwrap_or(0));
+        let [fault, stall, rule, stop] = [MissByFault, MissByStall, MissByRule, MissByStop].map(count);
+        writeln!(
+            f,
+            "Excused misses: {fault} by faults, {stall} by stalls, {rule} by rules, {stop} by stops."
+        )?;
+        let [fault, stall, turn, unknown] =
+            [ReportByFault, ReportByStall, ReportByOwnTurn, ReportUnknown].map(count);
+        writeln!(
+            f,
+            "Excused late reports: {fault} by faults, {stall} by stalls, {turn} by their actors' turns, {unknown} unknown."
+        )?;
+        let [fault, stall] = [BrakeByFault, BrakeByStall].map(count);
+        writeln!(f, "Excused late brakes: {fault} by faults, {stall} by stalls.")?;
         if !self.hosts_without_records.is_empty() {
             writeln!(f, "Note: records are missing from hosts {}.", node_list(&self.hosts_without_records))?;
         }

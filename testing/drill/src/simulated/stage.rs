@@ -15,7 +15,7 @@ use std::{
 use anyhow::{Result, ensure};
 use keelhaven::{ClientLoad, Gateway, Phase, Terminal};
 use tidegate::{Deployment, Session};
-use tidegate_check::{Author, Chain, Event, FaultEvent, MemorySink, Packed, Run, STALL, Sink, check};
+use tidegate_check::{Author, Chain, Event, FaultEvent, MemorySink, Packed, Plan, Run, Sink, check};
 use tidegate_proto::{Client, ClientId, Grant, Instant, NodeId, Peer, Span};
 use tidegate_scenario::{Capacity, Effect, InForce, Kind, Link, Party, Queue, Reception, Scenario};
 use tidegate_sim::{Conditions, DiskImage, Hardware, Processors, Rng, Setup, Spells, TrueClock, World};
@@ -97,6 +97,8 @@ pub(super) struct Stage {
     clients: BTreeMap<u32, (ClientId, Rc<RefCell<ClientLoad>>)>,
     /// And of each machine's gateway.
     gateways: BTreeMap<u32, (ClientId, Rc<RefCell<Gateway>>)>,
+    /// In whose name each run of either records.
+    authors: BTreeMap<ClientId, Author>,
     epoch: Option<Span>,
     run: Run,
     /// Where each incident in force is in `run.faults`.
@@ -162,6 +164,7 @@ impl Stage {
             weather: Rc::default(),
             clients: BTreeMap::new(),
             gateways: BTreeMap::new(),
+            authors: BTreeMap::new(),
             epoch: None,
             run: Run::default(),
             events: BTreeMap::new(),
@@ -283,20 +286,25 @@ impl Stage {
         self.muster(Phase::Done);
         self.record_stalls();
         let records = self.sink.all.take();
-        let verdict = check(self.terminal.plan(), &self.run, &[&records]);
+        // The swarm changes settings behind the scenario's back.
+        let (mut scenario, settings) = (self.scenario().clone(), &self.world.cluster().settings);
+        scenario.cluster.tick = Some(settings.tick.to_duration());
+        scenario.cluster.replace_after = Some(settings.replace_after.to_duration());
+        let verdict = check(&Plan::new(&scenario).expect("it was planned before"), &self.run, &[&records]);
         (Report::new(self.scenario(), Mode::Virtual, verdict, &self.meters.usage), records)
     }
 
-    /// As a real drill's nodes do when they are kept from the processor.
+    /// As a real drill's processes do when they are kept from the processor.
     fn record_stalls(&mut self) {
         let mut chains = BTreeMap::<_, Chain>::new();
-        for stall in self.world.take_stalls().into_iter().filter(|stall| stall.waited.0 > STALL) {
-            let (node, event) = (stall.node.0, Event::Stall { since: stall.during.start.0 });
-            self.sink.append(chains.entry(node).or_default().append(
-                Author::Node(node),
-                stall.during.end.0,
-                event,
-            ));
+        for stall in self.world.take_stalls() {
+            let author = match stall.peer {
+                Peer::Node(node) => Some(Author::Node(node.0)),
+                Peer::Client(client) => self.authors.get(&client).copied(),
+            };
+            let Some(author) = author else { continue };
+            let event = Event::Stall { since: stall.during.start.0, lost: stall.waited.0 };
+            self.sink.append(chains.entry(author).or_default().append(author, stall.during.end.0, event));
         }
     }
 
@@ -393,6 +401,7 @@ impl Stage {
             Some(self.scenario().clock_error(Party::Client(zone)).drift_ppm),
         );
         self.weather.borrow_mut().clients.insert(client, (Party::Client(zone), None));
+        self.authors.insert(client, Author::Client(zone));
         self.clients.insert(zone, (client, load));
     }
 
@@ -406,6 +415,7 @@ impl Stage {
         self.world
             .set_drift(Peer::Client(client), Some(self.scenario().gateway_clock_error(machine).drift_ppm));
         self.weather.borrow_mut().clients.insert(client, (party, self.scenario().reception(machine)));
+        self.authors.insert(client, Author::Gateway(machine));
         self.gateways.insert(machine, (client, gateway));
     }
 

@@ -6,7 +6,7 @@ pub(crate) mod client;
 mod faults;
 mod gateways;
 mod node;
-mod stalls;
+pub(crate) mod stalls;
 
 use std::{
     fs, io,
@@ -75,9 +75,7 @@ pub fn serve() -> Result<()> {
     let faults = Faults::new(fastrand::u64(..), Span(clock_offset));
     faults::prepare(&faults, &stage.scenario, party);
     faults::inject(&faults, &stage.scenario, party, &directions.faults);
-    if let Party::Node(node) = party {
-        stalls::watch(node, true_clock.clone(), sink, faults.clone())?;
-    }
+    stalls::watch(stalls::authors_in(&stage.scenario, party), true_clock.clone(), sink, faults.clone())?;
     let mut player: Box<dyn Player> = match party {
         Party::Node(id) => Box::new(node::start(&stage, &terminal, id, &directions, faults.clone())?),
         Party::Client(zone) => Box::new(client::start(&stage, &terminal, zone, faults.clone())?),

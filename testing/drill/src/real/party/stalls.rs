@@ -1,4 +1,4 @@
-//! Writes down when the machine kept a node from its processor or its disk. It asks the kernel and
+//! Writes down when the machine kept a process from its processor or its disk. It asks the kernel and
 //! times the calls itself, so nothing that the runtime believes can excuse the runtime.
 
 use std::{
@@ -12,37 +12,75 @@ use std::{
 };
 
 use keelhaven::TrueClock;
-use tidegate_check::{Author, Chain, Event, MILLISECOND, Nanos, STALL, Sink};
+use tidegate_check::{Author, Chain, Event, MILLISECOND, Nanos, Sink};
 use tidegate_faults::Faults;
 use tidegate_proto::Span;
+use tidegate_scenario::{Party, Scenario};
 
 const PERIOD: Nanos = 20 * MILLISECOND;
-/// Reading every thread's statistics is dearer than waking.
-const PERIODS_PER_CENSUS: u32 = 5;
+/// Less than this in a period is not written down. It is well under what any excuse needs.
+const LEAST: Nanos = MILLISECOND;
+/// The host's statistics are far dearer to read than the threads'.
+const PERIODS_PER_THEFT: u32 = 10;
+/// They count in hundredths of a second.
+const JIFFY: Nanos = 10 * MILLISECOND;
+const WATCH: &str = "drill-stalls";
 /// No message waits for threads whose names start so, and their queueing excuses nothing.
-const BYSTANDERS: [&str; 6] = ["save-", "prep-", "room-", "tidegate-dirs", "tidegate-heap", "tidegate-boost"];
+const BYSTANDERS: [&str; 7] =
+    [WATCH, "save-", "prep-", "room-", "tidegate-dirs", "tidegate-heap", "tidegate-boost"];
 const THREADS: &str = "/proc/self/task";
 
-pub(super) fn watch(node: u32, clock: TrueClock, sink: Arc<dyn Sink>, faults: Faults) -> io::Result<()> {
+/// Those whose time is lost when this process stalls.
+pub(crate) fn authors_in(scenario: &Scenario, party: Party) -> Vec<Author> {
+    match party {
+        Party::Node(node) => vec![Author::Node(node)],
+        Party::Client(zone) => vec![Author::Client(zone)],
+        Party::Gateways { .. } => scenario.machines_of(party).into_iter().map(Author::Gateway).collect(),
+    }
+}
+
+pub(super) fn watch(
+    authors: Vec<Author>,
+    clock: TrueClock,
+    sink: Arc<dyn Sink>,
+    faults: Faults,
+) -> io::Result<()> {
     let watch = move || {
         let (mut chain, mut queueing) = (Chain::default(), Queueing::default());
-        let (mut woke, mut counted) = (clock(), clock());
-        for round in 0_u32.. {
+        let own = File::open("/proc/thread-self/schedstat").ok();
+        let awake = || own.as_ref().and_then(ran_and_waited).map_or(0, |[ran, waited]| ran + waited);
+        let (mut counted, mut thefts) = ((clock(), awake()), (clock(), stolen()));
+        for round in 1_u32.. {
             thread::sleep(Span(PERIOD).to_duration());
-            let (before, now) = (woke, clock());
-            woke = now;
-            let note = |since| sink.append(chain.append(Author::Node(node), now, Event::Stall { since }));
-            let overslept = (now - before > PERIOD + STALL / 2).then_some(before);
-            let disk = Span::from(faults.disk().take_slowest_call()).0;
-            let queued = (round % PERIODS_PER_CENSUS == 0)
-                .then(|| (std::mem::replace(&mut counted, now), queueing.longest()));
-            let waits =
-                [Some((before, disk)), queued].into_iter().flatten().filter(|&(_, wait)| wait > STALL);
+            let wait = queueing.longest().max(Span::from(faults.disk().take_slowest_call()).0);
+            let (before, was_awake) = std::mem::replace(&mut counted, (clock(), awake()));
+            let now = counted.0;
+            let mut note = |since, lost| {
+                for &author in authors.iter().filter(|_| lost >= LEAST) {
+                    sink.append(chain.append(author, now, Event::Stall { since, lost }));
+                }
+            };
+            // That this thread had to queue says nothing of the others. If it overslept besides, they all did,
+            // and from some time during its sleep.
+            let overslept = now - before - PERIOD - (counted.1 - was_awake);
             // A wait is counted when it ends, so it may have begun that much earlier.
-            waits.map(|(from, wait)| from - wait).chain(overslept).min().into_iter().for_each(note);
+            note(before - wait, wait.max(overslept + overslept.min(PERIOD)));
+            if round % PERIODS_PER_THEFT == 0 {
+                let (since, earlier) = std::mem::replace(&mut thefts, (now, stolen()));
+                let most = thefts.1.iter().zip(earlier).map(|(now, earlier)| now - earlier).max();
+                let theft = most.unwrap_or(0) - JIFFY;
+                note(since - theft, theft);
+            }
         }
     };
-    thread::Builder::new().name("drill-stalls".into()).spawn(watch).map(drop)
+    thread::Builder::new().name(WATCH.into()).spawn(watch).map(drop)
+}
+
+/// How long the host of this virtual machine has kept each of its processors, in all.
+fn stolen() -> Vec<Nanos> {
+    let statistics = fs::read_to_string("/proc/stat").unwrap_or_default();
+    let processors = statistics.lines().skip(1).take_while(|line| line.starts_with("cpu"));
+    processors.filter_map(|line| Some(line.split(' ').nth(8)?.parse::<Nanos>().ok()? * JIFFY)).collect()
 }
 
 /// Each thread's statistics, and how long it had waited for a processor in all when they were last read. They stay
@@ -74,7 +112,7 @@ impl Queueing {
         let mut longest = 0;
         self.0.retain(|_, watched| {
             let Some((statistics, before)) = watched else { return true };
-            let Some(waited) = waited(statistics) else { return false };
+            let Some([_, waited]) = ran_and_waited(statistics) else { return false };
             longest = longest.max(waited - std::mem::replace(before, waited));
             true
         });
@@ -82,10 +120,11 @@ impl Queueing {
     }
 }
 
-fn waited(statistics: &File) -> Option<Nanos> {
+fn ran_and_waited(statistics: &File) -> Option<[Nanos; 2]> {
     let mut text = [0; 64];
     let length = statistics.read_at(&mut text, 0).ok()?;
-    str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()
+    let mut times = str::from_utf8(&text[..length]).ok()?.split(' ').map(|it| it.parse().ok());
+    Some([times.next()??, times.next()??])
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use crate::report::Report;
 
 /// A flow's window must be this many times the longest turn, and as many milliseconds, to be sure of its place.
 const TURNS_IN_WINDOW_MIN: i64 = 10;
-const WINDOW_MS_MIN: i64 = 25;
+const WINDOW_MS_MIN: i64 = 10;
 /// About what the simulated log takes over a microsecond, if it has to log it in pieces.
 const BYTES_PER_US: i64 = 16;
 /// Up to this size, a message is owed its place whatever it takes to log.
@@ -104,13 +104,11 @@ impl Load {
         if self.workers > 1 || self.timer_us() > SHORT_US_MAX || !self.flows.iter().all(is_plain) {
             return None;
         }
-        // A sender also calls it overload when its messages keep coming too late, which is no want of a worker.
-        let has_time = |it: &Flow| it.window_ms >= WINDOW_MS_MIN;
         let (mut refusals, mut turns) = (<[Vec<Nanos>; 3]>::default(), Vec::new());
         for record in records.iter().filter_map(Packed::unpack) {
             match record.event {
                 Event::Report { message, outcome: Outcome::Refused(Why::Overloaded), .. }
-                    if self.flows.get(message.traffic()).is_some_and(has_time) =>
+                    if message.traffic() < self.flows.len() =>
                 {
                     refusals
                         .iter_mut()
