@@ -15,7 +15,10 @@ def has_bug():
         site.up()
         with tidegate.connect(site.cluster, site.key()) as client:
             late = delivered = 0
-            for n in range(10):
+            # Reading 3 MB can take a busy machine the whole window, and only a delivery shows anything.
+            for n in range(200):
+                if n >= 10 and delivered:
+                    break
                 called = time.time()
                 sent = client.send(
                     "desk/0",
