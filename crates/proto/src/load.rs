@@ -6,6 +6,7 @@
 //! are just spare again, and stops, control and reports, which are never refused here, have what is left.
 //!
 //! Late wake-ups alone prove nothing: a virtual machine has them with every core idle, and refusing would not help.
+//! But whatever their cause, the node promises nothing that they would make it miss.
 
 use crate::{Priority, Span};
 
@@ -24,6 +25,18 @@ const SPARE: i64 = 300;
 const TURNS_MIN: usize = 256;
 const TURNS_TICKS: usize = 32;
 
+/// A late tick or job counts for at most twice the worst so far and this much more, so that one pause says little.
+const STALL_STEP: Span = Span::millis(10);
+const STALL_MAX: Span = Span::millis(100);
+/// The worst is forgotten in about this many ticks.
+const STALL_TICKS: i64 = 256;
+/// A turn waits for a tick, a step and a job, and each can be as late.
+const STALLS_A_TURN: i64 = 3;
+/// A node that is short of processor time has none with which to catch up after an everyday stall.
+const SHORT_SLIP: Span = Span::millis(15);
+/// Every plan bears this much.
+const SLIP_USUAL: Span = Span::millis(5);
+
 /// Between two of these levels, ever more of a priority is refused.
 const SHEDS_BULK: [i32; 2] = [20, 120];
 /// The gap takes the level over 100 ms to fall through, so no bulk is accepted just after normal traffic was refused.
@@ -40,6 +53,10 @@ pub(crate) struct Load {
     waits: (Span, i64),
     /// The average of recent ticks.
     wait: Span,
+    /// The longest that a job has waited for a core since the last tick.
+    job_wait: Span,
+    /// The worst of that, and of how late a tick was, in recent ticks.
+    stall: Span,
     /// As last measured while it was waiting.
     is_host_full: bool,
     /// In about the last [`TURNS_TICKS`].
@@ -70,11 +87,19 @@ impl Load {
         self.turns += count;
     }
 
+    /// A job was out for this much longer than its plan allows.
+    pub(crate) fn observe_job(&mut self, waited: Span) {
+        self.job_wait = self.job_wait.max(waited);
+    }
+
     /// A thread that has not slept since the last tick was kept waiting if this one is much too `late`.
     pub(crate) fn observe_tick(&mut self, late: Span) {
         let (sum, count) = std::mem::take(&mut self.waits);
         let unslept = if late >= WAIT_MAX { WAIT_MAX } else { Span::ZERO };
         self.wait += (if count > 0 { sum / count } else { unslept } - self.wait) / WAIT_TICKS;
+        let stall =
+            late.max(std::mem::take(&mut self.job_wait)).min(self.stall * 2 + STALL_STEP).min(STALL_MAX);
+        self.stall = stall.max(self.stall - self.stall / STALL_TICKS);
         self.turns -= self.turns.div_ceil(TURNS_TICKS);
         self.is_host_full &= self.is_waiting();
         let is_short = self.is_host_full && self.turns >= TURNS_MIN;
@@ -85,6 +110,14 @@ impl Load {
     /// Whether its wake-ups are late, so that each is worth sharing and the host's idle time worth measuring.
     pub(crate) fn is_waiting(&self) -> bool {
         self.wait > WAIT_LONG
+    }
+
+    /// How much later than planned a turn may start, if the thread goes on losing its core as it lately has. `None` on a
+    /// calm machine.
+    #[inline]
+    pub(crate) fn slip(&self) -> Option<Span> {
+        let least = if self.level > SHEDS_BULK[0] { SHORT_SLIP } else { Span::ZERO };
+        Some((self.stall * STALLS_A_TURN).max(least)).filter(|&slip| slip > SLIP_USUAL)
     }
 
     fn shift(&mut self, by: i32) {
@@ -137,6 +170,19 @@ mod tests {
     }
 
     #[test]
+    fn turns_may_slip_by_more_after_each_stall_and_by_nothing_once_it_is_calm() {
+        let mut load = Load::default();
+        run(&mut load, 100, 16, Span::millis(1), 1);
+        assert_eq!(load.slip(), None);
+        run(&mut load, 1, 16, Span::secs(10), 1);
+        assert!(load.slip().is_some_and(|slip| slip < Span::millis(40)));
+        run(&mut load, 3, 16, Span::millis(40), 1);
+        assert_eq!(load.slip(), Some(Span::millis(120)));
+        run(&mut load, 1_000, 16, Span::ZERO, 1);
+        assert_eq!(load.slip(), None);
+    }
+
+    #[test]
     fn late_wake_ups_refuse_nothing_while_cores_are_idle() {
         assert!(refuses_nothing(&run(&mut Load::default(), 1_000, 16, TICK, 1)));
     }
@@ -166,5 +212,6 @@ mod tests {
             load.observe_rest(Span::ZERO, TICK * 2);
         }
         assert_eq!((load.affordable(), load.is_waiting()), (Priority::Control, false));
+        assert_eq!(load.slip(), Some(SHORT_SLIP));
     }
 }

@@ -28,7 +28,9 @@ def shows(seed):
             sys.exit(2)
         report = json.loads(path.read_text())
     takeovers = report["counters"]["takeovers"]
-    missed = sum(traffic["accepted_then_missed"] for traffic in report["traffic"].values())
+    # A quarter of all lifts are made to miss their rule. Any other miss of one is excused, or a violation.
+    others = [traffic for traffic in report["traffic"].values() if traffic["kind"] != "lift"]
+    missed = max(report["misses_in_stalls"], sum(traffic["accepted_then_missed"] for traffic in others))
     print(f"{takeovers} takeovers, and {missed} accepted operations missed", flush=True)
     return code == 1 or (not report["faults"] and takeovers + missed > 0)
 

@@ -44,6 +44,15 @@ fn handlers_and_the_runtime_share_the_cores_with_other_threads() {
 }
 
 #[test]
+fn a_node_that_keeps_losing_its_core_accepts_nothing_that_then_misses() {
+    for busy_loops in [1, 2, 4, 8] {
+        let report = drill(&format!("cores = 1\nbusy_loops = {busy_loops}"));
+        let missed = report.verdict.traffic["position"].accepted_then_missed;
+        assert!(missed == 0 && percent_on_time(&report) >= 50, "{busy_loops}: {report}");
+    }
+}
+
+#[test]
 fn spells_of_late_wake_ups_cost_time() {
     let report = drill(
         r#"cores = 4

@@ -85,6 +85,22 @@ fn is_close_call(view: View<'_>, opens: UpperTime, expires: UpperTime, hindrance
         || left < STAGING_TAKES && hindrances.is_actor_logging
 }
 
+/// Whether a message that has its place would miss all the same, if the node lost its core as it lately has.
+#[inline]
+pub(in crate::leader) fn may_slip(
+    view: View<'_>,
+    schedule: &Schedule,
+    message: &Message,
+    claim: &Claim,
+) -> bool {
+    let slip =
+        view.host.net.load.slip().filter(|_| claim.priority != Priority::Safety && message.group.is_none());
+    slip.is_some_and(|slip| {
+        let starts = claim.opens.max(view.now.upper + schedule.work_due_by(message.target, claim.due));
+        starts + claim.cost.time + DELAY_USUAL + slip > claim.due
+    })
+}
+
 /// Where there is time for a message, if every other budget has room for it too.
 #[inline]
 pub(in crate::leader) fn reserve(

@@ -208,6 +208,10 @@ impl Executor {
             return None;
         };
         cx.host.net.load.observe_turns(batch.turns.len());
+        if job.class == Class::Short && batch.turns.iter().all(|turn| turn.end.took() <= LONG_TURN) {
+            let waited = cx.host.net.now() - job.started - job.cost * 2;
+            cx.host.net.load.observe_job(waited);
+        }
         prefetch_batch(cx.view(), schedule, outbound, &batch);
         let redos = batch.turns.split_off(batch.turns.len() - batch.redone.len());
         batch.turns.sort_by_cached_key(|turn| turn.batch_actor as u32);

@@ -237,7 +237,9 @@ impl Router {
         }
         let hindrances = self.hindrances(cx, message, vetted.priority);
         let claim = claims::claim(cx.view(), id, message, vetted, hindrances);
-        Ok((claim, claims::reserve(cx.view(), &mut self.schedule, (id, message), &claim, hindrances)?))
+        let place = claims::reserve(cx.view(), &mut self.schedule, (id, message), &claim, hindrances)?;
+        let is_promised = claim.is_promised && !claims::may_slip(cx.view(), &self.schedule, message, &claim);
+        Ok((Claim { is_promised, ..claim }, place))
     }
 
     fn spent_share(&self, cx: &Context, from: Party, message: &Message, priority: Priority) -> Hold {
