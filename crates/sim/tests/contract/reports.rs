@@ -1,6 +1,9 @@
 //! When reports come, whatever else is on their stream and whatever the settings.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use tidegate_proto::*;
 
@@ -127,4 +130,23 @@ fn a_refusal_reaches_an_actor_within_the_bound_with_a_long_tick() {
         let (reports, sent) = (lab.reports_to(planner(0, 0)), lab.turn_of(&trigger).unwrap().started);
         assert!(reports.len() == count && reports[count - 1].0 - sent <= ms(70), "{sent:?}: {reports:?}");
     }
+}
+
+#[test]
+fn the_turn_that_takes_a_last_moment_report_counts_before_a_takeover_can_lose_it() {
+    in_lab(|lab| {
+        let (order, onward) = (lab.note(planner(0, 0)), lab.note(planner(3, 0)));
+        let is_told = Arc::new(AtomicBool::new(false));
+        let tell = is_told.clone();
+        lab.script_report(&onward, move |_, _| tell.store(true, Relaxed));
+        lab.relay(&order, &onward, terms(Priority::Bulk, 500));
+        (3..6).for_each(|number| lab.pause(node(number)));
+        lab.send(&order, control(100));
+        assert!(lab.run_until(Span::secs(1), |_| is_told.load(Relaxed)));
+        lab.run_for(ms(2));
+        lab.kill(node(0));
+        lab.run_for(ms(500));
+        let (sent, told) = (lab.turn_of(&order).unwrap().started, lab.reports_to(planner(0, 0))[0].0);
+        assert!(told <= sent + ms(551), "{:?}", told - sent);
+    });
 }

@@ -2,12 +2,12 @@
 
 use super::Router;
 use crate::{
-    Part, Reason,
+    Part, Priority, Reason, Span,
     leader::{
         context::Context,
         owed::{self, Again, Debt},
         rules,
-        schedule::{Item, Stage},
+        schedule::{Item, Stage, Work},
     },
     state::{Timer, TimerId},
     stream::{MessageId, Slot, Status},
@@ -23,6 +23,9 @@ impl Router {
             self.on_safety_decided(cx, item.slot, number);
         } else if let Debt::Start { slot } = debt {
             self.executor.unpark(cx, &mut self.schedule, slot);
+        } else if matches!(item.work, Work::PendingReport { logged, .. } if item.due < logged) {
+            // It came at the end of its bound. If its turn waited for company, a takeover would make it late.
+            cx.log.seal_by(cx.host.net.step.send_by(Priority::Control, Span::ZERO));
         }
         true
     }
