@@ -1,6 +1,6 @@
 # backlogs-5: five more walks depose live leaders
 
-Status: fixed
+Status: partly fixed
 
 Found by an independent test of backlogs (a model). Lines of code below are those of 27bd9fb.
 
@@ -19,4 +19,6 @@ Still applied whole: a safety turn's sends, and a turn's commands and replies.
 
 The simulator now counts each step's work (`meter.rs`), and fails a node that passes a bound.
 
-The script is `testing/bugs/backlogs/walks-depose-leaders.py`.
+`broadcast` still shows the bug. With slices at full speed it had 17 and 29 takeovers. A list with time to spare now goes one slice a tick, and it had 10, no failed stop, and 2 control messages of 3,200 missed, on four cores that were shared. Its control had none. A profile shows every node's own thread busy for 10 to 50 ms on end with the 60,000 turns, each of another actor. Which steps those are was not found.
+
+Test, expected to fail: `testing/bugs/backlogs/walks-depose-leaders.py broadcast`. The script's other four loads pass.

@@ -15,6 +15,8 @@ It costs those refusals, even of a burst that would have been delivered, and an 
 
 A first version gave every job the means to refuse. That showed that such a job's hang was never counted against its actor, so a sender that kept trying cost a thread each time. It now counts (`hangs::even_where_its_jobs_may_refuse_sends`).
 
-What is left: over about 8,000 sends with one far deadline, to a zone that does not answer, are still reported late. To book them would refuse every wide broadcast, and a report cannot be given before its deadline. Nor does a client book its reports.
+What is left: over about 8,000 sends with one far deadline, to a zone that does not answer, are still reported late. To book them would refuse every wide broadcast, and a report cannot be given before its deadline. Nor does a client book its reports. The script passed with `--cut`. Without, it passed once, and failed once on cores so busy that the nodes waited 250 to 620 ms for one.
+
+A simulated drill at 20% loss showed a further cause. The turn that took a report at the end of its bound waited up to three ticks in the open entry, so a takeover lost it. It is now sealed at once (`reports::the_turn_that_takes_a_last_moment_report_counts_before_a_takeover_can_lose_it`).
 
 The tests are in `mass_failures`. The script is `testing/bugs/overload/late-reports.py`, with and without `--cut`.

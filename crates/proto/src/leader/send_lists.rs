@@ -17,8 +17,8 @@ use super::{
     rules::RuleGate,
 };
 use crate::{
-    ActorId, Address, Blob, CANDIDATES_MAX, Kind, Lane, Letter, Moment, Priority, ShardId, Span, Terms,
-    Ticket, codec, leader,
+    ActorId, Address, Blob, CANDIDATES_MAX, HORIZON, Kind, Lane, Letter, Moment, Priority, ShardId, Span,
+    Terms, Ticket, UpperTime, codec, leader,
     program::Effect,
     sets::FOR_MEMBER,
     state::{Author, Bookmark, Op, SendList, SendListChange, State},
@@ -80,6 +80,7 @@ pub(super) struct Lister {
     at_once: usize,
     bytes: Vec<u8>,
     letters: u64,
+    due: UpperTime,
     /// The last entry, while more recipients may join it.
     open: Option<(Head, Kind, Blob, Vec<u8>)>,
 }
@@ -92,7 +93,7 @@ impl Lister {
             Author::Body { .. } if !is_held => AT_ONCE_MAX,
             _ => usize::MAX,
         };
-        Self { at_once, bytes: Vec::new(), letters: 0, open: None }
+        Self { at_once, bytes: Vec::new(), letters: 0, due: UpperTime::NEVER, open: None }
     }
 
     /// False if the effect is left to [`compile_effect`].
@@ -119,6 +120,13 @@ impl Lister {
                 self.add(Head::new(at, *ticket, terms), kind, payload, &all);
             }
             _ => return false,
+        }
+        if let Effect::Send { terms, .. } | Effect::Group { terms, .. } | Effect::Broadcast { terms, .. } =
+            effect
+        {
+            let is_pressing = terms.priority == Priority::Safety || terms.unbatched;
+            let left = (terms.deadline - terms.backdate.max(Span::ZERO)).clamp(Span::ZERO, HORIZON);
+            self.due = self.due.min(if is_pressing { at.upper } else { at.upper + left });
         }
         true
     }
@@ -155,8 +163,9 @@ impl Lister {
     pub(super) fn end_turn(&mut self, slot: u32, author: Author) -> Option<Op> {
         self.close();
         let letters = Some(std::mem::take(&mut self.letters)).filter(|&letters| letters > 0)?;
-        let bytes = std::mem::take(&mut self.bytes).into();
-        Some(Op::SendList(Box::new(SendListChange::Add { slot, author, bytes, letters })))
+        let (bytes, due) =
+            (std::mem::take(&mut self.bytes).into(), std::mem::replace(&mut self.due, UpperTime::NEVER));
+        Some(Op::SendList(Box::new(SendListChange::Add { slot, author, bytes, letters, due })))
     }
 }
 
@@ -164,6 +173,16 @@ impl Lister {
 #[inline]
 pub(super) fn is_far_behind(state: &State, slot: u32) -> bool {
     state.listed_letters(slot) > LISTED_MAX
+}
+
+/// Whether a slice a tick leaves an actor's letters most of their time. At full speed they would fill its node's own
+/// thread, and that of each receiver.
+fn can_go_by_ticks(view: View, slot: u32) -> bool {
+    let ticks = view.state.listed_letters(slot) as i64 / (STEP_BYTES / MESSAGE_OVERHEAD) as i64 + 1;
+    let own = view.state.added.send_lists.get(&slot).filter(|own| own.len() == 1);
+    let list = own.and_then(|own| own.items.front());
+    // Large payloads take more slices, and go at full speed once their time runs short.
+    list.is_some_and(|list| view.host.net.step.tick * ticks * 8 + Span::secs(1) < list.due - view.now.upper)
 }
 
 /// Sends the next slices. Gives the actors that were far behind, and no longer are.
@@ -174,6 +193,9 @@ pub(super) fn send_listed(cx: &mut Context, rules: &RuleGate, outbound: &mut Out
     let mut slots: Vec<_> = lists.keys().map(|&slot| (cx.state().listed_letters(slot), slot)).collect();
     slots.sort_unstable();
     for (_, slot) in slots {
+        if !cx.host.net.step.on_tick && can_go_by_ticks(cx.view(), slot) {
+            continue;
+        }
         let was_behind = is_far_behind(cx.state(), slot);
         while spent < STEP_BYTES
             && cx.log.has_share(50)

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Author, State, sends::LatchSends};
-use crate::{Address, Blob, cache::Prefetch};
+use crate::{Address, Blob, UpperTime, cache::Prefetch};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SendList {
     pub author: Author,
     pub bytes: Blob,
     pub read: Bookmark,
+    /// The earliest deadline of its letters.
+    pub due: UpperTime,
     /// Its letters, counted on from those of the list before it.
     letters: std::ops::Range<u64>,
     /// What its actor's safety turns had sent, if the actor has retired since.
@@ -34,6 +36,7 @@ pub(crate) enum SendListChange {
         author: Author,
         bytes: Blob,
         letters: u64,
+        due: UpperTime,
     },
     /// The same entry has sent the actor's first list up to here.
     Read {
@@ -57,12 +60,18 @@ impl State {
     pub(super) fn apply_send_list(&mut self, index: u64, change: &SendListChange) {
         let lists = &mut self.added.send_lists;
         match *change {
-            SendListChange::Add { slot, author, ref bytes, letters } => {
+            SendListChange::Add { slot, author, ref bytes, letters, due } => {
                 let before =
                     lists.item(slot, lists.end(slot).wrapping_sub(1)).map_or(0, |last| last.letters.end);
                 let (bytes, letters) = (bytes.clone(), before..before.saturating_add(letters));
-                let list =
-                    SendList { author, bytes, read: Bookmark::default(), letters, last_latch_sends: None };
+                let list = SendList {
+                    author,
+                    bytes,
+                    read: Bookmark::default(),
+                    due,
+                    letters,
+                    last_latch_sends: None,
+                };
                 lists.edit(index, slot).push(list);
             }
             SendListChange::Read { slot, read } => {
