@@ -188,6 +188,7 @@ impl Replica {
             }
             Wait::History => {}
         }
+        self.impasse.unanswered.retain(|node| !self.roll.waived.contains(node));
         true
     }
 
