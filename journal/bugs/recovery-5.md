@@ -1,6 +1,6 @@
 # recovery-5: waiting messages were lost if the host that kept its boot had been voted out
 
-Status: fixed
+Status: partly fixed
 
 Found by independent tests of recovery and of stops (models). The second find is losses-10. Its node got its SIGTERM first, or had died long before, and only the other two hosts booted. See `testing/bugs/recovery/time-lost-first-stopped.py` and `testing/bugs/losses/time-lost-node-long-dead.py`.
 
@@ -8,10 +8,12 @@ Cause: a pair elects without the member that is out, and only voters gave their 
 
 Fix: one of a pair that has no time of its own asks that member, and holds its election for up to 250 ms after its start.
 
-That first fix left a member that starts later (`--late`), since stops must not wait for it. So the pair now serves without the time, but its leader keeps the waiting messages off the schedule, and asks all members for a mark from before the loss. A member keeps its last such marks when it catches up. With one, each message gets a new time of sending, as from its sender. If all lack one, they are missed as before.
+That first fix left a member that starts later (`--late`), since stops must not wait for it. The pair now serves without the time, and its leader asks all members for a mark from before the loss. A member keeps its last such marks when it catches up. With one, each message whose sender is still being asked in vain gets a new time of sending.
 
-Keeping the sender's whole stream back meanwhile, as while a sender is asked, was ruled out: with the third node dead, one blackout would stop a shard's traffic for up to a day. A later message of the same sender to the same actor passes instead, and a fence in the log keeps the earlier ones from being saved by any leader. Timers have started their wait again by then, and safety messages and groups are not saved.
+The second fix at first kept every waiting message back in this way, with a fence for those that a later one passed. That made a running sender's report late by the whole outage ([orders-4](orders-4.md)), and was undone.
 
-Test: `restarts::the_host_of_a_member_that_is_out_keeps_the_time_for_the_pair`, and the two after it, in `crates/sim/tests/contract`.
+Left, and no fix is possible: the messages of an actor that runs and has lost the time too. The pair cannot tell an outage of a second, after which a message has time left and the third member is about to return, from one of an hour, after which its sender's report is overdue and the third is dead. The brief promises the report, so the message is missed at once.
 
-Cost: a pair whose third node stays away serves up to 250 ms later after one of its hosts has booted. Its waiting messages are then missed at their deadlines, and not at once.
+Test: `restarts::the_host_of_a_member_that_is_out_keeps_the_time_for_the_pair`, and the three after it, in `crates/sim/tests/contract`. The last of them is expected to fail.
+
+Cost: a pair whose third node stays away serves up to 250 ms later after one of its hosts has booted.

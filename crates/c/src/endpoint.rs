@@ -214,7 +214,7 @@ pub unsafe extern "C" fn tidegate_next(
     })
 }
 
-/// A descriptor for `poll` or `epoll`. Whenever it is readable, call `tidegate_next` with no timeout until that
+/// A descriptor for `poll` or `epoll`. Whenever it is readable, call `tidegate_next` with a timeout of 0 until that
 /// gives TIDEGATE_TIMEOUT. Neither read nor close it. It lasts until the endpoint is detached or its client closed.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tidegate_descriptor(endpoint: tidegate_endpoint, fd: *mut c_int) -> tidegate_status {

@@ -30,7 +30,7 @@ impl Object for Open {
 pub enum tidegate_stage {
     /// Until it is accepted, or whatever comes in its place.
     TIDEGATE_UNTIL_ACCEPTED = 1,
-    /// Until it is delivered, refused, missed or unconfirmed: by its deadline and the cluster's report bound.
+    /// Until it is delivered, refused, missed or unconfirmed: by its deadline, 0.2% of that, and the report bound.
     TIDEGATE_UNTIL_OUTCOME = 2,
     /// The same, and until what is unconfirmed has settled.
     TIDEGATE_UNTIL_SETTLED = 3,

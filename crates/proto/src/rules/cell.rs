@@ -60,6 +60,15 @@ impl Cell {
         matches!(&*self.memory, Memory::Holders(holders) if holders.count() > 0)
     }
 
+    /// Only the cell of a rule that sees safety messages knows.
+    pub(super) fn is_closed_since(&self, holder: &str, time: UpperTime) -> bool {
+        match &*self.memory {
+            Memory::Holders(holders) => holders.holds_since(holder, time),
+            Memory::Permits(permits) => permits.revoked() > Some(time),
+            Memory::Demands(_) | Memory::Latest { .. } => false,
+        }
+    }
+
     /// Whether dropping it could let a message through, or lose an alarm.
     pub(crate) fn binds(&self) -> bool {
         match &*self.memory {

@@ -51,10 +51,8 @@ impl Holders {
         self.0.values().any(|hold| hold.closed >= Some(time))
     }
 
-    /// A stop from nobody is any holder's.
     pub(super) fn holds_since(&self, holder: &str, time: UpperTime) -> bool {
-        let mut holds = [holder, NOBODY].into_iter().filter_map(|name| self.0.get(name));
-        holds.any(|hold| hold.places > 0 && hold.closed > Some(time))
+        self.0.get(holder).is_some_and(|hold| hold.places > 0 && hold.closed > Some(time))
     }
 
     pub(super) fn has_room_for(&self, holder: &str) -> bool {

@@ -236,7 +236,7 @@ pub(crate) struct Touch {
 }
 
 /// What one message has to do with the rules on its own actor.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Footprint {
     binding: Vec<Touch>,
     /// With those of rules that only remember it, if there are any.

@@ -2,9 +2,9 @@
 
 use super::{
     Cell, CellKey, Change, Footprint, Form, Match, Openings, Role, Rule, Rules, Subject, Timing, Touch,
-    UNREADABLE, cells::Cells,
+    UNREADABLE, cells::Cells, keys::NOBODY,
 };
-use crate::{Kind, Moment, Priority, Reason, UpperTime};
+use crate::{Kind, Moment, Priority, Reason, Span, UpperTime};
 
 impl Rules {
     /// Whether a `deadline` or a `not_before` is about this kind. Asked for every turn.
@@ -98,25 +98,52 @@ impl Rules {
         (cells, openings): (&Cells, &Openings),
         footprint: &Footprint,
         then: Moment,
+        is_in_outage: bool,
     ) -> Option<Reason> {
         footprint.binding.iter().filter(|touch| touch.role == Role::Gated).find_map(|touch| {
             let (rule, cell) = (self.rule(touch.cell.rule)?, cells.get(&touch.cell));
             let was_opened = openings.is_since(touch.cell.fingerprint(), then.upper);
             let has_let_go = |cell| rule.has_let_go_since(cell, then.upper, was_opened.is_some());
-            let has_waited = |cell| rule.verdict(Some(cell), touch, then).is_err();
+            // Unless no turn could run, a permit or a cycle that stood then may have been renewed since.
+            let is_as_it_was = is_in_outage || matches!(rule.form, Form::Separation { .. });
+            let has_waited = |cell| is_as_it_was && rule.verdict(Some(cell), touch, then).is_err();
             (was_opened == Some(true) || cell.is_some_and(|it| has_let_go(it) || has_waited(it)))
                 .then(|| rule.reason(&touch.cell.key))
         })
     }
 
-    /// Whether a turn would end a hold that began after this time. Only a rule that sees safety messages knows.
-    pub(crate) fn closed_since(&self, cells: &Cells, footprint: &Footprint, time: UpperTime) -> bool {
-        footprint.binding.iter().filter(|touch| touch.role == Role::Ends).any(|touch| {
-            cells
-                .get(&touch.cell)
-                .and_then(Cell::holders)
-                .is_some_and(|it| it.holds_since(&touch.holder, time))
-        })
+    /// The holds that a turn closes.
+    pub(crate) fn closed_holds(&self, footprint: &Footprint) -> Vec<u64> {
+        let closes = |touch: &&Touch| self.closer(touch).is_some_and(|(_, closer)| touch.role == closer);
+        footprint.binding.iter().filter(closes).map(|touch| hold_of(touch, &touch.holder)).collect()
+    }
+
+    /// Leaves out what a turn that was `due` then would open, if a later cause has closed it. True if there was any.
+    pub(crate) fn drop_stale_openings(
+        &self,
+        (cells, closings): (&Cells, &Openings),
+        footprint: &mut Footprint,
+        due: UpperTime,
+    ) -> bool {
+        let is_stale = |touch: &Touch| {
+            let Some((rule, closer)) = self.closer(touch) else { return false };
+            // Each closing of a counted interlock has a place of its own to be freed.
+            let is_counted = matches!(rule.form, Form::Interlock { at_most: Some(_), .. });
+            let is_later = |holder: &str| {
+                let logged = || cells.get(&touch.cell).is_some_and(|it| it.is_closed_since(holder, due));
+                closings.is_since(hold_of(touch, holder), due + Span(1)).unwrap_or_else(logged)
+            };
+            let gated = Touch { role: Role::Gated, ..Touch::clone(touch) };
+            let is_closed = || rule.verdict(cells.get(&touch.cell), &gated, Moment::default()).is_err();
+            ![Role::Gated, closer].contains(&touch.role)
+                && !is_counted
+                && (is_later(&touch.holder) || is_later(NOBODY))
+                && (closer == Role::Ends || is_closed())
+        };
+        let before = footprint.binding.len();
+        footprint.binding.retain(|touch| !is_stale(touch));
+        footprint.all.iter_mut().for_each(|all| all.retain(|touch| !is_stale(touch)));
+        footprint.binding.len() < before
     }
 
     /// When a separation ended, if it has. Its cell is then dropped.
@@ -148,11 +175,11 @@ impl Rules {
         self.may_open(cells, &footprint.binding, now)
     }
 
-    /// The first of these rules that can be opened, and for whose cell `was_opened` holds.
+    /// The first of these rules for whose cell `was_opened` holds.
     pub(crate) fn opened(&self, touches: &[Touch], was_opened: impl Fn(u64) -> bool) -> Option<Reason> {
         let mut opened =
             touches.iter().filter(|it| it.role == Role::Gated && was_opened(it.cell.fingerprint()));
-        opened.find_map(|touch| Some(self.closer(touch)?.0.reason(&touch.cell.key)))
+        opened.find_map(|touch| Some(self.rule(touch.cell.rule)?.reason(&touch.cell.key)))
     }
 
     /// The cells that a turn would close if it ran now.
@@ -184,4 +211,9 @@ impl Rules {
             _ => None,
         }
     }
+}
+
+/// Names one holder's part of a cell.
+fn hold_of(touch: &Touch, holder: &str) -> u64 {
+    crate::tables::scatter((touch.cell.fingerprint(), holder), u64::MAX)
 }

@@ -6,7 +6,7 @@
 //! entries it holds.
 //!
 //! A pair does not wait long for the member that is out, and so may lose the time though that has kept it. Its leader
-//! goes on asking for a mark from before the loss, which saves the messages that still wait.
+//! goes on asking for a mark from before the loss, which saves the messages whose senders are silent.
 //!
 //! # Why it is safe
 //!

@@ -85,7 +85,7 @@ pub(crate) struct Welcome {
     /// When that one's turn ended, if other shards command the endpoint too. They may still owe it an older alarm.
     pub ended: Option<Moment>,
     /// The stops that its predecessor may have been handed, and owed. Each with its actor's slot, and with a set if
-    /// the actor is in several whose stops differ.
+    /// the actor has a default stop for each set.
     pub owed: Vec<(u32, Kind, Option<SetId>)>,
 }
 

@@ -203,17 +203,18 @@ fn reboot_the_pair(lab: &mut Lab, third: Way) {
 }
 
 #[test]
-fn it_saves_waiting_messages_even_if_it_returns_after_the_pair_has_served() {
+fn it_saves_the_messages_of_a_silent_sender_even_if_it_returns_after_the_pair_has_served() {
     for (is_paused, changes_leader) in [(false, false), (false, true), (true, false)] {
         in_lab(|lab| {
-            let (sent, held) = hold_within_shard(lab, window(9_000, 9_200));
+            let (sender, held) = (lab.add_client(Grant::everything()), lab.note(planner(0, 1)));
+            lab.run_for(ms(300));
+            let sent = lab.now();
+            lab.with_client(sender, |it, now| {
+                it.send(now, 0, [held.clone()], Together::Independent, window(9_000, 9_200))
+            });
+            lab.run_for(ms(200));
+            lab.kill(Peer::Client(sender));
             reboot_the_pair(lab, if is_paused { |lab, node| lab.pause(Peer::Node(node)) } else { KILLED });
-            // Its sender's other messages do not wait for it.
-            let (first, other) = (lab.note(planner(0, 0)), lab.note(planner(0, 2)));
-            lab.relay(&first, &other, control(100));
-            lab.send(&first, control(500));
-            lab.run_for(ms(500));
-            assert!(lab.turn_of(&other).is_some());
             if changes_leader {
                 let leader = lab.leaders(planner(0, 0).shard)[0];
                 lab.kill(Peer::Node(leader));
@@ -233,26 +234,25 @@ fn it_saves_waiting_messages_even_if_it_returns_after_the_pair_has_served() {
 }
 
 #[test]
-fn but_none_that_a_later_one_has_passed_or_that_has_expired_meanwhile() {
-    for is_passed in [false, true] {
-        in_lab(|lab| {
-            let terms = if is_passed { window(9_000, 9_200) } else { window(4_000, 4_200) };
-            let (_, held) = hold_within_shard(lab, terms);
-            reboot_the_pair(lab, KILLED);
-            if is_passed {
-                let (first, later) = (lab.note(planner(0, 0)), lab.note(planner(0, 1)));
-                lab.relay(&first, &later, control(100));
-                lab.send(&first, control(500));
-                lab.run_for(ms(500));
-                assert!(lab.turn_of(&later).is_some());
-            }
-            lab.restart(NodeId(2));
-            lab.run_for(Span::secs(6));
-            assert!(lab.turn_of(&held).is_none());
-            let reports = lab.reports_to(planner(0, 0));
-            assert!(reports.iter().any(|it| matches!(it.2, Outcome::Missed(_))), "{reports:?}");
-        });
-    }
+fn an_actor_that_runs_is_told_at_once_since_its_deadline_may_have_passed() {
+    in_lab(|lab| {
+        hold_within_shard(lab, window(9_000, 9_200));
+        reboot_the_pair(lab, KILLED);
+        assert_eq!(lab.reports_to(planner(0, 0)).pop().unwrap().2, Outcome::Missed(Reason::TimeLost));
+    });
+}
+
+/// A known issue, which the test before this one rules out.
+#[test]
+#[should_panic(expected = "recovery-5")]
+fn an_actors_message_survives_if_the_member_that_kept_the_time_returns_late() {
+    in_lab(|lab| {
+        let (_, held) = hold_within_shard(lab, window(9_000, 9_200));
+        reboot_the_pair(lab, KILLED);
+        lab.restart(NodeId(2));
+        lab.run_for(Span::secs(6));
+        assert!(lab.turn_of(&held).is_some(), "recovery-5");
+    });
 }
 
 #[test]

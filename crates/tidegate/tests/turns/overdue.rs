@@ -133,6 +133,73 @@ fn nor_does_an_overdue_timer_undo_a_stop_that_came_while_it_waited() {
 }
 
 #[test]
+fn an_overdue_opening_never_undoes_a_closing_that_was_due_later() {
+    let alarm = |send| {
+        format!(
+            "demand = [{{ after = 'chat', expect = 'tick', within = '1500ms', otherwise = {{ send = '{send}', deadline = '50ms' }} }}]"
+        )
+    };
+    let lane = "{ message = 'drive', after = 'stop', until = 'permit' }";
+    let cases = [
+        ("requires = [{ message = 'drive', after = 'permit', revoked_by = 'stop' }]".into(), "stop"),
+        (
+            format!(
+                "interlock = [{lane}, {{ name = 'b', message = 'tick', after = 'permit', until = 'revoke' }}]"
+            ),
+            "stop",
+        ),
+        (format!("interlock = [{}]", lane.replace("stop", "park")), "park"),
+    ];
+    for (rule, closes) in cases {
+        let mut site = Site::new(&format!("{rule}\n{}", alarm(closes)));
+        site.run(1, &[later("permit", 1000, 20, &[])]);
+        restart_for(&mut site, secs(3));
+        assert!(!site.passes(1, &Drive::default()), "{rule}");
+    }
+}
+
+#[test]
+fn but_one_that_was_due_earlier_does_not_end_it() {
+    let mut site =
+        Site::new("interlock = [{ message = 'drive', after = ['park', 'stop'], until = 'permit' }]");
+    site.run(1, &[later("park", 100, 1000, &[]), later("permit", 120, 1000, &[]), Step::Spend(200)]);
+    site.sim.run_for(secs(2));
+    assert!(site.passes(1, &Drive::default()));
+}
+
+#[test]
+fn a_permit_that_ripens_anew_does_not_end_a_timer_that_waits_for_its_actor() {
+    let mut site = Site::new(
+        "requires = [{ message = 'drive', after = 'resume', at_least = '150ms', within = '400ms' }]",
+    );
+    for round in 0..14 {
+        assert!(site.sim.deliver(site.at[1], &Resume {}, safety()).is_delivered());
+        if round == 3 {
+            let steps = vec![later("drive", 10, 10, &[]), Step::Spend(700)];
+            site.sim.session(|it| it.sender(5).send(site.at[1], &Chat { steps }, control(900))).unwrap();
+        }
+        site.sim.run_for(millis(100));
+    }
+    let machine = site.state(1);
+    assert_eq!((machine.count("drive"), timer_reports(&machine)), (1, vec![]));
+}
+
+#[test]
+fn a_shared_separation_that_runs_out_in_a_timers_outage_has_held_it() {
+    let rule = "separation = [{ message = 'drive', after = 'park', at_least = '1s', shared = true, kept_by = 'machine/1' }]";
+    for (after, runs) in [(500, 0), (1500, 1)] {
+        let mut site = Site::apart(&synchronizer("site", "machine", rule));
+        assert!(site.passes(1, &Park::default()));
+        site.run(0, &[later("drive", after, 50, &[])]);
+        (0..3).for_each(|number| site.sim.world().pause(node(number)));
+        site.sim.run_for(secs(3));
+        (0..3).for_each(|number| site.sim.world().resume(node(number)));
+        site.sim.run_for(secs(2));
+        assert_eq!(site.state(0).count("drive"), runs);
+    }
+}
+
+#[test]
 fn a_report_gives_the_age_that_its_send_has_when_its_turn_starts() {
     let mut site = Site::apart("");
     site.run(0, &[Step::TellAndHear(1), Step::TellAndHear(1)]);
@@ -161,15 +228,21 @@ fn a_gathered_timer_is_as_old_a_permit_as_it_fell_due() {
 
 #[test]
 fn a_report_that_is_tried_again_does_not_follow_the_final_one() {
-    let mut site = Site::apart("");
-    site.run(0, &[Step::Tell { to: 1, release: 100, limited: false }]);
-    site.sim.run_for(millis(50));
-    let cut = site.sim.world().mute((3..6).map(node));
-    site.defects.set("outcome", 7);
-    // The last failure is followed by a wait of 640 ms.
-    site.sim.run_for(millis(1800));
-    site.sim.world().heal(cut);
-    site.sim.run_for(secs(5));
-    let reports = site.state(0).reports;
-    assert!(matches!(reports[..], [(false, Outcome::Delivered { .. })]), "{reports:?}");
+    for changes_leader in [false, true] {
+        let mut site = Site::apart("");
+        site.run(0, &[Step::Tell { to: 1, release: 100, limited: false }]);
+        site.sim.run_for(millis(50));
+        let cut = site.sim.world().mute((3..6).map(node));
+        site.defects.set("outcome", 7);
+        // The last failure is followed by a wait of 640 ms.
+        site.sim.run_for(millis(1800));
+        site.sim.world().heal(cut);
+        site.sim.run_for(millis(300));
+        if changes_leader {
+            site.sim.world().kill(node(0));
+        }
+        site.sim.run_for(secs(5));
+        let reports = site.state(0).reports;
+        assert!(matches!(reports[..], [(false, Outcome::Delivered { .. })]), "{reports:?}");
+    }
 }

@@ -274,6 +274,16 @@ fn a_crashed_gateway_costs_the_stop_of_each_zone_that_its_actor_is_in() {
 }
 
 #[test]
+fn so_does_a_zone_that_it_is_still_joining() {
+    let mut port = Port::new(YARD, &(own("quay") + &own("yard")));
+    let motor = port.directory.endpoint("motor/1").unwrap();
+    port.tell(1, [join("yard")]);
+    port.as_client(Grant::everything(), |it| it.attach(motor));
+    port.sim.run_for(secs(2));
+    assert_eq!(port.flags(1), ["quay", "yard"]);
+}
+
+#[test]
 fn a_joiner_is_stopped_for_the_zone_that_it_joins() {
     for rules in [own("yard") + &own("quay"), own("quay") + &own("yard"), own("quay"), trip()] {
         let mut port = Port::new(YARD, &rules);

@@ -10,7 +10,6 @@
 //! out, or, if it is a safety message, fenced off. A message with a provisional turn has no earlier one that waits.
 
 mod channels;
-mod parked;
 mod timeless;
 
 use std::{collections::BTreeMap, ops::Range};
@@ -43,7 +42,8 @@ struct Unresumed {
 pub(super) struct Backlog {
     unresumed: BTreeMap<Party, Unresumed>,
     timeless: BTreeMap<Party, timeless::Inquiry>,
-    parked: parked::Parked,
+    /// Once the members have answered: the shard's clocks as they would have run on, if any could say.
+    old_time: Option<Option<crate::net::frame::Stamp>>,
     /// How many more this step may give out ahead of their turn.
     spare: usize,
     /// The last that was given out in its turn, if it has had to wait for a loan, and what is left of that.

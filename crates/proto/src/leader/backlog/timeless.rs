@@ -1,7 +1,8 @@
 //! Messages that were waiting when the shard lost the time, until their senders have said how old they are.
 //!
 //! Such a message looks expired. Its sender may have run on, so it is kept off the schedule and the sender is asked.
-//! An answer is logged as a new time of sending. A message that gets none is [parked](super::parked), or missed with the time lost.
+//! An answer is logged as a new time of sending. A message that gets none is missed, with the time lost.
+//! While its sender is silent, a member that was away may return and say instead.
 //!
 //! # Why it is safe
 //!
@@ -100,6 +101,28 @@ impl Backlog {
         true
     }
 
+    pub(in crate::leader) fn awaits_old_time(&self) -> bool {
+        self.old_time.is_none() && !self.timeless.is_empty()
+    }
+
+    pub(in crate::leader) fn take_old_time(&mut self, old_time: Option<Stamp>) {
+        self.old_time = Some(old_time);
+        for (party, inquiry) in self.timeless.extract_if(.., |_, _| old_time.is_some()).collect::<Vec<_>>() {
+            self.take_backlog(party, inquiry.backlog);
+        }
+    }
+
+    /// Call it before an inherited message is scheduled.
+    pub(in crate::leader) fn restore_time(&self, cx: &mut Context, id: MessageId, message: &Message) {
+        if let Some(Some(old_time)) = self.old_time
+            && is_timeless(cx.view(), message)
+            && message.group.is_none()
+            && let Some(sent) = convert_send_time(cx.view(), message, message.sent, old_time)
+        {
+            cx.log.record(Op::Retime { first: id, times: vec![Some(sent)] });
+        }
+    }
+
     pub(in crate::leader) fn ask_for_send_times(&mut self, cx: &mut Context) {
         if self.timeless.is_empty() {
             return;
@@ -159,7 +182,7 @@ pub(super) fn is_timeless(view: View, message: &Message) -> bool {
 }
 
 /// `None` if the sender has lost the time too, or says less than this shard knows to have passed.
-pub(super) fn convert_send_time(view: View, message: &Message, sent: Moment, stamp: Stamp) -> Option<Moment> {
+fn convert_send_time(view: View, message: &Message, sent: Moment, stamp: Stamp) -> Option<Moment> {
     let net = &*view.host.net;
     let age = stamp.timeline(net.drift_ppm()).at(net.now()).since(sent);
     let Moment { upper, lower } = view.now.before(age);

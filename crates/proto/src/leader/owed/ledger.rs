@@ -137,14 +137,16 @@ impl Ledger {
         entry.number
     }
 
-    /// Call it for each of an actor's reports, in their order.
-    pub(super) fn note_report(&mut self, debt: Debt, send: Sending, is_final: bool) {
+    /// Call it for each of an actor's reports, in their order. Gives the item of a failed one that this outdates.
+    pub(super) fn note_report(&mut self, debt: Debt, send: Sending, is_final: bool) -> Option<u64> {
         if !is_final {
             self.entries.entry(debt).or_default().unconfirmed = Some(send);
             self.unconfirmed.insert(send, debt);
         } else if let Some(entry) = self.unconfirmed.get(&send).and_then(|it| self.entries.get_mut(it)) {
             entry.is_outdated = true;
+            return entry.number.filter(|_| entry.failures > 0);
         }
+        None
     }
 
     /// Whether it is a report that has failed, and that its send's final one may have passed.

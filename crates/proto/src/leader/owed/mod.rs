@@ -209,12 +209,16 @@ impl Owed {
         notice: Option<u64>,
     ) {
         let stored = notice.and_then(|seq| view.state.notices.item(slot, seq)?.as_ref());
-        if let Some((seq, it)) = notice.zip(stored) {
-            self.ledger.note_report(
+        if let Some((seq, it)) = notice.zip(stored)
+            && let Some(outdated) = self.ledger.note_report(
                 Debt::PendingReport { slot, seq },
                 (slot, it.ticket, it.to),
                 it.status.is_final(),
-            );
+            )
+        {
+            // It must leave the log before this one does, since a new leader would not know.
+            schedule.lend(view.now.upper, Some(outdated), view.now.upper - Span::secs(2));
+            schedule.wake(outdated);
         }
         let logged = stored.and_then(|notice| notice.logged).unwrap_or(view.now.upper);
         // A failure's report has a bound, so it does not queue behind what is overdue if much of that may be gone.
@@ -275,6 +279,7 @@ impl Owed {
         }
         note_owed_failure(cx, schedule, number, &reason);
         match debt {
+            _ if self.ledger.is_outdated(debt) => return cx.log.record(settling(debt)),
             Debt::Timer(id) if !cx.state().added.told_timers.contains_key(&id) => {
                 let told = Op::TimerNote { id, note: TimerNote::Told };
                 cx.log

@@ -205,7 +205,6 @@ impl Router {
             if !is_in_order {
                 stops::fence_earlier(cx, party, &inbound.message, u64::MAX);
             }
-            it.backlog.pass_parked(cx, id.stream.party, &inbound.message, u64::MAX);
             admission::accept(cx, &mut it.schedule, (id, inbound), (cost, place), overtaken)
         });
         large.map(|large| self.staging.add_arrival(id, large)).is_some()
@@ -424,18 +423,13 @@ impl Router {
         cx.urgency.again_if(!self.backlog.is_empty());
     }
 
-    pub(super) fn tend_timeless(&mut self, cx: &mut Context) {
-        self.call(cx, |it, cx| it.backlog.ask_for_send_times(cx));
-        self.backlog.take_expired(cx.now.lower).into_iter().for_each(|id| self.resume(cx, id));
-    }
-
     pub(crate) fn awaits_old_time(&self) -> bool {
         self.backlog.awaits_old_time()
     }
 
     /// With the shard's clocks as they would have run on, had it not lost the time, or none if no member can say.
     pub(crate) fn take_old_time(&mut self, cx: &mut Context, old_time: Option<Stamp>) {
-        self.backlog.take_old_time(cx.view(), old_time);
+        self.backlog.take_old_time(old_time);
         cx.urgency.again();
     }
 
@@ -456,11 +450,10 @@ impl Router {
         if id.stream.track.is_safety() && !self.resume_ahead_of(cx, party, &logged.message, arrival) {
             self.call(cx, |_, cx| stops::fence_earlier(cx, party, &logged.message, arrival));
         }
-        if self.schedule.get(arrival).is_some()
-            || !self.call(cx, |it, cx| it.backlog.restore_time(cx, id, &logged.message, arrival))
-        {
+        if self.schedule.get(arrival).is_some() {
             return;
         }
+        self.call(cx, |it, cx| it.backlog.restore_time(cx, id, &logged.message));
         let Some(Slot::Pending { inbound: logged, .. }) = cx.state().inbox.item(id.stream, id.seq).cloned()
         else {
             return;

@@ -261,7 +261,8 @@ impl Router {
         self.tend_groups(cx);
         self.clear_retired(cx);
         if cx.host.net.step.on_tick {
-            self.tend_timeless(cx);
+            self.backlog.ask_for_send_times(cx);
+            self.route(cx);
             self.resume_groups(cx);
             self.tend_sets(cx);
             self.sets.tend_set_stops(cx);

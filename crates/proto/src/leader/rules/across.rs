@@ -11,6 +11,7 @@ use crate::{
         schedule::{Schedule, Stage},
     },
     net::frame::{Frame, Leadership, Stamp},
+    rules::CellKey,
     rules::Openings,
     rules::{
         Rules, Timing,
@@ -50,10 +51,20 @@ fn kept<'a>(rules: &'a Rules, state: &'a State) -> Kept<'a> {
 impl RuleGate {
     /// Takes over the passes that are out, and the shard's rules.
     pub(in crate::leader) fn resume_rules(&mut self, cx: &mut Context, inherited: UpperTime) {
-        self.openings = Openings::new(inherited, []);
+        (self.openings, self.closed_by) = (Openings::new(inherited, []), Openings::new(inherited, []));
         let bins = cx.state().added.openings.iter().map(|(&bin, &at)| (bin, at));
         self.across.keeper.resume(&cx.state().loans, Openings::new(UpperTime::LONG_AGO, bins));
         self.take_up_rules(cx);
+    }
+
+    /// Time alone has opened this cell.
+    pub(super) fn note_opening(&mut self, cx: &mut Context, key: &CellKey, at: UpperTime) {
+        let cell = key.fingerprint();
+        if !self.is_shared(key.rule) {
+            return self.openings.note([cell], at);
+        }
+        self.across.keeper.note_opening(cell, at);
+        cx.log.record(Op::Guard(GuardChange::Opened { bin: Openings::bin(cell), at }));
     }
 
     pub(super) fn stir_keeper(&mut self) {

@@ -31,7 +31,7 @@ use super::{
     context::{Context, View},
     gateways,
     schedule::Work,
-    schedule::{Item, Schedule},
+    schedule::{Carried, Item, Schedule},
 };
 use crate::{
     ActorId, Address, Instant, LowerTime, Moment, Part, Reason, SAFETY_BYTES_MAX, ShardId, Span, Term,
@@ -53,6 +53,10 @@ pub(super) struct RuleGate {
     is_catching_up: bool,
     closings: guards::Closings,
     openings: Openings,
+    /// Likewise, the latest cause of each hold's closing: a timer's or an alarm's due time, or a safety turn's start.
+    closed_by: Openings,
+    /// When it last found that an outage had kept it from looking at anything.
+    woke_at: UpperTime,
 }
 
 pub(super) enum Passage {
@@ -90,6 +94,8 @@ impl RuleGate {
             is_catching_up,
             closings: guards::Closings::default(),
             openings: Openings::new(UpperTime::LONG_AGO, []),
+            closed_by: Openings::new(UpperTime::LONG_AGO, []),
+            woke_at: UpperTime::LONG_AGO,
         }
     }
 
@@ -167,15 +173,18 @@ impl RuleGate {
         waits
     }
 
-    /// Whether it is a timer or an alarm that would open an interlock which has been closed since it was due.
+    /// Whether it is a timer or an alarm that would open what a later cause has closed. One that also closes something
+    /// has its turn, but opens nothing by it.
     pub(super) fn undoes_later_stop(&self, view: View, work: &Work) -> bool {
-        let Some(carried) = work.carried().filter(|it| it.message.payload.len() <= SAFETY_BYTES_MAX) else {
+        let is_readable =
+            |it: &&Carried| self.watches(it.message.kind) && it.message.payload.len() <= SAFETY_BYTES_MAX;
+        let Some((carried, due)) = work.carried().filter(is_readable).zip(due_of(view, work)) else {
             return false;
         };
-        let (subject, rules) = (self.subject_from(view, carried.from, &carried.message), &self.in_force);
-        let due = super::owed::origin_of(view, work).unwrap_or(carried.message.sent).upper;
-        rules.resumes(&subject)
-            && rules.closed_since(&view.state.cells, &rules.footprint(&**view.host.program, &subject), due)
+        let subject = self.subject_from(view, carried.from, &carried.message);
+        let mut footprint = self.footprint(&**view.host.program, &subject);
+        self.drop_stale_openings((&view.state.cells, &self.closed_by), &mut footprint, due)
+            && self.closed_holds(&footprint).is_empty()
     }
 
     /// What the rules that remember say. `None` while it waits for its keys or its passes.
@@ -200,8 +209,12 @@ impl RuleGate {
         if let (Gate::Open { .. }, Some(carried)) = (&gate, schedule.get(number)?.work.carried())
             && carried.gives_up[0] <= cx.now.upper
             && let slack_ended = cx.now + (carried.gives_up[0] - cx.now.upper)
-            && let Some(reason) =
-                rules.held_since((&cx.state().cells, &self.openings), &footprint, slack_ended)
+            && let Some(reason) = rules.held_since(
+                (&cx.state().cells, &self.openings),
+                &footprint,
+                slack_ended,
+                slack_ended.upper <= self.woke_at,
+            )
         {
             gate = Gate::Closed { retry: LowerTime::NEVER, reason };
         }
@@ -286,4 +299,10 @@ pub(super) fn wake_now(cx: &mut Context, schedule: &mut Schedule, number: u64) {
     }
     schedule.wake(number);
     cx.urgency.hurry();
+}
+
+/// When a timer fell due, or an alarm's demand lapsed.
+fn due_of(view: View, work: &Work) -> Option<UpperTime> {
+    let carried = work.carried()?;
+    Some(super::owed::origin_of(view, work).unwrap_or(carried.message.sent).upper)
 }

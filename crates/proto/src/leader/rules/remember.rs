@@ -84,9 +84,17 @@ impl RuleGate {
 
     fn memory_of(&mut self, view: View, item: &Item, footprint: &Footprint) -> Vec<Change> {
         let Some(timing) = timing(item).filter(|_| !item.remembered) else { return Vec::new() };
-        self.openings
-            .note(self.in_force.opened_by(&view.state.cells, footprint, timing.started), timing.ended.upper);
-        self.in_force.delivered(&view.state.cells, footprint, &timing)
+        let (cells, due, mut rest) = (&view.state.cells, super::due_of(view, &item.work), None);
+        if let Some(due) = due {
+            self.in_force.drop_stale_openings((cells, &self.closed_by), rest.insert(footprint.clone()), due);
+        }
+        let footprint = rest.as_ref().unwrap_or(footprint);
+        // Ordinary messages have no order against a timer.
+        if let Some(cause) = due.or((item.part == Part::Latch).then_some(timing.started.upper)) {
+            self.closed_by.note(self.in_force.closed_holds(footprint), cause);
+        }
+        self.openings.note(self.in_force.opened_by(cells, footprint, timing.started), timing.ended.upper);
+        self.in_force.delivered(cells, footprint, &timing)
     }
 }
 

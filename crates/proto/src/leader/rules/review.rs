@@ -17,12 +17,13 @@ impl RuleGate {
         }
         let due = cx.log.take_due_cells();
         self.reviewed_at = Some(step.now);
+        self.woke_at = if is_overdue { cx.now.upper } else { self.woke_at };
         self.is_catching_up = is_overdue && due.len() >= Cells::DUE_SLICE;
         cx.urgency.again_if(self.is_catching_up);
         for key in due {
             let cell = cx.state().cells.get(&key);
             if let Some(at) = cell.and_then(|cell| self.in_force.lifted_at(&key, cell, cx.now)) {
-                self.openings.note([key.fingerprint()], at);
+                self.note_opening(cx, &key, at);
             }
             let changes = match cx.state().cells.get(&key) {
                 Some(cell) if !self.is_orphan(cx.view(), &key) => self.in_force.due(&key, cell, cx.now),

@@ -178,12 +178,14 @@ pub(in crate::leader) fn possible_stops(
     for stop in
         trips.of(actor).filter(|it| it.endpoint == endpoint).map(|it| it.stop).collect::<BTreeSet<_>>()
     {
-        let sets = view.host.net.cluster.changing_sets.keys().filter(|&&set| is_in(view, actor.slot, set));
+        let has_own = trips.of(actor).any(|it| it.stop == stop && !it.sets.is_empty());
+        let is_member = |set| view.state.is_member(actor, set, spec(view, set), Some((view.now, view.now)));
+        let sets = view.host.net.cluster.changing_sets.keys().filter(|&&set| has_own && is_member(set));
         let default =
             |set| trips.in_set((actor, Some(endpoint)), stop, |it| it == set).map(|it| &it.default[..]);
         let defaults: BTreeMap<_, _> = sets.map(|&set| (default(set), set)).collect();
         match defaults.len() {
-            0 | 1 => stops.push((actor.slot, stop, None)),
+            0 => stops.push((actor.slot, stop, None)),
             _ => stops.extend(defaults.into_values().map(|set| (actor.slot, stop, Some(set)))),
         }
     }

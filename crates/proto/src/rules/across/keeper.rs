@@ -138,6 +138,10 @@ impl Keeper {
         loans.values().for_each(|loan| self.note(loan));
     }
 
+    pub(crate) fn note_opening(&mut self, cell: u64, at: UpperTime) {
+        self.openings.note([cell], at);
+    }
+
     /// The rules have changed, so any queue may be able to move.
     pub(crate) fn stir(&mut self) {
         self.stirred.extend(self.queues.keys().map(|cell| (cell.clone(), FRONT)));
