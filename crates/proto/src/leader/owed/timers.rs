@@ -178,7 +178,7 @@ impl Owed {
             let held = tightened.release.filter(|_| !rules.follow_sets(kind));
             message.release = held.unwrap_or(release) - waited.max(Span::ZERO);
         }
-        Carried { from, message, gives_up: [slack_ends, UpperTime::LONG_AGO] }
+        Carried { from, message, due: sent.upper, gives_up: [slack_ends, UpperTime::LONG_AGO] }
     }
 }
 
@@ -242,7 +242,7 @@ fn set_answer_time(schedule: &mut Schedule, number: u64, time: impl Fn([UpperTim
         && let Some(by) = time(carried.gives_up)
     {
         let (from, message) = (carried.from, carried.message.clone());
-        *carried = Arc::new(Carried { from, message, gives_up: [carried.gives_up[0], by] });
+        *carried = Arc::new(Carried { from, message, due: carried.due, gives_up: [carried.gives_up[0], by] });
     }
 }
 
@@ -266,7 +266,7 @@ pub(in crate::leader) fn take_timer(
     id @ (slot, key): TimerId,
 ) -> bool {
     let Some(item) = schedule.get(number) else { return false };
-    let Some(&Carried { from, ref message, gives_up }) = item.work.carried() else { return true };
+    let Some(&Carried { from, ref message, due, gives_up }) = item.work.carried() else { return true };
     let is_stop = || {
         rules.trips().tripped_by(cx.view().actor(slot), message.kind).next().is_some()
             || rules.stops(&rules.subject_from(cx.view(), from, message))
@@ -281,8 +281,10 @@ pub(in crate::leader) fn take_timer(
     } else if item.part == Part::Latch && rules.has_terms(message.kind) && is_stop() {
         // A late stop is better than none, so a rule's deadline runs from this try.
         let message = Message { sent: cx.now, deadline: message.expires() - cx.now.upper, ..message.clone() };
-        schedule
-            .amend(number, Work::Timer { key, carried: Some(Arc::new(Carried { from, message, gives_up })) });
+        schedule.amend(
+            number,
+            Work::Timer { key, carried: Some(Arc::new(Carried { from, message, due, gives_up })) },
+        );
     }
     true
 }

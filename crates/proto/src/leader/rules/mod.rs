@@ -178,12 +178,12 @@ impl RuleGate {
     pub(super) fn undoes_later_stop(&self, view: View, work: &Work) -> bool {
         let is_readable =
             |it: &&Carried| self.watches(it.message.kind) && it.message.payload.len() <= SAFETY_BYTES_MAX;
-        let Some((carried, due)) = work.carried().filter(is_readable).zip(due_of(view, work)) else {
+        let Some(carried) = work.carried().filter(is_readable) else {
             return false;
         };
         let subject = self.subject_from(view, carried.from, &carried.message);
         let mut footprint = self.footprint(&**view.host.program, &subject);
-        self.drop_stale_openings((&view.state.cells, &self.closed_by), &mut footprint, due)
+        self.drop_stale_openings((&view.state.cells, &self.closed_by), &mut footprint, carried.due)
             && self.closed_holds(&footprint).is_empty()
     }
 
@@ -299,10 +299,4 @@ pub(super) fn wake_now(cx: &mut Context, schedule: &mut Schedule, number: u64) {
     }
     schedule.wake(number);
     cx.urgency.hurry();
-}
-
-/// When a timer fell due, or an alarm's demand lapsed.
-fn due_of(view: View, work: &Work) -> Option<UpperTime> {
-    let carried = work.carried()?;
-    Some(super::owed::origin_of(view, work).unwrap_or(carried.message.sent).upper)
 }

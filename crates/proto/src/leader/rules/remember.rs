@@ -84,7 +84,7 @@ impl RuleGate {
 
     fn memory_of(&mut self, view: View, item: &Item, footprint: &Footprint) -> Vec<Change> {
         let Some(timing) = timing(item).filter(|_| !item.remembered) else { return Vec::new() };
-        let (cells, due, mut rest) = (&view.state.cells, super::due_of(view, &item.work), None);
+        let (cells, due, mut rest) = (&view.state.cells, item.work.carried().map(|it| it.due), None);
         if let Some(due) = due {
             self.in_force.drop_stale_openings((cells, &self.closed_by), rest.insert(footprint.clone()), due);
         }

@@ -39,6 +39,8 @@ pub(in crate::leader) enum Work {
 pub(in crate::leader) struct Carried {
     pub from: Address,
     pub message: Message,
+    /// When the timer fell due, or the alarm's demand lapsed.
+    pub due: UpperTime,
     /// When it is missed if a rule holds it, and if it only waits for a keeper's answer. That time starts as it asks.
     pub gives_up: [UpperTime; 2],
 }
