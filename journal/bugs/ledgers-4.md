@@ -10,4 +10,4 @@ Fix: the leader's note of openings ([ledgers-3](ledgers-3.md)) covers every turn
 
 Test: `overdue::a_timer_that_a_rule_held_past_its_slack_is_missed_though_an_outage_ends_the_hold` in `crates/tidegate/tests/turns`.
 
-Cost: none.
+Cost: where an opening timer and then the timer that it lets by both fall due in one outage, the second is missed and reported, since the rule did hold it at the end of its slack. I first expected it to run, and dated such an opening by its timer's due time. That worked only if the two were in different jobs, and was taken out. The test's case went with it, which an independent reader noticed; it is back as `so_is_one_whose_opening_timer_was_due_before_it_in_the_same_outage`.

@@ -213,6 +213,14 @@ impl World {
         })
     }
 
+    /// Whether all nodes run and have recovered, and each shard has a leader, wherever that is.
+    pub fn is_serving(&self) -> bool {
+        let serves = |shard: &tidegate_proto::ShardStatus| {
+            shard.role != Role::Recovering && !self.leaders(shard.shard).is_empty()
+        };
+        self.nodes().all(|node| self.status(node).is_some_and(|status| status.shards.iter().all(serves)))
+    }
+
     /// `None` while the node is down.
     pub fn status(&self, node: NodeId) -> Option<NodeStatus> {
         let machine = &self.machines[node.0 as usize];

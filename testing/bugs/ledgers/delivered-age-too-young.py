@@ -33,7 +33,7 @@ def test():
     ran = [turn for turn in turns if turn["actor"] == "planner/1" and turn["kind"] == "run"]
     told = [it for it in turns if it["kind"] == "outcome" and it["note"]["outcome"].startswith("Delivered")]
     assert len(ran) == len(told) > 0
-    false, was_false = [], False
+    false, was_false, lone = [], False, 0
     for turn, report in zip(ran, told):
         most = re.search(r"most: ([\d.]+)(\w+)", report["note"]["outcome"])
         age, most = (report["t0"] - turn["t0"]) / 1e6, float(most[1]) * UNITS[most[2]]
@@ -41,11 +41,13 @@ def test():
         if age > most + 20 and was_false:
             false.append((round(age), round(most)))
         was_false = age > most + 20
+        lone += was_false
     print(
         f"{len(false)} of {len(told)} reports understate the age by over 20 ms. (True, `most`):",
         false[::60][:5],
     )
-    return false
+    # So few of the pauses can fall just there.
+    return false or lone > 30
 
 
 main(test)

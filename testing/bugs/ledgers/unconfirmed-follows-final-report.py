@@ -24,8 +24,9 @@ def test():
     sleep(8)
     heard = reports(client.where("rig/0"))
     say("rig/0 heard, in this order:", heard)
-    need(any("last: false" not in it for it in heard), "no final report")
-    return "last: false" in heard[-1]
+    finals = sum("last: false" not in it for it in heard)
+    need(finals, "no final report")
+    return "last: false" in heard[-1] or finals > 1 or len(heard) > 2
 
 
 main(test)

@@ -106,8 +106,9 @@ fn nodes_that_are_short_of_processor_time_still_commit_and_report_large_turns() 
             let waits = waits_on_slow_nodes(seed, deadline_ms, spares_client);
             assert!(waits.len() == 8 || !spares_client, "a trigger never ran");
             // An actor hears nothing until its own turn has been logged.
-            let is_in_time =
-                |&(waited, held): &(Span, Span)| waited - held <= ms(deadline_ms + 50) && held <= ms(200);
+            let is_in_time = |&(waited, held): &(Span, Span)| {
+                waited - held <= ms(deadline_ms + 50) && held <= ms(200) && waited <= ms(1000)
+            };
             assert!(waits.iter().all(is_in_time), "{waits:?}");
             ran_unspared += if spares_client { 0 } else { waits.len() };
         }

@@ -150,7 +150,9 @@ pub(crate) fn metrics_and_the_live_page_count_what_was_sent(site: &Site) {
         let reports = client.broadcast(quay, &Stop, Terms::safety(secs(9))).unwrap().blocking_outcomes();
         assert!(reports.iter().all(|report| report.is_delivered()));
         eventually(|| changes() > changed || counts().iter().zip(expected).all(|(&now, due)| now >= due));
-        counts() == expected
+        let is_exact = counts() == expected;
+        assert!(is_exact || changed > 0.0 || changes() > changed, "{:?} for {expected:?}", counts());
+        is_exact
     });
     eventually(|| state()["zones"][0]["stops"]["delivered"].as_f64() == Some(timed()));
 

@@ -69,15 +69,19 @@ fn nor_does_it_follow_a_later_stop_from_another_shard() {
 
 #[test]
 fn nor_a_neighbours_stop_of_its_own_endpoint() {
-    let alarm = watchdog("send = 'drive', to = 'motor/2', deadline = '100ms'");
-    let mut site = Site::together(&synchronizer("site", "machine/2", &alarm));
-    assert!(site.passes(2, &Permit::default()));
-    site.run(1, &[later("park", 900, 0, &[Step::StopMotor(2)])]);
-    let cut = site.sim.world().partition((0..3).map(node));
-    site.sim.run_for(millis(1500));
-    site.sim.world().heal(cut);
-    let is_drive: Vec<_> = site.watch(2, 4000).iter().map(|it| it.1.message::<Drive>().is_some()).collect();
-    assert_eq!(is_drive, [false]);
+    for priority in ["control", "safety"] {
+        let alarm =
+            watchdog(&format!("send = 'drive', to = 'motor/2', priority = '{priority}', deadline = '100ms'"));
+        let mut site = Site::together(&synchronizer("site", "machine/2", &alarm));
+        assert!(site.passes(2, &Permit::default()));
+        site.run(1, &[later("park", 900, 0, &[Step::StopMotor(2)])]);
+        let cut = site.sim.world().partition((0..3).map(node));
+        site.sim.run_for(millis(1500));
+        site.sim.world().heal(cut);
+        let is_drive: Vec<_> =
+            site.watch(2, 4000).iter().map(|it| it.1.message::<Drive>().is_some()).collect();
+        assert_eq!(is_drive, [false], "{priority}");
+    }
 }
 
 #[test]

@@ -56,6 +56,17 @@ fn a_timer_that_a_rule_held_past_its_slack_is_missed_though_an_outage_ends_the_h
 }
 
 #[test]
+fn so_is_one_whose_opening_timer_was_due_before_it_in_the_same_outage() {
+    let mut site = Site::new("interlock = [{ message = 'drive', after = 'park', until = 'permit' }]");
+    assert!(
+        site.passes(1, &Park { steps: vec![later("permit", 1000, 20, &[]), later("drive", 1500, 50, &[])] })
+    );
+    restart_for(&mut site, secs(4));
+    let machine = site.state(1);
+    assert_eq!((machine.count("drive"), timer_reports(&machine)), (0, vec!["site/interlock".into()]));
+}
+
+#[test]
 fn a_permit_that_is_renewed_does_not_end_a_timer_that_waits_for_its_actor() {
     let mut site = Site::new("requires = [{ message = 'drive', after = 'resume', within = '2s' }]");
     assert!(site.sim.deliver(site.at[1], &Resume {}, safety()).is_delivered());

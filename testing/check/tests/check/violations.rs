@@ -143,10 +143,10 @@ fn a_message_that_vanishes_or_is_undone_without_a_report_is_a_silent_loss() {
 fn a_failure_report_on_a_delivered_message_is_false_but_unconfirmed_is_not() {
     let mut drill = Drill::new();
     let (id, due) = drill.last("order");
-    for outcome in [FAILED, Outcome::Refused(Why::Overloaded)] {
-        drill.report(id, outcome, due + 100 * MS);
-        drill.finds(&[(FalseOutcome, 1)]);
-    }
+    drill.report(id, Outcome::Missed(Why::Expired), due + 100 * MS);
+    assert_eq!(drill.verdict().violations[&FalseOutcome], 1);
+    drill.report(id, FAILED, due + 100 * MS);
+    drill.finds(&[(FalseOutcome, 1)]);
     drill.report(id, Outcome::Unconfirmed, due + 100 * MS);
     drill.finds(&[]);
 }
