@@ -1,7 +1,15 @@
 # overload-8: admission ignores the time to save large states
 
-Status: open
+Status: fixed
 
 An independent test of overload (a model) found it, with `testing/bugs/overload/large-states-miss.py`. Of 1,000 accepted messages to actors with states of 500 KB, 792 missed.
 
-A turn is booked with its handler's time and its log's, but not with the time to save its actor's state. No fix has been tried. Booking `saving` would not be enough: it allows 0.33 ns a byte, and the script's figures imply 2 to 3. A state is also saved once in each batch, so charging every turn would refuse most of what one large actor can do.
+A turn was booked with its handler's time and its log's, but not with the time to save its actor's state. Booking the old constant would not have been enough: it allowed 0.33 ns a byte, and the script's figures imply 2 to 3. A state is also saved once in each batch, so charging every turn would refuse most of what one large actor can do.
+
+A job now times each save of over 4 KiB, and the shard keeps an estimate for each type. A turn is booked with the save, and with as much again while the state is not loaded. The save follows the handler, so the booking is due that much after the deadline. Further messages for the actor share it if they can be due at the same instant, and a batch then takes them all (`schedule/saves.rs`). Timers and reports share a save by an estimate only.
+
+The first version timed only states that were large before their turn. The first burst after they had grown was then planned with a guess, and the test showed it.
+
+Tests: `crates/sim/tests/contract/saves.rs`.
+
+Cost: in the script, 84 of the 1,000 are delivered and the rest refused, where 208 were delivered before. Held messages share no save. A turn whose save takes over 2 ms is planned as a long one.

@@ -21,6 +21,11 @@ impl TrueClock {
         Span(self.0.load(Relaxed))
     }
 
+    /// For a program's code that runs in a job, but outside a turn.
+    pub fn spend(&self, work: Span) {
+        self.set(self.now() + work);
+    }
+
     pub(crate) fn set(&self, time: Span) {
         self.0.store(time.0, Relaxed);
     }

@@ -31,6 +31,8 @@ pub struct Booking {
     pub is_slow: bool,
     /// The group is accepted already, and has lost an earlier booking or never needed one.
     pub is_owed: bool,
+    /// No free time was left before its deadline, so it overlaps other bookings. Those run that much later.
+    pub is_squeezed: bool,
 }
 
 /// A time in which an actor can be held for no longer than `bears`.

@@ -4,7 +4,10 @@
 //! can hear no report. A send that cannot outlast that is refused straight after the turn, and never logged.
 
 use super::Batch;
-use crate::{Clock, Instant, Reason, Span, program::Effect};
+use crate::{Clock, Instant, Part, Reason, Span, program::Effect};
+
+/// A turn that takes longer to log runs in a job of its own.
+const LOGGED_IN_COMPANY: Span = Span::millis(2);
 
 /// How long a shard's log takes over large turns, as a batch starts.
 #[derive(Clone, Copy, Debug)]
@@ -27,6 +30,16 @@ impl PiecePace {
 }
 
 impl Batch {
+    /// A turn that is long in the logging may have to give way, which it could not if that undid others too.
+    /// True if this one has sent so much since its actor had sent `before`.
+    pub(super) fn spoil_if_large(&mut self, at: usize, before: usize) -> bool {
+        let batch_actor = &mut self.actors[self.turns[at].batch_actor];
+        let takes = PiecePace { queued_bytes: 0, ..self.piece_pace }.takes(batch_actor.sent_bytes - before);
+        let is_large = self.part == Part::Body && takes > LOGGED_IN_COMPANY;
+        batch_actor.spoiled |= is_large;
+        is_large
+    }
+
     /// For the turn whose effects are the last, once its actor is known to have this much to log. True if it refused any.
     #[cold]
     pub(crate) fn refuse_outlasted(

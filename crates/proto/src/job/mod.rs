@@ -36,6 +36,8 @@ use crate::{
 const TURNS_AHEAD: usize = 2;
 /// Most states fit, and then the buffer that they are saved to need not grow.
 const SCRATCH_BYTES: usize = 2 << 10;
+/// Saving a larger one is timed, and booked with its actor's turns.
+pub(crate) const LARGE_STATE_BYTES: usize = 4 << 10;
 /// A state that a snapshot shares is copied before it is patched, which for a larger one would hold up a stop.
 const PATCHED_BYTES_MAX: usize = 16 << 10;
 
@@ -149,6 +151,8 @@ pub(crate) struct BatchActor {
     pub delta: Option<Delta>,
     /// The new state, unless the old one is to be patched.
     pub whole: Option<Blob>,
+    /// What saving each kibibyte took, if the state is large.
+    pub kib_saved: Option<Span>,
     /// A turn went wrong, which may have left the state half changed.
     pub spoiled: bool,
     pub ran: bool,
@@ -314,8 +318,11 @@ impl Batch {
             note(self.turns[at].item);
             let timers_before = self.actors[self.turns[at].batch_actor].timers.len();
             let follows_others = self.actors[self.turns[at].batch_actor].ran;
+            let sent_before = self.actors[self.turns[at].batch_actor].sent_bytes;
             self.turns[at].end = self.run_turn(at, clock, &mut now);
-            if follows_others && matches!(self.turns[at].end, TurnEnd::Failed(_)) {
+            if follows_others
+                && (matches!(self.turns[at].end, TurnEnd::Failed(_)) || self.spoil_if_large(at, sent_before))
+            {
                 self.try_alone(at);
             }
             timers += self.actors[self.turns[at].batch_actor].timers.len() - timers_before;
@@ -335,7 +342,15 @@ impl Batch {
         }
         let mut scratch = Vec::with_capacity(SCRATCH_BYTES);
         for batch_actor in 0..actors {
+            // One that has only just grown large is timed if no other can have taken the time.
+            let began = match self.actors[batch_actor].saved.len() > LARGE_STATE_BYTES {
+                true => Some(clock.now()),
+                false => (actors == 1).then_some(now),
+            };
             let mut saved = self.actors[batch_actor].save(self.part, &mut scratch);
+            let is_timed = self.actors[batch_actor].delta.is_some() && scratch.len() > LARGE_STATE_BYTES;
+            self.actors[batch_actor].kib_saved =
+                began.filter(|_| is_timed).map(|began| (clock.now() - began) * 1024 / scratch.len() as i64);
             let BatchActor { ref delta, sent_bytes, .. } = self.actors[batch_actor];
             let changed = delta.as_ref().map_or(0, Delta::bytes);
             if changed > self.piece_pace.unit_bytes
@@ -370,8 +385,8 @@ impl Batch {
         }
     }
 
-    /// This turn failed on a state that its failure undoes, so that says nothing. Its actor's turns are run again
-    /// one to a job, or each further failure would undo them once more.
+    /// This turn is too large for company, or failed on a state that its failure undoes, which says nothing. Its
+    /// actor's turns are run again one to a job, or each further such turn would undo them once more.
     fn try_alone(&mut self, at: usize) {
         let batch_actor = self.turns[at].batch_actor;
         self.turns[at].end = TurnEnd::NotRun;

@@ -134,6 +134,11 @@ impl Lab {
         self.puppets.true_clock.clone()
     }
 
+    /// From now on, loading or saving a kibibyte of state takes this long.
+    pub(crate) fn slow_states(&self, kib_takes: Span) {
+        *self.puppets.kib_takes.lock().unwrap() = kib_takes;
+    }
+
     pub(crate) fn run(mut self, test: impl FnOnce(&mut Lab)) {
         test(&mut self);
         self.audit();

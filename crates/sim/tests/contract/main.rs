@@ -42,6 +42,7 @@ mod restore;
 mod room;
 mod ruled_backlogs;
 mod safety;
+mod saves;
 mod schedule;
 mod seats;
 mod send_lists;

@@ -78,10 +78,18 @@ pub(crate) struct Puppets {
     /// What a turn does, by the note in its payload. For the report that gives a note back, its bits are flipped.
     pub(crate) scripts: Arc<Mutex<BTreeMap<u32, Script>>>,
     pub(crate) true_clock: TrueClock,
+    /// What it takes to load or save a kibibyte of state.
+    pub(crate) kib_takes: Arc<Mutex<Span>>,
 }
 
 fn decode(saved: &[u8]) -> State {
     if saved.is_empty() { State::default() } else { postcard::from_bytes(saved).unwrap() }
+}
+
+impl Puppets {
+    fn spend_on(&self, state: &[u8]) {
+        self.true_clock.spend(*self.kib_takes.lock().unwrap() * state.len() as i64 / 1024);
+    }
 }
 
 impl Program for Puppets {
@@ -105,6 +113,7 @@ impl Program for Puppets {
     }
 
     fn load(&self, _: ActorId, _: ActorType, _: Part, saved: &[u8]) -> Result<Box<dyn Live>, String> {
+        self.spend_on(saved);
         Ok(Box::new(Puppet { program: self.clone(), state: decode(saved) }))
     }
 }
@@ -165,6 +174,8 @@ impl Live for Puppet {
     }
 
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
-        postcard::to_io(&self.state, out).map(drop).map_err(|error| error.to_string())
+        postcard::to_io(&self.state, &mut *out).map_err(|error| error.to_string())?;
+        self.program.spend_on(out);
+        Ok(())
     }
 }

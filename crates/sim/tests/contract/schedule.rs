@@ -5,18 +5,18 @@ use tidegate_sim::{Processors, World};
 
 use crate::{lab::*, puppet::*};
 
-fn second_client(lab: &mut Lab) -> ClientId {
+pub(crate) fn second_client(lab: &mut Lab) -> ClientId {
     let client = lab.add_client(Grant::everything());
     lab.await_settled(Span::secs(1));
     client
 }
 
-fn send_as(lab: &mut Lab, client: ClientId, letter: &Letter, terms: Terms) {
+pub(crate) fn send_as(lab: &mut Lab, client: ClientId, letter: &Letter, terms: Terms) {
     World::send(lab, client, [letter.clone()], Together::Independent, terms);
 }
 
 /// How many of a client's messages were delivered, refused and missed since the last call.
-fn tally(lab: &mut Lab, client: ClientId) -> (usize, usize, usize) {
+pub(crate) fn tally(lab: &mut Lab, client: ClientId) -> (usize, usize, usize) {
     let reports = std::mem::take(&mut lab.journal(client).reports);
     let count = |wanted: fn(&Outcome) -> bool| reports.iter().filter(|(_, it)| wanted(&it.outcome)).count();
     (

@@ -73,6 +73,14 @@ impl Surroundings for Around {
         from
     }
 
+    fn first_lull(&self, _: u64, from: UpperTime, _: Span) -> UpperTime {
+        from
+    }
+
+    fn can_go_first(&self, _: u64, _: Span) -> bool {
+        true
+    }
+
     fn outlook(&self, _: u64) -> Outlook {
         Outlook { promises: self.0.into_iter().collect(), ..Outlook::default() }
     }

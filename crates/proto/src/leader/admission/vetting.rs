@@ -56,7 +56,7 @@ pub(in crate::leader) fn vet(
     message.release = message.release.max(tightened.release.unwrap_or_default());
     let (part, limit) =
         if priority == Priority::Safety { (Part::Latch, SAFETY_BYTES_MAX) } else { (Part::Body, BYTES_MAX) };
-    let (handled_by, cost) = costs.plan(&**view.host.program, actor_type, message.kind);
+    let (handled_by, cost) = costs.plan(view, message.target, message.kind);
     if handled_by != Some(part) {
         Err(Reason::NoHandler)
     } else if crate::sizes::exceeds(limit, message.kind, &message.payload) {

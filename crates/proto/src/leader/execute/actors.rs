@@ -98,6 +98,11 @@ impl Executor {
         self.has(slot, |actor| actor.job[part as usize].is_some())
     }
 
+    /// Whether its next ordinary turn will find its state deserialized.
+    pub(in crate::leader) fn is_loaded(&self, slot: u32) -> bool {
+        self.has(slot, |actor| actor.live[Part::Body as usize].is_some()) || self.is_in_job(slot, Part::Body)
+    }
+
     /// Whether an ordinary turn of it has begun, and may yet count.
     pub(in crate::leader) fn has_open_turn(&self, slot: u32) -> bool {
         self.has(slot, |actor| actor.job[Part::Body as usize].is_some() || actor.provisional.is_some())

@@ -17,7 +17,7 @@ use crate::{
         group::Participant,
         log::UNIT_BYTES_MAX,
         rules::RuleGate,
-        schedule::{Schedule, Shift, Stage, WorkerId, saving},
+        schedule::{Item, RIDERS_TAKE, Schedule, Shift, Stage, WorkerId},
         staged::Staging,
     },
     rules::Mark,
@@ -53,6 +53,8 @@ pub(in crate::leader) struct Draft {
     /// Of its turns, and of saving its actors.
     cost: Span,
     saving: Span,
+    /// The actor of its last turn, if more turns may share that one's save.
+    open_save: Option<u32>,
     /// For how long its turns were booked.
     takes: Span,
     /// That they may log.
@@ -94,6 +96,17 @@ impl Draft {
         self.bytes as usize
     }
 
+    /// Whether this item goes along however long the batch is, since its actor would otherwise be saved again.
+    fn shares_save_with(&self, item: &Item) -> bool {
+        self.open_save == Some(item.slot)
+            && item.may_share_save()
+            && (item.rides() || self.cost < RIDERS_TAKE.max(item.saving))
+    }
+
+    fn is_at_its_limits(&self, pool: Pool) -> bool {
+        self.turns.len() >= BATCH_TURNS_MAX || self.bytes >= BATCH_BYTES_MAX[pool as usize]
+    }
+
     /// Whether the job may refuse its turns' sends itself.
     pub(in crate::leader) fn may_shed(&self) -> bool {
         self.part == Part::Body && self.actors.iter().any(|batch_actor| batch_actor.may_shed)
@@ -123,6 +136,7 @@ impl Executor {
             ahead: Vec::new(),
             cost: Span::ZERO,
             saving: Span::ZERO,
+            open_save: None,
             takes: Span::ZERO,
             bytes: Default::default(),
             expires: None,
@@ -137,6 +151,10 @@ impl Executor {
     #[inline]
     pub(in crate::leader) fn has_room(&self, view: View, schedule: &Schedule, draft: &Draft) -> bool {
         !draft.full && !self.is_long_enough(view, schedule, draft)
+            || schedule.next_up(draft.worker).is_some_and(|next| draft.shares_save_with(next))
+                && !draft.is_at_its_limits(view.pool)
+                && (draft.class == Some(Class::Long)
+                    || !schedule.must_make_way(view.now.upper, draft.worker, draft.takes))
     }
 
     /// Adds an item to the batch, or leaves it blocked with someone to wake it.
@@ -153,8 +171,11 @@ impl Executor {
         let Some(item) = schedule.get(number) else { return };
         let (slot, part, cost, takes, due) = (item.slot, item.part, item.cost, item.takes(), item.due);
         let (expires, bytes) = (item.message().map(|_| due), item.bytes());
+        let (saving, may_share_save, goes_along) =
+            (item.saving, item.may_share_save(), draft.shares_save_with(item));
         let class = match part {
             Part::Latch => Class::Safety,
+            Part::Body if goes_along => Class::Short,
             Part::Body if item.is_long() => Class::Long,
             Part::Body => Class::Short,
         };
@@ -195,7 +216,7 @@ impl Executor {
         }
         let batch_actor = batch_actor.unwrap_or_else(|| {
             draft.actors.push(self.batch_actor(view, slot, part, job, draft.actors.len()));
-            draft.saving += saving(draft.actors[draft.actors.len() - 1].saved.len());
+            draft.saving += saving;
             draft.exclusive.push(cleared.round.is_some());
             if let Some((member, item)) = overtaken.and_then(|it| Some((it, schedule.get(it)?))) {
                 draft.ahead.push((draft.actors.len() - 1, member));
@@ -204,6 +225,8 @@ impl Executor {
             draft.rule_bytes.push(0);
             draft.actors.len() - 1
         });
+        let is_suspect = self.occupancy(slot).suspect_turns[part as usize] > 0;
+        draft.open_save = (may_share_save && !is_aside && !is_suspect).then_some(slot);
         if alone {
             let suspect = &mut self.occupancy(slot).suspect_turns[part as usize];
             *suspect = suspect.saturating_sub(1);
@@ -216,7 +239,8 @@ impl Executor {
         let (end, shedding) = (TurnEnd::NotRun, Span::ZERO);
         draft.actors[batch_actor].may_shed &= !draft.exclusive[batch_actor];
         draft.turns.push(PlannedTurn { item: number, batch_actor, cause, until, limit, end, shedding });
-        (draft.cost, draft.class, draft.full) = (draft.cost + cost, Some(class), alone);
+        (draft.cost, draft.full) = (draft.cost + cost, draft.full || alone);
+        draft.class.get_or_insert(class);
         draft.first_due.get_or_insert(due);
         draft.expires = draft.expires.into_iter().chain(expires).min();
         (draft.takes, draft.bytes) = (draft.takes + takes, draft.bytes.saturating_add(bytes));
@@ -248,6 +272,7 @@ impl Executor {
         };
         self.jobs_started = job;
         let redone = self.plan_redos(cx.view(), schedule, rules, participant, job, &mut draft);
+        let cost = draft.cost + draft.saving;
         if !draft.isolated {
             let long_turn_of = (class == Class::Long).then(|| draft.actors[0].actor.slot);
             let is_backlog = class == Class::Short
@@ -256,7 +281,7 @@ impl Executor {
             schedule.occupy(
                 cx.now.upper,
                 worker,
-                Shift { job, takes: draft.takes, cost: draft.cost, long_turn_of, is_backlog },
+                Shift { job, takes: draft.takes, cost, long_turn_of, is_backlog },
             );
         }
         let is_aside = draft.isolated && class == Class::Short;
@@ -264,7 +289,7 @@ impl Executor {
             let handler = (draft.actors[0].actor_type, draft.turns[0].cause.kind());
             cx.host.blocked.note_aside((cx.shard, cx.leadership.term, job), handler);
         }
-        draft.cost += draft.saving;
+        draft.cost = cost;
         let overrun = Overrun::after(jobs::time_allowed(draft.cost));
         self.jobs.push(Running {
             may_shed: send_budget.is_some(),
@@ -315,8 +340,7 @@ impl Executor {
 
     fn is_long_enough(&self, view: View, schedule: &Schedule, draft: &Draft) -> bool {
         let shortest = Span::millis(if view.pool == Pool::Planning { 2 } else { 1 });
-        if draft.turns.len() >= BATCH_TURNS_MAX
-            || draft.bytes >= BATCH_BYTES_MAX[view.pool as usize]
+        if draft.is_at_its_limits(view.pool)
             || schedule.must_make_way(view.now.upper, draft.worker, draft.takes)
         {
             return true;
@@ -386,6 +410,7 @@ impl Executor {
             timers: Vec::new(),
             delta: None,
             whole: None,
+            kib_saved: None,
             spoiled: false,
             ran: false,
             suspects: 0,

@@ -163,6 +163,7 @@ impl Executor {
         let Returned { job, batch, redos, bundle_bytes, unit, changes, is_crowded_out, .. } = returned;
         let (Lent { schedule, costs, outbound, rules, participant }, turns) = (lent, &batch.turns[turns]);
         let batch_actor = &mut batch.actors[turns[0].batch_actor];
+        costs.observe_save(batch_actor);
         if batch_actor.suspects > 0 {
             self.occupancy(batch_actor.actor.slot).suspect_turns[batch.part as usize] = batch_actor.suspects;
         }

@@ -69,6 +69,7 @@ pub(super) struct Claim {
     pub spare: Span,
     pub standoff: Span,
     pub is_slow: bool,
+    pub is_squeezed: bool,
     /// The decider may have been told of the booking. Until then its sender's earlier groups can take its time.
     pub is_firm: bool,
     /// When it was booked here.
@@ -83,6 +84,7 @@ impl Claim {
         spare: Span::ZERO,
         standoff: Span::ZERO,
         is_slow: false,
+        is_squeezed: false,
         is_firm: false,
         booked_at: UpperTime::LONG_AGO,
     };
@@ -350,15 +352,21 @@ impl Calendar {
 
     /// If a turn that ends then would keep a group from its booking or its grant, when that group should be over.
     pub(super) fn in_the_way(&self, ends: UpperTime) -> Option<UpperTime> {
-        let is_near = |it: &&Entry| it.claim.standing == Standing::Granted || it.claim.start < ends;
+        self.booked_before(ends).map(|(_, over)| over).min()
+    }
+
+    /// Each such group, and when it should be over.
+    pub(super) fn booked_before(&self, ends: UpperTime) -> impl Iterator<Item = (GroupId, UpperTime)> {
+        let is_near = move |it: &&Entry| it.claim.standing == Standing::Granted || it.claim.start < ends;
         let near = self.entries.iter().filter(|it| it.claim.is_booked()).filter(is_near);
-        near.map(|it| it.claim.end() + it.claim.spare).min()
+        near.map(|it| (it.group, it.claim.end() + it.claim.spare))
     }
 
     pub(super) fn check_invariants(&self) {
         let taken = self.entries.iter().filter(|it| it.claim.standing == Standing::Granted);
         assert!(taken.count() <= 1, "an actor is granted twice: {self:?}");
-        let mut booked: Vec<_> = self.entries.iter().filter(|it| it.claim.is_booked()).collect();
+        let mut booked: Vec<_> =
+            self.entries.iter().filter(|it| it.claim.is_booked() && !it.claim.is_squeezed).collect();
         booked.sort_unstable_by_key(|it| it.claim.start);
         // A faulty client may name an actor twice in one group.
         let is_apart = |it: &[&Entry]| it[0].claim.end() <= it[1].claim.start || it[0].group == it[1].group;

@@ -8,6 +8,9 @@ use crate::{
 /// By priority, the percentage of its slack that a group leaves to higher ones. It usually runs long before.
 const STANDOFF: [i64; 4] = [0, 0, 33, 50];
 
+/// The further off a booking is, the more can delay it. So it leaves one part in this many of its wait before its deadline.
+const RESERVE_ONE_IN: i64 = 4;
+
 /// Only so large a group may have a slow hold. Smaller ones often run side by side, and once one commits no message
 /// can pass the others.
 pub(super) const SLOW_FROM: u16 = 64;
@@ -26,6 +29,8 @@ pub(super) struct Request<'a, Offers: Iterator<Item = &'a Offer> + Clone> {
     /// It would rather not have the first gap, which a rival may be choosing too.
     pub skips: bool,
     pub is_owed: bool,
+    /// It may overlap other bookings if it would otherwise miss.
+    pub may_squeeze: bool,
 }
 
 pub(super) struct Choice {
@@ -104,6 +109,7 @@ impl<'a, Offers: Iterator<Item = &'a Offer> + Clone> Request<'a, Offers> {
                 standoff,
                 is_slow,
                 is_owed: self.is_owed,
+                is_squeezed: false,
             }
         };
         let ahead = self.now + length.min(speeds.hold(speeds.spare())) * self.lead;
@@ -119,7 +125,10 @@ impl<'a, Offers: Iterator<Item = &'a Offer> + Clone> Request<'a, Offers> {
         ];
         let skipped =
             self.skips.then(|| (book(ahead.max(opens), length, false).start + length, length, false));
-        let fits = |it: &Booking| it.start + it.length <= limit;
+        let is_in_time = |it: &Booking| {
+            it.start + it.length + spare + (it.start - opens) / RESERVE_ONE_IN <= self.deadline
+        };
+        let fits = |it: &Booking| it.start + it.length <= limit && is_in_time(it);
         let wished = [skipped]
             .into_iter()
             .chain(wishes)
@@ -129,6 +138,12 @@ impl<'a, Offers: Iterator<Item = &'a Offer> + Clone> Request<'a, Offers> {
         let is_granted = offers().all(|it| it.grants >= Some(length));
         let at_once = Booking { start: opens, standoff: Span::ZERO, ..book(opens, length, false) };
         let booking = if is_granted { at_once } else { wished.unwrap_or_else(|| book(opens, length, false)) };
+        let squeezed = Booking { start: opens.max(from), is_squeezed: true, ..at_once };
+        let is_squeezed = self.may_squeeze
+            && !is_in_time(&booking)
+            && squeezed.start < booking.start
+            && squeezed.start + length <= self.deadline;
+        let booking = if is_squeezed && !is_granted { squeezed } else { booking };
         let short_by = opens + length + spare - self.deadline;
         let lack = if short_by > Span::ZERO { Lack::Time(short_by) } else { Lack::Room };
         Choice { booking, speeds, work, is_granted, lack: Some(lack).filter(|_| !fits(&booking)) }

@@ -7,7 +7,7 @@ use crate::{
     leader::{
         admission::claims::VERDICT_WAIT,
         execute::Executor,
-        schedule::{Item, LONG_TURN, Queue, Schedule},
+        schedule::{Item, LONG_TURN, Queue, Schedule, WAKE_UP},
     },
     net::Net,
     rules::Rules,
@@ -99,10 +99,23 @@ impl Around<'_> {
             if is_last {
                 work = work.max(expires - schedule.latest_start(slot, expires));
             }
-            let own = if is_last { schedule.backlog_at_most(slot) } else { own };
+            let own = match item.previous.and_then(|previous| schedule.get(previous)) {
+                _ if is_last => schedule.backlog_at_most(slot),
+                // Those ahead of it have later deadlines of their own, and so are not counted yet.
+                Some(ahead) if ahead.message().is_some_and(|(_, it)| it.message.expires() > expires) => {
+                    own.max(self.queue_takes(ahead).min(work))
+                }
+                _ => own,
+            };
             let (opens, can_pass) = (item.opens(), self.can_pass(slot, item.queue(), item.cost));
             (number, Promise { opens, expires, cost: item.cost, own, work, can_pass })
         })
+    }
+
+    /// About what the messages of this one's queue take.
+    fn queue_takes(&self, item: &Item) -> Span {
+        let queue = item.queue().filter(|_| item.is_waiting() && group_of_item(item).is_none());
+        item.cost * queue.map_or(0, |queue| self.schedule.length(queue)) as i64
     }
 
     /// Those messages, each with its deadline, the cost of all so far, and whether it stands for all the rest.
@@ -139,14 +152,15 @@ impl Around<'_> {
         })
     }
 
-    /// Whether a message that is no member ends in time, however its actor's groups run.
-    pub(in crate::leader) fn fits_beside_holds(
+    /// How much of its window its actor's groups may take from a message that is no member, if it ends in time
+    /// however they run.
+    pub(in crate::leader) fn delay_beside_holds(
         &self,
         participant: &Participant,
         id: MessageId,
         message: &Message,
         cost: Span,
-    ) -> bool {
+    ) -> Option<Span> {
         let (slot, expires) = (message.target, message.expires());
         let queue = Queue::Channel { party: id.stream.party, sender: message.sender, slot, part: Part::Body };
         let own = cost
@@ -155,8 +169,10 @@ impl Around<'_> {
                 Some((.., own, false)) => own,
                 None => Span::ZERO,
             };
-        let last =
-            self.schedule.backwards(queue).next().map_or(UpperTime::LONG_AGO, |(_, last)| last.opens());
+        let last = self.schedule.backwards(queue).next().map(|(_, last)| last);
+        let lent_to = last.filter(|last| last.due > expires);
+        let own = own.max(cost + lent_to.map_or(Span::ZERO, |last| self.queue_takes(last)));
+        let last = last.map_or(UpperTime::LONG_AGO, Item::opens);
         // A booking can move until its group is accepted, so only the deadline bounds the wait for one.
         let members = participant.last_deadline(slot, id.stream.party.address(message.sender));
         let opens = self.at.upper(message.opens()).max(last).max(members + VERDICT_WAIT);
@@ -165,7 +181,7 @@ impl Around<'_> {
             self.can_pass(slot, Some(queue), cost),
         );
         let promise = Promise { opens, expires, cost, own, work, can_pass };
-        participant.delay(slot, &promise, &self.at).is_some_and(|delay| opens + delay + work <= expires)
+        participant.delay(slot, &promise, &self.at).filter(|&delay| opens + delay + work <= expires)
     }
 
     /// If an ordinary turn would make a group late and can wait for it, until when.
@@ -179,7 +195,10 @@ impl Around<'_> {
             (self.at.now.upper, |member| self.schedule.share_a_worker([member, number]));
         let over = participant
             .in_the_way(item.slot, item.cost, now)
-            .or_else(|| item.is_long().then(|| participant.expected_until(shares_worker, now))?)?;
+            .or_else(|| item.is_long().then(|| participant.expected_until(shares_worker, now))?)
+            .or_else(|| {
+                item.is_long().then(|| participant.in_the_way_on_worker(shares_worker, item.cost, now))?
+            })?;
         (over + self.schedule.work_due_by(item.slot, item.due).max(item.cost) <= item.due).then_some(over)
     }
 }
@@ -191,6 +210,25 @@ impl Surroundings for Around<'_> {
 
     fn first_room(&self, member: u64, from: UpperTime, width: Span) -> UpperTime {
         self.schedule.first_room(self.at.now.upper, member, from, width)
+    }
+
+    fn first_lull(&self, member: u64, mut from: UpperTime, length: Span) -> UpperTime {
+        let Some(slot) = self.schedule.get(member).map(|item| item.slot) else { return from };
+        let Some((.., unseen)) = self.schedule.promised(slot).nth(LOOKED_AT_MAX) else { return from };
+        for (_, item, expires) in
+            self.schedule.promised_after(slot, Some((slot, from.max(unseen), 0))).take(LOOKED_AT_MAX * 4)
+        {
+            if from + length + item.cost <= expires {
+                break;
+            } else if from < item.opens() + WAKE_UP + item.cost && self.at.now.upper < item.opens() {
+                from = expires.min(item.opens() + WAKE_UP + item.cost);
+            }
+        }
+        from
+    }
+
+    fn can_go_first(&self, member: u64, work: Span) -> bool {
+        self.schedule.can_go_first(self.at.now.upper, member, work)
     }
 
     fn outlook(&self, member: u64) -> Outlook {

@@ -234,9 +234,7 @@ fn item_of(view: View, costs: &mut Costs, rules: &RuleGate, key: u64, alarm: &Al
         message.deadline = tightened.deadline.unwrap_or(HORIZON);
         message.release = tightened.release.unwrap_or_default();
     }
-    let cost = own
-        .map(|slot| costs.plan(&**view.host.program, view.state.actor_type(slot), alarm.kind).1)
-        .unwrap_or_default();
+    let cost = own.map(|slot| costs.plan(view, slot, alarm.kind).1).unwrap_or_default();
     let (raised, within) = (view.state.raised(key).upper, alarm.deadline.min(message.deadline));
     // Those that an outage has held up run in the order of their lapses.
     let is_overdue = own.is_some() && raised + view.host.net.step.tick * OVERDUE_TICKS < view.now.upper;

@@ -229,7 +229,7 @@ impl Owed {
         });
         let within = if is_last_resort { Span::secs(-1) } else { REPORT_WITHIN };
         let work = notice.map_or(Work::Start, |seq| Work::PendingReport { seq, logged, is_queued: true });
-        let cost = costs.plan(&**view.host.program, view.state.actor_type(slot), Costs::OTHER).1;
+        let cost = costs.plan(view, slot, Costs::OTHER).1;
         self.schedule_owed(
             view,
             schedule,

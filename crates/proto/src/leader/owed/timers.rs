@@ -82,7 +82,7 @@ impl Owed {
         id: TimerId,
     ) {
         let Some(timer) = self.unscheduled(view, id) else { return };
-        let part = costs.plan(&**view.host.program, view.state.actor_type(id.0), timer.kind).0;
+        let part = costs.plan(view, id.0, timer.kind).0;
         let part = part.unwrap_or(Part::Body);
         let rings = rings(view, rules, timer, part, view.state.added.timer_terms.get(&id));
         let owed = &self.ledger;
@@ -109,7 +109,7 @@ impl Owed {
     ) {
         let Some(timer) = self.unscheduled(view, id).cloned() else { return };
         let (terms, step) = (view.state.added.timer_terms.get(&id).copied(), view.host.net.step);
-        let (part, cost) = costs.plan(&**view.host.program, view.state.actor_type(slot), timer.kind);
+        let (part, cost) = costs.plan(view, slot, timer.kind);
         let part = part.unwrap_or(Part::Body);
         let is_ruled =
             terms.is_some() || rules.sees(timer.kind) || gateways::is_resume(view, slot, timer.kind);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::Router;
 use crate::{
-    Job, Kind, Lane, Part, Pool, Priority, Reason, Span, UpperTime,
+    Job, Lane, Part, Pool, Priority, Reason, Span, UpperTime,
     leader::{
         admission::{
             self, LOG_SHARE, Vetted, Visit,
@@ -38,9 +38,19 @@ impl Router {
         self.schedule.fade(cx.now.upper, || claims::log_speed(cx.host.net, cx.log.replica(), cx.pool));
     }
 
-    /// The part that handles this kind, if any does, and the cost to plan with.
-    pub(super) fn cost_of(&mut self, cx: &mut Context, slot: u32, kind: Kind) -> (Option<Part>, Cost) {
-        self.costs.plan(&**cx.host.program, cx.state().actor_type(slot), kind)
+    /// The cost to plan a message with.
+    pub(super) fn cost_of(&mut self, cx: &mut Context, message: &Message) -> Cost {
+        let cost = self.costs.plan(cx.view(), message.target, message.kind).1;
+        self.with_state(message, cost)
+    }
+
+    /// A large state that has yet to be loaded takes about as long again.
+    #[inline]
+    fn with_state(&self, message: &Message, mut cost: Cost) -> Cost {
+        if cost.saving > Span::ZERO && !self.executor.is_loaded(message.target) {
+            cost.saving = cost.saving * 2;
+        }
+        if message.group.is_some() { cost.alone() } else { cost }
     }
 
     pub(super) fn admit_arrivals(&mut self, cx: &mut Context) {
@@ -160,7 +170,10 @@ impl Router {
         self.route(cx);
         let reason = match vetted {
             Ok(vetted) if is_forced && !self.lets_in(cx, id.stream.party, vetted.priority) => overloaded(cx),
-            Ok(vetted) => return self.judge(cx, id, message, vetted, overtaken),
+            Ok(vetted) => {
+                let vetted = Vetted { cost: self.with_state(&message, vetted.cost), ..vetted };
+                return self.judge(cx, id, message, vetted, overtaken);
+            }
             Err(reason) => reason,
         };
         self.refuse(cx, id, &message, reason);
@@ -183,11 +196,14 @@ impl Router {
             self.refuse(cx, id, &message, overloaded(cx));
             return false;
         }
-        let judged = self.reserve(cx, id, &message, vetted).and_then(|(claim, place)| {
+        let judged = self.reserve(cx, id, &message, vetted).and_then(|(claim, mut place)| {
             let passed = if is_in_order { 0 } else { stops::ordinary_streams(cx.state(), party).count() };
             self.admission.reserve_fences(cx.state(), party, overtaken.len() + passed)?;
-            let is_doubtful = self.vet_for_groups(cx, id, &message, cost.time)?;
-            Ok((place, !is_safety && (is_doubtful || !claim.is_promised)))
+            let delay = self.vet_for_groups(cx, id, &message, cost.time)?;
+            if let Some(delay) = delay.filter(|&delay| delay > Span::ZERO && !is_safety) {
+                self.schedule.allow_for_holds(&claim, &mut place, delay);
+            }
+            Ok((place, !is_safety && (delay.is_none() || !claim.is_promised)))
         });
         let (place, waitlisted) = match judged {
             Ok(judged) => judged,
@@ -260,7 +276,7 @@ impl Router {
         arrival: u64,
     ) {
         let (message, priority) = (&inbound.message, inbound.priority);
-        let cost = self.cost_of(cx, message.target, message.kind).1;
+        let cost = self.cost_of(cx, message);
         let claim = claims::claim(
             cx.view(),
             id,
@@ -306,6 +322,7 @@ impl Router {
         if !self.staging.has_work() {
             return;
         }
+        cx.urgency.hurry_if(self.schedule.end_waits_for_log(cx.now.upper));
         match self.call(cx, |it, cx| it.staging.feed(cx, &it.schedule)) {
             Some(Whole::Arrival(arrived)) => self.finish_arrival(cx, arrived),
             Some(Whole::Turns(ops, actor)) => self.finish_turns(cx, ops, actor),
@@ -316,7 +333,7 @@ impl Router {
     /// Logging took time in which nothing was reserved for it, so it is judged again.
     fn finish_arrival(&mut self, cx: &mut Context, Arrived { id, inbound, ops, has_pieces }: Arrived) {
         let (message, priority) = (&inbound.message, inbound.priority);
-        let cost = self.cost_of(cx, message.target, message.kind).1;
+        let cost = self.cost_of(cx, message);
         cx.log.make_room(Op::OVERHEAD);
         self.route(cx);
         self.admission.count_assembled(id.stream);
@@ -394,7 +411,7 @@ impl Router {
         let refused = message.map(|message| {
             let hold = matches!(failure.reason, Some(Reason::Overloaded { .. }))
                 .then(|| self.spent_share(cx, id.stream.party, message, priority));
-            (message, self.cost_of(cx, message.target, message.kind).1.time, hold)
+            (message, self.cost_of(cx, message).time, hold)
         });
         cx.traces.note_rejected(&cx.log, &self.schedule, failure, id, refused);
     }

@@ -110,22 +110,23 @@ impl Router {
         self.carry_out_groups(cx);
     }
 
-    /// Whether a message must be waitlisted for a group's sake. A member is, since its decider does the accepting.
+    /// How much of a message's window its actor's groups may take, or `None` if it must be waitlisted for their sake.
+    /// A member is, since its decider does the accepting.
     pub(super) fn vet_for_groups(
         &self,
         cx: &Context,
         id: MessageId,
         message: &Message,
         cost: Span,
-    ) -> Result<bool, Reason> {
+    ) -> Result<Option<Span>, Reason> {
         if message.group.is_none() && !self.participant.has_groups(message.target) {
-            return Ok(false);
+            return Ok(Some(Span::ZERO));
         }
         let around = self.around(cx);
         let Some(new) = Joiner::of(id, message, 0, cost) else {
-            return Ok(!around.fits_beside_holds(&self.participant, id, message, cost));
+            return Ok(around.delay_beside_holds(&self.participant, id, message, cost));
         };
-        self.participant.vet(&new, around.round_trip(new.membership.decider), &around.at).map(|()| true)
+        self.participant.vet(&new, around.round_trip(new.membership.decider), &around.at).map(|()| None)
     }
 
     pub(super) fn vote_no(&mut self, cx: &mut Context, id: MessageId, message: &Message, why: Reason) {
@@ -144,7 +145,7 @@ impl Router {
         is_inherited: bool,
     ) {
         let message = &inbound.message;
-        let (cost, at) = (self.cost_of(cx, message.target, message.kind).1.time, present(cx));
+        let (cost, at) = (self.cost_of(cx, message).time, present(cx));
         let Some(new) = Joiner::of(id, message, number, cost) else { return };
         // Over a link that has long been quiet, its vote would seem older than the group's deadline.
         cx.host.net.needs_sample(Party::Shard(new.membership.decider), || message.expires() - cx.now.upper);
@@ -263,7 +264,12 @@ impl Router {
                 Action::Run(member) => {
                     let Some(&Item { slot, cost, .. }) = self.schedule.get(member) else { continue };
                     self.let_pass(cx, slot);
-                    self.schedule.pin(now, member, now, now + cost + DUE_IN);
+                    self.schedule.pin(
+                        now,
+                        member,
+                        now,
+                        self.schedule.soonest(now, member, now + cost + DUE_IN),
+                    );
                     self.schedule.wake(member);
                     self.executor.press(cx);
                 }

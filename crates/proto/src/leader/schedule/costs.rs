@@ -2,12 +2,19 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::{ActorType, BYTE_BUDGET_DEFAULT, Kind, Part, Program, Span, job::PlannedTurn};
+use crate::{
+    ActorType, BYTE_BUDGET_DEFAULT, Kind, Part, Program, Span,
+    job::{BatchActor, LARGE_STATE_BYTES, PlannedTurn},
+    leader::context::View,
+};
 
 /// The runtime's own share of a turn on the worker.
 const OVERHEAD: Span = Span(400);
 /// For turns that declare no budget.
 const DEFAULT_BUDGET: Span = Span::micros(2);
+/// Saving a kibibyte of a type's state takes this long until it has been timed, and never less than that.
+const KIB_SAVED_GUESS: Span = Span::micros(3);
+const KIB_SAVED_MIN: Span = Span(340);
 
 /// What one turn is planned with.
 #[derive(Clone, Copy, Debug, Default)]
@@ -15,6 +22,20 @@ pub(in crate::leader) struct Cost {
     pub time: Span,
     /// That it writes and sends.
     pub bytes: u32,
+    /// To serialize its actor's state, if that is large, compare it with the last and keep it.
+    pub saving: Span,
+}
+
+impl Cost {
+    /// For a turn that shares another's save.
+    pub(super) fn riding(self) -> Self {
+        Self { saving: Span::ZERO, ..self }
+    }
+
+    /// For a member of a group, which shares no save and holds its actor throughout.
+    pub(in crate::leader) fn alone(self) -> Self {
+        Self { time: self.time + self.saving, ..self.riding() }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -31,11 +52,8 @@ pub(in crate::leader) struct Costs {
     handlers: FxHashMap<(ActorType, Kind), Handler>,
     /// Some handler has been logging several times more than it declares.
     watches_bytes: bool,
-}
-
-/// What it takes to serialize a state of this size, compare it with the last and keep it, once in each batch.
-pub(in crate::leader) fn saving(bytes: usize) -> Span {
-    Span(bytes as i64 / 3)
+    /// What saving a kibibyte takes. It does not fade, since an idle worker takes a turn whatever this is.
+    kib_saved: FxHashMap<ActorType, Span>,
 }
 
 impl Costs {
@@ -44,26 +62,39 @@ impl Costs {
 
     /// The part that handles this kind, if any does, and the cost to plan with.
     #[inline]
-    pub(in crate::leader) fn plan(
-        &mut self,
-        program: &dyn Program,
-        actor_type: ActorType,
-        kind: Kind,
-    ) -> (Option<Part>, Cost) {
+    pub(in crate::leader) fn plan(&mut self, view: View, slot: u32, kind: Kind) -> (Option<Part>, Cost) {
+        let actor_type = view.state.actor_type(slot);
         let known = self.handlers.get(&(actor_type, kind)).copied();
         let Handler { part, budget, measured, .. } =
-            known.unwrap_or_else(|| self.meet(program, actor_type, kind));
-        (
-            part,
-            Cost { time: budget.time.max(measured.time) + OVERHEAD, bytes: budget.bytes.max(measured.bytes) },
-        )
+            known.unwrap_or_else(|| self.meet(&**view.host.program, actor_type, kind));
+        let body = view.state.actors.get(&slot).filter(|_| part != Some(Part::Latch));
+        let saving = self.saving(actor_type, body.map_or(0, |it| it.saved[Part::Body as usize].len()));
+        let (time, bytes) = (budget.time.max(measured.time) + OVERHEAD, budget.bytes.max(measured.bytes));
+        (part, Cost { time, bytes, saving })
+    }
+
+    #[inline]
+    fn saving(&self, actor_type: ActorType, bytes: usize) -> Span {
+        if bytes <= LARGE_STATE_BYTES {
+            return Span::ZERO;
+        }
+        *self.kib_saved.get(&actor_type).unwrap_or(&KIB_SAVED_GUESS) * bytes as i64 / 1024
+    }
+
+    /// The estimate lies above most saves, and no one of them moves it far.
+    #[inline]
+    pub(in crate::leader) fn observe_save(&mut self, batch_actor: &BatchActor) {
+        let Some(took) = batch_actor.kib_saved.map(|took| took.max(KIB_SAVED_MIN)) else { return };
+        let estimate = self.kib_saved.entry(batch_actor.actor_type).or_insert(took.min(KIB_SAVED_GUESS * 4));
+        *estimate += (took.min(*estimate * 3) - *estimate) / if took > *estimate { 2 } else { 16 };
     }
 
     #[cold]
     fn meet(&mut self, program: &dyn Program, actor_type: ActorType, kind: Kind) -> Handler {
         let spec = program.handler(actor_type, kind);
         let bytes = u32::try_from(program.byte_budget(actor_type, kind)).unwrap_or(u32::MAX);
-        let budget = Cost { time: spec.map_or(DEFAULT_BUDGET, |spec| spec.budget), bytes };
+        let budget =
+            Cost { time: spec.map_or(DEFAULT_BUDGET, |spec| spec.budget), bytes, saving: Span::ZERO };
         let handler = Handler { part: spec.map(|spec| spec.part), budget, measured: budget, seen: false };
         // Unknown kinds come from senders, who must not be able to fill this table.
         if spec.is_some() || kind == Self::OTHER {
@@ -114,8 +145,8 @@ impl Costs {
     pub(in crate::leader) fn fade(&mut self) {
         for Handler { budget, measured, seen, .. } in self.handlers.values_mut() {
             if !std::mem::take(seen) {
-                *measured =
-                    Cost { time: budget.time.max(measured.time * 3 / 4), bytes: measured.bytes / 4 * 3 };
+                (measured.time, measured.bytes) =
+                    (budget.time.max(measured.time * 3 / 4), measured.bytes / 4 * 3);
             }
         }
         self.watches_bytes = self.handlers.values().any(|it| it.measured.bytes / 4 > it.budget.bytes);

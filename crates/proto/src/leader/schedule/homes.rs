@@ -41,7 +41,7 @@ pub(super) type Choice = (WorkerId, Option<UpperTime>);
 
 impl Schedule {
     pub(super) fn takes_long_turns(&self, worker: WorkerId) -> bool {
-        worker.at() > self.workers.len() / 2
+        self.workers[worker.at()].is_for_long_turns
     }
 
     pub(super) fn home_of(&self, slot: u32) -> Option<&Home> {

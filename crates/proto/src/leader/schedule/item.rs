@@ -115,6 +115,8 @@ pub(in crate::leader) struct Item {
     /// The rule that held its sender's last message until that expired.
     pub held_behind: Option<Box<Reason>>,
     pub(super) bytes: u32,
+    /// Of its actor's state, whichever turn of its batch was booked with that.
+    pub saving: Span,
     pub(super) place: Place,
     /// None while its time is not reserved.
     pub(super) booking: Option<Booking>,
@@ -135,6 +137,8 @@ pub(in crate::leader) struct Place {
     pub(super) rigidity: Option<Box<Rigidity>>,
     /// It is booked for this much before its deadline.
     pub(super) early: Span,
+    /// It shares the save that another turn was booked with.
+    pub(super) rides: bool,
 }
 
 /// Of an item that is held or long, or waits behind one that is.
@@ -177,6 +181,7 @@ impl Item {
             held,
             held_behind,
             bytes: cost.bytes,
+            saving: cost.saving,
             place,
             booking,
             charged,
@@ -191,7 +196,7 @@ impl Item {
     }
 
     pub(super) fn full_cost(&self) -> Cost {
-        Cost { time: self.cost, bytes: self.bytes }
+        Cost { time: self.cost, bytes: self.bytes, saving: self.saving }
     }
 
     /// That its turn may log.

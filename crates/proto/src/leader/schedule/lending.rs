@@ -77,7 +77,7 @@ impl Schedule {
                 return Poll::Pending;
             } else if let Some((step, claim)) = test {
                 let (claim, takes) = (Claim { due: loan.due, ..*claim }, self.speed.takes(claim.cost));
-                self.place_among_others(now, step, &claim, takes, Some(loan.rest))?;
+                self.place_among_others(now, step, &claim, (takes, false), Some(loan.rest))?;
             }
         }
         let (mut slice, mut last) = (Behind::default(), None);

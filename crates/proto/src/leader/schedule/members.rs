@@ -1,6 +1,12 @@
 //! A group's member needs its worker within its booking, and no long turn may begin just before that.
 
-use super::{Schedule, item::Rigidity, plan::Need, shares::OWED};
+use super::{
+    Schedule,
+    item::{Item, Place, Rigidity},
+    placing::{Claim, first_fit},
+    plan::Need,
+    shares::OWED,
+};
 use crate::{Span, UpperTime};
 
 /// Each try is twice as much later as the last.
@@ -27,6 +33,33 @@ impl Schedule {
         };
         let mut starts = (0..TRIES_MAX).map(|tries| from + Span::millis((1 << tries) - 1));
         starts.find(fits).map_or(from, |start| start.min(item.due - width).max(from))
+    }
+
+    /// Whether this much work of a member's group could go ahead of all that is due before that member.
+    pub(in crate::leader) fn can_go_first(&self, now: UpperTime, number: u64, work: Span) -> bool {
+        let Some(item) = self.get(number) else { return true };
+        let worker = &self.workers[item.place.worker.at()];
+        // Its group's other members are due when it is.
+        now.max(worker.busy_until) + worker.plan.stretched(work)
+            <= worker.plan.latest_start_before((item.due, 0))
+    }
+
+    /// By when a member that has been told to go can be due, from `wanted` on. A long one passes only what can wait.
+    pub(in crate::leader) fn soonest(&self, now: UpperTime, number: u64, wanted: UpperTime) -> UpperTime {
+        let is_in_the_way =
+            |item: &&Item| item.is_long() && !self.can_go_first(now, number, item.place.takes);
+        let Some(item) = self.get(number).filter(is_in_the_way) else { return wanted };
+        let need = Need { rank: OWED, due: wanted, takes: item.place.takes, ahead: Span::ZERO, rigid: None };
+        first_fit(&self.workers[item.place.worker.at()], now, need).unwrap_or(item.due)
+    }
+
+    /// Books a message earlier by the time that its actor's holds may take, so that later arrivals leave it that.
+    /// It lends nothing to its queue. Its worker must have time for all that is due by its deadline, and this besides.
+    pub(in crate::leader) fn allow_for_holds(&self, claim: &Claim, place: &mut Place, delay: Span) {
+        if place.rigidity.is_none() && claim.cost.saving == Span::ZERO {
+            let last = self.backwards(claim.queue).next();
+            place.early = place.early.max(last.map_or(delay, |(_, last)| delay.min(claim.due - last.due)));
+        }
     }
 
     /// Moves a member's claim on its worker into this time.

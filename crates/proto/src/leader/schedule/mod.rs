@@ -19,6 +19,7 @@ mod placing;
 mod plan;
 mod rigid;
 mod running;
+mod saves;
 mod shares;
 mod slab;
 mod speed;
@@ -33,14 +34,16 @@ use std::{
 use rustc_hash::FxHashMap;
 
 use self::{
-    alarms::Alarms, bars::ActorBars, homes::Homes, lines::Lines, slab::Slab, speed::Speed, worker::Worker,
+    alarms::Alarms, bars::ActorBars, homes::Homes, lines::Lines, saves::Carriers, slab::Slab, speed::Speed,
+    worker::Worker,
 };
 pub(super) use self::{
-    costs::{Cost, Costs, saving},
+    costs::{Cost, Costs},
     item::{ActorKey, Carried, Item, Place, Queue, Stage, Work},
     lending::Loan,
     lines::Awaited,
     placing::{Claim, HURRIED_MAX, Unfit},
+    saves::RIDERS_TAKE,
     speed::LogSpeed,
     worker::{Shift, WorkerId},
 };
@@ -86,6 +89,7 @@ pub(super) struct Schedule {
     /// When a long turn was last offered.
     long_turn_at: UpperTime,
     bars: ActorBars,
+    carriers: Carriers,
     speed: Speed,
     faded_at: UpperTime,
     alarms: Alarms,
@@ -107,11 +111,12 @@ impl Schedule {
         Self {
             items,
             queues,
-            workers: (0..=2 * workers).map(|_| Worker::new()).collect(),
+            workers: (0..=2 * workers).map(|at| Worker::new(at > workers)).collect(),
             homes: Homes::default(),
             uses_homes: workers > 1,
             long_turn_at: UpperTime::LONG_AGO,
             bars,
+            carriers: Carriers::default(),
             speed: Speed::new(workers),
             faded_at: UpperTime::LONG_AGO,
             alarms,
@@ -188,7 +193,16 @@ impl Schedule {
 
     /// An actor's accepted messages with their own deadlines, the earliest first.
     pub(super) fn promised(&self, slot: u32) -> impl Iterator<Item = (u64, &Item, UpperTime)> {
-        let promises = self.of_actor(slot, None).take_while(|&(_, expires, _)| expires != UpperTime::NEVER);
+        self.promised_after(slot, None)
+    }
+
+    /// Or those of them that come `after` one.
+    pub(super) fn promised_after(
+        &self,
+        slot: u32,
+        after: Option<ActorKey>,
+    ) -> impl Iterator<Item = (u64, &Item, UpperTime)> {
+        let promises = self.of_actor(slot, after).take_while(|&(_, expires, _)| expires != UpperTime::NEVER);
         promises.filter_map(|(_, expires, number)| Some((number, self.get(number)?, expires)))
     }
 
@@ -268,6 +282,9 @@ impl Schedule {
     #[inline(always)]
     fn enter(&mut self, now: UpperTime, number: u64, item: Item, ready: bool) {
         self.by_actor.insert(item.actor_key(number));
+        if item.may_share_save() {
+            self.note_save(number, &item);
+        }
         let item = self.items.insert(number, item);
         item.previous = item.queue().and_then(|queue| {
             let ends = self.queues.entry(queue).or_insert(Ends { first: number, last: number, length: 0 });
@@ -316,7 +333,8 @@ impl Schedule {
     #[inline]
     pub(super) fn remove(&mut self, number: u64) -> Option<Item> {
         let mut item = self.items.remove(number)?;
-        if self.workers[item.place.worker.at()].cancel(number, &mut item) && item.place.rigidity.is_some() {
+        let worker = &mut self.workers[item.place.worker.at()];
+        if worker.cancel(number, &mut item) && worker.is_awaited(&item) {
             self.open_line(Awaited::Rigid);
         }
         if item.part == Part::Body {
@@ -426,6 +444,7 @@ impl Schedule {
         self.items.tidy();
         shrink(&mut self.queues);
         self.bars.tidy(now);
+        self.tidy_carriers();
         self.tidy_homes(now);
     }
 

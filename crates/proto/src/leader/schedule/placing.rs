@@ -17,6 +17,8 @@ use crate::{Part, Priority, Span, UpperTime, net::Step};
 const POSTPONEMENTS_MAX: u32 = 24;
 /// A sender leaves one part in this many of its own backlog free, so that it is refused before a modest one is.
 const GREED_ONE_IN: i64 = 16;
+/// A long turn tries this many times to be due by.
+const GAPS_TRIED: i64 = 8;
 /// A stop does not wait for this many of its sender's messages, however brief they are.
 pub(in crate::leader) const HURRIED_MAX: usize = 2048;
 
@@ -83,8 +85,7 @@ impl Schedule {
         step: Step,
         claim: &Claim,
     ) -> Result<Place, Unfit> {
-        let (lent, early) = self.loan(now, claim);
-        let claim = &Claim { due: claim.due - early, ..*claim };
+        let (lent, early, rides, ref claim) = self.as_booked(now, claim);
         if lent > LENT_MAX {
             return Err(Unfit::Overloaded);
         }
@@ -103,9 +104,21 @@ impl Schedule {
             ) + claim.group_wait
                 <= claim.due;
         if is_plain {
-            return Ok(Place { worker: id, takes, early, ..Place::default() });
+            return Ok(Place { worker: id, takes, early, rides, ..Place::default() });
         }
-        self.place_among_others(now, step, claim, takes, None).map(|place| Place { early, ..place })
+        self.place_among_others(now, step, claim, (takes, rides), None)
+            .map(|place| Place { early: early + place.early, ..place })
+    }
+
+    /// How many a message would lend to, how early it is booked, whether it shares a save, and its claim then.
+    #[inline(always)]
+    fn as_booked(&mut self, now: UpperTime, claim: &Claim) -> (usize, Span, bool, Claim) {
+        let is_large = claim.cost.saving > Span::ZERO;
+        let (rides, shift) = if is_large { self.share_save(now, claim) } else { (false, Span::ZERO) };
+        let cost = if rides { claim.cost.riding() } else { claim.cost };
+        let claim = Claim { due: claim.due - shift, cost, ..*claim };
+        let (lent, early) = self.loan(now, &claim);
+        (lent, shift + early, rides, Claim { due: claim.due - early, ..claim })
     }
 
     /// With `counted`, its queue is not looked at.
@@ -115,7 +128,7 @@ impl Schedule {
         now: UpperTime,
         step: Step,
         claim: &Claim,
-        takes: Span,
+        (takes, rides): (Span, bool),
         counted: Option<Behind>,
     ) -> Result<Place, Unfit> {
         // Only its handler must end by its deadline.
@@ -147,10 +160,13 @@ impl Schedule {
                 && !(is_long && is_barred(&worker.narrowest, now, rank, takes))
                 && worker.fits(now, need)
         };
+        let early = if is_long { self.earlier_gap(claim, opens, &need, admits) } else { Span::ZERO };
+        let (due, need) = (due - early, Need { due: due - early, ..need });
         let choices = match is_safety {
             true => smallvec::smallvec![(WorkerId::SAFETY, None)],
             false if self.is_barred_by_actor(now, claim, takes) => return Err(Unfit::Overloaded),
-            false => self.choices(now, slot, (is_long, !behind.is_at_home), |worker| admits(worker, &need)),
+            false => self
+                .choices(now, slot, (is_long, !behind.is_at_home && !rides), |worker| admits(worker, &need)),
         };
         let chosen = choices.iter().copied().find(|&(id, until)| {
             admits(&self.workers[id.at()], &Need { due: until.map_or(due, |until| until.min(due)), ..need })
@@ -171,7 +187,29 @@ impl Schedule {
         }
         let (worker, guest_until) =
             chosen.ok_or(if claim.is_promised { Unfit::Overloaded } else { Unfit::Hurried })?;
-        Ok(Place { worker, takes, is_long, guest_until, rigidity: rigidity.map(Box::new), early: Span::ZERO })
+        Ok(Place { worker, takes, is_long, guest_until, rigidity: rigidity.map(Box::new), early, rides })
+    }
+
+    /// Rigid bookings are planned by deadline, so a long turn may fit only among earlier ones. Gives by how much.
+    fn earlier_gap(
+        &self,
+        claim: &Claim,
+        opens: UpperTime,
+        need: &Need,
+        admits: impl Fn(&Worker, &Need) -> bool,
+    ) -> Span {
+        let home = self.home_of(claim.queue.slot()).map(|home| &self.workers[home.worker.at()]);
+        let fits = |&early: &Span| {
+            let admits = |worker: &Worker| admits(worker, &Need { due: need.due - early, ..*need });
+            match home.filter(|it| it.is_for_long_turns) {
+                Some(home) => admits(home),
+                None => self.workers.iter().filter(|it| it.is_for_long_turns).any(admits),
+            }
+        };
+        // It lends nothing to its queue.
+        let from = self.backwards(claim.queue).next().map_or(opens, |(_, last)| last.due.max(opens));
+        let most = (need.due - from).max(Span::ZERO);
+        (0..GAPS_TRIED).map(|at| most * at / GAPS_TRIED).find(fits).unwrap_or_default()
     }
 
     fn is_barred_by_actor(&mut self, now: UpperTime, claim: &Claim, takes: Span) -> bool {
@@ -207,6 +245,7 @@ impl Schedule {
 
     /// For a message that was accepted already, by an earlier leader.
     pub(in crate::leader) fn place_anyway(&mut self, now: UpperTime, step: Step, claim: &Claim) -> Place {
+        let (_, early, rides, ref claim) = self.as_booked(now, claim);
         let takes = self.speed.takes(claim.cost);
         if claim.priority == Priority::Safety {
             return Place { worker: WorkerId::SAFETY, takes, ..Place::default() };
@@ -214,7 +253,7 @@ impl Schedule {
         let (is_long, behind) = (takes > LONG_TURN, self.behind_last(now, claim.queue));
         let rigidity = rigidity(now, step, claim, is_long, &behind).map(Box::new);
         let worker = self.choices(now, claim.queue.slot(), (is_long, false), |_| true)[0].0;
-        Place { worker, takes, is_long, guest_until: None, rigidity, early: self.loan(now, claim).1 }
+        Place { worker, takes, is_long, guest_until: None, rigidity, early, rides }
     }
 
     /// Lends a queue this deadline, if that breaks no promise.
@@ -231,13 +270,14 @@ impl Schedule {
 
     /// What is owed cannot be refused, so it is due at the first time from its own on that breaks no promise.
     pub(super) fn place_owed(&mut self, now: UpperTime, item: &mut Item, opens: Option<(UpperTime, Step)>) {
-        let takes = self.speed.takes(item.full_cost());
+        let rides = self.owed_rides(item);
+        let takes = self.speed.takes(if rides { item.full_cost().riding() } else { item.full_cost() });
         if item.part == Part::Latch {
             return item.place = Place { worker: WorkerId::SAFETY, takes, ..Place::default() };
         }
         let last = item.queue().and_then(|queue| self.backwards(queue).next()).map(|(_, last)| last);
         let is_long = takes > LONG_TURN;
-        let may_visit = last.is_none_or(|last| last.place.guest_until.is_some());
+        let may_visit = !rides && last.is_none_or(|last| last.place.guest_until.is_some());
         // It must not lend an earlier time to one that has had to wait.
         let is_overdue = item.due < now;
         let wanted = last.filter(|_| !is_overdue).map_or(item.due, |last| last.due.max(item.due));
@@ -257,8 +297,10 @@ impl Schedule {
             let wanted = if goes_first { wanted } else { wanted.max(now + worker.plan.owed * 2) };
             let rigid = rigidity.map(|it| (it.surely_starts(wanted), Span::ZERO));
             let need = Need { rank: OWED, due: wanted, takes, ahead: Span::ZERO, rigid };
-            let due =
-                if goes_first || self.speed.is_failing() { wanted } else { first_fit(worker, now, need) };
+            let due = match goes_first || self.speed.is_failing() {
+                true => wanted,
+                false => first_fit(worker, now, need).unwrap_or_else(|| first_end(worker, now, need)),
+            };
             if until.is_none_or(|until| due <= until) {
                 item.due = due;
                 item.place = Place {
@@ -268,6 +310,7 @@ impl Schedule {
                     guest_until: until,
                     rigidity: rigidity.map(Box::new),
                     early: Span::ZERO,
+                    rides,
                 };
                 return self.workers[id.at()].plan.shares.ask(OWED, takes);
             }
@@ -288,11 +331,16 @@ fn rigidity(now: UpperTime, step: Step, claim: &Claim, is_long: bool, behind: &B
     })
 }
 
-/// At most about twice as far off as it need be.
-fn first_fit(worker: &Worker, now: UpperTime, need: Need) -> UpperTime {
+/// If nothing else were booked.
+fn first_end(worker: &Worker, now: UpperTime, need: Need) -> UpperTime {
     let starts = need.rigid.map_or(now, |(opens, _)| opens).max(worker.free_at(now));
-    let first = need.due.max(starts + worker.plan.stretched(need.takes));
+    need.due.max(starts + worker.plan.stretched(need.takes))
+}
+
+/// At most about twice as far off as it need be.
+pub(super) fn first_fit(worker: &Worker, now: UpperTime, need: Need) -> Option<UpperTime> {
+    let first = first_end(worker, now, need);
     let stride = need.takes.max(Span::millis(1));
     let mut dues = (0..POSTPONEMENTS_MAX).map(|tries| first + stride * ((1 << tries) - 1));
-    dues.find(|&due| worker.fits(now, &Need { due, ..need })).unwrap_or(first)
+    dues.find(|&due| worker.fits(now, &Need { due, ..need }))
 }

@@ -200,7 +200,22 @@ impl Plan {
         self.demand.split(due).1.iter().map(start).fold(after.latest_start, UpperTime::min)
     }
 
-    /// Likewise for all. What is booked at once has no deadline here, so it allows no wait.
+    /// When it must begin for all that is due before `key` to end in time, apart from what is booked at once.
+    pub(super) fn latest_start_before(&self, key: Key) -> UpperTime {
+        let mut work = self.stretched(self.at_once);
+        let start = |&(bucket, more): &(UpperTime, Span)| {
+            work += self.stretched(more);
+            bucket - work - self.rigid.around((bucket, u64::MAX), OWED)[0].cost
+        };
+        let buckets = self.demand.split(UpperTime::LONG_AGO).1;
+        let earlier = buckets.partition_point(|&(bucket, _)| bucket <= key.0);
+        buckets[..earlier]
+            .iter()
+            .map(start)
+            .fold(self.rigid.around(key, OWED)[0].latest_start, UpperTime::min)
+    }
+
+    /// When it must begin for all to end in time. What is booked at once has no deadline here, so it allows no wait.
     pub(super) fn all_must_start(&self) -> UpperTime {
         if self.at_once > Span::ZERO { UpperTime::LONG_AGO } else { self.latest_start(UpperTime::LONG_AGO) }
     }

@@ -60,6 +60,12 @@ impl Schedule {
         self.workers[id.at()].ready.iter().take(count).filter_map(|ready| self.get(ready.0.1))
     }
 
+    /// The item that [`take`](Self::take) would give, if that is plain to see.
+    pub(in crate::leader) fn next_up(&self, id: WorkerId) -> Option<&Item> {
+        let &Reverse((due, number)) = self.workers[id.at()].ready.peek()?;
+        self.get(number).filter(|item| (item.stage, item.due, item.place.worker) == (Stage::Ready, due, id))
+    }
+
     /// Takes a worker's most urgent ready item, which is blocked until it is started or woken again.
     #[inline]
     pub(in crate::leader) fn take(&mut self, id: WorkerId) -> Option<u64> {
@@ -85,14 +91,14 @@ impl Schedule {
         let Some(item) = self.items.get_mut(number) else { return };
         let worker = &mut self.workers[item.place.worker.at()];
         item.stage = stage;
-        let (was_booked, next, is_rigid) =
-            (worker.cancel(number, item), item.next, item.place.rigidity.is_some());
+        let (was_booked, next, was_awaited) =
+            (worker.cancel(number, item), item.next, worker.is_awaited(item));
         if stage != Stage::Running {
             self.send_home(number);
         } else if let Some((_, inbound)) = item.message() {
             worker.plan.shares.ask(inbound.priority, item.place.takes);
         }
-        if was_booked && is_rigid {
+        if was_booked && was_awaited {
             self.open_line(Awaited::Rigid);
         }
         if let Some(next) = next {
@@ -165,6 +171,16 @@ impl Schedule {
         }
     }
 
+    /// A worker waits for the log no longer than was planned, since its other turns were promised the time after that.
+    /// True if one goes on.
+    pub(in crate::leader) fn end_waits_for_log(&mut self, now: UpperTime) -> bool {
+        let mut has_ended = false;
+        for worker in self.workers.iter_mut().filter(|it| it.job.is_none() && it.busy_until <= now) {
+            has_ended |= worker.logging.take().is_some();
+        }
+        has_ended
+    }
+
     pub(in crate::leader) fn piece_pace(&self, queued_bytes: usize) -> PiecePace {
         let log = self.speed.log;
         PiecePace { unit_bytes: log.unit_bytes as usize, per_kib: log.in_pieces, queued_bytes }
@@ -190,7 +206,7 @@ impl Schedule {
         takes >= BATCH_MIN && now + plan.stretched(takes + LONG_TURN) > plan.rigid_must_start()
     }
 
-    /// Leaves a long turn that was just taken waiting, if it would make a guest of its actor's late, or a rigid booking
+    /// Leaves a long turn that was just taken waiting, if it would make a guest of its actor's late, or a booking
     /// that is due sooner. That one may be stuck, so the wait ends when the long turn must start.
     pub(in crate::leader) fn yields(&mut self, now: UpperTime, timeline: &Timeline, number: u64) -> bool {
         let Some(item) = self.get(number) else { return false };
@@ -205,7 +221,7 @@ impl Schedule {
         let until =
             if self.home_of(item.slot).is_some_and(|home| home.guests > 0) && now < worker.guests_until {
                 worker.guests_until
-            } else if worker.plan.would_delay(key, ends, &mut is_in_the_way) {
+            } else if worker.would_delay(key, ends, &mut is_in_the_way) {
                 worker.plan.latest_start(item.due)
             } else {
                 return false;

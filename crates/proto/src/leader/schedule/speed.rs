@@ -8,7 +8,7 @@ use crate::Span;
 
 /// What the node's own thread spends on a turn, while the worker waits for its next batch.
 const THREAD_PER_TURN: Span = Span::micros(2);
-/// A batch of a millisecond is handed over twice, and then its states are saved.
+/// A batch of a millisecond is handed over twice, and then its small states are saved.
 pub(super) const STRETCH_MIN: Pad = Pad(WHOLE * 9 / 8);
 /// Half of that allowance is for chance, so it grows once the other half is used up.
 const OVERRUN_USUAL: Pad = Pad(WHOLE * 17 / 16);
@@ -52,9 +52,10 @@ impl Speed {
     #[inline(always)]
     pub(super) fn takes(&self, cost: Cost) -> Span {
         if cost.bytes > self.log.unit_bytes {
-            return cost.time + self.in_pieces(cost);
+            return cost.time + cost.saving + self.in_pieces(cost);
         }
         (cost.time + Span(THREAD_PER_TURN.0 * self.workers)).max(self.share(self.log.streamed, cost))
+            + cost.saving
     }
 
     /// The part of that which comes after its handler has ended, if it is logged in pieces.

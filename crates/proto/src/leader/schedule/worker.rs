@@ -1,12 +1,16 @@
 //! One of a shard's workers: what it has promised, what it could start, and when it is free.
 
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, BinaryHeap},
+};
 
 use super::{
     START_UP,
     bars::Narrowest,
     item::{Item, Stage},
     plan::{Need, Plan},
+    rigid::Key,
     speed::STRETCH_MIN,
 };
 use crate::{Span, UpperTime, meter};
@@ -47,6 +51,9 @@ pub(in crate::leader) struct Shift {
 #[derive(Debug)]
 pub(super) struct Worker {
     pub plan: Plan,
+    pub is_for_long_turns: bool,
+    /// If so, its messages that are not rigid. One may be blocked for a moment, and no long turn may pass it then.
+    loose: BTreeSet<Key>,
     /// An entry is stale unless its item is ready here and due then.
     pub ready: BinaryHeap<Reverse<(UpperTime, u64)>>,
     pub job: Option<u64>,
@@ -66,12 +73,14 @@ pub(super) struct Worker {
 }
 
 impl Worker {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(is_for_long_turns: bool) -> Self {
         let (ready, job, logging, long_turn_of, guests, backlog, narrowest) = Default::default();
         let (plan, busy_until, guests_until) =
             (Plan::new(STRETCH_MIN), UpperTime::LONG_AGO, UpperTime::LONG_AGO);
         Self {
             plan,
+            is_for_long_turns,
+            loose: BTreeSet::new(),
             reports_until: UpperTime::LONG_AGO,
             ready,
             job,
@@ -105,6 +114,25 @@ impl Worker {
         self.plan.fits(self.free_at(now), need)
     }
 
+    /// Whether a long turn may be waiting for this item to leave.
+    #[inline(always)]
+    pub(super) fn is_awaited(&self, item: &Item) -> bool {
+        self.is_for_long_turns || item.place.rigidity.is_some()
+    }
+
+    /// Whether a turn that passed the bookings before `key`, and ended then, could make one of them late.
+    /// `is_in_the_way` is asked about each of those, until it says yes.
+    pub(super) fn would_delay(
+        &self,
+        key: Key,
+        ends: UpperTime,
+        is_in_the_way: &mut impl FnMut(u64) -> bool,
+    ) -> bool {
+        let is_pressed = |&&(due, _): &&Key| ends + self.plan.due_by(due) > due;
+        self.plan.would_delay(key, ends, is_in_the_way)
+            || self.loose.range(..key).take_while(is_pressed).any(|&(_, number)| is_in_the_way(number))
+    }
+
     #[inline(always)]
     pub(super) fn book(&mut self, now: UpperTime, number: u64, item: &mut Item) {
         meter::add(meter::CHANGE);
@@ -112,6 +140,8 @@ impl Worker {
         let opens = item.place.rigidity.as_ref().map(|it| it.surely_starts(item.due - plan.stretched(takes)));
         if item.message().is_none() {
             plan.owed += takes;
+        } else if self.is_for_long_turns && opens.is_none() {
+            self.loose.insert((item.due, number));
         }
         item.booking = Some(plan.book(now, (item.due, number), takes, opens));
     }
@@ -122,6 +152,8 @@ impl Worker {
         let Some(booking) = item.booking.take() else { return false };
         if item.message().is_none() {
             self.plan.owed = self.plan.owed - item.place.takes;
+        } else if self.is_for_long_turns {
+            self.loose.remove(&(item.due, number));
         }
         self.plan.cancel((item.due, number), item.place.takes, booking);
         true

@@ -10,6 +10,9 @@ use crate::{
     },
 };
 
+/// A group that loses its booking more often than this is stuck, and must not go on delaying others.
+const SQUEEZES_MAX: u32 = 3;
+
 impl Deciding<'_> {
     /// Takes a shard's latest word from before the word to go.
     pub(super) fn book(&mut self, vote: Vote, has_new_leader: bool) {
@@ -70,6 +73,9 @@ impl Deciding<'_> {
         let (now, start) = (self.at.now.upper, self.tally.origin + plan.booking.start);
         if self.tally.all(Progress::Booked) {
             self.accept();
+            if plan.booking.is_squeezed && self.tally.squeezed_in != self.tally.attempt {
+                (self.tally.squeezes, self.tally.squeezed_in) = (self.tally.squeezes + 1, self.tally.attempt);
+            }
             let is_granted = self.tally.all(Progress::Granted);
             if is_granted && (!plan.booking.is_slow || start <= now) {
                 self.go(plan);
@@ -106,10 +112,12 @@ impl Deciding<'_> {
             // Two groups that clash again must not go on moving in step.
             skips: clashes > 1 && scatter((self.group, attempt), 2) == 0,
             is_owed: self.tally.is_accepted,
+            may_squeeze: self.tally.is_accepted && self.tally.squeezes < SQUEEZES_MAX,
         }
     }
 
-    /// An accepted group that has lost its booking takes one that is too late, and runs sooner if it finds a gap.
+    /// An accepted group that has lost its booking is squeezed in. Failing that it takes one that is too late, and runs
+    /// sooner if it finds a gap.
     fn refuses(&mut self, choice: &Choice) -> bool {
         let Some(lack) = choice.lack.filter(|_| !self.tally.is_accepted) else { return false };
         let why = Box::new(lack.reason(self.tally.deadline, self.at.retry_after));

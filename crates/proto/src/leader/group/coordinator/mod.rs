@@ -95,6 +95,9 @@ struct Tally {
     is_accepted: bool,
     is_logged: bool,
     is_patient: bool,
+    /// How often it has been booked over others, and in which attempt last.
+    squeezes: u32,
+    squeezed_in: Attempt,
     /// When its window began, as nearly as is known, and when it may have ended.
     origin: UpperTime,
     expires: UpperTime,
@@ -157,8 +160,8 @@ impl Coordinator {
 
     /// `age` is that of the group's window.
     pub fn handle_vote(&mut self, vote: Vote, age: Age, at: &Present) {
-        // It has crossed a link that was long quiet, and may only seem late. Its repeat will follow a sample.
-        let seems_late = age.least <= vote.deadline && age.most > vote.deadline + VOTE_GRACE / 4;
+        // It has crossed a link that was long quiet, and may only seem late, or nearly so. Its repeat will follow a sample.
+        let seems_late = age.least <= vote.deadline && age.most + REFUSE_BEFORE > vote.deadline * 3 / 4;
         // If its shard has lost the time, no sample will help.
         let is_vague = seems_late
             && (vote.deadline / 2 < age.width() && age.width() <= HORIZON)
@@ -264,6 +267,8 @@ impl Tally {
             is_accepted: false,
             is_logged: false,
             is_patient: true,
+            squeezes: 0,
+            squeezed_in: Attempt::default(),
             origin: UpperTime::NEVER,
             expires: UpperTime::NEVER,
             keep,
@@ -326,5 +331,40 @@ impl Tally {
             alarm.add(at.now.upper + (self.keep - at.now.lower).max(Span::ZERO) + at.tick, true);
         }
         alarm
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ActorId, Address, Moment, Ticket};
+
+    #[test]
+    fn a_vote_that_seems_nearly_late_after_a_quiet_spell_refuses_no_group() {
+        let (now, tick, deadline) = (Moment::default(), Span::millis(10), Span::millis(150));
+        let at = Present { now, tick, drift_ppm: 0, is_strained: false, era: 0, retry_after: tick };
+        let from = Address::Actor(ActorId { shard: ShardId(2), slot: 0 });
+        for most in (80..300).map(Span::millis) {
+            let mut coordinator = Coordinator::new(ShardId(0), Term(1));
+            let vote = Vote {
+                group: GroupId { from, ticket: Ticket(0), term: Term(0) },
+                shard: ShardId(1),
+                said: (Term(1), 1),
+                round: 0,
+                attempt: Attempt::default(),
+                size: 2,
+                count: 1,
+                ordered: false,
+                patient: false,
+                sent: now,
+                deadline,
+                ballot: Ballot::Queued,
+            };
+            coordinator.handle_vote(vote, Age { least: tick, most }, &at);
+            // Until its repeat can have come.
+            let now = Moment { lower: now.lower + tick * 3, upper: now.upper + tick * 3 };
+            coordinator.advance(&Present { now, ..at });
+            assert!(coordinator.tallies.values().all(|it| it.verdict() == Verdict::Retry), "{most:?}");
+        }
     }
 }

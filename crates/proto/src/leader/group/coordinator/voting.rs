@@ -103,7 +103,9 @@ impl Deciding<'_> {
         } else if let Phase::Going { plan, index } = &mut tally.phase {
             *index = next.max(*index);
             if is_news {
-                tally.stalls_at = tally.stalls_at.max((now + STALL).min(tally.expires));
+                // In an ordered group the next turn has only just begun.
+                let next_vote = if vote.ordered { now + plan.vote_takes } else { now };
+                tally.stalls_at = tally.stalls_at.max((next_vote + STALL).min(tally.expires));
             }
             if is_news && vote.ordered {
                 (tally.ask_at, tally.asks) = (now + plan.vote_takes + plan.repeat, 0);

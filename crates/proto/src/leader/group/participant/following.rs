@@ -249,6 +249,7 @@ mod tests {
             standoff: zero,
             is_slow: false,
             is_owed: false,
+            is_squeezed: false,
         };
         let what = Order::Go { attempt, booking, to: Term(1), index: 0 };
         participant.handle_call(Call { group, round: 0, what }, &at);

@@ -6,7 +6,7 @@ use crate::{
     group::{Attempt, Ballot},
     leader::group::{
         action::{Action, Post},
-        calendar::{Claim, Promise, Standing},
+        calendar::{CHEAP, Claim, Promise, Standing},
         choice::SLOW_FROM,
         votes_missing,
     },
@@ -151,7 +151,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
     }
 
     /// Of its hold, if the other shards are like this one.
-    fn own_length(&self) -> Span {
+    pub(super) fn own_length(&self) -> Span {
         let (part, speeds) = (&*self.part, self.speeds);
         let dearest = part.members.iter().map(|it| it.cost).max().unwrap_or_default();
         speeds.hold(if part.membership.ordered {
@@ -223,7 +223,11 @@ impl<S: Surroundings> Reviewing<'_, S> {
     fn free_until(&self, claim: &Claim) -> UpperTime {
         let now = self.at.now.upper;
         // Ahead of its booking, its workers must have time for it.
-        if now < claim.start && self.first_room(now) > now + claim.spare {
+        let work = self.part.work();
+        let is_pressed = |it: &super::Member| work > CHEAP && !self.around.can_go_first(it.number, work);
+        if now < claim.start && self.first_room(now) > now + claim.spare
+            || now + claim.spare < claim.start && self.part.members.iter().any(is_pressed)
+        {
             return UpperTime::LONG_AGO;
         }
         // However a backlog has fallen behind, this time is not its own.

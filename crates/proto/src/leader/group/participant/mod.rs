@@ -76,6 +76,11 @@ pub trait Surroundings {
     fn round_trip(&self, shard: ShardId) -> Span;
     /// The first time from `from` on, within `width` of which its worker has time for it.
     fn first_room(&self, member: u64, from: UpperTime, width: Span) -> UpperTime;
+    /// The first time from `from` on at which a hold of this length makes none of its actor's held messages miss, of
+    /// those that its outlook leaves out.
+    fn first_lull(&self, member: u64, from: UpperTime, length: Span) -> UpperTime;
+    /// Whether its worker could do this work of its group now, ahead of all else.
+    fn can_go_first(&self, member: u64, work: Span) -> bool;
     fn outlook(&self, member: u64) -> Outlook;
 }
 
@@ -359,6 +364,19 @@ impl Participant {
         calendar.in_the_way(now + cost - CHEAP).filter(|&over| now < over)
     }
 
+    /// Likewise for a long turn, and the groups that have booked its worker for one of these members.
+    pub(crate) fn in_the_way_on_worker(
+        &self,
+        is_meant: impl Fn(u64) -> bool,
+        cost: Span,
+        now: UpperTime,
+    ) -> Option<UpperTime> {
+        let booked = self.calendars.get(&WORKER)?.booked_before(now + cost - CHEAP);
+        let is_met =
+            |(group, _): &(GroupId, _)| self.parts[group].members.iter().any(|it| is_meant(it.number));
+        booked.filter(is_met).map(|(_, over)| over).filter(|&over| now < over).min()
+    }
+
     /// If one of these members may be told to go at any moment, or has been and has not run, when to look again.
     pub(crate) fn expected_until(&self, is_meant: impl Fn(u64) -> bool, now: UpperTime) -> Option<UpperTime> {
         let is_expected = |part: &&Part| {
@@ -448,7 +466,11 @@ impl Participant {
         let claim = reviewing.review();
         let alarm = reviewing.alarm;
         self.alarms.replace(group, &mut part.alarm, alarm);
-        if part.is_blocked {
+        // Its workers may be promised to others before it is told to go.
+        let is_early = part.stage == Stage::Granted
+            && at.now.upper < claim.start
+            && part.members.iter().any(Member::is_dear);
+        if part.is_blocked || is_early {
             self.blocked.insert(group);
         }
         if part.claim != claim {
@@ -554,7 +576,7 @@ impl Part {
     }
 
     fn claim_as(&self, standing: Standing) -> Claim {
-        let Some(Booking { start, length, spare, standoff, is_slow, .. }) = self.booking else {
+        let Some(Booking { start, length, spare, standoff, is_slow, is_squeezed, .. }) = self.booking else {
             let (length, spare) = self.unbooked_grant.unwrap_or_default();
             return Claim { standing, length, spare, ..Claim::NEW };
         };
@@ -565,6 +587,7 @@ impl Part {
             spare,
             standoff,
             is_slow,
+            is_squeezed,
             is_firm: self.is_firm,
             booked_at: self.booked_at,
         }

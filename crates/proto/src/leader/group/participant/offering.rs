@@ -130,6 +130,14 @@ impl<S: Surroundings> Reviewing<'_, S> {
         self.part.members.iter().fold(from, |from, it| self.around.first_room(it.number, from, width))
     }
 
+    /// Likewise, and at which its actors can bear a hold of this length.
+    fn first_chance(&self, from: UpperTime, length: Span) -> UpperTime {
+        let length = length + self.speeds.spare();
+        let lull =
+            self.part.members.iter().fold(from, |from, it| self.around.first_lull(it.number, from, length));
+        self.first_room(lull)
+    }
+
     pub(super) fn offer(&self) -> Box<Offer> {
         let room = self.room();
         let mut offer = self.full_offer(&room);
@@ -138,7 +146,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
             offer.from += self.speeds.hop * 2;
         }
         let from = room.from.max(self.part.origin + offer.from.max(offer.opens));
-        offer.from = self.part.offset(self.first_room(from));
+        offer.from = self.part.offset(self.first_chance(from, self.own_length()));
         let is_in_reach = |it: &Busy| it.until > offer.from.max(offer.opens);
         let (hard, soft) =
             offer.busy.iter().copied().filter(is_in_reach).partition(|it| it.bears == Span::ZERO);
@@ -162,10 +170,11 @@ impl<S: Surroundings> Reviewing<'_, S> {
         let (offer, start) = (self.full_offer(&room), part.origin + booking.start);
         // One that has lost its booking may be booked after its sender's next group, which then loses its own.
         let fits = offer.from <= booking.start + booking.spare / 2
-            && first_gap(&offer.busy, booking.start, booking.length) == booking.start
+            && (booking.is_squeezed
+                || first_gap(&offer.busy, booking.start, booking.length) == booking.start)
             && room.from <= start
             && (start + booking.length <= room.until || booking.is_owed);
-        let worker_free = self.first_room(start);
+        let worker_free = self.first_chance(start, booking.length);
         if worker_free > start + booking.spare / 2 {
             self.part.not_before = worker_free;
         }

@@ -1,0 +1,44 @@
+//! Workloads with no fault that once broke a promise of admission. Most were drawn by the swarm.
+
+use std::path::Path;
+
+use tidegate_drill::{
+    report::{Conclusion, Report},
+    simulated,
+};
+use tidegate_scenario::Scenario;
+
+fn read(path: impl AsRef<Path>) -> Scenario {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(path);
+    Scenario::parse("workload", &std::fs::read_to_string(path).unwrap()).unwrap()
+}
+
+fn keeps_its_promises(scenario: &Scenario) -> Report {
+    let report = simulated::run(scenario, None).unwrap();
+    let missed: u64 = report.verdict.traffic.values().map(|it| it.accepted_then_missed).sum();
+    assert_eq!((report.conclusion(), missed), (Conclusion::PromisesKept, 0), "{report}");
+    report
+}
+
+#[test]
+fn nothing_that_is_accepted_misses() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/workloads");
+    for file in folder.read_dir().unwrap() {
+        keeps_its_promises(&read(file.unwrap().path()));
+    }
+}
+
+#[test]
+fn no_accepted_message_misses_behind_a_turn_that_is_larger_than_planned() {
+    let scenario = read("../bugs/drills/large-turn-accepted-miss.toml");
+    for seed in 1..=10 {
+        keeps_its_promises(&Scenario { seed, ..scenario.clone() });
+    }
+}
+
+#[test]
+fn a_long_turn_is_not_refused_for_a_booking_at_its_deadline() {
+    let report = keeps_its_promises(&read("tests/workloads/long-turns-between-bookings.toml"));
+    let flow = &report.verdict.traffic["flow-2"];
+    assert_eq!(flow.on_time, flow.offered, "{report}");
+}
