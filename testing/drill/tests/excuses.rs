@@ -57,7 +57,6 @@ fn behind_a_timer_that_outlasts_the_bound_only_its_own_actor_s_reports_wait() {
 
 /// See journal/bugs/checks-2.md.
 #[test]
-#[should_panic(expected = "checks-2")]
 fn on_two_cores_accepted_groups_miss_only_for_the_time_that_was_lost() {
     let trial = simulated::swarm::trial(22_000_900_215);
     let report = trial.report.unwrap();
