@@ -140,7 +140,7 @@ impl<'a, Offers: Iterator<Item = &'a Offer> + Clone> Request<'a, Offers> {
         let booking = if is_granted { at_once } else { wished.unwrap_or_else(|| book(opens, length, false)) };
         let squeezed = Booking { start: opens.max(from), is_squeezed: true, ..at_once };
         let is_squeezed = self.may_squeeze
-            && !is_in_time(&booking)
+            && !fits(&booking)
             && squeezed.start < booking.start
             && squeezed.start + length <= self.deadline;
         let booking = if is_squeezed && !is_granted { squeezed } else { booking };
