@@ -6,7 +6,7 @@ Found by the project's own simulator. A turn that sends 4 MB made an accepted me
 
 The turn declares no size. Once the shard had learnt half of it, the turn was planned as large, and its worker waited until it was all logged, which took twice the plan. A worker that waits looks at no item, so the message never made the turn give way.
 
-A worker now waits for the log only as long as was planned. A random workload showed a second way: the large turn shared a batch with its actor's urgent turns, which could not be undone with it. A turn that sends more than the log takes in 2 ms now runs again in a job of its own. One that only changes that much of its state still shares its batch.
+A worker now waits for the log only as long as was planned. A random workload showed a second way: the large turn shared a batch with its actor's urgent turns, which could not be undone with it. A turn that sends more than the log takes in 2 ms now runs again in a job of its own, if it followed such turns. One that only changes that much of its state still shares its batch.
 
 Tests: `testing/drill/tests/workloads.rs`, with `testing/bugs/drills/large-turn-accepted-miss.toml` and `workloads/large-turn-in-company.toml`.
 

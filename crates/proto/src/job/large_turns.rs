@@ -3,11 +3,12 @@
 //! A turn of megabytes is logged in pieces, and until the last of them none of its sends can leave and its actor
 //! can hear no report. A send that cannot outlast that is refused straight after the turn, and never logged.
 
-use super::Batch;
+use super::{Batch, Cause, PlannedTurn};
 use crate::{Clock, Instant, Part, Reason, Span, program::Effect};
 
-/// A turn that takes longer to log runs in a job of its own.
+/// A turn that takes longer than this to log shares no job with its actor's messages that have less than that left.
 const LOGGED_IN_COMPANY: Span = Span::millis(2);
+const URGENT_WITHIN: Span = Span::millis(500);
 
 /// How long a shard's log takes over large turns, as a batch starts.
 #[derive(Clone, Copy, Debug)]
@@ -30,12 +31,19 @@ impl PiecePace {
 }
 
 impl Batch {
-    /// A turn that is long in the logging may have to give way, which it could not if that undid others too.
+    /// A turn that is long in the logging may have to give way, which it could not if that undid urgent
+    /// messages too.
     /// True if this one has sent so much since its actor had sent `before`.
-    pub(super) fn spoil_if_large(&mut self, at: usize, before: usize) -> bool {
-        let batch_actor = &mut self.actors[self.turns[at].batch_actor];
+    pub(super) fn spoil_if_large(&mut self, at: usize, before: usize, now: Instant) -> bool {
+        let (actor, turns) = (self.turns[at].batch_actor, &self.turns[..at]);
+        let is_urgent = |turn: &PlannedTurn| {
+            turn.batch_actor == actor
+                && matches!(turn.cause, Cause::Message { .. })
+                && turn.until < self.timeline.at(now).upper + URGENT_WITHIN
+        };
+        let batch_actor = &mut self.actors[actor];
         let takes = PiecePace { queued_bytes: 0, ..self.piece_pace }.takes(batch_actor.sent_bytes - before);
-        let is_large = self.part == Part::Body && takes > LOGGED_IN_COMPANY;
+        let is_large = self.part == Part::Body && takes > LOGGED_IN_COMPANY && turns.iter().any(is_urgent);
         batch_actor.spoiled |= is_large;
         is_large
     }

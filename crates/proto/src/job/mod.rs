@@ -321,7 +321,8 @@ impl Batch {
             let sent_before = self.actors[self.turns[at].batch_actor].sent_bytes;
             self.turns[at].end = self.run_turn(at, clock, &mut now);
             if follows_others
-                && (matches!(self.turns[at].end, TurnEnd::Failed(_)) || self.spoil_if_large(at, sent_before))
+                && (matches!(self.turns[at].end, TurnEnd::Failed(_))
+                    || self.spoil_if_large(at, sent_before, now))
             {
                 self.try_alone(at);
             }
