@@ -17,7 +17,7 @@ use crate::{
         group::Participant,
         log::UNIT_BYTES_MAX,
         rules::RuleGate,
-        schedule::{Item, RIDERS_TAKE, Schedule, Shift, Stage, WorkerId},
+        schedule::{Item, RIDERS_TAKE, Schedule, Shift, Stage, WorkerId, least_saving},
         staged::Staging,
     },
     rules::Mark,
@@ -53,6 +53,8 @@ pub(in crate::leader) struct Draft {
     /// Of its turns, and of saving its actors.
     cost: Span,
     saving: Span,
+    /// The part of that which is of large states, and so was booked.
+    booked_saving: Span,
     /// The actor of its last turn, if more turns may share that one's save.
     open_save: Option<u32>,
     /// For how long its turns were booked.
@@ -136,6 +138,7 @@ impl Executor {
             ahead: Vec::new(),
             cost: Span::ZERO,
             saving: Span::ZERO,
+            booked_saving: Span::ZERO,
             open_save: None,
             takes: Span::ZERO,
             bytes: Default::default(),
@@ -216,7 +219,9 @@ impl Executor {
         }
         let batch_actor = batch_actor.unwrap_or_else(|| {
             draft.actors.push(self.batch_actor(view, slot, part, job, draft.actors.len()));
-            draft.saving += saving;
+            let bytes = draft.actors[draft.actors.len() - 1].saved.len();
+            draft.saving += saving.max(least_saving(bytes));
+            draft.booked_saving += saving;
             draft.exclusive.push(cleared.round.is_some());
             if let Some((member, item)) = overtaken.and_then(|it| Some((it, schedule.get(it)?))) {
                 draft.ahead.push((draft.actors.len() - 1, member));
@@ -272,7 +277,7 @@ impl Executor {
         };
         self.jobs_started = job;
         let redone = self.plan_redos(cx.view(), schedule, rules, participant, job, &mut draft);
-        let cost = draft.cost + draft.saving;
+        let cost = draft.cost + draft.booked_saving;
         if !draft.isolated {
             let long_turn_of = (class == Class::Long).then(|| draft.actors[0].actor.slot);
             let is_backlog = class == Class::Short
@@ -289,7 +294,7 @@ impl Executor {
             let handler = (draft.actors[0].actor_type, draft.turns[0].cause.kind());
             cx.host.blocked.note_aside((cx.shard, cx.leadership.term, job), handler);
         }
-        draft.cost = cost;
+        draft.cost += draft.saving;
         let overrun = Overrun::after(jobs::time_allowed(draft.cost));
         self.jobs.push(Running {
             may_shed: send_budget.is_some(),

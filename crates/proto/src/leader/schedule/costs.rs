@@ -12,9 +12,8 @@ use crate::{
 const OVERHEAD: Span = Span(400);
 /// For turns that declare no budget.
 const DEFAULT_BUDGET: Span = Span::micros(2);
-/// Saving a kibibyte of a type's state takes this long until it has been timed, and never less than that.
+/// Saving a kibibyte of a type's state takes this long until it has been timed.
 const KIB_SAVED_GUESS: Span = Span::micros(3);
-const KIB_SAVED_MIN: Span = Span(340);
 
 /// What one turn is planned with.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,6 +55,11 @@ pub(in crate::leader) struct Costs {
     kib_saved: FxHashMap<ActorType, Span>,
 }
 
+/// What it takes at best to serialize a state of this size, compare it with the last and keep it.
+pub(in crate::leader) fn least_saving(bytes: usize) -> Span {
+    Span(bytes as i64 / 3)
+}
+
 impl Costs {
     /// Stands for turns that have no message.
     pub(in crate::leader) const OTHER: Kind = Kind(0);
@@ -84,7 +88,7 @@ impl Costs {
     /// The estimate lies above most saves, and no one of them moves it far.
     #[inline]
     pub(in crate::leader) fn observe_save(&mut self, batch_actor: &BatchActor) {
-        let Some(took) = batch_actor.kib_saved.map(|took| took.max(KIB_SAVED_MIN)) else { return };
+        let Some(took) = batch_actor.kib_saved.map(|took| took.max(least_saving(1024))) else { return };
         let estimate = self.kib_saved.entry(batch_actor.actor_type).or_insert(took.min(KIB_SAVED_GUESS * 4));
         *estimate += (took.min(*estimate * 3) - *estimate) / if took > *estimate { 2 } else { 16 };
     }

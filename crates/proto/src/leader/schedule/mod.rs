@@ -38,7 +38,7 @@ use self::{
     worker::Worker,
 };
 pub(super) use self::{
-    costs::{Cost, Costs},
+    costs::{Cost, Costs, least_saving},
     item::{ActorKey, Carried, Item, Place, Queue, Stage, Work},
     lending::Loan,
     lines::Awaited,
