@@ -23,3 +23,5 @@ Tests: the scenarios in `testing/drill/tests/workloads/`.
 Cost: a burst of groups finds about a fifth less room, and a booking has one more flag on the wire.
 
 Left: of 1,500 fresh workloads from 2000104500, on nearly this code, 2000105662 missed two messages by under 1 ms, behind long timers that log in pieces, and two had needless refusals, as they did before. In 2000000088, waitlisted held messages ran ahead of accepted ones, since they are planned with no allowance for waking. `sequences-beside-a-backlog` is close to the edge: while a group that lost its booking still went behind its sender's later ones, an unrelated change made 17 of its messages miss.
+
+On the fresh range from 2000110000, accepted groups still miss in 2000110316 and 2000111116, as they did before. They were not traced.
