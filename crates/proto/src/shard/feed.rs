@@ -14,6 +14,8 @@ use crate::{
 const IDLE_AFTER: Span = Span::secs(1);
 /// While a safety message waits here, its followers need to know often that the leader is alive.
 const SAFETY_HEARTBEAT: Span = Span::millis(2);
+/// What a sound disk takes, with some to spare.
+const SYNC_WITHIN: Span = Span::millis(2);
 /// Lazy entries leave before the tick once there are this many bytes of them.
 const EARLY_BYTES: usize = 24 << 10;
 /// A leader that waits for a commit and hears no follower for this many ticks lets them elect another.
@@ -69,6 +71,8 @@ pub(super) struct Feed {
     settled_at: Instant,
     /// The last entry with safety work, until its commit has been announced.
     safety_index: Option<u64>,
+    /// The last entry that could not wait for a tick, and when it was sealed.
+    urgent: (u64, Instant),
     /// When home was last checked, what it had to sync by the next check, and how often in a row it has.
     checked_at: Instant,
     check_index: u64,
@@ -146,6 +150,9 @@ impl Shard {
         if sealed == Some(Lane::Safety) {
             self.feed.safety_index = Some(self.replica.log().last().index);
         }
+        if sealed.is_some_and(|lane| lane != Lane::Lazy) {
+            self.feed.urgent = (self.replica.log().last().index, step.now);
+        }
         let idle = step.now - self.feed.sealed_at > IDLE_AFTER;
         // One follower makes a quorum. Waking both is a second chance, which a busy machine cannot afford.
         let spared = self.replica.others().filter(|_| step.strained && sealed == Some(Lane::Prompt));
@@ -173,7 +180,8 @@ impl Shard {
             if announce || safety_work && quiet >= SAFETY_HEARTBEAT {
                 self.append(host, node, Lane::Prompt, 0, idle);
             } else if step.on_tick && quiet + step.tick / 2 >= heartbeat {
-                self.append(host, node, Lane::Lazy, 0, idle);
+                let lane = if self.is_commit_overdue(host) { Lane::Prompt } else { Lane::Lazy };
+                self.append(host, node, lane, 0, idle);
             }
         }
         if step.on_tick {
@@ -182,6 +190,15 @@ impl Shard {
         if step.on_tick || self.feed.draining_since.is_some() {
             self.consider_leaving(host);
         }
+    }
+
+    /// Whether an urgent entry, or the answers to it, may have been lost. Lazy heartbeats take three ticks to mend that.
+    fn is_commit_overdue(&self, host: &Host) -> bool {
+        let (index, sealed_at) = self.feed.urgent;
+        self.replica.committed() < index
+            && self.feed.safety_index.is_none()
+            && !host.net.step.strained
+            && host.net.now() - sealed_at > self.round_trip(host) + SYNC_WITHIN
     }
 
     /// Whether it leads, and what it sealed by the last tick is not committed yet.
@@ -336,7 +353,7 @@ impl Shard {
         let is_stuck = || self.replica.log().bytes_after(self.replica.committed()) > EARLY_BYTES;
         let answer = if with_entries {
             lane
-        } else if is_stuck() {
+        } else if is_stuck() || lane == Lane::Prompt && self.is_commit_overdue(host) {
             Lane::Prompt
         } else {
             Lane::Lazy

@@ -118,6 +118,9 @@ impl Shard {
                 following.awaited.push_back((self.replica.log().last().index, answer));
             }
             following.news = true;
+        } else if answer != Lane::Lazy && following.awaited.is_empty() && tip <= self.replica.synced() {
+            // Its acknowledgement may have been lost.
+            following.awaited.push_back((tip, answer));
         }
     }
 
