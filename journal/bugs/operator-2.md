@@ -1,6 +1,6 @@
 # operator-2: appended actors were placed on a retired node, and never started
 
-Status: fixed
+Status: partly fixed
 
 Found by an independent test of the operator's procedures (a model). The old file was refused too, since the nodes had recorded the new one. See `testing/bugs/operator/append-after-retire.py`.
 
@@ -8,7 +8,9 @@ Cause: placement ignores `retired`, and a shard's first start needs all three no
 
 Fix: such a shard starts on other nodes of its zone (`crates/proto/src/founding.rs`). One node asks the whole zone whether the shard has ever run. If none says so, it gives the retired nodes' seats to stand-ins, and an ordinary first start follows. The nodes' registers tell a new shard from one whose disks are lost. Placement cannot skip the node, since the file does not say which shards are older than the mark.
 
-Fixes that failed: at first nodes refused such a file. That shut out sound nodes with old disks (procedures-3). Then only `check` refused, so an operator who skipped it still got shards that waited. And the first draft of this fix would have started a zone anew, empty, after a restore of copies that were all of retired nodes. So the zone's first shard must be known to have run. Until then the shard waits, and `status` says what to do.
+Fixes that failed: at first nodes refused such a file. That shut out sound nodes with old disks (procedures-3). Then only `check` refused, so an operator who skipped it still got shards that waited. And the first draft of this fix would have started a zone anew, empty, after a restore of copies that were all of retired nodes. So the zone's first shard must be known to have run. Until then the shard waits, and `status` says what to do. That guard was not enough either ([restores-1](restores-1.md)).
+
+Left: a new shard whose three nodes are all retired waits, until `retired` is taken off and they run. Telling it from a restored one needs a record of which shards the data has known. `founding::a_new_shard_starts_though_its_three_nodes_are_all_retired` is expected to fail.
 
 Tests: `actors_that_are_appended_on_a_retired_node_start_without_it`, and `founding::*` in `crates/sim/tests/contract`.
 

@@ -9,7 +9,8 @@
 //! retired node by a change of seats, so these seats are no newer than its own, and could not overrule them.
 //!
 //! A zone in which nothing has run may have its data on the retired nodes, as after a restore. So that node must also
-//! know that the zone's first shard has run.
+//! know that the zone's first shard has run, and must itself be one of the file's three. Where all three are retired,
+//! every copy can be on them while other shards run, so the shard waits.
 
 use std::collections::BTreeSet;
 
@@ -87,7 +88,7 @@ impl Founding {
     }
 }
 
-/// Who starts a shard, and on which seats. `None` if no member is retired, or too few nodes are left.
+/// Who starts a shard, and on which seats. `None` if no member is retired or all are, or too few nodes are left.
 fn stand_ins(cluster: &Cluster, shard: ShardId) -> Option<(NodeId, Seats)> {
     let (members, is_retired) =
         (cluster.shard(shard)?.members, |node: &NodeId| cluster.retired.contains(node));
@@ -108,7 +109,7 @@ fn stand_ins(cluster: &Cluster, shard: ShardId) -> Option<(NodeId, Seats)> {
             .min_by_key(|&it| (spec(it).zone != spec(members[0]).zone, shares_domain(it)))?;
         seats = seats.swap(retired, spare)?;
     }
-    // A member of the file's, if one is left, since the shard cannot start on those seats without it.
-    let founder = members.into_iter().find(|it| !is_retired(it)).unwrap_or(seats.members[0]);
+    // A member of the file's, since the shard cannot start on those seats without it.
+    let founder = members.into_iter().find(|it| !is_retired(it))?;
     (seats.version() > 0).then_some((founder, seats))
 }

@@ -104,7 +104,12 @@ impl Replica {
     /// Whether its log is from an election that the claim knows nothing of. That may have had a commit unheard of.
     fn doubts(&self, claim: &Claim) -> bool {
         let log = self.log.ancestry();
-        log.covers(&self.history.proven) && !log.covers(&claim.proven) && !claim.proven.has_stem_of(&log)
+        // A disk of an earlier release names only the first entry. It has no news for a log that has gone on since.
+        let is_from_before = claim.proven.last.index > 0 && claim.proven.last.term.stem() == 0;
+        is_from_before && log.last.term.stem() != 0
+            || log.covers(&self.history.proven)
+                && !log.covers(&claim.proven)
+                && !claim.proven.has_stem_of(&log)
     }
 
     /// Likewise for the log of the claim's maker.
@@ -134,5 +139,30 @@ impl Replica {
             self.history.proven = committed;
         }
         is_news
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Entry, StoredShard, Term};
+
+    #[test]
+    fn a_disk_of_an_earlier_release_has_news_only_for_a_log_of_such_a_release() {
+        let members = [0, 1, 2].map(NodeId);
+        let (old, drawn) = (Term(1), Term(1).draw_stem([Some(1); 3], false));
+        for (term, is_news) in [(old, true), (drawn, false)] {
+            let entry = |term, index| Entry { position: Position { term, index }, bytes: Default::default() };
+            let stored = StoredShard { entries: vec![entry(old, 1), entry(term, 2)], ..Default::default() };
+            let mut replica = Replica::new(NodeId(0), members, &stored);
+            let seats = Seats::first(members).swap(NodeId(0), NodeId(3)).unwrap();
+            let proven = Ancestry::up_to(Position { index: 1, ..Position::default() }, &[]);
+            let last = Position { term: old, index: 5 };
+            replica.hear_claim(
+                NodeId(3),
+                &Claim { seats, proven, backing: Backing::Log, last, tenure: Some(seats) },
+            );
+            assert_eq!(replica.seats() == seats, is_news);
+        }
     }
 }

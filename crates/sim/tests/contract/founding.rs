@@ -41,7 +41,7 @@ fn stops(world: &mut World) -> bool {
 
 #[test]
 fn a_new_shard_starts_on_stand_ins_once_its_whole_zone_has_answered_and_keeps_them() {
-    for (seed, retired) in (1..=3).flat_map(|seed| (1..=3).map(move |retired| (seed, retired))) {
+    for (seed, retired) in (1..=3).flat_map(|seed| (1..=2).map(move |retired| (seed, retired))) {
         let mut world = started(seed, 3..3 + retired);
         world.kill(node(NODES));
         assert!(!stops(&mut world));
@@ -51,6 +51,20 @@ fn a_new_shard_starts_on_stand_ins_once_its_whole_zone_has_answered_and_keeps_th
         blackout(&mut world, &[]);
         assert!(stops(&mut world), "seed {seed}, {retired} retired, after a blackout");
     }
+}
+
+#[test]
+fn one_whose_three_nodes_are_all_retired_waits_since_every_copy_may_be_on_them() {
+    let mut world = started(1, 3..6);
+    assert!(!stops(&mut world));
+    assert!(world.leaders(SHARD).is_empty() && world.leaders(ShardId(0)).len() == 1);
+}
+
+/// A known issue, which the test before this one rules out until nodes can tell a new shard from a restored one.
+#[test]
+#[should_panic(expected = "operator-2")]
+fn a_new_shard_starts_though_its_three_nodes_are_all_retired() {
+    assert!(stops(&mut started(1, 3..6)), "operator-2");
 }
 
 #[test]
