@@ -22,7 +22,6 @@ pub(crate) mod recorder;
 mod route;
 mod rules;
 mod schedule;
-mod send_lists;
 mod sending;
 mod sets;
 mod staged;

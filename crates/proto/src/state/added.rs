@@ -91,7 +91,6 @@ added! {
     61 => sent_epochs: super::Table<StreamKey, Epochs>,
     62 => heard_epochs: crate::tables::journal::DirectTable<StreamKey, Epochs>,
     63 => horizons: super::Table<StreamKey, super::Horizon>,
-    220 => send_lists: super::Windows<u32, super::SendList>,
     50 => adopted: super::Single<crate::manifest::Adopted>,
     90 => set_chores: super::Table<super::Chore, crate::Moment>,
     91 => set_facts: super::Table<super::Fact, crate::Moment>,

@@ -27,7 +27,6 @@ impl State {
             }
             Life::Retire => {
                 self.leaving.set(index, slot, Some(self.actor_type(slot)));
-                self.bequeath_send_lists(index, slot);
                 self.actors.set(index, slot, None);
                 if slot < FIRST_SPAWNED_SLOT {
                     self.retired.set(index, slot, Some(()));

@@ -22,7 +22,6 @@ mod packed;
 mod realign;
 mod rows;
 mod rulebook;
-mod send_lists;
 mod sends;
 mod sets;
 mod single;
@@ -69,7 +68,6 @@ pub(crate) use self::{
     outages::Outages,
     packed::{PACKED_FROM, PackedCells, pack_cells},
     rulebook::RulebookChange,
-    send_lists::{Bookmark, SendList, SendListChange},
     sends::Unsettled,
     sets::{Chore, Enrolment, Fact, Place, SetChange, SetHold, Standing},
     stand_ins::{Owing, StandInChange},
@@ -302,7 +300,6 @@ impl State {
                 self.added.timer_terms.set(index, (slot, key), Some(terms));
             }
             Op::TimerList { slot, ref list } => self.added.timer_lists.set(index, slot, Some(list.clone())),
-            Op::SendList(ref change) => self.apply_send_list(index, change),
             Op::TimerListRead { slot, read } => self.read_timer_list(index, slot, read),
             Op::TimerNote { id, ref note } => self.note_timer(index, id, note),
             Op::UnlessTouched { id, saw, .. } if self.is_touched_since(id, saw) => {}

@@ -209,7 +209,6 @@ pub(crate) enum Op {
         change: Box<Op>,
     },
     StandIn(Box<super::StandInChange>),
-    SendList(Box<super::SendListChange>),
 }
 
 impl Record {
@@ -259,10 +258,6 @@ impl Op {
                 Self::Timer { timer, .. } => timer.as_ref().map_or(0, |timer| timer.payload.len()),
                 Self::UnlessTouched { change, .. } => change.bytes(),
                 Self::TimerList { list, .. } => list.bytes.len(),
-                Self::SendList(change) => match &**change {
-                    super::SendListChange::Add { bytes, .. } => bytes.len(),
-                    super::SendListChange::Read { .. } => 0,
-                },
                 Self::TimerWithTerms { timer, .. } => timer.payload.len() + Self::OVERHEAD / 2,
                 Self::Provisional { turn, .. } => {
                     MESSAGE_OVERHEAD + turn.ops.iter().map(Self::bytes).sum::<usize>()

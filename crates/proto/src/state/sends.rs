@@ -199,7 +199,7 @@ impl LatchSends {
         }
     }
 
-    pub(super) fn since(&self, version: u64, target: Address) -> bool {
+    fn since(&self, version: u64, target: Address) -> bool {
         self.forgotten > version
             || self.targets.iter().any(|&(known, sent)| known == target && sent > version)
     }

@@ -45,7 +45,6 @@ mod safety;
 mod saves;
 mod schedule;
 mod seats;
-mod send_lists;
 mod senders;
 mod slices;
 mod spawning;

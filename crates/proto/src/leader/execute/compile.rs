@@ -16,7 +16,6 @@ use crate::{
         owed, recorder,
         rules::RuleGate,
         schedule::{Schedule, Work},
-        send_lists::Lister,
     },
     program::Effect,
     rules::Gate,
@@ -95,7 +94,6 @@ impl Compiler<'_> {
         unit.ops.push(state);
         let author =
             if part == Part::Latch { Author::Latch } else { Author::Body { saw: batch_actor.latch_version } };
-        let mut lister = Lister::new(cx.state(), slot, author, self.executor.holder(slot).is_some());
         for turn in turns {
             let TurnEnd::Ran { started, ended, effects: Range { start, end } } = turn.end else { continue };
             cx.host.counters.handler_time[cx.pool as usize] += ended - started + turn.shedding;
@@ -140,11 +138,8 @@ impl Compiler<'_> {
                         unit.ops.push(Op::Nothing);
                     }
                 }
-                if !lister.take(cx.view(), effect, at, &mut unit.ops) {
-                    compile_effect(cx, self.rules, self.outbound, effect, (slot, author), at, &mut unit.ops);
-                }
+                compile_effect(cx, self.rules, self.outbound, effect, (slot, author), at, &mut unit.ops);
             }
-            unit.ops.extend(lister.end_turn(slot, author));
             if is_ruled {
                 let own = &unit.ops[first_op..own_end.unwrap_or(unit.ops.len())];
                 self.rules.guard_commands(cx, self.schedule, turn.item, own);

@@ -3,7 +3,7 @@
 use super::Router;
 use crate::{
     Lane, Priority, Span,
-    leader::{commits::AfterCommit, context::Context, group::wide_sends::Settled, send_lists},
+    leader::{commits::AfterCommit, context::Context, group::wide_sends::Settled},
     state::Op,
     stream::Status,
 };
@@ -41,15 +41,6 @@ impl Router {
         self.receipts.vouch_after(&cx.log, cx.host.net, index);
         if !self.participant.is_idle() || !self.coordinator.is_empty() {
             crate::leader::group::vouch_after(&cx.log, cx.host.net, (cx.shard, cx.leadership), index);
-        }
-    }
-
-    pub(super) fn send_listed(&mut self, cx: &mut Context) {
-        if cx.state().added.send_lists.len() == 0 {
-            return;
-        }
-        for slot in self.call(cx, |it, cx| send_lists::send_listed(cx, &it.rules, &mut it.outbound)) {
-            self.executor.unpark(cx, &mut self.schedule, slot);
         }
     }
 

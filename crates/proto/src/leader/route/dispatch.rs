@@ -10,7 +10,7 @@ use crate::{
         gateways, link_share, owed,
         rules::Passage,
         schedule::{Awaited, Stage, Work, WorkerId},
-        send_lists, waits,
+        waits,
     },
     state::Standing,
     stream::Message,
@@ -150,7 +150,6 @@ impl Router {
                 || actor.is_stopping
                 || behind_stop
                 || sets_timers
-                || send_lists::is_far_behind(cx.state(), slot)
                 || self.sets.holds(slot);
         }
         if waits

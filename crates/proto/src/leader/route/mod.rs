@@ -257,7 +257,6 @@ impl Router {
         self.tend_groups(cx);
         self.dispatch(cx);
         self.feed_staged(cx);
-        self.send_listed(cx);
         self.tend_groups(cx);
         self.clear_retired(cx);
         if cx.host.net.step.on_tick {
