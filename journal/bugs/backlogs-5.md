@@ -13,12 +13,11 @@ Fixes, with their tests in `step_work` and `ruled_backlogs`:
 - `retire`, `group`: the schedule always keeps its items by actor, and counts each actor's items. So nothing is built for the first group or the first long turn, and a retired actor's items are found directly and ended 512 a step. It costs every turn an insertion and a removal in a tree and in a map.
 - `retire-keys`: cells are looked through 8,192 a tick (`leader/route/clearing.rs`), in an order that misses none while the table grows or shrinks. Beside 500,000 keys, a retired actor's stay for about a second.
 - `timers`: the terms of timers, fences and groups' decisions now lie in the shared buckets that timers had (`tables/buckets.rs`). The format is the same.
-- `broadcast`: beyond 2,048 sends to actors, an ordinary turn logs the rest as one list, and the leader sends about 700 a step (`leader/send_lists.rs`). The actor's later sends to actors queue behind the list, which keeps send order. Holding the actor instead, as a list of timers does, would have made its accepted messages miss. It costs those later sends that wait, and each slice can now be refused for memory or a jam. The tests are in `send_lists`.
 
-Still applied whole: a safety turn's sends, and a turn's commands and replies.
+A turn's sends are still applied whole. A fix for `broadcast` was built and undone: beyond 2,048 sends to actors, a turn logged the rest as one list, which the leader sent in slices, and the actor's later sends queued behind it. It caused [ways-1](ways-1.md), [ways-2](ways-2.md) and [ways-3](ways-3.md), which are worse, and did not end the takeovers.
 
 The simulator now counts each step's work (`meter.rs`), and fails a node that passes a bound.
 
-`broadcast` still shows the bug. With slices at full speed it had 17 and 29 takeovers. A list with time to spare now goes one slice a tick, and it had 10, no failed stop, and 2 control messages of 3,200 missed, on four cores that were shared. Its control had none. A profile shows every node's own thread busy for 10 to 50 ms on end with the 60,000 turns, each of another actor. Which steps those are was not found.
+With that list's slices at full speed, `broadcast` had 17 and 29 takeovers. At one slice a tick it had 10, no failed stop, and 2 control messages of 3,200 missed, on four cores that were shared. Its control had none. A profile shows every node's own thread busy for 10 to 50 ms on end with the 60,000 turns, each of another actor. Which steps those are was not found.
 
 Test, expected to fail: `testing/bugs/backlogs/walks-depose-leaders.py broadcast`. The script's other four loads pass.
