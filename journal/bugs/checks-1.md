@@ -1,6 +1,6 @@
 # checks-1: the checkers excuse too much
 
-Status: fixed
+Status: partly fixed
 
 Found by a reading of the project's history (a model), and not by a run.
 
@@ -35,5 +35,6 @@ The first rules were too strict in three ways, each of which the manual allows. 
 - The checker cannot tell whose threads a thread queued behind. A drill that fills its machine has stalls, and they excuse. They are counted.
 - It takes any of a shard's three nodes for its leader, and takes an eighth of a window as enough even where the worker had far more to spare.
 - A new leader still says `Expired` of a message that a rule held, so `expect_withheld` in `crates/tidegate/tests/api/stored.rs` still tries again after a takeover.
+- An independent reader found five changes looser than what they replaced. The audit lets 1 ms excuse a miss in a short window, where it asked for 20 ms, and the drills 2.5 ms, where they noted no wait under 10 ms. The test of crashes tries any double run again, with or without a takeover. `answers_pass_the_replies_that_nobody_reads` bears any number of refusals. And no test is left of the memory guard blaming nobody while plenty is free.
 
 The cost: each process of a real drill reads its threads' statistics 50 times a second, which counts in `cores`. Only nodes did before, 10 times a second. That has not been measured.

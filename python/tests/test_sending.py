@@ -132,7 +132,12 @@ def test_a_priority_must_be_one() -> None:
 def test_other_threads_run_while_a_large_group_is_sent(client: Client) -> None:
     members = [(f"carrier/{n}", "bring", bring("x" * 3_000_000)) for n in range(2)]
     go, has_run = threading.Event(), threading.Event()
-    other = threading.Thread(target=lambda: go.wait() and has_run.set())
+
+    def run() -> None:
+        go.wait()
+        has_run.set()
+
+    other = threading.Thread(target=run)
     other.start()
     # Then it runs only if this thread lets go of the interpreter's lock.
     interval = sys.getswitchinterval()

@@ -42,7 +42,9 @@ def test():
 
     if JOINED:
         edit('"gate"', '"quay"')
-        edit('equipment = true\nzone = "quay"\n\n[[actors]]', 'equipment = true\nnode = "node-0"\n\n[[actors]]')
+        edit(
+            'equipment = true\nzone = "quay"\n\n[[actors]]', 'equipment = true\nnode = "node-0"\n\n[[actors]]'
+        )
         edit('equipment = true\nzone = "quay"', 'equipment = true\nnode = "node-3"')
     site.up(*GATE, *QUAY)
     for old in QUAY:
@@ -75,7 +77,10 @@ def test():
         site.show("status")
         return False
     print("crane/1 is still stopped:", is_stopped())
-    both = [{"to": "crane/1", "kind": it, "message": {"container": "X"}, "within_ms": 500} for it in ("locked", "lift")]
+    both = [
+        {"to": "crane/1", "kind": it, "message": {"container": "X"}, "within_ms": 500}
+        for it in ("locked", "lift")
+    ]
     print("lift:", site.send(*both)[-1])
     if is_stopped():
         return False

@@ -20,7 +20,7 @@ pub(crate) fn expect_steps_within(lab: &mut Lab, lasts: Span, most: u64) {
 }
 
 /// Gives the planning shard of node 0 this many actors.
-fn with_planners(count: u32, adjust: impl FnOnce(&mut Cluster)) -> Lab {
+pub(crate) fn with_planners(count: u32, adjust: impl FnOnce(&mut Cluster)) -> Lab {
     let mut lab = Lab::new(1, |setup| {
         let spec = |slot| ActorSpec { name: format!("planner-{slot}"), actor_type: PLANNER };
         let mut cluster = cluster(NODES);
