@@ -1,9 +1,17 @@
 # drill-1: with no fault, the peak deposes live leaders and misses accepted work
 
-Status: open
+Status: partly fixed
 
 Found by the project's own drills. Three runs of 30 s of 27bd9fb on 32 cores had 48 to 102 takeovers, where ba1f8c9 had 3 to 55. Between 124 and 437 accepted operations missed, and the checker excused all as stalls. Groups of four fell from over 99.6% on time to 89% to 95%. It has not been bisected.
 
-The cause is not known. No fix has been tried yet: lost data and wrong answers came first.
+The cause is a lack of processor time, as far as it was traced. Three simulated seconds of `peak`, where work takes no time, had no takeover and no miss. A tenth of it on four shared cores was traced with a patched build. Nearly every gap of over 4 ms in a node's own thread was a wait for a core, and hardly any was its own work. In one run 225 of 226 takeovers were for a stop whose entry had not come, which is what takeovers are for. Most accepted messages that missed had 20 to 50 ms left, and their node then lost its core for about that long. The margin below which a message is waitlisted ended at 20 ms. The quiet 32-core machine was not traced.
+
+The fix of [drill-8](drill-8.md) lets that margin follow the node's recent stalls. In three pairs of 15 s, its first form took the excused misses from 18,676, 11,216 and 5,496 to 1,142, 1,342 and 1,496. That build also had the priorities that [drill-2](drill-2.md) rejects. Those messages are now refused, so no more of them are on time.
+
+Still open: takeovers, late reports, misses in a stall that is longer than recent ones, and accepted groups that miss as `votes_missing`. A booking leaves no room for stalls, and taking `Load::slip` off an offer's `until` is an untried lead.
+
+In the one whole pair with the final fix, the host withheld 94 core-seconds from the old code and 271 from the new. The old confirmed 84% of stops, and **the new collapsed, with 0.14%**. The host is the likely cause, but the fix has not been ruled out. [Performance](../../docs/performance.md#waitlisting-by-recent-stalls) has the runs.
+
+Not built: reporting as refused a message that expires in the entry that admitted it. That would only rename misses.
 
 Test, expected to fail: `testing/bugs/run.py drill-1`.

@@ -1,10 +1,10 @@
 # drill-10: the other known gaps
 
-Status: open
+Status: partly fixed
 
 Found by the project's own drills. `plain` past its limit misses accepted messages. So does the start of a flood on a narrow link. Delivered groups fall as the offer rises. On a network that holds packets up, accepted work misses and gateways are told late. The script tries only the first.
 
-The cause is not known. No fix has been tried yet: lost data and wrong answers came first.
+For `plain`, the likely cause is that a node whose thread never rests has no time to catch up after a short stall. Since the fix of [drill-8](drill-8.md), such a node waitlists what has under 20 ms to spare. Without that, 3 of 10 runs on 32 cores had misses (611, 489 and 256), and so did one of three with a first form that lacked this rule (1,230). With it, none of seven had any, two of them whole runs of the final form. That is too few to prove it. In those two, 42% and 64% of messages were on time, and the rest were refused.
 
 Test, expected to fail: `testing/bugs/run.py drill-10`.
 

@@ -4,6 +4,15 @@ Status: open
 
 Found by the project's own drills. In one whole run of 27bd9fb, 76% of stops braked, with 22,704 `lost_brake` and 8,251 `late_report`. Most stops failed in the last minute, when the whole machine was starved. Real-time threads and the drill's own records are suspects. One source of `lost_brake`, overload-7, is fixed; the drill has not been run since.
 
-The cause is not known. No fix has been tried yet: lost data and wrong answers came first.
+A later whole run of d519248 did not collapse. It braked 99.65% of stops, with 268 `lost_brake` and 910 `late_report`. With the fix of [drill-8](drill-8.md) it was 99.92%, 7 and 379, but the host withheld less from that run.
+
+A collapse can be had at will. Raise `PRIORITY` in `crates/node/src/light.rs` to 2, so that gateways go ahead of nodes: three runs of 15 s then braked no stop, and the machine stayed full after the load had ended. So the gateways' own traffic is the main suspect. Each late stop opens 63 trips. With its replicas silent, a gateway sent 59 to 69 datagrams a second, against 16 in the calm, and took over three times the processor time, at real-time priority. It repeats its word every 100 ms and its handshakes every 200 ms, and never backs off. Their share of a collapsed machine was not measured, and `peak` has [collapsed](drill-1.md) with no gateways. Backing off is the next thing to try.
+
+Two fixes failed, and neither was kept:
+
+- Stops and gateways at a higher priority than nodes that only starve, which were also raised less often. It braked a few more stops on four cores. On 32, all three runs collapsed, and none of the old code's did.
+- A ration of real-time processor time for nodes that share a host. It showed no gain in one run, and did not prevent the collapse above in two.
+
+A wrong guess was that the client loses its priority while it queues for a core. A trace showed that this hardly ever happens.
 
 Test, expected to fail: `testing/bugs/run.py drill-2`.

@@ -213,10 +213,10 @@ impl World {
         })
     }
 
-    /// Whether all nodes run and have recovered, and each shard has a leader, wherever that is.
+    /// Whether all nodes run and have recovered, and each shard has one leader, wherever that is.
     pub fn is_serving(&self) -> bool {
         let serves = |shard: &tidegate_proto::ShardStatus| {
-            shard.role != Role::Recovering && !self.leaders(shard.shard).is_empty()
+            shard.role != Role::Recovering && self.leaders(shard.shard).len() == 1
         };
         self.nodes().all(|node| self.status(node).is_some_and(|status| status.shards.iter().all(serves)))
     }

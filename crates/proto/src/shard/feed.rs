@@ -197,8 +197,14 @@ impl Shard {
         let (index, sealed_at) = self.feed.urgent;
         self.replica.committed() < index
             && self.feed.safety_index.is_none()
+            && self.has_little_uncommitted()
             && !host.net.step.strained
             && host.net.now() - sealed_at > self.round_trip(host) + SYNC_WITHIN
+    }
+
+    /// More than a datagram's worth may only be slow.
+    pub(super) fn has_little_uncommitted(&self) -> bool {
+        self.replica.log().bytes_after(self.replica.committed()) <= SMALL_BYTES
     }
 
     /// Whether it leads, and what it sealed by the last tick is not committed yet.

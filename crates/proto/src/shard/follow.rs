@@ -99,6 +99,8 @@ impl Shard {
         }
         host.net.learn_leader(Party::Shard(self.id), self.leadership());
         self.failover.heard_leader(now, committed, tip, idle);
+        let has_synced_all =
+            answer != Lane::Lazy && tip <= self.replica.synced() && self.has_little_uncommitted();
         let following = &mut self.following;
         (following.asked, following.heard_at) = (true, now);
         if self.replica.committed() >= committed {
@@ -118,7 +120,7 @@ impl Shard {
                 following.awaited.push_back((self.replica.log().last().index, answer));
             }
             following.news = true;
-        } else if answer != Lane::Lazy && following.awaited.is_empty() && tip <= self.replica.synced() {
+        } else if has_synced_all && following.awaited.is_empty() {
             // Its acknowledgement may have been lost.
             following.awaited.push_back((tip, answer));
         }

@@ -204,13 +204,14 @@ fn reboot_the_pair(lab: &mut Lab, third: Way) {
 
 #[test]
 fn it_saves_the_messages_of_a_silent_sender_even_if_it_returns_after_the_pair_has_served() {
-    for (is_paused, changes_leader) in [(false, false), (false, true), (true, false)] {
+    let cases = [(false, false, 9_000), (false, true, 9_000), (true, false, 9_000), (false, false, 4_000)];
+    for (is_paused, changes_leader, opens) in cases {
         in_lab(|lab| {
             let (sender, held) = (lab.add_client(Grant::everything()), lab.note(planner(0, 1)));
             lab.run_for(ms(300));
             let sent = lab.now();
             lab.with_client(sender, |it, now| {
-                it.send(now, 0, [held.clone()], Together::Independent, window(9_000, 9_200))
+                it.send(now, 0, [held.clone()], Together::Independent, window(opens, opens + 200))
             });
             lab.run_for(ms(200));
             lab.kill(Peer::Client(sender));
@@ -227,8 +228,12 @@ fn it_saves_the_messages_of_a_silent_sender_even_if_it_returns_after_the_pair_ha
                 lab.restart(NodeId(2))
             }
             lab.run_for(Span::secs(6));
-            let turn = lab.turn_of(&held).expect("it has run");
-            assert!(sent + ms(9_000) <= turn.started && turn.ended <= sent + ms(9_200), "{turn:?}");
+            // The earlier window has closed by the time that the member is back.
+            let Some(turn) = lab.turn_of(&held) else { return assert_eq!(opens, 4_000) };
+            assert!(
+                opens == 9_000 && sent + ms(9_000) <= turn.started && turn.ended <= sent + ms(9_200),
+                "{turn:?}"
+            );
         });
     }
 }

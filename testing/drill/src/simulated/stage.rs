@@ -186,7 +186,8 @@ impl Stage {
             scenario.parties().partition(|it| matches!(it, Party::Gateways { .. }));
         others.into_iter().for_each(|party| stage.enforce(party));
         // A home that loss has deposed again and again rests for many seconds, so its shard may be led elsewhere.
-        let settled = stage.world.settle(PATIENCE) || scenario.network.loss > 0.0 && stage.world.is_serving();
+        let settled =
+            stage.world.settle(PATIENCE) || scenario.network.loss >= 0.2 && stage.world.is_serving();
         gateways.into_iter().for_each(|party| stage.enforce(party));
         ensure!(
             settled && stage.muster(Phase::Ready),
