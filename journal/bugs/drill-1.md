@@ -15,3 +15,5 @@ In the one whole pair with the final fix, the host withheld 94 core-seconds from
 Not built: reporting as refused a message that expires in the entry that admitted it. That would only rename misses.
 
 Test, expected to fail: `testing/bugs/run.py drill-1`.
+
+Later fixes have made it worse. At ddd8f24, without link-time optimisation, the peak had about 970 takeovers in its two better runs, where 0.4.0 had 144 and 213, and carried half as much (docs/performance.md). That has not been bisected. The suspects are the drill's own stall probes, a node's lookout thread, the schedule's index by actor, and waitlisting by recent stalls.
