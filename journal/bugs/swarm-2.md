@@ -1,9 +1,17 @@
-# swarm-2: in the simulator, an unmet demand now and then has no alarm
+# swarm-2: a watchdog's stop was taken for a resume, and dropped
 
-Status: open
+Status: fixed
 
-Found by the swarm of rules, in 1 of 3,000 fresh seeds (2061), and in three more on earlier builds. An ordered group's member opened a demand, whose alarm goes to another actor. No turn for that alarm ever counted. In one of the earlier seeds, a watchdog's stop never ran after a resume.
+Found by the swarm of rules, in 1 of 3,000 fresh seeds (2061), and in three more on earlier builds. No turn for a demand's alarm ever counted. It was shown in the simulator only.
 
-It has not been traced, and has not been shown on real processes. It may be a lost alarm, or a case that the judge does not know.
+The first guess was the ordered group that had opened the demand, and the second the hand-over between shards. A trace showed that the alarm arrived, and was ended as `Missed(Superseded)`.
 
-Test, expected to fail: `testing/bugs/drills/rules.py 2000 2100`.
+Cause: the fix of [orders-1](orders-1.md) ends an overdue alarm or timer that would open what a later cause has closed. It took whatever opens a rule for a resume. But a stop can open one too, as where a door needs a stop and driving revokes that. After a blackout the alarm counted as two days old, so any such revocation ended it. Two more places made the same mistake: such a stop waited behind a safety alarm, or was superseded there, and as a late timer it was missed for a rule's deadline.
+
+Fix: one definition in `rules/questions.rs`. A safety turn can be a resume only if it is no trip, and what it opens is closed by a safety message. Any other runs, and the rules leave out its stale opening.
+
+With no trip declared, a stop that only opens what a resume closes cannot be told from a resume. It is still ended, as the resume came after its lapse, and its actor's machines are now told to go safe.
+
+Tests: `overdue::a_stop_that_opens_what_an_ordinary_turn_closes_is_no_resume` and `overdue::nor_is_a_trip_whatever_it_opens_and_any_other_leaves_its_machine_braked` in `crates/tidegate/tests/turns`.
+
+Cost: one needless "go safe" where an overdue resume is superseded in this way.

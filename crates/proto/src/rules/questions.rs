@@ -4,7 +4,7 @@ use super::{
     Cell, CellKey, Change, Footprint, Form, Match, Openings, Role, Rule, Rules, Subject, Timing, Touch,
     UNREADABLE, cells::Cells, keys::NOBODY,
 };
-use crate::{Kind, Moment, Priority, Reason, Span, UpperTime};
+use crate::{Kind, Moment, Part, Priority, Program, Reason, Span, UpperTime};
 
 impl Rules {
     /// Whether a `deadline` or a `not_before` is about this kind. Asked for every turn.
@@ -54,19 +54,47 @@ impl Rules {
         self.matching(&self.shared, subject).any(|Match { role, .. }| matches!(role, Role::Member(_)))
     }
 
-    /// Whether the message opens an interlock of its actor, and closes none.
-    pub(crate) fn resumes(&self, subject: &Subject<'_>) -> bool {
-        self.plays(subject, Role::Ends) && !self.plays(subject, Role::Starts)
+    /// Whether a safety message is a trip's resume, or opens an interlock that a stop closes, and closes none.
+    pub(crate) fn resumes(&self, program: &dyn Program, subject: &Subject<'_>) -> bool {
+        self.trips.is_resume(subject.to, subject.kind)
+            || !self.is_trip(subject) && self.plays(program, subject) == (false, true)
     }
 
-    /// Whether it closes one, and opens none.
-    pub(crate) fn stops(&self, subject: &Subject<'_>) -> bool {
-        self.plays(subject, Role::Starts) && !self.plays(subject, Role::Ends)
+    /// Whether it is a trip, or closes an interlock and opens none that a stop closes.
+    pub(crate) fn stops(&self, program: &dyn Program, subject: &Subject<'_>) -> bool {
+        self.is_trip(subject) || self.plays(program, subject) == (true, false)
     }
 
-    fn plays(&self, subject: &Subject<'_>, wanted: Role) -> bool {
-        self.matching(&self.local, subject)
-            .any(|Match { rule, role, .. }| role == wanted && matches!(rule.form, Form::Interlock { .. }))
+    fn is_trip(&self, subject: &Subject<'_>) -> bool {
+        self.trips.tripped_by(subject.to, subject.kind).next().is_some()
+    }
+
+    /// Whether it closes an interlock, and whether it opens one that a stop closes.
+    fn plays(&self, program: &dyn Program, subject: &Subject<'_>) -> (bool, bool) {
+        let interlocks = || {
+            self.matching(&self.local, subject).filter(|it| matches!(it.rule.form, Form::Interlock { .. }))
+        };
+        let opens = |it: Match<'_>| it.role == Role::Ends && it.rule.is_closed_by_safety(program, subject);
+        (interlocks().any(|it| it.role == Role::Starts), interlocks().any(opens))
+    }
+
+    /// Whether a timer or an alarm that was `due` then must not run, since all that it does to the rules is to open what a
+    /// later cause has closed. A safety turn that cannot be a resume runs all the same: it may be a stop.
+    pub(crate) fn undoes_later_closing(
+        &self,
+        program: &dyn Program,
+        memory: (&Cells, &Openings),
+        subject: &Subject<'_>,
+        (part, due): (Part, UpperTime),
+    ) -> bool {
+        let mut footprint = self.footprint(program, subject);
+        if part == Part::Latch && self.is_trip(subject) || !self.closed_holds(&footprint).is_empty() {
+            return false;
+        } else if part == Part::Latch {
+            let is_stops = |rule: &Rule| rule.is_closed_by_safety(program, subject);
+            footprint.binding.retain(|touch| self.rule(touch.cell.rule).is_some_and(is_stops));
+        }
+        self.drop_stale_openings(memory, &mut footprint, due)
     }
 
     /// The cells that permitted a turn, and that a later one can close. A place that it took itself stays its own.
@@ -205,11 +233,24 @@ impl Rules {
     /// The rule of a cell, and the role that closes it.
     fn closer(&self, touch: &Touch) -> Option<(&Rule, Role)> {
         let rule = self.rule(touch.cell.rule)?;
-        match rule.form {
-            Form::Interlock { .. } => Some((rule, Role::Starts)),
-            Form::Requires(_) => Some((rule, Role::Ends)),
+        Some((rule, rule.closer()?))
+    }
+}
+
+impl Rule {
+    fn closer(&self) -> Option<Role> {
+        match self.form {
+            Form::Interlock { .. } => Some(Role::Starts),
+            Form::Requires(_) => Some(Role::Ends),
             _ => None,
         }
+    }
+
+    /// Only what opens such a rule can be a resume. A stop may well unlock a door that driving locks.
+    fn is_closed_by_safety(&self, program: &dyn Program, subject: &Subject<'_>) -> bool {
+        let is_safety =
+            |kind| program.handler(subject.actor_type, kind).is_some_and(|it| it.part == Part::Latch);
+        self.patterns.iter().any(|(role, pattern)| Some(*role) == self.closer() && is_safety(pattern.kind))
     }
 }
 

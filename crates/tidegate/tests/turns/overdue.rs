@@ -257,3 +257,46 @@ fn a_report_that_is_tried_again_does_not_follow_the_final_one() {
         assert!(matches!(reports[..], [(false, Outcome::Delivered { .. })]), "{reports:?}");
     }
 }
+
+#[test]
+fn a_stop_that_opens_what_an_ordinary_turn_closes_is_no_resume() {
+    let rules = [
+        "requires = [{ message = 'tick', after = 'stop', revoked_by = 'drive' }]",
+        "interlock = [{ message = 'tick', after = 'drive', until = 'stop' }]",
+    ];
+    for rule in rules {
+        let demand = "demand = [{ after = 'park', expect = 'park', within = '1s', \
+                      otherwise = { send = 'stop', to = 'machine/1', deadline = '50ms' } }]";
+        let file = synchronizer("door", "machine/1", rule) + &synchronizer("watchdog", "machine/0", demand);
+        let mut site = Site::apart(&file);
+        assert!(site.passes(0, &Park::default()));
+        site.run(1, &[later("drive", 1500, 20, &[])]);
+        (0..3).for_each(|number| site.sim.world().pause(node(number)));
+        site.sim.run_for(secs(2));
+        (0..3).for_each(|number| site.sim.world().resume(node(number)));
+        site.sim.run_for(secs(2));
+        assert!(site.latch(1).stopped, "{rule}");
+        assert!(!site.passes(1, &Tick::default()), "the drive was due after the stop: {rule}");
+    }
+}
+
+#[test]
+fn nor_is_a_trip_whatever_it_opens_and_any_other_leaves_its_machine_braked() {
+    for trip in ["", "trips = [{ message = 'stop', resume = 'resume' }]"] {
+        let demand = "demand = [{ after = 'park', expect = 'park', within = '1s', \
+                      otherwise = { send = 'stop', to = 'machine/1', deadline = '50ms' } }]";
+        let door = format!("interlock = [{{ message = 'tick', after = 'resume', until = 'stop' }}]\n{trip}");
+        let file = synchronizer("door", "machine/1", &door) + &synchronizer("watchdog", "machine/0", demand);
+        let mut site = Site::apart(&file);
+        assert!(site.passes(0, &Park::default()));
+        (0..3).for_each(|number| site.sim.world().pause(node(number)));
+        site.sim.run_for(millis(1500));
+        assert!(site.sim.deliver(site.at[1], &Resume {}, safety()).is_delivered());
+        site.sim.run_for(millis(500));
+        site.sim.brakes("motor/1");
+        (0..3).for_each(|number| site.sim.world().resume(node(number)));
+        site.sim.run_for(secs(2));
+        assert_eq!(site.latch(1).stopped, !trip.is_empty());
+        assert!(!site.sim.brakes("motor/1").is_empty(), "{trip}");
+    }
+}

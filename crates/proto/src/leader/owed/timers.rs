@@ -263,14 +263,11 @@ pub(in crate::leader) fn take_timer(
     schedule: &mut Schedule,
     rules: &RuleGate,
     number: u64,
-    id @ (slot, key): TimerId,
+    id @ (_, key): TimerId,
 ) -> bool {
     let Some(item) = schedule.get(number) else { return false };
     let Some(&Carried { from, ref message, due, gives_up }) = item.work.carried() else { return true };
-    let is_stop = || {
-        rules.trips().tripped_by(cx.view().actor(slot), message.kind).next().is_some()
-            || rules.stops(&rules.subject_from(cx.view(), from, message))
-    };
+    let is_stop = || rules.stops(&**cx.host.program, &rules.subject_from(cx.view(), from, message));
     if message.expires() <= cx.now.upper {
         let reason = item.held_by.as_deref().cloned().unwrap_or(Reason::Expired);
         super::give_up(cx, schedule, number, reason);

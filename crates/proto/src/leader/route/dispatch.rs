@@ -120,10 +120,14 @@ impl Router {
         }
         let is_called_off =
             owed::stand_in_of(cx.state(), &work).is_some() && owed::stood_in_for(cx.state(), &work).is_none();
-        if is_called_off
-            || part == Part::Latch && crosses_stop(cx.view(), &work)
-            || self.rules.undoes_later_stop(cx.view(), &work)
-        {
+        if is_called_off || part == Part::Latch && crosses_stop(cx.view(), &work) {
+            self.end_unrun(cx, number, Reason::Superseded);
+            return None;
+        } else if self.rules.undoes_later_stop(cx.view(), part, &work) {
+            // With no trip to tell them apart, a stop that undoes a resume looks the same.
+            if part == Part::Latch {
+                gateways::brake_all(cx, slot);
+            }
             self.end_unrun(cx, number, Reason::Superseded);
             return None;
         }

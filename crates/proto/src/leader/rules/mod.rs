@@ -29,7 +29,6 @@ use std::{
 
 use super::{
     context::{Context, View},
-    gateways,
     schedule::Work,
     schedule::{Carried, Item, Schedule},
 };
@@ -163,8 +162,7 @@ impl RuleGate {
             return false;
         };
         let resumes = |(from, message): (_, &Message)| {
-            gateways::is_resume(cx.view(), item.slot, message.kind)
-                || self.in_force.resumes(&self.subject_from(cx.view(), from, message))
+            self.in_force.resumes(&**cx.host.program, &self.subject_from(cx.view(), from, message))
         };
         let waits = !matches!(item.work, Work::Alarm { .. }) && item.work.seen().is_some_and(resumes);
         if waits && item.next.is_some() {
@@ -175,16 +173,19 @@ impl RuleGate {
 
     /// Whether it is a timer or an alarm that would open what a later cause has closed. One that also closes something
     /// has its turn, but opens nothing by it.
-    pub(super) fn undoes_later_stop(&self, view: View, work: &Work) -> bool {
+    pub(super) fn undoes_later_stop(&self, view: View, part: Part, work: &Work) -> bool {
         let is_readable =
             |it: &&Carried| self.watches(it.message.kind) && it.message.payload.len() <= SAFETY_BYTES_MAX;
         let Some(carried) = work.carried().filter(is_readable) else {
             return false;
         };
         let subject = self.subject_from(view, carried.from, &carried.message);
-        let mut footprint = self.footprint(&**view.host.program, &subject);
-        self.drop_stale_openings((&view.state.cells, &self.closed_by), &mut footprint, carried.due)
-            && self.closed_holds(&footprint).is_empty()
+        self.undoes_later_closing(
+            &**view.host.program,
+            (&view.state.cells, &self.closed_by),
+            &subject,
+            (part, carried.due),
+        )
     }
 
     /// What the rules that remember say. `None` while it waits for its keys or its passes.
