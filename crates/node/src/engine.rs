@@ -3,7 +3,7 @@
 use std::{
     ops::ControlFlow,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::{Arc, OnceLock, mpsc},
+    sync::{Arc, OnceLock, atomic::AtomicBool, mpsc},
 };
 
 use serde::{Deserialize, Serialize};
@@ -173,7 +173,8 @@ impl Engine {
             ending: Ending { result: Err(Error::Panicked), outcome: outcome.clone() },
         });
         spawn_for_jobs("tidegate-io", Rank::Urgent, || {
-            warm_heap(WARM_BYTES);
+            static IS_WARM: AtomicBool = AtomicBool::new(false);
+            warm_heap(WARM_BYTES, &IS_WARM);
             engine.drive();
         })?;
         Ok(outcome)

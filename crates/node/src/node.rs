@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     net::{IpAddr, SocketAddr},
     path::PathBuf,
-    sync::{Arc, mpsc},
+    sync::{Arc, atomic::AtomicBool, mpsc},
 };
 
 use serde::{Deserialize, Serialize};
@@ -86,7 +86,8 @@ impl Starting {
     ) -> Result<(Self, T), E> {
         let NodeSetup { id, cluster_name, cluster, network, listen, keys, rules, program, data_dir, faults } =
             setup;
-        crate::sys::warm_heap(SETUP_BYTES);
+        static IS_WARM: AtomicBool = AtomicBool::new(false);
+        crate::sys::warm_heap(SETUP_BYTES, &IS_WARM);
         let marks = marks_of(&keys);
         let link = Link::node(id, network, keys).map_err(Error::setup)?;
         let mut address = link.network().nodes[id.0 as usize];

@@ -34,6 +34,12 @@ fn exit_as_a_library_would() {
     exit(3)
 }
 
+/// In steps, so that the node sees it grow.
+fn take_some_memory() {
+    let piece = |_| (std::thread::sleep(std::time::Duration::from_millis(30)), vec![1_u8; 16 << 20]).1;
+    black_box(Vec::from_iter((0..8).map(piece)));
+}
+
 pub(crate) fn misbehave(how: &[u8]) {
     if std::env::var_os(AS_CHILD).is_some() && !how.ends_with(b"behind its back") {
         println!("{RUNS}");
@@ -54,6 +60,8 @@ pub(crate) fn misbehave(how: &[u8]) {
                 }
             }
         }
+        b"take some memory" => take_some_memory(),
+        b"take some memory on another thread" => std::thread::spawn(take_some_memory).join().unwrap(),
         b"another thread" => _ = std::thread::spawn(|| recurse(0, || ())).join(),
         b"exit" => std::process::exit(3),
         b"exit at once" => _exit(3),
@@ -150,6 +158,7 @@ fn after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops() {
     if let Ok(how) = std::env::var(AS_CHILD) {
         let site = Site::new();
         let (nodes, client) = (site.start_all(), site.client());
+        log_to_stdout();
         assert_fails(&client, &how, if how.starts_with("exit") { "called exit" } else { &how });
         eventually("a node stops", || nodes.iter().any(|node| node.status().is_none()));
         let stopped: Vec<_> = nodes.iter().filter(|node| node.status().is_none()).collect();
@@ -195,6 +204,7 @@ fn a_turn_that_takes_memory_in_pieces_is_halted_short_of_the_limit_of_its_proces
     if let Ok(how) = std::env::var(AS_CHILD) {
         let site = Site::new();
         let (nodes, client) = (site.start_all(), site.client());
+        log_to_stdout();
         let pages = std::fs::read_to_string("/proc/self/statm").unwrap();
         let mapped = pages.split(' ').nth(5).unwrap().parse::<u64>().unwrap() * page_size() as u64;
         setrlimit(
@@ -222,14 +232,44 @@ fn a_turn_that_takes_memory_in_pieces_is_halted_short_of_the_limit_of_its_proces
     );
 }
 
-/// The reads of files that the nodes' own threads have made.
-fn reads_by_io_threads() -> u64 {
-    let reads = |task: std::path::PathBuf| {
+#[test]
+fn no_turn_is_blamed_for_memory_while_plenty_is_free() {
+    let site = Site::new();
+    let (_nodes, client) = (site.start_all(), site.client());
+    for how in ["take some memory", "take some memory on another thread"] {
+        let outcome = client.outcome(client.send_payload(1, CRASH, how.as_bytes()));
+        assert!(matches!(outcome, Outcome::Delivered(_)), "{how}: {outcome:?}");
+    }
+}
+
+/// One file of each of the nodes' own threads.
+fn of_io_threads(file: &str) -> Vec<String> {
+    let read = |task: std::path::PathBuf| {
         let read = |file| std::fs::read_to_string(task.join(file)).ok();
-        read("comm").filter(|name| name.trim() == "tidegate-io")?;
-        read("io")?.lines().find_map(|line| line.strip_prefix("syscr: ")?.parse::<u64>().ok())
+        read("comm").filter(|name| name.trim() == "tidegate-io").and(read(file))
     };
-    std::fs::read_dir("/proc/self/task").unwrap().filter_map(|task| reads(task.ok()?.path())).sum()
+    std::fs::read_dir("/proc/self/task").unwrap().filter_map(|task| read(task.ok()?.path())).collect()
+}
+
+/// The reads of files that they have made.
+fn reads_by_io_threads() -> u64 {
+    let reads = |io: &String| io.lines().find_map(|line| line.strip_prefix("syscr: ")?.parse::<u64>().ok());
+    of_io_threads("io").iter().filter_map(reads).sum()
+}
+
+/// That holds up the whole process. It shows as the first use of 5,000 pages.
+#[test]
+fn only_the_first_node_of_a_process_gathers_huge_pages() {
+    if std::env::var(AS_CHILD).is_ok() {
+        let site = Site::new();
+        let _nodes = site.start_all();
+        let faults = |stat: &String| stat.split(' ').nth(9).unwrap().parse::<u64>().unwrap();
+        let faults = Vec::from_iter(of_io_threads("stat").iter().map(faults));
+        assert!(faults.len() >= 3 && faults.iter().filter(|&&it| it > 4_000).count() <= 1, "{faults:?}");
+        println!("{PASSED}");
+        std::process::abort();
+    }
+    pass_in_children("only_the_first_node_of_a_process_gathers_huge_pages", &["start"]);
 }
 
 #[test]
@@ -251,7 +291,17 @@ fn the_nodes_own_thread_asks_the_kernel_nothing_about_each_handler_that_hangs() 
     pass_in_children("the_nodes_own_thread_asks_the_kernel_nothing_about_each_handler_that_hangs", &["hang"]);
 }
 
-/// A crash may run on two nodes if a busy host deposes its leader just then. Only such a run is tried again.
+/// From now on, in one order with what the handlers say.
+fn log_to_stdout() {
+    tracing_subscriber::fmt().with_max_level(tracing::Level::WARN).init();
+}
+
+/// Whether a crash ran twice since a busy host had its leader deposed, with every node still running.
+fn was_deposed(said: &str) -> bool {
+    let Some((before, _)) = said.rsplit_once(RUNS) else { return false };
+    before.contains(RUNS) && before.split(" ERROR ").next().unwrap().contains("took over a shard")
+}
+
 fn pass_in_children(test: &str, ways: &[&str]) {
     for how in ways {
         let mut child = Command::new(std::env::current_exe().unwrap());
@@ -261,7 +311,7 @@ fn pass_in_children(test: &str, ways: &[&str]) {
         child.env(AS_CHILD, how).env("TMPDIR", scratch.path());
         let mut output = child.output().unwrap();
         for _ in 1..3 {
-            if String::from_utf8_lossy(&output.stdout).matches(RUNS).count() > 1 {
+            if was_deposed(&String::from_utf8_lossy(&output.stdout)) {
                 output = child.output().unwrap();
             }
         }
