@@ -30,11 +30,22 @@ The first rules were too strict in three ways, each of which the manual allows. 
 - The count of stops in the metrics must be exact in one round with no change of leader. Any takeover used to pass it.
 - CI runs the gate's longer model check.
 
+## Five changes that were looser than what they replaced
+
+An independent reader (a model) found them.
+
+| It was | It is |
+|---|---|
+| The audit let 1 ms excuse a miss in a short window, where it had asked for 20 ms. | It asks for 20 ms again. CI's short run, which is newer than that rule, keeps to the eighth of a window alone (`--least-stall 1`), since the kernel counts stolen time in steps of 10 ms. |
+| The drills let 2.5 ms do so, where they had noted no wait under 10 ms. | Stalls must take 10 ms, or half of a window of under 20 ms. |
+| The test of crashes tried any double run again. | It does so only if the log shows a takeover before any node stopped. |
+| `answers_pass_the_replies_that_nobody_reads` bore any number of refusals. | It bears none. Its deadline is an hour, and `a_burst_that_fits_its_deadline_is_not_refused` has the old 10 s in the simulator. |
+| No test was left of the memory guard blaming nobody while plenty is free. | `no_turn_is_blamed_for_memory_while_plenty_is_free` shows it on real nodes. |
+
 ## What is left
 
 - The checker cannot tell whose threads a thread queued behind. A drill that fills its machine has stalls, and they excuse. They are counted.
 - It takes any of a shard's three nodes for its leader, and takes an eighth of a window as enough even where the worker had far more to spare.
 - A new leader still says `Expired` of a message that a rule held, so `expect_withheld` in `crates/tidegate/tests/api/stored.rs` still tries again after a takeover.
-- An independent reader found five changes looser than what they replaced. The audit lets 1 ms excuse a miss in a short window, where it asked for 20 ms, and the drills 2.5 ms, where they noted no wait under 10 ms. The test of crashes tries any double run again, with or without a takeover. `answers_pass_the_replies_that_nobody_reads` bears any number of refusals. And no test is left of the memory guard blaming nobody while plenty is free.
 
 The cost: each process of a real drill reads its threads' statistics 50 times a second, which counts in `cores`. Only nodes did before, 10 times a second. That has not been measured.

@@ -64,7 +64,7 @@ impl Host {
             seconds: self.seconds,
             rate: SCRIPTS_A_HOST / self.seconds as f64,
             flood: self.flood,
-            orderly: false,
+            orderly: None,
             loads: site.nodes,
             beacons: self.addresses(self.port + 3)?,
         };

@@ -17,7 +17,8 @@ pub(crate) struct Pace {
     pub seconds: i64,
     pub rate: f64,
     pub flood: u32,
-    pub orderly: bool,
+    /// With the least stall that excuses a miss, in milliseconds.
+    pub orderly: Option<i64>,
     pub loads: u32,
     pub beacons: Vec<SocketAddr>,
 }
@@ -30,7 +31,11 @@ impl Pace {
             "load --index={index} --of={loads} --seconds={seconds} --rate={rate} --flood={flood} --elapsed={elapsed}"
         );
         let beacons = beacons.iter().map(|address| format!("--beacons={address}"));
-        load.split(' ').chain(orderly.then_some("--orderly")).map(String::from).chain(beacons).collect()
+        load.split(' ')
+            .map(String::from)
+            .chain(orderly.map(|ms| format!("--orderly={ms}")))
+            .chain(beacons)
+            .collect()
     }
 }
 

@@ -174,7 +174,9 @@ pub(crate) enum Event {
         to: Stamp,
     },
     /// There are no faults, rules or overrunning handlers, so nothing that is accepted may miss.
-    Orderly,
+    Orderly {
+        least_stall: i64,
+    },
     /// An actor's reply to the order of this number has come.
     Echoed {
         id: u64,

@@ -19,11 +19,13 @@ fn promises_hold_while_nodes_are_killed_paused_cut_off_wiped_and_rolled_back() {
     );
 }
 
-/// The audit cannot see a disk's stalls, so the data is in memory.
+/// The audit cannot see a disk's stalls, so the data is in memory. The kernel counts what a virtual machine's host
+/// steals in steps of 10 ms, so a stall of 30 ms can show as less than 20.
 #[test]
 fn with_no_fault_nothing_that_was_accepted_misses() {
-    let verdict =
-        audit("run --orderly --nodes 4 --loads 2 --seconds 15 --rate 40 --flood 1000 --data /dev/shm");
+    let verdict = audit(
+        "run --orderly --least-stall 1 --nodes 4 --loads 2 --seconds 15 --rate 40 --flood 1000 --data /dev/shm",
+    );
     let row = verdict.lines().find_map(|line| line.strip_prefix("accepted_missed")).unwrap();
     assert_ne!(row.split_whitespace().next(), Some("0"), "nothing was accepted: {verdict}");
 }

@@ -155,16 +155,18 @@ impl Admission<'_> {
         let (id, life) = (miss.operation.id, life(self.plan, self.run, miss.operation));
         let traffic = self.plan.traffic(id);
         let window = life.end - miss.sent.max(life.start + nanos(traffic.kind.release()));
-        let enough =
+        let spare =
             (window / if traffic.priority == Priority::Safety { SPARE_FOR_SAFETY } else { SPARE }).max(1);
+        // Every machine has short stalls, so they would excuse any miss in a short window.
+        let enough = |cause| if cause == Cause::Stall { spare.max(STALL.min(window / 2)) } else { spare };
         let span = miss.sent..life.end;
         let was_dark = |&home: &u32| self.delays.of_quorum(home, Cause::Fault, &span) > 0;
         let is_delayed = |cause| match is_group(traffic.kind) {
             // A blackout of any length can leave nobody who knows the time.
             _ if miss.why == Why::TimeLost => miss.homes.iter().any(was_dark),
-            true => self.of_group(id, cause, &span) >= enough,
+            true => self.of_group(id, cause, &span) >= enough(cause),
             // Once it is accepted, it needs neither its sender nor any other recipient.
-            false => miss.homes.iter().all(|&home| self.delays.of_shard(home, cause, &span) >= enough),
+            false => miss.homes.iter().all(|&home| self.delays.of_shard(home, cause, &span) >= enough(cause)),
         };
         // A member had run here, and the actor then stood still until the deadline. An idle actor stands still
         // too, so the group must have lost time of its own as well.
@@ -172,7 +174,7 @@ impl Admission<'_> {
             let undecided = hold.start..life.end.min(hold.start + self.plan.deadline(*group));
             traffic.priority != Priority::Safety
                 && (hold.start..hold.end.saturating_add(STALL)).contains(&life.end)
-                && self.of_group(*group, cause, &span) >= enough
+                && self.of_group(*group, cause, &span) >= enough(cause)
                 && self.of_group(*group, cause, &undecided) > (undecided.end - undecided.start) / SPARE
         };
         let suffices = |&cause: &Cause| is_delayed(cause) || holds.clone().any(|hold| is_held(cause, hold));

@@ -55,34 +55,34 @@ struct Harm {
     link: Losses,
 }
 
-pub(crate) struct Delays<'a> {
-    plan: &'a Plan,
-    harms: Vec<Harm>,
-    /// By zone: from when its shards can have other nodes than at first, and which.
-    moves: Vec<(Nanos, Vec<u32>)>,
+/// What faults did to everyone.
+struct Harms {
+    nodes: Vec<Harm>,
     /// When each zone's client was dead or cut off, and the gateways of each node's equipment.
     clients: Vec<Losses>,
     gateways: Vec<Losses>,
+}
+
+pub(crate) struct Delays<'a> {
+    plan: &'a Plan,
+    /// By cause, since stalls prolong faults.
+    harms: [Harms; 2],
+    /// By zone: from when its shards can have other nodes than at first, and which.
+    moves: Vec<(Nanos, Vec<u32>)>,
     stalls: FxHashMap<Author, Losses>,
 }
 
 impl<'a> Delays<'a> {
     pub(crate) fn new(plan: &'a Plan, run: &Run, stalls: &[(Author, Loss)]) -> Self {
-        let (nodes, zones) = (0..plan.scenario.cluster.nodes, 0..plan.scenario.terminal.zones);
         let mut by_author = FxHashMap::<_, Vec<_>>::default();
         stalls.iter().for_each(|(author, loss)| by_author.entry(*author).or_default().push(loss.clone()));
-        // What is put off gains this much at each end of a loss.
-        let out = |fault: &FaultEvent| Loss::whole(fault.from..back_by(fault, REATTACH - 2 * CATCH_UP));
-        let client = |zone| run.faults.iter().filter(|it| strikes_client(plan, it, zone)).map(out).collect();
-        let gateway =
-            |home| run.faults.iter().filter(|it| strikes_gateways(plan, it, home)).map(out).collect();
+        let stalls = by_author.into_iter().map(|(author, all)| (author, Losses::from_iter(all))).collect();
+        let faults = run.faults.iter().map(|fault| prolonged(plan, fault, &stalls)).collect();
         Self {
             plan,
-            harms: nodes.clone().map(|node| Harm::new(plan, run, node)).collect(),
-            moves: zones.clone().map(|zone| moves(plan, run, zone)).collect(),
-            clients: zones.map(client).collect(),
-            gateways: nodes.map(gateway).collect(),
-            stalls: by_author.into_iter().map(|(author, all)| (author, Losses::from_iter(all))).collect(),
+            harms: [run, &Run { epoch: run.epoch, faults }].map(|run| Harms::new(plan, run)),
+            moves: (0..plan.scenario.terminal.zones).map(|zone| moves(plan, run, zone)).collect(),
+            stalls,
         }
     }
 
@@ -99,15 +99,16 @@ impl<'a> Delays<'a> {
 
     /// From a zone's client, on its way to the nodes.
     pub(crate) fn of_client(&self, zone: u32, cause: Cause, span: &Range<Nanos>) -> Nanos {
-        self.clients[zone as usize].within(span) + self.stalled(Author::Client(zone), cause, span)
+        self.harms[cause as usize].clients[zone as usize].within(span)
+            + self.stalled(Author::Client(zone), cause, span)
     }
 
     /// From a command on its way to this machine. One node that has failed or stalled takes nothing.
     pub(crate) fn of_brake(&self, machine: u32, cause: Cause, span: &Range<Nanos>) -> Nanos {
         let home = self.plan.roster.home(machine);
         let [link, _] = self.worst(home, Cause::Fault, span, |harm| &harm.link);
-        let own =
-            self.gateways[home as usize].within(span) + self.stalled(Author::Gateway(machine), cause, span);
+        let own = self.harms[cause as usize].gateways[home as usize].within(span)
+            + self.stalled(Author::Gateway(machine), cause, span);
         own + link + self.of_quorum(home, cause, span)
     }
 
@@ -120,9 +121,26 @@ impl<'a> Delays<'a> {
         let (moved_at, anywhere) = &self.moves[self.plan.scenario.zone_of(home) as usize];
         let nodes = if span.end > *moved_at { anywhere } else { &self.plan.scenario.replicas_of(home)[..] };
         let lost = |&node: &u32| {
-            of(&self.harms[node as usize]).within(span) + self.stalled(Author::Node(node), cause, span)
+            of(&self.harms[cause as usize].nodes[node as usize]).within(span)
+                + self.stalled(Author::Node(node), cause, span)
         };
         nodes.iter().map(lost).fold([0; 2], |[first, second], it| [first.max(it), second.max(it.min(first))])
+    }
+}
+
+impl Harms {
+    fn new(plan: &Plan, run: &Run) -> Self {
+        let (nodes, zones) = (0..plan.scenario.cluster.nodes, 0..plan.scenario.terminal.zones);
+        // What is put off gains this much at each end of a loss.
+        let out = |fault: &FaultEvent| Loss::whole(fault.from..back_by(fault, REATTACH - 2 * CATCH_UP));
+        let client = |zone| run.faults.iter().filter(|it| strikes_client(plan, it, zone)).map(out).collect();
+        let gateway =
+            |home| run.faults.iter().filter(|it| strikes_gateways(plan, it, home)).map(out).collect();
+        Self {
+            nodes: nodes.clone().map(|node| Harm::new(plan, run, node)).collect(),
+            clients: zones.map(client).collect(),
+            gateways: nodes.map(gateway).collect(),
+        }
     }
 }
 
@@ -178,6 +196,28 @@ fn back_by(fault: &FaultEvent, longest: Nanos) -> Nanos {
     let restarts =
         ends_node(fault.effect) || matches!(fault.effect, Effect::KillClient | Effect::KillGateway);
     fault.until.saturating_add(if restarts { longest } else { longest.min(lasted) })
+}
+
+/// A process needs a processor to start again. So it was away for as much longer as it stalled in the time allowed.
+fn prolonged(plan: &Plan, fault: &FaultEvent, stalls: &FxHashMap<Author, Losses>) -> FaultEvent {
+    let allowed = |author: Author| match author {
+        Author::Node(node) if ends_node(fault.effect) && fault.nodes.contains(&node) => Some(RESTART),
+        Author::Client(zone) if kills_client(plan, fault, zone) => Some(REATTACH),
+        Author::Gateway(machine) if fault.effect == Effect::KillGateway => {
+            strikes_gateways(plan, fault, plan.roster.home(machine)).then_some(REATTACH)
+        }
+        _ => None,
+    };
+    let lost = |(&author, stalls): (&Author, &Losses)| {
+        let (back, mut lost) = (fault.until.saturating_add(allowed(author)?), 0);
+        loop {
+            match stalls.within(&(fault.until..back.saturating_add(lost))) {
+                more if more > lost + MILLISECOND => lost = more,
+                _ => return Some(lost),
+            }
+        }
+    };
+    FaultEvent { until: fault.until + stalls.iter().filter_map(lost).max().unwrap_or(0), ..fault.clone() }
 }
 
 /// A node that restarts waits for any of its fellows that is down, however short its own absence.

@@ -18,13 +18,22 @@ const DOUBT: i64 = 250 * MS;
 
 pub(super) fn check(history: &History, processes: &[Vec<Event>], verdict: &mut Verdict) {
     supersession(history, verdict);
-    if processes.iter().flatten().any(|event| matches!(event, Event::Orderly)) {
-        no_accepted_message_misses(history, processes, verdict);
+    let least_stall = |event: &Event| match *event {
+        Event::Orderly { least_stall } => Some(least_stall),
+        _ => None,
+    };
+    if let Some(least_stall) = processes.iter().flatten().find_map(least_stall) {
+        no_accepted_message_misses(history, processes, least_stall, verdict);
     }
 }
 
 /// All its processes are on one machine.
-fn no_accepted_message_misses(history: &History, processes: &[Vec<Event>], verdict: &mut Verdict) {
+fn no_accepted_message_misses(
+    history: &History,
+    processes: &[Vec<Event>],
+    least_stall: i64,
+    verdict: &mut Verdict,
+) {
     let (mut placed, mut stalls) = (HashMap::new(), HashMap::<u32, Vec<_>>::new());
     for events in processes {
         let mut watched = None;
@@ -57,7 +66,7 @@ fn no_accepted_message_misses(history: &History, processes: &[Vec<Event>], verdi
             Origin::Client { process, .. } => history.sessions[&process].stalled(from, to),
             Origin::Actor { .. } => 0,
         };
-        (lost.unwrap_or(0), ((send[0].deadline - send[0].release.max(held_up)) / SPARE).max(MS))
+        (lost.unwrap_or(0), ((send[0].deadline - send[0].release.max(held_up)) / SPARE).max(least_stall))
     };
     for send in sends() {
         let message = &send[0];

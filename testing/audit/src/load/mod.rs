@@ -44,9 +44,9 @@ pub(crate) struct Load {
     /// The most messages in one flood
     #[arg(long)]
     flood: u32,
-    /// Send only what no rule holds, and no handler overruns for
+    /// Send only what no rule holds, and no handler overruns for. A stall of fewer milliseconds excuses no miss
     #[arg(long)]
-    orderly: bool,
+    orderly: Option<i64>,
     /// Stand for no hoist, and connect and disconnect again and again
     #[arg(long)]
     visitor: bool,
@@ -97,8 +97,8 @@ impl Load {
         let parties = hoists.iter().chain(&shared).copied().map(Party::Hoist).collect();
         record(&Event::Began { at: now(), hoists: parties, actors: site.actors() });
 
-        if self.orderly {
-            record(&Event::Orderly);
+        if let Some(ms) = self.orderly {
+            record(&Event::Orderly { least_stall: ms * MS });
             let layout = ClusterFile::load(&self.cluster)?.layout;
             for actor in site.actors() {
                 let Address::Actor(id) = actor.address(client.directory()) else { continue };
@@ -107,7 +107,7 @@ impl Load {
             }
         }
 
-        let calm = if self.orderly { began } else { began + self.seconds * SECOND };
+        let calm = if self.orderly.is_some() { began } else { began + self.seconds * SECOND };
         let senders = Senders::new(client.clone(), 0);
         let (client, senders, tasks) = (&client, &senders, LocalExecutor::new());
         tasks.spawn(stalls::watch()).detach();
@@ -121,7 +121,7 @@ impl Load {
                 let scripts = if fastrand::u8(..40) == 0 { 20 } else { 1 };
                 // A visitor sends nothing far, since it waits out the deadlines of what it leaves behind.
                 let usual = if fastrand::u8(..25) == 0 { Mix::far_and_near } else { Mix::script };
-                let script = if self.orderly { Mix::orderly_script } else { usual };
+                let script = if self.orderly.is_some() { Mix::orderly_script } else { usual };
                 for step in (0..scripts).flat_map(|_| timetable(script(mix))) {
                     // If the receipt of a far message is lost, its outcome can take until its deadline.
                     let is_far = step.dispatch.deadline >= FAR;
@@ -135,7 +135,7 @@ impl Load {
                     let actor = mix.actor();
                     tasks.spawn(async move { read(client, actor, None).await }).detach();
                 }
-                for (&hoist, usurper) in shared.iter().zip(&mut usurpers).filter(|_| !self.orderly) {
+                for (&hoist, usurper) in shared.iter().zip(&mut usurpers).filter(|_| self.orderly.is_none()) {
                     if usurper.as_ref().is_none_or(Task::is_finished) && fastrand::f64() < 0.25 / self.rate {
                         let stay = Some(fastrand::i64(0..1_500 * MS));
                         *usurper = Some(tasks.spawn(gateway::serve(client, hoist, stay)));

@@ -44,6 +44,9 @@ pub(crate) struct Local {
     /// No faults, rules or slow handlers, so that no accepted message may miss
     #[arg(long, conflicts_with_all = ["faults", "calm"])]
     orderly: bool,
+    /// With --orderly, a node that lost fewer milliseconds excuses no miss, however short its window
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(i64).range(1..1_000))]
+    least_stall: i64,
     /// Seconds after which a node that is away is replaced
     #[arg(long, default_value_t = 3)]
     replace_after: u32,
@@ -132,7 +135,15 @@ impl Local {
         let mut beacons = if self.separate_clocks { relay.view(0) } else { Vec::new() };
         beacons.iter_mut().for_each(|address| address.set_port(address.port() - 1));
         let Local { seconds, flood, orderly, loads, .. } = *self;
-        let pace = Pace { began: now(), seconds, rate: self.rate.into(), flood, orderly, loads, beacons };
+        let pace = Pace {
+            began: now(),
+            seconds,
+            rate: self.rate.into(),
+            flood,
+            orderly: orderly.then_some(self.least_stall),
+            loads,
+            beacons,
+        };
         let visitor = (!orderly).then(|| Role::Visitor(pace.clone()));
         let clients = (0..loads).map(|load| Role::Load(load, pace.clone())).chain(visitor);
         let roles = (0..self.nodes).map(Role::Node).chain(clients);

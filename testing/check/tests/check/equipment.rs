@@ -294,6 +294,17 @@ fn a_late_brake_beside_a_short_stall_or_one_off_its_path_is_caught() {
 }
 
 #[test]
+fn a_gateway_has_as_much_longer_to_come_back_as_it_was_stalled_meanwhile() {
+    for (from, until, is_caught) in [(-300, -50, false), (-300, -200, true), (-900, -300, true)] {
+        let mut scene = late_brake();
+        scene.fault(Effect::KillGateway, &[1], -500, -300);
+        let stall = scene.due + from * MS..scene.due + until * MS;
+        scene.drill.stall(Author::Gateway(CRANE), stall, (until - from) * MS);
+        scene.finds(&[(LostBrake, 2)][..is_caught.into()]);
+    }
+}
+
+#[test]
 fn a_late_brake_beside_a_slight_fault_or_one_off_its_path_is_caught() {
     let link = |ms, loss| Effect::SlowLink {
         delay: Duration::from_millis(ms),

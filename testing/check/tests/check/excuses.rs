@@ -143,9 +143,9 @@ fn a_shard_that_may_have_moved_has_its_whole_zone_on_its_path() {
 fn a_stop_that_missed_needs_an_excuse_at_each_recipient_that_missed_it() {
     let home = Planted::miss("stop").home;
     let stalled = |lost| Planted::miss("stop").stall(home, 0, 20, lost);
-    stalled(7).is(None);
-    stalled(7).stall(other_cell(home), 0, 20, 7).is(Some(Excused::MissByStall));
-    stalled(6).stall(other_cell(home), 0, 20, 6).is(None);
+    stalled(10).is(None);
+    stalled(10).stall(other_cell(home), 0, 20, 10).is(Some(Excused::MissByStall));
+    stalled(9).stall(other_cell(home), 0, 20, 9).is(None);
 }
 
 #[test]

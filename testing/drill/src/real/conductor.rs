@@ -112,7 +112,9 @@ impl<'a> Conductor<'a> {
                 }
                 Cue::Step(Step::End(index)) => {
                     let nodes = self.fleet.faults_mut().end(index);
+                    self.fleet.due = Some(window.start + after);
                     self.apply(incidents[index].effect, &nodes)?;
+                    self.fleet.due = None;
                     events.entry(index).and_modify(|event| event.until = self.fleet.now());
                 }
             }

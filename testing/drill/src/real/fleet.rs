@@ -30,6 +30,8 @@ pub(crate) struct Fleet {
     pub(crate) crashes: Vec<Crash>,
     /// The true times in which all are ready and no traffic runs.
     pub(crate) idle: Range<i64>,
+    /// When the fault that is being undone was planned to end.
+    pub(crate) due: Option<i64>,
     members: BTreeMap<Party, Member>,
     directions: Directions,
     runs_started: u64,
@@ -70,6 +72,7 @@ impl Fleet {
             usage: BTreeMap::new(),
             crashes: Vec::new(),
             idle: 0..0,
+            due: None,
             directions: Directions::default(),
             runs_started: 0,
             inbox: mpsc::channel(),
@@ -188,6 +191,7 @@ impl Fleet {
         self.runs_started += 1;
         let (number, inbox) = (self.runs_started, self.inbox.0.clone());
         let began = Reading { at: self.now(), ..Reading::default() };
+        let launched = self.due.unwrap_or(began.at);
         let mut process = Process::spawn(&self.stage.log_of(party), move |heard| {
             // The fleet has gone only if the drill is over.
             let _ = inbox.send((party, number, heard));
@@ -195,7 +199,13 @@ impl Fleet {
         .with_context(|| format!("cannot start {party}"))?;
         let member = self.members.get_mut(&party).expect("only members are started");
         let (stage, directions) = (Box::new(self.stage.clone()), self.directions.clone());
-        process.order(&Order::Start { stage, party, clock_offset: member.clock_offset, directions });
+        process.order(&Order::Start {
+            stage,
+            party,
+            clock_offset: member.clock_offset,
+            launched,
+            directions,
+        });
         process.order(&Order::Sample);
         let pace = (0.0, began);
         member.run = Some(Run {

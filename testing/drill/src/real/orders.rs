@@ -39,6 +39,8 @@ pub(super) enum Order {
         stage: Box<Stage>,
         party: Party,
         clock_offset: i64,
+        /// When its process was due to start, in true time.
+        launched: i64,
         directions: Directions,
     },
     Direct(Directions),

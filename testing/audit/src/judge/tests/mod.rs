@@ -375,7 +375,7 @@ fn story(check: Check, kept: bool) -> Story {
         }
         Check::AcceptedMissed => {
             s.deliver(0, V, Verb::Note);
-            s.events.push(Event::Orderly);
+            s.events.push(Event::Orderly { least_stall: 20 * MS });
             s.call(0, &note);
             s.tell(1, &note, Word::Accepted);
             s.tell(201, &note, missed());
@@ -477,6 +477,18 @@ fn a_miss_beside_a_short_stall_or_one_off_its_path_is_caught() {
         let verdict = judge(&story.record());
         assert_eq!(verdict.broken(), [Check::AcceptedMissed][..is_caught.into()], "{stalls:?}");
         assert_eq!(verdict.counts[super::admission::EXCUSED], u64::from(!is_caught));
+    }
+}
+
+#[test]
+fn a_miss_in_a_short_window_needs_the_least_stall() {
+    for (ms, is_caught) in [(19, true), (20, false)] {
+        let mut story = story(Check::AcceptedMissed, true);
+        // Its sender has left it 50 ms.
+        story.events.push(Event::Stalled { from: at(0), to: at(150), lost: 150 * MS });
+        story.node =
+            vec![Event::Watched { node: 1 }, Event::Stalled { from: at(150), to: at(190), lost: ms * MS }];
+        assert_eq!(judge(&story.record()).broken(), [Check::AcceptedMissed][..is_caught.into()]);
     }
 }
 

@@ -51,7 +51,9 @@ trait Player {
 pub fn serve() -> Result<()> {
     die_with_parent()?;
     let _log = tidegate_node::log_to_stderr(tracing::Level::WARN);
-    let Ok(Order::Start { stage, party, clock_offset, mut directions }) = read_frame(&mut io::stdin()) else {
+    let Ok(Order::Start { stage, party, clock_offset, launched, mut directions }) =
+        read_frame(&mut io::stdin())
+    else {
         bail!("only `tidegate drill` can start this command");
     };
     // Orders are read even while the runtime hangs, so that the drill never blocks on this pipe.
@@ -75,7 +77,13 @@ pub fn serve() -> Result<()> {
     let faults = Faults::new(fastrand::u64(..), Span(clock_offset));
     faults::prepare(&faults, &stage.scenario, party);
     faults::inject(&faults, &stage.scenario, party, &directions.faults);
-    stalls::watch(stalls::authors_in(&stage.scenario, party), true_clock.clone(), sink, faults.clone())?;
+    stalls::watch(
+        stalls::authors_in(&stage.scenario, party),
+        launched,
+        true_clock.clone(),
+        sink,
+        faults.clone(),
+    )?;
     let mut player: Box<dyn Player> = match party {
         Party::Node(id) => Box::new(node::start(&stage, &terminal, id, &directions, faults.clone())?),
         Party::Client(zone) => Box::new(client::start(&stage, &terminal, zone, faults.clone())?),

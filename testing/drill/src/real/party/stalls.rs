@@ -41,12 +41,18 @@ pub(crate) fn authors_in(scenario: &Scenario, party: Party) -> Vec<Author> {
 
 pub(super) fn watch(
     authors: Vec<Author>,
+    launched: Nanos,
     clock: TrueClock,
     sink: Arc<dyn Sink>,
     faults: Faults,
 ) -> io::Result<()> {
+    // Nobody watched while the machine got round to loading the program, and the runtime has not started yet.
+    let (mut chain, loaded) = (Chain::default(), clock());
+    for &author in &authors {
+        sink.append(chain.append(author, loaded, Event::Stall { since: launched, lost: loaded - launched }));
+    }
     let watch = move || {
-        let (mut chain, mut queueing) = (Chain::default(), Queueing::default());
+        let mut queueing = Queueing::default();
         let own = File::open("/proc/thread-self/schedstat").ok();
         let awake = || own.as_ref().and_then(ran_and_waited).map_or(0, |[ran, waited]| ran + waited);
         let (mut counted, mut thefts) = ((clock(), awake()), (clock(), stolen()));
