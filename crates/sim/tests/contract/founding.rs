@@ -55,9 +55,14 @@ fn a_new_shard_starts_on_stand_ins_once_its_whole_zone_has_answered_and_keeps_th
 
 #[test]
 fn one_whose_three_nodes_are_all_retired_waits_since_every_copy_may_be_on_them() {
-    let mut world = started(1, 3..6);
-    assert!(!stops(&mut world));
-    assert!(world.leaders(SHARD).is_empty() && world.leaders(ShardId(0)).len() == 1);
+    for seed in 1..=3 {
+        let mut world = started(seed, 3..6);
+        for _ in 0..2 {
+            assert!(!stops(&mut world));
+            assert!(world.leaders(SHARD).is_empty() && world.leaders(ShardId(0)).len() == 1);
+            blackout(&mut world, &[]);
+        }
+    }
 }
 
 /// A known issue, which the test before this one rules out until nodes can tell a new shard from a restored one.
@@ -79,10 +84,12 @@ fn a_shard_that_has_run_is_not_started_anew_when_its_disks_are_lost() {
 
 #[test]
 fn a_zone_whose_first_nodes_are_retired_is_not_started_anew_on_empty_disks() {
-    let mut world = started(1, 0..3);
-    for _ in 0..2 {
-        assert!(stops(&mut world));
-        assert!((0..6).all(|shard| world.leaders(ShardId(shard)).is_empty()));
-        blackout(&mut world, &[]);
+    for retired in 1..=3 {
+        let mut world = started(1, 0..retired);
+        for _ in 0..2 {
+            assert!(stops(&mut world));
+            assert!((0..6).all(|shard| world.leaders(ShardId(shard)).is_empty()), "{retired} retired");
+            blackout(&mut world, &[]);
+        }
     }
 }
