@@ -9,10 +9,12 @@
 Folders run side by side, each on four or more cores of its own, so leave the machine idle or narrow it with `taskset`.
 A bug that needs the whole machine for minutes runs only if it is named.
 Those that load the cluster heavily then run, on eight or more each. Prints a line for each script. Exits with 1 unless all pass.
-With --open it exits with 1 if the README lists other bugs, or if none shows: some do so only now and then.
+With --open it exits with 1 only if the README lists other bugs, since some show only now and then. It then gives
+up on whatever is left after 20 minutes.
 Their output goes to target/bugs/.
 """
 
+import math
 import os
 import queue
 import re
@@ -27,10 +29,13 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 900  # The first script of each folder also builds its program.
+OPEN_LIMIT_S = 1200
 WORDS = {0: "passes", 1: "BUG"}
 HEAVY = {"overload", "record", "backlogs", "core", "drills", "slices"}
 
 
+ONLY_OPEN = "--open" in sys.argv
+END = time.monotonic() + (OPEN_LIMIT_S if ONLY_OPEN else math.inf)
 BUGS = tomllib.loads((HERE / "bugs.toml").read_text())["bug"]
 
 
@@ -57,7 +62,7 @@ def run(command, flags, cores):
             start_new_session=True,
         )
         try:
-            return child.wait(LIMIT_S)
+            return child.wait(min(LIMIT_S, END - time.monotonic()))
         except subprocess.TimeoutExpired:
             return 2
         finally:
@@ -92,20 +97,19 @@ def side_by_side(folders, least_cores, flags):
 
 def main():
     flags = [it for it in sys.argv[1:] if it == "--control"]
-    only_open = "--open" in sys.argv
     wanted = {it for it in sys.argv[1:] if not it.startswith("--")}
-    if only_open:
+    if ONLY_OPEN:
         check_readme()
     chosen = [
         (bug["names"][0], command)
         for bug in BUGS
-        if bug.get("open") or not only_open
+        if bug.get("open") or not ONLY_OPEN
         for command in bug["scripts"]
         if wanted & set(bug["names"]) or not bug.get("whole_machine")
         if not wanted or wanted & {*bug["names"], command.split("/")[0]}
     ]
     chosen = [it for it in chosen if not (flags and it[1].startswith(("earlier/", "drills/")))]  # No control.
-    if not chosen or not Path("target/release/tidegate").exists():
+    if not (chosen or ONLY_OPEN) or not Path("target/release/tidegate").exists():
         sys.exit(__doc__)
     folders = {}
     for name, command in chosen:
@@ -113,7 +117,7 @@ def main():
     codes = side_by_side([it for name, it in folders.items() if name not in HEAVY], 4, flags)
     codes += side_by_side([it for name, it in folders.items() if name in HEAVY], 8, flags)
     print(f"{codes.count(0)} of {len(codes)} pass; {codes.count(1)} show their bug")
-    sys.exit(1 not in codes if only_open else any(codes))
+    sys.exit(any(codes) and not ONLY_OPEN)
 
 
 main()

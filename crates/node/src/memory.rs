@@ -19,9 +19,18 @@ pub(crate) struct Usage {
     threads: u64,
 }
 
-/// Held by each test that measures the whole process.
+/// For a test that measures the whole process, to which other tests add even after they have ended.
 #[cfg(test)]
-pub(crate) static MEASURING: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+pub(crate) fn in_own_process(test: impl FnOnce()) {
+    const IS_ALONE: &str = "TIDEGATE_TEST_ALONE";
+    if std::env::var_os(IS_ALONE).is_some() {
+        return test();
+    }
+    let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+    child.args([std::thread::current().name().unwrap(), "--exact"]).env(IS_ALONE, "");
+    let said = String::from_utf8(child.output().unwrap().stdout).unwrap();
+    assert!(said.contains("ok. 1 passed"), "{said}");
+}
 
 pub(crate) fn usage() -> Option<Usage> {
     let (stat, pages) = (read_to_string("/proc/self/stat").ok()?, read_to_string("/proc/self/statm").ok()?);

@@ -119,7 +119,7 @@ mod tests {
 
     /// Whom a turn on this thread takes for the taker, while another thread takes memory.
     fn taker_beside(start: impl FnOnce(Box<dyn FnOnce() + Send>)) -> Option<Taker> {
-        let (_alone, now) = (memory::MEASURING.lock(), || Reading::take(Vec::new()).unwrap());
+        let now = || Reading::take(Vec::new()).unwrap();
         let (mut bystander, (said, heard)) =
             (Scale::new(gettid(), &now()).unwrap(), std::sync::mpsc::channel());
         start(Box::new(move || {
@@ -139,17 +139,25 @@ mod tests {
 
     #[test]
     fn memory_that_another_thread_of_the_runtime_took_is_not_held_against_a_turn() {
-        assert_eq!(taker_beside(|body| drop(spawn("greedy", Rank::Background, body))), None);
+        memory::in_own_process(|| {
+            assert_eq!(taker_beside(|body| drop(spawn("greedy", Rank::Background, body))), None);
+        });
     }
 
     #[test]
     fn memory_that_the_programs_own_threads_took_is_held_against_a_turn() {
-        assert_eq!(taker_beside(|body| drop(std::thread::spawn(body))), Some(Taker::ProgramsThreads));
+        memory::in_own_process(|| {
+            assert_eq!(taker_beside(|body| drop(std::thread::spawn(body))), Some(Taker::ProgramsThreads));
+        });
     }
 
     #[test]
     fn turns_that_take_memory_side_by_side_are_all_takers_and_their_neighbour_is_not() {
-        let (_alone, (said, heard)) = (memory::MEASURING.lock(), std::sync::mpsc::channel());
+        memory::in_own_process(take_side_by_side);
+    }
+
+    fn take_side_by_side() {
+        let (said, heard) = std::sync::mpsc::channel();
         let shared = Arc::new((Barrier::new(4), Mutex::new(Vec::new())));
         for megabytes in [64, 64, 64, 4] {
             let (shared, said) = (shared.clone(), said.clone());

@@ -72,15 +72,16 @@ mod tests {
 
     #[test]
     fn holes_in_another_threads_heap_are_given_back() {
-        let _alone = memory::MEASURING.lock();
-        let fill = || Vec::from_iter((0..10_000).map(|_| vec![1_u8; 60_000]));
-        let kept = Vec::from_iter(thread::spawn(fill).join().unwrap().into_iter().skip(99).step_by(100));
-        assert!(resident_bytes().unwrap() > 500 << 20);
-        let _watch = MemoryWatch::start().unwrap();
-        assert!((0..600).any(|_| {
-            thread::sleep(LOOK_EVERY);
-            resident_bytes().unwrap() < SLACK_BYTES
-        }));
-        drop(kept);
+        memory::in_own_process(|| {
+            let fill = || Vec::from_iter((0..10_000).map(|_| vec![1_u8; 60_000]));
+            let kept = Vec::from_iter(thread::spawn(fill).join().unwrap().into_iter().skip(99).step_by(100));
+            assert!(resident_bytes().unwrap() > 500 << 20);
+            let _watch = MemoryWatch::start().unwrap();
+            assert!((0..600).any(|_| {
+                thread::sleep(LOOK_EVERY);
+                resident_bytes().unwrap() < SLACK_BYTES
+            }));
+            drop(kept);
+        });
     }
 }

@@ -307,22 +307,9 @@ fn a_flush_ends_whether_or_not_the_connection_has() {
 fn answers_pass_the_replies_that_nobody_reads() {
     let (cluster, client) = Cluster::start();
     let planner = client.directory().find::<Planner>("planner/0").unwrap();
-    let echo = |n| client.send(planner, &Order::Echo(n), patient()).unwrap();
-    delivered(echo(0).blocking_outcome());
-    // A busy machine may refuse some of so many.
-    let mut left = Vec::from_iter(1..1_100);
-    let limit = std::time::Instant::now() + secs(120);
-    while !left.is_empty() {
-        assert!(std::time::Instant::now() < limit, "{} were refused to the end", left.len());
-        for (n, sent) in left.drain(..).map(|n| (n, echo(n))).collect::<Vec<_>>() {
-            match sent.blocking_outcome() {
-                report if matches!(report.outcome, Outcome::Refused(Reason::Overloaded { .. })) => {
-                    left.push(n)
-                }
-                report => delivered(report),
-            }
-        }
-    }
+    // No stall fills so long a window. The simulator has the same burst in a short one.
+    let echo = |n| client.send(planner, &Order::Echo(n), Terms::control(secs(3600))).unwrap();
+    Vec::from_iter((0..1_100).map(echo)).iter().for_each(|sent| delivered(sent.blocking_outcome()));
     // Until the replies have come.
     std::thread::sleep(secs(1));
     client.blocking_ask::<Notes, _, _>(cluster.crane(0), &Query, patient()).unwrap();

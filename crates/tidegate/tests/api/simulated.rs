@@ -194,6 +194,14 @@ fn a_reply_comes_in_the_format_of_its_request() {
 }
 
 #[test]
+fn a_burst_that_fits_its_deadline_is_not_refused() {
+    let (mut sim, _, planner) = start();
+    let burst =
+        Vec::from_iter((0..1_100).map(|n| sim.send(planner, &Order::Echo(n), Terms::control(secs(10)))));
+    burst.into_iter().for_each(|ticket| delivered(sim.outcome(ticket)));
+}
+
+#[test]
 fn a_message_without_a_handler_at_its_priority_is_refused() {
     let (mut sim, [crane, ..], planner) = start();
     let refused = Outcome::Refused(Reason::NoHandler);

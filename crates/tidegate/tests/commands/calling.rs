@@ -104,7 +104,8 @@ pub(crate) fn a_stop_that_is_late_before_it_leaves_still_trips(_: &Site) {
 pub(crate) fn send_prints_every_reply_that_counts_as_delivered(_: &Site) {
     let site = Site::of("calling");
     let (_up, client) = (site.up(), site.client("operator").unwrap());
-    let mut send = site.command("send --within 20s");
+    // A host with no core to spare refuses lower priorities.
+    let mut send = site.command("send --priority control --within 20s");
     let mut send = send.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let lines = "{\"to\":\"mirror/0\",\"kind\":\"ping\"}\n".repeat(1000);
     send.stdin.take().unwrap().write_all(lines.as_bytes()).unwrap();
