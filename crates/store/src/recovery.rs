@@ -106,9 +106,10 @@ impl Recovered {
         self.shards.iter().map(|found| &found.checkpoint).find(|it| it.shard == ShardId::REGISTER)
     }
 
-    /// Whether any shard has files here.
+    /// Whether any shard has files here. A draft of the register may be left of a first start that was killed.
     pub(crate) fn has_data(&self) -> bool {
-        !self.remains.is_empty() || !self.shards.iter().all(FoundShard::is_unused)
+        self.remains.iter().any(|&(_, shard)| shard != ShardId::REGISTER)
+            || !self.shards.iter().all(FoundShard::is_unused)
     }
 
     /// Reads the shards that were left on disk, except those that `stays` picks.

@@ -409,6 +409,17 @@ fn an_earlier_release_s_first_start_that_was_killed_is_told_from_a_lost_register
 }
 
 #[test]
+fn the_registers_draft_that_a_killed_first_start_leaves_is_no_lost_register() {
+    let scratch = tempfile::tempdir().unwrap();
+    let planning = scratch.path().join("planning");
+    fs::create_dir(&planning).unwrap();
+    fs::write(planning.join(format!("shard-{}.checkpoint.draft", ShardId::REGISTER.0)), "torn").unwrap();
+    for _ in 0..2 {
+        assert!(Node::open(scratch.path(), None).found.is_empty());
+    }
+}
+
+#[test]
 fn the_holes_of_a_sparse_copy_are_filled() {
     use std::os::unix::fs::MetadataExt;
 
