@@ -10,4 +10,4 @@ Fix: a replica whose log has gone on under this release takes such a claim for a
 
 Test: `a_disk_of_an_earlier_release_has_news_only_for_a_log_of_such_a_release` in `crates/proto/src/replication/claims.rs`.
 
-Cost: none known. No independent test has been aimed at this fix.
+Cost: none known. The fix was not whole: see [seats-1](seats-1.md).

@@ -82,6 +82,15 @@ def ledger_030():
     return ledger("v1", "target/0.3.0", "o30")
 
 
+def ledger_040():
+    """Likewise on 0.4.0."""
+    if not os.environ.get("LEDGER_BINS") and not os.path.exists("target/0.4.0/Cargo.lock"):
+        os.makedirs("target/0.4.0", exist_ok=True)
+        taken = subprocess.run("git archive 27bd9fb | tar -x -C target/0.4.0", shell=True)
+        need(taken.returncode == 0, "no commit 27bd9fb")
+    return ledger("v1", "target/0.4.0", "o40")
+
+
 class Site:
     def __init__(self, binary=TIDEGATE, nodes=3):
         need(os.path.exists(binary), f"{binary} is missing")

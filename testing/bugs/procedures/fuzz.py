@@ -166,7 +166,7 @@ def bounce(gap=None):
     s.start(n)
 
 
-def startall():
+def startall(then=lambda: None):
     order = live[:]
     R.shuffle(order)
     gap = R.choice([0, 0, 0.3, 1.5])
@@ -182,6 +182,7 @@ def startall():
         log("  kill all")
         s.kill(*live)
         s.start(*live)
+    then()
     ready(*live)
 
 
@@ -426,7 +427,18 @@ def mixed():
     for n in live:
         cp(f"mix/{n}", f"data/node-{n}")
     shutil.rmtree(s.path("mix"))
-    startall()
+
+    def go_on():
+        """A shard that changed seats between two copies may seem to have lost two disks."""
+        while not s.is_ready(*live, within=6):
+            shards = json.loads(s.cli("status", "--json").stdout)["shards"]
+            named = [it["waiting_for"][0] for it in shards if "data is missing" in (it["trouble"] or "")]
+            if not named:
+                return
+            log("  go on without", named[0])
+            s.must("go-on-without", named[0], "--accept-loss", "--timeout", "20")
+
+    startall(go_on)
     healthy()
     time.sleep(1)
     check(False)

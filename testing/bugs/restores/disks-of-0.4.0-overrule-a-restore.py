@@ -15,14 +15,6 @@ from lib import *
 ALL = range(6)
 
 
-def ledger_040():
-    if not os.environ.get("LEDGER_BINS") and not os.path.exists("target/0.4.0/Cargo.lock"):
-        os.makedirs("target/0.4.0", exist_ok=True)
-        taken = subprocess.run("git archive 27bd9fb | tar -x -C target/0.4.0", shell=True)
-        need(taken.returncode == 0, "no commit 27bd9fb")
-    return ledger("v1", "target/0.4.0", "o40")
-
-
 def test():
     new = ledger()
     site = Site(new if CONTROL else ledger_040(), nodes=3)

@@ -11,7 +11,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ancestry, Health, Message, Replica, Seats, Unsynced};
+use super::{Ancestry, Health, Message, Replica, Seats, Unsynced, earlier::is_left_behind};
 use crate::{NodeId, Position};
 
 /// The latest seats that a replica knows to be committed.
@@ -44,6 +44,10 @@ impl Claim {
         self.proven.last
     }
 
+    pub(super) fn proven_seats(&self) -> (Seats, &Ancestry) {
+        (self.seats, &self.proven)
+    }
+
     pub(super) fn weight(&self) -> (Backing, u32, Position) {
         (self.backing, self.seats.version(), self.proven.last)
     }
@@ -59,6 +63,10 @@ impl Replica {
         };
         let (last, tenure) = (self.log.last(), self.tenure);
         Claim { seats: self.seats, proven: self.history.proven.clone(), backing, last, tenure }
+    }
+
+    pub(super) fn proven_seats(&self) -> (Seats, &Ancestry) {
+        (self.seats, &self.history.proven)
     }
 
     /// Says whether it is part of a quorum that has been in touch for a while, and still is.
@@ -80,9 +88,11 @@ impl Replica {
         if claim.seats.version() > self.seats.version()
             && self.agrees_with(claim)
             && !self.doubts(claim)
-            && !self.has_given_up(&claim.proven)
+            && !self.has_given_up(claim.proven_seats())
         {
-            if claim.proven.covers(&self.history.proven) {
+            if claim.proven == Ancestry::made_up() {
+                self.history.proven = self.proof_for_earlier(claim);
+            } else if claim.proven.covers(&self.history.proven) {
                 self.history.proven = claim.proven.clone();
             }
             self.learn_seats(claim.seats);
@@ -93,7 +103,10 @@ impl Replica {
     }
 
     fn agrees_with(&self, claim: &Claim) -> bool {
+        let (own, other) = (self.proven_seats(), claim.proven_seats());
         claim.proven.agrees_with(&self.history.proven)
+            && !is_left_behind(own, other)
+            && !is_left_behind(other, own)
     }
 
     /// Whether the claim's seats are earlier ones of its own history.
@@ -105,8 +118,7 @@ impl Replica {
     fn doubts(&self, claim: &Claim) -> bool {
         let log = self.log.ancestry();
         // A disk of an earlier release names only the first entry. It has no news for a log that has gone on since.
-        let is_from_before = claim.proven.last.index > 0 && claim.proven.last.term.stem() == 0;
-        is_from_before && log.last.term.stem() != 0
+        claim.proven.is_of_earlier_release() && log.last.term.stem() != 0
             || log.covers(&self.history.proven)
                 && !log.covers(&claim.proven)
                 && !claim.proven.has_stem_of(&log)
@@ -117,6 +129,16 @@ impl Replica {
         let log = Ancestry::up_to(claim.last, &[]);
         let is_known = self.history.proven.has_stem_of(&log) || self.log.ancestry().has_stem_of(&log);
         claim.backing >= Backing::Log && !is_known
+    }
+
+    /// Whether a rival has only been told of its history, and has no entry that this replica lacks.
+    pub(super) fn is_hearsay(&self, rival: &Claim) -> bool {
+        // Its own seat stops that history's elections, so the two cannot pass over each other.
+        self.holds_seat()
+            && self.log.last().index > 0
+            && !self.has_given_up(rival.proven_seats())
+            && rival.backing == Backing::Nothing
+            && self.log.ancestry().covers(&Ancestry::up_to(rival.last, &[]))
     }
 
     /// Call it when the commit has moved on. The disk hears of the first commit of each stem.
@@ -156,7 +178,7 @@ mod tests {
             let stored = StoredShard { entries: vec![entry(old, 1), entry(term, 2)], ..Default::default() };
             let mut replica = Replica::new(NodeId(0), members, &stored);
             let seats = Seats::first(members).swap(NodeId(0), NodeId(3)).unwrap();
-            let proven = Ancestry::up_to(Position { index: 1, ..Position::default() }, &[]);
+            let proven = Ancestry::made_up();
             let last = Position { term: old, index: 5 };
             replica.hear_claim(
                 NodeId(3),

@@ -51,8 +51,8 @@ impl Meta {
         let ((epoch, seats), rest): ((_, Seats), _) = postcard::take_from_bytes(bytes).ok()?;
         let (since_4, rest) = postcard::take_from_bytes(rest).unwrap_or((older, &[]));
         // An earlier release changed seats only in a shard that had run.
-        let last = Position { index: u64::from(seats.version() > 0), ..Position::default() };
-        let older = || Since5 { proven: Ancestry::up_to(last, &[]), ..Since5::default() };
+        let proven = if seats.version() > 0 { Ancestry::made_up() } else { Ancestry::default() };
+        let older = || Since5 { proven, ..Since5::default() };
         let (since_5, rest) = postcard::take_from_bytes(rest).unwrap_or_else(|_| (older(), &[]));
         Some(Self {
             epoch,

@@ -29,6 +29,7 @@
 
 mod ancestry;
 mod claims;
+mod earlier;
 mod election;
 mod forks;
 mod log;

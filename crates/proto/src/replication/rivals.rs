@@ -18,7 +18,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use super::{Ancestry, Claim, Health, Replica, claims::Backing};
+use super::{Ancestry, Claim, Health, Replica, Seats, claims::Backing, earlier::is_left_behind};
 use crate::NodeId;
 
 const GIVEN_UP_MAX: usize = 8;
@@ -31,7 +31,7 @@ pub(super) struct Rivals {
     disowners: BTreeSet<NodeId>,
     /// What it had proven each time that it gave way, oldest first. It goes back only for a quorum that
     /// serves, or a new order.
-    given_up: Vec<Ancestry>,
+    given_up: Vec<(Seats, Ancestry)>,
     /// An operator's order comes many times, and must not pass it back and forth.
     is_order_new: bool,
 }
@@ -101,7 +101,9 @@ impl Replica {
     /// Two that hold a seat beside it in another history, and one's claim, if it could give way to them.
     fn outvoters(&self) -> Option<([NodeId; 2], &Claim)> {
         let may_count = |(_, it): &(&NodeId, &Claim)| {
-            it.seats.rank(self.me).is_some() && self.is_opposed_by(it) && !self.has_given_up(&it.proven)
+            it.seats.rank(self.me).is_some()
+                && self.is_opposed_by(it)
+                && !self.has_given_up(it.proven_seats())
         };
         let is_lost = self.health != Health::Healthy;
         let voters = || self.rivals.claims.iter().filter(|_| is_lost).filter(may_count);
@@ -118,9 +120,10 @@ impl Replica {
 
     /// Gives way on an operator's word, if any of these nodes is a rival: to one of them, unless that has been tried.
     pub(super) fn give_way_to_any(&mut self, nodes: &[NodeId]) -> bool {
-        let is_open = |(_, it): &(_, &Claim)| self.rivals.is_order_new || !self.has_given_up(&it.proven);
+        let is_open =
+            |(_, it): &(_, &Claim)| self.rivals.is_order_new || !self.has_given_up(it.proven_seats());
         let best = self.rivals.claims.iter().filter(is_open).max_by_key(|(node, it)| {
-            (Reverse(self.when_given_up(&it.proven)), nodes.contains(node), it.weight())
+            (Reverse(self.when_given_up(it.proven_seats())), nodes.contains(node), it.weight())
         });
         let claim = best.filter(|_| nodes.iter().any(|&node| self.is_rival(node))).map(|(_, it)| it.clone());
         let Some(claim) = claim else { return false };
@@ -133,19 +136,22 @@ impl Replica {
     fn give_way(&mut self, claim: Claim) {
         let given_up = &mut self.rivals.given_up;
         given_up.drain(..given_up.len().saturating_sub(GIVEN_UP_MAX - 1));
-        given_up.push(std::mem::replace(&mut self.history.proven, claim.proven));
+        given_up.push((self.seats, std::mem::replace(&mut self.history.proven, claim.proven)));
         self.rivals.is_order_new = false;
         self.take_seats(claim.seats, false);
     }
 
-    pub(super) fn has_given_up(&self, history: &Ancestry) -> bool {
+    pub(super) fn has_given_up(&self, history: (Seats, &Ancestry)) -> bool {
         self.when_given_up(history).is_some()
     }
 
-    fn when_given_up(&self, history: &Ancestry) -> Option<usize> {
+    fn when_given_up(&self, (seats, history): (Seats, &Ancestry)) -> Option<usize> {
         let is_beyond = |it: &Ancestry| !self.history.proven.covers(it);
         let is_of = |old: &Ancestry| is_beyond(old) && is_beyond(history) && history.agrees_with(old);
-        self.rivals.given_up.iter().rposition(is_of)
+        // The proofs of an earlier release are beyond nothing.
+        let is_left = |seats, proven| is_left_behind((seats, proven), self.proven_seats());
+        let is_also_left = |old_seats, old| is_left(old_seats, old) && is_left(seats, history);
+        self.rivals.given_up.iter().rposition(|(old_seats, old)| is_of(old) || is_also_left(*old_seats, old))
     }
 
     pub(super) fn is_rival(&self, node: NodeId) -> bool {

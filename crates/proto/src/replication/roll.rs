@@ -13,6 +13,10 @@
 //! A node with [rival](super::claims) seats counts as silent, since either history may be the one that runs.
 //! If it holds a seat and a log in its own, the election waits for an operator. After a restore one node alone may
 //! know better, so none may be silent that is seated in another's [tenure](super::tenure).
+//!
+//! A rival that has its seats by *hearsay*, and no entry that the candidate lacks, counts as heard once no other node
+//! is silent. A commit of its history would be on an intact disk, whose node would be a rival of the first kind. Such
+//! a rival's run may have erased a log, so each change in its answer begins a new round too.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,6 +29,9 @@ use crate::{NodeId, Position};
 /// How many nodes may stay silent, except at a first start.
 pub(super) const SILENT_MAX: usize = 1;
 
+/// The rival seats in a node's last answer, and where its log ended.
+type Hearsay = (Seats, Position);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Roll {
     /// Every node that can come to hold the shard. Until it is known, no roll is complete.
@@ -34,7 +41,7 @@ pub(super) struct Roll {
     pub is_first_start: bool,
     round: u32,
     /// Their present runs have answered some round...
-    alive: BTreeSet<NodeId>,
+    alive: BTreeMap<NodeId, Option<Hearsay>>,
     /// ...and these have answered this one, with where their logs end, and their tenures.
     answered: BTreeMap<NodeId, (Position, Option<Seats>)>,
     /// An operator has said to go on without their word.
@@ -59,7 +66,10 @@ impl Roll {
     }
 
     pub(super) fn is_complete(&self, seats: Seats, silent_max: usize) -> bool {
-        self.zone.is_some() && self.silent(seats).count() <= silent_max
+        let is_rival =
+            |node: &&NodeId| matches!(self.alive.get(node), Some(Some(_))) && !self.waived.contains(node);
+        let (silent, rivals) = (self.silent(seats).count(), self.answered.keys().filter(is_rival).count());
+        self.zone.is_some() && (silent + rivals <= silent_max || silent == 0)
     }
 
     /// The seated members are not asked, since each shows by its vote that it has no news.
@@ -73,7 +83,9 @@ impl Roll {
 
     /// Those that may have a log to offer and have not said: the member that is out, and any that is running.
     pub(super) fn unweighed(&self, seats: Seats) -> Vec<NodeId> {
-        self.silent(seats).filter(|node| seats.out() == Some(*node) || self.alive.contains(node)).collect()
+        self.silent(seats)
+            .filter(|node| seats.out() == Some(*node) || self.alive.contains_key(node))
+            .collect()
     }
 
     /// Those that may be the only witness to another history, by the members' tenures and by those in the answers.
@@ -91,13 +103,14 @@ impl Roll {
 
     /// Those that have never answered, unless so few are left that the others' second answers would do.
     pub(super) fn to_ask(&self, seats: Seats) -> Vec<NodeId> {
-        let unheard: Vec<_> = self.silent(seats).filter(|node| !self.alive.contains(node)).collect();
+        let unheard: Vec<_> = self.silent(seats).filter(|node| !self.alive.contains_key(node)).collect();
         if unheard.len() > SILENT_MAX { unheard } else { self.silent(seats).collect() }
     }
 
-    fn take_answer(&mut self, node: NodeId, round: u32, held: Option<&Claim>) -> Answer {
+    fn take_answer(&mut self, node: NodeId, round: u32, held: Option<&Claim>, is_rival: bool) -> Answer {
+        let hearsay = held.filter(|_| is_rival).map(|claim| (claim.seats, claim.last));
         let held = held.map(|claim| (claim.last, claim.tenure)).unwrap_or_default();
-        if self.alive.insert(node) {
+        if self.alive.insert(node, hearsay) != Some(hearsay) {
             self.begin_round();
             Answer::First
         } else if round == self.round && self.answered.insert(node, held).is_none() {
@@ -151,10 +164,11 @@ impl Replica {
         self.roll.has_run |= has_run;
         let is_rival = held.is_some_and(|claim| !self.hear_claim(node, claim));
         self.hear_stance(node, held);
-        if is_rival || self.seats != seats || self.rank(node).is_some() {
+        let objects = is_rival && !held.is_some_and(|claim| self.is_hearsay(claim));
+        if objects || self.seats != seats || self.rank(node).is_some() {
             return;
         }
-        match self.roll.take_answer(node, round, held) {
+        match self.roll.take_answer(node, round, held, is_rival) {
             Answer::First if self.roll.to_ask(self.seats).contains(&node) => {
                 self.roll.to_ask(self.seats).into_iter().for_each(|node| self.ask_for_roll(node))
             }

@@ -171,7 +171,7 @@ impl Replica {
         if let Some((_, seats)) = self.coming_seats.filter(|&(index, _)| index <= self.committed)
             && let committed = self.log.ancestry_of(self.committed)
             && committed.agrees_with(&self.history.proven)
-            && !self.has_given_up(&committed)
+            && !self.has_given_up((seats, &committed))
         {
             self.prove_commit();
             self.adopt_and_tell(seats);

@@ -11,13 +11,14 @@
 //! has heard every node that is seated in the tenure of any node that it has heard. In every other case there are two
 //! witnesses, and one node may stay silent.
 
-use super::{Replica, Unsynced};
+use super::{Ancestry, Replica, Unsynced};
 
 impl Replica {
     /// Whether it has a seat, and its own log bears that out.
     pub(super) fn holds_seat(&self) -> bool {
         let is_sound = !self.kept.blank && !self.history.outdated;
-        self.is_seated() && is_sound && self.log.ancestry().covers(&self.history.proven)
+        let is_proven = self.history.proven != Ancestry::made_up() || self.tenure == Some(self.seats);
+        self.is_seated() && is_sound && is_proven && self.log.ancestry().covers(&self.history.proven)
     }
 
     /// True if that changed it.

@@ -32,6 +32,7 @@ mod observing;
 mod order;
 mod overload;
 mod own_turns;
+mod pasts;
 mod puppet;
 mod quiet;
 mod reach;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidegate_proto::*;
 use tidegate_sim::DiskImage;
 
-use crate::{lab::*, seats::*};
+use crate::{lab::*, pasts::as_of_0_4, seats::*};
 
 /// One zone, in which seats change hands only on an order. A restore undoes turns, so it ends with no audit.
 fn steady_zone() -> Lab {
@@ -17,12 +17,12 @@ fn steady_zone() -> Lab {
 
 impl Lab {
     /// Ends every node, and copies its disk.
-    fn halt(&mut self) -> Vec<DiskImage> {
+    pub(crate) fn halt(&mut self) -> Vec<DiskImage> {
         self.nodes().for_each(|node| self.kill(Peer::Node(node)));
         self.nodes().map(|node| self.copy_disk(node)).collect()
     }
 
-    fn put_back(&mut self, nodes: impl IntoIterator<Item = u32>, copies: &[DiskImage]) {
+    pub(crate) fn put_back(&mut self, nodes: impl IntoIterator<Item = u32>, copies: &[DiskImage]) {
         nodes.into_iter().for_each(|it| self.replace_disk(NodeId(it), copies[it as usize].clone()));
     }
 
@@ -155,6 +155,71 @@ fn every_node_with_a_disk_from_before_the_restore_joins_the_history_that_serves(
         assert!(lab.waits().iter().all(|(_, nodes)| nodes.is_empty()), "{:?}", lab.waits());
         lab.expect_members([0, 1, 2]);
     }
+    lab.expect_kept(&stop);
+}
+
+#[test]
+fn spares_that_have_only_heard_of_an_abandoned_history_hold_up_no_start() {
+    for swaps in [&[(0, 3)][..], &[(0, 3), (1, 4)]] {
+        let mut lab = steady_zone();
+        let backup = lab.halt();
+        lab.boot(0..NODES);
+        lab.hand_seats_on(swaps);
+        let later = lab.halt();
+        lab.put_back(0..NODES, &backup);
+        lab.boot(0..NODES);
+        let stop = lab.stop_crane();
+
+        lab.halt();
+        lab.put_back([2], &later);
+        lab.boot(2..NODES);
+        lab.boot(0..2);
+        lab.expect_kept(&stop);
+    }
+}
+
+#[test]
+fn a_member_that_missed_the_restore_starts_no_history_of_0_4_while_the_witness_is_silent() {
+    let mut lab = steady_zone();
+    let mut backup = lab.halt_without(0);
+    lab.boot(0..NODES);
+    let mut later = lab.halt_without(2);
+    // Only the member itself is left to name the witness.
+    (3..NODES as usize).for_each(|spare| later[spare] = DiskImage::default());
+    as_of_0_4(backup.iter_mut().chain(&mut later));
+    lab.put_back(0..NODES, &backup);
+    lab.boot(0..2);
+    lab.kill(node(0));
+    lab.boot(2..NODES);
+    let stop = lab.stop_crane();
+
+    lab.halt();
+    lab.put_back([1, 3, 4, 5], &later);
+    lab.boot([0, 1, 3, 4, 5]);
+    assert_eq!(lab.leaders(SHARD), []);
+    lab.boot([2]);
+    lab.give_up([1]);
+    lab.expect_kept(&stop);
+}
+
+#[test]
+fn no_node_passes_on_the_abandoned_seats_of_0_4_as_present_ones() {
+    let mut lab = steady_zone();
+    let mut backup = lab.halt();
+    lab.boot(0..NODES);
+    lab.hand_seats_on(&[(0, 3), (1, 4), (2, 5)]);
+    let mut later = lab.halt();
+    as_of_0_4(backup.iter_mut().chain(&mut later));
+    lab.put_back(0..NODES, &backup);
+    lab.boot(0..NODES);
+    // Node 3 is left with the present history's proof, and no log.
+    lab.hand_seats_on(&[(0, 3), (3, 0)]);
+    let stop = lab.stop_crane();
+
+    (4..NODES).for_each(|number| lab.kill(node(number)));
+    lab.put_back(4..NODES, &later);
+    lab.boot(4..NODES);
+    lab.expect_members([0, 1, 2]);
     lab.expect_kept(&stop);
 }
 
