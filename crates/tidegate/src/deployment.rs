@@ -110,7 +110,7 @@ impl Deployment {
             let text = file_error::read(path, "correct its name in the cluster file")?;
             let source = Source { name: &path.to_string_lossy(), text: &text };
             // A copy that failed must not switch every rule off.
-            if text.trim().is_empty() {
+            if text.chars().all(|it| it.is_whitespace() || it == '\u{feff}') {
                 let fix = "restore it; if there are to be no rules, say so in a comment in it";
                 return Err(source.error(None, "the rules file is empty", fix).into());
             }

@@ -16,6 +16,8 @@ mod ports;
 mod reaching;
 #[path = "api/releases.rs"]
 mod releases;
+#[path = "commands/restoring.rs"]
+mod restoring;
 #[path = "commands/retiring.rs"]
 mod retiring;
 #[path = "commands/seeing.rs"]
@@ -43,6 +45,7 @@ use libtest_mimic::{Arguments, Trial};
 use looking_back::*;
 use outlasting::*;
 use reaching::*;
+use restoring::*;
 use retiring::*;
 use rustix::process::{Pid, Signal, kill_process};
 use seeing::*;
@@ -94,6 +97,7 @@ fn main() -> ExitCode {
         a_key_keeps_to_its_endpoint_when_endpoints_are_numbered_anew,
         a_key_may_name_a_type_that_the_cluster_file_does_not_list,
         a_cluster_file_that_is_slow_to_read_holds_up_no_signal,
+        a_rules_file_with_only_a_byte_order_mark_is_empty,
         git_leaves_the_keys_out,
         check_refuses_addresses_on_which_no_node_can_listen,
         status_and_readiness_name_the_replica_that_is_missing,
@@ -109,6 +113,7 @@ fn main() -> ExitCode {
         a_gateway_that_missed_the_replacement_of_all_nodes_reads_its_file_again,
         a_gateway_that_missed_the_replacement_of_its_zone_asks_another,
         a_stop_from_the_command_line_does_not_wait_for_a_dead_node,
+        go_on_without_takes_each_node_whose_history_status_doubts,
         up_leaves_a_retired_node_out,
         a_backup_from_before_two_nodes_were_retired_goes_on_without_both,
         actors_that_are_appended_on_a_retired_node_start_without_it,

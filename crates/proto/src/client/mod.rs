@@ -205,6 +205,16 @@ impl Client {
         }
     }
 
+    /// Asks every node that could hold a shard for such an answer, once. A route names the members of one history only.
+    pub fn ask_zone(&mut self, now: Instant, shard: ShardId) {
+        self.net.set_now(now);
+        let frame = Frame::Operation { shard, what: Box::new(Operation::Order(Order::Report)) };
+        let send_by = self.net.step.at_once(Lane::Prompt);
+        for node in self.net.cluster.nodes_near(shard) {
+            self.net.send(Peer::Node(node), send_by, frame.clone());
+        }
+    }
+
     /// A replica's answer to an [order](Self::order).
     pub fn poll_seating(&mut self) -> Option<(NodeId, Seating)> {
         self.seatings.pop_front()

@@ -11,6 +11,10 @@ impl Client {
         });
     }
 
+    pub(crate) fn ask_zone(&self, shard: ShardId) {
+        self.connection().handle.with(Lane::Prompt, |_, client, now| client.ask_zone(now, shard));
+    }
+
     /// The answers since the last call.
     pub(crate) fn seatings(&self) -> Vec<(NodeId, Seating)> {
         let handle = &self.connection().handle;

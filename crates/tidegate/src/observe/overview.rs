@@ -268,6 +268,12 @@ pub(super) fn shard_view(
     let stuck = replicas.iter().map(|(_, it)| it).filter(|it| leader.is_none() && it.wait != Wait::Replicas);
     let stuck = stuck.max_by_key(|it| it.wait).filter(|it| silent.is_empty() || it.wait == Wait::History);
     let waiting_for = match (leader, silent.is_empty()) {
+        // Each side of a rivalry names others, and any of them may have the wrong disk.
+        _ if stuck.is_some_and(|it| it.wait == Wait::History) => {
+            let doubters = replicas.iter().filter(|(_, it)| it.wait == Wait::History);
+            let named: BTreeSet<_> = doubters.flat_map(|(_, it)| it.waiting_for.iter().copied()).collect();
+            node_names(cluster, named)
+        }
         _ if let Some(stuck) = stuck => node_names(cluster, stuck.waiting_for.iter().copied()),
         (Some(_), _) => [&silent[..], &recovering].concat(),
         (None, false) => silent.clone(),

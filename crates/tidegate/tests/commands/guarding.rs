@@ -176,3 +176,8 @@ pub(crate) fn check_refuses_addresses_on_which_no_node_can_listen(site: &Site) {
         site.run("check").unwrap();
     }
 }
+
+pub(crate) fn a_rules_file_with_only_a_byte_order_mark_is_empty(site: &Site) {
+    fs::write(site.path("rules.toml"), "\u{feff}\r\n").unwrap();
+    site.fails("check", "the rules file is empty");
+}

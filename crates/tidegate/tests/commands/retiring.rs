@@ -13,7 +13,7 @@ fn edit(site: &Site, change: impl FnOnce(String) -> String) {
     fs::write(site.path("cluster.toml"), change(file)).unwrap();
 }
 
-fn four_nodes(site: &Site) -> [Running; 4] {
+pub(crate) fn four_nodes(site: &Site) -> [Running; 4] {
     let mut nodes = [0, 1, 2, 3].map(|number| site.node(number));
     nodes.iter_mut().for_each(|node| node.says("is ready"));
     nodes

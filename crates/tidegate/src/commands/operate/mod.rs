@@ -173,11 +173,14 @@ impl GoOnWithout {
         let ((mut operator, missing), name) = (self.missing.connect()?, &self.missing.node);
         let (is_running, shards) = (operator.client.has_reached(missing), operator.shards_that_ask(missing));
         operator.survey(&shards)?;
+        let (in_doubt, alone) = (operator.in_doubt_on(missing, &shards), [missing]);
         let (mut orders, mut waits) = (BTreeMap::<ShardId, Vec<Order>>::new(), BTreeSet::new());
         let is_retired = |node: &NodeId| operator.layout.cluster().retired.contains(node);
         let waive = |missing| Order::GoOnWithout { missing, new: missing };
         for shard in shards {
             let ((wait, awaited), which) = (operator.waiting_for(shard), operator.describe(shard));
+            let is_doubted = in_doubt.contains(&shard);
+            let (wait, awaited) = if is_doubted { (Wait::History, &alone[..]) } else { (wait, awaited) };
             let own = match wait {
                 _ if !awaited.contains(&missing) => continue,
                 Wait::Replicas if !is_running && (awaited == [missing] || awaited.iter().all(is_retired)) => {

@@ -131,6 +131,22 @@ impl Operator {
         Ok(())
     }
 
+    /// Those of the surveyed shards whose history any replica finds in doubt on this node. Each side of a rivalry names
+    /// others, and `status` lists them all.
+    pub(super) fn in_doubt_on(&mut self, node: NodeId, shards: &[ShardId]) -> BTreeSet<ShardId> {
+        let is_led = |&shard: &ShardId| self.seating(shard).is_some_and(|it| it.role == Role::Leader);
+        let stopped: Vec<_> = shards.iter().copied().filter(|shard| !is_led(shard)).collect();
+        let mut in_doubt = BTreeSet::new();
+        for _ in (0..SURVEY_ROUNDS).filter(|_| !stopped.is_empty()) {
+            stopped.iter().for_each(|&shard| self.client.ask_zone(shard));
+            thread::sleep(ROUND);
+            let names_it = |it: &Seating| it.wait == Wait::History && it.waiting_for.contains(&node);
+            let answers = self.client.seatings().into_iter().map(|(_, seating)| seating);
+            in_doubt.extend(answers.filter(names_it).map(|it| it.shard));
+        }
+        in_doubt
+    }
+
     /// Repeats each shard's orders until its leader's answer passes `done`, and says which have changed.
     pub(super) fn insist(
         &mut self,
