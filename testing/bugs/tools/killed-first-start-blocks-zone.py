@@ -27,8 +27,13 @@ int rename(const char *from, const char *to) {
 def test():
     s = Site()
     s.write("shim.c", SHIM)
-    need(subprocess.run(["cc", "-shared", "-fPIC", "-o", "shim.so", "shim.c"], cwd=s.dir).returncode == 0, "no cc")
-    os.environ.update(LD_PRELOAD=s.path("shim.so"), KILL_BEFORE="identity.toml" if CONTROL else "shard-4294967295")
+    need(
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", "shim.so", "shim.c"], cwd=s.dir).returncode == 0,
+        "no cc",
+    )
+    os.environ.update(
+        LD_PRELOAD=s.path("shim.so"), KILL_BEFORE="identity.toml" if CONTROL else "shard-4294967295"
+    )
     s.start(1)
     del os.environ["LD_PRELOAD"]
     need(s.procs[1].wait(20) == -signal.SIGKILL, "it was not killed")
