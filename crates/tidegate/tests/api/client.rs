@@ -11,7 +11,7 @@ use std::{
 use futures_lite::future::{block_on, poll_once, zip};
 use tidegate::{
     AskError, Client, ClusterFile, Deployment, Detached, Disconnected, Error, Grant, Json, Layout,
-    NodeHandle, NodeId, NodeKeys, Priority, Signal, prelude::*,
+    NodeHandle, NodeId, NodeKeys, Priority, Signal, prelude::*, proto::Role,
 };
 
 use crate::terminal::*;
@@ -43,8 +43,25 @@ impl Cluster {
         let start = |n: u32| deployment.start_node(NodeId(n), keys.clone(), _data.path().join(n.to_string()));
         let nodes = (0..3).map(|n| start(n).unwrap()).collect();
         let cluster = Self { nodes, layout, keys, _data, _ports };
+        cluster.await_whole();
         let client = cluster.connect(Grant::everything());
         (cluster, client)
+    }
+
+    /// So that the start takes nothing from a deadline, and each shard can then spare a node.
+    fn await_whole(&self) {
+        let is_whole = |node: &NodeHandle| {
+            let shards = node.status().unwrap().node.shards;
+            shards.len() == self.layout.cluster().shards.len()
+                && shards.iter().all(|it| {
+                    it.role != Role::Recovering && it.leader.is_some() && !it.is_blank && it.out.is_none()
+                })
+        };
+        let began = Instant::now();
+        while !self.nodes.iter().all(is_whole) {
+            assert!(began.elapsed() < secs(60), "some replica never started");
+            std::thread::sleep(millis(5));
+        }
     }
 
     fn connect(&self, grant: Grant) -> Client {

@@ -1,6 +1,11 @@
 //! Host names, seeds, builds, and what a service manager is told.
 
-use std::{fs, io::BufReader, os::unix::net::UnixDatagram, process::Stdio};
+use std::{
+    fs,
+    io::{BufReader, ErrorKind::Interrupted},
+    os::unix::net::UnixDatagram,
+    process::Stdio,
+};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -13,14 +18,20 @@ pub(crate) fn a_service_manager_hears_of_readiness_only_once_the_node_can_serve(
     socket.set_read_timeout(Some(secs(60))).unwrap();
     let hear = || {
         let mut bytes = [0; 4096];
-        let length = socket.recv(&mut bytes).unwrap();
+        // With a timeout, the call ends early if this process is paused.
+        let mut calls = std::iter::repeat_with(|| socket.recv(&mut bytes));
+        let length = calls.find(|it| !matches!(it, Err(why) if why.kind() == Interrupted)).unwrap().unwrap();
         String::from_utf8_lossy(&bytes[..length]).into_owned()
     };
     let mut command = site.command("node node-0 --log error");
     let mut child = command.env("NOTIFY_SOCKET", site.path("notify")).stdout(Stdio::piped()).spawn().unwrap();
     let mut first = Running { output: BufReader::new(child.stdout.take().unwrap()), child };
-    let waiting = hear();
-    assert!(waiting.starts_with("STATUS=shard") && !waiting.contains("READY"), "{waiting}");
+    // A slow node has not got as far as its shards by the first of these.
+    eventually(|| {
+        let waiting = hear();
+        assert!(waiting.starts_with("STATUS=") && !waiting.contains("READY"), "{waiting}");
+        waiting.starts_with("STATUS=shard")
+    });
     let _others = [1, 2].map(|number| site.node(number));
     while !hear().contains("READY=1") {}
     assert_eq!(note(&site.client("operator").unwrap(), 1), [1]);
