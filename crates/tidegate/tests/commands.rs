@@ -20,6 +20,8 @@ mod releases;
 mod restoring;
 #[path = "commands/retiring.rs"]
 mod retiring;
+#[path = "api/scratch.rs"]
+mod scratch;
 #[path = "commands/seeing.rs"]
 mod seeing;
 #[path = "api/terminal.rs"]
@@ -151,7 +153,7 @@ impl Site {
 
     fn of(program: &'static str) -> Self {
         let (port, _ports) = ports::reserve(12);
-        let site = Self { directory: tempfile::tempdir().unwrap(), program, port, _ports };
+        let site = Self { directory: scratch::directory(), program, port, _ports };
         site.run(&format!("init --port {port}")).unwrap();
         site
     }

@@ -1,4 +1,4 @@
-//! The client, against nodes on real sockets and disks. Deadlines are long, so a slow machine passes.
+//! The client, against nodes on real sockets and files. Deadlines are long, so a slow machine passes.
 
 use std::{
     fs::File,
@@ -37,7 +37,7 @@ impl Cluster {
     }
 
     fn start_with(app: &App, rules: &str) -> (Self, Client) {
-        let ((text, _ports), _data) = (nodes_on_free_ports(), tempfile::tempdir().unwrap());
+        let ((text, _ports), _data) = (nodes_on_free_ports(), crate::scratch::directory());
         let layout = ClusterFile::parse("cluster.toml", &(text + ENTRIES)).unwrap().layout;
         let (deployment, keys) = (Deployment::new(layout.clone(), app, rules).unwrap(), NodeKeys::generate());
         let start = |n: u32| deployment.start_node(NodeId(n), keys.clone(), _data.path().join(n.to_string()));
@@ -177,7 +177,7 @@ fn a_gateway_whose_key_the_nodes_no_longer_take_is_detached() {
     cluster.nodes.drain(..).for_each(|node| node.stop().unwrap());
     let (deployment, keys) =
         (Deployment::new(cluster.layout.clone(), &app(), RULES).unwrap(), NodeKeys::generate());
-    let data = tempfile::tempdir().unwrap();
+    let data = crate::scratch::directory();
     let start = |n: u32| deployment.start_node(NodeId(n), keys.clone(), data.path().join(n.to_string()));
     let _nodes: Vec<_> = (0..3).map(|n| start(n).unwrap()).collect();
     assert_eq!(hoist.blocking_next().err(), Some(Detached));

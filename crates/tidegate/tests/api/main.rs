@@ -13,6 +13,7 @@ mod ports;
 mod releases;
 mod rule_edits;
 mod rule_keys;
+mod scratch;
 mod simulated;
 mod spawning;
 mod stored;
