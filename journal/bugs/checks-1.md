@@ -39,7 +39,7 @@ An independent reader (a model) found them.
 | The audit let 1 ms excuse a miss in a short window, where it had asked for 20 ms. | It asks for 20 ms again. CI's short run, which is newer than that rule, keeps to the eighth of a window alone (`--least-stall 1`), since the kernel counts stolen time in steps of 10 ms. |
 | The drills let 2.5 ms do so, where they had noted no wait under 10 ms. | Stalls must take 10 ms, or half of a window of under 20 ms. |
 | The test of crashes tried any double run again. | It does so only if the log shows a takeover before any node stopped. |
-| `answers_pass_the_replies_that_nobody_reads` bore any number of refusals. | It bears none. Its deadline is an hour, and `a_burst_that_fits_its_deadline_is_not_refused` has the old 10 s in the simulator. |
+| `answers_pass_the_replies_that_nobody_reads` bore any number of refusals. | It bears none. It sends 25 at a time, and `a_burst_that_fits_its_deadline_is_not_refused` has the whole burst in the simulator. A deadline of an hour did not help: the burst was still refused once on two busy cores. |
 | No test was left of the memory guard blaming nobody while plenty is free. | `no_turn_is_blamed_for_memory_while_plenty_is_free` shows it on real nodes. |
 
 ## What is left

@@ -236,6 +236,17 @@ impl Running {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
+    /// Returns once every thread has stopped.
+    fn pause(&self) {
+        self.signal(Signal::STOP);
+        let is_stopped = |task: fs::DirEntry| {
+            fs::read_to_string(task.path().join("stat")).is_ok_and(|it| it.contains(") T "))
+        };
+        eventually(|| {
+            fs::read_dir(format!("/proc/{}/task", self.child.id())).unwrap().flatten().all(is_stopped)
+        });
+    }
+
     fn ends_well_on(&mut self, signal: Signal) {
         self.signal(signal);
         assert!(self.child.wait().unwrap().success());
@@ -261,7 +272,12 @@ fn eventually(mut holds: impl FnMut() -> bool) {
 /// Sends a note to `crane/0`, whose home is `node-0`, and returns all that it has.
 #[track_caller]
 fn note(client: &Client, note: u32) -> Vec<u32> {
-    let (crane, terms) = (client.directory().nth::<Crane>(0).unwrap(), Terms::normal(secs(20)));
+    note_on(Terms::normal(secs(20)), client, note)
+}
+
+#[track_caller]
+fn note_on(terms: Terms, client: &Client, note: u32) -> Vec<u32> {
+    let crane = client.directory().nth::<Crane>(0).unwrap();
     let report = client.send(crane, &Note(note), terms).unwrap().blocking_outcome();
     assert!(report.is_delivered(), "{report:?}");
     client.blocking_ask::<Notes, _, _>(crane, &Query, terms).unwrap().0

@@ -324,9 +324,13 @@ fn a_flush_ends_whether_or_not_the_connection_has() {
 fn answers_pass_the_replies_that_nobody_reads() {
     let (cluster, client) = Cluster::start();
     let planner = client.directory().find::<Planner>("planner/0").unwrap();
-    // No stall fills so long a window. The simulator has the same burst in a short one.
-    let echo = |n| client.send(planner, &Order::Echo(n), Terms::control(secs(3600))).unwrap();
-    Vec::from_iter((0..1_100).map(echo)).iter().for_each(|sent| delivered(sent.blocking_outcome()));
+    let echo = |n| client.send(planner, &Order::Echo(n), patient()).unwrap();
+    // A few at a time, since a log that has stalled has no room for all. The simulator sends them in one burst.
+    for first in (0..1_100).step_by(25) {
+        Vec::from_iter((first..first + 25).map(echo))
+            .iter()
+            .for_each(|sent| delivered(sent.blocking_outcome()));
+    }
     // Until the replies have come.
     std::thread::sleep(secs(1));
     client.blocking_ask::<Notes, _, _>(cluster.crane(0), &Query, patient()).unwrap();

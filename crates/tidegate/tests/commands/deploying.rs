@@ -9,9 +9,9 @@ use std::{
 
 use rustix::process::Signal;
 use serde_json::Value;
-use tidegate::{Client, secs};
+use tidegate::{Client, Terms, secs};
 
-use super::{Running, Site, eventually, note};
+use super::{Running, Site, eventually, note, note_on};
 
 pub(crate) fn a_service_manager_hears_of_readiness_only_once_the_node_can_serve(site: &Site) {
     let socket = UnixDatagram::bind(site.path("notify")).unwrap();
@@ -51,7 +51,9 @@ pub(crate) fn nodes_go_by_host_names_and_clients_by_a_few_addresses(site: &Site)
     // Enough actors for a layout of several parts.
     let file = file.replace("127.0.0.1", "localhost") + "\n[[actors]]\ntype = \"planner\"\ncount = 3000\n";
     fs::write(site.path("cluster.toml"), &file).unwrap();
-    site.run("key issue tool --target crane").unwrap();
+    // While so many start, a host with no core to spare refuses lower priorities.
+    let note = |client: &Client, note| note_on(Terms::control(secs(20)), client, note);
+    site.run("key issue tool --target crane --priority control").unwrap();
     let mut nodes = site.nodes();
     assert_eq!(note(&site.client("tool").unwrap(), 1), [1]);
 

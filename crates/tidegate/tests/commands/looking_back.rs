@@ -157,7 +157,7 @@ fn events(lines: &str) -> Vec<Value> {
 
 pub(crate) fn inspect_shows_all_that_a_shard_has_of_an_actor(_: &Site) {
     let site = site();
-    let mut nodes = site.nodes();
+    let nodes = site.nodes();
     let fresh = inspect(&site, "crane/1");
     assert_eq!(fresh["state"]["value"], json!({ "counted": [], "places": {} }));
     assert_eq!((&fresh["latch"]["value"], &fresh["stops"]), (&json!(false), &json!([])));
@@ -201,7 +201,7 @@ pub(crate) fn inspect_shows_all_that_a_shard_has_of_an_actor(_: &Site) {
     assert!(inspect(&site, "crane/0")["state"]["value"].as_str().unwrap().contains("(1,2):3"));
 
     // With no quorum it says what it can, and that this may be old.
-    nodes[1..].iter_mut().for_each(|node| node.signal(Signal::STOP));
+    nodes[1..].iter().for_each(|node| node.pause());
     let alone = client.blocking_inspect("crane/0").unwrap();
     assert!(!alone.is_current && alone.timer_count == 1 && alone.to_string().contains("OUT OF DATE"));
 }

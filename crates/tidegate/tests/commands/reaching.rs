@@ -18,7 +18,7 @@ fn gateway_misses_the_replacement(site: &Site, file: &str, mut nodes: Vec<Runnin
     let line = format!("watch --cluster {file} --as hoist/0 --key keys/gateway.key --count 1");
     let mut gateway = site.spawn(&line);
     gateway.says("go_safe");
-    gateway.signal(Signal::STOP);
+    gateway.pause();
     let (port, _ports) = ports::reserve(9);
     for old in 0..3 {
         let new = nodes.len();
@@ -53,7 +53,7 @@ pub(crate) fn a_stop_from_the_command_line_does_not_wait_for_a_dead_node(site: &
     let mut nodes = site.nodes();
     nodes[2].ends_well_on(Signal::TERM);
     // Its key comes through a pipe, so the time to load and end the program is left out.
-    assert!(Command::new("mkfifo").arg(site.path("keys/piped.key")).status().unwrap().success());
+    assert!(Command::new("mkfifo").arg("-m600").arg(site.path("keys/piped.key")).status().unwrap().success());
     let key = fs::read(site.path("keys/operator.key")).unwrap();
     // Waiting for it takes half a second every time, so one quick run shows that it did not.
     eventually(|| {

@@ -187,12 +187,7 @@ pub(crate) fn a_refused_start_changes_no_file(_: &Site) {
     );
     cranes(&client).into_iter().for_each(|crane| _ = read(&client, crane));
 
-    nodes[0].signal(Signal::STOP);
-    let is_stopped =
-        |task: fs::DirEntry| fs::read_to_string(task.path().join("stat")).is_ok_and(|it| it.contains(") T "));
-    eventually(|| {
-        fs::read_dir(format!("/proc/{}/task", nodes[0].child.id())).unwrap().flatten().all(is_stopped)
-    });
+    nodes[0].pause();
     assert!(site.refusal("second", "").contains("cannot listen"));
     assert!(site.refusal("second", " --listen 127.0.0.2").contains("in use by another process"));
     drop(nodes);
