@@ -19,7 +19,7 @@ use tidegate_proto::{JobResult, Lane, Overrun, Span, Turns};
 use crate::{
     Error, host_now,
     inbox::{Inbox, Notice},
-    meter::{LOOK_EVERY, Meter},
+    meter::{self, LOOK_EVERY, Meter},
     scales::{Reading, Scale, Taker, Weight},
     sys::{Crash, LastWords, Pulse, Rank, contain, spawn, stray_halt},
 };
@@ -92,6 +92,9 @@ impl Casualties {
         let (turn, words, scale, is_blamed) = Default::default();
         let Some((turns, overrun)) = turns else { return job(&turn) };
         let thread = THREAD.with(|thread| *thread);
+        if is_on_worker {
+            meter::mark();
+        }
         let meter = Meter::start(thread, overrun);
         let watched = Arc::new(Watched { turns, thread, turn, words, meter, scale, is_blamed });
         self.watch.lock().jobs.push(watched.clone());

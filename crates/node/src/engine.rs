@@ -288,7 +288,11 @@ impl Engine {
     /// Waits until `wake`, or until there is news for the protocol.
     fn await_input(&mut self, wake: Instant) -> ControlFlow<Stop> {
         loop {
+            let may_sleep = self.wire.clock.now() < wake;
             let overslept = self.wire.wait(wake);
+            if may_sleep {
+                crate::meter::mark();
+            }
             self.wire.feed_watchdog(overslept);
             if let Some(overslept) = overslept {
                 self.node.handle_wake_up(overslept);

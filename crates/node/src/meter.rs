@@ -2,34 +2,62 @@
 //!
 //! The kernel counts the work. It cannot tell a sleep from a pause of the whole process, so sleep counts only where
 //! another thread has seen it.
+//!
+//! Asking for that count has the kernel take the core from a thread whose slice is spent, which the I/O thread's mostly
+//! is when it comes to a job. So a job counts from its thread's last [`mark`], and never from too early.
 
 use std::{
+    cell::Cell,
     fs::read_to_string,
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    sync::atomic::{AtomicBool, AtomicI64, Ordering::SeqCst},
 };
 
 use parking_lot::Mutex;
-use rustix::process::Pid;
+use rustix::{process::Pid, thread::gettid};
 use tidegate_proto::{Instant, Overrun, Span};
 
 use crate::{host_now, sys::time_worked};
 
 /// A look stands for at most this much sleep, or for a sixteenth of what its job is allowed.
 pub(crate) const LOOK_EVERY: Span = Span::millis(2);
+/// A job is let off the time for which its thread had no core since the mark, so an older one is not used.
+const MARK_LASTS: Span = Span::millis(20);
+
+thread_local! {
+    /// A time, and how much this thread had worked just after it.
+    static MARK: Cell<Option<(Instant, Span)>> = const { Cell::new(None) };
+}
+
+/// For a thread that has just woken, and may go on to run jobs. Gives how much it has worked.
+pub(crate) fn mark() -> Span {
+    thread_local!(static THREAD: Pid = gettid());
+    let (now, worked) = (host_now(), time_worked(THREAD.with(|thread| *thread)));
+    MARK.set(Some((now, worked)));
+    worked
+}
+
+/// The most that this thread can have worked by `now`.
+fn most_worked(now: Instant) -> Span {
+    let fresh = MARK.get().filter(|&(at, _)| now - at <= MARK_LASTS);
+    fresh.map_or_else(mark, |(at, worked)| worked + (now - at))
+}
 
 pub(crate) struct Meter {
     overrun: Overrun,
     thread: Pid,
     pub(crate) began: Instant,
-    worked_before: Span,
+    /// The most that its thread can have worked before the job, in nanoseconds.
+    worked_before: AtomicI64,
     /// When it was last looked at, and how long it has been seen to sleep.
     sleep: Mutex<(Instant, Span)>,
     is_over: AtomicBool,
 }
 
 impl Meter {
+    /// For the job's own thread.
     pub(crate) fn start(thread: Pid, overrun: Overrun) -> Self {
-        let (began, worked_before) = (host_now(), time_worked(thread));
+        let began = host_now();
+        let worked_before = AtomicI64::new(most_worked(began).0);
         let (sleep, is_over) = (Mutex::new((began, Span::ZERO)), AtomicBool::new(false));
         Self { overrun, thread, began, worked_before, sleep, is_over }
     }
@@ -71,7 +99,8 @@ impl Meter {
     }
 
     fn worked(&self) -> Span {
-        time_worked(self.thread) - self.worked_before
+        let worked = time_worked(self.thread);
+        worked - Span(self.worked_before.fetch_min(worked.0, SeqCst))
     }
 }
 
@@ -84,7 +113,6 @@ fn is_asleep(thread: Pid) -> bool {
 mod tests {
     use std::{sync::mpsc, thread, time::Duration};
 
-    use rustix::thread::gettid;
     use tidegate_proto::Clock;
 
     use super::*;
@@ -106,6 +134,27 @@ mod tests {
         assert!(!overruns(|meter| {
             thread::sleep((ALLOWED * 2).to_duration());
             thread::scope(|scope| _ = scope.spawn(|| meter.look()));
+        }));
+    }
+
+    #[test]
+    fn a_job_soon_after_a_mark_asks_the_kernel_nothing() {
+        let (at, worked) = (host_now() + Span::secs(3600), Span::secs(7200));
+        MARK.set(Some((at, worked)));
+        assert!(
+            Meter::start(gettid(), Overrun::after(ALLOWED)).worked_before.into_inner() > Span::secs(3000).0
+        );
+        assert_eq!(most_worked(at + MARK_LASTS), worked + MARK_LASTS);
+        assert!(most_worked(at + MARK_LASTS * 2) < worked);
+    }
+
+    #[test]
+    fn work_counts_from_the_first_look_however_long_its_thread_had_waited_since_the_mark() {
+        MARK.set(Some((host_now() + Span::secs(3600), Span::secs(7200))));
+        assert!(overruns(|meter| {
+            thread::sleep(ALLOWED.to_duration());
+            meter.look();
+            crate::clock::LocalClock(None).spend(ALLOWED * 2);
         }));
     }
 

@@ -26,8 +26,17 @@ const PERIODS_PER_THEFT: u32 = 10;
 const JIFFY: Nanos = 10 * MILLISECOND;
 const WATCH: &str = "drill-stalls";
 /// No message waits for threads whose names start so, and their queueing excuses nothing.
-const BYSTANDERS: [&str; 7] =
-    [WATCH, "save-", "prep-", "room-", "tidegate-dirs", "tidegate-heap", "tidegate-boost"];
+const BYSTANDERS: [&str; 9] = [
+    WATCH,
+    "save-",
+    "prep-",
+    "room-",
+    "tidegate-dirs",
+    "tidegate-heap",
+    "tidegate-boost",
+    "tidegate-drop",
+    "tidegate-look",
+];
 const THREADS: &str = "/proc/self/task";
 
 /// Those whose time is lost when this process stalls.
