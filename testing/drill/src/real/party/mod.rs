@@ -15,7 +15,6 @@ use std::{
         atomic::{AtomicI64, Ordering::Relaxed},
         mpsc,
     },
-    thread,
 };
 
 use anyhow::{Context, Result, bail};
@@ -58,11 +57,9 @@ pub fn serve() -> Result<()> {
     };
     // Orders are read even while the runtime hangs, so that the drill never blocks on this pipe.
     let (sender, orders) = mpsc::channel();
-    thread::spawn(
-        move || {
-            while read_frame(&mut io::stdin()).is_ok_and(|order: Order| sender.send(order).is_ok()) {}
-        },
-    );
+    stalls::spawn_bystander("orders", move || {
+        while read_frame(&mut io::stdin()).is_ok_and(|order: Order| sender.send(order).is_ok()) {}
+    })?;
 
     let true_offset = Arc::new(AtomicI64::new(directions.true_offset));
     let offset = true_offset.clone();

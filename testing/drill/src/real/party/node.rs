@@ -1,6 +1,6 @@
 //! A node of a drill.
 
-use std::{sync::Arc, thread};
+use std::sync::Arc;
 
 use anyhow::Result;
 use keelhaven::Terminal;
@@ -14,7 +14,7 @@ use tidegate_node::{Error, NodeHandle, NodeSetup, run_node};
 use tidegate_proto::{NodeId, Role, ShardStatus};
 use tidegate_scenario::Effect;
 
-use super::{DISK_FAILED, Player, count_io, keep_nodes};
+use super::{DISK_FAILED, Player, count_io, keep_nodes, stalls::spawn_bystander};
 use crate::{
     real::{
         listen_on,
@@ -48,9 +48,9 @@ pub(super) fn start(
     let node = Arc::new(run_node(setup)?);
     let (mut terminations, signalled) = (Signals::new([SIGTERM])?, node.clone());
     // The other thread reports how the node ended.
-    thread::spawn(move || terminations.forever().for_each(|_| _ = signalled.shutdown()));
+    spawn_bystander("signals", move || terminations.forever().for_each(|_| _ = signalled.shutdown()))?;
     let watched = node.clone();
-    thread::spawn(move || exit_with(&watched));
+    spawn_bystander("exit", move || exit_with(&watched))?;
     let serve = || serve_metrics(node.clone(), terminal.layout(), stage.addresses[id as usize]);
     let _metrics = stage.serves_metrics.then(serve).transpose()?;
     Ok(Node { _metrics, handle: node, awaited: Some((terminal.layout().clone(), listed)) })

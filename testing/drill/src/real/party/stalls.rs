@@ -24,10 +24,11 @@ const LEAST: Nanos = MILLISECOND;
 const PERIODS_PER_THEFT: u32 = 10;
 /// They count in hundredths of a second.
 const JIFFY: Nanos = 10 * MILLISECOND;
-const WATCH: &str = "drill-stalls";
-/// No message waits for threads whose names start so, and their queueing excuses nothing.
+const OWN: &str = "drill-";
+/// No message waits for threads whose names start so, and their queueing excuses nothing. Reading theirs too would
+/// double the cost of watching, which a full machine cannot afford.
 const BYSTANDERS: [&str; 9] = [
-    WATCH,
+    OWN,
     "save-",
     "prep-",
     "room-",
@@ -37,6 +38,8 @@ const BYSTANDERS: [&str; 9] = [
     "tidegate-drop",
     "tidegate-look",
 ];
+/// This whole name is another. The disk's threads only begin like it.
+const LOGGER: &str = "log\n";
 const THREADS: &str = "/proc/self/task";
 
 /// Those whose time is lost when this process stalls.
@@ -88,7 +91,12 @@ pub(super) fn watch(
             }
         }
     };
-    thread::Builder::new().name(WATCH.into()).spawn(watch).map(drop)
+    spawn_bystander("stalls", watch)
+}
+
+/// Starts a thread of the drill's own, which is not watched.
+pub(super) fn spawn_bystander(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    thread::Builder::new().name(format!("{OWN}{name}")).spawn(work).map(drop)
 }
 
 /// How long the host of this virtual machine has kept each of its processors, in all.
@@ -115,7 +123,7 @@ impl Queueing {
         for thread in fs::read_dir(THREADS).into_iter().flatten().flatten() {
             let name = fs::read_to_string(thread.path().join("comm")).unwrap_or_default();
             if let Ok(statistics) = File::open(thread.path().join("schedstat")) {
-                let matters = !BYSTANDERS.iter().any(|start| name.starts_with(start));
+                let matters = name != LOGGER && !BYSTANDERS.iter().any(|start| name.starts_with(start));
                 self.0.entry(thread.path()).or_insert(matters.then_some((statistics, 0)));
             }
         }
