@@ -2,7 +2,7 @@
 //!
 //! Only near deadlines are booked. With a far one, a burst has mostly settled by then, and must not be refused.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use super::MEMORY_SHARE;
 use crate::{Priority, Settings, Span, UpperTime};
@@ -17,6 +17,8 @@ const SLOTS: i64 = 5;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ReportBook {
     slots: BTreeMap<i64, u32>,
+    /// Their sum. It is mostly so low that no slots need adding up.
+    total: i64,
 }
 
 fn slot(bound: Span, expires: UpperTime) -> i64 {
@@ -31,7 +33,7 @@ fn share(bound: Span, priority: Priority) -> i64 {
 impl ReportBook {
     /// For this many more, whatever their priorities and deadlines.
     pub(super) fn surely_has_room(&self, bound: Span, more: usize) -> bool {
-        i64::from(self.slots.values().sum::<u32>()) + (more as i64) < share(bound, Priority::Bulk)
+        self.total + (more as i64) < share(bound, Priority::Bulk)
     }
 
     /// False if there would be no time for its report.
@@ -46,9 +48,12 @@ impl ReportBook {
             return true;
         }
         let slot = slot(bound, expires);
-        let near: u32 = self.slots.range(slot - SLOTS / 2..=slot + SLOTS / 2).map(|(_, count)| count).sum();
-        let fits = priority == Priority::Safety || i64::from(near) < share(bound, priority);
+        let share = share(bound, priority);
+        let fits = priority == Priority::Safety
+            || self.total < share
+            || self.count(slot - SLOTS / 2..=slot + SLOTS / 2) < share;
         if fits {
+            self.total += 1;
             *self.slots.entry(slot).or_default() += 1;
         }
         fits
@@ -57,15 +62,25 @@ impl ReportBook {
     /// What it would take to report all that expire shortly before this time.
     pub(super) fn takes(&self, bound: Span, until: UpperTime) -> Span {
         let last = slot(bound, until);
-        REPORT_TAKES * self.slots.range(last - SLOTS..=last).map(|(_, &count)| i64::from(count)).sum::<i64>()
+        REPORT_TAKES * self.count(last - SLOTS..=last)
+    }
+
+    pub(super) fn all_take(&self) -> Span {
+        REPORT_TAKES * self.total
+    }
+
+    fn count(&self, slots: RangeInclusive<i64>) -> i64 {
+        self.slots.range(slots).map(|(_, &count)| i64::from(count)).sum()
     }
 
     /// A send has settled.
     pub(super) fn cancel(&mut self, settings: &Settings, deadline: Span, expires: UpperTime) {
         if let Some(count) = self.slots.get_mut(&slot(settings.report_bound, expires))
             && deadline <= BOOKED_DEADLINE_MAX
+            && *count > 0
         {
-            *count = count.saturating_sub(1);
+            *count -= 1;
+            self.total -= 1;
         }
     }
 
@@ -73,7 +88,7 @@ impl ReportBook {
     pub(super) fn forget_past(&mut self, settings: &Settings, now: UpperTime) {
         let past = slot(settings.report_bound, now) - SLOTS;
         while let Some(first) = self.slots.first_entry().filter(|first| *first.key() < past) {
-            first.remove();
+            self.total -= i64::from(first.remove());
         }
     }
 }

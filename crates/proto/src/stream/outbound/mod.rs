@@ -597,11 +597,12 @@ impl Outbound {
 
     /// How much sooner to start on a stream's next reports, since time is short or they may be many.
     fn head_start(&self, stream: StreamKey, settings: &Settings) -> Span {
-        let next = self.flows.get(&stream).map(Outflow::review_at).filter(|&at| at != LowerTime::NEVER);
+        let left = (settings.report_bound - settings.give_up_after()) / 2;
+        let flow = (self.reports.all_take() > left).then(|| self.flows.get(&stream)).flatten();
+        let next = flow.map(Outflow::review_at).filter(|&at| at != LowerTime::NEVER);
         let takes = next.map_or(Span::ZERO, |at| {
             self.reports.takes(settings.report_bound, self.timeline.at(self.timeline.when_lower(at)).upper)
         });
-        let left = (settings.report_bound - settings.give_up_after()) / 2;
         self.head_start.max(takes - left).min(settings.give_up_after() * 5 / 6)
     }
 
