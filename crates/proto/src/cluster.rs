@@ -62,6 +62,11 @@ impl Cluster {
             .collect()
     }
 
+    /// Whether the three nodes that a shard starts on are all retired.
+    pub fn has_only_retired(&self, shard: ShardId) -> bool {
+        self.shard(shard).is_some_and(|spec| spec.members.iter().all(|node| self.retired.contains(node)))
+    }
+
     /// The nodes that no shard starts on, without those that are retired. Their zones can be changed with no other trace.
     pub fn spares(&self) -> BTreeSet<NodeId> {
         let mut spares = BTreeSet::from_iter((0..self.nodes.len() as u32).map(NodeId));

@@ -9,8 +9,11 @@
 //! retired node by a change of seats, so these seats are no newer than its own, and could not overrule them.
 //!
 //! A zone in which nothing has run may have its data on the retired nodes, as after a restore. So that node must also
-//! know that the zone's first shard has run, and must itself be one of the file's three. Where all three are retired,
-//! every copy can be on them while other shards run, so the shard waits.
+//! know that the zone's first shard has run, and must itself be one of the file's three.
+//!
+//! Where all three are retired, every copy can be on them while other shards run. So each node of the zone must have
+//! seen the shard *appended*: new to its data, when those three were retired already. Then it has never run without
+//! that node's word. After a restore a node's copy knows the shard, or it has no data, and neither is such a witness.
 
 use std::collections::BTreeSet;
 
@@ -24,10 +27,13 @@ use crate::{
 const ASK_EVERY: Span = Span::millis(250);
 /// No replica's own roll call gets this far, so none takes these answers for its own.
 const ROUND: u32 = u32::MAX;
+/// Likewise, and only a node that saw the shard appended answers it.
+const WITNESS_ROUND: u32 = ROUND - 1;
 
 struct Unfounded {
     shard: ShardId,
     seats: Seats,
+    round: u32,
     unheard: BTreeSet<NodeId>,
 }
 
@@ -37,26 +43,40 @@ pub(crate) struct Founding {
     /// Of its zone.
     first: Option<ShardId>,
     ask_at: Instant,
+    pub(crate) appended: BTreeSet<ShardId>,
 }
 
 impl Founding {
-    pub(crate) fn new(me: NodeId, cluster: &Cluster) -> Self {
+    pub(crate) fn new(me: NodeId, cluster: &Cluster, appended: BTreeSet<ShardId>) -> Self {
         let own = |shard| {
             let (founder, seats) = stand_ins(cluster, shard)?;
+            let round = if cluster.has_only_retired(shard) { WITNESS_ROUND } else { ROUND };
             let unheard = cluster.nodes_near(shard).into_iter().filter(|&node| node != me).collect();
-            (founder == me).then_some(Unfounded { shard, seats, unheard })
+            (founder == me && (round == ROUND || appended.contains(&shard))).then_some(Unfounded {
+                shard,
+                seats,
+                round,
+                unheard,
+            })
         };
         let shards = (0..cluster.shards.len() as u32).map(ShardId).filter_map(own).collect();
-        Self { shards, first: cluster.shards_near(me).next(), ask_at: Instant::LONG_AGO }
+        Self { shards, first: cluster.shards_near(me).next(), ask_at: Instant::LONG_AGO, appended }
+    }
+
+    /// Whether this node answers a roll call.
+    pub(crate) fn answers(&self, shard: ShardId, round: u32) -> bool {
+        round != WITNESS_ROUND || self.appended.contains(&shard)
     }
 
     pub(crate) fn hear(&mut self, from: Peer, Replicate { shard, message, .. }: &Replicate) {
-        if let (Peer::Node(node), Message::Present { round: ROUND, has_run, held }) = (from, message) {
+        if let (Peer::Node(node), Message::Present { round: round @ WITNESS_ROUND.., has_run, held }) =
+            (from, message)
+        {
             let has_run = *has_run || held.as_ref().is_some_and(|claim| claim.last.index > 0);
             self.shards.retain(|it| it.shard != *shard || !has_run);
             self.shards
                 .iter_mut()
-                .filter(|it| it.shard == *shard)
+                .filter(|it| (it.shard, it.round) == (*shard, *round))
                 .for_each(|it| _ = it.unheard.remove(&node));
         }
     }
@@ -65,30 +85,28 @@ impl Founding {
     pub(crate) fn tend(&mut self, host: &mut Host) -> Vec<(ShardId, Seats)> {
         let is_unmoved = |shard| host.net.route(shard).is_some_and(|route| route.seats.version() == 0);
         self.shards.retain(|it| is_unmoved(it.shard) && !host.has_run(it.shard));
-        if !self.first.is_some_and(|first| host.has_run(first)) {
-            return Vec::new();
-        }
+        let has_zone_run = self.first.is_some_and(|first| host.has_run(first));
+        let is_due = |it: &Unfounded| has_zone_run || it.round == WITNESS_ROUND;
         let net = &mut host.net;
         if self.ask_at <= net.now() {
             self.ask_at = net.now() + ASK_EVERY;
-            for &Unfounded { shard, ref unheard, .. } in &self.shards {
+            for &Unfounded { shard, round, ref unheard, .. } in self.shards.iter().filter(|it| is_due(it)) {
                 for &node in unheard {
-                    let call = Replicate {
-                        shard,
-                        mark: 0,
-                        message: Message::Roll { round: ROUND },
-                        note: Note::None,
-                    };
+                    let call =
+                        Replicate { shard, mark: 0, message: Message::Roll { round }, note: Note::None };
                     net.send(Peer::Node(node), net.step.at_once(Lane::Prompt), Frame::Replicate(call));
                     net.doubt(node);
                 }
             }
         }
-        self.shards.extract_if(.., |it| it.unheard.is_empty()).map(|it| (it.shard, it.seats)).collect()
+        self.shards
+            .extract_if(.., |it| is_due(it) && it.unheard.is_empty())
+            .map(|it| (it.shard, it.seats))
+            .collect()
     }
 }
 
-/// Who starts a shard, and on which seats. `None` if no member is retired or all are, or too few nodes are left.
+/// Who starts a shard, and on which seats. `None` if no member is retired, or too few nodes are left.
 fn stand_ins(cluster: &Cluster, shard: ShardId) -> Option<(NodeId, Seats)> {
     let (members, is_retired) =
         (cluster.shard(shard)?.members, |node: &NodeId| cluster.retired.contains(node));
@@ -109,7 +127,7 @@ fn stand_ins(cluster: &Cluster, shard: ShardId) -> Option<(NodeId, Seats)> {
             .min_by_key(|&it| (spec(it).zone != spec(members[0]).zone, shares_domain(it)))?;
         seats = seats.swap(retired, spare)?;
     }
-    // A member of the file's, since the shard cannot start on those seats without it.
-    let founder = members.into_iter().find(|it| !is_retired(it))?;
+    // A member of the file's if one is left, since the shard cannot start on those seats without it.
+    let founder = members.into_iter().find(|it| !is_retired(it)).unwrap_or(seats.members[0]);
     (seats.version() > 0).then_some((founder, seats))
 }

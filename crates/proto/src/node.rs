@@ -1,6 +1,6 @@
 //! One node: routes frames to its replicas, and gives them their rhythm.
 
-use std::{net::SocketAddr, ops::Range, sync::Arc};
+use std::{collections::BTreeSet, net::SocketAddr, ops::Range, sync::Arc};
 
 use rustc_hash::FxHashMap;
 
@@ -94,7 +94,7 @@ impl Node {
         let mut stored: FxHashMap<_, _> = stored.into_iter().map(|stored| (stored.shard, stored)).collect();
         let untold = 0..if stored.is_empty() { 0 } else { cluster.nodes.len() as u32 };
         let whereabouts = Whereabouts::new(now, id, &cluster, !stored.is_empty());
-        let founding = Founding::new(id, &cluster);
+        let founding = Founding::new(id, &cluster, BTreeSet::new());
         let register = Register::read(stored.get(&ShardId::REGISTER), old_shards);
         let mut own: Vec<_> = (0..).map(ShardId).zip(&cluster.shards).collect();
         own.retain(|(shard, spec)| spec.members.contains(&id) || stored.contains_key(shard));
@@ -288,9 +288,14 @@ impl Node {
     /// Takes a cluster that differs at most by further or retired nodes, and where all are. Clients are told of those
     /// that they lack.
     pub fn list_nodes(&mut self, cluster: Arc<Cluster>, addresses: Vec<SocketAddr>) {
-        self.founding = Founding::new(self.host.id(), &cluster);
+        self.founding = Founding::new(self.host.id(), &cluster, std::mem::take(&mut self.founding.appended));
         self.host.list_nodes(cluster, addresses);
         self.shards.iter_mut().for_each(|shard| shard.join(&mut self.host));
+    }
+
+    /// Names the shards near this node that were new to its data at a start when their three nodes were retired.
+    pub fn note_appended(&mut self, shards: BTreeSet<ShardId>) {
+        self.founding = Founding::new(self.host.id(), &self.host.net.cluster, shards);
     }
 
     /// Hands over every shard that this node leads, and takes none back.
@@ -313,6 +318,9 @@ impl Node {
             let holds = |shard| own().any(|it| it.id == shard && it.replica().members().contains(&me));
             self.whereabouts.tend(&mut self.host.net, holds);
             for (id, seats) in self.founding.tend(&mut self.host) {
+                if !self.shards.iter().chain(&self.unread).any(|it| it.id == id) {
+                    self.add_empty_replica(id);
+                }
                 self.shards.iter_mut().filter(|it| it.id == id).for_each(|it| it.start_on(seats));
             }
             if let Some(node) = self.untold.next().map(NodeId).filter(|&node| node != self.host.id()) {
@@ -464,6 +472,9 @@ impl Node {
                 Party::Shard(*to)
             }
             &Frame::Replicate(Replicate { shard, message: Message::Roll { round }, .. }) => {
+                if !self.founding.answers(shard, round) {
+                    return;
+                }
                 let own = self.shards.iter().chain(&self.unread).find(|own| own.id == shard);
                 return self.host.answer_roll(from, shard, own.map(Shard::replica), round);
             }
@@ -512,20 +523,26 @@ impl Node {
             shard.handle_frame(&mut self.host, from, frame);
         } else if let Frame::Replicate(Replicate { shard, .. }) = frame
             && !is_unread(to)
-            && let Some(spec) = self.host.net.cluster.shard(shard)
+            && let Some(at) = self.add_empty_replica(shard)
         {
             // Its members take this node for one of them. An empty replica finds out whether it is.
-            let (host, stored) = (&self.host, StoredShard { shard, ..StoredShard::default() });
-            let at = if spec.pool == Pool::Equipment { 0 } else { self.shards.len() };
-            let empty = Shard::new(host.net.now(), host.id(), spec, &stored);
-            self.shards.insert(at, empty);
-            self.shards[at].join(&mut self.host);
             self.shards[at].handle_frame(&mut self.host, from, frame);
         } else if let Party::Shard(shard) = to
             && !matches!(frame, Frame::Route { .. })
         {
             self.host.net.send_route(from, shard);
         }
+    }
+
+    /// Gives its place among the shards.
+    fn add_empty_replica(&mut self, shard: ShardId) -> Option<usize> {
+        let (host, stored) = (&self.host, StoredShard { shard, ..StoredShard::default() });
+        let spec = host.net.cluster.shard(shard)?;
+        let at = if spec.pool == Pool::Equipment { 0 } else { self.shards.len() };
+        let empty = Shard::new(host.net.now(), host.id(), spec, &stored);
+        self.shards.insert(at, empty);
+        self.shards[at].join(&mut self.host);
+        Some(at)
     }
 }
 

@@ -42,6 +42,7 @@ impl World {
         let program = self.machines[node.0 as usize].program.as_ref().unwrap_or(&setup.program).clone();
         let mut core = Node::new(now, node, setup.cluster.clone(), setup.rules.clone(), program, stored)
             .unwrap_or_else(|error| panic!("{node:?} did not start: {error}"));
+        core.note_appended(setup.appended.iter().filter(|it| it.0 == node).map(|it| it.1).collect());
         let id = u128::from(node.0) << 64 | u128::from(self.machine(node).boots);
         core.handle_boot(now, Boot { id, ahead: Span::ZERO });
         self.start(node.0 as usize, Core::Node(Box::new(core)));

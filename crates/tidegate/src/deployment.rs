@@ -190,9 +190,11 @@ impl Deployment {
         }
         let (directory, cluster, rules) =
             (setup.data_dir.clone(), setup.cluster.clone(), setup.rules.clone());
-        let program = setup.program.manifest().digest();
-        let (mut starting, records) =
-            Starting::new(setup, |disk| Records::check(disk, &directory, &cluster, &self.catalogue, &rules))?;
+        let (id, program) = (setup.id, setup.program.manifest().digest());
+        let (mut starting, records) = Starting::new(setup, |disk| {
+            Records::check(disk, &directory, id, &cluster, &self.catalogue, &rules)
+        })?;
+        starting.node().note_appended(records.appended());
         if !records.know(program) {
             starting.read_all()?;
         }

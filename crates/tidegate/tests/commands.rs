@@ -119,6 +119,7 @@ fn main() -> ExitCode {
         up_leaves_a_retired_node_out,
         a_backup_from_before_two_nodes_were_retired_goes_on_without_both,
         actors_that_are_appended_on_a_retired_node_start_without_it,
+        actors_that_are_appended_on_three_retired_nodes_start_though_a_node_restarts,
         actors_that_are_appended_on_a_drained_node_leave_it,
         no_node_starts_if_one_that_holds_a_shard_changes_its_zone,
         a_name_that_leads_to_another_nodes_address_is_no_mistake_in_the_file,
@@ -453,6 +454,13 @@ fn a_node_is_added_with_no_restart_of_any_node_or_client(site: &Site) {
     let mut added = site.node(3);
     added.says("is ready");
     eventually(|| old_client.nodes_connected() == 4 && gateway.nodes_connected() == 4);
+    // It holds no shard yet, and an old file vouches for nothing that it may come to count.
+    eventually(|| {
+        let status = site.command("status --json --cluster old.toml").output().unwrap().stdout;
+        let status: serde_json::Value = serde_json::from_slice(&status).unwrap_or_default();
+        let is_whole = status["healthy"] == true || status["zones"][0]["is_complete"] == true;
+        status["troubles"].to_string().contains("node_unlisted") && !is_whole
+    });
     let seed = format!("tidegate://127.0.0.1:{}", site.port);
     eventually(|| site.run(&format!("undrain node-3 -c {seed}")).is_ok());
     site.run("move crane/0 --to node-3").unwrap();

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt::Display};
 
 use super::Host;
 use crate::{
-    Lane, NodeStatus, Peer, Role, ShardStatus, Span,
+    Lane, NodeId, NodeStatus, Peer, Role, ShardStatus, Span,
     net::frame::Frame,
     observe::{Answer, Happening, Observation, Question, Trouble},
 };
@@ -31,6 +31,9 @@ impl Host {
             silent,
             closed_lanes: closed_lanes.into_iter().collect(),
             unreached: self.net.unreached(SILENT_AFTER).collect(),
+            last_node: (0..self.net.cluster.nodes.len() as u32)
+                .map(NodeId)
+                .rfind(|it| !self.net.cluster.retired.contains(it)),
             clock_is_suspect: self.net.clock_is_suspect(),
             resigned: self.resigned,
             build: self.program.build().into(),

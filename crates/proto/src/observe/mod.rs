@@ -74,6 +74,8 @@ pub struct Observation {
     pub closed_lanes: Vec<Lane>,
     /// Leaders of other shards that it has something for, and that do not answer it.
     pub unreached: Vec<NodeId>,
+    /// The last node in its cluster file that is not retired.
+    pub last_node: Option<NodeId>,
     pub clock_is_suspect: bool,
     pub resigned: bool,
     pub build: String,

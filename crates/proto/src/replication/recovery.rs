@@ -170,7 +170,8 @@ impl Replica {
     pub fn waive(&mut self, node: NodeId) -> bool {
         let (wait, nodes) = self.waiting_for();
         let is_own = node == self.me && wait != Wait::Data;
-        let rival = if wait == Wait::History { nodes.clone() } else { self.rival_fellows() };
+        let rival =
+            if wait == Wait::History && nodes.contains(&node) { nodes.clone() } else { self.rival_fellows() };
         if is_own && self.give_way_to_any(&rival) {
             return true;
         }

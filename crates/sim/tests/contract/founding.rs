@@ -11,6 +11,11 @@ const SHARD: ShardId = ShardId(6);
 
 /// One zone of two cells, and a spare. These nodes are gone.
 fn started(seed: u64, retired: Range<u32>) -> World {
+    started_with(seed, retired, &[])
+}
+
+/// The `witnesses` saw the second cell's shards appended.
+fn started_with(seed: u64, retired: Range<u32>, witnesses: &[u32]) -> World {
     let mut cluster = cluster(NODES);
     cluster.nodes.push(cluster.nodes[0].clone());
     cluster.nodes.iter_mut().for_each(|node| node.zone = "zone".into());
@@ -18,6 +23,8 @@ fn started(seed: u64, retired: Range<u32>) -> World {
     let puppets = Puppets::default();
     let mut setup = Setup::new(seed, Arc::new(cluster), Arc::new(puppets.clone()));
     setup.true_clock = puppets.true_clock.clone();
+    let appended = |&number| (NODES..2 * NODES).map(move |shard| (NodeId(number), ShardId(shard)));
+    setup.appended = witnesses.iter().flat_map(appended).collect();
     let mut world = World::new(setup);
     retired.for_each(|number| world.kill(node(number)));
     world
@@ -65,11 +72,33 @@ fn one_whose_three_nodes_are_all_retired_waits_since_every_copy_may_be_on_them()
     }
 }
 
-/// A known issue, which the test before this one rules out until nodes can tell a new shard from a restored one.
 #[test]
-#[should_panic(expected = "operator-2")]
 fn a_new_shard_starts_though_its_three_nodes_are_all_retired() {
-    assert!(stops(&mut started(1, 3..6)), "operator-2");
+    for seed in 1..=3 {
+        let mut world = started_with(seed, 3..6, &[0, 1, 2, NODES]);
+        world.kill(node(NODES));
+        assert!(!stops(&mut world));
+        blackout(&mut world, &[]);
+        world.restart(NodeId(NODES));
+        assert!(stops(&mut world), "seed {seed}");
+        assert!((0..2 * NODES).all(|shard| world.leaders(ShardId(shard)).len() == 1));
+        blackout(&mut world, &[]);
+        assert!(stops(&mut world), "seed {seed}, after a blackout");
+        let status = world.status(world.leaders(SHARD)[0]).unwrap();
+        blackout(&mut world, &status.shards.iter().find(|it| it.shard == SHARD).unwrap().members);
+        assert!(!stops(&mut world), "seed {seed}: it was started anew");
+    }
+}
+
+#[test]
+fn but_only_if_every_node_of_its_zone_saw_it_appended() {
+    for doubter in 0..4 {
+        let mut witnesses = vec![0, 1, 2, NODES];
+        witnesses.remove(doubter);
+        let mut world = started_with(1, 3..6, &witnesses);
+        assert!(!stops(&mut world));
+        assert!((NODES..2 * NODES).all(|shard| world.leaders(ShardId(shard)).is_empty()));
+    }
 }
 
 #[test]

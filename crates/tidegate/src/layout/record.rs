@@ -4,13 +4,13 @@
 //! differently, one crane would wake with another's state.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
 };
 
 use rustc_hash::FxHashSet;
 use tidegate_node::{Opening, Record};
-use tidegate_proto::{ActorId, Cluster, Misfit, rules::Rules};
+use tidegate_proto::{ActorId, Cluster, Misfit, NodeId, ShardId, rules::Rules};
 
 use crate::{Catalogue, Error, actor::Edition, directory::actors_of};
 
@@ -102,6 +102,8 @@ pub(crate) struct Records {
     layout: Record,
     shapes: Record,
     keepers: Record,
+    /// The shards near this node that were new to its data when their three nodes were retired, one number a line.
+    appended: Record,
 }
 
 impl Records {
@@ -110,6 +112,7 @@ impl Records {
     pub(crate) fn check(
         disk: &Opening,
         directory: &Path,
+        me: NodeId,
         cluster: &Cluster,
         app: &Catalogue,
         rules: &Rules,
@@ -122,13 +125,25 @@ impl Records {
             Err(why) if old.is_verified => Err(why),
             Err(why) => Err(RecordError::Unverified { path: directory.join(old.name), cause: why.into() }),
         };
+        let shards = (0..cluster.shards.len()).take_while(|&shard| has_shard(&layout.text, shard));
+        let old_shards = layout.text.contains(HEADER).then(|| shards.count());
+        // Most nodes have none, so it is never missed.
+        let mut appended = read("appended.txt", u32::MAX)?;
+        let is_new = |shard: &ShardId| old_shards.is_some_and(|old| shard.0 as usize >= old);
+        for shard in cluster.shards_near(me).filter(is_new).filter(|&it| cluster.has_only_retired(it)) {
+            appended.text += &format!("{}\n", shard.0);
+        }
         let records = Self {
+            appended: Record::new(appended.name, appended.text),
             layout: renew(&layout, extend_layout(&layout, directory, cluster))?,
             shapes: renew(&shapes, keep_shapes(&shapes, directory, app))?,
             keepers: renew(&keepers, extend_keepers(&keepers, directory, cluster, rules))?,
         };
-        let shards = (0..cluster.shards.len()).take_while(|&shard| has_shard(&layout.text, shard));
-        Ok((records, layout.text.contains(HEADER).then(|| shards.count())))
+        Ok((records, old_shards))
+    }
+
+    pub(crate) fn appended(&self) -> BTreeSet<ShardId> {
+        self.appended.text.lines().filter_map(|number| number.parse().ok()).map(ShardId).collect()
     }
 
     /// Whether this is the program that last ran here.
@@ -143,13 +158,15 @@ impl Records {
         directory: &Path,
         digest: u64,
         misfit: Option<Misfit>,
-    ) -> Result<[Record; 3], RecordError> {
+    ) -> Result<Vec<Record>, RecordError> {
         if let Some(misfit) = misfit.filter(|_| !self.know(digest)) {
             return Err(RecordError::Misfit { directory: directory.into(), misfit });
         }
         let (line, text) = (format!("{PROGRAM}{digest:016x}"), &mut self.shapes.text);
         *text = old_shapes(text).chain([&line[..]]).flat_map(|line| [line, "\n"]).collect();
-        Ok([self.keepers, self.layout, self.shapes])
+        // Before the layout, after which those shards are new no longer.
+        let appended = Some(self.appended).filter(|it| !it.text.is_empty());
+        Ok(appended.into_iter().chain([self.keepers, self.layout, self.shapes]).collect())
     }
 }
 

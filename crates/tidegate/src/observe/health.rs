@@ -22,10 +22,17 @@ pub struct TroubleView {
     pub advice: String,
 }
 
+/// The first node that knows of one which has been added since this file, and so is not asked.
+pub(super) fn knows_more_nodes(cluster: &Cluster, readings: &[Option<&Reading>]) -> Option<NodeId> {
+    let knows_more =
+        |(_, it): &Reading| it.last_node.is_some_and(|last| last.0 as usize >= cluster.nodes.len());
+    (0..).map(NodeId).zip(readings).find(|(_, it)| it.is_some_and(knows_more)).map(|(node, _)| node)
+}
+
 /// `readings` has one place for each node.
 pub(super) fn troubles(cluster: &Cluster, readings: &[Option<&Reading>]) -> Vec<TroubleView> {
     let answers = |node: &NodeId| readings.get(node.0 as usize).is_some_and(Option::is_some);
-    let mut troubles = Vec::new();
+    let (mut troubles, informant) = (Vec::new(), knows_more_nodes(cluster, readings));
     for (node, reading) in (0..).map(NodeId).zip(readings).filter(|(node, _)| !cluster.retired.contains(node))
     {
         let mut add = |name: &str, detail: &str, advice: &str| {
@@ -36,6 +43,10 @@ pub(super) fn troubles(cluster: &Cluster, readings: &[Option<&Reading>]) -> Vec<
             add("node_silent", "no answer, so its counts are unknown", "start it, or check the link to it");
             continue;
         };
+        if informant == Some(node) {
+            let detail = "it knows of a node that this cluster file lacks, whose counts are unknown";
+            add("node_unlisted", detail, "use the newest file");
+        }
         for trouble in observation.troubles.iter().filter(|trouble| trouble.stands) {
             add(&trouble.name, &trouble.detail, &trouble.advice);
         }

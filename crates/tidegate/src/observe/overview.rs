@@ -147,9 +147,11 @@ impl Overview {
 
         let totals: Vec<_> =
             readings.iter().map(|reading| reading.map(Totals::of).unwrap_or_default()).collect();
+        let has_all_nodes = health::knows_more_nodes(cluster, readings).is_none();
         let zone_view = |name: &str| {
             let own = totals.iter().zip(&cluster.nodes).filter(|(_, spec)| spec.zone == name);
-            let is_complete = nodes.iter().all(|node| node.zone != name || node.state != NodeState::Silent);
+            let is_complete = has_all_nodes
+                && nodes.iter().all(|node| node.zone != name || node.state != NodeState::Silent);
             ZoneView {
                 name: name.into(),
                 is_complete,

@@ -40,6 +40,19 @@ pub(crate) fn actors_that_are_appended_on_a_retired_node_start_without_it(site: 
     site.run("send new stop --broadcast --priority safety --within 20s").unwrap();
 }
 
+pub(crate) fn actors_that_are_appended_on_three_retired_nodes_start_though_a_node_restarts(site: &Site) {
+    let (port, _ports) = ports::reserve(9);
+    (0..3).for_each(|new| append_node(site, new + 3, port + 3 * new as u16, "retired = true\n"));
+    drop(site.nodes());
+    edit(site, |file| file + MORE_ACTORS);
+    assert!(site.run("check --shards").unwrap().contains("on node-3, node-4, node-5"));
+    let alone = site.node(0);
+    eventually(|| fs::read_to_string(site.path("data/node-0/layout.txt")).unwrap().contains("on node-3"));
+    drop(alone);
+    let _nodes = site.nodes();
+    eventually(|| site.run("status").is_ok());
+}
+
 pub(crate) fn actors_that_are_appended_on_a_drained_node_leave_it(site: &Site) {
     site.append_fourth_node();
     let nodes = four_nodes(site);

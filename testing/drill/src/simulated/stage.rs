@@ -151,6 +151,7 @@ impl Stage {
                 processors: scenario.processors.map(processors),
                 ..Hardware::default()
             },
+            appended: Vec::new(),
             compares_replicas: true,
             checks_invariants: true,
             true_clock: true_clock.clone(),
