@@ -30,13 +30,15 @@ pub struct Claim {
 pub(super) enum Backing {
     Nothing,
     Log,
+    /// And it has recovered in this run, so its history has passed a roll call.
+    Health,
     Service,
 }
 
 impl Claim {
     /// For an answer that is made without a look at the time.
     pub(super) fn without_service(self) -> Self {
-        Self { backing: self.backing.min(Backing::Log), ..self }
+        Self { backing: self.backing.min(Backing::Health), ..self }
     }
 
     /// An entry that was committed with its seats in force.
@@ -57,6 +59,7 @@ impl Replica {
     pub fn claim(&self) -> Claim {
         let backing = match self.health {
             Health::Healthy if self.is_serving => Backing::Service,
+            Health::Healthy if self.holds_seat() => Backing::Health,
             // One that has only been told of a history is no second witness to it.
             _ if self.holds_seat() => Backing::Log,
             _ => Backing::Nothing,

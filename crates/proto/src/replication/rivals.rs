@@ -168,9 +168,10 @@ impl Replica {
             .collect()
     }
 
-    /// This rival, and those with the same seats if it holds one by its own log. It may else have just given way to them.
+    /// This rival, and those with the same seats if it holds one by its own log, and has not recovered. It may else have
+    /// just given way to them, or joined them, while an operator's order is still repeated.
     pub(super) fn side_of(&self, node: NodeId) -> Vec<NodeId> {
-        let held = self.rivals.claims.get(&node).filter(|it| it.backing >= Backing::Log).map(|it| it.seats);
+        let held = self.rivals.claims.get(&node).filter(|it| it.backing == Backing::Log).map(|it| it.seats);
         let others = self.rivals.claims.iter().filter(|(_, it)| Some(it.seats) == held);
         others.map(|(other, _)| *other).chain([node]).collect()
     }

@@ -134,6 +134,26 @@ fn giving_up_one_disk_of_an_abandoned_history_does_not_start_the_rest_of_it() {
 }
 
 #[test]
+fn an_order_that_is_repeated_does_not_give_up_the_history_that_its_node_has_joined() {
+    let mut lab = steady_zone();
+    let backup = lab.halt_without(1);
+    lab.boot(0..NODES);
+    lab.hand_seats_on(&[(2, 3)]);
+    let later = lab.halt_without(0);
+    lab.put_back(0..NODES, &backup);
+    lab.boot([0, 2, 3, 4, 5]);
+    let stop = lab.stop_crane();
+
+    lab.halt();
+    lab.put_back([2], &later);
+    lab.boot(1..NODES);
+    lab.boot([0]);
+    lab.give_up([3, 2]);
+    lab.run_for(CHANGES);
+    lab.expect_kept(&stop);
+}
+
+#[test]
 fn every_node_with_a_disk_from_before_the_restore_joins_the_history_that_serves() {
     let mut lab = steady_zone();
     let backup = lab.halt();
