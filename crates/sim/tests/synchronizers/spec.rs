@@ -119,7 +119,9 @@ impl Spec {
         let send = rng.choice([STOP, STOP, STOP, ALARM, ORDINARY[0]]).unwrap();
         let (shared, c) = (rng.u8(..4) == 0, if rng.bool() { self.a } else { self.c });
         let to = (shared || rng.u8(..3) == 0).then(|| rng.u32(..ACTORS));
-        Self { shape: Shape::Demand { within, send, to }, shared, c, ..self }
+        // What was drawn as a group has only two of a zone's actors, but its demand is for all.
+        let scope = if self.zone.is_some() { (0..ACTORS).collect() } else { self.scope };
+        Self { shape: Shape::Demand { within, send, to }, shared, c, scope, ..self }
     }
 
     /// The kind that it sends, if it is a demand.
