@@ -10,4 +10,4 @@ Fix: a leader notes the latest cause of each closing or revocation: the due time
 
 Test: `overdue::an_overdue_opening_never_undoes_a_closing_that_was_due_later` in `crates/tidegate/tests/turns`.
 
-Cost: one more look at the rules for each timer and alarm that they see. Shared rules and interlocks with `at_most` are not covered, and after a takeover only rules that see safety messages know what the last leader closed.
+Cost: one more look at the rules for each timer and alarm that they see. Shared rules and interlocks with `at_most` are not covered. Ending the turn caused [swarm-2](swarm-2.md) and [cores-6](cores-6.md), so only what may be a resume is now ended. [cores-1](cores-1.md) and [cores-2](cores-2.md) were holes in it.

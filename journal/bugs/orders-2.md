@@ -10,4 +10,4 @@ Fix: that of [orders-1](orders-1.md): the `leave` is superseded. Putting overdue
 
 Test: the last case of `overdue::an_overdue_opening_never_undoes_a_closing_that_was_due_later` in `crates/tidegate/tests/turns`.
 
-Cost: the `leave` is reported and not run.
+Cost: the `leave` was reported and not run. Since [cores-6](cores-6.md) it runs, and opens nothing.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by the swarm of rules, in 1 of 3,000 fresh seeds (2061), and in three more on earlier builds. No turn for a demand's alarm ever counted. It was shown in the simulator only.
+Found by the swarm of rules, in 1 of 3,000 fresh seeds (2061), and in three more on earlier builds. No turn for a demand's alarm ever counted. [cores-5](cores-5.md) showed it on real processes.
 
 The first guess was the ordered group that had opened the demand, and the second the hand-over between shards. A trace showed that the alarm arrived, and was ended as `Missed(Superseded)`.
 

@@ -235,9 +235,11 @@ impl Gate {
         for (slot, kind, set) in welcome.owed {
             self.owe((ActorId { shard, slot }, kind, set), None);
         }
-        if let (Some((slot, kind, payload)), Some(ended)) = (welcome.latest.clone(), welcome.ended) {
+        for (slot, ended) in welcome.ended {
             let line = self.lines.entry(ActorId { shard, slot }).or_default();
-            (line.ended, line.said) = (Some(shift.moment(ended)), Some((kind, payload)));
+            let said =
+                welcome.latest.clone().filter(|it| it.0 == slot).map(|(_, kind, payload)| (kind, payload));
+            (line.ended, line.said) = (Some(shift.moment(ended)), said);
         }
         if is_first || welcome.latest.is_some() {
             let (slot, kind, payload) = welcome.latest.unwrap_or((0, GO_SAFE, Blob::default()));

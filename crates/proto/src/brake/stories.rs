@@ -102,7 +102,7 @@ impl World {
     fn new(left: Bounds) -> Self {
         let mut world = Self { left, ..Self::default() };
         let welcome =
-            Welcome { epoch: 1, clear_at: LowerTime(0), latest: None, ended: None, owed: Vec::new() };
+            Welcome { epoch: 1, clear_at: LowerTime(0), latest: None, ended: Vec::new(), owed: Vec::new() };
         world.gate.handle_welcome(ACTOR.shard, welcome, world.shift());
         world.take().unwrap();
         world

@@ -1,7 +1,7 @@
 //! What actors send to a client: in order, at most once, and checked against its deadline at hand-over.
 //!
 //! A stream is bound to one run of a client, so nothing that was on its way to a client that died is ever
-//! handed to its successor. A command that has waited is handed over only once its shard has said that it still stands.
+//! handed to its successor. A command that has waited is handed over only once its endpoint's shards have said that it still stands.
 
 use std::{
     cmp::Reverse,
@@ -160,7 +160,7 @@ impl Commands {
             let waits = || {
                 message.opens() > now.lower
                     || passage(*id, message) == Passage::Later
-                    || self.in_doubt(*id, message, now).is_some()
+                    || self.in_doubt(net, message, now).next().is_some()
                     || !is_wanted(&message.payload)
             };
             if message.expires() > now.upper && !held.contains(&sender) && waits() {
@@ -233,20 +233,26 @@ impl Commands {
         }
     }
 
-    /// The endpoint and shard of a command that may no longer stand at this time.
-    fn in_doubt(&self, id: MessageId, message: &Message, at: Moment) -> Option<(EndpointId, ShardId)> {
-        let (Address::Endpoint(to), Party::Shard(from)) = (self.me.address(message.target), id.stream.party)
-        else {
-            return None;
-        };
-        (self.confirmations.stands_until((to, from), message.sent) <= at.upper).then_some((to, from))
+    /// The shards that have yet to say that a command stands at this time. Any that commands its endpoint may have
+    /// stopped it.
+    fn in_doubt<'a>(
+        &'a self,
+        net: &'a Net,
+        message: &'a Message,
+        at: Moment,
+    ) -> impl Iterator<Item = (EndpointId, ShardId)> + 'a {
+        let to = if let Address::Endpoint(to) = self.me.address(message.target) { Some(to) } else { None };
+        let is_old = message.sent.upper + STANDS_FOR <= at.upper;
+        let spec = to.filter(|_| is_old).and_then(|to| Some((to, net.cluster.endpoints.get(to.0 as usize)?)));
+        let all = spec.into_iter().flat_map(|(to, spec)| spec.shards.iter().map(move |&shard| (to, shard)));
+        all.filter(move |&from| self.confirmations.stands_until(from, message.sent) <= at.upper)
     }
 
     /// It asks ahead of need, so that neither a release nor a program that only looks now and then has to wait.
     fn ask_what_stands(&mut self, net: &mut Net, now: Moment) {
         let (Party::Client(client), soon) = (self.me, now + ASK_EVERY * 2) else { return };
         let released = self.waiting.values().flatten().filter(|(_, it)| it.message.opens() <= soon.lower);
-        let doubts = released.filter_map(|(id, it)| self.in_doubt(*id, &it.message, soon));
+        let doubts = released.flat_map(|(_, it)| self.in_doubt(net, &it.message, soon));
         for (endpoint, shard) in doubts.collect::<BTreeSet<_>>() {
             let (stamp, word) = (Stamp { at: net.now(), moment: now }, FromGateway::Waiting);
             let said = Addressed { shard, client, endpoint, stamp, is_repeat: false, word };
@@ -315,7 +321,7 @@ impl Commands {
             });
         }
         if let Address::Endpoint(_) = self.me.address(target) {
-            let is_old = self.in_doubt(id, &inbound.message, now + ASK_EVERY).is_some();
+            let is_old = self.in_doubt(net, &inbound.message, now + ASK_EVERY).next().is_some();
             self.ask_at = self.ask_at.min(net.now() + if is_old { Span::ZERO } else { ASK_EVERY });
         }
         if now.lower < inbound.message.opens() {

@@ -23,8 +23,8 @@ use crate::{
 /// In a round a gateway asks each replica, on the safety lane, whether it still counts. That keeps firewalls open and
 /// clock bounds narrow, finds a node that has restarted, and makes up for lost word of a successor.
 const ROUND_EVERY: Span = Span::secs(1);
-/// After this many rounds that no replica has answered, stops may never come again, so the machine is told to go safe.
-const SILENT_ROUNDS_MAX: u32 = 10;
+/// If no replica has answered for this long, stops may never come, so the machine is told to go safe.
+const SILENCE_MAX: Span = Span::secs(10);
 /// A gateway that loses a shard this soon after gaining it may have started together with its rival.
 const CONTEST_LASTS: Span = Span::secs(2);
 /// Longer than a round. A successor that came since then still contests its shards.
@@ -55,8 +55,8 @@ struct Bond {
     stage: Stage,
     /// The replicas that owe an answer to its word.
     silent: SmallVec<[NodeId; 3]>,
-    /// How many have begun since a replica last spoke. They are counted, not timed, so a pause of the gateway is one.
-    rounds: u32,
+    /// For how long it has asked since a replica last spoke. Its words are counted, not timed, so its own pause is one.
+    silence: Span,
     round_at: Instant,
     again_at: Instant,
     /// What the attachment that has ended still had to say. It goes ahead of each word until one is answered.
@@ -231,7 +231,7 @@ impl Endpoints {
         let is_repeat = said.is_repeat;
         let bond = self.bonds.get_mut(&(endpoint, shard))?;
         bond.silent.retain(|other| *other != node);
-        bond.rounds = 0;
+        bond.silence = Span::ZERO;
         self.wake = now;
         match (said.word, bond.stage) {
             (ToGateway::Heard, Stage::Attached(_)) => {
@@ -449,8 +449,12 @@ impl Endpoints {
             if bond.next_wake() <= now {
                 let word = bond.word();
                 let is_round = matches!(bond.stage, Stage::Attached(_)) && bond.round_at <= now;
-                bond.rounds = bond.rounds.saturating_add(is_round.into());
-                if is_round && bond.rounds == SILENT_ROUNDS_MAX + 1 {
+                let was_in_touch = bond.silence <= SILENCE_MAX;
+                bond.silence += match bond.stage {
+                    Stage::Asking { .. } => ASK_AGAIN_AFTER,
+                    _ => ROUND_EVERY * is_round.into(),
+                };
+                if was_in_touch && bond.silence > SILENCE_MAX {
                     self.attachments.get_mut(&key.0).into_iter().for_each(|it| it.gate.lose_touch());
                 }
                 let send_by = net.step.at_once(if is_round { Lane::Safety } else { word.lane() });
@@ -543,7 +547,15 @@ impl Receipt {
 impl Bond {
     fn new(stage: Stage, now: Instant) -> Self {
         let (silent, last_words, refused) = Default::default();
-        Self { stage, silent, rounds: 0, round_at: now, again_at: Instant::NEVER, last_words, refused }
+        Self {
+            stage,
+            silent,
+            silence: Span::ZERO,
+            round_at: now,
+            again_at: Instant::NEVER,
+            last_words,
+            refused,
+        }
     }
 
     /// It first says so `at` this time.

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     ActorId, Address, Blob, COMMAND_LIFE_MAX, ClientId, EndpointId, Kind, Lane, Letter, LowerTime, Moment,
-    Priority, Reason, SAFETY_BYTES_MAX, Settings, Span, Terms,
+    Part, Priority, Reason, SAFETY_BYTES_MAX, Settings, Span, Terms,
     brake::{
         Addressed, DEFAULT_STOP, DefaultStop, Epoch, FromGateway, GO_SAFE, Line, Mark, Stop, ToGateway,
         Welcome,
@@ -24,7 +24,7 @@ use crate::{
     net::frame::{Run, Stamp},
     observe::Trouble,
     sets::sent_before,
-    state::{Alarm, Author, Gateway, Issued, LineChange, Op, Outgoing, SafetyCommand, State, Told},
+    state::{Alarm, Author, Delta, Gateway, Issued, LineChange, Op, Outgoing, SafetyCommand, State, Told},
     stream::{Message, MessageId, Outbound, Party, Status, local_part},
 };
 
@@ -188,8 +188,20 @@ pub(super) fn brake_all(cx: &mut Context, slot: u32) {
     let lines = specs.map(|(endpoint, spec)| (Line { endpoint, slot }, spec.actor == actor));
     let lines = lines.filter(|(line, is_own)| *is_own || cx.state().last_issued(*line).is_some());
     for (line, _) in lines.collect::<Vec<_>>() {
-        cx.log.record(go_safe(line, Author::Rule, cx.now));
+        let mut ops = Vec::new();
+        let author = as_safety_turn(cx.state(), slot, &mut ops);
+        ops.push(go_safe(line, author, cx.now));
+        cx.log.append_together(ops, 0);
     }
+}
+
+/// Makes what follows in `ops` a safety turn of this actor that changes nothing, so that no older turn's command follows.
+pub(super) fn as_safety_turn(state: &State, slot: u32, ops: &mut Vec<Op>) -> Author {
+    let Some(actor) = state.actors.get(&slot) else { return Author::Rule };
+    let (part, saved) = (Part::Latch, &actor.saved[Part::Latch as usize]);
+    let (delta, tickets) = (Delta::between(saved, saved), actor.tickets[part as usize]);
+    ops.push(Op::State { slot, part, delta, tickets, whole: None });
+    Author::Latch
 }
 
 /// Completes the safety commands of one turn, whose changes start at `first`. A trip's turn always sends one.
@@ -355,9 +367,11 @@ fn welcome(cx: &mut Context, client: ClientId, endpoint: EndpointId) {
     };
     let lines = cx.state().added.commands.keys().filter(|line| line.endpoint == endpoint);
     let last = lines.filter_map(|&line| cx.state().last_issued(line).map(|(_, issued)| (line, issued)));
-    let last = last.max_by_key(|(line, issued)| (issued.index, line.slot));
-    let spec = cx.host.net.cluster.endpoints.get(endpoint.0 as usize);
-    let ended = last.filter(|_| spec.is_some_and(|it| it.shards.len() > 1)).map(|(_, it)| it.command.ended);
+    let mut last: Vec<_> = last.collect();
+    last.sort_by_key(|(line, issued)| (issued.command.ended.upper, line.slot));
+    // Each actor's commands are judged by the latest of any other's.
+    let ended = last.iter().rev().take(2).map(|(line, issued)| (line.slot, issued.command.ended)).collect();
+    let last = last.into_iter().max_by_key(|(line, issued)| (issued.index, line.slot));
     let latest = last.map(|(line, issued)| {
         let message = &issued.command.outgoing.message;
         // A repeated welcome must not name a command that is still to come, behind earlier ones.
@@ -366,7 +380,7 @@ fn welcome(cx: &mut Context, client: ClientId, endpoint: EndpointId) {
             false => (line.slot, message.kind, Blob::clone(&message.payload)),
         }
     });
-    let owner = spec.and_then(|spec| spec.actor);
+    let owner = cx.host.net.cluster.endpoints.get(endpoint.0 as usize).and_then(|spec| spec.actor);
     let owed = owner.filter(|_| may_owe).map(|actor| super::sets::possible_stops(cx.view(), actor, endpoint));
     let welcome = Welcome { epoch, clear_at, latest, ended, owed: owed.unwrap_or_default() };
     // A deposed leader must not welcome a gateway that has since been replaced.

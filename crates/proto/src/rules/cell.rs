@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Cells, Touch, UNREADABLE,
     demand::Demands,
-    interlock::{HOLDERS_BYTES_MAX, Holders},
+    interlock::{HOLDERS_BYTES_MAX, Holders, SAFETY_HOLDERS_BYTES_MAX},
     keys::NOBODY,
     permits::Permits,
     rule::{Form, KEY_BYTES_MAX, Key, Recurring, Role, Rule, RuleId},
@@ -60,7 +60,7 @@ impl Cell {
         matches!(&*self.memory, Memory::Holders(holders) if holders.count() > 0)
     }
 
-    /// Only the cell of a rule that sees safety messages knows.
+    /// Of permits, only those of a rule that sees safety messages know.
     pub(super) fn is_closed_since(&self, holder: &str, time: UpperTime) -> bool {
         match &*self.memory {
             Memory::Holders(holders) => holders.holds_since(holder, time),
@@ -158,6 +158,7 @@ impl Rule {
         let cell = 2 * KEY_BYTES_MAX
             + match &self.form {
                 Form::Interlock { paired_by: Key::Constant, .. } => 0,
+                Form::Interlock { .. } if self.sees_safety => SAFETY_HOLDERS_BYTES_MAX,
                 Form::Interlock { .. } => HOLDERS_BYTES_MAX,
                 Form::Demand { otherwise, .. } => LIST_BYTES_MAX + otherwise.bytes(),
                 Form::Requires(_) => LIST_BYTES_MAX,
@@ -211,7 +212,7 @@ impl Rule {
     pub(super) fn verdict(&self, cell: Option<&Cell>, touch: &Touch, now: Moment) -> Verdict {
         match (&self.form, cell.map(|cell| &*cell.memory)) {
             (_, Some(Memory::Holders(holders)))
-                if touch.role == Role::Starts && !holders.has_room_for(&touch.holder) =>
+                if touch.role == Role::Starts && !holders.has_room_for(&touch.holder, HOLDERS_BYTES_MAX) =>
             {
                 Err(LowerTime::NEVER)
             }

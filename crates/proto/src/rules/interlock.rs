@@ -9,6 +9,10 @@ use crate::{HORIZON, Span, UpperTime};
 
 /// About what the holders of one key may take. Beyond it, a new one waits.
 pub(super) const HOLDERS_BYTES_MAX: usize = 24 << 10;
+/// The same where safety messages close it, which cannot wait. It holds a terminal's machines by their UUIDs.
+pub(super) const SAFETY_HOLDERS_BYTES_MAX: usize = 80 << 10;
+/// Closes it for all that found no room. Nobody can say when the last of them has opened it, so no message does.
+const TOO_MANY: &str = "too many holders";
 
 /// Added to the places of a holder that closed the interlock before it counted. That may stand for any number.
 const UNCOUNTED: u64 = 1 << 40;
@@ -19,8 +23,9 @@ pub(super) struct Holders(BTreeMap<Box<str>, Hold>);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Hold {
     places: u64,
-    /// The end of the latest closing turn and the start of the latest opening one, kept only where
-    /// turns may be logged out of order. Once it has opened, `closed` is the last moment at which it had not.
+    /// Where turns may be logged out of order: the end of the latest closing turn and the start of the latest opening
+    /// one. Once it has opened, `closed` is the last moment at which it had not. Elsewhere there is only `closed`,
+    /// which is when the closing message was sent, or its timer due.
     closed: Option<UpperTime>,
     opened: Option<UpperTime>,
 }
@@ -55,13 +60,13 @@ impl Holders {
         self.0.get(holder).is_some_and(|hold| hold.places > 0 && hold.closed > Some(time))
     }
 
-    pub(super) fn has_room_for(&self, holder: &str) -> bool {
-        self.0.contains_key(holder) || holder == NOBODY || fit(self.names())
+    pub(super) fn has_room_for(&self, holder: &str, room: usize) -> bool {
+        self.0.contains_key(holder) || holder == NOBODY || fit(self.names(), room)
     }
 
     /// Forgets those who have opened it, longest ago first. That can only leave it closed.
     fn make_room(&mut self) {
-        while !fit(self.0.keys().map(|name| &**name))
+        while !fit(self.0.keys().map(|name| &**name), HOLDERS_BYTES_MAX)
             && let Some((name, _)) =
                 self.0.iter().filter(|(_, it)| it.places == 0).min_by_key(|(_, it)| it.opened)
         {
@@ -82,11 +87,12 @@ impl Holders {
             return;
         }
         let closes = role == Role::Starts;
-        let holder = match self.has_room_for(holder) {
-            true => holder,
-            // A safety message cannot wait for room. It closes in the name of the empty key.
-            false if closes => "",
-            false => return,
+        let holder = match self
+            .has_room_for(holder, if closes { SAFETY_HOLDERS_BYTES_MAX } else { HOLDERS_BYTES_MAX })
+        {
+            true if closes || holder != TOO_MANY => holder,
+            false if closes => TOO_MANY,
+            _ => return,
         };
         if !self.0.contains_key(holder) {
             self.make_room();
@@ -99,6 +105,7 @@ impl Holders {
             hold.opened = hold.opened.max((out_of_order && !closes).then_some(turn.started.upper));
         } else if !out_of_order {
             hold.places = closes.into();
+            hold.closed = closes.then(|| turn.sent.upper.min(turn.started.upper)).max(hold.closed);
         } else if closes {
             hold.closed = hold.closed.max(Some(turn.ended.upper));
             hold.places = (hold.closed >= hold.opened).into();
@@ -124,6 +131,6 @@ impl Holders {
 }
 
 /// Whether they leave room for one more.
-fn fit<'a>(holders: impl Iterator<Item = &'a str>) -> bool {
-    holders.map(|holder| holder.len() + 24).sum::<usize>() < HOLDERS_BYTES_MAX
+fn fit<'a>(holders: impl Iterator<Item = &'a str>, room: usize) -> bool {
+    holders.map(|holder| holder.len() + 24).sum::<usize>() < room
 }

@@ -60,9 +60,10 @@ impl Rules {
             || !self.is_trip(subject) && self.plays(program, subject) == (false, true)
     }
 
-    /// Whether it is a trip, or closes an interlock and opens none that a stop closes.
+    /// Whether it is a trip, or closes an interlock and is no trip's resume.
     pub(crate) fn stops(&self, program: &dyn Program, subject: &Subject<'_>) -> bool {
-        self.is_trip(subject) || self.plays(program, subject) == (true, false)
+        self.is_trip(subject)
+            || self.plays(program, subject).0 && !self.trips.is_resume(subject.to, subject.kind)
     }
 
     fn is_trip(&self, subject: &Subject<'_>) -> bool {
@@ -78,22 +79,20 @@ impl Rules {
         (interlocks().any(|it| it.role == Role::Starts), interlocks().any(opens))
     }
 
-    /// Whether a timer or an alarm that was `due` then must not run, since all that it does to the rules is to open what a
-    /// later cause has closed. A safety turn that cannot be a resume runs all the same: it may be a stop.
-    pub(crate) fn undoes_later_closing(
+    /// Whether a safety timer or alarm that was `due` then may be a resume, and opens what a later cause has closed.
+    pub(crate) fn is_stale_resume(
         &self,
         program: &dyn Program,
         memory: (&Cells, &Openings),
         subject: &Subject<'_>,
-        (part, due): (Part, UpperTime),
+        due: UpperTime,
     ) -> bool {
         let mut footprint = self.footprint(program, subject);
-        if part == Part::Latch && self.is_trip(subject) || !self.closed_holds(&footprint).is_empty() {
+        if self.is_trip(subject) || !self.closed_holds(&footprint).is_empty() {
             return false;
-        } else if part == Part::Latch {
-            let is_stops = |rule: &Rule| rule.is_closed_by_safety(program, subject);
-            footprint.binding.retain(|touch| self.rule(touch.cell.rule).is_some_and(is_stops));
         }
+        let is_stops = |rule: &Rule| rule.is_closed_by_safety(program, subject);
+        footprint.binding.retain(|touch| self.rule(touch.cell.rule).is_some_and(is_stops));
         self.drop_stale_openings(memory, &mut footprint, due)
     }
 
@@ -102,7 +101,7 @@ impl Rules {
         let is_closable = |touch: &&Touch| {
             let Some((rule, closer)) = self.closer(touch) else { return false };
             touch.role == Role::Gated
-                && rule.patterns.iter().any(|(role, _)| *role == closer)
+                && rule.has_role(closer)
                 && !touches.iter().any(|own| own.cell == touch.cell && own.role == closer)
         };
         let cells = touches.iter().filter(is_closable).flat_map(|Touch { cell, .. }| {
@@ -158,7 +157,11 @@ impl Rules {
             // Each closing of a counted interlock has a place of its own to be freed.
             let is_counted = matches!(rule.form, Form::Interlock { at_most: Some(_), .. });
             let is_later = |holder: &str| {
-                let logged = || cells.get(&touch.cell).is_some_and(|it| it.is_closed_since(holder, due));
+                // Only a rule that sees safety messages logs when it revoked, so for any other it may have been since.
+                let logged = || {
+                    closer == Role::Ends && !rule.sees_safety && rule.has_role(closer)
+                        || cells.get(&touch.cell).is_some_and(|it| it.is_closed_since(holder, due))
+                };
                 closings.is_since(hold_of(touch, holder), due + Span(1)).unwrap_or_else(logged)
             };
             let gated = Touch { role: Role::Gated, ..Touch::clone(touch) };
@@ -223,11 +226,14 @@ impl Rules {
         touches.iter().filter(closes).map(|touch| touch.cell.fingerprint()).collect()
     }
 
-    /// Whether this is a role that closes its cell, and has left it closed.
+    /// Whether this is a role that closes its cell, and did. Only where turns come in order must it still be closed.
     fn has_closed(&self, touch: &Touch, after: Option<&Cell>, now: Moment) -> bool {
         let gated = || Touch { role: Role::Gated, ..touch.clone() };
-        self.closer(touch)
-            .is_some_and(|(rule, closer)| touch.role == closer && rule.verdict(after, &gated(), now).is_err())
+        self.closer(touch).is_some_and(|(rule, closer)| {
+            let is_counted = matches!(rule.form, Form::Interlock { at_most: Some(_), .. });
+            touch.role == closer
+                && (rule.sees_safety && !is_counted || rule.verdict(after, &gated(), now).is_err())
+        })
     }
 
     /// The rule of a cell, and the role that closes it.
@@ -244,6 +250,10 @@ impl Rule {
             Form::Requires(_) => Some(Role::Ends),
             _ => None,
         }
+    }
+
+    fn has_role(&self, wanted: Role) -> bool {
+        self.patterns.iter().any(|(role, _)| *role == wanted)
     }
 
     /// Only what opens such a rule can be a resume. A stop may well unlock a door that driving locks.

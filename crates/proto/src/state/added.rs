@@ -78,6 +78,8 @@ added! {
     145 => stand_ins: crate::tables::journal::Table<u32, super::stand_ins::StandIn>,
     146 => stood_in: crate::tables::journal::Table<super::Owing, u32>,
     147 => timer_dues: super::LargeTable<super::TimerId, UpperTime>,
+    /// The actors that remember more targets of their safety turns than usual.
+    148 => wide_latches: crate::tables::journal::Table<u32, ()>,
     /// Each with the entry that put it here.
     40 => gateways: super::Table<crate::EndpointId, (u64, super::Gateway)>,
     41 => commands: super::Windows<crate::wire::line::Line, super::Issued>,

@@ -48,7 +48,7 @@ impl Prefetch for Issued {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SafetyCommand {
     pub outgoing: Outgoing,
-    /// When its turn ended.
+    /// When its turn ended, or on a line, that of any before it if that is later.
     pub ended: Moment,
     pub stop: Option<Stop>,
 }
@@ -187,6 +187,13 @@ impl State {
         }
         let epoch = self.attached(line.endpoint).map(|(_, epoch)| epoch);
         let opens_epoch = self.last_issued(line).is_none_or(|(_, last)| last.epoch != epoch);
+        // A line keeps only its last command, so one whose turn counts late must not hide a later time.
+        let command = &match self.last_issued(line).map(|(_, last)| last.command.ended) {
+            Some(ended) if ended.upper > command.ended.upper => {
+                Arc::new(SafetyCommand { ended, ..SafetyCommand::clone(command) })
+            }
+            _ => command.clone(),
+        };
         let told = if epoch.is_some() { Told::Nothing } else { Told::Final };
         let mut window = self.added.commands.edit(index, line);
         if window.end() == 0 {

@@ -305,6 +305,7 @@ impl State {
             Op::UnlessTouched { id, saw, .. } if self.is_touched_since(id, saw) => {}
             Op::UnlessTouched { ref change, .. } => self.apply(index, change, events)?,
             Op::StandIn(ref change) => self.apply_stand_in(index, change, events)?,
+            Op::WideLatch { slot, is_wide } => self.set_wide_latch(index, slot, is_wide),
             Op::Alarm(ref change) => self.apply_alarm(index, change, events),
             Op::Guard(ref change) => self.apply_guard(index, change, events),
             Op::Cell { ref key, ref cell } => {

@@ -209,6 +209,11 @@ pub(crate) enum Op {
         change: Box<Op>,
     },
     StandIn(Box<super::StandInChange>),
+    /// While it is wide, the actor forgets no target of its safety turns.
+    WideLatch {
+        slot: u32,
+        is_wide: bool,
+    },
 }
 
 impl Record {

@@ -15,6 +15,8 @@ use crate::{
 
 /// The targets of safety turns that an actor remembers one by one.
 const LATCH_TARGETS_MAX: usize = 256;
+/// The same, while an ordinary turn that has not seen them may yet count.
+const WIDE_TARGETS_MAX: usize = 1 << 17;
 
 /// A sent message whose outcome is not final.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -96,10 +98,29 @@ impl State {
         targets: impl Iterator<Item = Address>,
     ) -> Result<(), Unreadable> {
         if let Author::Latch = author {
+            let is_wide = self.added.wide_latches.contains_key(&slot);
             let actor = self.actor(index, slot)?;
-            Arc::make_mut(actor.latch_sends.get_or_insert_default()).note(targets, actor.latch_version);
+            let sends = Arc::make_mut(actor.latch_sends.get_or_insert_default());
+            match is_wide {
+                true => sends.note_all(targets, actor.latch_version),
+                false => sends.note(targets, actor.latch_version),
+            }
         }
         Ok(())
+    }
+
+    /// Whether this many more targets of its safety turns would make an actor forget some.
+    pub(crate) fn would_forget_targets(&self, slot: u32, more: usize) -> bool {
+        let sends = self.actors.get(&slot).and_then(|actor| actor.latch_sends.as_ref());
+        sends.map_or(0, |sends| sends.targets.len()) + more > LATCH_TARGETS_MAX
+    }
+
+    pub(super) fn set_wide_latch(&mut self, index: u64, slot: u32, is_wide: bool) {
+        self.added.wide_latches.set(index, slot, is_wide.then_some(()));
+        if !is_wide && let Some(sends) = self.actors.edit(index, slot).and_then(|it| it.latch_sends.as_mut())
+        {
+            Arc::make_mut(sends).keep_last(LATCH_TARGETS_MAX / 2);
+        }
     }
 
     /// Whether a safety turn that this ordinary one did not see has sent to the same target.
@@ -197,6 +218,20 @@ impl LatchSends {
                 self.forgotten = self.targets.remove(0).1;
             }
         }
+    }
+
+    /// A search for each target would be too slow here, so one may be listed many times.
+    fn note_all(&mut self, targets: impl Iterator<Item = Address>, version: u64) {
+        self.targets.extend(targets.map(|target| (target, version)));
+        if self.targets.len() > WIDE_TARGETS_MAX {
+            self.keep_last(WIDE_TARGETS_MAX / 2);
+        }
+    }
+
+    fn keep_last(&mut self, count: usize) {
+        let dropped = self.targets.drain(..self.targets.len().saturating_sub(count)).next_back();
+        self.forgotten = dropped.map_or(self.forgotten, |(_, version)| version);
+        self.targets.shrink_to_fit();
     }
 
     fn since(&self, version: u64, target: Address) -> bool {

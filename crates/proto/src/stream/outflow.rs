@@ -375,10 +375,15 @@ impl Outflow {
                     && self.base < self.unanswered.min(self.published).min(slice_end)
                     && now - first.message.sent.lower > ASIDE_AFTER
             };
-            if first.told != Told::Final && !is_in_the_way() {
+            let is_final = first.told == Told::Final;
+            if !is_final && !is_in_the_way() {
                 break;
             }
             self.pass_first(stream, room);
+            if !is_final {
+                // It held the cursors back, and they must pass what follows before that is dropped.
+                self.move_cursors();
+            }
         }
         self.move_cursors();
         let open = (self.end() - self.unanswered) as usize;

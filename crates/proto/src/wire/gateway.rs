@@ -82,8 +82,8 @@ pub(crate) struct Welcome {
     pub clear_at: LowerTime,
     /// The latest safety command, and the slot of the actor that sent it.
     pub latest: Option<(u32, Kind, Blob)>,
-    /// When that one's turn ended, if other shards command the endpoint too. They may still owe it an older alarm.
-    pub ended: Option<Moment>,
+    /// When the turns of the latest two actors' last ones ended. Others may yet send it older commands.
+    pub ended: Vec<(u32, Moment)>,
     /// The stops that its predecessor may have been handed, and owed. Each with its actor's slot, and with a set if
     /// the actor has a default stop for each set.
     pub owed: Vec<(u32, Kind, Option<SetId>)>,

@@ -210,6 +210,22 @@ fn a_burst_of_stops_at_one_actor_with_full_interlocks_is_delivered() {
     assert_eq!(trial.messages_run().len(), 800);
 }
 
+#[test]
+fn a_terminals_stops_each_have_their_own_resume_and_beyond_that_none_opens_the_interlock() {
+    for (stops, opens) in [(1260, true), (2600, false)] {
+        let mut trial = under(0, "'a0'", interlocks(1, "S", "T", false));
+        for kind in ["S", "T"] {
+            for key in 0..stops {
+                trial.send(0, kind, u32::MAX - key, Span::secs(5));
+                trial.world.run_for(Span::millis(2));
+            }
+            trial.world.run_for(Span::secs(1));
+        }
+        assert_eq!(trial.messages_run().len(), 2 * stops as usize);
+        assert_eq!(trial.attempt(0, "A", 0).is_none(), opens);
+    }
+}
+
 /// Two hundred interlocks with this many holders take more than an envelope.
 #[test]
 fn what_rules_remember_of_one_turn_counts_with_it_however_large_it_is() {

@@ -185,3 +185,14 @@ fn a_type_that_is_only_ever_spawned_gets_its_alarm_as_a_safety_message() {
     sim.run_for(secs(1));
     assert!(sim.latch(machine).stopped);
 }
+
+#[test]
+fn no_stuck_turns_move_follows_the_go_safe_for_a_failed_alarm() {
+    let mut site = Site::new(&watchdog(OWN_STOP));
+    site.defects.set("stop", u32::MAX);
+    assert!(site.passes(0, &Permit::default()));
+    site.sim.send(site.at[0], &Chat { steps: vec![Step::Spend(900), Step::Command] }, control(5000));
+    site.sim.run_for(secs(3));
+    assert!(!site.sim.brakes("motor/0").is_empty());
+    assert!(site.sim.commands("motor/0").is_empty());
+}

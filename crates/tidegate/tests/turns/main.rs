@@ -15,5 +15,6 @@ mod stopped_sets;
 mod storm;
 mod timers;
 mod timing;
+mod wide_stops;
 mod withdrawals;
 mod yard;

@@ -140,7 +140,7 @@ fn nor_does_an_overdue_timer_undo_a_stop_that_came_while_it_waited() {
     assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
     site.sim.run_for(secs(1));
     assert!(!site.passes(1, &Drive::default()));
-    assert_eq!(timer_reports(&site.state(1)), ["superseded"]);
+    assert_eq!((site.state(1).count("permit"), timer_reports(&site.state(1))), (1, vec![]));
 }
 
 #[test]
@@ -299,4 +299,99 @@ fn nor_is_a_trip_whatever_it_opens_and_any_other_leaves_its_machine_braked() {
         assert_eq!(site.latch(1).stopped, !trip.is_empty());
         assert!(!site.sim.brakes("motor/1").is_empty(), "{trip}");
     }
+}
+
+#[test]
+fn a_resume_timer_does_not_follow_a_later_stop_into_its_batch() {
+    let mut site = Site::new("interlock = [{ message = 'drive', after = 'stop', until = 'resume' }]");
+    // The stop has less time, so it runs first.
+    site.run(1, &[Step::ResumeIn(2000), Step::OwnStopWithin(2010, 150)]);
+    site.sim.run_for(millis(1940));
+    (0..3).for_each(|number| site.sim.world().pause(node(number)));
+    site.sim.run_for(millis(80));
+    (0..3).for_each(|number| site.sim.world().resume(node(number)));
+    site.sim.run_for(secs(1));
+    assert!(site.latch(1).stopped && !site.passes(1, &Drive::default()));
+}
+
+#[test]
+fn a_new_leader_too_lets_no_timer_undo_a_closing_that_was_due_later() {
+    let rules = [
+        "interlock = [{ message = 'drive', after = 'park', until = 'permit' }]",
+        "requires = [{ message = 'drive', after = 'permit', revoked_by = 'park' }]",
+    ];
+    for rule in rules {
+        let mut site = Site::new(&format!("{rule}\nwindow = [{{ message = 'permit', not_before = '5s' }}]"));
+        site.run(1, &[later("permit", 200, 60_000, &[]), later("park", 1200, 20, &[])]);
+        site.sim.run_for(secs(2));
+        restart_for(&mut site, millis(100));
+        site.sim.run_for(secs(3));
+        assert_eq!(site.state(1).count("permit"), 1);
+        assert!(!site.passes(1, &Drive::default()), "{rule}");
+    }
+}
+
+#[test]
+fn a_stop_does_not_end_a_timer_that_renews_a_permit() {
+    let mut site = Site::new("requires = [{ message = 'drive', after = 'tick', revoked_by = 'stop' }]");
+    site.run(1, &[Step::Every(100)]);
+    for _ in 0..100 {
+        assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+        site.sim.run_for(millis(33));
+    }
+    site.sim.run_for(secs(1));
+    assert!(site.passes(1, &Drive::default()));
+    assert_eq!(timer_reports(&site.state(1)), [""; 0]);
+}
+
+#[test]
+fn a_closing_that_counts_after_its_reopening_still_withdraws_commands() {
+    for closes in [false, true] {
+        let mut site = Site::apart(&synchronizer(
+            "lane",
+            "machine",
+            "interlock = [{ message = 'drive', after = ['stop', 'park'], until = 'resume' }]",
+        ));
+        assert!(site.passes(1, &Drive { steps: vec![Step::DriveGate(Some(2000))] }));
+        let group = Group::ordered();
+        let group = match closes {
+            true => group.with(site.at[1], &Park::default()),
+            false => group.with(site.at[1], &Chat::default()),
+        };
+        let group = group.with(site.at[0], &Chat { steps: vec![Step::Spend(1)] });
+        let parked = site.sim.session(|it| it.sender(5).send_group(group, control(900))).unwrap();
+        // The resume comes at every moment of the group's life.
+        for _ in 0..100 {
+            site.sim.send(site.at[1], &Resume {}, safety());
+            site.sim.run_for(micros(500));
+        }
+        assert!(site.sim.outcome(parked).is_delivered());
+        site.sim.run_for(secs(3));
+        assert_eq!(site.sim.commands("gate").len(), usize::from(!closes));
+    }
+}
+
+#[test]
+fn a_rules_deadline_ends_no_stop_timer_that_also_opens_an_interlock() {
+    let mut site = Site::new(
+        "interlock = [{ message = 'drive', after = 'stop', until = 'resume' },
+                      { name = 'door', message = 'tick', after = 'resume', until = 'stop' }]
+         deadline = [{ message = 'stop', within = '20ms' }]",
+    );
+    site.run(1, &[Step::OwnStopIn(500)]);
+    restart_for(&mut site, secs(1));
+    assert!(site.latch(1).stopped);
+}
+
+#[test]
+fn a_trip_that_opens_an_interlock_passes_a_failing_alarm() {
+    let mut site = Site::new(
+        "interlock = [{ message = 'tick', after = 'resume', until = 'stop' }]
+         trips = [{ message = 'stop', resume = 'resume' }]
+         demand = [{ after = 'park', expect = 'park', within = '100ms', otherwise = { send = 'fuse', deadline = '50ms' } }]",
+    );
+    site.defects.set("fuse", u32::MAX);
+    assert!(site.passes(1, &Park::default()));
+    site.sim.run_for(secs(1));
+    assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
 }

@@ -155,3 +155,21 @@ fn a_new_leader_takes_on_owed_reports_in_slices_and_each_is_told_once() {
     site.sim.run_for(secs(3));
     assert_eq!(site.state(0).reports.len(), REPORTS);
 }
+
+#[test]
+fn a_held_send_ahead_of_many_that_were_never_answered_does_not_end_its_stream() {
+    let mut site = Site::apart("");
+    let terms = control(40_000).release(secs(30));
+    let held = site.sim.session(|it| it.sender(6).send(site.at[1], &Chat::default(), terms)).unwrap();
+    site.sim.run_for(secs(1));
+    (3..6).for_each(|number| site.sim.world().pause(node(number)));
+    let lost = |site: &mut Site| {
+        site.sim.session(|it| it.sender(5).send(site.at[1], &Chat::default(), control(10_500))).unwrap()
+    };
+    (0..300).for_each(|_| _ = lost(&mut site));
+    site.sim.run_for(secs(14));
+    (3..6).for_each(|number| site.sim.world().resume(node(number)));
+    site.sim.run_for(secs(2));
+    (1..3).for_each(|machine| assert!(site.sim.deliver(site.at[machine], &Stop {}, safety()).is_delivered()));
+    assert!(site.sim.outcome(held).is_delivered());
+}

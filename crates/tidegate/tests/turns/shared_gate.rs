@@ -37,6 +37,8 @@ fn a_held_move_does_not_follow_a_lone_replicas_call_to_go_safe() {
         (3..6).for_each(|number| site.sim.world().cut_power(NodeId(number)));
         site.sim.world().restart(NodeId(3));
         site.sim.world().heal(fade);
+        // A held move waits for that shard's word.
+        (4..6).filter(|_| !stops).for_each(|number| site.sim.world().restart(NodeId(number)));
         assert_eq!(drives(&mut site), usize::from(!stops));
     }
 }
@@ -88,4 +90,72 @@ fn a_watchdogs_stop_outlasts_the_wait_of_a_new_gateway() {
     site.sim.run_for(secs(15));
     let stops = site.sim.commands("gate").iter().filter(|it| it.message::<Stop>().is_some()).count();
     assert_eq!((stops, timer_reports(&site.state(1))), (1, vec![]));
+}
+
+#[test]
+fn an_older_move_does_not_reach_a_gateway_that_attached_after_the_stop() {
+    for (stops, release) in [(false, None), (true, None), (true, Some(0))] {
+        let mut site = Site::together("");
+        let gate = site.sim.directory().endpoint("gate").unwrap();
+        let slow = Chat { steps: vec![Step::Spend(1500), Step::DriveGate(release)] };
+        site.sim.session(|it| it.detach(gate));
+        site.sim.session(|it| it.sender(5).send(site.at[0], &slow, control(5000))).unwrap();
+        site.sim.run_for(millis(300));
+        site.run(1, if stops { &[Step::StopGate] } else { &[] });
+        site.sim.session(|it| it.attach(gate));
+        assert_eq!(drives(&mut site), usize::from(!stops));
+    }
+}
+
+#[test]
+fn a_held_move_waits_for_every_shard_that_may_have_stopped_it() {
+    for stops in [false, true] {
+        let mut site = site(stops);
+        site.run(0, &[Step::DriveGate(Some(1000))]);
+        site.sim.run_for(millis(50));
+        let fade = site.sim.world().impair_each(|from, to| match (from, to) {
+            (Peer::Node(NodeId(3..)), Peer::Client(_)) => Conditions::CUT,
+            _ => Conditions::PERFECT,
+        });
+        site.sim.run_for(millis(1300));
+        site.sim.world().heal(fade);
+        assert_eq!(drives(&mut site), usize::from(!stops));
+    }
+}
+
+#[test]
+fn a_command_that_counts_late_does_not_hide_its_actors_stop() {
+    let run = |stops: bool, wait| {
+        let mut site = site(false);
+        // Its turn is in a group that waits for another member's, and so can count after the stop.
+        let group = Group::ordered()
+            .with(site.at[1], &Chat { steps: vec![Step::StopGate] })
+            .with(site.at[2], &Chat { steps: vec![Step::Spend(90)] });
+        site.sim.session(|it| it.sender(5).send_group(group, control(900))).unwrap();
+        site.sim.run_for(millis(wait));
+        assert!(!stops || site.passes(1, &Permit::default()));
+        site.sim.run_for(millis(140));
+        let slow = Chat { steps: vec![Step::Spend(300), Step::DriveGate(Some(0))] };
+        site.sim.send(site.at[0], &slow, control(900));
+        drives(&mut site)
+    };
+    let drives = |stops| (0..100).step_by(10).map(|wait| run(stops, wait)).sum::<usize>();
+    assert!(drives(false) > 0);
+    assert_eq!(drives(true), 0);
+}
+
+#[test]
+fn a_gateway_that_never_hears_one_of_its_shards_goes_safe() {
+    for is_cut in [false, true] {
+        let mut site = site(false);
+        let gate = site.sim.directory().endpoint("gate").unwrap();
+        site.sim.session(|it| it.detach(gate));
+        site.sim.run_for(secs(1));
+        (3..6).filter(|_| is_cut).for_each(|number| site.sim.world().pause(node(number)));
+        site.sim.session(|it| it.attach(gate));
+        site.sim.run_for(secs(5));
+        site.sim.brakes("gate");
+        site.sim.run_for(secs(7));
+        assert_eq!(site.sim.brakes("gate").len(), usize::from(is_cut));
+    }
 }

@@ -22,6 +22,7 @@ pub(crate) enum Step {
     Command,
     /// Sends [`Drive`] to the gate that all share, at `safety` or else with this release.
     DriveGate(Option<u64>),
+    StopGate,
     /// Sends [`Stop`] to another machine's motor.
     StopMotor(u32),
     Reply,
@@ -216,6 +217,7 @@ impl Machine {
                 let terms = release.map_or(Terms::safety(secs(5)), held);
                 cx.send(directory.endpoint("gate")?, &Drive::default(), terms);
             }
+            Step::StopGate => _ = cx.send(directory.endpoint("gate")?, &Stop {}, Terms::safety(secs(5))),
             Step::StopMotor(of) => {
                 _ = cx.send(directory.endpoint(&format!("motor/{of}"))?, &Stop {}, Terms::safety(secs(5)))
             }
@@ -338,7 +340,7 @@ impl HandleSafety<Fuse> for Machine {
     fn handle(latch: &mut Latch, _: Fuse, cx: &mut SafetyContext) -> Handled {
         latch.stops += 1;
         cx.cancel_safety_timer::<Self, Fuse>(0);
-        Ok(())
+        cx.resource::<Defects>()?.check("fuse")
     }
 }
 
@@ -416,7 +418,9 @@ impl Site {
 
     /// With all machines in one shard.
     pub(crate) fn together(file: &str) -> Self {
-        let entries = ENTRIES.replace("equipment = true", "equipment = true, node = 'node-0'");
+        let entries = ENTRIES
+            .replace("equipment = true", "equipment = true, node = 'node-0'")
+            .replace("each = 'machine' }", "each = 'machine' }, { name = 'gate', from = ['machine'] }");
         let defects = Defects::default();
         Self::of(Simulation::new(&app(&defects), &entries, file).unwrap(), defects)
     }

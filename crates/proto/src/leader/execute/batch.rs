@@ -184,9 +184,11 @@ impl Executor {
         };
         let rule_bytes = if part == Part::Latch { rules.rule_bytes(view, item) } else { 0 };
         let marks = item.footprint.as_ref().map_or_else(Vec::new, |footprint| footprint.marks.clone());
-        // A resume is judged on the stops that are logged, so none may be ahead of it in its batch.
+        // A resume is judged on the stops that are logged, so none may be ahead of it in its batch. Any timer or alarm
+        // that rules watch may be one.
         let is_resume = part == Part::Latch
-            && item.work.seen().is_some_and(|(_, message)| gateways::is_resume(view, slot, message.kind));
+            && (item.work.seen().is_some_and(|(_, message)| gateways::is_resume(view, slot, message.kind))
+                || item.work.carried().is_some_and(|carried| rules.watches(carried.message.kind)));
         if class == Class::Long && schedule.yields(view.now.upper, view.timeline, number) {
             return;
         }

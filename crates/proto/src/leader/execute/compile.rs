@@ -166,6 +166,13 @@ impl Compiler<'_> {
                 unit.ops.push(Op::Provisional { id: first, turn });
             }
         }
+        if part == Part::Latch && self.executor.has_open_turn(slot) {
+            // A target that is forgotten stands for all, and would end whatever that turn sends.
+            let targets = |op: &Op| if let Op::Send { posts, .. } = op { posts.len() } else { 1 };
+            if cx.state().would_forget_targets(slot, unit.ops.iter().map(targets).sum()) {
+                unit.ops.insert(0, Op::WideLatch { slot, is_wide: true });
+            }
+        }
         Some(())
     }
 

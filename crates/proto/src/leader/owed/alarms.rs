@@ -17,7 +17,7 @@ use crate::{
     },
     observe::Trouble,
     program::Effect,
-    state::{Alarm, AlarmChange, Author, Delta, LineCauses, Op},
+    state::{Alarm, AlarmChange, Author, LineCauses, Op},
     stream::{Outbound, Status},
     wire::line::Tally,
 };
@@ -170,21 +170,16 @@ impl Owed {
             (vec![Op::Alarm(AlarmChange::Out(key))], Letter { to, kind, payload: alarm.payload.clone() });
         let (mut sender, mut author) = (from.slot, Author::Rule);
         let times = cx.state().added.alarms.get(&key).map_or(1, |owed| owed.times);
-        match (to, cx.state().actors.get(&from.slot)) {
-            (Address::Actor(_), _) => {
+        match to {
+            Address::Actor(_) => {
                 letter.payload = self.hand_overs.payload(cx.view(), key, &alarm, times);
                 (letter.kind, sender) = (HAND_OVER, HANDED_BY);
                 let failures = self.ledger.failures(Debt::Alarm { key });
                 deadline = (deadline + (deadline * failures.into()).min(LENIENCE_MAX)).min(HORIZON);
             }
-            // To equipment it is a safety turn of the actor, which changes nothing and sends this.
-            (_, Some(actor)) if priority == Priority::Safety => {
-                let (part, saved) = (Part::Latch, &actor.saved[Part::Latch as usize]);
-                let (delta, tickets) = (Delta::between(saved, saved), actor.tickets[part as usize]);
-                ops.push(Op::State { slot: from.slot, part, delta, tickets, whole: None });
-                author = Author::Latch;
+            _ if priority == Priority::Safety => {
+                author = gateways::as_safety_turn(cx.state(), from.slot, &mut ops)
             }
-            _ if priority == Priority::Safety => {}
             _ => {
                 let origin = cx.state().alarm_origin(key);
                 let raised = origin.settled + u64::from(times);

@@ -123,11 +123,9 @@ impl Router {
         if is_called_off || part == Part::Latch && crosses_stop(cx.view(), &work) {
             self.end_unrun(cx, number, Reason::Superseded);
             return None;
-        } else if self.rules.undoes_later_stop(cx.view(), part, &work) {
+        } else if part == Part::Latch && self.rules.undoes_later_stop(cx.view(), &work) {
             // With no trip to tell them apart, a stop that undoes a resume looks the same.
-            if part == Part::Latch {
-                gateways::brake_all(cx, slot);
-            }
+            gateways::brake_all(cx, slot);
             self.end_unrun(cx, number, Reason::Superseded);
             return None;
         }

@@ -171,21 +171,15 @@ impl RuleGate {
         waits
     }
 
-    /// Whether it is a timer or an alarm that would open what a later cause has closed. One that also closes something
-    /// has its turn, but opens nothing by it.
-    pub(super) fn undoes_later_stop(&self, view: View, part: Part, work: &Work) -> bool {
+    /// Of a safety turn: whether it is a timer or an alarm that would lift a later stop. Any other turn that would open
+    /// what a later cause has closed runs, but opens nothing.
+    pub(super) fn undoes_later_stop(&self, view: View, work: &Work) -> bool {
         let is_readable =
             |it: &&Carried| self.watches(it.message.kind) && it.message.payload.len() <= SAFETY_BYTES_MAX;
-        let Some(carried) = work.carried().filter(is_readable) else {
-            return false;
-        };
-        let subject = self.subject_from(view, carried.from, &carried.message);
-        self.undoes_later_closing(
-            &**view.host.program,
-            (&view.state.cells, &self.closed_by),
-            &subject,
-            (part, carried.due),
-        )
+        work.carried().filter(is_readable).is_some_and(|Carried { from, message, due, .. }| {
+            let subject = self.subject_from(view, *from, message);
+            self.is_stale_resume(&**view.host.program, (&view.state.cells, &self.closed_by), &subject, *due)
+        })
     }
 
     /// What the rules that remember say. `None` while it waits for its keys or its passes.
