@@ -16,3 +16,21 @@ Found by running every test that uses real time again and again (a model): besid
 | `a_service_manager_hears_of_readiness_only_once_the_node_can_serve` | A slow node had not located its shards by its first status. A pause also interrupted the test's read. | It reads on, and no status may say "ready". |
 | All that use a disk, for six minutes | A node writes 100 MB as it starts. Several runs at once brought the disk to a standstill. | The tests of clients and most of those of commands keep their data in memory, if 32 GB are free there. |
 | `testing/bugs/run.py --open`, by reading | It failed if no open bug showed, or none was left, and had no limit on its whole time. | It fails only if the README lists other bugs, and ends after 20 minutes. |
+
+## Runs
+
+Failed runs, of all runs. The machine was less busy for the last (a load of about 70, against over 100), and their temporary files were all in memory. So the columns overstate what the fixes did.
+
+| Tests | Before | After the last fix |
+|---|---|---|
+| `api`, whole or its tests on real nodes | 13 of 16 | 0 of 19 |
+| `commands` | 4 of 11 | 0 of 19 |
+| `drill` | 4 of 13 | 0 of 12 |
+| the unit tests of `crates/node` | 4 of 13 | 0 of 8 |
+| `cluster` | 0 of 11 | 0 of 7 |
+| the audit's `short` | 0 of 13 | 0 of 9 |
+| `.ci/c`, `.ci/pages`, Python's | 0 of 17, 9 and 10 | 0 of 1 each |
+
+Some of the earlier failures came from the freezing itself: two of `commands`, and two of the three tests in one run of `drill`, probably.
+
+Left: a stall of several seconds still fails tests whose deadlines are 3 to 10 s, and a disk that stands still fails those that use one.
