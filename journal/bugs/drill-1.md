@@ -16,4 +16,18 @@ Not built: reporting as refused a message that expires in the entry that admitte
 
 Test, expected to fail: `testing/bugs/run.py drill-1`.
 
-Later fixes have made it worse. At ddd8f24, without link-time optimisation, the peak had about 970 takeovers in its two better runs, where 0.4.0 had 144 and 213, and carried half as much (docs/performance.md). That has not been bisected. The suspects are the drill's own stall probes, a node's lookout thread, the schedule's index by actor, and waitlisting by recent stalls.
+Later fixes have made it worse. At ddd8f24, without link-time optimisation, the peak had about 970 takeovers in its two better runs, where 0.4.0 had 144 and 213, and carried half as much (docs/performance.md). The suspects were the drill's own stall probes, a node's lookout thread, the schedule's index by actor, and waitlisting by recent stalls.
+
+That regression is partly mended. The peak sits at the edge of 32 cores, and past that edge nodes refuse much to save a little, so a few percent of processor time cost tens of percent of messages. Suspects were switched off in turn, in short runs. These causes were found:
+
+- Since d0b17a1 each job began by reading its thread's processor clock. The kernel then brings the thread's account up to date, and takes the core if its slice is spent, which is 0.3 ms for the I/O thread. That explanation was not traced in the kernel, but the counts fit it: more context switches, more cycles, and more jobs that the standby overtook. Now the thread reads its clock when it has just woken, and a job counts from there (`crates/node/src/meter.rs`). The cost: a job is let off the time for which its thread had no core between that reading and its start, up to 20 ms, but never more than it had worked by the first look at it.
+- Since 09b4b19 the drill reads the statistics of a dozen threads in each node, five times as often. It now leaves out helpers that no message waits for, which can only make it excuse less.
+- Since 06d502c each send and each check of a stream added up the booked reports, for about 3% of the protocol's instructions. A running total now spares that, with the same answers.
+
+Together they took three runs of 6 s from 219,000 to 266,000 messages a second to 237,000 to 315,000, and from 30 to 52 takeovers to 10 to 30. 0.4.0 had 362,000 to 399,000, and 6 to 28. The three were not measured apart.
+
+Wrong guesses: switching off waitlisting by stalls, or the early seals and acknowledgements, changed little. After the fix, so did switching off the lookout, or the reading of stolen time.
+
+What is left: with no probes at all, two runs carried 325,000 and 372,000. Before the third fix the protocol ran 14% more instructions a message than 0.4.0, without link-time optimisation, spread over many fixes. The schedule's index by actor is about a tenth of that.
+
+Test: `meter::tests::a_job_soon_after_a_mark_asks_the_kernel_nothing`, in `crates/node`. The other two changes only save time, and have no test of their own.
