@@ -472,10 +472,11 @@ impl Node {
                 Party::Shard(*to)
             }
             &Frame::Replicate(Replicate { shard, message: Message::Roll { round }, .. }) => {
-                if !self.founding.answers(shard, round) {
+                // One that is unread would say that it has no log.
+                if is_unread(Party::Shard(shard)) || !self.founding.answers(shard, round) {
                     return;
                 }
-                let own = self.shards.iter().chain(&self.unread).find(|own| own.id == shard);
+                let own = self.shards.iter().find(|own| own.id == shard);
                 return self.host.answer_roll(from, shard, own.map(Shard::replica), round);
             }
             Frame::Replicate(replicate) => {

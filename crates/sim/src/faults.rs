@@ -34,14 +34,24 @@ impl World {
 
     /// Starts the node from its disk, unless it is running.
     pub fn restart(&mut self, node: NodeId) {
+        self.restart_reading(node, None);
+    }
+
+    /// The same, but it never finishes reading this shard, as if that were large.
+    pub fn restart_reading(&mut self, node: NodeId, unread: Option<tidegate_proto::ShardId>) {
         if self.is_running(Peer::Node(node)) {
             return;
         }
-        let stored = self.copy_disk(node).shards.into_values().collect();
+        let mut stored: Vec<_> = self.copy_disk(node).shards.into_values().collect();
+        for it in stored.iter_mut().filter(|it| Some(it.shard) == unread) {
+            *it =
+                tidegate_proto::StoredShard { shard: it.shard, meta: it.meta.clone(), ..Default::default() };
+        }
         let (now, setup) = (self.local_now(Peer::Node(node)), &self.setup);
         let program = self.machines[node.0 as usize].program.as_ref().unwrap_or(&setup.program).clone();
         let mut core = Node::new(now, node, setup.cluster.clone(), setup.rules.clone(), program, stored)
             .unwrap_or_else(|error| panic!("{node:?} did not start: {error}"));
+        unread.into_iter().for_each(|shard| _ = core.set_aside(shard));
         core.note_appended(setup.appended.iter().filter(|it| it.0 == node).map(|it| it.1).collect());
         let id = u128::from(node.0) << 64 | u128::from(self.machine(node).boots);
         core.handle_boot(now, Boot { id, ahead: Span::ZERO });

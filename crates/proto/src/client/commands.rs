@@ -256,11 +256,8 @@ impl Commands {
         for (endpoint, shard) in doubts.collect::<BTreeSet<_>>() {
             let (stamp, word) = (Stamp { at: net.now(), moment: now }, FromGateway::Waiting);
             let said = Addressed { shard, client, endpoint, stamp, is_repeat: false, word };
-            net.send_to(
-                Party::Shard(shard),
-                net.step.at_once(Lane::Prompt),
-                Frame::FromGateway(Box::new(said)),
-            );
+            // With no stream from that shard, it may not have heard of a new leader.
+            net.send_to_replicas(shard, net.step.at_once(Lane::Prompt), &Frame::FromGateway(Box::new(said)));
         }
         self.ask_at = if self.addresses().next().is_some() { net.now() + ASK_EVERY } else { Instant::NEVER };
     }

@@ -114,6 +114,29 @@ fn old_disks_of_nodes_without_a_seat_do_not_outvote_a_member() {
 }
 
 #[test]
+fn members_that_are_still_reading_their_logs_do_not_pass_for_having_none() {
+    let mut lab = steady_zone();
+    let backup = lab.halt();
+    lab.boot(0..NODES);
+    lab.hand_seats_on(&[(0, 3), (1, 4), (2, 5)]);
+    let later = lab.halt();
+
+    lab.put_back(0..NODES, &backup);
+    lab.boot(0..NODES);
+    let stop = lab.stop_crane();
+
+    lab.halt();
+    lab.put_back(3..6, &later);
+    (0..3).for_each(|number| lab.restart_reading(NodeId(number), Some(SHARD)));
+    lab.boot(3..NODES);
+    assert_eq!(lab.leaders(SHARD), []);
+    lab.halt();
+    lab.boot(0..NODES);
+    lab.give_up(3..6);
+    lab.expect_kept(&stop);
+}
+
+#[test]
 fn giving_up_one_disk_of_an_abandoned_history_does_not_start_the_rest_of_it() {
     let mut lab = steady_zone();
     let backup = lab.halt();

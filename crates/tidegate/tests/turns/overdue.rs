@@ -395,3 +395,16 @@ fn a_trip_that_opens_an_interlock_passes_a_failing_alarm() {
     site.sim.run_for(secs(1));
     assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
 }
+
+#[test]
+fn a_timer_that_rings_long_after_a_blackout_is_not_older_than_what_came_since() {
+    let mut site = Site::new(
+        "interlock = [{ message = 'drive', after = 'stop', until = 'permit' }]
+         window = [{ message = 'permit', not_before = '1s' }]",
+    );
+    site.run(1, &[later("permit", 12_000, 100, &[])]);
+    site.black_out(secs(1));
+    assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+    site.sim.run_for(secs(14));
+    assert!(site.passes(1, &Drive::default()));
+}

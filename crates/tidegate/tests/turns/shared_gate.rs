@@ -159,3 +159,17 @@ fn a_gateway_that_never_hears_one_of_its_shards_goes_safe() {
         assert_eq!(site.sim.brakes("gate").len(), usize::from(is_cut));
     }
 }
+
+#[test]
+fn a_planned_stop_of_another_shards_leader_costs_no_held_move() {
+    for phase in [0, 300, 600] {
+        let mut site = site(false);
+        site.sim.run_for(millis(phase));
+        let home = site.sim.home(site.at[1]);
+        site.sim.world().terminate(home);
+        site.sim.run_for(millis(50));
+        site.run(0, &[Step::DriveGate(Some(150))]);
+        site.sim.run_for(millis(200));
+        assert_eq!(site.sim.commands("gate").len(), 1, "{phase}");
+    }
+}

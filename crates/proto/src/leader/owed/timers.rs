@@ -155,7 +155,8 @@ impl Owed {
             // The time between the last leader and this one counts against it.
             sent.upper = sent.upper.min(inherited.upper - (inherited.lower - timer.due));
         }
-        let slack_ends = sent.upper + timer.slack;
+        // Time that was lost during its wait makes it older to a rule's deadline, but not older than what came before it rang.
+        let (fell_due, slack_ends) = (sent.upper, sent.upper + timer.slack);
         let (kind, payload, mut deadline) =
             (timer.kind, timer.payload.clone(), terms.deadline.unwrap_or(ENDLESS));
         if let Some(&due) = view.state.added.timer_dues.get(&id) {
@@ -178,7 +179,7 @@ impl Owed {
             let held = tightened.release.filter(|_| !rules.follow_sets(kind));
             message.release = held.unwrap_or(release) - waited.max(Span::ZERO);
         }
-        Carried { from, message, due: sent.upper, gives_up: [slack_ends, UpperTime::LONG_AGO] }
+        Carried { from, message, due: fell_due, gives_up: [slack_ends, UpperTime::LONG_AGO] }
     }
 }
 
