@@ -15,4 +15,4 @@ Tests: `tests::spares` in `crates/store`, with 20 starts and with 150 crashes on
 
 Cost: on a file system that keeps space for root, about 40 MiB more disk, and as much again as the log has yet to file. Large states have up to 16 times as many stretches there, each with a sync of the directory. A program from before this fix takes a padded file for a damaged one.
 
-Left: a snapshot of over 1 MiB still waits for room, and so does a new segment. So stops go on for good only while the state stays under that. With all three disks full and no gateway attached, the state grew by about 40 bytes a stop, probably with reports whose turns wait for room. After about 31,000 stops the spares were used up and stops were `unconfirmed`. That guess was wrong: see [spares-2](spares-2.md), and [spares-1](spares-1.md). In that run each node could still be restarted, and all served again once there was room.
+Left: a snapshot of over 1 MiB still waits for room, and so does a new segment. So stops go on for good only while the state stays under that. With all three disks full and no gateway attached, the state grew by about 40 bytes a stop, probably with reports whose turns wait for room. After about 31,000 stops the spares were used up and stops were `unconfirmed`. That guess was wrong: see [spares-2](spares-2.md), and [spares-1](spares-1.md), whose fix also lifts that limit. In that run each node could still be restarted, and all served again once there was room.

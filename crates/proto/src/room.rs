@@ -1,7 +1,8 @@
 //! How much more work a node's disk can take.
 //!
 //! Space is kept for each shard's next snapshot, since only that frees its log. As the rest runs out, bulk is
-//! refused, then normal work, then control. Safety never is: it goes to segments that are already on disk.
+//! refused, then normal work, then control. Safety never is: the store holds space for it, and for the snapshots that
+//! free that space again.
 
 use crate::{DiskRoom, Pool, Priority, ShardId, observe::Trouble};
 
@@ -24,6 +25,11 @@ const SWAMPED: u64 = 200 * MIB;
 /// The log that stays in memory for followers that are catching up: for one shard at least and at most, and for all.
 const PINNED: [usize; 2] = [8 << 20, 128 << 20];
 const PINNED_IN_ALL: usize = 160 << 20;
+
+/// A store holds the space of a shard's next snapshot, up to this size.
+pub fn held_snapshot_bytes(pool: Pool) -> usize {
+    if pool == Pool::Equipment { 16 << 20 } else { SMALL_SNAPSHOT_BYTES }
+}
 
 /// The lowest priority that is within its limit. They are bulk's, normal work's and control's.
 pub(crate) fn lowest_within(limits: [u64; 3], is_within: impl Fn(u64) -> bool) -> Priority {
@@ -79,9 +85,12 @@ impl Room {
         (reserved + SPARE[0]).checked_sub(self.disk.free).filter(|&bytes| bytes > 0)
     }
 
-    /// Whether a member can install a snapshot, of which the disk has some bytes already.
-    pub(crate) fn fits(&self, snapshot_bytes: u64, stashed: u64) -> bool {
-        snapshot_bytes <= SMALL_SNAPSHOT_BYTES as u64
+    /// Whether a member can install a snapshot, of which the disk has some bytes already. The space that it holds for
+    /// its own next one takes a state that has grown a little since `saved_bytes`.
+    pub(crate) fn fits(&self, pool: Pool, snapshot_bytes: u64, saved_bytes: usize, stashed: u64) -> bool {
+        let held =
+            (saved_bytes + SMALL_SNAPSHOT_BYTES / 2).clamp(SMALL_SNAPSHOT_BYTES, held_snapshot_bytes(pool));
+        snapshot_bytes <= held as u64
             || self.disk.free.saturating_sub(EXHAUSTED) >= snapshot_bytes.saturating_sub(stashed)
     }
 

@@ -12,6 +12,7 @@ use crate::{
 pub(crate) const OWN_BYTES_MAX: usize = if cfg!(test) { 16 << 10 } else { 1 << 20 };
 /// A stretch is read and written whole.
 pub(crate) const STRETCH_BYTES_MAX: usize = 16 * OWN_BYTES_MAX;
+pub(crate) const SNAPSHOT_SUFFIX: &str = ".snapshot";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
@@ -52,7 +53,7 @@ impl SnapshotFile {
     }
 
     pub(crate) fn name(self, shard: ShardId) -> String {
-        format!("shard-{}.{:016x}.snapshot", shard.0, self.tag)
+        format!("shard-{}.{:016x}{SNAPSHOT_SUFFIX}", shard.0, self.tag)
     }
 }
 

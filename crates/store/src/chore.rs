@@ -14,8 +14,9 @@ use crate::{
 };
 
 pub(crate) enum Chore {
-    /// Then removes the files that the checkpoint no longer names.
+    /// Removes the snapshots that no checkpoint came to name, and at its end the files that the last one named.
     Save {
+        unnamed: Vec<String>,
         save: Box<Save>,
         obsolete: Vec<String>,
     },
@@ -64,7 +65,7 @@ impl Chore {
     /// Whether other chores should not wait for it.
     pub(crate) fn is_long(&self) -> bool {
         match self {
-            Chore::Save { save, .. } => !save.is_small(),
+            Chore::Save { save, .. } => !save.is_brief(),
             Chore::WriteSnapshot { bytes, .. } => bytes.len() > files::SMALL_BYTES,
             _ => false,
         }
@@ -73,9 +74,10 @@ impl Chore {
     pub(crate) fn run(self, directory: &Directory) -> Result<Done, DiskError> {
         let remove = |names: Vec<String>| names.iter().try_for_each(|name| directory.discard(name));
         Ok(match self {
-            Chore::Save { save, obsolete } => {
+            Chore::Save { unnamed, save, obsolete } => {
                 let of = &save.checkpoint;
                 let done = Done::Covered { shard: of.shard, serial: of.serial, snapshot: of.snapshot };
+                remove(unnamed)?;
                 save.run(directory)?;
                 remove(obsolete)?;
                 done
@@ -86,7 +88,7 @@ impl Chore {
                 Done::Covered { shard, serial: u64::MAX, snapshot: None }
             }
             Chore::WriteSnapshot { shard, file, bytes } => {
-                let had_room = files::write_snapshot(directory, &file.name(shard), bytes)?;
+                let had_room = files::write_snapshot(directory, shard, &file.name(shard), bytes)?;
                 Done::SnapshotWritten { shard, file, had_room }
             }
             Chore::Stash { shard, before, offset, bytes } => {

@@ -11,11 +11,13 @@ use std::{
 };
 
 use rustix::fs::{CWD, FallocateFlags, RenameFlags};
-use tidegate_proto::Pool;
+use tidegate_proto::{Pool, ShardId};
 
 use crate::{
     DiskError,
     error::Context,
+    files,
+    next_snapshots::NextSnapshots,
     pace::Pace,
     reserve::{self, Reserve, WhenFull},
     spares::{Spare, Spares},
@@ -80,14 +82,22 @@ pub trait Disk: Send + Sync {
         fs::metadata(path).map(|found| found.len().min(found.blocks() * 512))
     }
 
+    fn lacks_inodes(&self, directory: &Path) -> bool {
+        rustix::fs::statvfs(directory).is_ok_and(|found| has_few_inodes(&found))
+    }
+
     fn free_bytes(&self, directory: &Path) -> io::Result<u64> {
         let found = rustix::fs::statvfs(directory)?;
-        if found.f_files > 0 && found.f_favail < INODES_MIN {
+        if has_few_inodes(&found) {
             return Ok(0);
         }
         // Some file systems have no size.
         Ok(if found.f_blocks == 0 { u64::MAX } else { found.f_bavail.saturating_mul(found.f_frsize) })
     }
+}
+
+fn has_few_inodes(found: &rustix::fs::StatVfs) -> bool {
+    found.f_files > 0 && found.f_favail < INODES_MIN
 }
 
 pub trait DiskFile: Send {
@@ -151,7 +161,11 @@ pub(crate) struct Directory {
     promised: Arc<AtomicU64>,
     pub(crate) reserve: Arc<Reserve>,
     pub(crate) spares: Arc<Spares>,
+    /// A pool's directory has them.
+    next_snapshots: Option<Arc<NextSnapshots>>,
     when_full: WhenFull,
+    /// Otherwise a write fails where it would wait.
+    may_wait: bool,
 }
 
 /// Space that others must count as taken.
@@ -178,15 +192,21 @@ impl Directory {
     pub(crate) fn new(disk: Arc<dyn Disk>, path: PathBuf) -> Self {
         let reserve = Arc::new(Reserve::new(disk.clone(), path.join(reserve::FILE)));
         let spares = Arc::new(Spares::new(disk.clone(), path.clone()));
-        Self { disk, path, pace: None, promised: Arc::default(), reserve, spares, when_full: WhenFull::Draws }
+        let (pace, promised, next_snapshots) = Default::default();
+        let (when_full, may_wait) = (WhenFull::Draws, true);
+        Self { disk, path, pace, promised, reserve, spares, next_snapshots, when_full, may_wait }
     }
 
     pub(crate) fn when_full(&self, when_full: WhenFull) -> Self {
         Self { when_full, ..self.clone() }
     }
 
+    pub(crate) fn without_waiting(&self) -> Self {
+        Self { may_wait: false, ..self.clone() }
+    }
+
     fn with_room<T>(&self, bytes: usize, call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-        self.reserve.with_room(self.when_full, bytes, call)
+        self.reserve.with_room(self.when_full, self.may_wait, bytes, call)
     }
 
     pub(crate) fn paced(&self, pace: &Arc<Pace>) -> Self {
@@ -234,6 +254,32 @@ impl Directory {
         let _ = self.spares.replenish(|| self.is_tight());
     }
 
+    /// Likewise.
+    pub(crate) fn replenish_next_snapshots(&self, shards: &[(ShardId, Vec<String>, usize)]) {
+        let can_spare =
+            |bytes| self.disk.free_bytes(&self.path).is_ok_and(|free| free >= TIGHT_BYTES + bytes);
+        let _ = self.next_snapshots.as_ref().map(|next| next.replenish(shards, can_spare));
+    }
+
+    /// Frees the space that a killed run has left in spares.
+    pub(crate) fn shed_spares(&self) -> Result<(), DiskError> {
+        self.spares.shed_all().cannot("shorten the spare files in", &self.path)
+    }
+
+    /// A draft in the space that is held for this shard's next snapshot. `None` if these bytes do not fit there.
+    pub(crate) fn draft_in_held_space(
+        &self,
+        shard: ShardId,
+        name: &str,
+        bytes: usize,
+    ) -> Result<Option<Draft>, DiskError> {
+        let (Some(next), name) = (&self.next_snapshots, format!("{name}{DRAFT_SUFFIX}")) else {
+            return Ok(None);
+        };
+        let held = next.take(shard, bytes + LENGTH_BYTES, &name).cannot("find space in", &self.path)?;
+        held.map(|held| Ok(Draft { padded_to: Some(held), ..self.resume(&name, 0)? })).transpose()
+    }
+
     pub(crate) fn damaged(&self, name: &str) -> DiskError {
         DiskError::Damaged(self.path.join(name))
     }
@@ -263,6 +309,12 @@ impl Directory {
     /// cannot take all of its space at once.
     pub(crate) fn discard(&self, name: &str) -> Result<(), DiskError> {
         let (path, step) = (self.path.join(name), DRAFT_WRITE_BYTES as u64);
+        if let Some((next, shard)) = self.next_snapshots.as_ref().zip(files::owner_of_snapshot(name))
+            && files::is_short_of_room(self, self.size(name))?
+            && next.adopt(shard, name).cannot("keep", &path)?
+        {
+            return Ok(());
+        }
         let is_full = || self.disk.free_bytes(&self.path).is_ok_and(|free| free < step);
         while self.reserve.is_short()
             && !self.spares.would_hold(self.size(name))
@@ -303,39 +355,64 @@ impl Directory {
     }
 
     fn put(&self, name: &str, parts: [&[u8]; 2], may_pad: bool) -> Result<(), DiskError> {
+        let hasty = self.without_waiting();
+        loop {
+            // One that waited in the middle of a file would not notice a spare coming free.
+            match hasty.fill(name, parts, may_pad) {
+                Err(error) if error.is_full() && self.may_wait && self.reserve.wait() => {}
+                filled => {
+                    return filled.and_then(|(draft, spare)| draft.within(self).publish_from(spare, name));
+                }
+            }
+        }
+    }
+
+    /// In free space, or else in a spare, or else in what the reserve gives. A failure holds on to no space.
+    fn fill(
+        &self,
+        name: &str,
+        parts: [&[u8]; 2],
+        may_pad: bool,
+    ) -> Result<(Draft, Option<Spare<'_>>), DiskError> {
         let fill = |mut draft: Draft| {
             parts.into_iter().try_for_each(|part| draft.append(part))?;
             draft.write(&[]).map(|()| draft)
         };
+        let fill_new = |directory: &Self| match directory.draft(name).and_then(fill) {
+            Err(error) if error.is_full() => self.remove(&format!("{name}{DRAFT_SUFFIX}")).and(Err(error)),
+            draft => draft.map(|draft| (draft, None)),
+        };
         if self.spares.are_kept() {
             if !self.is_tight() {
-                match self.when_full(WhenFull::Fails).draft(name).and_then(fill) {
-                    Err(error) if error.is_full() => self.remove(&format!("{name}{DRAFT_SUFFIX}"))?,
-                    draft => return draft?.within(self).publish(name),
+                match fill_new(&self.when_full(WhenFull::Fails)) {
+                    Err(error) if error.is_full() => {}
+                    filled => return filled,
                 }
             }
             let bytes = parts[0].len() + parts[1].len() + LENGTH_BYTES;
             let spare = self.spares.take(bytes, self.when_full, self.reserve.is_running());
             if let Some(spare) = spare.cannot("find a spare file in", &self.path)? {
-                let mut draft = fill(self.resume(&spare.name, 0)?)?;
-                if may_pad && bytes <= spare.bytes {
-                    draft.file.write(&(draft.written as u64).to_le_bytes(), spare.bytes - LENGTH_BYTES)?;
-                    draft.written = spare.bytes;
+                let padded_to = (may_pad && bytes <= spare.bytes).then_some(spare.bytes);
+                match fill(Draft { padded_to, ..self.resume(&spare.name, 0)? }) {
+                    Err(error) if error.is_full() => {
+                        self.spares.shed(&spare.name).cannot("shorten a spare file in", &self.path)?;
+                    }
+                    draft => return draft.map(|draft| (draft, Some(spare))),
                 }
-                return draft.publish_from(Some(spare), name);
             }
         }
-        fill(self.draft(name)?)?.publish(name)
+        fill_new(self)
     }
 
     pub(crate) fn draft(&self, name: &str) -> Result<Draft, DiskError> {
         let file = self.open(&format!("{name}{DRAFT_SUFFIX}"), Mode::Fresh)?;
-        Ok(Draft { file, written: 0, may_have_more: false, gathered: Vec::new() })
+        Ok(Draft { file, written: 0, may_have_more: false, padded_to: None, gathered: Vec::new() })
     }
 
     /// Takes this file for a draft whose first bytes are written.
     pub(crate) fn resume(&self, name: &str, written: usize) -> Result<Draft, DiskError> {
-        Ok(Draft { file: self.open(name, Mode::Kept)?, written, may_have_more: true, gathered: Vec::new() })
+        let file = self.open(name, Mode::Kept)?;
+        Ok(Draft { file, written, may_have_more: true, padded_to: None, gathered: Vec::new() })
     }
 }
 
@@ -357,6 +434,8 @@ pub(crate) struct Draft {
     file: File,
     written: usize,
     may_have_more: bool,
+    /// It keeps this length, and so its space.
+    padded_to: Option<usize>,
     gathered: Vec<u8>,
 }
 
@@ -396,6 +475,10 @@ impl Draft {
     /// If it was a spare, the file that had the name becomes one.
     fn publish_from(mut self, spare: Option<Spare<'_>>, name: &str) -> Result<(), DiskError> {
         self.write(&[])?;
+        if let Some(bytes) = self.padded_to {
+            self.file.write(&(self.written as u64).to_le_bytes(), bytes - LENGTH_BYTES)?;
+            self.written = bytes;
+        }
         let (directory, from) = (self.file.directory.clone(), self.file.path.clone());
         if self.may_have_more {
             directory.disk.resize(&from, self.written as u64).cannot("shorten", &from)?;
@@ -423,7 +506,9 @@ impl Directories {
         let root = Directory::new(disk, path.into());
         Self(POOLS.map(|pool| {
             let path = path.join(name_of(pool));
-            Directory { spares: Arc::new(Spares::new(root.disk.clone(), path.clone())), path, ..root.clone() }
+            let spares = Arc::new(Spares::new(root.disk.clone(), path.clone()));
+            let next_snapshots = Some(Arc::new(NextSnapshots::new(root.disk.clone(), path.clone(), pool)));
+            Directory { path, spares, next_snapshots, ..root.clone() }
         }))
     }
 

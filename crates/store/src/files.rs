@@ -4,7 +4,7 @@ use tidegate_proto::{Entry, Rope, SMALL_SNAPSHOT_BYTES, ShardId, Snapshot, Store
 
 use crate::{
     DiskError,
-    checkpoint::Checkpoint,
+    checkpoint::{Checkpoint, SNAPSHOT_SUFFIX},
     disk::{DRAFT_SUFFIX, Directory, Draft, unpadded},
     reserve::WhenFull,
     stash::{self, Stashed},
@@ -15,6 +15,7 @@ const WRITE_BYTES: usize = 1 << 20;
 pub(crate) const SMALL_BYTES: usize = SMALL_SNAPSHOT_BYTES;
 /// ...and if it only shortens the log, it is not worth the last of the log's space.
 const KEPT_FREE_BYTES: u64 = 16 << 20;
+const SEAL_BYTES: usize = size_of::<u32>();
 
 /// A checkpoint, with those of its files that are not on disk yet.
 pub(crate) struct Save {
@@ -32,9 +33,9 @@ impl Save {
         Self { stretches: checkpoint.file_entries(stretch_bytes), checkpoint: checkpoint.clone(), snapshot }
     }
 
-    pub(crate) fn is_small(&self) -> bool {
-        self.stretches.is_empty()
-            && self.snapshot.as_ref().is_none_or(|(bytes, _)| bytes.len() <= SMALL_BYTES)
+    /// Even a small snapshot may have to wait for room.
+    pub(crate) fn is_brief(&self) -> bool {
+        self.stretches.is_empty() && self.snapshot.is_none()
     }
 
     /// Durably replaces the shard's checkpoint.
@@ -53,14 +54,39 @@ impl Save {
     }
 }
 
-/// For one that only shortens the log. False, with nothing left of it, if the disk has no room.
-pub(crate) fn write_snapshot(directory: &Directory, name: &str, bytes: Rope) -> Result<bool, DiskError> {
-    let is_small = bytes.len() <= SMALL_BYTES;
-    if !is_small && directory.free_bytes()? < bytes.len() as u64 + KEPT_FREE_BYTES {
-        return Ok(false);
+/// For a snapshot of this size.
+pub(crate) fn is_short_of_room(directory: &Directory, bytes: u64) -> Result<bool, DiskError> {
+    Ok(directory.is_tight() || directory.free_bytes()? < bytes + KEPT_FREE_BYTES)
+}
+
+/// `None` if the disk has room for the snapshot, or if the shard's own space has none.
+fn draft_if_short(
+    directory: &Directory,
+    shard: ShardId,
+    name: &str,
+    bytes: &Rope,
+) -> Result<Option<Draft>, DiskError> {
+    if !is_short_of_room(directory, bytes.len() as u64)? {
+        return Ok(None);
     }
-    let written = if is_small {
+    directory.draft_in_held_space(shard, name, bytes.len() + SEAL_BYTES)
+}
+
+/// For one that only shortens the log. False, with nothing left of it, if the disk has no room. It never waits for
+/// room, since the saves that would make some come after it.
+pub(crate) fn write_snapshot(
+    directory: &Directory,
+    shard: ShardId,
+    name: &str,
+    bytes: Rope,
+) -> Result<bool, DiskError> {
+    let directory = &directory.without_waiting();
+    let written = if let Some(draft) = draft_if_short(directory, shard, name, &bytes)? {
+        finish_snapshot(directory, draft, name, bytes, 0)
+    } else if bytes.len() <= SMALL_BYTES {
         write_sealed(directory, name, &bytes.whole())
+    } else if is_short_of_room(directory, bytes.len() as u64)? {
+        return Ok(false);
     } else {
         let directory = directory.when_full(WhenFull::Fails);
         directory.draft(name).and_then(|draft| finish_snapshot(&directory, draft, name, bytes, 0))
@@ -78,10 +104,12 @@ fn install_snapshot(
     bytes: Rope,
     stashed: Stashed,
 ) -> Result<(), DiskError> {
+    let remove_stash = || if stashed.is_empty() { Ok(()) } else { directory.remove(&stash::name(shard)) };
     let is_small = bytes.len() <= SMALL_BYTES;
-    if is_small && (stashed.is_empty() || directory.is_tight()) {
-        write_sealed(directory, name, &bytes.whole())?;
-        return if stashed.is_empty() { Ok(()) } else { directory.remove(&stash::name(shard)) };
+    if let Some(draft) = draft_if_short(directory, shard, name, &bytes)? {
+        return finish_snapshot(directory, draft, name, bytes, 0).and_then(|()| remove_stash());
+    } else if is_small && (stashed.is_empty() || directory.is_tight()) {
+        return write_sealed(directory, name, &bytes.whole()).and_then(|()| remove_stash());
     }
     let when_full = if is_small { WhenFull::Draws } else { WhenFull::Waits };
     let (directory, written) = (directory.when_full(when_full), stashed.part_of(&bytes));
@@ -183,6 +211,11 @@ pub(crate) fn checkpoint_name(shard: ShardId) -> String {
 /// The shard that a file belongs to.
 pub(crate) fn owner(name: &str) -> Option<ShardId> {
     name.strip_prefix("shard-")?.split_once('.')?.0.parse().ok().map(ShardId)
+}
+
+/// Likewise, if it is a snapshot or the draft of one.
+pub(crate) fn owner_of_snapshot(name: &str) -> Option<ShardId> {
+    owner(name).filter(|_| name.trim_end_matches(DRAFT_SUFFIX).ends_with(SNAPSHOT_SUFFIX))
 }
 
 /// Durably removes a shard's checkpoint, after which its other files may go.

@@ -26,12 +26,14 @@
 
 mod checkpoint;
 mod chore;
+mod credit;
 mod disk;
 mod error;
 mod files;
 mod frame;
 mod identity;
 mod log;
+mod next_snapshots;
 mod opening;
 mod pace;
 mod queue;

@@ -13,6 +13,7 @@ use tidegate_proto::{Pool, ShardId};
 use crate::{
     DiskError,
     chore::{Chore, Done},
+    credit::Debt,
     disk::Directories,
     frame::{self, Record},
     queue::{Batch, Queue, Request, Synced},
@@ -61,6 +62,9 @@ pub(crate) struct Log {
     waiting_bytes: usize,
     frame_bytes: usize,
     stretch_bytes: usize,
+    /// By pool: the bytes that frames have taken from its shards, and on a tight disk the most that they may.
+    taken: [usize; 2],
+    limits: Option<[usize; 2]>,
 }
 
 impl Log {
@@ -82,6 +86,8 @@ impl Log {
             waiting_bytes: 0,
             frame_bytes: PIECE_BYTES_MAX,
             stretch_bytes: directories.of(Pool::Planning).spares.stretch_bytes(),
+            taken: [0; 2],
+            limits: None,
         })
     }
 
@@ -90,9 +96,36 @@ impl Log {
         self.frame_bytes = bytes;
     }
 
-    /// While the disk is full it makes no segment, and has checkpoints free the old ones. True if that is news.
-    pub(crate) fn set_tight(&mut self, is_tight: bool) -> bool {
-        self.segments.each_mut().map(|segments| segments.set_tight(is_tight)).contains(&true)
+    /// From [`crate::credit::provide`]. With limits it also makes no segment, and has checkpoints free the old ones.
+    /// True if that is news.
+    pub(crate) fn set_limits(&mut self, limits: Option<[usize; 2]>) -> bool {
+        let is_news = std::mem::replace(&mut self.limits, limits) != limits;
+        self.share_credit();
+        self.segments.each_mut().map(|segments| segments.set_tight(limits.is_some())).contains(&true)
+            || is_news
+    }
+
+    fn credit(&self) -> [usize; 2] {
+        [0, 1].map(|at| self.limits.map_or(usize::MAX, |limits| limits[at].saturating_sub(self.taken[at])))
+    }
+
+    fn share_credit(&mut self) {
+        let credit = self.credit();
+        self.shards.values_mut().for_each(|queue| queue.lacks_credit = credit[queue.pool as usize] == 0);
+    }
+
+    pub(crate) fn is_tight(&self) -> bool {
+        self.limits.is_some()
+    }
+
+    /// All that frames have taken in this run.
+    pub(crate) fn taken_bytes(&self) -> usize {
+        self.taken.iter().sum()
+    }
+
+    /// Call it before [`Self::poll_chore`].
+    pub(crate) fn overtake(&mut self) -> Result<(), DiskError> {
+        self.shards.values_mut().try_for_each(Queue::overtake)
     }
 
     /// Whether a stop waits for its frame to begin.
@@ -104,23 +137,28 @@ impl Log {
     pub(crate) fn handle_request(&mut self, id: ShardId, pool: Pool, request: Request) {
         self.arrivals += 1;
         self.waiting_bytes += request.size();
-        self.shards.entry(id).or_insert_with(|| Queue::new(id, pool, None)).push(self.arrivals, request);
+        let lacks_credit = self.credit()[pool as usize] == 0;
+        let queue = self.shards.entry(id).or_insert_with(|| Queue::new(id, pool, None));
+        queue.lacks_credit = lacks_credit;
+        queue.push(self.arrivals, request);
     }
 
-    pub(crate) fn handle_done(&mut self, pool: Pool, done: Done) -> Synced {
+    pub(crate) fn handle_done(&mut self, pool: Pool, done: Done) -> Result<Synced, DiskError> {
         match done {
             Done::SegmentPrepared(id) => self.segments[pool as usize].handle_prepared(id),
             Done::SegmentRemoved => {}
-            Done::Stashed(shard, stashed) => return self.queue(shard).handle_stashed(stashed),
+            Done::Stashed(shard, stashed) => return Ok(self.queue(shard).handle_stashed(stashed)),
             Done::SnapshotWritten { shard, file, had_room } => {
                 return self.queue(shard).handle_snapshot(file, had_room);
             }
             Done::Covered { shard, serial, snapshot } => {
                 self.segments.iter_mut().for_each(|segments| segments.release(shard, serial));
-                return self.queue(shard).handle_saved(snapshot);
+                let synced = self.queue(shard).handle_saved(snapshot);
+                self.waiting_bytes -= synced.bytes;
+                return Ok(synced);
             }
         }
-        Synced::default()
+        Ok(Synced::default())
     }
 
     /// Whether [`Self::begin`] has something to do for this pool.
@@ -130,8 +168,14 @@ impl Log {
     }
 
     /// Whether every request so far is on disk.
+    #[cfg(test)]
     pub(crate) fn is_settled(&self) -> bool {
         self.shards.values().all(Queue::is_settled)
+    }
+
+    /// Likewise, but for those that wait for room.
+    pub(crate) fn is_at_rest(&self) -> bool {
+        self.shards.values().all(Queue::is_at_rest)
     }
 
     /// Of the segments that no checkpoint has freed yet. Their entries are in memory too.
@@ -145,10 +189,13 @@ impl Log {
         2 * self.waiting_bytes + self.shards.values().map(Queue::unfiled_bytes).sum::<usize>()
     }
 
-    /// How many shards a pool has, and what they have yet to file.
-    pub(crate) fn needs_of(&self, pool: Pool) -> (usize, usize) {
-        let own = || self.shards.values().filter(|queue| queue.pool == pool && queue.is_stored());
-        (own().count(), own().map(Queue::unfiled_bytes).sum())
+    /// By pool.
+    pub(crate) fn debts(&self) -> [Debt; 2] {
+        POOLS.map(|pool| {
+            let own = self.shards.iter().filter(|(_, queue)| queue.pool == pool);
+            let shards = own.filter_map(|(&id, it)| Some((id, it.files()?.to_vec(), it.unfiled_bytes())));
+            Debt { shards: shards.collect(), taken: self.taken[pool as usize] }
+        })
     }
 
     /// Which shards this pool's next frame would take from.
@@ -171,6 +218,7 @@ impl Log {
 
     /// The next frame for this pool's segments: shards with a stop first, then those that have waited longest.
     pub(crate) fn begin(&mut self, pool: Pool) -> Result<Option<Frame>, DiskError> {
+        let mut credit = self.credit();
         let (goes_there, segments) = (self.rule_for(pool), &mut self.segments[pool as usize]);
         if !segments.is_idle() {
             return Ok(None);
@@ -186,8 +234,13 @@ impl Log {
                 true => self.frame_bytes / STOP_SHARE,
                 false => self.frame_bytes,
             };
-            queue.fill(&mut batch, limit.min(full))?;
+            let (before, own) = (batch.synced.bytes, queue.pool as usize);
+            queue.fill(&mut batch, limit.min(full), credit[own])?;
+            self.taken[own] += batch.synced.bytes - before;
+            credit[own] = credit[own].saturating_sub(batch.synced.bytes - before);
         }
+        self.share_credit();
+        let segments = &mut self.segments[pool as usize];
         if batch.records.is_empty() {
             return Ok(None);
         }
@@ -217,10 +270,9 @@ impl Log {
             let pinning = self.shards.iter_mut().filter(|&(&id, _)| segments.age_of(id) > 0);
             pinning.for_each(|(_, queue)| queue.carry_forward());
         }
-        let of_shard = self
-            .shards
-            .values_mut()
-            .find_map(|queue| Some((queue.pool, queue.poll_chore(self.stretch_bytes)?)));
+        let of_shard = self.shards.values_mut().find_map(|queue| {
+            Some((queue.pool, queue.poll_chore(self.stretch_bytes, self.limits.is_some())?))
+        });
         of_shard.or_else(|| {
             POOLS.into_iter().find_map(|pool| Some((pool, self.segments[pool as usize].poll_chore()?)))
         })

@@ -2,13 +2,13 @@
 
 use std::collections::{HashSet, VecDeque};
 
-use tidegate_proto::{Lane, Pool, Rope, ShardId, Snapshot, Write};
+use tidegate_proto::{Lane, Pool, Position, Rope, ShardId, Snapshot, Write};
 
 use crate::{
     DiskError,
     checkpoint::{Checkpoint, SnapshotFile},
     chore::Chore,
-    files::Save,
+    files::{self, Save},
     frame::{self, Change, Reach, Record},
     segments::Serials,
     stash::Stashed,
@@ -29,6 +29,17 @@ impl Request {
             Request::Write { write: Write::Meta(meta), .. } => meta.len() + frame::RECORD_OVERHEAD,
             _ => 0,
         }
+    }
+
+    fn entry(&self) -> Option<Position> {
+        match self {
+            Request::Write { write: Write::Entry(entry), .. } => Some(entry.position),
+            _ => None,
+        }
+    }
+
+    fn is_record(&self) -> bool {
+        matches!(self, Request::Write { write: Write::Entry(_) | Write::Meta(_), .. })
     }
 
     pub(crate) fn is_stop(&self, pool: Pool) -> bool {
@@ -92,14 +103,18 @@ pub(crate) struct Queue {
     saved_snapshot: Option<SnapshotFile>,
     /// Beside the checkpoint, all that chores have written or are saving, and none has been told to remove.
     files: Vec<String>,
-    /// No less than the bytes of entries that the next save will write, and that the running one does.
+    /// No less than the bytes of entries that the next save will write, and those that the running one takes off.
     unfiled: [usize; 2],
     save_wanted: bool,
     saving: bool,
     /// Records could not be replayed on the checkpoint that is on disk, so the queue waits for the next.
     held: bool,
-    /// The number and lane of the `Install` for which it is held.
+    /// The number and lane of the last write for which it is held.
     installing: Option<(u64, Lane)>,
+    /// The size of the writes that it is held for in place of their records.
+    skipped_bytes: usize,
+    /// Its pool has no [credit](crate::credit), so entries wait.
+    pub(crate) lacks_credit: bool,
 }
 
 impl Queue {
@@ -125,6 +140,8 @@ impl Queue {
             saving: false,
             held: false,
             installing: None,
+            skipped_bytes: 0,
+            lacks_credit: false,
         }
     }
 
@@ -140,32 +157,53 @@ impl Queue {
         self.unfiled.iter().sum()
     }
 
-    pub(crate) fn is_stored(&self) -> bool {
-        self.state.is_some()
+    /// Beside its checkpoint. `None` if it has none.
+    pub(crate) fn files(&self) -> Option<&[String]> {
+        self.state.as_ref().map(|_| &self.files[..])
+    }
+
+    /// A meta takes no further room, and a node must write one before it does anything.
+    fn waits_for_credit(&self) -> bool {
+        self.lacks_credit && self.requests.front().is_some_and(|(_, next)| next.entry().is_some())
+    }
+
+    fn waits(&self) -> bool {
+        self.held || self.waits_for_credit()
     }
 
     pub(crate) fn has_stop(&self) -> bool {
-        self.stops > 0 && !self.held
+        self.stops > 0 && !self.waits()
     }
 
     /// When its next request came, if that may go into a frame now. Only a stop goes beside an unfinished one.
     pub(crate) fn ready_since(&self) -> Option<u64> {
         let (arrival, _) = self.requests.front()?;
-        (self.has_stop() || !self.held && self.frames == 0).then_some(*arrival)
+        (self.has_stop() || !self.waits() && self.frames == 0).then_some(*arrival)
     }
 
+    #[cfg(test)]
     pub(crate) fn is_settled(&self) -> bool {
+        self.requests.is_empty() && self.is_at_rest()
+    }
+
+    /// Whether it has done all that it can without more room.
+    pub(crate) fn is_at_rest(&self) -> bool {
         let has_chore = self.save_wanted || self.saving || self.compacting || self.compaction.is_some();
         let is_stashing = self.stashed.is_none() || !self.to_stash.is_empty();
-        self.requests.is_empty() && self.frames == 0 && !has_chore && !is_stashing
+        (self.requests.is_empty() || self.waits_for_credit())
+            && self.frames == 0
+            && !has_chore
+            && !is_stashing
     }
 
-    /// Takes requests while the batch stays within `limit` bytes. The first record always fits.
-    pub(crate) fn fill(&mut self, batch: &mut Batch, limit: usize) -> Result<(), DiskError> {
-        let earlier = self.unsynced.len();
+    /// Takes requests while the batch stays within `limit` bytes, and entries until they come to `credit`. The first
+    /// record always fits.
+    pub(crate) fn fill(&mut self, batch: &mut Batch, limit: usize, credit: usize) -> Result<(), DiskError> {
+        let (earlier, spent_at) = (self.unsynced.len(), batch.synced.bytes.saturating_add(credit));
         while let Some((_, next)) = self.requests.front().filter(|_| !self.held) {
             let size = next.size();
-            if batch.synced.bytes > 0 && batch.synced.bytes + size > limit {
+            let lacks_credit = batch.synced.bytes >= spent_at && next.entry().is_some();
+            if lacks_credit || batch.synced.bytes > 0 && batch.synced.bytes + size > limit {
                 break;
             }
             if self.state.is_none() && matches!(next, Request::Write { .. }) {
@@ -173,8 +211,7 @@ impl Queue {
                 self.hold_until_saved();
                 break;
             }
-            let (_, request) = self.requests.pop_front().expect("just seen");
-            self.stops -= usize::from(request.is_stop(self.pool));
+            let request = self.pop();
             batch.synced.bytes += size;
             self.unfiled[0] += size;
             self.take(request, &mut batch.synced)?;
@@ -184,6 +221,72 @@ impl Queue {
             batch.serials.insert(self.id, last.serial);
             batch.records.extend(self.unsynced.iter().cloned());
             self.frames += 1;
+        }
+        Ok(())
+    }
+
+    fn pop(&mut self) -> Request {
+        let (_, request) = self.requests.pop_front().expect("just seen");
+        self.stops -= usize::from(request.is_stop(self.pool));
+        request
+    }
+
+    /// The entries and metas that are next.
+    fn next_records(&self) -> impl Iterator<Item = &Request> {
+        self.requests.iter().map(|(_, request)| request).take_while(|request| request.is_record())
+    }
+
+    /// How many of those a snapshot at this position stands for. `None` if they leave no entry there.
+    fn covered_by(&self, position: Position) -> Option<usize> {
+        let state = self.state.as_ref()?;
+        let entries = self.next_records().enumerate().filter_map(|(at, it)| Some((at + 1, it.entry()?)));
+        match entries.filter(|(_, entry)| entry.index <= position.index).last() {
+            Some((count, entry)) => (entry == position).then_some(count),
+            None => (state.holds(position) || position.index <= state.snapshot_index()).then_some(0),
+        }
+    }
+
+    /// Takes so many writes with no records. The next checkpoint makes them durable, and nothing follows before it.
+    fn skip(&mut self, count: usize) -> Result<(), DiskError> {
+        for _ in 0..count {
+            let request = self.pop();
+            self.skipped_bytes += request.size();
+            let (change, number, lane) = match request {
+                Request::Write { write: Write::Entry(it), number, lane } => (Change::Entry(it), number, lane),
+                Request::Write { write: Write::Meta(it), number, lane } => (Change::Meta(it), number, lane),
+                _ => unreachable!("only records are skipped"),
+            };
+            self.state().apply(change)?;
+            self.await_save(number, lane);
+        }
+        Ok(())
+    }
+
+    /// Lets a request that frees the log's space pass the entries that wait for it.
+    pub(crate) fn overtake(&mut self) -> Result<(), DiskError> {
+        if !self.waits_for_credit() || self.held || self.state.is_none() {
+            return Ok(());
+        }
+        let count = self.next_records().count();
+        match self.requests.get(count) {
+            None => {}
+            Some(&(_, Request::Compact(Snapshot { position, .. })))
+                if self.covered_by(position).is_some() =>
+            {
+                if !self.compacting
+                    && self.compaction.is_none()
+                    && let Some((_, Request::Compact(snapshot))) = self.requests.remove(count)
+                {
+                    self.compaction = (position.index > self.state().snapshot_index()).then_some(snapshot);
+                    return self.overtake();
+                }
+            }
+            // It replaces the whole log.
+            Some(_) => {
+                self.skip(count)?;
+                let request = self.pop();
+                self.take(request, &mut Synced::default())?;
+            }
         }
         Ok(())
     }
@@ -198,7 +301,7 @@ impl Queue {
     }
 
     /// A shard saves one checkpoint at a time. One that it is held for waits for its frames, to be acknowledged after them.
-    pub(crate) fn poll_chore(&mut self, stretch_bytes: usize) -> Option<Chore> {
+    pub(crate) fn poll_chore(&mut self, stretch_bytes: usize, is_tight: bool) -> Option<Chore> {
         if let Some(Snapshot { position, bytes }) = self.compaction.take_if(|_| !self.compacting) {
             self.compacting = true;
             return Some(Chore::WriteSnapshot { shard: self.id, file: SnapshotFile::new(position), bytes });
@@ -208,7 +311,9 @@ impl Queue {
             self.stashed = None;
             return Some(Chore::Stash { shard: self.id, before, offset, bytes });
         }
-        if !self.save_wanted || self.held && self.frames > 0 {
+        // On a full disk, the snapshot that is being written has the space that this one needs.
+        let is_next = is_tight && self.compacting && self.unsaved_snapshot.is_some();
+        if !self.save_wanted || is_next || self.held && self.frames > 0 {
             return None;
         }
         if self.state.is_none() || self.unsaved_snapshot.is_some() {
@@ -217,21 +322,38 @@ impl Queue {
         let snapshot = self.unsaved_snapshot.take().map(|bytes| (bytes, before));
         (self.save_wanted, self.saving) = (false, true);
         let save = self.state.as_mut().map(|state| Box::new(Save::of(state, snapshot, stretch_bytes)));
-        self.unfiled = [self.state.as_ref().map_or(0, Checkpoint::size), self.unfiled[0]];
+        let own = self.state.as_ref().map_or(0, Checkpoint::size);
+        self.unfiled = [own, self.unfiled[0].saturating_sub(own)];
         let named = self.state.iter().flat_map(Checkpoint::files).collect();
         let mut obsolete = std::mem::replace(&mut self.files, named);
         let named: HashSet<_> = self.files.iter().collect();
         obsolete.retain(|name| !named.contains(name));
         Some(match save {
-            Some(save) => Chore::Save { save, obsolete },
+            Some(save) => {
+                let saved = self.saved_snapshot.map(|file| file.name(self.id));
+                let is_unnamed = |name: &mut String| {
+                    files::owner_of_snapshot(name).is_some() && saved.as_ref() != Some(name)
+                };
+                Chore::Save { unnamed: obsolete.extract_if(.., is_unnamed).collect(), save, obsolete }
+            }
             None => Chore::Erase { shard: self.id, obsolete },
         })
     }
 
-    pub(crate) fn handle_snapshot(&mut self, file: SnapshotFile, had_room: bool) -> Synced {
+    pub(crate) fn handle_snapshot(
+        &mut self,
+        file: SnapshotFile,
+        had_room: bool,
+    ) -> Result<Synced, DiskError> {
         self.compacting = false;
         if !had_room {
-            return Synced { compacted: Some((self.id, file.position.index, false)), ..Synced::default() };
+            return Ok(Synced {
+                compacted: Some((self.id, file.position.index, false)),
+                ..Synced::default()
+            });
+        }
+        if let Some(count) = self.covered_by(file.position).filter(|_| !self.held) {
+            self.skip(count)?;
         }
         // If the log has been replaced meanwhile, the save only removes it.
         if let Some(state) = self.state.as_mut().filter(|state| state.holds(file.position)) {
@@ -239,7 +361,7 @@ impl Queue {
         }
         self.files.push(file.name(self.id));
         self.save_wanted = true;
-        Synced::default()
+        Ok(Synced::default())
     }
 
     pub(crate) fn handle_stashed(&mut self, stashed: Stashed) -> Synced {
@@ -254,7 +376,7 @@ impl Queue {
         }
         (self.saving, self.unfiled[1]) = (false, 0);
         if !self.save_wanted {
-            self.held = false;
+            (self.held, synced.bytes) = (false, std::mem::take(&mut self.skipped_bytes));
             if let Some((number, lane)) = self.installing.take() {
                 synced.add(self.id, number, lane);
             }
@@ -274,7 +396,7 @@ impl Queue {
             }
             Request::Write { write: Write::Meta(meta), number, lane } => (Change::Meta(meta), number, lane),
             Request::Write { write: Write::Install(snapshot), number, lane } => {
-                self.installing = Some((number, lane));
+                self.await_save(number, lane);
                 self.install(snapshot);
                 return Ok(());
             }
@@ -314,6 +436,11 @@ impl Queue {
 
     fn state(&mut self) -> &mut Checkpoint {
         self.state.as_mut().expect("a shard is created before it takes a request")
+    }
+
+    fn await_save(&mut self, number: u64, lane: Lane) {
+        self.installing = Some((number, self.installing.map_or(lane, |(_, other)| other.min(lane))));
+        self.hold_until_saved();
     }
 
     fn hold_until_saved(&mut self) {

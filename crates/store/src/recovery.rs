@@ -322,6 +322,7 @@ pub(crate) fn make_durable(directories: &Directories, found: &mut Recovered) -> 
     // A killed process may have left a rename unsynced, and the files that it replaces are about to go.
     POOLS.into_iter().try_for_each(|pool| directories.of(pool).sync())?;
     // All that can go goes first, since the last run may have ended on a full disk.
+    POOLS.into_iter().try_for_each(|pool| directories.of(pool).shed_spares())?;
     for &(pool, shard) in &found.remains {
         files::erase(directories.of(pool), shard)?;
         files::sweep(directories.of(pool), shard, &[])?;

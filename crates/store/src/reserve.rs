@@ -17,11 +17,15 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::disk::{BLOCK, Disk};
+use crate::{
+    credit::CREDIT_BYTES_MAX,
+    disk::{BLOCK, Disk},
+};
 
 pub(crate) const FILE: &str = "reserve";
 /// For what is on its way before the node refuses work, and then for stops and their checkpoints.
 const MARGIN_BYTES: u64 = 8 << 20;
+/// A checkpoint is written beside the last one, and a start writes the node's records too.
 const START_BYTES: u64 = 2 << 20;
 /// It grows by this much more than it must, and shrinks once it has several times that to spare.
 const STEP_BYTES: u64 = 2 << 20;
@@ -35,7 +39,7 @@ const TRY_EVERY: Duration = Duration::from_millis(100);
 pub(crate) enum WhenFull {
     /// On the reserve's margin, and waits once that is spent.
     Draws,
-    /// It writes what the log owes, so it may draw on the rest too.
+    /// It writes what a start would have to, so it may draw on the rest too.
     Repays,
     Waits,
     Fails,
@@ -83,6 +87,17 @@ impl Reserve {
         if self.waiting.load(Relaxed) > 0 { 0 } else { own.saturating_sub(self.owed.load(Relaxed)) }
     }
 
+    /// How much more the log could file, with this much yet to file.
+    pub(crate) fn credit(&self, unfiled: usize) -> usize {
+        let _changing = self.changing.lock();
+        let own = self.free().saturating_add(self.held.load(Relaxed));
+        own.saturating_sub(START_BYTES + unfiled as u64) as usize
+    }
+
+    fn free(&self) -> u64 {
+        self.path.parent().and_then(|parent| self.disk.free_bytes(parent).ok()).unwrap_or(0)
+    }
+
     pub(crate) fn is_short(&self) -> bool {
         self.held.load(Relaxed) < self.wanted()
     }
@@ -98,8 +113,7 @@ impl Reserve {
             return;
         }
         let _changing = self.changing.lock();
-        let free = self.path.parent().and_then(|parent| self.disk.free_bytes(parent).ok()).unwrap_or(0);
-        self.resize((wanted + STEP_BYTES).min(self.held.load(Relaxed).saturating_add(free)));
+        self.resize((wanted + STEP_BYTES).min(self.held.load(Relaxed).saturating_add(self.free())));
     }
 
     fn resize(&self, bytes: u64) {
@@ -117,6 +131,7 @@ impl Reserve {
     pub(crate) fn with_room<T>(
         &self,
         when_full: WhenFull,
+        may_wait: bool,
         bytes: usize,
         mut call: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
@@ -126,16 +141,26 @@ impl Reserve {
         }
         self.waiting.fetch_add(1, Relaxed);
         while result.as_ref().is_err_and(is_full) {
-            if when_full == WhenFull::Waits || !self.give(when_full, bytes as u64 + OVERHEAD_BYTES) {
-                if !self.is_running.load(Relaxed) {
-                    break;
-                }
-                thread::sleep(TRY_EVERY);
+            let is_given =
+                when_full != WhenFull::Waits && self.give(when_full, bytes as u64 + OVERHEAD_BYTES);
+            if !(is_given || may_wait && self.wait()) {
+                break;
             }
             result = call();
         }
         self.waiting.fetch_sub(1, Relaxed);
         result
+    }
+
+    /// Until it is time to try a write again. False if it must fail instead.
+    pub(crate) fn wait(&self) -> bool {
+        let is_running = self.is_running();
+        if is_running {
+            self.waiting.fetch_add(1, Relaxed);
+            thread::sleep(TRY_EVERY);
+            self.waiting.fetch_sub(1, Relaxed);
+        }
+        is_running
     }
 
     /// False if it has nothing more to give.
@@ -144,8 +169,8 @@ impl Reserve {
         let held = self.held.load(Relaxed);
         let kept = match when_full {
             _ if !self.is_running.load(Relaxed) => 0,
-            WhenFull::Repays => START_BYTES,
-            _ => START_BYTES + self.owed.load(Relaxed),
+            WhenFull::Repays => START_BYTES / 4,
+            _ => START_BYTES + self.owed.load(Relaxed) + 2 * CREDIT_BYTES_MAX as u64,
         };
         if held > kept {
             self.resize(held.saturating_sub(bytes).max(kept));

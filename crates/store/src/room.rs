@@ -48,10 +48,6 @@ impl Gauge {
         if self.reported.lock().is_some_and(is_ample) { RESTS_FOR } else { MEASURE_EVERY }
     }
 
-    pub(crate) fn is_tight(&self) -> bool {
-        self.directory.is_tight()
-    }
-
     pub(crate) fn reserve(&self) -> &Reserve {
         &self.directory.reserve
     }

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use crate::{
     checkpoint::{OWN_BYTES_MAX, STRETCH_BYTES_MAX, random},
+    credit::CREDIT_BYTES_MAX,
     disk::Disk,
     reserve::WhenFull,
 };
@@ -24,8 +25,13 @@ pub(crate) const PREFIX: &str = "spare-";
 const SPARE_BYTES: u64 = 1280 << 10;
 /// A node's shards are first written after its start.
 const USUAL_SHARDS: usize = 3;
-/// For the roster, the files that are on their way, and what is logged before the next look.
+/// For the records, or for the files that are on their way.
 const MARGIN: usize = 4;
+/// For what is logged before the next look, and on a full disk between two snapshots.
+const LOG_MARGIN: usize = 6;
+/// A save that files anything files more than `OWN_BYTES_MAX`, and its last stretch may be next to empty. So each
+/// spare is good for this much of the log.
+const LOG_BYTES_EACH: usize = OWN_BYTES_MAX / 2;
 const SURPLUS_MAX: usize = 24;
 
 pub(crate) struct Spares {
@@ -39,9 +45,8 @@ pub(crate) struct Spares {
 struct Stock {
     /// With none, this process leaves them alone.
     wanted: usize,
-    /// What the next start needs for its checkpoints, and for its stretches.
-    checkpoints: usize,
-    stretches: usize,
+    /// For filing all that the log owes, at a start or before.
+    owed: usize,
     /// How many whole ones there are, if that is known.
     counted: Option<usize>,
     /// They are being written.
@@ -77,10 +82,26 @@ impl Spares {
     pub(crate) fn provide_for(&self, shards: usize, owed: usize) {
         let (shards, stretch_bytes, stock) =
             (shards.max(USUAL_SHARDS), self.stretch_bytes(), &mut self.stock.lock());
-        stock.checkpoints = shards + 1;
-        stock.stretches = owed / stretch_bytes + shards.min(owed / OWN_BYTES_MAX);
-        // A running shard comes to use one for its checkpoint and one for its snapshot.
-        stock.wanted = stock.checkpoints + stock.stretches + 2 * shards + MARGIN;
+        // Each shard's checkpoint keeps the first that it takes, and one more goes round. Its last stretch is short,
+        // and so is that of a save that is running.
+        stock.owed = shards + 1 + owed / stretch_bytes + shards + shards.min(owed / OWN_BYTES_MAX);
+        stock.wanted = stock.owed + shards + MARGIN + LOG_MARGIN;
+    }
+
+    /// How much more the log could file on a tight disk, if the reserve has space for so much.
+    pub(crate) fn credit(&self, of_reserve: usize) -> usize {
+        let (stock, whole_bytes) = (&*self.stock.lock(), self.whole_bytes());
+        // A disk that fails here is for the next write to find broken.
+        let Some(all) = self.list(stock).ok().filter(|_| self.are_needed()) else { return of_reserve };
+        let free = self.disk.free_bytes(&self.directory).unwrap_or(0) / SPARE_BYTES / 2;
+        let whole = all.iter().filter(|(held, _)| *held >= whole_bytes).count() + free as usize;
+        let own = whole.saturating_sub(stock.owed) * LOG_BYTES_EACH;
+        if whole_bytes > 0 { own } else { own.min(of_reserve) }
+    }
+
+    /// Whether a full disk may give no file for one that is removed.
+    fn are_needed(&self) -> bool {
+        self.whole_bytes() > 0 || self.disk.lacks_inodes(&self.directory)
     }
 
     pub(crate) fn are_kept(&self) -> bool {
@@ -135,7 +156,7 @@ impl Spares {
         Ok(())
     }
 
-    /// The smallest that has room for these bytes, or else the largest. A running store leaves what a start needs.
+    /// The smallest that has room for these bytes, or else the largest. Other writes leave what the log needs.
     pub(crate) fn take(
         &self,
         bytes: usize,
@@ -145,8 +166,8 @@ impl Spares {
         let (stock, whole_bytes) = (&mut *self.stock.lock(), self.whole_bytes());
         let kept = match when_full {
             _ if !is_running => 0,
-            WhenFull::Repays => stock.checkpoints,
-            _ => stock.checkpoints + stock.stretches,
+            WhenFull::Repays => 0,
+            _ => stock.owed + CREDIT_BYTES_MAX / LOG_BYTES_EACH,
         };
         let mut free = self.list(stock)?;
         free.sort();
@@ -169,7 +190,7 @@ impl Spares {
         let (stock, path) = (&mut *self.stock.lock(), self.directory.join(name));
         let is_of_use =
             self.disk.size(&path).is_ok_and(|bytes| bytes <= SPARE_BYTES || self.whole_bytes() == 0);
-        if !is_of_use || self.list(stock)?.len() >= 2 * stock.wanted {
+        if !is_of_use || !self.are_needed() && self.list(stock)?.len() >= 2 * stock.wanted {
             return Ok(false);
         }
         self.shed(name)?;
@@ -180,5 +201,11 @@ impl Spares {
     /// Frees the space of a new spare, where the reserve can have that instead.
     pub(crate) fn shed(&self, name: &str) -> io::Result<()> {
         if self.whole_bytes() == 0 { self.disk.resize(&self.directory.join(name), 0) } else { Ok(()) }
+    }
+
+    /// Likewise for those that a killed run was writing. The directory must be synced.
+    pub(crate) fn shed_all(&self) -> io::Result<()> {
+        let all = self.list(&self.stock.lock())?;
+        all.iter().filter(|(held, _)| *held > 0).try_for_each(|(_, name)| self.shed(name))
     }
 }

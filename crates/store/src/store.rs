@@ -44,7 +44,7 @@ pub enum Event {
 
 /// A node's disk. Requests gather in memory until [`Store::submit`]; no method waits for the disk.
 ///
-/// Dropping it waits until all that was submitted is on disk.
+/// Dropping it waits until all that was submitted is on disk, or waits for room.
 pub struct Store {
     /// A shard stays in the pool where it was first written.
     homes: BTreeMap<ShardId, Pool>,

@@ -21,6 +21,7 @@ use tidegate_proto::{Pool, ShardId};
 use crate::{
     BACKLOG_BYTES_MAX, DiskError, Event,
     chore::{Chore, Done},
+    credit::{self, CREDIT_BYTES_MAX},
     disk::Directories,
     log::{Log, SHARED_BYTES_MAX},
     pace::{Pace, Turn},
@@ -77,6 +78,19 @@ struct Desk {
     log: Log,
     checkpoints: [Sender<Chore>; 2],
     segments: [Sender<Chore>; 2],
+    /// Has the credit renewed, and what the log had taken when that was last asked for.
+    watch: Sender<()>,
+    asked_at: usize,
+}
+
+impl Desk {
+    fn renew_credit(&mut self) {
+        self.asked_at = self.log.taken_bytes();
+        if self.log.is_tight() {
+            // It has ended only if the store is ending too.
+            let _ = self.watch.send(());
+        }
+    }
 }
 
 /// A frame that the caller may write itself. That will probably be quick, but a disk can stall at any time.
@@ -135,8 +149,9 @@ impl Writer {
             chores
         };
         let [checkpoints, segments] = ["save", "prep"].map(|job| POOLS.map(|pool| start_chores(job, pool)));
+        let (watch, watched) = mpsc::channel();
         let shared = Arc::new(Shared {
-            desk: Mutex::new(Some(Desk { log, checkpoints, segments })),
+            desk: Mutex::new(Some(Desk { log, checkpoints, segments, watch: watch.clone(), asked_at: 0 })),
             requests: Mutex::default(),
             backlog_bytes: AtomicUsize::new(0),
             slowness: SLOWNESS_MAX.into(),
@@ -148,14 +163,15 @@ impl Writer {
             stopping: AtomicBool::new(false),
             _lock: lock,
         });
-        let ((watch, watched), own, directories) = (mpsc::channel(), shared.clone(), directories.clone());
+        let (own, directories) = (shared.clone(), directories.clone());
+        // Before the first frame, since the disk may be full already.
+        shared.provide(&directories);
         shared.gauge.reserve().set_running(true);
         threads.push(spawn("room", Pool::Planning, move || {
             while watched.recv_timeout(own.gauge.rest()) != Err(mpsc::RecvTimeoutError::Disconnected) {
-                own.gauge.reserve().replenish();
-                own.mind_spares(&directories);
+                watched.try_iter().for_each(drop);
+                own.provide(&directories);
                 own.report_room();
-                own.mind_tightness();
             }
         }));
         for (pool, inputs) in POOLS.into_iter().zip([for_equipment, for_planning]) {
@@ -227,7 +243,7 @@ impl Shared {
             if let Err(error) = self.step(pool, input) {
                 self.fail(error);
             }
-            if self.has_failed() || stopping && self.is_settled() {
+            if self.has_failed() || stopping && self.is_at_rest() {
                 return;
             }
         }
@@ -236,7 +252,11 @@ impl Shared {
     fn step(&self, pool: Pool, input: Input) -> Result<(), DiskError> {
         if let Input::Done(done) = input {
             let done = done?;
-            let synced = self.desk.lock().as_mut().map(|desk| desk.log.handle_done(pool, done));
+            let synced = self.desk.lock().as_mut().map(|desk| {
+                desk.renew_credit();
+                desk.log.handle_done(pool, done)
+            });
+            let synced = synced.transpose()?;
             if let Some((shard, index, had_room)) = synced.as_ref().and_then(|synced| synced.compacted) {
                 // The node must not reckon with its next snapshot before it hears of the space that this one freed.
                 self.report_room();
@@ -299,6 +319,11 @@ impl Shared {
 
     /// Starts the chores that are due, and wakes each thread that has a frame to write or may end.
     fn pass_on(&self, desk: &mut Desk) {
+        if let Err(error) = desk.log.overtake() {
+            return self.fail(error);
+        } else if desk.log.taken_bytes() >= desk.asked_at + CREDIT_BYTES_MAX / 8 {
+            desk.renew_credit();
+        }
         while let Some((pool, chore)) = desk.log.poll_chore() {
             let threads = match chore {
                 Chore::PrepareSegment { .. } | Chore::RemoveSegment(..) => &desk.segments,
@@ -311,7 +336,7 @@ impl Shared {
         let untaken = self.requests.lock();
         self.pace.set_has_stop(desk.log.has_stop() || untaken.iter().any(|(_, pool, it)| it.is_stop(*pool)));
         drop(untaken);
-        let ends = self.stopping.load(Ordering::SeqCst) && desk.log.is_settled();
+        let ends = self.stopping.load(Ordering::SeqCst) && desk.log.is_at_rest();
         POOLS.into_iter().filter(|&pool| ends || desk.log.is_ready(pool)).for_each(|pool| self.wake(pool));
     }
 
@@ -322,23 +347,19 @@ impl Shared {
         }
     }
 
-    fn mind_spares(&self, directories: &Directories) {
-        let needs = self.desk.lock().as_ref().map(|desk| POOLS.map(|pool| (pool, desk.log.needs_of(pool))));
-        for (pool, (shards, owed)) in needs.into_iter().flatten() {
-            directories.of(pool).spares.provide_for(shards, owed);
-            directories.of(pool).replenish_spares();
-        }
-    }
-
-    fn mind_tightness(&self) {
-        let is_tight = self.gauge.is_tight();
-        if self.desk.lock().as_mut().is_some_and(|desk| desk.log.set_tight(is_tight)) {
+    fn provide(&self, directories: &Directories) {
+        let debts = self.desk.lock().as_ref().map(|desk| {
+            self.gauge.follow(&desk.log);
+            desk.log.debts()
+        });
+        let Some(limits) = debts.map(|debts| credit::provide(directories, &debts)) else { return };
+        if self.desk.lock().as_mut().is_some_and(|desk| desk.log.set_limits(limits)) {
             POOLS.into_iter().for_each(|pool| self.wake(pool));
         }
     }
 
-    fn is_settled(&self) -> bool {
-        self.desk.lock().as_ref().is_none_or(|desk| desk.log.is_settled())
+    fn is_at_rest(&self) -> bool {
+        self.desk.lock().as_ref().is_none_or(|desk| desk.log.is_at_rest())
     }
 
     fn wake(&self, pool: Pool) {

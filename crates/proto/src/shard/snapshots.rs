@@ -16,7 +16,7 @@ use crate::{
     Instant, Job, Lane, Output, Priority, Snapshot, Span, Write,
     host::Host,
     job::Task,
-    room::{MIB, lowest_within},
+    room::{MIB, held_snapshot_bytes, lowest_within},
 };
 
 /// A small state is compacted after about this many bytes, or twice its size if that is more...
@@ -72,6 +72,8 @@ pub(super) struct Snapshots {
     saving: Option<(u64, usize)>,
     compact_from: Instant,
     had_room: bool,
+    /// Of the snapshot on disk.
+    pub saved_bytes: usize,
     copied_then: u64,
     /// Its part of what the node keeps for followers that are catching up.
     may_pin: usize,
@@ -93,6 +95,7 @@ impl Snapshots {
             saving: None,
             compact_from: Instant::LONG_AGO,
             had_room: true,
+            saved_bytes: sizes.state_bytes,
             copied_then: 0,
             may_pin: usize::MAX / 4,
             unnoted: 0,
@@ -153,6 +156,12 @@ impl Snapshots {
             || copied.saturating_sub(self.copied_then) > COPIED_BYTES_MAX + 8 * state_bytes as u64;
         is_worthwhile && self.compact_from <= now || self.had_room && log_bytes > large + COMPACT_SLACK
     }
+
+    /// On a full disk, the node's shards have only a few megabytes of log between them, and then their entries wait.
+    fn is_due_when_full(&self, now: Instant, log_bytes: usize) -> bool {
+        log_bytes > self.sizes.state_bytes / 64 && self.compact_from <= now
+            || self.had_room && log_bytes > COMPACT_BYTES / 2
+    }
 }
 
 impl Shard {
@@ -180,6 +189,7 @@ impl Shard {
         let Some((_, covered)) = snapshots.saving.take_if(|(saving, _)| *saving == index) else { return };
         snapshots.had_room = had_room;
         if had_room {
+            snapshots.saved_bytes = snapshots.sizes.state_bytes;
             (snapshots.sizes.index, snapshots.sizes.log_bytes) = (index, snapshots.sizes.log_bytes - covered);
         }
         self.reserve_room(host);
@@ -205,9 +215,15 @@ impl Shard {
         let (copied, is_short) = (self.state.actors.copied(), host.room.shortfall().is_some());
         let can_wait =
             is_large && snapshots.transfers.offered().is_some() && snapshots.affords() == Priority::Bulk;
+        // `log_bytes` leaves out what was not committed when the last one was taken.
+        let log_bytes =
+            || snapshots.sizes.log_bytes.max(self.replica.log().bytes_after(snapshots.sizes.index));
+        let is_pressing = host.room.is_exhausted()
+            && snapshots.sizes.state_bytes <= held_snapshot_bytes(self.pool)
+            && snapshots.is_due_when_full(now, log_bytes());
         let for_disk = snapshots.saving.is_none()
             && committed > snapshots.sizes.index
-            && snapshots.is_due(now, seed, copied, is_short)
+            && (is_pressing || snapshots.is_due(now, seed, copied, is_short))
             && (is_short || !can_wait);
         let for_follower =
             snapshots.transfers.lacks_snapshot(now) && !(is_large && snapshots.saving.is_some());

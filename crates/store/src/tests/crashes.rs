@@ -30,6 +30,12 @@ fn acknowledged_writes_survive_crashes_at_any_call() {
 }
 
 #[test]
+fn likewise_when_snapshots_pass_writes_that_wait_for_room() {
+    let run = |seed| World { lacks_room: true, ..World::new(seed, false) }.run().acknowledged;
+    assert!(seeds().map(run).sum::<usize>() > 10 * seeds().count());
+}
+
+#[test]
 fn corruption_leaves_only_states_that_a_shard_really_had() {
     let totals: Vec<_> = seeds().map(|seed| World::new(seed, true).run()).collect();
     let rolled_back: usize = totals.iter().map(|it| it.rolled_back).sum();
@@ -87,6 +93,7 @@ struct World {
     rng: Rng,
     corrupting: bool,
     corrupted: bool,
+    lacks_room: bool,
     /// A start has crashed since the corruption, perhaps after it had marked a shard.
     was_interrupted: bool,
     disk: SimulatedDisk,
@@ -112,6 +119,7 @@ impl World {
             rng: Rng::with_seed(seed),
             corrupting,
             corrupted: false,
+            lacks_room: false,
             was_interrupted: false,
             disk: SimulatedDisk::default(),
             shards: (0..3).map(ShardId).map(|shard| (shard, History::from(empty(shard)))).collect(),
@@ -158,10 +166,14 @@ impl World {
                 }
                 _ => {
                     if let Some((pool, chore)) = self.take_any(&mut chores) {
-                        self.acknowledge(log.handle_done(pool, chore.run(&directory(&self.disk, pool))?));
+                        self.acknowledge(log.handle_done(pool, chore.run(&directory(&self.disk, pool))?)?);
                     }
                 }
             }
+            if self.lacks_room && self.rng.u8(..100) == 0 {
+                log.set_limits(Some(log.debts().map(|debt| debt.taken + self.rng.usize(..2) * BLOCK)));
+            }
+            log.overtake()?;
             chores.extend(std::iter::from_fn(|| log.poll_chore()));
         }
     }

@@ -88,7 +88,7 @@ fn a_large_snapshot_or_a_stash_gives_up_and_leaves_the_reserve_alone() {
     disk.claim_endless_room();
     let mut answers = Vec::new();
     while let Some((pool, chore)) = log.poll_chore() {
-        let synced = log.handle_done(pool, chore.run(directories.of(pool)).unwrap());
+        let synced = log.handle_done(pool, chore.run(directories.of(pool)).unwrap()).unwrap();
         answers.push((synced.compacted, synced.stashed));
     }
     assert_eq!(answers, [(Some((A, 1, false)), None), (None, Some(A))]);

@@ -1,6 +1,7 @@
 //! Seeded tests of the log on a disk that can lose power at any call.
 
 mod crashes;
+mod credit;
 mod full;
 mod junk;
 mod losses;

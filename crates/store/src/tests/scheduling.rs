@@ -30,7 +30,7 @@ pub(super) fn settle(log: &mut Log, disk: &SimulatedDisk) {
     while !log.is_settled() {
         POOLS.into_iter().for_each(|pool| _ = commit(log, pool).unwrap());
         while let Some((pool, chore)) = log.poll_chore() {
-            log.handle_done(pool, chore.run(&directory(disk, pool)).unwrap());
+            log.handle_done(pool, chore.run(&directory(disk, pool)).unwrap()).unwrap();
         }
     }
 }
@@ -250,11 +250,11 @@ fn segments_are_freed_while_a_snapshot_is_being_written() {
         request(&mut log, A, append(index, 4000, Lane::Lazy));
         commit(&mut log, Pool::Planning).unwrap();
         while let Some((pool, chore)) = log.poll_chore() {
-            log.handle_done(pool, chore.run(&directory(&disk, pool)).unwrap());
+            log.handle_done(pool, chore.run(&directory(&disk, pool)).unwrap()).unwrap();
         }
     }
     assert!(segments(&disk, Pool::Planning) <= 16);
-    log.handle_done(pool, slow.run(&directory(&disk, pool)).unwrap());
+    log.handle_done(pool, slow.run(&directory(&disk, pool)).unwrap()).unwrap();
     settle(&mut log, &disk);
     let shard = open(&disk, SEGMENT_BYTES).unwrap().1.remove(0);
     assert_eq!((shard.snapshot, shard.entries.len()), (Some(snapshot(1)), 999));

@@ -246,6 +246,10 @@ impl Disk for SimulatedDisk {
         self.state().withholds
     }
 
+    fn lacks_inodes(&self, _: &Path) -> bool {
+        self.state().files_max.is_some()
+    }
+
     fn remove(&self, path: &Path) -> io::Result<()> {
         let mut state = self.call()?;
         state.inode(path)?;

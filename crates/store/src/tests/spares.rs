@@ -7,7 +7,7 @@ use super::{
     SEGMENT_BYTES, SimulatedDisk, commit, directories,
     scheduling::{A, B, append, request, snapshot},
 };
-use crate::{DiskError, disk::Directories, log::Log, queue::Request, recovery, store::POOLS};
+use crate::{DiskError, credit, disk::Directories, log::Log, queue::Request, recovery, store::POOLS};
 
 /// A store without its threads.
 struct Run {
@@ -25,14 +25,19 @@ impl Run {
         Ok((Self { log, directories }, found.stored))
     }
 
+    fn provide(&mut self) {
+        self.log.set_limits(credit::provide(&self.directories, &self.log.debts()));
+    }
+
     fn settle(&mut self) -> Result<(), DiskError> {
         while !self.log.is_settled() {
+            self.provide();
+            self.log.overtake()?;
             for pool in POOLS {
-                self.log.set_tight(self.directories.of(pool).is_tight());
                 commit(&mut self.log, pool)?;
             }
             while let Some((pool, chore)) = self.log.poll_chore() {
-                self.log.handle_done(pool, chore.run(self.directories.of(pool))?);
+                self.log.handle_done(pool, chore.run(self.directories.of(pool))?)?;
             }
         }
         Ok(())
@@ -67,11 +72,7 @@ fn full_disks() -> [SimulatedDisk; 2] {
             request(&mut run.log, A, append(index, 12_000, Lane::Lazy));
             commit(&mut run.log, Pool::Planning).unwrap();
         }
-        for pool in POOLS {
-            let ((shards, owed), directory) = (run.log.needs_of(pool), run.directories.of(pool));
-            directory.spares.provide_for(shards, owed);
-            directory.replenish_spares();
-        }
+        run.provide();
         if is_by_root {
             disk.overdraw()
         } else {

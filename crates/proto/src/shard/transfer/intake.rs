@@ -119,7 +119,8 @@ impl Shard {
         if !is_free || edition.position.index <= self.replica.committed() {
             return;
         }
-        if !host.room.fits(bytes, self.snapshots.transfers.stash.file_bytes() as u64) {
+        let stashed = self.snapshots.transfers.stash.file_bytes() as u64;
+        if !host.room.fits(self.pool, bytes, self.snapshots.saved_bytes, stashed) {
             self.snapshots.transfers.declined_at = now;
             let detail =
                 format_args!("it has no room to catch up with {} MB of shard {}", bytes >> 20, self.id.0);

@@ -1,0 +1,128 @@
+//! Files that hold the space of each shard's next snapshot.
+//!
+//! Only a snapshot frees the log's space, so the log must not be able to take the snapshot's. On a full disk a
+//! snapshot is written over one of these files, and the snapshot that it replaces becomes one. A shard has two, since
+//! the first that comes back was written before the disk filled, and has no room to grow.
+//!
+//! # Why it is safe
+//!
+//! A file becomes a draft before it is written, and the directory is synced in between. Only a file that no checkpoint
+//! names becomes one of these. One lock covers each change, so none is resized once it is a draft.
+
+use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc};
+
+use parking_lot::Mutex;
+use tidegate_proto::{Pool, ShardId, held_snapshot_bytes};
+
+use crate::disk::Disk;
+
+const PREFIX: &str = "next-";
+
+pub(crate) struct NextSnapshots {
+    disk: Arc<dyn Disk>,
+    directory: PathBuf,
+    pool: Pool,
+    /// Held while they change.
+    stock: Mutex<Stock>,
+}
+
+#[derive(Default)]
+struct Stock {
+    /// The size of each shard's files. It does not fall during a run, since a busy log would keep it changing.
+    wanted: BTreeMap<ShardId, u64>,
+    is_whole: bool,
+}
+
+fn names(shard: ShardId) -> [String; 2] {
+    [0, 1].map(|which| format!("{PREFIX}{}-{which}", shard.0))
+}
+
+impl NextSnapshots {
+    pub(crate) fn new(disk: Arc<dyn Disk>, directory: PathBuf, pool: Pool) -> Self {
+        Self { disk, directory, pool, stock: Mutex::default() }
+    }
+
+    /// No snapshot is larger than the files and entries that it replaces. This leaves it room to grow on a full disk.
+    fn size_for(&self, stored: impl IntoIterator<Item = u64>) -> u64 {
+        let most = held_snapshot_bytes(self.pool) as u64;
+        let (mut sum, step) = (0, most / 16);
+        _ = stored.into_iter().any(|bytes| {
+            sum += bytes;
+            sum >= most
+        });
+        sum.min(most).next_multiple_of(step / 4) + step
+    }
+
+    /// For these shards, each with its files and the bytes that it has yet to file. It takes only what the disk
+    /// `can_spare`.
+    pub(crate) fn replenish(
+        &self,
+        shards: &[(ShardId, Vec<String>, usize)],
+        can_spare: impl Fn(u64) -> bool,
+    ) -> io::Result<()> {
+        let stock = &mut *self.stock.lock();
+        let wanted = shards.iter().map(|(shard, files, unfiled)| {
+            let filed = files.iter().map(|name| self.disk.size(&self.directory.join(name)).unwrap_or(0));
+            let bytes = self.size_for(filed.chain([*unfiled as u64]));
+            (*shard, bytes.max(stock.wanted.get(shard).copied().unwrap_or(0)))
+        });
+        let wanted: BTreeMap<_, _> = wanted.collect();
+        if stock.is_whole && wanted == stock.wanted {
+            return Ok(());
+        }
+        *stock = Stock { wanted, is_whole: false };
+        let is_wanted = |name: &String| stock.wanted.keys().any(|&shard| names(shard).contains(name));
+        for name in self.disk.list(&self.directory)? {
+            if name.starts_with(PREFIX) && !is_wanted(&name) {
+                self.disk.remove(&self.directory.join(name))?;
+            }
+        }
+        let mut is_whole = true;
+        for (&shard, &bytes) in &stock.wanted {
+            for path in names(shard).map(|name| self.directory.join(name)) {
+                let held = self.disk.held(&path).unwrap_or(0);
+                if held == bytes {
+                    continue;
+                } else if !can_spare(bytes.saturating_sub(held)) {
+                    is_whole = false;
+                    continue;
+                }
+                // A copy may have left holes, which growing would not fill.
+                if self.disk.size(&path).is_ok_and(|size| size > held) {
+                    self.disk.resize(&path, 0)?;
+                }
+                match self.disk.resize(&path, bytes) {
+                    // A file system that cannot set space aside goes without.
+                    Err(error) if error.kind() == io::ErrorKind::Unsupported => {}
+                    resized => resized?,
+                }
+            }
+        }
+        stock.is_whole = is_whole;
+        Ok(())
+    }
+
+    /// Gives the shard's larger one this name, if it has room for these bytes, and says how many it holds.
+    pub(crate) fn take(&self, shard: ShardId, bytes: usize, draft: &str) -> io::Result<Option<usize>> {
+        let mut stock = self.stock.lock();
+        let paths = names(shard).map(|name| self.directory.join(name));
+        let larger = paths.into_iter().filter_map(|path| Some((self.disk.held(&path).ok()?, path))).max();
+        let Some((held, path)) = larger.filter(|(held, _)| *held >= bytes as u64) else { return Ok(None) };
+        stock.is_whole = false;
+        self.disk.rename(&path, &self.directory.join(draft))?;
+        self.disk.sync_directory(&self.directory)?;
+        Ok(Some(held as usize))
+    }
+
+    /// Keeps a snapshot that nothing names, if the shard lacks a file.
+    pub(crate) fn adopt(&self, shard: ShardId, name: &str) -> io::Result<bool> {
+        let (mut stock, path) = (self.stock.lock(), self.directory.join(name));
+        let mut paths = names(shard).map(|name| self.directory.join(name)).into_iter();
+        let is_of_use = self.disk.size(&path).is_ok_and(|bytes| bytes <= self.size_for([u64::MAX]));
+        let Some(vacant) = paths.find(|path| is_of_use && self.disk.size(path).is_err()) else {
+            return Ok(false);
+        };
+        stock.is_whole = false;
+        self.disk.rename(&path, &vacant).map(|()| true)
+    }
+}
