@@ -18,4 +18,6 @@ Cost: a turn that takes between three fifths and three quarters of the free memo
 
 Open: a raw `exit_group`. The next leader cannot tell it from any other loss of a node, and runs the turn again within milliseconds. Two fixes were weighed, and neither was tried. Counting deaths for each turn needs several of them, and would blame a sound turn for an operator's kills. A seccomp filter could trap the call, but would pass to every program that the node's threads start, and needs `no_new_privs`.
 
+A filter was drafted later, but neither built nor tested. It would trap only calls from the program's own code and from the C library's `syscall`, at their addresses in this process, so that programs which inherit it go unharmed. It would need `no_new_privs`, which the documented unit sets. A handler that sends its own process `SIGKILL` would still look like any other loss of the node.
+
 Test, expected to fail: `testing/bugs/recovery/one-message-ends-all-nodes.py exit`.

@@ -226,7 +226,7 @@ impl Log {
         let witness = Record::witness(&self.shards.values().filter_map(|it| it.reach).collect::<Vec<_>>());
         let mut ready: Vec<_> = self.shards.values_mut().filter(|queue| goes_there(queue)).collect();
         ready.sort_by_key(|queue| (!queue.has_stop(), queue.ready_since()));
-        let full = segments.segment_bytes().saturating_sub(frame::HEADER_BYTES + witness.size());
+        let full = segments.frame_room().saturating_sub(frame::HEADER_BYTES + witness.size());
         let (any_stop, mut batch) = (ready.first().is_some_and(|queue| queue.has_stop()), Batch::default());
         for queue in ready {
             let limit = match any_stop {

@@ -188,8 +188,11 @@ impl Segments {
         })
     }
 
-    pub(crate) fn segment_bytes(&self) -> usize {
-        self.segment_bytes
+    /// The most that the next frame should take.
+    pub(crate) fn frame_room(&self) -> usize {
+        let has_no_next = self.is_tight && self.free.is_empty();
+        let left = self.pen.as_ref().map_or(0, |pen| self.segment_bytes.saturating_sub(pen.offset));
+        if has_no_next && left > 0 { left } else { self.segment_bytes }
     }
 
     pub(crate) fn set_tight(&mut self, is_tight: bool) -> bool {

@@ -269,6 +269,11 @@ impl World {
                 numbered(Write::Entry(entry))
             }
         };
+        // It may pass the writes before it, back to the one that it was taken at.
+        if let (Request::Compact(snapshot), true) = (&request, self.lacks_room) {
+            let holds = |it: &&mut State| it.stored.entries.iter().any(|it| it.position == snapshot.position);
+            states.iter_mut().filter(holds).for_each(|it| it.compactions.push(snapshot.clone()));
+        }
         states.push(state);
         log.handle_request(shard, pool, request);
     }

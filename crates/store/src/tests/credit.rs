@@ -188,6 +188,7 @@ fn run(filled: Filled, seed: u64) -> usize {
     (0..SHARDS.len()).for_each(|shard| run.snapshot(shard, true));
     run.settle().unwrap();
     run.provide();
+    disk.write_back();
     match filled {
         Filled::ByRoot => disk.overdraw(),
         Filled::WithFiles => disk.take_free_inodes(),

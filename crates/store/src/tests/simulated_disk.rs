@@ -118,8 +118,13 @@ impl SimulatedDisk {
 
     /// Root fills it, with the space that it was kept. What was set aside before has reached the device by then.
     pub(super) fn overdraw(&self) {
+        self.state().is_overdrawn = true;
+        self.write_back();
+    }
+
+    /// What was set aside reaches the device, as it does within seconds.
+    pub(super) fn write_back(&self) {
         let state = &mut *self.state();
-        state.is_overdrawn = true;
         state.inodes.iter_mut().for_each(|inode| inode.synced.resize(inode.cached.len(), 0));
         state.unsynced_names.drain(..).for_each(|change| change_names(&mut state.synced_names, change));
     }
