@@ -77,7 +77,8 @@ impl State {
     }
 
     fn free_bytes(&self) -> usize {
-        let free = self.capacity.map_or(usize::MAX, |capacity| capacity - self.used_bytes());
+        // A power cut can bring back a file whose space the reserve has taken.
+        let free = self.capacity.map_or(usize::MAX, |capacity| capacity.saturating_sub(self.used_bytes()));
         if self.is_overdrawn { 0 } else { free }
     }
 
