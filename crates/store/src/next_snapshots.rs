@@ -109,6 +109,8 @@ impl NextSnapshots {
         let larger = paths.into_iter().filter_map(|path| Some((self.disk.held(&path).ok()?, path))).max();
         let Some((held, path)) = larger.filter(|(held, _)| *held >= bytes as u64) else { return Ok(None) };
         stock.is_whole = false;
+        // A crash that kept this rename and lost the one before would leave the file with two names.
+        self.disk.sync_directory(&self.directory)?;
         self.disk.rename(&path, &self.directory.join(draft))?;
         self.disk.sync_directory(&self.directory)?;
         Ok(Some(held as usize))
