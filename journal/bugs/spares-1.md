@@ -8,6 +8,8 @@ Cause: frames go into segments that are already on disk, whatever the reserve an
 
 Fix: on a tight disk the log takes an entry only if the reserve or the spares have room to file it (`crates/store/src/credit.rs`), so a start always has room. Only a snapshot makes more room, so each shard holds the space of its next one in two files of its own (`next_snapshots.rs`), and takes snapshots sooner. A snapshot passes the entries that wait for room, and the checkpoint that names it stands for those that it covers. A start frees half-written spares, and keeps every spare that it sweeps up. A frame keeps to what is left of the last segment.
 
+The first version renamed a held file twice with no sync between. A simulated power cut that kept only the second gave it two names, and a later snapshot overwrote the one in use. The test of power cuts in `tests::spares` found that, in 7 runs of 8.
+
 Cost: 0.2 to 34 MiB more disk for each shard, and about 18 MiB more on ext4. On a full disk a shard writes its whole state after each 512 KiB of log.
 
 Left: an equipment state of over 16 MiB, or one that outgrows its files while the disk is full, takes no snapshot. The node's entries then wait after a few megabytes, but it can start.
