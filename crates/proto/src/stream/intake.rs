@@ -28,6 +28,10 @@ const DOWNLOADS_MAX: usize = 4;
 const DOWNLOAD_STALLS_AFTER: Span = Span::millis(50);
 /// From its first chunk until it is logged, a payload takes about this many times as long as its download.
 const LOGGING_FACTOR: i64 = 3;
+/// So much doubt about a message's age more likely comes from a stall during a clock sample than from the link.
+const POOR_SAMPLE: Span = Span::millis(50);
+/// A link may really be that slow, so a better sample is sought for only this many times the doubt.
+const RESAMPLES_MAX: i64 = 4;
 
 /// The next thing in a stream.
 pub(crate) enum Arrival {
@@ -74,6 +78,8 @@ pub(crate) struct Inflow {
     burst_at: Option<Instant>,
     /// The end of the messages that a rule may raise to safety, and to control.
     raised_until: [u64; 2],
+    /// Since when its frames have been asked for again, for want of a good clock sample.
+    resampling_since: Option<Instant>,
 }
 
 pub(crate) struct Intake {
@@ -172,6 +178,33 @@ impl Intake {
             if total > CLIENT_BYTES_MAX {
                 flow.drop_waiting();
             }
+        }
+    }
+
+    /// A message keeps the doubt about its age with which it is admitted. If that may cost one its window, and all can
+    /// wait, this empties the frame and asks for it again. The question and its answer are fresh samples.
+    pub(crate) fn turn_back_if_vague(&mut self, net: &mut Net, submit: &mut Submit) {
+        let (stream, now) = (submit.stream.at_receiver(), submit.stamp.moment);
+        let Some(first) = submit.items.first().filter(|_| !stream.track.is_safety()) else { return };
+        let width = now.since(first.message.sent).width();
+        if width < POOR_SAMPLE {
+            return self.flows.get_mut(&stream).into_iter().for_each(|flow| flow.resampling_since = None);
+        }
+        // No sample removes a doubt that comes from the sender's own timeline, as after a takeover.
+        if net.peer_of(stream.party).and_then(|peer| net.clock_doubt(peer)) < Some(POOR_SAMPLE) {
+            return;
+        }
+        // A group's shards may each be out by that much, in opposite directions.
+        let is_at_risk =
+            |it: &Message| it.deadline - it.release < width * if it.group.is_some() { 4 } else { 2 };
+        let mut messages = submit.items.iter().map(|item| &item.message);
+        if !messages.clone().any(is_at_risk) || messages.any(|it| it.expires() - now.upper < width * 2) {
+            return;
+        }
+        let flow = self.flows.get_or_insert_with(stream, Inflow::default);
+        if net.now() - *flow.resampling_since.get_or_insert(net.now()) < width * RESAMPLES_MAX {
+            self.ask_for(net, stream, submit.range(), net.step.at_once(Lane::Prompt));
+            submit.items.clear();
         }
     }
 

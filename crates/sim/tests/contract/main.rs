@@ -33,6 +33,7 @@ mod order;
 mod overload;
 mod own_turns;
 mod pasts;
+mod poor_samples;
 mod puppet;
 mod quiet;
 mod reach;

@@ -122,6 +122,9 @@ pub(super) fn offer(cx: &mut Context<'_>, intake: &mut Intake, rules: &Rules, mu
         cx.log.seal_by(cx.host.net.step.within(Span::ZERO));
         cx.log.after_commit(AfterCommit::Receipt { stream, range, needed: cx.now.upper });
     }
+    if range.end > seen {
+        intake.turn_back_if_vague(cx.host.net, &mut submit);
+    }
     let items = submit.range().zip(&submit.items).filter(|_| rules.raises_any());
     let raised = items.filter_map(|(seq, item)| {
         let Message { kind, ref payload, .. } = item.message;

@@ -48,6 +48,8 @@ pub(super) struct Choice {
 pub(super) enum Lack {
     /// It would be late by this much even if its actors were idle.
     Time(Span),
+    /// It would be in time but for this much doubt about its age.
+    Certainty(Span),
     Room,
 }
 
@@ -55,6 +57,7 @@ impl Lack {
     pub(super) fn reason(self, deadline: Span, retry_after: Span) -> Reason {
         match self {
             Self::Time(short_by) => Reason::DeadlineTooShort { shortest: (deadline + short_by).rounded_up() },
+            Self::Certainty(width) => Reason::ClockTooUncertain { width },
             Self::Room => Reason::Overloaded { retry_after },
         }
     }
@@ -145,7 +148,13 @@ impl<'a, Offers: Iterator<Item = &'a Offer> + Clone> Request<'a, Offers> {
             && squeezed.start + length <= self.deadline;
         let booking = if is_squeezed && !is_granted { squeezed } else { booking };
         let short_by = opens + length + spare - self.deadline;
-        let lack = if short_by > Span::ZERO { Lack::Time(short_by) } else { Lack::Room };
+        // The doubt delays its opening, and is part of its spare time and perhaps of its length.
+        let for_doubt = doubt * 2 + length - speeds.hold(turns);
+        let lack = match short_by > Span::ZERO {
+            true if short_by <= for_doubt && doubt * 2 > speeds.hold(turns) => Lack::Certainty(doubt * 2),
+            true => Lack::Time(short_by),
+            false => Lack::Room,
+        };
         Choice { booking, speeds, work, is_granted, lack: Some(lack).filter(|_| !fits(&booking)) }
     }
 }

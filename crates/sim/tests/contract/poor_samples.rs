@@ -1,0 +1,54 @@
+//! Messages that arrive while their link's only clock sample has met a stall.
+
+use tidegate_proto::*;
+use tidegate_sim::{Conditions, Ends, World};
+
+use crate::lab::*;
+
+/// The final outcomes of a held message and a held group.
+fn outcomes_of_held(lab: &mut Lab, client: ClientId, meanwhile: impl FnOnce(&mut Lab)) -> Vec<Outcome> {
+    let (single, members) = (lab.note(carrier(0, 0)), [0, 1].map(|home| lab.note(carrier(home, 1))));
+    World::send(lab, client, [single], Together::Independent, window(5_000, 6_000));
+    World::send(lab, client, members, Together::Atomic, window(5_000, 6_000));
+    meanwhile(lab);
+    lab.run_for(Span::secs(7));
+    let journal = lab.journal(client);
+    journal.reports.iter().map(|(_, report)| report.outcome.clone()).filter(Outcome::is_final).collect()
+}
+
+#[test]
+fn a_stall_while_a_client_connects_refuses_no_held_message_or_group() {
+    for (stalls_node, stall) in [(false, 700), (true, 700), (false, 1_200), (true, 1_200)] {
+        for after in (0..10).map(|it| Span::micros(150) * it) {
+            Lab::new(1, |_| {}).run(|lab| {
+                let client = lab.add_client(Grant::everything());
+                let stalled =
+                    if stalls_node { (0..3).map(node).collect() } else { vec![Peer::Client(client)] };
+                let outcomes = outcomes_of_held(lab, client, |lab| {
+                    lab.run_for(after);
+                    stalled.iter().for_each(|&peer| lab.pause(peer));
+                    lab.run_for(ms(stall));
+                    stalled.iter().for_each(|&peer| lab.resume(peer));
+                });
+                let delivered = outcomes.iter().filter(|it| matches!(it, Outcome::Delivered(_))).count();
+                assert_eq!(delivered, 3, "{stalled:?} for {stall} ms after {after:?}: {outcomes:?}");
+            });
+        }
+    }
+}
+
+#[test]
+fn where_no_sample_is_better_a_group_is_refused_for_the_clock() {
+    Lab::new(1, |_| {}).run(|lab| {
+        let client = lab.add_client(Grant::everything());
+        let ends = Ends::only([Peer::Client(client)]);
+        lab.impair(ends.rest(), ends, true, Conditions { delay: ms(500), ..Conditions::PERFECT });
+        let outcomes = outcomes_of_held(lab, client, |_| {});
+        let is_uncertain = |outcome: &&Outcome| {
+            matches!(outcome, Outcome::Refused(Reason::GroupAborted { why, .. })
+                if matches!(**why, Reason::ClockTooUncertain { .. }))
+        };
+        assert_eq!(outcomes.iter().filter(is_uncertain).count(), 2, "{outcomes:?}");
+        assert!(outcomes.iter().any(|it| matches!(it, Outcome::Delivered(_))), "{outcomes:?}");
+    });
+}
