@@ -1,6 +1,6 @@
 # groups-1: one stall while a client connected refused a group with a second to spare
 
-Status: fixed
+Status: partly fixed
 
 Found by the project's CI, once, on a busy machine. In `client::so_does_a_client_whose_thread_has_panicked`, a group of two tiny messages with a window from 5 s to 6 s was refused by an idle cluster as `DeadlineTooShort { shortest: 7.340032s }`. The simulator gives that very figure if the client stalls for 700 ms while it connects.
 
@@ -11,3 +11,5 @@ Fix: a leader asks for a frame again if its doubt is over 50 ms and may cost one
 Tests: `poor_samples`, in the simulator.
 
 Cost: such a frame, and those behind it in its stream, wait for one more round trip. On a link that really takes over 50 ms they wait for about four, once for each stream. A message that has too little time left to be asked for again is judged on the poor sample, as before.
+
+Left: stalls of 700 ms pass, but after a client's stall of 1.2 s its held message and group are still refused, as `ClockTooUncertain`. That case of `a_stall_while_a_client_connects_refuses_no_held_message_or_group` fails, and has not been traced.
