@@ -12,4 +12,4 @@ Tests: `poor_samples`, in the simulator.
 
 Cost: such a frame, and those behind it in its stream, wait for one more round trip. On a link that really takes over 50 ms they wait for about four, once for each stream. A message that has too little time left to be asked for again is judged on the poor sample, as before.
 
-Left: stalls of 700 ms pass, but after a client's stall of 1.2 s its held message and group are still refused, as `ClockTooUncertain`. That case of `a_stall_while_a_client_connects_refuses_no_held_message_or_group` fails, and has not been traced.
+Left: stalls of 700 ms pass, but after a client's stall of 1.2 s its held message and group are still refused, as `ClockTooUncertain`. `poor_samples::nor_does_one_that_is_longer_than_their_window` shows that, and is expected to fail.

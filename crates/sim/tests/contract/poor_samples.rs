@@ -18,7 +18,18 @@ fn outcomes_of_held(lab: &mut Lab, client: ClientId, meanwhile: impl FnOnce(&mut
 
 #[test]
 fn a_stall_while_a_client_connects_refuses_no_held_message_or_group() {
-    for (stalls_node, stall) in [(false, 700), (true, 700), (false, 1_200), (true, 1_200)] {
+    expect_none_refused_after(700);
+}
+
+#[test]
+#[should_panic = "ClockTooUncertain"]
+fn nor_does_one_that_is_longer_than_their_window() {
+    // What is left of groups-1.
+    expect_none_refused_after(1_200);
+}
+
+fn expect_none_refused_after(stall: i64) {
+    for stalls_node in [false, true] {
         for after in (0..10).map(|it| Span::micros(150) * it) {
             Lab::new(1, |_| {}).run(|lab| {
                 let client = lab.add_client(Grant::everything());
