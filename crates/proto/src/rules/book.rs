@@ -308,14 +308,15 @@ impl Rule {
         matches!(self.form, Form::Requires(_) | Form::Recurring(_))
     }
 
-    /// Whether both are separations or both demands, and one kind of message starts them.
+    /// Whether `old` is a separation or a demand, and this has its name, or its form and a kind that starts it.
     fn replaces(&self, old: &Self) -> bool {
         let starts = |rule: &Self, kind| {
             rule.patterns.iter().any(|(role, it)| *role == Role::Starts && it.kind == kind)
         };
-        matches!(self.form, Form::Separation { .. } | Form::Demand { .. })
-            && std::mem::discriminant(&self.form) == std::mem::discriminant(&old.form)
-            && self.patterns.iter().any(|(_, it)| starts(self, it.kind) && starts(old, it.kind))
+        let is_alike = std::mem::discriminant(&self.form) == std::mem::discriminant(&old.form)
+            && self.patterns.iter().any(|(_, it)| starts(self, it.kind) && starts(old, it.kind));
+        matches!(old.form, Form::Separation { .. } | Form::Demand { .. })
+            && (is_alike || self.name == old.name)
     }
 
     pub(crate) fn is_interlock(&self) -> bool {

@@ -69,6 +69,10 @@ pub(crate) enum Fact {
     Founded(SetId),
     /// In any shard: it has taken note of the set's stops of this kind since then.
     Watched(SetId, Kind),
+    /// In any shard: it has noted the sets of its first files, so any other comes from an edit.
+    Started,
+    /// In the actor's shard: it was a member when it was taken out of `may_join`.
+    Barred(SetId, ActorId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 mod alarms;
 mod crossings;
+mod edited_sets;
 mod gathered;
 mod limits;
 mod origins;

@@ -329,13 +329,19 @@ fn a_sets_stop_outlasts_an_edit() {
         ((EMPTY_YARD, trip()), (EMPTY_YARD, pair("brake", "release"))),
     ];
     for ((yard, rules), next) in edits {
+        // Only then was note taken of the stop that is a trip now.
+        let is_known = next.1 == pair("stop", "proceed");
         for is_resumed in [false, true] {
             let mut port = stopped(yard, &rules);
             if is_resumed {
                 port.broadcast("yard", &Resume::default(), urgent());
             }
             port.edit(next.0, &next.1);
-            assert_eq!(port.enter(1).is_empty(), is_resumed, "{yard} {rules} {next:?}");
+            assert_eq!(port.enter(1).is_empty(), is_resumed && is_known, "{yard} {rules} {next:?}");
+            port.broadcast("yard", &Resume::default(), urgent());
+            port.broadcast("yard", &Proceed, urgent());
+            port.broadcast("yard", &Switch { on: false }, urgent());
+            assert_eq!(port.enter(2), FREE, "{yard} {rules} {next:?}");
         }
     }
 }

@@ -4,13 +4,13 @@
 //!
 //! A restore or an edit restarts the nodes, so each shard has a new leader afterwards. A member that some roll lacks, or
 //! that the warden has never known as a first member, enters the set like any joiner, and so gets its stops. One that
-//! its own shard has never known as such has no ordinary turn until the warden has said which stops those are. Where a
-//! shard has not been taking note of a set's stops, a member that is stopped is taken to be stopped by the set.
+//! its own shard has never known as such has no ordinary turn until it has them. Where an edit leaves it unknown whether a
+//! set has had a stop, it has. Where it leaves unknown who was a member then, nobody was.
 
 use std::collections::BTreeSet;
 
 use super::{
-    REPEAT, Sets, is_in, news, say, spec, stops,
+    REPEAT, Sets, is_in, needs_stops, news, say, spec, stops,
     warden::{self, fact, note_fact},
 };
 use crate::{
@@ -37,17 +37,32 @@ pub(super) struct Checks {
     unanswered: BTreeSet<Question>,
     /// Actors with trips that have been added to a set's first members, until the warden has answered.
     newcomers: BTreeSet<(u32, SetId)>,
-    /// Those for which it has, until their turns are woken.
+    /// Members with trips that enter without having asked to, until they have the set's stops.
+    pub entering: BTreeSet<(u32, SetId)>,
+    /// Newcomers for which the warden has answered, until their turns are woken.
     pub freed: Vec<u32>,
     repeat_at: Instant,
     repeat_after: Span,
 }
 
+impl Checks {
+    fn note_start(&self, cx: &mut Context) {
+        if self.unfounded.is_empty() && fact(cx.view(), Fact::Started).is_none() {
+            note_fact(cx, Fact::Started, Some(cx.now));
+        }
+    }
+}
+
 impl Sets {
     pub(in crate::leader) fn begin_checks(&mut self, cx: &mut Context) {
         let cluster = cx.host.net.cluster.clone();
+        let has_started = fact(cx.view(), Fact::Started).is_some();
         for (&set, spec) in &cluster.changing_sets {
-            watch_stops(cx, set, spec.candidates_in(cx.shard));
+            watch_stops(cx, set, spec.candidates_in(cx.shard), has_started);
+            // The set was fixed, or is new. Each of its members may have been added by the same edit.
+            if has_started && spec.warden() == cx.shard && fact(cx.view(), Fact::Founded(set)).is_none() {
+                note_fact(cx, Fact::Founded(set), Some(cx.now));
+            }
             let view = cx.view();
             // Only the warden can tell the set's first start from that of a shard which has been added since.
             if spec.warden() == view.shard && fact(view, Fact::Founded(set)).is_none() {
@@ -64,17 +79,59 @@ impl Sets {
                 self.checks.unanswered.extend(spec.keepers.iter().map(|&keeper| (set, keeper, part)));
             }
         }
+        let is_fixed =
+            |fact: &&Fact| matches!(fact, Fact::Watched(set, _) if !cluster.changing_sets.contains_key(set));
+        let unwatched: Vec<_> = cx.state().added.set_facts.keys().filter(is_fixed).copied().collect();
+        unwatched.into_iter().for_each(|fact| note_fact(cx, fact, None));
+        self.check_places(cx);
+        self.checks.note_start(cx);
+    }
+
+    /// A member misses the set's stops while it is out of `may_join`, so it enters anew when it is put back.
+    fn check_places(&mut self, cx: &mut Context) {
+        let places = cx.state().places.iter().flat_map(|(&slot, all)| all.iter().map(move |&it| (slot, it)));
+        let mut places: Vec<_> = places.filter(|(_, place)| place.wanted).collect();
+        places.sort_unstable_by_key(|&(slot, place)| (slot, place.set));
+        for (slot, place @ Place { set, standing, .. }) in places {
+            let actor = cx.view().actor(slot);
+            let may_join = spec(cx.view(), set).is_some_and(|it| it.candidates.binary_search(&actor).is_ok());
+            let was_barred = fact(cx.view(), Fact::Barred(set, actor)).is_some();
+            if may_join && was_barred && standing == Standing::In {
+                self.enter(cx, slot, Place { version: place.version.saturating_add(1), ..place });
+            } else if may_join && standing == Standing::Entering && !place.owed_word {
+                self.hold_entrant(cx.view(), slot, set);
+            }
+            if may_join == was_barred {
+                note_fact(cx, Fact::Barred(set, actor), (!may_join).then_some(cx.now));
+            }
+        }
+    }
+
+    fn enter(&mut self, cx: &mut Context, slot: u32, place: Place) {
+        self.move_to(cx, slot, Place { standing: Standing::Entering, ..place });
+        self.hold_entrant(cx.view(), slot, place.set);
+    }
+
+    /// Only a canvass finds the stops that members are still under, or that the warden has yet to hear of.
+    fn hold_entrant(&mut self, view: View, slot: u32, set: SetId) {
+        if needs_stops(view, slot) {
+            self.checks.entering.insert((slot, set));
+        }
     }
 
     /// Whether this actor's ordinary turns must wait, since a set that it is now in may be stopped.
     #[inline]
     pub(in crate::leader) fn holds(&self, slot: u32) -> bool {
-        self.checks.newcomers.range((slot, SetId(0))..=(slot, SetId(u32::MAX))).next().is_some()
+        [&self.checks.newcomers, &self.checks.entering]
+            .iter()
+            .any(|held| held.range((slot, SetId(0))..=(slot, SetId(u32::MAX))).next().is_some())
     }
 
     pub(super) fn check_after_takeover(&mut self, cx: &mut Context) {
         let (checks, now) = (&mut self.checks, cx.host.net.now());
-        checks.unfounded.pop_if(|set| cx.has_log_room() && log_founders(cx, *set));
+        if checks.unfounded.pop_if(|set| cx.has_log_room() && log_founders(cx, *set)).is_some() {
+            checks.note_start(cx);
+        }
         if !checks.unanswered.is_empty() && checks.repeat_at <= now {
             checks.repeat_after = (checks.repeat_after + REPEAT).min(REPEAT_MAX);
             checks.repeat_at = now + checks.repeat_after;
@@ -107,11 +164,7 @@ impl Sets {
                 let wanted = is_added || old.is_none_or(|old| old.wanted);
                 let owed_word = old.is_some_and(|old| old.owed_word);
                 let version = version.max(known).saturating_add(1);
-                self.move_to(
-                    cx,
-                    slot,
-                    Place { set, wanted, owed_word, standing: Standing::Entering, version },
-                );
+                self.enter(cx, slot, Place { set, wanted, owed_word, standing: Standing::Entering, version });
             }
         }
         if spec(cx.view(), set).is_some_and(|spec| spec.warden() == keeper) {
@@ -199,10 +252,10 @@ fn claims(view: View, set: SetId, part: u32) -> Vec<Claim> {
 }
 
 /// Nothing was noted of a stop while the set was fixed, or while that stop was no trip.
-fn watch_stops(cx: &mut Context, set: SetId, candidates: &[ActorId]) {
+fn watch_stops(cx: &mut Context, set: SetId, candidates: &[ActorId], has_started: bool) {
     let rules = cx.host.rules.clone();
     let trips = || candidates.iter().flat_map(|&actor| rules.trips().of(actor));
-    let declared: BTreeSet<_> = trips().map(|spec| spec.stop).collect();
+    let declared: BTreeSet<_> = warden::pairs_of(cx.view(), set).map(|pair| pair.0).collect();
     let watched = cx.state().added.set_facts.keys().filter_map(|fact| match *fact {
         Fact::Watched(of, stop) if of == set => Some(stop),
         _ => None,
@@ -211,6 +264,12 @@ fn watch_stops(cx: &mut Context, set: SetId, candidates: &[ActorId]) {
     if watched == declared {
         return;
     }
+    if has_started
+        && (!candidates.is_empty() || spec(cx.view(), set).is_some_and(|it| it.warden() == cx.shard))
+    {
+        declared.difference(&watched).for_each(|&stop| news::assume_stop(cx, set, stop));
+    }
+    // These keep the set stopped if they miss its resume. After an upgrade there is nothing else to go by.
     let stopped: BTreeSet<_> = cx.state().added.history.stops().map(|(slot, ..)| slot).collect();
     for spec in trips().filter(|spec| !watched.contains(&spec.stop) && stopped.contains(&spec.actor.slot)) {
         if is_in(cx.view(), spec.actor.slot, set) && cx.state().actors.contains_key(&spec.actor.slot) {

@@ -162,6 +162,9 @@ impl Sets {
     fn move_to(&mut self, cx: &mut Context, slot: u32, place: Place) {
         self.announcements.remove(&(slot, place.set));
         self.restless.insert(slot);
+        if place.standing != Standing::Entering {
+            self.checks.entering.remove(&(slot, place.set));
+        }
         if let Standing::Left { .. } = place.standing {
             news::release_leaver(cx, slot, place.set);
         }

@@ -211,6 +211,13 @@ pub(super) fn note_stop(
     ops.into_iter().flatten().for_each(|op| cx.log.record(op));
 }
 
+/// For a stop that the set may have had while nobody took note.
+pub(super) fn assume_stop(cx: &mut Context, set: SetId, kind: Kind) {
+    if let Some(op) = owe(cx.view(), Chore::Tell { set, kind, is_stop: true }, cx.now) {
+        cx.log.record(op);
+    }
+}
+
 /// Holds a joiner, which is about to get the default stop.
 pub(super) fn hold_joiner(cx: &mut Context, key: HoldKey) {
     let hold = SetHold { stopped: Some(cx.now), ..hold_of(cx.view(), key) };

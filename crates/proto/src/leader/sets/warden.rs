@@ -80,11 +80,14 @@ pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
     let (standing, pairs): (Vec<_>, Vec<_>) = (standing.collect(), pairs_of(cx.view(), set).collect());
     for (old, stop, resume, at) in standing.into_iter().filter(|_| !pairs.is_empty()) {
         let is_declared = resume.is_some_and(|resume| pairs.contains(&(stop, resume)));
-        let is_akin = |pair: &(Kind, Kind)| pair.0 == stop || Some(pair.1) == resume;
+        let is_akin = |pair: &(Kind, Kind)| pair.0 == stop;
+        // Unlike `sent_before`, this gives the same answer after a blackout.
+        let is_earlier = |it: Moment| it.upper <= at.upper || it.lower <= at.lower;
         let inherits = |pair: &&(Kind, Kind)| match is_declared {
-            // A pair that is not open, and never had its resume, is new.
-            true => pair.0 == stop && resumed(cx.view(), set, pair.1).is_none(),
-            false => is_akin(pair) || !pairs.iter().any(is_akin),
+            // A pair that is not open, and has not had its resume since, is new.
+            true => pair.0 == stop && resumed(cx.view(), set, pair.1).is_none_or(is_earlier),
+            // Nothing says which trip has taken the place of one that is gone.
+            false => resume.is_some() || is_akin(pair) || !pairs.iter().any(is_akin),
         };
         let heirs: Vec<_> = pairs.iter().filter(inherits).collect();
         heirs.into_iter().for_each(|&pair| open(cx, set, pair, at));
@@ -119,7 +122,7 @@ fn recall(cx: &mut Context, set: SetId, actor: ActorId) {
 }
 
 /// Those that some candidate has in this set.
-fn pairs_of(view: View<'_>, set: SetId) -> impl Iterator<Item = (Kind, Kind)> {
+pub(super) fn pairs_of(view: View<'_>, set: SetId) -> impl Iterator<Item = (Kind, Kind)> {
     let (trips, candidates) = (view.host.rules.trips(), spec(view, set).map_or(&[][..], |it| &it.candidates));
     trips
         .pairs()

@@ -1,0 +1,101 @@
+//! No edit of the files lets a machine move in a stopped set.
+
+use tidegate::prelude::*;
+
+use crate::{site, yard::*};
+
+const FIXED: &str = "members = ['rig/3', 'rig/4']";
+const WIDER: &str = "members = ['rig/1', 'rig/3', 'rig/4'], may_join = ['rig'], kept_by = ['rig/3']";
+const BRAKE: &str = "trips = [{ message = 'brake', default = { on = true }, resume = 'release' }]";
+const STOP: &str = "trips = [{ message = 'stop', resume = 'resume' }]";
+const PROCEED: &str = "trips = [{ message = 'stop', resume = 'proceed' }]";
+
+fn stop(port: &mut Port) {
+    port.broadcast("yard", &Stop::default(), urgent());
+}
+
+#[test]
+fn a_stop_that_becomes_a_trip_has_stopped_the_set() {
+    let brake = synchronizer("'rig'", BRAKE);
+    for (before, after) in [(brake.clone(), brake + &trip()), (String::new(), synchronizer("'rig/1'", STOP))]
+    {
+        let mut port = Port::new(YARD, &before);
+        stop(&mut port);
+        port.edit(YARD, &after);
+        assert_eq!(port.enter(1), [""], "{after}");
+    }
+}
+
+#[test]
+fn a_restart_stops_no_set() {
+    let mut port = Port::new(FIXED, &trip());
+    port.edit(YARD, &trip());
+    port.broadcast("yard", &Resume::default(), urgent());
+    port.edit(YARD, &trip());
+    assert!(port.enter(1).is_empty() && port.flags(3).is_empty());
+}
+
+#[test]
+fn a_stop_outlasts_an_edit_for_each_type() {
+    let others = synchronizer("'rig/2'", PROCEED);
+    let mut port = Port::new(EMPTY_YARD, &(synchronizer("'rig/1'", STOP) + &others));
+    stop(&mut port);
+    port.edit(EMPTY_YARD, &(synchronizer("'rig/1'", BRAKE) + &others));
+    assert_eq!(port.enter(1), ["switch"]);
+}
+
+#[test]
+fn a_resume_from_before_the_stop_frees_no_type_that_is_added() {
+    let yard = |may_join| format!("members = ['rig/3'], may_join = [{may_join}]");
+    let rules = synchronizer("'rig/1', 'rig/3'", STOP) + &synchronizer("'rig/2'", PROCEED);
+    let mut port = Port::new(&yard("'rig/1'"), &rules);
+    port.broadcast("yard", &Proceed, urgent());
+    stop(&mut port);
+    port.edit(&yard("'rig/1', 'rig/2'"), &rules);
+    assert_eq!(port.enter(2), [""]);
+}
+
+#[test]
+fn a_member_that_comes_with_may_join_is_stopped() {
+    let mut port = Port::new(FIXED, &trip());
+    stop(&mut port);
+    port.edit(WIDER, &trip());
+    assert_eq!(port.flags(1), [""]);
+}
+
+#[test]
+fn a_member_that_is_put_back_gets_the_stop_that_it_missed() {
+    let mut port = Port::new(YARD, &trip());
+    port.enter(1);
+    port.edit(&YARD.replace("['rig']", "['rig/2']"), &trip());
+    stop(&mut port);
+    port.edit(YARD, &trip());
+    assert_eq!(port.flags(1), [""]);
+}
+
+#[test]
+fn an_added_member_has_no_turn_before_a_stop_that_another_is_still_under() {
+    let mut port = Port::new(YARD, &trip());
+    stop(&mut port);
+    port.broadcast("yard", &Resume { rejected_by: vec!["rig/4".into()], ..Resume::default() }, urgent());
+    let disks = port.back_up();
+    port.lay_out(WIDER, &trip(), disks);
+    (0..6).for_each(|it| port.sim.world().restart(tidegate::NodeId(it)));
+    assert!(port.sim.deliver(port.rig(1), &Beat, Terms::control(secs(10))).is_delivered());
+    assert_eq!(port.flags(1), [""]);
+}
+
+#[test]
+fn a_separation_that_takes_another_form_finishes_its_wait() {
+    let mut site = site::Site::new(
+        "separation = [{ name = 'gap', message = 'drive', after = 'park', at_least = '20s' }]",
+    );
+    assert!(site.passes(0, &site::Park::default()));
+    site.edit_rules(
+        "interlock = [{ name = 'gap', message = 'drive', after = 'park', until = 'permit' }]",
+        "",
+    );
+    assert!(!site.passes(0, &site::Drive::default()));
+    site.sim.run_for(secs(25));
+    assert!(site.passes(0, &site::Drive::default()));
+}
