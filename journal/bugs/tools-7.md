@@ -2,7 +2,7 @@
 
 Status: open
 
-Found by an independent test of the operator's tools (a model). Script: `testing/bugs/tools/appended-shard-passes-old-interlock.py`.
+Found by an independent test of the operator's tools (a model). Test, expected to fail: `testing/bugs/tools/appended-shard-passes-old-interlock.py`.
 
 Cause: a shard knows such a rule only from its own pages, and a new shard has none, so it asks the keeper for no pass.
 
