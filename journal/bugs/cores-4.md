@@ -10,4 +10,4 @@ Fix: while an ordinary turn is open, a leader that would pass that bound logs th
 
 Test: `wide_stops::a_stop_to_hundreds_ends_no_send_to_anyone_else` in `crates/tidegate/tests/turns`.
 
-Cost: one more kind of change in the log, and one more table. Each send of the open turn searches the whole list.
+Cost: one more kind of change in the log, and one more table. Each send of the open turn searches the whole list, which at first was too long ([doors-3](doors-3.md)).

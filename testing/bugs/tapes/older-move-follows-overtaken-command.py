@@ -35,9 +35,8 @@ def test():
         button.must("rig/0", "urgent", {"then": "send @gate stop safety 200"})
         sleep(1)
         say("since the stop:", gateway.show(stopped))
-        # A drive that comes later may be from a turn that began after the stop.
-        words = [word for at, word in gateway.events if stopped <= at < stopped + 0.3]
-        moved += words in (["stop", "go_safe", "drive"], ["stop", "drive"])
+        # With no "go safe" nothing was overtaken, and the drive is from a turn that began after the stop.
+        moved += gateway.since(stopped) == ["stop", "go_safe", "drive"]
     return moved
 
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Alarm, Author, Event, Events, Outgoing, PendingReport, Reports, State, Unreadable};
@@ -220,9 +221,12 @@ impl LatchSends {
         }
     }
 
-    /// A search for each target would be too slow here, so one may be listed many times.
+    /// A search for each target would be too slow here.
     fn note_all(&mut self, targets: impl Iterator<Item = Address>, version: u64) {
-        self.targets.extend(targets.map(|target| (target, version)));
+        let mut seen = FxHashSet::default();
+        let new: Vec<_> = targets.filter(|&target| seen.insert(target)).collect();
+        self.targets.retain(|(known, _)| !seen.contains(known));
+        self.targets.extend(new.into_iter().map(|target| (target, version)));
         if self.targets.len() > WIDE_TARGETS_MAX {
             self.keep_last(WIDE_TARGETS_MAX / 2);
         }
@@ -237,5 +241,19 @@ impl LatchSends {
     fn since(&self, version: u64, target: Address) -> bool {
         self.forgotten > version
             || self.targets.iter().any(|&(known, sent)| known == target && sent > version)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::EndpointId;
+
+    #[test]
+    fn repeated_broadcasts_do_not_lengthen_the_search() {
+        let (mut sends, to) = (LatchSends::default(), |number| Address::Endpoint(EndpointId(number)));
+        (1..=40).for_each(|version| sends.note_all((0..1260).map(to), version));
+        assert_eq!(sends.targets.len(), 1260);
+        assert!(sends.since(39, to(0)) && !sends.since(40, to(0)) && !sends.since(0, to(1260)));
     }
 }

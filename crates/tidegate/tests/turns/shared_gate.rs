@@ -40,6 +40,9 @@ fn a_held_move_does_not_follow_a_lone_replicas_call_to_go_safe() {
         // A held move waits for that shard's word.
         (4..6).filter(|_| !stops).for_each(|number| site.sim.world().restart(NodeId(number)));
         assert_eq!(drives(&mut site), usize::from(!stops));
+        // It is the call that ends it, and not that wait.
+        let told = site.state(0).reports;
+        assert_eq!(told.iter().any(|(_, it)| *it == Outcome::Missed(Reason::Superseded)), stops);
     }
 }
 
