@@ -8,7 +8,7 @@ Cause: a safety command whose turn counts after its actor's stop leaves "go safe
 
 Fix: the times on a line never go back.
 
-The script still failed once in 20 tries, for a drive whose turn had begun after the stop on a busy machine. My first change to it counted only drives within 300 ms, and an independent check found that it then passed on the old code too. It now counts those that follow the overtaken command's "go safe", which the old code showed in 10 of 20 tries.
+The script still failed once in 20 tries, for a drive whose turn had begun after the stop on a busy machine. My first change to it counted only drives within 300 ms, and an independent check found that it then passed on the old code too. Counting those that follow a "go safe" failed on the new code instead. It now dates each drive's turn by the time that the command has left.
 
 Test: `shared_gate::a_command_that_counts_late_does_not_hide_its_actors_stop` in `crates/tidegate/tests/turns`.
 

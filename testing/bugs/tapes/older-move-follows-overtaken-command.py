@@ -35,8 +35,11 @@ def test():
         button.must("rig/0", "urgent", {"then": "send @gate stop safety 200"})
         sleep(1)
         say("since the stop:", gateway.show(stopped))
-        # With no "go safe" nothing was overtaken, and the drive is from a turn that began after the stop.
-        moved += gateway.since(stopped) == ["stop", "go_safe", "drive"]
+        # A drive's 3 s run from the start of its turn, which may have come after the stop.
+        drives = [(at, it) for at, it in gateway.raw if at >= stopped and it.get("kind") == "drive"]
+        began = [at + it["time_left_ms"] / 1000 - 3 - stopped for at, it in drives]
+        say("its turn began, in s after the stop:", began)
+        moved += "stop" in gateway.since(stopped) and any(it < 0 for it in began)
     return moved
 
 

@@ -111,6 +111,19 @@ fn members_and_rolls_agree_after_a_restore_from_different_moments() {
 }
 
 #[test]
+fn a_crossing_ends_though_its_old_sets_keeper_is_restored_from_before_it_joined() {
+    let mut port = Port::new(YARD, &trip());
+    let before = port.back_up();
+    port.tell(1, [join("yard")]);
+    port.sim.run_for(secs(3));
+    port.tell(1, [join("chargers"), leave("yard")]);
+    let crossing = port.back_up();
+    port.restore(YARD, &trip(), [&crossing[..3], &before[3..]].concat());
+    assert!(port.sim.deliver(port.rig(1), &Beat, Terms::control(secs(1))).is_delivered());
+    assert_eq!(port.sets_of(1), ["quay", "chargers"]);
+}
+
+#[test]
 fn a_stop_behind_its_senders_join_holds_up_nothing() {
     let mut port =
         Port::new(YARD, &synchronizer("'yard'", "deadline = [{ message = 'stop', within = '20ms' }]"));

@@ -109,7 +109,10 @@ impl Sets {
 
     fn enter(&mut self, cx: &mut Context, slot: u32, place: Place) {
         self.move_to(cx, slot, Place { standing: Standing::Entering, ..place });
-        self.hold_entrant(cx.view(), slot, place.set);
+        // One that is leaving waits for its `joined` elsewhere, which is an ordinary turn.
+        if place.wanted {
+            self.hold_entrant(cx.view(), slot, place.set);
+        }
     }
 
     /// Only a canvass finds the stops that members are still under, or that the warden has yet to hear of.
