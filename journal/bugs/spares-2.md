@@ -10,4 +10,4 @@ Fix: that of [spares-1](spares-1.md), which also has the cost. A snapshot has sp
 
 Tests: `tests::credit` in `crates/store`, and `testing/bugs/spares/small-state-stalls-on-full-ext4.py`.
 
-An independent test (a model) found a further cost, on disks far below the size that the manual asks for. With 36 MB of equipment state and 100 MB free, the held files took 56 to 73 MB. The nodes then refused all but stops, as `disk_short`, where the earlier code served everything.
+This fix caused [credits-1](credits-1.md).
