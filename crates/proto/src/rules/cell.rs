@@ -55,6 +55,14 @@ impl Cell {
         self.due
     }
 
+    /// When it may raise an alarm.
+    pub(super) fn lapses(&self) -> UpperTime {
+        match &*self.memory {
+            Memory::Demands(demands) if demands.is_open() => self.due,
+            _ => UpperTime::NEVER,
+        }
+    }
+
     /// Whether it is an interlock's, and has a place taken.
     pub(crate) fn is_closed(&self) -> bool {
         matches!(&*self.memory, Memory::Holders(holders) if holders.count() > 0)

@@ -31,6 +31,8 @@ struct Bucket {
     rows: Arc<FxHashMap<CellKey, Cell>>,
     /// None of them is due before this.
     due: UpperTime,
+    /// Likewise for those that have a demand open.
+    lapses: UpperTime,
 }
 
 /// A walk that meets every cell that stays, at least once, however the table grows or shrinks meanwhile. It goes
@@ -44,7 +46,7 @@ pub(crate) struct Scan {
 
 impl Default for Bucket {
     fn default() -> Self {
-        Self { rows: Arc::default(), due: UpperTime::NEVER }
+        Self { rows: Arc::default(), due: UpperTime::NEVER, lapses: UpperTime::NEVER }
     }
 }
 
@@ -121,29 +123,38 @@ impl Cells {
         old
     }
 
-    /// Some of the cells that are due. Each must then be [`put`](Self::put) again, or it may never come up.
+    /// Some of the cells that are due, and lapsed demands before all others. Each must then be [`put`](Self::put)
+    /// again, or it may never come up.
     pub fn take_due(&mut self, now: UpperTime) -> Vec<CellKey> {
         let (mut found, mut opened) = (Vec::new(), 0);
-        for _ in 0..self.buckets.len() {
-            self.cursor = if self.cursor + 1 < self.buckets.len() { self.cursor + 1 } else { 0 };
-            let bucket = &mut self.buckets[self.cursor];
-            if now < bucket.due {
-                continue;
-            }
-            bucket.due = UpperTime::NEVER;
-            for (key, cell) in bucket.rows.iter() {
-                if cell.due() <= now {
-                    found.push(key.clone());
-                } else {
-                    bucket.due = bucket.due.min(cell.due());
+        for only_lapsed in [true, false] {
+            for _ in 0..self.buckets.len() {
+                self.cursor = if self.cursor + 1 < self.buckets.len() { self.cursor + 1 } else { 0 };
+                let bucket = &mut self.buckets[self.cursor];
+                if now < if only_lapsed { bucket.lapses } else { bucket.due } {
+                    continue;
                 }
-            }
-            opened += 1;
-            if found.len().max(opened) >= Self::DUE_SLICE {
-                break;
+                (bucket.due, bucket.lapses) = (UpperTime::NEVER, UpperTime::NEVER);
+                for (key, cell) in bucket.rows.iter() {
+                    if cell.due() <= now {
+                        found.push(key.clone());
+                    } else {
+                        bucket.due = bucket.due.min(cell.due());
+                        bucket.lapses = bucket.lapses.min(cell.lapses());
+                    }
+                }
+                opened += 1;
+                if found.len().max(opened) >= Self::DUE_SLICE {
+                    return found;
+                }
             }
         }
         found
+    }
+
+    /// Whether a demand may have lapsed that [`take_due`](Self::take_due) has yet to give.
+    pub(crate) fn has_lapsed(&self, now: UpperTime) -> bool {
+        self.buckets.iter().any(|bucket| bucket.lapses <= now)
     }
 
     fn home(&self, key: &CellKey) -> usize {
@@ -159,9 +170,9 @@ impl Cells {
 
     fn place(&mut self, key: CellKey, cell: Option<Cell>) -> Option<Cell> {
         let at = self.home(&key);
-        let Bucket { rows, due } = &mut self.buckets[at];
+        let Bucket { rows, due, lapses } = &mut self.buckets[at];
         let Some(cell) = cell else { return Arc::make_mut(rows).remove(&key) };
-        *due = cell.due().min(*due);
+        (*due, *lapses) = (cell.due().min(*due), cell.lapses().min(*lapses));
         Arc::make_mut(rows).insert(key, cell)
     }
 
@@ -198,7 +209,7 @@ impl<'de> Deserialize<'de> for Cells {
         for (key, _) in rows.iter().filter(|(_, cell)| cell.binds()) {
             *cells.binding.entry(key.rule).or_default() += 1;
         }
-        cells.spread(Bucket { rows: Arc::new(rows), due: UpperTime::NEVER });
+        cells.spread(Bucket { rows: Arc::new(rows), ..Bucket::default() });
         Ok(cells)
     }
 }

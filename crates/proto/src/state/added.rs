@@ -80,6 +80,7 @@ added! {
     147 => timer_dues: super::LargeTable<super::TimerId, UpperTime>,
     /// The actors that remember more targets of their safety turns than usual.
     148 => wide_latches: crate::tables::journal::Table<u32, ()>,
+    149 => stand_in_dues: crate::tables::journal::Table<u32, UpperTime>,
     /// Each with the entry that put it here.
     40 => gateways: super::Table<crate::EndpointId, (u64, super::Gateway)>,
     41 => commands: super::Windows<crate::wire::line::Line, super::Issued>,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, Events, State, TimerId, Unreadable};
 use crate::{
-    Address, ClientId, Priority, Span,
+    Address, ClientId, Priority, Span, UpperTime,
     stream::{Inbound, Message, MessageId, Party, Slot, StreamKey, Track},
 };
 
@@ -40,6 +40,11 @@ pub(crate) enum StandInChange {
     /// Its message has been decided.
     Forget {
         sender: u32,
+    },
+    /// When what has just got a stand-in fell due, or lapsed.
+    Due {
+        owing: Owing,
+        due: UpperTime,
     },
 }
 
@@ -99,8 +104,15 @@ impl State {
                     self.disown_stand_in(index, owing);
                 }
                 self.added.stand_ins.set(index, sender, None);
+                self.added.stand_in_dues.set(index, sender, None);
                 // Nobody will ask for an outcome.
                 self.raise_floor(index, stream(), seq)
+            }
+            StandInChange::Due { owing, due } => {
+                if let Some(&sender) = self.added.stood_in.get(&owing) {
+                    self.added.stand_in_dues.set(index, sender, Some(due));
+                }
+                Ok(())
             }
         }
     }

@@ -408,3 +408,100 @@ fn a_timer_that_rings_long_after_a_blackout_is_not_older_than_what_came_since() 
     site.sim.run_for(secs(14));
     assert!(site.passes(1, &Drive::default()));
 }
+
+#[test]
+fn a_gathered_timer_or_alarm_undoes_only_a_stop_that_came_before_it_was_due() {
+    let rules = [
+        "interlock = [{ message = 'drive', after = 'stop', until = 'permit' }]",
+        "requires = [{ message = 'drive', after = 'permit', revoked_by = 'stop' }]",
+    ];
+    let others = "atomic = [{ members = ['permit', 'permit'], within = '100ms' }]
+        demand = [{ after = 'park', expect = 'park', within = '500ms', otherwise = { send = 'permit', deadline = '50ms' } }]";
+    for (rule, stops_at) in rules.into_iter().flat_map(|rule| [(rule, 200), (rule, 800)]) {
+        for is_alarm in [false, true] {
+            let mut site = Site::new(&format!("{rule}\n{others}"));
+            match is_alarm {
+                true => assert!(site.passes(1, &Park::default())),
+                false => site.run(1, &[later("permit", 500, 5000, &[])]),
+            }
+            site.sim.run_for(millis(stops_at));
+            assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+            site.sim.run_for(secs(1));
+            assert!(site.passes(0, &Permit::default()));
+            assert_eq!(site.passes(1, &Drive::default()), stops_at < 500, "{rule}, alarm: {is_alarm}");
+        }
+    }
+}
+
+#[test]
+fn a_gathered_timer_undoes_no_later_stop_whenever_its_leader_dies() {
+    for after in (98_000..116_000).step_by(500) {
+        let mut site = Site::new(
+            "interlock = [{ message = 'drive', after = 'stop', until = 'permit' }]
+             atomic = [{ members = ['permit', 'permit'], within = '2s' }]",
+        );
+        site.run(1, &[later("permit", 100, 60_000, &[])]);
+        site.sim.run_for(millis(200));
+        assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+        site.run(0, &[later("permit", 100, 60_000, &[])]);
+        site.sim.run_for(micros(after));
+        site.sim.world().kill(node(1));
+        site.sim.run_for(secs(5));
+        assert_eq!(site.state(1).count("permit"), 1);
+        assert!(!site.passes(1, &Drive::default()), "at {after} us");
+    }
+}
+
+#[test]
+fn an_older_timer_does_not_undo_the_closing_of_a_gathered_one() {
+    let mut site = Site::new(
+        "interlock = [{ message = 'drive', after = 'park', until = 'permit' }]
+         window = [{ message = 'permit', not_before = '2s' }]
+         atomic = [{ members = ['park', 'park'], within = '100ms' }]",
+    );
+    site.run(1, &[later("permit", 200, 60_000, &[]), later("park", 500, 1000, &[])]);
+    site.run(0, &[later("park", 500, 1000, &[])]);
+    site.sim.run_for(secs(3));
+    assert_eq!(["park", "permit"].map(|kind| site.state(1).count(kind)), [1, 1]);
+    assert!(!site.passes(1, &Drive::default()));
+}
+
+#[test]
+fn no_ordinary_turn_passes_an_overdue_stop_timer_however_many_timers_there_are() {
+    for crowd in [Step::ManySafety { count: 500, after: 900 }, Step::Many { count: 5000, after: 60_000 }] {
+        let mut site = Site::together(&synchronizer(
+            "site",
+            "machine",
+            "interlock = [{ message = 'drive', after = 'stop', until = 'resume' }]",
+        ));
+        site.run(0, std::slice::from_ref(&crowd));
+        site.run(1, &[Step::OwnStopIn(1000)]);
+        site.sim.send(site.at[1], &Drive::default(), control(3000).release(millis(1200)));
+        site.sim.run_for(millis(500));
+        restart_for(&mut site, secs(1));
+        assert!(site.latch(1).stopped);
+        assert_eq!(site.state(1).count("drive"), 0, "{crowd:?}");
+    }
+}
+
+#[test]
+fn no_ordinary_turn_passes_a_watchdog_however_many_keys_expire_with_it() {
+    let mut site = Site::together(&synchronizer(
+        "site",
+        "machine",
+        "interlock = [{ message = 'drive', after = 'stop', until = 'resume' }]
+         requires = [{ message = 'tick', after = 'permit', key = 'steps', sent_within = '3s' }]
+         demand = [{ after = 'park', expect = 'park', within = '1s', otherwise = { send = 'stop', deadline = '20ms' } }]",
+    ));
+    for key in 0..8000 {
+        site.sim.send(site.at[0], &Permit { steps: vec![Step::Cancel(key)] }, control(1900));
+    }
+    site.sim.run_for(secs(2));
+    for at in site.at {
+        site.sim.send(at, &Park::default(), control(10));
+        site.sim.send(at, &Drive::default(), control(1045).release(millis(1025)));
+    }
+    site.sim.run_for(secs(2));
+    assert!(site.state(0).count("permit") > 4000);
+    assert_eq!([0, 1, 2].map(|at| (site.latch(at).stopped, site.state(at).count("drive"))), [(true, 0); 3]);
+}

@@ -63,6 +63,11 @@ pub(crate) enum Step {
     ResumeIn(u64),
     /// Sets a timer for [`Fuse`].
     FuseIn(u64),
+    /// Sets this many timers for a [`Linger`] that takes no time.
+    ManySafety {
+        count: u32,
+        after: u64,
+    },
     /// Sends [`Chat`] to another machine and asks for the report. Each report then takes it a millisecond.
     TellAndHear(u32),
     Ask(u32),
@@ -250,6 +255,9 @@ impl Machine {
             }
             Step::ResumeIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Resume {}),
             Step::FuseIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Fuse {}),
+            Step::ManySafety { count, after } => (0..count).for_each(|key| {
+                cx.set_safety_timer::<Self, _>(Timer::after(millis(after)).key(key), &Linger(0))
+            }),
             Step::TellAndHear(to) => {
                 self.turns.push(("told".into(), cx.now()));
                 let terms = control(100).report_success();

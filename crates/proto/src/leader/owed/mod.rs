@@ -100,6 +100,11 @@ impl Owed {
         self.ledger.holds(slot)
     }
 
+    /// Whether a safety timer may be due that is not on the schedule yet. No ordinary turn may start before it is.
+    pub(super) fn is_behind(&self, now: LowerTime) -> bool {
+        self.ledger.is_resuming() || self.ledger.first(Part::Latch).is_some_and(|rings| rings <= now)
+    }
+
     /// Its item, if it is on the schedule.
     pub(super) fn number(&self, debt: Debt) -> Option<u64> {
         self.ledger.number(debt)

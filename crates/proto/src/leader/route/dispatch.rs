@@ -44,6 +44,7 @@ impl Router {
             } else if self.schedule.is_free(WorkerId::SAFETY)
                 && cx.has_log_room()
                 && !self.rules.is_catching_up()
+                && !self.owed.is_behind(cx.now.lower)
             {
                 has_started |= self.start_batch(cx, Part::Body, worker);
                 cx.urgency.eager = self.schedule.has_ready(Part::Body);

@@ -50,6 +50,8 @@ pub(super) struct RuleGate {
     gated: BTreeSet<(u32, u64, u64)>,
     reviewed_at: Option<Instant>,
     is_catching_up: bool,
+    /// More demands may have lapsed than the last review could take.
+    has_lapsed: bool,
     closings: guards::Closings,
     openings: Openings,
     /// Likewise, the latest cause of each hold's closing: a timer's or an alarm's due time, or a safety turn's start.
@@ -91,6 +93,7 @@ impl RuleGate {
             gated,
             reviewed_at,
             is_catching_up,
+            has_lapsed: false,
             closings: guards::Closings::default(),
             openings: Openings::new(UpperTime::LONG_AGO, []),
             closed_by: Openings::new(UpperTime::LONG_AGO, []),
@@ -98,9 +101,9 @@ impl RuleGate {
         }
     }
 
-    /// An outage has left more cells due than one step can review, and any of them may raise an alarm.
+    /// More cells are due than one step can review, after an outage or with alarms to raise.
     pub(super) fn is_catching_up(&self) -> bool {
-        self.is_catching_up
+        self.is_catching_up || self.has_lapsed
     }
 
     pub(super) fn forget_ended(&mut self, schedule: &Schedule) {

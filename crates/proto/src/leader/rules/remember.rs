@@ -2,7 +2,7 @@
 
 use super::{RuleGate, raise};
 use crate::{
-    Part,
+    Part, UpperTime,
     leader::{
         context::{Context, View},
         log::UNIT_BYTES_MAX,
@@ -84,7 +84,7 @@ impl RuleGate {
 
     fn memory_of(&mut self, view: View, item: &Item, footprint: &Footprint) -> Vec<Change> {
         let Some(timing) = timing(item).filter(|_| !item.remembered) else { return Vec::new() };
-        let (cells, due, mut rest) = (&view.state.cells, item.work.carried().map(|it| it.due), None);
+        let (cells, due, mut rest) = (&view.state.cells, due(view, item), None);
         if let Some(due) = due {
             self.in_force.drop_stale_openings((cells, &self.closed_by), rest.insert(footprint.clone()), due);
         }
@@ -96,6 +96,16 @@ impl RuleGate {
         self.openings.note(self.in_force.opened_by(cells, footprint, timing.started), timing.ended.upper);
         self.in_force.delivered(cells, footprint, &timing)
     }
+}
+
+/// When a timer fell due or an alarm lapsed, also if a message stands in for it.
+fn due(view: View, item: &Item) -> Option<UpperTime> {
+    item.work.carried().map(|it| it.due).or_else(|| {
+        let (from, message) = item.work.seen()?;
+        let (sender, _) = view.state.stand_in(from)?;
+        // Releases up to 0.5.0 logged only when it was sent.
+        Some(view.state.added.stand_in_dues.get(&sender).copied().unwrap_or(message.sent.upper))
+    })
 }
 
 fn timing(item: &Item) -> Option<Timing> {

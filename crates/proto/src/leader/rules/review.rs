@@ -12,14 +12,16 @@ impl RuleGate {
         let step = cx.host.net.step;
         let is_overdue =
             self.is_catching_up || self.reviewed_at.is_none_or(|at| step.now - at >= step.tick * 2);
-        if !step.on_tick && !is_overdue || self.is_catching_up && !cx.has_log_room() {
+        let is_due = step.on_tick || is_overdue || self.has_lapsed && cx.has_log_room();
+        if !is_due || self.is_catching_up && !cx.has_log_room() {
             return;
         }
         let due = cx.log.take_due_cells();
         self.reviewed_at = Some(step.now);
         self.woke_at = if is_overdue { cx.now.upper } else { self.woke_at };
         self.is_catching_up = is_overdue && due.len() >= Cells::DUE_SLICE;
-        cx.urgency.again_if(self.is_catching_up);
+        self.has_lapsed = cx.state().cells.has_lapsed(cx.now.upper);
+        cx.urgency.again_if(self.is_catching_up());
         for key in due {
             let cell = cx.state().cells.get(&key);
             if let Some(at) = cell.and_then(|cell| self.in_force.lifted_at(&key, cell, cx.now)) {
