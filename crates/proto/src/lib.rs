@@ -87,7 +87,7 @@ pub use outcome::*;
 pub use output::Output;
 pub use program::*;
 pub use register::mark_register_damaged;
-pub use room::{SMALL_SNAPSHOT_BYTES, held_snapshot_bytes};
+pub use room::{SMALL_SNAPSHOT_BYTES, SPARE_BYTES_MAX, held_snapshot_bytes};
 pub use rope::Rope;
 pub use sets::{CANDIDATES_MAX, FOR_MEMBER, JOINED};
 pub use shard::{Restored, Restorer, StartError};

@@ -16,6 +16,8 @@ pub const SMALL_SNAPSHOT_BYTES: usize = 1 << 20;
 pub(crate) const MIB: u64 = 1 << 20;
 /// Bulk, normal work and control each need this much to spare.
 const SPARE: [u64; 3] = [48 * MIB, 40 * MIB, 32 * MIB];
+/// With this much free beyond the next snapshots, no work is refused for want of space.
+pub const SPARE_BYTES_MAX: u64 = SPARE[0];
 /// With less, even accepted turns wait, so that what is left lasts for stops and for a start.
 const EXHAUSTED: u64 = 20 * MIB;
 /// Likewise, they may find this much that the disk has yet to write or to file.
@@ -88,8 +90,9 @@ impl Room {
     /// Whether a member can install a snapshot, of which the disk has some bytes already. The space that it holds for
     /// its own next one takes a state that has grown a little since `saved_bytes`.
     pub(crate) fn fits(&self, pool: Pool, snapshot_bytes: u64, saved_bytes: usize, stashed: u64) -> bool {
-        let held =
-            (saved_bytes + SMALL_SNAPSHOT_BYTES / 2).clamp(SMALL_SNAPSHOT_BYTES, held_snapshot_bytes(pool));
+        let most = held_snapshot_bytes(pool);
+        let grown = if saved_bytes > most { 0 } else { saved_bytes + SMALL_SNAPSHOT_BYTES / 2 };
+        let held = grown.clamp(SMALL_SNAPSHOT_BYTES, most);
         snapshot_bytes <= held as u64
             || self.disk.free.saturating_sub(EXHAUSTED) >= snapshot_bytes.saturating_sub(stashed)
     }

@@ -5,12 +5,14 @@
 //! hold beyond the log's debt. Filing leaves that as it is, and only a snapshot raises it. A snapshot has
 //! [space of its own](crate::next_snapshots), and passes the entries that wait for credit.
 
-use tidegate_proto::{Pool, ShardId};
+use tidegate_proto::{Pool, SPARE_BYTES_MAX, ShardId};
 
 use crate::{checkpoint::OWN_BYTES_MAX, disk::Directories, store::POOLS};
 
 /// No more is given at a time, so that other writes know what to leave.
 pub(crate) const CREDIT_BYTES_MAX: usize = 2 * OWN_BYTES_MAX;
+/// What the log and its segments may grow by before a disk that is short has had its snapshots.
+const GROWTH_BYTES: u64 = 16 << 20;
 
 /// A pool's debt at one moment.
 pub(crate) struct Debt {
@@ -31,10 +33,14 @@ impl Debt {
 pub(crate) fn provide(directories: &Directories, debts: &[Debt; 2]) -> Option<[usize; 2]> {
     let shared = directories.of(Pool::Planning);
     shared.reserve.replenish();
+    let snapshots = POOLS.into_iter().zip(debts).flat_map(|(pool, debt)| {
+        debt.shards.iter().map(move |(_, files, _)| directories.of(pool).snapshot_bytes(files))
+    });
+    let kept = snapshots.sum::<u64>() + SPARE_BYTES_MAX + GROWTH_BYTES;
     for (pool, debt) in POOLS.into_iter().zip(debts) {
         directories.of(pool).spares.provide_for(debt.shards.len(), debt.unfiled());
         directories.of(pool).replenish_spares();
-        directories.of(pool).replenish_next_snapshots(&debt.shards);
+        directories.of(pool).replenish_next_snapshots(&debt.shards, kept);
     }
     shared.is_tight().then(|| {
         let of_reserve = shared.reserve.credit(debts.iter().map(Debt::unfiled).sum()) / POOLS.len();

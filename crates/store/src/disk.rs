@@ -254,11 +254,17 @@ impl Directory {
         let _ = self.spares.replenish(|| self.is_tight());
     }
 
-    /// Likewise.
-    pub(crate) fn replenish_next_snapshots(&self, shards: &[(ShardId, Vec<String>, usize)]) {
+    /// Likewise. Ordinary work needs `kept` bytes free.
+    pub(crate) fn replenish_next_snapshots(&self, shards: &[(ShardId, Vec<String>, usize)], kept: u64) {
         let can_spare =
             |bytes| self.disk.free_bytes(&self.path).is_ok_and(|free| free >= TIGHT_BYTES + bytes);
-        let _ = self.next_snapshots.as_ref().map(|next| next.replenish(shards, can_spare));
+        let leaves_room = |bytes| self.free_bytes().is_ok_and(|free| free >= kept + bytes);
+        let _ = self.next_snapshots.as_ref().map(|next| next.replenish(shards, can_spare, leaves_room));
+    }
+
+    /// The size of the snapshot among a shard's files.
+    pub(crate) fn snapshot_bytes(&self, files: &[String]) -> u64 {
+        self.next_snapshots.as_ref().map_or(0, |next| next.saved_bytes(files))
     }
 
     /// Frees the space that a killed run has left in spares.

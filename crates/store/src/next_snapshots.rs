@@ -4,6 +4,9 @@
 //! snapshot is written over one of these files, and the snapshot that it replaces becomes one. A shard has two, since
 //! the first that comes back was written before the disk filled, and has no room to grow.
 //!
+//! They are never given back to ordinary work, since a disk that something else fills looks like one that the node
+//! fills. So only a small state's may take the room that such work needs.
+//!
 //! # Why it is safe
 //!
 //! A file becomes a draft before it is written, and the directory is synced in between. Only a file that no checkpoint
@@ -12,11 +15,13 @@
 use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc};
 
 use parking_lot::Mutex;
-use tidegate_proto::{Pool, ShardId, held_snapshot_bytes};
+use tidegate_proto::{Pool, SMALL_SNAPSHOT_BYTES, ShardId, held_snapshot_bytes};
 
-use crate::disk::Disk;
+use crate::{disk::Disk, files};
 
 const PREFIX: &str = "next-";
+/// The last snapshot of a small state, which may be padded.
+const SMALL_BYTES: u64 = 2 * SMALL_SNAPSHOT_BYTES as u64;
 
 pub(crate) struct NextSnapshots {
     disk: Arc<dyn Disk>,
@@ -53,15 +58,29 @@ impl NextSnapshots {
         sum.min(most).next_multiple_of(step / 4) + step
     }
 
+    /// The size of the snapshot among a shard's files.
+    pub(crate) fn saved_bytes(&self, files: &[String]) -> u64 {
+        let snapshots = files.iter().filter(|name| files::owner_of_snapshot(name).is_some());
+        snapshots.filter_map(|name| self.disk.size(&self.directory.join(name)).ok()).max().unwrap_or(0)
+    }
+
     /// For these shards, each with its files and the bytes that it has yet to file. It takes only what the disk
-    /// `can_spare`.
+    /// `can_spare`, and beyond a small state's needs only what `leaves_room` for ordinary work.
     pub(crate) fn replenish(
         &self,
         shards: &[(ShardId, Vec<String>, usize)],
         can_spare: impl Fn(u64) -> bool,
+        leaves_room: impl Fn(u64) -> bool,
     ) -> io::Result<()> {
         let stock = &mut *self.stock.lock();
+        let saved: BTreeMap<_, _> =
+            shards.iter().map(|(shard, files, _)| (*shard, self.saved_bytes(files))).collect();
+        let is_too_large = |shard| saved[&shard] > self.size_for([u64::MAX]);
         let wanted = shards.iter().map(|(shard, files, unfiled)| {
+            if is_too_large(*shard) {
+                // Only a small snapshot that replaces its log could use them.
+                return (*shard, self.size_for([SMALL_SNAPSHOT_BYTES as u64]));
+            }
             let filed = files.iter().map(|name| self.disk.size(&self.directory.join(name)).unwrap_or(0));
             let bytes = self.size_for(filed.chain([*unfiled as u64]));
             (*shard, bytes.max(stock.wanted.get(shard).copied().unwrap_or(0)))
@@ -78,13 +97,20 @@ impl NextSnapshots {
             }
         }
         let mut is_whole = true;
-        for (&shard, &bytes) in &stock.wanted {
+        for (&shard, &wanted) in &stock.wanted {
+            let least = wanted.min(self.size_for([saved[&shard]]));
             for path in names(shard).map(|name| self.directory.join(name)) {
                 let held = self.disk.held(&path).unwrap_or(0);
-                if held == bytes {
-                    continue;
-                } else if !can_spare(bytes.saturating_sub(held)) {
-                    is_whole = false;
+                let may_become = |&bytes: &u64| match bytes.saturating_sub(held) {
+                    0 => bytes == wanted && (is_too_large(shard) || can_spare(0)),
+                    more => {
+                        can_spare(more)
+                            && (bytes == least && saved[&shard] <= SMALL_BYTES || leaves_room(more))
+                    }
+                };
+                let bytes = [wanted, least].into_iter().find(may_become).unwrap_or(held);
+                is_whole &= bytes == wanted;
+                if bytes == held {
                     continue;
                 }
                 // A copy may have left holes, which growing would not fill.

@@ -3,8 +3,10 @@
 mod crashes;
 mod credit;
 mod full;
+mod held;
 mod junk;
 mod losses;
+mod releases;
 mod scheduling;
 mod simulated_disk;
 mod spares;
