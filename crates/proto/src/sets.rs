@@ -85,6 +85,16 @@ pub(crate) enum SetWord {
         part: u32,
         lacking: Vec<Lack>,
     },
+    /// From a new warden to the cluster's first shard.
+    AskOrigin {
+        set: SetId,
+        from: ShardId,
+    },
+    /// With `is_edit`, the set or one of its stops was not in the cluster's first files.
+    Origin {
+        set: SetId,
+        is_edit: bool,
+    },
 }
 
 /// Where an actor stands, by its own shard.

@@ -63,6 +63,47 @@ fn a_member_that_comes_with_may_join_is_stopped() {
     assert_eq!(port.flags(1), [""]);
 }
 
+const KEPT_IN_THE_EAST: &str = "members = ['rig/1', 'rig/4'], may_join = ['rig'], kept_by = ['rig/3']";
+
+/// Starts the east for the first time, on files that give it the yard's keeper. The west is still down.
+fn with_a_new_keeper(has_run: bool) -> Port {
+    let mut port = Port::new("members = ['rig/0']", &trip());
+    stop(&mut port);
+    let mut disks = port.back_up();
+    disks[if has_run { 3 } else { 0 }..].fill_with(Default::default);
+    port.lay_out(KEPT_IN_THE_EAST, &trip(), disks);
+    port.start(3..6);
+    port
+}
+
+fn runs(port: &mut Port) -> bool {
+    port.sim.deliver(port.rig(4), &Beat, Terms::control(secs(1))).is_delivered()
+}
+
+#[test]
+fn so_is_one_whose_keeper_is_new_too_and_it_has_no_turn_before() {
+    for has_run in [true, false] {
+        let mut port = with_a_new_keeper(has_run);
+        port.tell(5, [join("yard")]);
+        let runs_early = runs(&mut port);
+        port.sim.run_for(secs(3));
+        port.start(0..3);
+        assert_eq!([1, 4, 5].map(|rig| port.flags(rig).len()), [usize::from(has_run); 3]);
+        assert!(!runs_early && runs(&mut port));
+        assert_eq!(port.sim.state(port.rig(5)).joined[0].1.len(), usize::from(has_run));
+    }
+}
+
+#[test]
+fn a_resume_ends_the_wait_of_a_new_keeper() {
+    let mut port = with_a_new_keeper(false);
+    assert!(!runs(&mut port));
+    assert_eq!(port.broadcast("yard", &Resume::default(), urgent()), 1);
+    assert!(runs(&mut port));
+    port.start(0..3);
+    assert!(port.flags(1).is_empty() && port.flags(4).is_empty());
+}
+
 #[test]
 fn a_member_that_is_put_back_gets_the_stop_that_it_missed() {
     let mut port = Port::new(YARD, &trip());

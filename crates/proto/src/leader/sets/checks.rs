@@ -7,10 +7,10 @@
 //! its own shard has never known as such has no ordinary turn until it has them. Where an edit leaves it unknown whether a
 //! set has had a stop, it has. Where it leaves unknown who was a member then, nobody was.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    REPEAT, Sets, is_in, needs_stops, news, say, spec, stops,
+    REPEAT, Sets, first_start, is_in, needs_stops, news, say, spec, stops,
     warden::{self, fact, note_fact},
 };
 use crate::{
@@ -34,6 +34,10 @@ type Question = (SetId, ShardId, u32);
 pub(super) struct Checks {
     /// The sets of which this shard is the warden, and has yet to log the first members.
     unfounded: Vec<SetId>,
+    /// Those of which it must first learn whether they have [come with an edit](first_start), and when to ask again.
+    undated: BTreeMap<SetId, Instant>,
+    /// What it has been asked about either.
+    put_off: BTreeMap<Question, Vec<Claim>>,
     unanswered: BTreeSet<Question>,
     /// Actors with trips that have been added to a set's first members, until the warden has answered.
     newcomers: BTreeSet<(u32, SetId)>,
@@ -51,6 +55,62 @@ impl Checks {
             note_fact(cx, Fact::Started, Some(cx.now));
         }
     }
+
+    /// For a set of which this shard is the warden, and has never noted all first members.
+    fn begin_founding(&mut self, cx: &mut Context, set: SetId, has_started: bool, was_watched: bool) {
+        if has_started && !was_watched {
+            // The set was fixed, or is new. Each of its members may have been added by the same edit.
+            note_fact(cx, Fact::Founded(set), Some(cx.now));
+        } else if !has_started && cx.shard == first_start::ELDEST || !first_start::matters(cx.view(), set) {
+            self.unfounded.push(set);
+        } else {
+            self.undated.insert(set, Instant::LONG_AGO);
+        }
+    }
+
+    pub(super) fn hear_origin(&mut self, cx: &mut Context, set: SetId, is_edit: bool) {
+        match self.undated.remove(&set) {
+            Some(_) if is_edit && first_start::matters(cx.view(), set) => first_start::note_edit(cx, set),
+            Some(_) => self.unfounded.push(set),
+            None => return,
+        }
+        self.go_on_founding(cx);
+    }
+
+    fn go_on_founding(&mut self, cx: &mut Context) {
+        let now = cx.host.net.now();
+        self.undated.retain(|&set, ask_at| {
+            if *ask_at > now {
+                return true;
+            }
+            *ask_at = now + REPEAT;
+            let matters = first_start::matters(cx.view(), set);
+            if matters {
+                first_start::ask(cx, set)
+            } else {
+                self.unfounded.push(set)
+            }
+            matters
+        });
+        if self.unfounded.pop_if(|set| cx.has_log_room() && log_founders(cx, *set)).is_some() {
+            self.note_start(cx);
+        }
+        for (question, claims) in std::mem::take(&mut self.put_off) {
+            self.hear(cx, question, claims);
+        }
+    }
+
+    pub(super) fn hear(&mut self, cx: &mut Context, question @ (set, ..): Question, claims: Vec<Claim>) {
+        match self.is_founding(set) {
+            true => _ = self.put_off.insert(question, claims),
+            false => answer(cx, question, claims),
+        }
+    }
+
+    /// Whether this shard, as the set's warden, cannot yet say who must be stopped.
+    pub(super) fn is_founding(&self, set: SetId) -> bool {
+        self.unfounded.contains(&set) || self.undated.contains_key(&set)
+    }
 }
 
 impl Sets {
@@ -58,16 +118,14 @@ impl Sets {
         let cluster = cx.host.net.cluster.clone();
         let has_started = fact(cx.view(), Fact::Started).is_some();
         for (&set, spec) in &cluster.changing_sets {
+            let was_watched = first_start::watched_since(cx.view(), set).next().is_some();
             watch_stops(cx, set, spec.candidates_in(cx.shard), has_started);
-            // The set was fixed, or is new. Each of its members may have been added by the same edit.
-            if has_started && spec.warden() == cx.shard && fact(cx.view(), Fact::Founded(set)).is_none() {
-                note_fact(cx, Fact::Founded(set), Some(cx.now));
+            if spec.warden() == cx.shard && fact(cx.view(), Fact::Founded(set)).is_none() {
+                self.checks.begin_founding(cx, set, has_started, was_watched);
             }
             let view = cx.view();
             // Only the warden can tell the set's first start from that of a shard which has been added since.
-            if spec.warden() == view.shard && fact(view, Fact::Founded(set)).is_none() {
-                self.checks.unfounded.push(set);
-            } else {
+            if !self.checks.unfounded.contains(&set) {
                 let added =
                     spec.candidates_in(view.shard).iter().filter(|&&actor| is_added(view, set, actor));
                 let living = added.filter(|actor| view.state.actors.contains_key(&actor.slot));
@@ -132,9 +190,7 @@ impl Sets {
 
     pub(super) fn check_after_takeover(&mut self, cx: &mut Context) {
         let (checks, now) = (&mut self.checks, cx.host.net.now());
-        if checks.unfounded.pop_if(|set| cx.has_log_room() && log_founders(cx, *set)).is_some() {
-            checks.note_start(cx);
-        }
+        checks.go_on_founding(cx);
         if !checks.unanswered.is_empty() && checks.repeat_at <= now {
             checks.repeat_after = (checks.repeat_after + REPEAT).min(REPEAT_MAX);
             checks.repeat_at = now + checks.repeat_after;
@@ -179,15 +235,12 @@ impl Sets {
     }
 }
 
-pub(super) fn answer(cx: &mut Context, (set, from, part): Question, claims: Vec<Claim>) {
+fn answer(cx: &mut Context, (set, from, part): Question, claims: Vec<Claim>) {
     let is_warden = spec(cx.view(), set).is_some_and(|spec| spec.warden() == cx.shard);
     if is_warden {
         warden::follow_edits(cx, set);
     }
     let (view, Some(spec)) = (cx.view(), spec(cx.view(), set)) else { return };
-    if is_warden && fact(view, Fact::Founded(set)).is_none() {
-        return;
-    }
     let lack = |claim: Claim| {
         let actor = ActorId { shard: from, slot: claim.slot };
         let known = view.state.rolls.get(&(set, actor));

@@ -7,6 +7,7 @@
 //! tell again, so a new leader starts from the log.
 
 mod checks;
+mod first_start;
 mod news;
 mod stops;
 mod warden;
@@ -110,7 +111,9 @@ impl Sets {
                 let (slot, keeper, outdone) = (actor.slot, cx.shard, outdone.map(|known| known.version));
                 say(cx, actor.shard, SetWord::Enrolled { set, slot, version, keeper, outdone });
             }
-            SetWord::Check { set, from, part, claims } => checks::answer(cx, (set, from, part), claims),
+            SetWord::Check { set, from, part, claims } => self.checks.hear(cx, (set, from, part), claims),
+            SetWord::AskOrigin { set, from } => first_start::answer(cx, set, from),
+            SetWord::Origin { set, is_edit } => self.checks.hear_origin(cx, set, is_edit),
             SetWord::Checked { set, keeper, part, lacking } => {
                 self.hear_checked(cx, (set, keeper, part), lacking)
             }

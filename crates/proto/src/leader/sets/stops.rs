@@ -92,6 +92,7 @@ impl Sets {
                     news::hear_replica(cx, SeenStop { sent: our_time(cx.view(), stamp, stop.sent), ..stop });
                 }
             }
+            StopWord::Ask { set, .. } if self.checks.is_founding(set) => {}
             StopWord::Ask { set, actor, version } => {
                 let (shards, now) = (witnesses(cx.view(), set), (cx.leadership.term, cx.now));
                 let canvass = self.canvasses.ask((set, actor, version), now, shards);

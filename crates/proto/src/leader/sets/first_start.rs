@@ -1,0 +1,51 @@
+//! A warden in a shard that starts for the first time finds out whether its set has come with an edit.
+//!
+//! # Why it is safe
+//!
+//! Shards are only appended, so the first has run on the cluster's first files, and has noted since when it knows each
+//! set's stops. Until it has answered, or the set has been resumed, the warden answers no member and no joiner.
+
+use super::{
+    news, say,
+    warden::{self, fact, note_fact},
+};
+use crate::{
+    Moment, SetId, ShardId,
+    leader::context::{Context, View},
+    sets::SetWord,
+    state::{Fact, Op},
+};
+
+pub(super) const ELDEST: ShardId = ShardId(0);
+
+pub(super) fn ask(cx: &mut Context, set: SetId) {
+    say(cx, ELDEST, SetWord::AskOrigin { set, from: cx.shard });
+}
+
+pub(super) fn answer(cx: &mut Context, set: SetId, to: ShardId) {
+    let started = fact(cx.view(), Fact::Started);
+    let is_later = |since: Moment| started.is_some_and(|it| since != it && since.lower >= it.lower);
+    let is_edit = watched_since(cx.view(), set).any(is_later);
+    // A deposed leader might have noted other times, but it cannot commit even nothing.
+    cx.log.record(Op::Nothing);
+    say(cx, to, SetWord::Origin { set, is_edit });
+}
+
+/// For each of the set's stops.
+pub(super) fn watched_since(view: View<'_>, set: SetId) -> impl Iterator<Item = Moment> {
+    let facts = view.state.added.set_facts.iter();
+    facts.filter(move |(fact, _)| matches!(fact, Fact::Watched(of, _) if *of == set)).map(|(_, &at)| at)
+}
+
+/// Whether a stop from before the warden's first start could still stand.
+pub(super) fn matters(view: View, set: SetId) -> bool {
+    warden::pairs_of(view, set).any(|(_, resume)| fact(view, Fact::Resumed(set, resume)).is_none())
+}
+
+/// The set counts as stopped, and each of its members as added.
+pub(super) fn note_edit(cx: &mut Context, set: SetId) {
+    for (stop, _) in warden::pairs_of(cx.view(), set).collect::<Vec<_>>() {
+        news::assume_stop(cx, set, stop);
+    }
+    note_fact(cx, Fact::Founded(set), Some(cx.now));
+}
