@@ -71,7 +71,7 @@ pub(crate) enum Fact {
     Watched(SetId, Kind),
     /// In any shard: it has noted the sets of its first files, so any other comes from an edit.
     Started,
-    /// In the actor's shard: it was a member when it was taken out of `may_join`.
+    /// In the actor's shard: it has been a member while out of `may_join`, and has not entered since.
     Barred(SetId, ActorId),
 }
 

@@ -105,6 +105,33 @@ fn a_resume_ends_the_wait_of_a_new_keeper() {
 }
 
 #[test]
+fn a_member_that_is_taken_out_while_it_crosses_gets_the_stop_that_it_missed() {
+    // The keepers of its new set are in the west, which is down.
+    for is_called_off in [true, false] {
+        let (narrow, mut port) = (YARD.replace("['rig']", "['rig/2']"), Port::new(YARD, &trip()));
+        port.enter(5);
+        port.tell(5, [join("quay"), leave("yard")]);
+        let edit = |port: &mut Port, yard| {
+            let world = port.sim.world();
+            world.nodes().for_each(|it| world.kill(node(it.0)));
+            let disks = world.nodes().map(|it| world.copy_disk(it)).collect();
+            port.lay_out(yard, &trip(), disks);
+            port.start(3..6);
+        };
+        edit(&mut port, &narrow);
+        stop(&mut port);
+        if is_called_off {
+            port.tell(5, [leave("quay")]);
+        }
+        assert!(port.flags(5).is_empty());
+        edit(&mut port, YARD);
+        assert_eq!(port.flags(5), [""], "{is_called_off}");
+        port.start(0..3);
+        assert_eq!(port.sets_of(5), [if is_called_off { "yard" } else { "quay" }]);
+    }
+}
+
+#[test]
 fn a_member_that_is_put_back_gets_the_stop_that_it_missed() {
     let mut port = Port::new(YARD, &trip());
     port.enter(1);

@@ -148,27 +148,27 @@ impl Sets {
     /// A member misses the set's stops while it is out of `may_join`, so it enters anew when it is put back.
     fn check_places(&mut self, cx: &mut Context) {
         let places = cx.state().places.iter().flat_map(|(&slot, all)| all.iter().map(move |&it| (slot, it)));
-        let mut places: Vec<_> = places.filter(|(_, place)| place.wanted).collect();
+        let mut places: Vec<_> = places.collect();
         places.sort_unstable_by_key(|&(slot, place)| (slot, place.set));
         for (slot, place @ Place { set, standing, .. }) in places {
-            let actor = cx.view().actor(slot);
-            let may_join = spec(cx.view(), set).is_some_and(|it| it.candidates.binary_search(&actor).is_ok());
-            let was_barred = fact(cx.view(), Fact::Barred(set, actor)).is_some();
-            if may_join && was_barred && standing == Standing::In {
-                self.enter(cx, slot, Place { version: place.version.saturating_add(1), ..place });
-            } else if may_join && standing == Standing::Entering && !place.owed_word {
-                self.hold_entrant(cx.view(), slot, set);
-            }
-            if may_join == was_barred {
-                note_fact(cx, Fact::Barred(set, actor), (!may_join).then_some(cx.now));
+            let was_barred = is_barred(cx.view(), slot, set);
+            match standing {
+                _ if !may_join(cx.view(), slot, set) => note_bar(cx, slot, place),
+                Standing::In if was_barred => {
+                    self.enter(cx, slot, Place { version: place.version.saturating_add(1), ..place })
+                }
+                Standing::Entering if was_barred || place.wanted && !place.owed_word => {
+                    self.hold_entrant(cx.view(), slot, set)
+                }
+                _ => {}
             }
         }
     }
 
     fn enter(&mut self, cx: &mut Context, slot: u32, place: Place) {
         self.move_to(cx, slot, Place { standing: Standing::Entering, ..place });
-        // One that is leaving waits for its `joined` elsewhere, which is an ordinary turn.
-        if place.wanted {
+        // One that is leaving waits for its `joined` elsewhere, an ordinary turn. Only a missed stop may hold that up.
+        if place.wanted || is_barred(cx.view(), slot, place.set) {
             self.hold_entrant(cx.view(), slot, place.set);
         }
     }
@@ -258,6 +258,22 @@ fn answer(cx: &mut Context, (set, from, part): Question, claims: Vec<Claim>) {
     // A deposed leader might not know of a join, but it cannot commit even nothing.
     cx.log.record(Op::Nothing);
     say(cx, from, SetWord::Checked { set, keeper: cx.shard, part, lacking });
+}
+
+fn may_join(view: View, slot: u32, set: SetId) -> bool {
+    spec(view, set).is_some_and(|it| it.candidates.binary_search(&view.actor(slot)).is_ok())
+}
+
+fn is_barred(view: View, slot: u32, set: SetId) -> bool {
+    fact(view, Fact::Barred(set, view.actor(slot))).is_some()
+}
+
+/// Marks a member that is out of `may_join`, even if it wants to leave, until it has left or has entered anew.
+pub(super) fn note_bar(cx: &mut Context, slot: u32, Place { set, standing, .. }: Place) {
+    let is_out = standing == Standing::In && !may_join(cx.view(), slot, set);
+    if standing != Standing::Entering && is_out != is_barred(cx.view(), slot, set) {
+        note_fact(cx, Fact::Barred(set, cx.view().actor(slot)), is_out.then_some(cx.now));
+    }
 }
 
 /// This actor is entering the set, so from now on it stays out if it leaves.

@@ -172,6 +172,7 @@ impl Sets {
             news::release_leaver(cx, slot, place.set);
         }
         cx.log.record(Op::Set(SetChange::Place { slot, place }));
+        checks::note_bar(cx, slot, place);
     }
 
     /// `None` for a place that is at rest. With `joining`, the actor may not leave any set yet.
@@ -180,7 +181,9 @@ impl Sets {
             self.announcements.remove(&(slot, place.set));
         }
         let announced = |standing| Place { standing, version: place.version + 1, ..place };
-        Some(match (place.wanted, place.standing) {
+        // One that is held stays until its crossing ends, so it needs the set's stops like one that wants to.
+        let is_held = joining && self.checks.entering.contains(&(slot, place.set));
+        Some(match (place.wanted || is_held, place.standing) {
             (true, Standing::Never | Standing::Left { .. }) => announced(Standing::Entering),
             (true, Standing::Entering) => match self.run_announcement(cx, slot, place) {
                 Some(leases_end) if leases_end <= cx.now.lower && self.catch_up_on_stops(cx, slot, place) => {
