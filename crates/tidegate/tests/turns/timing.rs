@@ -1,6 +1,7 @@
 //! When a timer rings, and what becomes of one that is late, or older than its rules.
 
-use tidegate::{Span, prelude::*};
+use tidegate::{Span, prelude::*, proto::Peer};
+use tidegate_sim::Conditions;
 
 use crate::site::*;
 
@@ -189,5 +190,23 @@ fn the_drift_of_a_long_wait_never_ends_a_stop() {
         site.run(0, &[Step::OwnStopWithin(after, 20)]);
         site.sim.run_for(millis(after + 1000));
         assert_eq!((site.latch(0).stops, timer_reports(&site.state(0))), (1, vec![]), "{after} ms");
+    }
+}
+
+#[test]
+fn a_stop_that_a_rule_raises_does_not_wait_for_a_better_clock_sample() {
+    for gap in [0, 10] {
+        let raise = "deadline = [{ message = 'stop', priority = 'safety', within = '300ms' }]";
+        let mut site = Site::together(&synchronizer("site", "machine", raise));
+        site.sim.world().impair_each(|from, to| match (from, to) {
+            (Peer::Node(_), Peer::Node(_)) => Conditions::PERFECT,
+            _ => Conditions { delay: millis(40).into(), ..Conditions::PERFECT },
+        });
+        // The good samples grow old.
+        site.sim.run_for(secs(90));
+        site.sim.send(site.at[0], &Chat::default(), control(700).release(millis(600)));
+        site.sim.run_for(millis(gap));
+        let report = site.sim.deliver(site.at[1], &Stop {}, control(700));
+        assert!(report.is_delivered(), "{gap}: {report:?}");
     }
 }

@@ -122,9 +122,6 @@ pub(super) fn offer(cx: &mut Context<'_>, intake: &mut Intake, rules: &Rules, mu
         cx.log.seal_by(cx.host.net.step.within(Span::ZERO));
         cx.log.after_commit(AfterCommit::Receipt { stream, range, needed: cx.now.upper });
     }
-    if range.end > seen {
-        intake.turn_back_if_vague(cx.host.net, &mut submit);
-    }
     let items = submit.range().zip(&submit.items).filter(|_| rules.raises_any());
     let raised = items.filter_map(|(seq, item)| {
         let Message { kind, ref payload, .. } = item.message;
@@ -132,6 +129,12 @@ pub(super) fn offer(cx: &mut Context<'_>, intake: &mut Intake, rules: &Rules, mu
         Some((MessageId { stream, seq }, rules.may_raise_to(cx.host.program.true_kind(kind, payload))?))
     });
     let raised: Vec<_> = raised.collect();
+    // What a rule raises may be a stop, which cannot wait for a sample, nor for a frame that does.
+    let next = |track| cx.log.state().inbox.end(StreamKey { track, ..stream });
+    if range.end > seen && raised.is_empty() && !(rules.raises_any() && intake.raised(stream, next).is_some())
+    {
+        intake.turn_back_if_vague(cx.host.net, &mut submit);
+    }
     intake.offer(cx.host.net, submit);
     raised.into_iter().for_each(|(id, to)| intake.note_raised(id, to));
 }
