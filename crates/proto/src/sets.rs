@@ -14,7 +14,8 @@ pub(crate) use crate::timeouts::LEASE;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Address, Blob, Kind, Letter, Moment, SetId, ShardId, Term, Terms, Ticket, Turn, name_hash,
+    ActorId, Address, Blob, Kind, Letter, Moment, SetId, ShardId, Term, Terms, Ticket, Turn, UpperTime,
+    name_hash,
     program::Effect,
     wire::{
         MessageId, Stamp,
@@ -145,12 +146,12 @@ pub(crate) enum StopWord {
     Ask {
         set: SetId,
         actor: ActorId,
-        version: u64,
+        asking: Asking,
     },
     Answer {
         set: SetId,
         slot: u32,
-        version: u64,
+        asking: Asking,
         stops: Vec<StandingStop>,
     },
     Recall {
@@ -164,6 +165,15 @@ pub(crate) enum StopWord {
         chore: Chore,
         at: Moment,
     },
+}
+
+/// How a joiner stood when it asked for the set's stops. The answer repeats that.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Asking {
+    /// Of its place.
+    pub version: u64,
+    /// Names the set's latest resume that it had taken. The answer allows for that one, and perhaps for no later one.
+    pub resumed: Option<UpperTime>,
 }
 
 /// Names a warden's search for stops on behalf of one joiner.

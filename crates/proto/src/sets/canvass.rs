@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::CanvassId;
+use super::{Asking, CanvassId};
 use crate::{ActorId, Kind, Moment, SetId, ShardId, Span, Term};
 
 /// A joiner that has not asked for this long has called its join off, or will start another canvass.
@@ -35,8 +35,8 @@ pub(crate) struct Canvasses {
 #[derive(Debug)]
 pub(crate) struct Canvass {
     pub id: CanvassId,
-    /// Of the joiner's place.
-    pub version: u64,
+    /// Of the question that began it.
+    pub asking: Asking,
     pub began: Moment,
     asked: Moment,
     round: Round,
@@ -49,16 +49,16 @@ impl Canvasses {
     /// The canvass for this join, which begins with `shards` if it is new.
     pub(crate) fn ask(
         &mut self,
-        (set, actor, version): (SetId, ActorId, u64),
+        (set, actor, asking): (SetId, ActorId, Asking),
         (term, now): (Term, Moment),
         shards: BTreeSet<ShardId>,
     ) -> &Canvass {
-        let is_current = |key: &_, it: &Canvass| *key != (set, actor) || it.version >= version;
+        let is_current = |key: &_, it: &Canvass| *key != (set, actor) || it.asking.version >= asking.version;
         self.open.retain(|key, it| is_current(key, it) && now.since(it.asked).least < ABANDONED_AFTER);
         self.begun += 1;
         let id = CanvassId { set, actor, term, number: self.begun };
         let (round, unheard, held) = (Round::First, shards.clone(), BTreeSet::new());
-        let new = Canvass { id, version, began: now, asked: now, round, unheard, held };
+        let new = Canvass { id, asking, began: now, asked: now, round, unheard, held };
         let canvass = self.open.entry((set, actor)).or_insert(new);
         canvass.asked = now;
         if matches!(canvass.round, Round::Pause { since } if now.since(since).least >= NEWS_WITHIN) {

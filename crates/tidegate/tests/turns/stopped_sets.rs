@@ -42,6 +42,34 @@ fn a_resume_that_any_member_has_not_taken_leaves_the_set_stopped() {
 }
 
 #[test]
+fn a_resume_that_a_joiner_has_taken_is_not_undone_by_an_older_answer() {
+    let mut seen = std::collections::BTreeSet::new();
+    for (wait, others) in (1100..1600).step_by(15).flat_map(|it| [(it, &[][..]), (it, &["rig/4"])]) {
+        let mut port = stopped(YARD, &trip());
+        port.sim.world().impair_each(|from, to| match (from, to) {
+            (Peer::Node(NodeId(3..)), Peer::Node(NodeId(..3))) => {
+                Conditions { delay: millis(20).into(), ..Conditions::PERFECT }
+            }
+            _ => Conditions::PERFECT,
+        });
+        port.sim.brakes("motor/1");
+        port.tell(1, [join("yard")]);
+        port.sim.run_for(millis(wait));
+        if port.broadcast("yard", &rejected_by(others), urgent()) + others.len() < 3 {
+            continue;
+        }
+        port.sim.run_for(secs(1));
+        let was_stopped = !port.sim.brakes("motor/1").is_empty();
+        seen.extend(others.is_empty().then_some(was_stopped));
+        // One that another member has rejected leaves the set stopped.
+        assert!(if others.is_empty() { port.flags(1).is_empty() } else { was_stopped }, "{wait}");
+        assert_eq!(port.sim.state(port.rig(1)).joined.len(), 1, "{wait}");
+        assert_eq!(port.enter(2).len(), others.len(), "{wait}");
+    }
+    assert_eq!(seen.len(), 2, "the waits must span the end of the join");
+}
+
+#[test]
 fn a_member_that_missed_the_resume_can_be_resumed_alone_or_leave() {
     for leaves in [false, true] {
         let mut port = stopped(YARD, &trip());

@@ -215,10 +215,16 @@ impl Sets {
         }
         for Lack { claim: asked @ Claim { slot, version, .. }, known, added } in lacking {
             let is_added = added.is_some();
-            if let Some(stops) = added.filter(|_| cx.state().actors.contains_key(&slot)) {
+            let (view, is_living) = (cx.view(), cx.state().actors.contains_key(&slot));
+            let enters = is_living && claim(view, set, slot) == asked;
+            // The warden may not have known of its resume. It is held until it has asked for itself.
+            let may_be_resumed = enters
+                && asked.is_in
+                && (news::last_resume(view, slot, set).is_some() || news::is_resuming(view, slot, set));
+            if let Some(stops) = added.filter(|_| is_living && !may_be_resumed) {
                 stops::stop_joiner(cx, set, cx.view().actor(slot), &stops);
             }
-            if claim(cx.view(), set, slot) == asked && cx.state().actors.contains_key(&slot) {
+            if enters {
                 let old = cx.state().place(slot, set);
                 let wanted = is_added || old.is_none_or(|old| old.wanted);
                 let owed_word = old.is_some_and(|old| old.owed_word);

@@ -30,7 +30,7 @@ use crate::{
     invariants::Check,
     net::frame::Frame,
     program::Effect,
-    sets::{self, Canvasses, LEASE, Listing, SetWord, StandingStop},
+    sets::{self, Asking, Canvasses, LEASE, Listing, SetWord, StandingStop},
     state::{Enrolment, Op, Place, SetChange, Standing, State, Timer, Wish},
     stream::{Message, Party},
 };
@@ -62,7 +62,7 @@ struct Announcement {
     /// By then every roll that is older than the last keeper's answer has run out.
     leases_end: LowerTime,
     /// The warden's word on which stops the set is under.
-    stops: Option<Vec<StandingStop>>,
+    stops: Option<(Asking, Vec<StandingStop>)>,
 }
 
 impl Sets {
@@ -224,21 +224,29 @@ impl Sets {
         let Some(announcement) = self.announcements.get_mut(&(slot, set)) else { return false };
         if !needs_stops(cx.view(), slot) {
             return true;
-        } else if let Some(stops) = announcement.stops.take() {
+        }
+        let resumed = news::last_resume(cx.view(), slot, set);
+        // A resume may have ended those stops since. Only another answer can say so.
+        let stands = |(asking, stops): &(Asking, Vec<_>)| {
+            stops.is_empty() || asking.resumed == resumed && !news::is_resuming(cx.view(), slot, set)
+        };
+        if let Some((_, stops)) = announcement.stops.take().filter(stands) {
             stops::stop_joiner(cx, set, actor, &stops);
             return true;
         } else if announcement.repeat_at <= now {
             announcement.repeat_at = now + REPEAT;
-            stops::ask_warden(cx, set, actor, version);
+            stops::ask_warden(cx, set, actor, Asking { version, resumed });
         }
         false
     }
 
-    fn hear_warden(&mut self, joiner: (u32, SetId), version: u64, stops: Vec<StandingStop>) {
+    fn hear_warden(&mut self, joiner: (u32, SetId), asking: Asking, stops: Vec<StandingStop>) {
         let announcement = self.announcements.get_mut(&joiner);
         // An answer that comes before the keepers' was asked for by an earlier leader.
-        if let Some(announcement) = announcement.filter(|it| it.version == version && it.unaware.is_empty()) {
-            announcement.stops = Some(stops);
+        if let Some(announcement) =
+            announcement.filter(|it| it.version == asking.version && it.unaware.is_empty())
+        {
+            announcement.stops = Some((asking, stops));
         }
     }
 

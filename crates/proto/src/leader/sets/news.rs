@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{is_granted, is_in, is_member, spec};
 use crate::{
     ActorId, Blob, EndpointId, Kind, Moment, Priority, Reason, SAFETY_BYTES_MAX, SetId, Span, Terms,
+    UpperTime,
     brake::DefaultStop,
     leader::{
         context::{Context, View},
@@ -19,7 +20,7 @@ use crate::{
     },
     sets::{self, FOR_MEMBER, Listing, SeenStop, sent_before},
     state::{Alarm, Chore, Op, SetChange, SetHold},
-    stream::{Message, MessageId, Party},
+    stream::{Message, MessageId, Party, Slot},
 };
 
 /// An actor's slot, a set and a stop.
@@ -222,6 +223,20 @@ pub(super) fn assume_stop(cx: &mut Context, set: SetId, kind: Kind) {
 pub(super) fn hold_joiner(cx: &mut Context, key: HoldKey) {
     let hold = SetHold { stopped: Some(cx.now), ..hold_of(cx.view(), key) };
     cx.log.record(Op::Set(SetChange::Hold { key, hold }));
+}
+
+/// Names the latest resume that this actor has taken in the set.
+pub(super) fn last_resume(view: View, slot: u32, set: SetId) -> Option<UpperTime> {
+    let stops = view.host.rules.trips().of(view.actor(slot)).map(|spec| spec.stop);
+    stops.filter_map(|stop| hold_of(view, (slot, set, stop)).resumed).map(|sent| sent.upper).max()
+}
+
+/// Whether a resume of the set is due at this actor, whose turn may have begun.
+pub(super) fn is_resuming(view: View, slot: u32, set: SetId) -> bool {
+    view.state.added.set_resumes.iter().filter(|(_, of)| **of == set).any(|(id, _)| {
+        matches!(view.state.inbox.item(id.stream, id.seq), Some(Slot::Pending { inbound, .. })
+            if inbound.message.target == slot && inbound.message.opens() <= view.now.lower)
+    })
 }
 
 pub(super) fn release_leaver(cx: &mut Context, slot: u32, set: SetId) {

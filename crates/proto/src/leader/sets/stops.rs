@@ -21,7 +21,7 @@ use crate::{
         context::{Context, View},
     },
     net::frame::Stamp,
-    sets::{CanvassId, SeenStop, StandingStop, StopWord},
+    sets::{Asking, CanvassId, SeenStop, StandingStop, StopWord},
     state::{Alarm, AlarmChange, Chore, Fact, Op, Raisings, SetChange},
     stream::Slot,
 };
@@ -93,9 +93,9 @@ impl Sets {
                 }
             }
             StopWord::Ask { set, .. } if self.checks.is_founding(set) => {}
-            StopWord::Ask { set, actor, version } => {
+            StopWord::Ask { set, actor, asking } => {
                 let (shards, now) = (witnesses(cx.view(), set), (cx.leadership.term, cx.now));
-                let canvass = self.canvasses.ask((set, actor, version), now, shards);
+                let canvass = self.canvasses.ask((set, actor, asking), now, shards);
                 let (id, unheard) = (canvass.id, canvass.unheard.clone());
                 unheard.into_iter().for_each(|shard| say_of_stops(cx, shard, StopWord::Canvass(id)));
             }
@@ -107,7 +107,7 @@ impl Sets {
                 cx.log.record(Op::Nothing);
                 tell_warden(cx, id.set, chores, Some((id, news::held(cx.view(), id.set))));
             }
-            StopWord::Answer { set, slot, version, stops } => self.hear_warden((slot, set), version, stops),
+            StopWord::Answer { set, slot, asking, stops } => self.hear_warden((slot, set), asking, stops),
             StopWord::Recall { set, actor, stops, at } => {
                 let spec = cx.host.net.cluster.changing_sets.get(&set);
                 let is_news = cx.state().actors.contains_key(&actor.slot)
@@ -137,13 +137,13 @@ impl Sets {
         note_fact(cx, Fact::Canvassed(set), Some(canvass.began));
         // A deposed leader might not know of a stop, but it cannot commit this.
         note_fact(cx, Fact::Asked(set, actor), Some(cx.now));
-        let (version, stops) = (canvass.version, stops_for(cx.view(), set, actor, &canvass.held));
-        say_of_stops(cx, actor.shard, StopWord::Answer { set, slot: actor.slot, version, stops });
+        let (asking, stops) = (canvass.asking, stops_for(cx.view(), set, actor, &canvass.held));
+        say_of_stops(cx, actor.shard, StopWord::Answer { set, slot: actor.slot, asking, stops });
     }
 }
 
-pub(super) fn ask_warden(cx: &mut Context, set: SetId, actor: ActorId, version: u64) {
-    say_to_warden(cx, set, StopWord::Ask { set, actor, version });
+pub(super) fn ask_warden(cx: &mut Context, set: SetId, actor: ActorId, asking: Asking) {
+    say_to_warden(cx, set, StopWord::Ask { set, actor, asking });
 }
 
 /// Owes this actor its default stop of each of these kinds. Its ordinary turns wait behind them.
