@@ -8,7 +8,7 @@ use crate::{
     net::{
         Net, SendBy,
         download::{Downloader, ROUND_BYTES, widened},
-        frame::{Download, Frame, Item, Leadership, Receipt, Stamp, StreamId, Submit},
+        frame::{Download, Frame, Item, Leadership, Path, Receipt, Stamp, StreamId, Submit},
     },
     sizes::WRAPPED_BYTES_MAX,
     tables::direct::DirectMap,
@@ -181,8 +181,8 @@ impl Intake {
         }
     }
 
-    /// A message keeps the doubt about its age with which it is admitted. If that may cost one its window, and all can
-    /// wait, this empties the frame and asks for it again. The question and its answer are fresh samples.
+    /// A message keeps the doubt about its age with which it is admitted. If that may cost one its window, this takes
+    /// from the frame's end all that can wait, and asks for that again. The question and its answer are fresh samples.
     pub(crate) fn turn_back_if_vague(&mut self, net: &mut Net, submit: &mut Submit) {
         let (stream, now) = (submit.stream.at_receiver(), submit.stamp.moment);
         let Some(first) = submit.items.first().filter(|_| !stream.track.is_safety()) else { return };
@@ -190,21 +190,30 @@ impl Intake {
         if width < POOR_SAMPLE {
             return self.flows.get_mut(&stream).into_iter().for_each(|flow| flow.resampling_since = None);
         }
-        // No sample removes a doubt that comes from the sender's own timeline, as after a takeover.
-        if net.peer_of(stream.party).and_then(|peer| net.clock_doubt(peer)) < Some(POOR_SAMPLE) {
+        // No sample removes a doubt that comes from a shard's own timeline, as after a takeover. But a frame that was
+        // passed on has the doubt of another link.
+        if matches!(stream.party, Party::Shard(_))
+            && submit.path != Path::Forwarded
+            && net.peer_of(stream.party).and_then(|peer| net.clock_doubt(peer)) < Some(POOR_SAMPLE)
+        {
             return;
         }
+        let since = self.flows.get(&stream).and_then(|flow| flow.resampling_since).unwrap_or(net.now());
+        let (waited, left) = (net.now() - since, |it: &Message| it.expires() - now.upper);
+        let held_for = |it: &Message| (it.opens() - now.lower).max(Span::ZERO);
+        // One that would be refused now loses nothing by one more round trip.
+        let can_wait = |it: &Message| left(it) >= width * 2 || left(it) <= held_for(it) && waited < width;
         // A group's shards may each be out by that much, in opposite directions.
-        let is_at_risk =
-            |it: &Message| it.deadline - it.release < width * if it.group.is_some() { 4 } else { 2 };
-        let mut messages = submit.items.iter().map(|item| &item.message);
-        if !messages.clone().any(is_at_risk) || messages.any(|it| it.expires() - now.upper < width * 2) {
-            return;
-        }
-        let flow = self.flows.get_or_insert_with(stream, Inflow::default);
-        if net.now() - *flow.resampling_since.get_or_insert(net.now()) < width * RESAMPLES_MAX {
-            self.ask_for(net, stream, submit.range(), net.step.at_once(Lane::Prompt));
-            submit.items.clear();
+        let may_gain = |it: &Message| {
+            it.deadline - it.release < width * if it.group.is_some() { 4 } else { 2 }
+                && (left(it) >= width * 2 || held_for(it) > Span::ZERO)
+        };
+        let kept = submit.items.iter().rposition(|item| !can_wait(&item.message)).map_or(0, |at| at + 1);
+        if waited < width * RESAMPLES_MAX && submit.items[kept..].iter().any(|item| may_gain(&item.message)) {
+            self.flows.get_or_insert_with(stream, Inflow::default).resampling_since = Some(since);
+            let end = submit.range().end;
+            submit.items.truncate(kept);
+            self.ask_for(net, stream, submit.range().end..end, net.step.at_once(Lane::Prompt));
         }
     }
 

@@ -22,10 +22,13 @@ fn a_stall_while_a_client_connects_refuses_no_held_message_or_group() {
 }
 
 #[test]
-#[should_panic = "ClockTooUncertain"]
 fn nor_does_one_that_is_longer_than_their_window() {
-    // What is left of groups-1.
     expect_none_refused_after(1_200);
+}
+
+#[test]
+fn nor_does_one_that_makes_them_seem_nearly_or_wholly_expired() {
+    [2_000, 4_000].into_iter().for_each(expect_none_refused_after);
 }
 
 fn expect_none_refused_after(stall: i64) {
