@@ -20,4 +20,6 @@ The simulator now counts each step's work (`meter.rs`), and fails a node that pa
 
 With that list's slices at full speed, `broadcast` had 17 and 29 takeovers. At one slice a tick it had 10, no failed stop, and 2 control messages of 3,200 missed, on four cores that were shared. Its control had none. A profile shows every node's own thread busy for 10 to 50 ms on end with the 60,000 turns, each of another actor. Which steps those are was not found.
 
+Since [ways-1](ways-1.md), a broadcast's message is logged once. In one run each on shared cores, `broadcast` had 39 takeovers before that and 26 after. Three steps still grow with the recipients: the leader's compiling of the turn, its applying of it, and each follower's. In the turns that follow, the profile's first entries are lookups of actors (`Rows::spilled`).
+
 Test, expected to fail: `testing/bugs/backlogs/walks-depose-leaders.py broadcast`. The script's other four loads pass.

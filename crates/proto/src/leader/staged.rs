@@ -19,7 +19,7 @@ use super::{
 use crate::{
     Instant, Lane, Part, Peer, Priority, Span, UpperTime, codec,
     net::download::widened,
-    state::{FragmentQueue, Op},
+    state::{FragmentQueue, Op, pack_alike},
     stream::{Inbound, MessageId, StreamKey},
 };
 
@@ -37,6 +37,8 @@ struct Staged<T> {
     /// Encoded when its first piece is due.
     bytes: Vec<u8>,
     logged: usize,
+    /// No less than its plain encoding.
+    size: usize,
     holds: T,
 }
 
@@ -76,17 +78,18 @@ pub(super) struct Arrived {
 
 impl<T> Staged<T> {
     fn new(ops: Vec<Op>, holds: T) -> Self {
-        Self { ops, bytes: Vec::new(), logged: 0, holds }
+        Self { size: ops.iter().map(Op::bytes).sum(), ops, bytes: Vec::new(), logged: 0, holds }
     }
 
     fn bytes_left(&self) -> usize {
-        self.ops.iter().map(Op::bytes).sum::<usize>() - self.logged
+        self.size - self.logged
     }
 
     fn next_piece(&mut self, queue: FragmentQueue) -> Option<Op> {
         if self.bytes.is_empty() {
-            self.bytes.reserve_exact(self.bytes_left());
-            codec::append(&self.ops, &mut self.bytes);
+            let ops = pack_alike(&self.ops);
+            self.bytes.reserve_exact(ops.iter().map(|op| op.bytes()).sum());
+            codec::append(&ops, &mut self.bytes);
         }
         let piece = self.bytes[self.logged..].chunks(PIECE_BYTES).next()?;
         self.logged += piece.len();

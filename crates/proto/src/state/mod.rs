@@ -4,6 +4,7 @@ mod actors;
 mod added;
 mod ahead;
 mod alarms;
+mod alike;
 mod cells;
 mod commits;
 mod crossings;
@@ -57,6 +58,7 @@ use crate::{
 pub(crate) use self::{
     actors::Actor,
     alarms::{Adoption, Alarm, AlarmChange, LineCauses, Raisings},
+    alike::{Alike, pack_alike},
     crossings::Wish,
     delta::Delta,
     event::{Event, Events},
@@ -286,6 +288,7 @@ impl State {
             Op::Send { author, whole, ref posts } => {
                 self.send(index, author, whole, posts.clone(), events)?
             }
+            Op::Alike(ref alike) => self.apply_alike(index, alike, events),
             Op::Settle { first, count, ref status } => self.settle(index, first, count, status, events),
             Op::Notify { slot, ref notice } => self.notify(index, slot, notice.clone(), events),
             Op::Told { slot, seq } => {

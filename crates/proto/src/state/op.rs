@@ -214,6 +214,8 @@ pub(crate) enum Op {
         slot: u32,
         is_wide: bool,
     },
+    /// Only in pieces. Stands for many sends or notices that a leader applies as they are.
+    Alike(Box<super::Alike>),
 }
 
 impl Record {
@@ -283,6 +285,7 @@ impl Op {
                 | Self::Rulebook(_)
                 | Self::Adopt(_)
                 | Self::Alarm(_)
+                | Self::Alike(_)
                 | Self::StandIn(_)
                 | Self::Guard(_)
                 | Self::Outages(_)

@@ -117,6 +117,29 @@ fn the_largest_group_is_delivered() {
 }
 
 #[test]
+fn followers_get_no_copy_of_a_wide_send_for_each_recipient() {
+    with_planners(5_000, |_| {}).run(|lab| {
+        let (order, onward) =
+            (lab.note(planner(0, 0)), lab.letter(Address::Actor(planner(0, 0)), QUIET, 1_000));
+        lab.script(&order, move |turn, _| {
+            let letters =
+                (0..5_000).map(|slot| Letter { to: Address::Actor(planner(0, slot)), ..onward.clone() });
+            turn.send(letters, Together::Independent, terms(Priority::Bulk, 20_000));
+        });
+        let flooder = Flooder::new(lab);
+        let before = lab.totals().bytes;
+        let order = flooder.send(lab, 0, vec![order], Together::Independent, control(2_000));
+        let counts = |lab: &mut Lab| {
+            lab.run_for(Span::micros(200));
+            flooder.delivered(lab, order) == 1
+        };
+        assert!((0..10_000).any(|_| counts(lab)));
+        let bytes = lab.totals().bytes - before;
+        assert!(bytes < 2_500_000, "{bytes} bytes had been sent when the turn counted");
+    });
+}
+
+#[test]
 fn a_checkpoint_shares_the_terms_of_timers() {
     Lab::new(1, |_| {}).run(|lab| {
         for turn_number in 0..50 {
