@@ -70,6 +70,17 @@ fn a_resume_that_a_joiner_has_taken_is_not_undone_by_an_older_answer() {
 }
 
 #[test]
+fn resumes_that_keep_coming_in_vain_hold_up_no_join_for_good() {
+    let mut port = stopped(YARD, &trip());
+    port.tell(1, [join("yard")]);
+    for _ in 0..100 {
+        port.sim.send_broadcast(port.sim.set("yard"), &rejected_by(&["rig/4"]), urgent());
+        port.sim.run_for(millis(50));
+    }
+    assert_eq!(port.sim.state(port.rig(1)).joined.len(), 1);
+}
+
+#[test]
 fn a_member_that_missed_the_resume_can_be_resumed_alone_or_leave() {
     for leaves in [false, true] {
         let mut port = stopped(YARD, &trip());

@@ -38,6 +38,8 @@ use crate::{
 const REPEAT: Span = Span::millis(100);
 /// Rolls that are this old are made again, so that those who have just left drop out.
 const ROLL_KEPT_FOR: Span = Span::millis(50);
+/// After so many answers that a resume has crossed, a joiner takes the stops. Resumes can keep coming in vain.
+const OUTDATED_MAX: u32 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Sets {
@@ -63,6 +65,8 @@ struct Announcement {
     leases_end: LowerTime,
     /// The warden's word on which stops the set is under.
     stops: Option<(Asking, Vec<StandingStop>)>,
+    /// How many such words a resume has crossed.
+    outdated: u32,
 }
 
 impl Sets {
@@ -227,10 +231,13 @@ impl Sets {
         }
         let resumed = news::last_resume(cx.view(), slot, set);
         // A resume may have ended those stops since. Only another answer can say so.
-        let stands = |(asking, stops): &(Asking, Vec<_>)| {
-            stops.is_empty() || asking.resumed == resumed && !news::is_resuming(cx.view(), slot, set)
+        let is_outdated = |(asking, stops): &mut (Asking, Vec<_>)| {
+            !stops.is_empty() && (asking.resumed != resumed || news::is_resuming(cx.view(), slot, set))
         };
-        if let Some((_, stops)) = announcement.stops.take().filter(stands) {
+        if announcement.outdated < OUTDATED_MAX && announcement.stops.take_if(is_outdated).is_some() {
+            announcement.outdated += 1;
+        }
+        if let Some((_, stops)) = announcement.stops.take() {
             stops::stop_joiner(cx, set, actor, &stops);
             return true;
         } else if announcement.repeat_at <= now {
@@ -265,6 +272,7 @@ impl Sets {
             repeat_at: now,
             leases_end: LowerTime::NEVER,
             stops: None,
+            outdated: 0,
         });
         if announcement.unaware.is_empty() {
             return Some(announcement.leases_end);
