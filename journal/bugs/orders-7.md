@@ -1,11 +1,19 @@
 # orders-7: on an endpoint of two shards, a power cut ends a watchdog's stop for good
 
-Status: open
+Status: partly fixed
 
 Found by an independent test of the fixes to timers and gateways (a model). The gateway gets "go safe", which needs no resume, and never the stop. The raiser is told `Superseded`, though the only other command was older than the lapse.
 
 Cause: the shard takes a shared gateway's `superseded` as final, even where that is only doubt. A lone replica's warning is dated when it arrives ([gates-1](gates-1.md)). And after the raiser's own hosts have booted, nobody knows how old the alarm is.
 
-No fix has been tried. The first case needs the gateway to say that it is in doubt, and to drop the warning's time once the command has come; the alarm must then not be repeated for ever if that command was overruled. In the second, the shard cannot tell a stop from a move, and a move must not pass.
+Fix, for the second case: where a blackout has hidden its age, a safety alarm whose message is some trip's stop is not dated back, and is tried until it is handed over. Its own shard's later commands still end it.
 
-Test, expected to fail: `testing/bugs/orders/warning-of-older-move-ends-watchdog.py` and `testing/bugs/orders/power-cut-ends-watchdog-at-shared-gate.py`.
+Left: a stop that no trip names, and the first case. These ways were worked through, and none was built:
+
+- To pass any alarm in doubt would let an old move follow a stop, which is [brakes-12](brakes-12.md). With no trip, the shard cannot tell the two apart.
+- To drop the warning's time once its command has come does not help after a power cut. That command's own time is then known no better, so the doubt stays, and the alarm would be repeated for ever.
+- To pass a declared stop in the first case too, the gateway must tell doubt from a sure order, which changes what every gateway says. Without that, a stop would also follow commands that are surely later.
+
+Test: `shared_gate::a_declared_stop_outlasts_a_blackout_that_hides_its_age_and_nothing_else_does` in `crates/tidegate/tests/turns`. Expected to fail: the test after it, `testing/bugs/orders/warning-of-older-move-ends-watchdog.py` and `testing/bugs/orders/power-cut-ends-watchdog-at-shared-gate.py`, none of which declares a trip.
+
+Cost: such a stop can follow a command that another shard sent during the blackout.

@@ -95,6 +95,35 @@ fn a_watchdogs_stop_outlasts_the_wait_of_a_new_gateway() {
     assert_eq!((stops, timer_reports(&site.state(1))), (1, vec![]));
 }
 
+/// How often the gate gets an alarm that lapses in a blackout of its shard, 3 s after another shard's safety command.
+fn alarms_after_a_blackout(send: &str, trip: &str) -> usize {
+    let alarm =
+        format!("otherwise = {{ send = '{send}', to = 'gate', priority = 'safety', deadline = '100ms' }}");
+    let rule =
+        format!("demand = [{{ after = 'permit', expect = 'permit', within = '1s', {alarm} }}]\n{trip}");
+    let mut site = Site::apart(&synchronizer("watch", "machine/0", &rule));
+    site.run(1, &[Step::DriveGate(None)]);
+    site.sim.run_for(secs(3));
+    assert_eq!(site.sim.commands("gate").len(), 1);
+    assert!(site.passes(0, &Permit::default()));
+    site.black_out(millis(1500));
+    site.sim.run_for(secs(10));
+    site.sim.commands("gate").len()
+}
+
+#[test]
+fn a_declared_stop_outlasts_a_blackout_that_hides_its_age_and_nothing_else_does() {
+    let trip = "trips = [{ message = 'stop', resume = 'resume' }]";
+    assert_eq!(["stop", "resume", "park"].map(|send| alarms_after_a_blackout(send, trip)), [1, 0, 0]);
+}
+
+#[test]
+#[should_panic = "the stop never came"]
+fn so_does_a_stop_that_is_not_declared() {
+    // What is left of orders-7.
+    assert_eq!(alarms_after_a_blackout("stop", ""), 1, "the stop never came");
+}
+
 #[test]
 fn an_older_move_does_not_reach_a_gateway_that_attached_after_the_stop() {
     for (stops, release) in [(false, None), (true, None), (true, Some(0))] {

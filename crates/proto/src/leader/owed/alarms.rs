@@ -67,9 +67,13 @@ impl Owed {
         key: u64,
         failed: Option<Status>,
     ) {
-        let is_shared =
-            cx.state().added.alarms.get(&key).is_some_and(|it| is_for_shared_endpoint(cx.view(), &it.alarm));
-        if is_shared && failed == Some(Status::missed(Reason::Superseded)) {
+        let is_judged = cx
+            .state()
+            .added
+            .alarms
+            .get(&key)
+            .is_some_and(|it| is_judged_by_gateway(cx.view(), key, &it.alarm));
+        if is_judged && failed == Some(Status::missed(Reason::Superseded)) {
             return super::end_debt(cx, Debt::Alarm { key }, Reason::Superseded);
         }
         let failed = failed.is_some();
@@ -188,7 +192,7 @@ impl Owed {
             }
         }
         let mut backdate = Span::ZERO;
-        if is_for_shared_endpoint(cx.view(), &alarm) {
+        if is_judged_by_gateway(cx.view(), key, &alarm) {
             backdate = (cx.now.upper - cx.state().raised(key).upper).min(HORIZON - deadline).max(Span::ZERO);
         }
         let terms = Terms {
@@ -208,11 +212,19 @@ impl Owed {
     }
 }
 
-/// Only its gateway knows of other shards' stops. So the command is dated back to its raising, and the gateway's word
-/// that it is superseded is final.
-fn is_for_shared_endpoint(view: View, alarm: &Alarm) -> bool {
+/// Only a shared endpoint's gateway knows of other shards' stops. So the command is dated back to its raising, and the
+/// gateway's word that it is superseded is final. After a blackout it would lose to any command, which a stop must not.
+fn is_judged_by_gateway(view: View, key: u64, alarm: &Alarm) -> bool {
     let Address::Endpoint(endpoint) = alarm.to else { return false };
+    let is_stop = || {
+        let kind = view.host.program.true_kind(alarm.kind, &alarm.payload);
+        let trips = view.host.rules.trips();
+        alarm.priority == Priority::Safety
+            && trips.is_stop(kind) == Some(true)
+            && trips.pairs().all(|(_, resume)| resume != kind)
+    };
     view.host.net.cluster.endpoints.get(endpoint.0 as usize).is_some_and(|spec| spec.shards.len() > 1)
+        && !(view.now.since(view.state.raised(key)).width() > HORIZON && is_stop())
 }
 
 pub(super) fn is_for_own_actor(view: View, key: u64) -> bool {
