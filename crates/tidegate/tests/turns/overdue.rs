@@ -280,25 +280,38 @@ fn a_stop_that_opens_what_an_ordinary_turn_closes_is_no_resume() {
     }
 }
 
+/// A watchdog's stop, which opens what a resume closes, is held up until after a resume.
+fn after_an_overdue_stop(trip: &str) -> Site {
+    let demand = "demand = [{ after = 'park', expect = 'park', within = '1s', \
+                  otherwise = { send = 'stop', to = 'machine/1', deadline = '50ms' } }]";
+    let door = format!("interlock = [{{ message = 'tick', after = 'resume', until = 'stop' }}]\n{trip}");
+    let file = synchronizer("door", "machine/1", &door) + &synchronizer("watchdog", "machine/0", demand);
+    let mut site = Site::apart(&file);
+    assert!(site.passes(0, &Park::default()));
+    (0..3).for_each(|number| site.sim.world().pause(node(number)));
+    site.sim.run_for(millis(1500));
+    assert!(site.sim.deliver(site.at[1], &Resume {}, safety()).is_delivered());
+    site.sim.run_for(millis(500));
+    site.sim.brakes("motor/1");
+    (0..3).for_each(|number| site.sim.world().resume(node(number)));
+    site.sim.run_for(secs(2));
+    site
+}
+
 #[test]
 fn nor_is_a_trip_whatever_it_opens_and_any_other_leaves_its_machine_braked() {
     for trip in ["", "trips = [{ message = 'stop', resume = 'resume' }]"] {
-        let demand = "demand = [{ after = 'park', expect = 'park', within = '1s', \
-                      otherwise = { send = 'stop', to = 'machine/1', deadline = '50ms' } }]";
-        let door = format!("interlock = [{{ message = 'tick', after = 'resume', until = 'stop' }}]\n{trip}");
-        let file = synchronizer("door", "machine/1", &door) + &synchronizer("watchdog", "machine/0", demand);
-        let mut site = Site::apart(&file);
-        assert!(site.passes(0, &Park::default()));
-        (0..3).for_each(|number| site.sim.world().pause(node(number)));
-        site.sim.run_for(millis(1500));
-        assert!(site.sim.deliver(site.at[1], &Resume {}, safety()).is_delivered());
-        site.sim.run_for(millis(500));
-        site.sim.brakes("motor/1");
-        (0..3).for_each(|number| site.sim.world().resume(node(number)));
-        site.sim.run_for(secs(2));
+        let mut site = after_an_overdue_stop(trip);
         assert_eq!(site.latch(1).stopped, !trip.is_empty());
         assert!(!site.sim.brakes("motor/1").is_empty(), "{trip}");
     }
+}
+
+#[test]
+#[should_panic = "the stop never ran"]
+fn an_overdue_stop_runs_though_no_trip_names_it() {
+    // This is sets-3.
+    assert!(after_an_overdue_stop("").latch(1).stopped, "the stop never ran");
 }
 
 #[test]
