@@ -10,8 +10,11 @@ use crate::{
 /// An idle stream between shards keeps fewer outcomes than this, since they are not worth a frame.
 const OUTCOMES_AT_REST: usize = 80;
 /// Tables that programs and operators fill, that have a row for each actor or pair of shards, or that are rings.
-const LASTING: [&str; 12] = [
+const LASTING: [&str; 15] = [
     "openings",
+    "cell_openings",
+    "revocations",
+    "revocable",
     "actors",
     "seats",
     "wishes",

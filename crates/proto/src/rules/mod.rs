@@ -14,12 +14,13 @@ mod openings;
 mod permits;
 mod polls;
 mod questions;
+pub(crate) mod recent;
 mod replace;
 mod rule;
 mod scope;
 mod view;
 
-pub(crate) use self::openings::Openings;
+pub(crate) use self::{openings::Openings, questions::Closed};
 
 use std::borrow::Cow;
 
@@ -42,8 +43,8 @@ use serde::{Deserialize, Serialize};
 pub use view::{KeyView, RuleView};
 
 use crate::{
-    ActorId, ActorType, Address, Blob, Kind, LowerTime, Moment, Priority, Program, Reason, SetId, Span,
-    Trips, UpperTime,
+    ActorId, ActorType, Address, Blob, Kind, LowerTime, Moment, Priority, Program, Reason, SetId, ShardId,
+    Span, Trips, UpperTime,
 };
 
 /// The most that a change takes in an entry, beyond its keys, cells and payloads.
@@ -524,6 +525,10 @@ fn is_lifted(cells: &Cells, touch: &Touch, all: &[Touch]) -> bool {
 }
 
 impl Touch {
+    pub(crate) fn keeper(&self) -> ShardId {
+        self.cell.shard
+    }
+
     /// No less than its encoded size.
     fn bytes(&self) -> usize {
         self.cell.key.len() + self.holder.len() + 32

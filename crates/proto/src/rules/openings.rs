@@ -1,6 +1,6 @@
 //! When each cell was last opened. A timer that is looked at late is judged by that.
 //!
-//! A leader knows exactly what it has seen. Of earlier times it knows at most the last opening in each *bin* of cells.
+//! A leader knows exactly what it has seen. Of what it has had to forget, it knows the last opening in each *bin* of cells.
 
 use rustc_hash::FxHashMap;
 
@@ -20,12 +20,11 @@ pub(crate) struct Openings {
 }
 
 impl Openings {
-    pub(crate) fn new(known_from: UpperTime, bins: impl IntoIterator<Item = (u16, UpperTime)>) -> Self {
-        Self { cells: FxHashMap::default(), known_from, bins: bins.into_iter().collect() }
+    pub(crate) fn new(known_from: UpperTime) -> Self {
+        Self { cells: FxHashMap::default(), known_from, bins: FxHashMap::default() }
     }
 
-    /// Part of the disk format.
-    pub(crate) fn bin(cell: u64) -> u16 {
+    fn bin(cell: u64) -> u16 {
         (cell % BINS) as u16
     }
 

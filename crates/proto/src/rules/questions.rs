@@ -6,6 +6,16 @@ use super::{
 };
 use crate::{Kind, Moment, Part, Priority, Program, Reason, Span, UpperTime};
 
+/// What is known of when holds were closed.
+#[derive(Clone, Copy)]
+pub(crate) struct Closed<'a> {
+    pub cells: &'a Cells,
+    /// By this leader.
+    pub closings: &'a Openings,
+    /// By the log, for a rule whose cells do not say.
+    pub may_be_revoked_since: &'a dyn Fn(u64, UpperTime) -> bool,
+}
+
 impl Rules {
     /// Whether a `deadline` or a `not_before` is about this kind. Asked for every turn.
     pub(crate) fn has_terms(&self, kind: Kind) -> bool {
@@ -83,7 +93,7 @@ impl Rules {
     pub(crate) fn is_stale_resume(
         &self,
         program: &dyn Program,
-        memory: (&Cells, &Openings),
+        memory: Closed<'_>,
         subject: &Subject<'_>,
         due: UpperTime,
     ) -> bool {
@@ -145,10 +155,24 @@ impl Rules {
         footprint.binding.iter().filter(closes).map(|touch| hold_of(touch, &touch.holder)).collect()
     }
 
+    /// Those of them that no cell remembers.
+    pub(crate) fn revoked_holds(&self, footprint: &Footprint) -> impl Iterator<Item = u64> {
+        let revokes = |touch: &&Touch| {
+            touch.role == Role::Ends && self.rule(touch.cell.rule).is_some_and(Rule::revokes_without_trace)
+        };
+        let touches = footprint.all.as_ref().unwrap_or(&footprint.binding);
+        touches.iter().filter(revokes).map(|touch| hold_of(touch, &touch.holder))
+    }
+
+    /// Tells one set of the rules that have such holds from another. Zero for none.
+    pub(crate) fn revocable_digest(&self) -> u64 {
+        self.rules.iter().filter(|rule| rule.revokes_without_trace()).fold(0, |all, rule| all ^ rule.id.0)
+    }
+
     /// Leaves out what a turn that was `due` then would open, if a later cause has closed it. True if there was any.
     pub(crate) fn drop_stale_openings(
         &self,
-        (cells, closings): (&Cells, &Openings),
+        Closed { cells, closings, may_be_revoked_since }: Closed<'_>,
         footprint: &mut Footprint,
         due: UpperTime,
     ) -> bool {
@@ -157,9 +181,9 @@ impl Rules {
             // Each closing of a counted interlock has a place of its own to be freed.
             let is_counted = matches!(rule.form, Form::Interlock { at_most: Some(_), .. });
             let is_later = |holder: &str| {
-                // Only a rule that sees safety messages logs when it revoked, so for any other it may have been since.
                 let logged = || {
-                    closer == Role::Ends && !rule.sees_safety && rule.has_role(closer)
+                    rule.revokes_without_trace()
+                        && may_be_revoked_since(hold_of(touch, holder), due + Span(1))
                         || cells.get(&touch.cell).is_some_and(|it| it.is_closed_since(holder, due))
                 };
                 closings.is_since(hold_of(touch, holder), due + Span(1)).unwrap_or_else(logged)
@@ -206,11 +230,19 @@ impl Rules {
         self.may_open(cells, &footprint.binding, now)
     }
 
-    /// The first of these rules for whose cell `was_opened` holds.
-    pub(crate) fn opened(&self, touches: &[Touch], was_opened: impl Fn(u64) -> bool) -> Option<Reason> {
-        let mut opened =
-            touches.iter().filter(|it| it.role == Role::Gated && was_opened(it.cell.fingerprint()));
-        opened.find_map(|touch| Some(self.rule(touch.cell.rule)?.reason(&touch.cell.key)))
+    /// The first of these rules for whose cell `was_opened` holds, or is not known.
+    pub(crate) fn opened(
+        &self,
+        touches: &[Touch],
+        was_opened: impl Fn(u64) -> Option<bool>,
+    ) -> Option<Reason> {
+        touches.iter().filter(|it| it.role == Role::Gated).find_map(|Touch { cell, .. }| {
+            let rule = self.rule(cell.rule)?;
+            match was_opened(cell.fingerprint()) {
+                Some(is_opened) => is_opened.then(|| rule.reason(&cell.key)),
+                None => Some(rule.unmet("proof that it did not hold this timer past its slack".into())),
+            }
+        })
     }
 
     /// The cells that a turn would close if it ran now.
@@ -250,6 +282,14 @@ impl Rule {
             Form::Requires(_) => Some(Role::Ends),
             _ => None,
         }
+    }
+
+    /// Only a rule that sees safety messages keeps in its cell when it revoked.
+    fn revokes_without_trace(&self) -> bool {
+        self.closer() == Some(Role::Ends)
+            && !self.sees_safety
+            && !self.is_shared()
+            && self.has_role(Role::Ends)
     }
 
     fn has_role(&self, wanted: Role) -> bool {

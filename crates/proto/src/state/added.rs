@@ -68,7 +68,14 @@ added! {
     22 => guards: super::guards::Guards,
     23 => timer_lists: crate::tables::journal::Table<u32, crate::timer_lists::TimerList>,
     24 => permitted: crate::tables::journal::Table<u64, Vec<(crate::ShardId, crate::LowerTime)>>,
+    /// The last in each bin, from releases up to 0.5.0.
     25 => openings: crate::tables::journal::Table<u16, UpperTime>,
+    26 => cell_openings: crate::tables::journal::Table<u16, crate::rules::recent::Bin>,
+    27 => revocations: crate::tables::journal::Table<u16, crate::rules::recent::Bin>,
+    /// A digest of the rules whose revocations are logged, and since when they all are.
+    28 => revocable: super::Single<(u64, UpperTime)>,
+    /// When the timers that have had to wait fell due.
+    29 => waiting_timers: super::LargeTable<super::TimerId, UpperTime>,
     140 => alarm_origins: crate::tables::journal::Table<u64, super::alarms::Origin>,
     141 => adoptions: crate::tables::journal::Table<u64, super::Adoption>,
     142 => line_causes: crate::tables::journal::Table<crate::wire::line::Line, super::LineCauses>,

@@ -12,6 +12,7 @@ pub(super) use self::rows::Guards;
 use super::{Event, Events, Op, Outgoing, State};
 use crate::{
     LowerTime, Reason, ShardId, Span, Ticket, UpperTime,
+    rules::recent,
     stream::{MessageId, Party, Status},
 };
 
@@ -54,10 +55,25 @@ pub(crate) enum GuardChange {
         cell: u64,
         from: UpperTime,
     },
-    /// A keeper has opened a cell in this [bin](crate::rules::Openings).
+    /// A keeper has opened a cell in this [bin](recent). Written only by releases up to 0.5.0.
     Opened {
         bin: u16,
         at: UpperTime,
+    },
+    /// A keeper has opened this cell.
+    OpenedCell {
+        cell: u64,
+        at: UpperTime,
+    },
+    /// A turn with a cause of this time has revoked permits, which leaves no cell.
+    Revoked {
+        hold: u64,
+        at: UpperTime,
+    },
+    /// The rules with this digest have each revocation logged after this time.
+    Revocable {
+        digest: u64,
+        after: UpperTime,
     },
 }
 
@@ -89,6 +105,13 @@ impl State {
                 let last = self.added.openings.get(&bin).copied();
                 self.added.openings.set(index, bin, last.max(Some(at)));
             }
+            GuardChange::OpenedCell { cell, at } => {
+                recent::OPENINGS.note(&mut self.added.cell_openings, index, cell, at);
+            }
+            GuardChange::Revoked { hold, at } => {
+                recent::REVOCATIONS.note(&mut self.added.revocations, index, hold, at);
+            }
+            GuardChange::Revocable { digest, after } => self.added.revocable.set(index, (digest, after)),
             GuardChange::Permitted { cell, ref shards } => {
                 self.added.permitted.set(index, cell, (!shards.is_empty()).then(|| shards.clone()));
             }
@@ -103,6 +126,18 @@ impl State {
             }
             self.added.guards.set(index, command, Some(Guard { is_withdrawn: true, ..guard }));
         }
+    }
+
+    /// Whether this shard, as its keeper, has opened the cell then or later, if that is known.
+    pub(crate) fn is_opened_since(&self, cell: u64, time: UpperTime) -> Option<bool> {
+        let unnoted = self.added.openings.get(&recent::OPENINGS.bin(cell)).copied();
+        recent::OPENINGS.is_since(&self.added.cell_openings, unnoted, cell, time)
+    }
+
+    /// Whether a cause of that time or later may have revoked these permits.
+    pub(crate) fn may_be_revoked_since(&self, hold: u64, time: UpperTime) -> bool {
+        let unnoted = self.added.revocable.get().map_or(UpperTime::NEVER, |&(_, after)| after);
+        recent::REVOCATIONS.is_since(&self.added.revocations, Some(unnoted), hold, time).unwrap_or(true)
     }
 
     /// The change that withdraws what rests on this cell, if anything does.

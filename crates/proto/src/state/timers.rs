@@ -29,6 +29,8 @@ pub(crate) enum TimerNote {
     Told,
     /// It has a deadline, and falls due no sooner than this.
     Due(UpperTime),
+    /// It fell due then, and has to wait. The shard's clocks part meanwhile, so a later leader could not tell.
+    Waits(UpperTime),
 }
 
 impl State {
@@ -56,6 +58,9 @@ impl State {
         if self.added.timer_dues.contains_key(&id) {
             self.added.timer_dues.set(index, id, None);
         }
+        if self.added.waiting_timers.contains_key(&id) {
+            self.added.waiting_timers.set(index, id, None);
+        }
         self.disown_stand_in(index, Owing::Timer(id));
     }
 
@@ -65,6 +70,7 @@ impl State {
             TimerNote::Touched => self.added.touched_timers.set(index, id, version),
             TimerNote::Untouched => self.added.touched_timers.set(index, id, None),
             TimerNote::Due(due) => self.added.timer_dues.set(index, id, Some(*due)),
+            TimerNote::Waits(due) => self.added.waiting_timers.set(index, id, Some(*due)),
             TimerNote::Told => self.added.told_timers.set(index, id, Some(())),
         }
     }

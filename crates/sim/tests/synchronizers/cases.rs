@@ -308,3 +308,24 @@ fn a_demand_that_lapsed_while_its_group_was_undecided_stops_its_actor_first() {
     }
     assert!(lapsed > 0, "no verdict was late");
 }
+
+#[test]
+fn a_group_is_gathered_in_time_however_long_its_links_have_been_quiet() {
+    let members =
+        "members = [{ kind = 'M', to = 'a1' }, { kind = 'M', to = 'a3' }, { kind = 'M', to = 'a5' }]";
+    let mut missed = Vec::new();
+    for (form, quiet) in ["atomic", "ordered"].into_iter().flat_map(|form| (1..16).map(move |it| (form, it)))
+    {
+        let rule = format!("[[synchronizer.{form}]]\n{members}\nwithin = '40ms'");
+        let mut trial = under(quiet as u64, "['a1', 'a3', 'a5']", [rule]);
+        for round in 0..2 {
+            trial.world.run_for(Span::secs(quiet));
+            let notes = [1, 3, 5].map(|actor| trial.post(&[actor], MEMBER, 0, (0, 40)));
+            trial.world.run_for(Span::millis(100));
+            let outcome = trial.outcome(notes[0]);
+            missed
+                .extend((!matches!(outcome, Outcome::Delivered(_))).then_some((form, quiet, round, outcome)));
+        }
+    }
+    assert_eq!(missed, []);
+}

@@ -4,6 +4,7 @@ mod alarms;
 mod crossings;
 mod edited_sets;
 mod gathered;
+mod keepers;
 mod limits;
 mod origins;
 mod overdue;

@@ -518,3 +518,60 @@ fn no_ordinary_turn_passes_a_watchdog_however_many_keys_expire_with_it() {
     assert!(site.state(0).count("permit") > 4000);
     assert_eq!([0, 1, 2].map(|at| (site.latch(at).stopped, site.state(at).count("drive"))), [(true, 0); 3]);
 }
+
+#[test]
+fn a_timer_that_was_due_before_a_takeover_grants_its_permit_unless_that_was_revoked_since() {
+    for (parks_at, is_own_key) in [(100, true), (1000, false), (1000, true)] {
+        let mut site = Site::new(
+            "requires = [{ message = 'drive', after = 'permit', revoked_by = 'park', key = 'steps' }]
+             window = [{ message = 'permit', not_before = '5s' }]",
+        );
+        site.run(1, &[later("permit", 500, 60_000, &[])]);
+        site.sim.run_for(millis(parks_at));
+        assert!(site.passes(1, &Park { steps: if is_own_key { vec![] } else { vec![Step::Cancel(7)] } }));
+        site.sim.run_for(secs(1));
+        site.run(1, &[]);
+        restart_for(&mut site, millis(100));
+        site.sim.run_for(secs(4));
+        assert_eq!(site.state(1).count("permit"), 1);
+        assert_eq!(site.passes(1, &Drive::default()), parks_at < 500 || !is_own_key, "at {parks_at} ms");
+    }
+}
+
+#[test]
+fn a_timer_grants_no_permit_that_was_revoked_under_the_rules_earlier_name() {
+    let rules = |name| {
+        format!(
+            "requires = [{{ name = '{name}', message = 'drive', after = 'permit', revoked_by = 'park' }}]
+             window = [{{ message = 'permit', not_before = '5s' }}]"
+        )
+    };
+    let mut site = Site::new(&rules("old"));
+    site.run(1, &[later("permit", 200, 60_000, &[]), later("park", 1200, 20, &[])]);
+    site.sim.run_for(secs(2));
+    site.edit_rules(&rules("new"), "");
+    site.sim.run_for(secs(4));
+    assert_eq!(site.state(1).count("permit"), 1);
+    assert!(!site.passes(1, &Drive::default()));
+}
+
+#[test]
+fn a_timer_that_waits_through_blackouts_stays_older_than_a_later_closing() {
+    let rules = [
+        "interlock = [{ message = 'drive', after = 'park', until = 'permit' }]",
+        "requires = [{ message = 'drive', after = 'permit', revoked_by = 'park' }]",
+    ];
+    for rule in rules {
+        let mut site = Site::new(rule);
+        site.defects.set("permit", u32::MAX);
+        site.run(1, &[later("permit", 200, 20, &[]), later("park", 1200, 20, &[])]);
+        for _ in 0..2 {
+            site.sim.run_for(secs(2));
+            site.black_out(millis(100));
+        }
+        site.defects.set("permit", 0);
+        site.sim.run_for(secs(3));
+        assert_eq!(site.state(1).count("permit"), 1);
+        assert!(!site.passes(1, &Drive::default()), "{rule}");
+    }
+}

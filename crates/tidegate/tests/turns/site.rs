@@ -63,7 +63,7 @@ pub(crate) enum Step {
     ResumeIn(u64),
     /// Sets a timer for [`Fuse`].
     FuseIn(u64),
-    /// Sets this many timers for a [`Linger`] that takes no time.
+    /// Sets this many timers for a [`Linger`] that takes no time, with a deadline of 10 ms.
     ManySafety {
         count: u32,
         after: u64,
@@ -256,7 +256,8 @@ impl Machine {
             Step::ResumeIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Resume {}),
             Step::FuseIn(after) => cx.set_safety_timer::<Self, _>(Timer::after(millis(after)), &Fuse {}),
             Step::ManySafety { count, after } => (0..count).for_each(|key| {
-                cx.set_safety_timer::<Self, _>(Timer::after(millis(after)).key(key), &Linger(0))
+                let timer = Timer::after(millis(after)).deadline(millis(10));
+                cx.set_safety_timer::<Self, _>(timer.key(key), &Linger(0))
             }),
             Step::TellAndHear(to) => {
                 self.turns.push(("told".into(), cx.now()));

@@ -42,7 +42,7 @@ pub(super) use self::{
     hand_over::is_hand_over,
     ledger::Debt,
     stand_ins::{forget_stand_in, stand_in, stand_in_of, stood_in_for},
-    timers::{begin_asking, set_listed_timers, take_timer, wait_for_actor},
+    timers::{begin_asking, note_wait, set_listed_timers, take_timer, wait_for_actor},
 };
 
 /// How soon an actor should see an outcome, or have its first turn.

@@ -11,7 +11,7 @@ use crate::{
         rules::RuleGate,
         schedule::{Carried, Costs, Item, Schedule, Work},
     },
-    state::{Op, Timer, TimerId, TimerTerms},
+    state::{Op, Timer, TimerId, TimerNote, TimerTerms},
     stream::Message,
     time::parting,
     timer_lists::TIMERS_AT_ONCE,
@@ -179,7 +179,8 @@ impl Owed {
             let held = tightened.release.filter(|_| !rules.follow_sets(kind));
             message.release = held.unwrap_or(release) - waited.max(Span::ZERO);
         }
-        Carried { from, message, due: fell_due, gives_up: [slack_ends, UpperTime::LONG_AGO] }
+        let due = view.state.added.waiting_timers.get(&id).copied().unwrap_or(fell_due);
+        Carried { from, message, due, gives_up: [slack_ends, UpperTime::LONG_AGO] }
     }
 }
 
@@ -229,6 +230,17 @@ fn end_of_slack(view: View, timer: &Timer) -> LowerTime {
 /// A timer that has had to wait for its actor has yet to get its time for an answer.
 pub(in crate::leader) fn wait_for_actor(schedule: &mut Schedule, number: u64) {
     set_answer_time(schedule, number, |_| Some(UpperTime::LONG_AGO));
+}
+
+/// Logs when this item fell due, if it is a timer that could undo a closing while it waits.
+pub(in crate::leader) fn note_wait(cx: &mut Context, schedule: &Schedule, rules: &RuleGate, number: u64) {
+    if let Some(&Item { slot, work: Work::Timer { key, carried: Some(ref carried) }, .. }) =
+        schedule.get(number)
+        && rules.watches(carried.message.kind)
+        && !cx.state().added.waiting_timers.contains_key(&(slot, key))
+    {
+        cx.log.record(Op::TimerNote { id: (slot, key), note: TimerNote::Waits(carried.due) });
+    }
 }
 
 /// Call it before the rules are asked.

@@ -68,6 +68,8 @@ impl Router {
                     number,
                     cleared,
                 );
+            } else {
+                self.call(cx, |it, cx| owed::note_wait(cx, &it.schedule, &it.rules, number));
             }
             considered += 1;
             if considered == CONSIDERED_MAX {

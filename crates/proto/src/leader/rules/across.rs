@@ -2,7 +2,7 @@
 
 use super::{RuleGate, guards, raise};
 use crate::{
-    Address, Lane, ShardId, Span, Term, UpperTime,
+    Address, Lane, Moment, ShardId, Span, Term, UpperTime,
     group::{GroupMembership, GroupMessage},
     leader::{
         commits::AfterCommit,
@@ -24,10 +24,16 @@ use crate::{
 /// What a message waits for until its keeper has answered.
 pub(in crate::leader) const A_PASS: &str = "a pass for its key";
 
+/// A claim that waits for a clock sample is tried again this often.
+const SAMPLE_WITHIN: Span = Span::millis(1);
+
 pub(super) struct Across {
     claims: Claims,
     keeper: Keeper,
     sweep_at: UpperTime,
+    /// Messages with lower numbers are of earlier terms.
+    first_arrival: u64,
+    arrived_last: UpperTime,
 }
 
 impl Across {
@@ -36,7 +42,19 @@ impl Across {
             claims: Claims::new(shard, term),
             keeper: Keeper::new(shard, term),
             sweep_at: UpperTime::LONG_AGO,
+            first_arrival: 0,
+            arrived_last: UpperTime::LONG_AGO,
         }
+    }
+
+    /// When a message that makes its claim now counts as having arrived. No earlier leader has logged that.
+    fn arrival(&mut self, now: Moment, number: u64, message: &Message) -> UpperTime {
+        if number < self.first_arrival {
+            return now.upper - (now.lower - message.sent.lower.max(message.opens()));
+        }
+        // Those of one step keep their order too.
+        self.arrived_last = now.upper.max(self.arrived_last + Span(1));
+        self.arrived_last
     }
 
     fn is_idle(&self, state: &State) -> bool {
@@ -51,9 +69,14 @@ fn kept<'a>(rules: &'a Rules, state: &'a State) -> Kept<'a> {
 impl RuleGate {
     /// Takes over the passes that are out, and the shard's rules.
     pub(in crate::leader) fn resume_rules(&mut self, cx: &mut Context, inherited: UpperTime) {
-        (self.openings, self.closed_by) = (Openings::new(inherited, []), Openings::new(inherited, []));
-        let bins = cx.state().added.openings.iter().map(|(&bin, &at)| (bin, at));
-        self.across.keeper.resume(&cx.state().loans, Openings::new(UpperTime::LONG_AGO, bins));
+        (self.openings, self.closed_by) = (Openings::new(inherited), Openings::new(inherited));
+        self.across.keeper.resume(&cx.state().loans, cx.now.lower);
+        self.across.first_arrival = cx.state().next_arrival();
+        // What was revoked before an upgrade, or under a rule's earlier name, is not known.
+        let digest = cx.host.rules.revocable_digest();
+        if cx.state().added.revocable.get().map_or(0, |&(logged, _)| logged) != digest {
+            cx.log.record(Op::Guard(GuardChange::Revocable { digest, after: inherited }));
+        }
         self.take_up_rules(cx);
     }
 
@@ -63,8 +86,7 @@ impl RuleGate {
         if !self.is_shared(key.rule) {
             return self.openings.note([cell], at);
         }
-        self.across.keeper.note_opening(cell, at);
-        cx.log.record(Op::Guard(GuardChange::Opened { bin: Openings::bin(cell), at }));
+        cx.log.record(Op::Guard(GuardChange::OpenedCell { cell, at }));
     }
 
     pub(super) fn stir_keeper(&mut self) {
@@ -104,15 +126,24 @@ impl RuleGate {
             Standing::Passed { until } => return Some(until),
             Standing::Waiting => {}
             Standing::Unclaimed => {
-                let touches = needed();
+                let (touches, gathers) = (needed(), rules.gathers(&subject));
                 self.end_claim(cx, schedule, number, None);
                 let mut actions =
                     vec![Action::Held(number, touches.as_ref().err().cloned().unwrap_or(reason))];
                 if let Ok(touches) = touches {
                     let carried = schedule.get(number).and_then(|item| item.work.carried());
                     let ends = carried.map_or([UpperTime::NEVER; 2], |it| it.gives_up);
-                    let ends = [ends[0], ends[1].min(message.expires())];
-                    self.across.claims.open(number, actor, ends, &touches, now, &mut actions);
+                    let deadline = ends[1].min(message.expires());
+                    let arrived =
+                        carried.map_or_else(|| self.across.arrival(cx.now, number, message), |it| it.due);
+                    // Over a link that has long been quiet, the keeper would see too little time left for the group.
+                    let mut keepers = touches.iter().filter(|_| gathers).map(|it| Party::Shard(it.keeper()));
+                    if keepers.any(|keeper| cx.host.net.needs_sample(keeper, || deadline - now)) {
+                        schedule.set_alarm(number, cx.host.net.now() + SAMPLE_WITHIN, true);
+                    } else {
+                        let times = [arrived, ends[0], deadline];
+                        self.across.claims.open(number, actor, times, &touches, now, &mut actions);
+                    }
                 }
                 perform(cx, schedule, actions, false);
             }
@@ -189,7 +220,8 @@ impl RuleGate {
             self.give_back_idle_passes(cx, schedule, is_held);
         }
         if cx.has_log_room() {
-            self.across.keeper.serve(kept(&self.in_force, cx.state()), cx.now, &mut actions);
+            let is_opened_since = &|cell, time| cx.state().is_opened_since(cell, time);
+            self.across.keeper.serve(kept(&self.in_force, cx.state()), is_opened_since, cx.now, &mut actions);
             perform_apart(cx, schedule, actions, false);
             cx.urgency.again_if(self.across.keeper.is_stirred());
         }
@@ -261,7 +293,7 @@ pub(super) fn perform(
             }
             Action::Permit(cell, shards) => cx.log.append(Op::Guard(GuardChange::Permitted { cell, shards })),
             Action::Withdraw(cell) => guards::withdraw_resting(cx, cell),
-            Action::NoteOpening(bin, at) => cx.log.append(Op::Guard(GuardChange::Opened { bin, at })),
+            Action::NoteOpening(cell, at) => cx.log.append(Op::Guard(GuardChange::OpenedCell { cell, at })),
             Action::RecordNothing => cx.log.append(Op::Nothing),
             Action::Held(number, reason) => {
                 if let Some(item) = schedule.get_mut(number) {

@@ -36,7 +36,7 @@ use crate::{
     ActorId, Address, Instant, LowerTime, Moment, Part, Reason, SAFETY_BYTES_MAX, ShardId, Span, Term,
     UpperTime,
     invariants::Check,
-    rules::{CellKey, Gate, Openings, Rules, Subject},
+    rules::{CellKey, Closed, Gate, Openings, Rules, Subject},
     state::State,
     stream::{Message, MessageId},
 };
@@ -95,8 +95,8 @@ impl RuleGate {
             is_catching_up,
             has_lapsed: false,
             closings: guards::Closings::default(),
-            openings: Openings::new(UpperTime::LONG_AGO, []),
-            closed_by: Openings::new(UpperTime::LONG_AGO, []),
+            openings: Openings::new(UpperTime::LONG_AGO),
+            closed_by: Openings::new(UpperTime::LONG_AGO),
             woke_at: UpperTime::LONG_AGO,
         }
     }
@@ -181,8 +181,15 @@ impl RuleGate {
             |it: &&Carried| self.watches(it.message.kind) && it.message.payload.len() <= SAFETY_BYTES_MAX;
         work.carried().filter(is_readable).is_some_and(|Carried { from, message, due, .. }| {
             let subject = self.subject_from(view, *from, message);
-            self.is_stale_resume(&**view.host.program, (&view.state.cells, &self.closed_by), &subject, *due)
+            self.with_closed(view, |closed| {
+                self.is_stale_resume(&**view.host.program, closed, &subject, *due)
+            })
         })
+    }
+
+    fn with_closed<T>(&self, view: View, ask: impl FnOnce(Closed<'_>) -> T) -> T {
+        let may_be_revoked_since = &|hold, time| view.state.may_be_revoked_since(hold, time);
+        ask(Closed { cells: &view.state.cells, closings: &self.closed_by, may_be_revoked_since })
     }
 
     /// What the rules that remember say. `None` while it waits for its keys or its passes.

@@ -9,7 +9,7 @@ use crate::{
         schedule::{Item, Schedule},
     },
     rules::{Change, Footprint, Timing},
-    state::Op,
+    state::{GuardChange, Op},
 };
 
 impl RuleGate {
@@ -46,6 +46,7 @@ impl RuleGate {
             let changes = self.memory_of(cx.view(), item, footprint);
             self.review_at_once_if_due(cx, &changes);
             memory.extend(raise::compile_changes(cx.view(), changes));
+            memory.extend(self.revocations(cx.view(), item, footprint));
             schedule.get_mut(number).expect("it was just there").remembered = true;
         }
         cx.log.fit_together(memory.into_iter().chain(ops).collect(), 0)
@@ -71,6 +72,7 @@ impl RuleGate {
         let changes = self.memory_of(cx.view(), item, footprint);
         self.review_at_once_if_due(cx, &changes);
         raise::compile_changes(cx.view(), changes).into_iter().for_each(|op| cx.log.append(op));
+        self.revocations(cx.view(), item, footprint).into_iter().for_each(|op| cx.log.append(op));
         if item.part == Part::Latch || !cx.state().added.guards.is_empty() {
             self.withdraw_commands(cx, footprint, item.part);
         }
@@ -82,11 +84,21 @@ impl RuleGate {
         Some(self.in_force.footprint(&**view.host.program, &self.subject_from(view, from, message)))
     }
 
+    /// What a later leader needs, to keep an older timer or alarm from granting what this turn has revoked.
+    fn revocations(&self, view: View, item: &Item, footprint: &Footprint) -> Vec<Op> {
+        let Some(Timing { sent, started, .. }) = timing(item).filter(|_| !item.remembered) else {
+            return Vec::new();
+        };
+        let at = || due(view, item).unwrap_or(sent.upper.min(started.upper));
+        self.revoked_holds(footprint).map(|hold| Op::Guard(GuardChange::Revoked { hold, at: at() })).collect()
+    }
+
     fn memory_of(&mut self, view: View, item: &Item, footprint: &Footprint) -> Vec<Change> {
         let Some(timing) = timing(item).filter(|_| !item.remembered) else { return Vec::new() };
         let (cells, due, mut rest) = (&view.state.cells, due(view, item), None);
         if let Some(due) = due {
-            self.in_force.drop_stale_openings((cells, &self.closed_by), rest.insert(footprint.clone()), due);
+            let rest = rest.insert(footprint.clone());
+            self.with_closed(view, |closed| self.in_force.drop_stale_openings(closed, rest, due));
         }
         let footprint = rest.as_ref().unwrap_or(footprint);
         // Ordinary messages have no order against a timer.

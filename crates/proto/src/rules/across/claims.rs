@@ -35,6 +35,7 @@ struct Claim {
     actor: ActorId,
     deadline: UpperTime,
     stale_at: UpperTime,
+    arrived: UpperTime,
     /// In the order of their shards. Passes are taken in this order, so claims cannot wait in a circle.
     keepers: Vec<(ShardId, Vec<Touch>)>,
     passes: Vec<Serial>,
@@ -67,8 +68,9 @@ impl Claim {
     fn ask(&mut self, now: UpperTime, out: &mut Vec<Action>) {
         self.repeat_at = now + REPEAT;
         if let Some((keeper, touches)) = self.asking().cloned() {
-            let Self { id, actor, deadline, stale_at, .. } = *self;
-            let word = ToKeeper::Claim { claim: id, actor, touches, deadline, stale_at };
+            let Self { id, actor, deadline, stale_at, arrived, .. } = *self;
+            let waited = (now - arrived).max(Span::ZERO);
+            let word = ToKeeper::Claim { claim: id, actor, touches, deadline, stale_at, waited };
             let action = if std::mem::take(&mut self.answered) { Action::Say } else { Action::Insist };
             out.push(action(keeper, RuleMessage::ToKeeper(word)));
         }
@@ -102,7 +104,7 @@ impl Claims {
         &mut self,
         message: u64,
         actor: ActorId,
-        [stale_at, deadline]: [UpperTime; 2],
+        [arrived, stale_at, deadline]: [UpperTime; 3],
         touches: &[Touch],
         now: UpperTime,
         out: &mut Vec<Action>,
@@ -115,6 +117,7 @@ impl Claims {
             actor,
             deadline,
             stale_at,
+            arrived,
             keepers,
             passes,
             watching: None,

@@ -9,7 +9,6 @@ use super::{
 };
 use crate::{
     ActorId, LowerTime, Moment, Reason, ShardId, Span, Term, UpperTime,
-    rules::Openings,
     rules::{CellKey, Cells, Form, Gate, Rule, Rules, Timing, Touch},
 };
 
@@ -20,11 +19,16 @@ const MARGIN: Span = Span::millis(2);
 const SLICE: usize = 256;
 /// Many claims are renewed in turns, so each that waits lets the others be silent this much longer.
 const TURN: Span = Span::micros(500);
+/// A new leader hears every claim that waits within this, if its shard has a leader.
+const RENEWALS_WITHIN: Span = Span(RENEW.0 * 3);
 /// Tickets begin after this.
 const FRONT: u64 = 0;
 
 /// The logged passes that are out.
 pub(crate) type Loans = FxHashMap<Serial, Box<Loan>>;
+
+/// Whether the cell with this fingerprint was opened then or later, if that is known.
+type IsOpenedSince<'a> = dyn Fn(u64, UpperTime) -> Option<bool> + 'a;
 
 /// What a keeper has in its log, and the rules that it keeps.
 #[derive(Clone, Copy)]
@@ -48,7 +52,8 @@ pub(crate) struct Keeper {
     borrowers: FxHashSet<Serial>,
     /// Cells whose queues may be able to move, and the first ticket in each that is still to be judged.
     stirred: BTreeMap<CellKey, u64>,
-    openings: Openings,
+    /// Until then, a claim that an earlier leader knew may still be on its way.
+    has_heard_all: LowerTime,
 }
 
 struct Queue {
@@ -60,6 +65,8 @@ struct Queue {
 
 struct Waiter {
     ticket: u64,
+    /// Orders the members of groups. Unlike its ticket, it is the same under a new leader.
+    arrived: UpperTime,
     actor: ActorId,
     touches: Vec<Touch>,
     deadline: UpperTime,
@@ -129,17 +136,13 @@ impl Keeper {
             lent: FxHashSet::default(),
             borrowers: FxHashSet::default(),
             stirred: BTreeMap::new(),
-            openings: Openings::new(UpperTime::LONG_AGO, []),
+            has_heard_all: LowerTime::LONG_AGO,
         }
     }
 
-    pub(crate) fn resume(&mut self, loans: &Loans, openings: Openings) {
-        self.openings = openings;
+    pub(crate) fn resume(&mut self, loans: &Loans, now: LowerTime) {
+        self.has_heard_all = now + RENEWALS_WITHIN;
         loans.values().for_each(|loan| self.note(loan));
-    }
-
-    pub(crate) fn note_opening(&mut self, cell: u64, at: UpperTime) {
-        self.openings.note([cell], at);
     }
 
     /// The rules have changed, so any queue may be able to move.
@@ -168,10 +171,14 @@ impl Keeper {
         }
         match word {
             ToKeeper::Claim { claim, .. } if self.borrowers.contains(&claim) => {}
-            ToKeeper::Claim { claim, actor, touches, deadline, stale_at } => {
-                let heard = present.ours.upper;
+            ToKeeper::Claim { claim, actor, touches, deadline, stale_at, waited } => {
+                let (heard, arrived) = (present.ours.upper, present.ours.upper - waited);
                 if let Some(waiter) = self.waiters.get_mut(&claim) {
                     waiter.heard = heard;
+                    // A takeover may have held up the first copy.
+                    if present.ours.lower < self.has_heard_all {
+                        waiter.arrived = arrived.min(waiter.arrived);
+                    }
                     let place = waiter.place.map(|place| ToClaimant::Join { claim, place });
                     let held = waiter.held.clone().map(|reason| ToClaimant::Held { claim, reason });
                     return out
@@ -188,7 +195,17 @@ impl Keeper {
                 let [deadline, stale_at] = [deadline, stale_at].map(|it| present.limit(it));
                 self.waiters.insert(
                     claim,
-                    Waiter { ticket, actor, touches, deadline, stale_at, heard, held: None, place: None },
+                    Waiter {
+                        ticket,
+                        arrived,
+                        actor,
+                        touches,
+                        deadline,
+                        stale_at,
+                        heard,
+                        held: None,
+                        place: None,
+                    },
                 );
             }
             // Its pass will come back unused, so it need not wait for a recall.
@@ -212,10 +229,7 @@ impl Keeper {
                     let changes = timing.map(|timing| rules.record(cells, &loan.touches, &timing, is_old));
                     if let Some(Timing { ended, .. }) = timing {
                         let opened = rules.may_open(cells, &loan.touches, present.ours);
-                        out.extend(
-                            opened.iter().map(|&cell| Action::NoteOpening(Openings::bin(cell), ended.upper)),
-                        );
-                        self.openings.note(opened, ended.upper);
+                        out.extend(opened.into_iter().map(|cell| Action::NoteOpening(cell, ended.upper)));
                     }
                     out.push(Action::TakeBack(pass, changes.unwrap_or_default()));
                     self.borrowers.remove(&loan.claim);
@@ -244,7 +258,13 @@ impl Keeper {
     }
 
     /// Moves the queues that can move, each by a slice. Every earlier action must have been applied to `cells`.
-    pub(crate) fn serve(&mut self, kept: Kept<'_>, now: Moment, out: &mut Vec<Action>) {
+    pub(crate) fn serve(
+        &mut self,
+        kept: Kept<'_>,
+        is_opened_since: &IsOpenedSince<'_>,
+        now: Moment,
+        out: &mut Vec<Action>,
+    ) {
         let mut stirred: Vec<_> = std::mem::take(&mut self.stirred).into_iter().collect();
         // A claim that has waited for several cells goes before a newcomer to one of them.
         stirred.sort_by_key(|&(_, from)| from);
@@ -258,23 +278,31 @@ impl Keeper {
             let next = unjudged.next().map(|(&ticket, _)| ticket);
             match kept.rules.rule(cell.rule) {
                 Some(rule) if matches!(rule.form, Form::Atomic { .. }) => {
-                    while self.gather(rule, &cell, now, out) {}
+                    let waits = self.awaits_renewals(rule, &cell, now);
+                    while !waits && self.gather(rule, &cell, now, out) {}
+                    let retry = if waits { self.has_heard_all } else { LowerTime::NEVER };
                     let reason = rule.reason(&cell.key);
-                    slice.into_iter().for_each(|claim| self.hold(claim, LowerTime::NEVER, &reason, out));
+                    slice.into_iter().for_each(|claim| self.hold(claim, retry, &reason, out));
                 }
                 // The return of the pass stirs it again.
                 _ if self.lent.contains(&cell) => continue,
-                _ => _ = slice.into_iter().any(|claim| self.lend(claim, kept, now, out)),
+                _ => _ = slice.into_iter().any(|claim| self.lend(claim, kept, is_opened_since, now, out)),
             }
             self.stirred.extend(next.map(|ticket| (cell, ticket)));
         }
     }
 
-    fn lend(&mut self, claim: Serial, kept: Kept<'_>, now: Moment, out: &mut Vec<Action>) -> bool {
+    fn lend(
+        &mut self,
+        claim: Serial,
+        kept: Kept<'_>,
+        is_opened_since: &IsOpenedSince<'_>,
+        now: Moment,
+        out: &mut Vec<Action>,
+    ) -> bool {
         let free = |waiter: &&Waiter| !cells_of(&waiter.touches).any(|cell| self.lent.contains(cell));
         let Some(waiter) = self.waiters.get(&claim).filter(free) else { return false };
-        let is_stale = |cell| self.openings.is_since(cell, waiter.stale_at).unwrap_or(true);
-        let gate = match kept.rules.opened(&waiter.touches, is_stale) {
+        let gate = match kept.rules.opened(&waiter.touches, |cell| is_opened_since(cell, waiter.stale_at)) {
             Some(reason) => Gate::Closed { retry: LowerTime::NEVER, reason },
             None => kept.rules.judge(kept.cells, &waiter.touches, now),
         };
@@ -310,6 +338,15 @@ impl Keeper {
         }
     }
 
+    /// Whether an older member may be yet to come, and all that are here have the time to wait for it.
+    fn awaits_renewals(&self, rule: &Rule, cell: &CellKey, now: Moment) -> bool {
+        let Form::Atomic { within, .. } = rule.form else { return false };
+        let can_wait = |claim| {
+            now.upper + (self.has_heard_all - now.lower) + RENEW + within <= self.waiters[claim].deadline
+        };
+        now.lower < self.has_heard_all && self.queues[cell].claims.values().all(can_wait)
+    }
+
     /// Forms one group, if every place can be filled. A claim that has gone stale can only abort it.
     fn gather(&mut self, rule: &Rule, cell: &CellKey, now: Moment, out: &mut Vec<Action>) -> bool {
         let Form::Atomic { within, ordered } = rule.form else { return false };
@@ -319,7 +356,9 @@ impl Keeper {
         }
         let (mut places, mut actors, mut until) =
             (vec![None; size], FxHashSet::default(), now.upper + within);
-        for (claim, waiter) in queue.values().map(|claim| (*claim, &self.waiters[claim])) {
+        let mut waiters: Vec<_> = queue.values().map(|claim| (*claim, &self.waiters[claim])).collect();
+        waiters.sort_by_key(|(_, waiter)| waiter.arrived);
+        for (claim, waiter) in waiters {
             let fits =
                 |&place: &usize| places[place].is_none() && waiter.touches[0].role == rule.patterns[place].0;
             let able = waiter.place.is_none()

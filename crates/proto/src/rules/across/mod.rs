@@ -62,6 +62,8 @@ pub(crate) enum ToKeeper {
         deadline: UpperTime,
         /// A timer's slack ends then. It gets no pass if a rule has held it since.
         stale_at: UpperTime,
+        /// Since its message arrived.
+        waited: Span,
     },
     Withdraw {
         claim: Serial,
@@ -145,8 +147,8 @@ pub(crate) enum Action {
     Permit(u64, Vec<(ShardId, LowerTime)>),
     /// Log the withdrawal of the commands that rest on this cell.
     Withdraw(u64),
-    /// Log that a cell in this bin is opened, ahead of that change.
-    NoteOpening(u16, UpperTime),
+    /// Log that this cell is opened, ahead of that change.
+    NoteOpening(u64, UpperTime),
     RecordNothing,
     Held(u64, Reason),
     /// The message has its passes.

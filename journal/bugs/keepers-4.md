@@ -1,0 +1,15 @@
+# keepers-4: after two blackouts, a timer that had waited undid a later closing
+
+Status: fixed
+
+Found by a reading of the code (a model), and shown in the simulator only. A timer's handler kept failing, a later timer closed its interlock, and after two blackouts the first one opened it.
+
+Cause: a timer is due on the lower clock, and closings are dated on the upper one. A new leader converts by the gap between them at the last entry, which an earlier takeover may have widened since the timer fell due. So it seemed younger than the closing.
+
+Fix: when a timer that rules watch first has to wait, or fails, its due time on the upper clock is logged. One that no leader has looked at before a second takeover is still converted.
+
+A first test, with a timer that was held for 25 s and one restart, passed without the fix: drift alone is undone exactly enough.
+
+Test: `overdue::a_timer_that_waits_through_blackouts_stays_older_than_a_later_closing` in `crates/tidegate/tests/turns`.
+
+Cost: one small change in the log for each such timer.
