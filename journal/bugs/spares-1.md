@@ -15,3 +15,5 @@ Cost: 0.2 to 34 MiB more disk for each shard, and about 18 MiB more on ext4. On 
 Left: an equipment state of over 16 MiB, or one that outgrows its files while the disk is full, takes no snapshot. The node's entries then wait after a few megabytes, but it can start.
 
 Tests: `tests::credit` and `tests::crashes::likewise_when_snapshots_pass_writes_that_wait_for_room` in `crates/store`, `testing/bugs/spares/one-full-follower-cannot-start.py` and `testing/bugs/spares/full-node-cannot-start-after-stops.py`.
+
+Parts of the fix were later taken out one at a time. The store's tests fail without the credit, the held files, their return from a replaced snapshot, the passing snapshot, the wait for its checkpoint, or the sync before a held file is renamed. None fails without the sync after that rename, the freeing of half-written spares, or an install's wait for a snapshot that is being written. `tests::releases` takes each release's directory through starts, writes, snapshots, kills and power cuts, on disks with room and on full ones. It found nothing in 200 runs.

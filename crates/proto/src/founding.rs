@@ -14,13 +14,17 @@
 //! Where all three are retired, every copy can be on them while other shards run. So each node of the zone must have
 //! seen the shard *appended*: new to its data, when those three were retired already. Then it has never run without
 //! that node's word. After a restore a node's copy knows the shard, or it has no data, and neither is such a witness.
+//!
+//! A node that was empty at the append cannot tell it from a restore, and a lone witness may have an old disk. So it
+//! takes an operator's order to make do with fewer witnesses. There must still be one, and every node must answer.
 
 use std::collections::BTreeSet;
 
 use crate::{
-    Cluster, Instant, Lane, NodeId, Peer, ShardId, Span,
+    Cluster, Instant, Lane, NodeId, Order, Peer, ShardId, Span,
     host::Host,
     net::frame::{Frame, Note, Replicate},
+    operations::Operation,
     replication::{Message, Seats},
 };
 
@@ -35,6 +39,10 @@ struct Unfounded {
     seats: Seats,
     round: u32,
     unheard: BTreeSet<NodeId>,
+    /// This node, or one that has answered, saw it appended.
+    has_witness: bool,
+    /// An operator has said to go on without its three retired nodes.
+    is_ordered: bool,
 }
 
 /// The shards that this node has to start, unless they have run.
@@ -52,11 +60,14 @@ impl Founding {
             let (founder, seats) = stand_ins(cluster, shard)?;
             let round = if cluster.has_only_retired(shard) { WITNESS_ROUND } else { ROUND };
             let unheard = cluster.nodes_near(shard).into_iter().filter(|&node| node != me).collect();
-            (founder == me && (round == ROUND || appended.contains(&shard))).then_some(Unfounded {
+            let has_witness = appended.contains(&shard);
+            (founder == me).then_some(Unfounded {
                 shard,
                 seats,
                 round,
                 unheard,
+                has_witness,
+                is_ordered: false,
             })
         };
         let shards = (0..cluster.shards.len() as u32).map(ShardId).filter_map(own).collect();
@@ -74,10 +85,22 @@ impl Founding {
         {
             let has_run = *has_run || held.as_ref().is_some_and(|claim| claim.last.index > 0);
             self.shards.retain(|it| it.shard != *shard || !has_run);
-            self.shards
-                .iter_mut()
-                .filter(|it| (it.shard, it.round) == (*shard, *round))
-                .for_each(|it| _ = it.unheard.remove(&node));
+            for it in self.shards.iter_mut().filter(|it| (it.shard, it.round) == (*shard, *round)) {
+                it.unheard.remove(&node);
+                it.has_witness |= *round == WITNESS_ROUND;
+            }
+        }
+    }
+
+    pub(crate) fn obey(&mut self, host: &Host, from: Peer, shard: ShardId, operation: &Operation) {
+        let cluster = &host.net.cluster;
+        if let (Peer::Client(client), Operation::Order(Order::GoOnWithout { missing, .. })) =
+            (from, operation)
+            && host.permit(client).is_some_and(|permit| permit.grant.operator)
+            && cluster.has_only_retired(shard)
+            && cluster.shard(shard).is_some_and(|spec| spec.members.contains(missing))
+        {
+            self.shards.iter_mut().filter(|it| it.shard == shard).for_each(|it| it.is_ordered = true);
         }
     }
 
@@ -86,7 +109,10 @@ impl Founding {
         let is_unmoved = |shard| host.net.route(shard).is_some_and(|route| route.seats.version() == 0);
         self.shards.retain(|it| is_unmoved(it.shard) && !host.has_run(it.shard));
         let has_zone_run = self.first.is_some_and(|first| host.has_run(first));
-        let is_due = |it: &Unfounded| has_zone_run || it.round == WITNESS_ROUND;
+        self.shards.iter_mut().filter(|it| it.is_ordered && it.has_witness).for_each(|it| it.round = ROUND);
+        let is_due = |it: &Unfounded| {
+            it.is_ordered || if it.round == ROUND { has_zone_run } else { self.appended.contains(&it.shard) }
+        };
         let net = &mut host.net;
         if self.ask_at <= net.now() {
             self.ask_at = net.now() + ASK_EVERY;

@@ -483,10 +483,13 @@ impl Node {
                 self.founding.hear(from, replicate);
                 Party::Shard(replicate.shard)
             }
+            Frame::Operation { shard, what } => {
+                self.founding.obey(&self.host, from, *shard, what);
+                Party::Shard(*shard)
+            }
             Frame::Transfer { shard, .. }
             | Frame::Mark { shard, .. }
             | Frame::Group { to: shard, .. }
-            | Frame::Operation { shard, .. }
             | Frame::RollCall { shard, .. } => Party::Shard(*shard),
             Frame::OldMark(answer) => Party::Shard(answer.shard),
             Frame::FromGateway(said) => Party::Shard(said.shard),

@@ -162,6 +162,12 @@ pub enum Message {
         has_run: bool,
         held: Option<Claim>,
     },
+    /// An operator has given up the history that the receiver had only been told of, when it had these seats and
+    /// its log ended here. `claim` is the sender's.
+    GivenUp {
+        hearsay: (Seats, Position),
+        claim: Box<Claim>,
+    },
 }
 
 /// What the shard must do, in this order.
@@ -392,7 +398,7 @@ impl Replica {
             Message::Knock => self.on_knock(from),
             Message::Welcome => self.on_welcome(rank),
             Message::Seats { .. } | Message::Roll { .. } | Message::Present { .. } => {}
-            Message::Replaced { .. } | Message::Leaving | Message::Dismissed => {}
+            Message::Replaced { .. } | Message::Leaving | Message::Dismissed | Message::GivenUp { .. } => {}
         }
         Effect::None
     }

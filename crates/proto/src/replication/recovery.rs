@@ -144,14 +144,18 @@ impl Replica {
             sides.dedup();
             sides
         };
+        let live_rivalry = |mut nodes: Vec<NodeId>| {
+            nodes.retain(|&node| !self.is_written_off(node));
+            rivalry(&nodes)
+        };
         let is_asking = self.is_seated() && self.health != Health::Healthy;
         let waits = [
             (Wait::History, forks.clone()),
-            (Wait::History, rivalry(&self.unheard())),
+            (Wait::History, live_rivalry(self.unheard())),
             (Wait::Data, blanks.clone()),
             (Wait::History, rivalry(unanswered)),
             (Wait::Zone, unanswered.clone()),
-            (Wait::History, if is_asking { Vec::new() } else { rivalry(&self.rival_fellows()) }),
+            (Wait::History, if is_asking { Vec::new() } else { live_rivalry(self.rival_fellows()) }),
         ];
         waits
             .into_iter()

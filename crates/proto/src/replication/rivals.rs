@@ -12,14 +12,18 @@
 //!   answered and none stands by it.
 //!
 //! It keeps its log even then, for an [election](super::forks) to judge or a leader to replace.
+//!
+//! A node that is silent cannot give way on an operator's word. The others then wait for it as if they had not heard it
+//! in this run, and so for its seat to be given away. Those who have its seats by hearsay alone give way in its place.
+//! They keep their tenures, and might as well have been told of the other history first.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
 };
 
-use super::{Ancestry, Claim, Health, Replica, Seats, claims::Backing, earlier::is_left_behind};
-use crate::NodeId;
+use super::{Ancestry, Claim, Health, Message, Replica, Seats, claims::Backing, earlier::is_left_behind};
+use crate::{NodeId, Position};
 
 const GIVEN_UP_MAX: usize = 8;
 
@@ -29,6 +33,8 @@ pub(super) struct Rivals {
     pub claims: BTreeMap<NodeId, Claim>,
     /// The nodes that have answered a roll call, and do not stand by it.
     disowners: BTreeSet<NodeId>,
+    /// The rivals that an operator has given up while they were silent.
+    written_off: BTreeSet<NodeId>,
     /// What it had proven each time that it gave way, oldest first. It goes back only for a quorum that
     /// serves, or a new order.
     given_up: Vec<(Seats, Ancestry)>,
@@ -41,10 +47,11 @@ impl Rivals {
     pub(super) fn forget(&mut self, node: NodeId) {
         self.claims.remove(&node);
         self.disowners.remove(&node);
+        self.written_off.remove(&node);
     }
 
     pub(super) fn forget_all(&mut self) {
-        (self.claims, self.disowners) = Default::default();
+        (self.claims, self.disowners, self.written_off) = Default::default();
     }
 }
 
@@ -65,7 +72,47 @@ impl Replica {
         self.rivals.is_order_new = true;
     }
 
+    /// An operator gives up the history of a node that is silent. Call it each time that the order comes.
+    pub fn write_off(&mut self, node: NodeId) {
+        if self.impasse.forks.contains(&node) {
+            self.impasse.clear();
+        }
+        let Some(theirs) = self.rivals.claims.get(&node).cloned() else { return };
+        self.rivals.written_off.insert(node);
+        if theirs.backing != Backing::Log || self.rank(node).is_none() || !self.holds_seat() {
+            return;
+        }
+        for other in self.rest_of_zone().into_iter().flatten().filter(|&other| other != node) {
+            match self.rivals.claims.get(&other) {
+                Some(it) if it.seats == theirs.seats && self.is_hearsay(it) => {
+                    let (hearsay, claim) = ((it.seats, it.last), Box::new(self.claim()));
+                    self.send(other, Message::GivenUp { hearsay, claim });
+                }
+                _ => {}
+            }
+            self.compare_seats(other);
+        }
+    }
+
+    pub(super) fn on_given_up(&mut self, from: NodeId, hearsay: (Seats, Position), claim: &Claim) {
+        let own = self.claim();
+        let is_unchanged = own.backing == Backing::Nothing && (own.seats, own.last) == hearsay;
+        // Hearing the claim may be enough to make it give way.
+        if is_unchanged
+            && !self.hear_claim(from, claim)
+            && self.seats == own.seats
+            && !self.has_given_up(claim.proven_seats())
+        {
+            self.give_way(claim.clone());
+        }
+    }
+
+    pub(super) fn is_written_off(&self, node: NodeId) -> bool {
+        self.rivals.written_off.contains(&node)
+    }
+
     pub(super) fn hear_rival(&mut self, from: NodeId, claim: &Claim) {
+        self.rivals.written_off.remove(&from);
         self.rivals.claims.insert(from, claim.clone());
         if claim.backing == Backing::Service
             && claim.weight() > self.claim().weight()

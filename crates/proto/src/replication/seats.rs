@@ -285,6 +285,7 @@ impl Replica {
             Message::Present { round, has_run, ref held } => {
                 self.on_present(from, round, has_run, held.as_ref())
             }
+            Message::GivenUp { hearsay, ref claim } => self.on_given_up(from, hearsay, claim),
             _ if mark != self.seats.mark() => self.compare_seats(from),
             Message::Leaving => self.on_leaving(from),
             Message::Dismissed if self.seats.place(self.me).is_none() => self.on_dismissed(),

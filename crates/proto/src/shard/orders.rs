@@ -54,7 +54,13 @@ impl Shard {
     pub(super) fn waiting_for(&self, host: &Host) -> (Wait, Vec<NodeId>) {
         let is_pair = self.replica.seats().out().is_some() && self.replica.is_seated();
         let lost_half = self.replica.others().find(|&node| is_pair && is_silent(host, node));
-        lost_half.map_or_else(|| self.replica.waiting_for(), |node| (Wait::Replicas, vec![node]))
+        match (lost_half, self.replica.waiting_for()) {
+            // Its seat is given away only once its history is given up.
+            (Some(node), (wait, nodes)) if wait != Wait::History || !nodes.contains(&node) => {
+                (Wait::Replicas, vec![node])
+            }
+            (_, wait) => wait,
+        }
     }
 
     /// The replica that comes to lead had the order too.
@@ -73,6 +79,12 @@ impl Shard {
             && host.net.now() - std::mem::replace(&mut self.disowned_at, host.net.now()) >= NEW_ORDER_AFTER
         {
             self.replica.reconsider();
+        }
+        if let Order::GoOnWithout { missing, .. } = order
+            && missing != host.id()
+            && is_silent(host, missing)
+        {
+            self.replica.write_off(missing);
         }
         // A roll call would not find the shard anywhere else.
         let is_near = |node| host.net.cluster.nodes_near(self.id).contains(&node);

@@ -101,6 +101,44 @@ fn but_only_if_every_node_of_its_zone_saw_it_appended() {
     }
 }
 
+/// As `go-on-without` does for one of the retired nodes.
+fn order_start(world: &mut World, grant: Grant) {
+    let (client, missing) = (world.add_client(grant), NodeId(3));
+    for _ in 0..20 {
+        let order = Order::GoOnWithout { missing, new: missing };
+        world.with_client(client, |client, now| client.order(now, SHARD, order));
+        world.run_for(ms(100));
+    }
+}
+
+#[test]
+fn or_on_an_operators_order_if_any_did_and_all_answer() {
+    for witnesses in [&[0, 1, 2][..], &[1, 2, NODES], &[0], &[1], &[2], &[NODES]] {
+        let mut world = started_with(1, 3..6, witnesses);
+        order_start(&mut world, Grant { operator: false, ..Grant::everything() });
+        assert!(!stops(&mut world));
+        world.kill(node(NODES));
+        order_start(&mut world, Grant::everything());
+        assert!(!stops(&mut world));
+        world.restart(NodeId(NODES));
+        order_start(&mut world, Grant::everything());
+        assert!(stops(&mut world), "{witnesses:?}");
+
+        let status = world.status(world.leaders(SHARD)[0]).unwrap();
+        blackout(&mut world, &status.shards.iter().find(|it| it.shard == SHARD).unwrap().members);
+        order_start(&mut world, Grant::everything());
+        assert!(!stops(&mut world), "{witnesses:?}: it was started anew");
+    }
+}
+
+#[test]
+fn no_order_starts_one_that_no_node_saw_appended() {
+    let mut world = started(1, 3..6);
+    order_start(&mut world, Grant::everything());
+    assert!(!stops(&mut world));
+    assert!(world.leaders(SHARD).is_empty());
+}
+
 #[test]
 fn a_shard_that_has_run_is_not_started_anew_when_its_disks_are_lost() {
     let mut world = started(1, 3..4);

@@ -142,6 +142,34 @@ impl Site {
         (members, self.lab.halt())
     }
 
+    fn is_in_doubt_on(&self, node: NodeId) -> bool {
+        self.lab.waits().iter().any(|(wait, nodes)| *wait == Wait::History && nodes.contains(&node))
+    }
+
+    /// Stops it, gives the command's orders, and starts it again with the same disk.
+    fn go_on_without_stopped(&mut self, missing: NodeId) {
+        self.lab.kill(Peer::Node(missing));
+        self.lab.run_for(CHANGES);
+        self.lab.insist(Order::GoOnWithout { missing, new: missing });
+        eprintln!("stopped {}", self.show());
+        assert!(!self.is_in_doubt_on(missing), "the order has no effect");
+        let waiting = self.lab.nodes().filter_map(|node| self.lab.status(node)?.shards.pop());
+        let waiting: Vec<_> =
+            waiting.filter(|it| it.wait == Wait::Replicas && it.waiting_for == [missing]).collect();
+        if !waiting.is_empty() && self.lab.waits().iter().all(|(wait, _)| *wait != Wait::History) {
+            let ShardStatus { members, out, .. } = self.pick(&waiting);
+            let spares = self.lab.nodes().filter(|it| !members.contains(it) || out == Some(*it));
+            let spares: Vec<_> = spares.filter(|&it| it != missing).collect();
+            if !spares.is_empty() {
+                let new = self.pick(&spares);
+                eprintln!("seat to {new:?}");
+                self.lab.insist(Order::GoOnWithout { missing, new });
+            }
+        }
+        self.serves(CHANGES);
+        self.boot(vec![missing.0]);
+    }
+
     /// The nodes that some replica names.
     fn named(&self) -> BTreeSet<u32> {
         let waits = self.lab.waits().into_iter().filter(|(wait, _)| *wait != Wait::Replicas);
@@ -149,7 +177,8 @@ impl Site {
     }
 }
 
-fn restore_and_black_out(seed: u64, is_upgrade: bool) {
+/// With `stops_it`, the operator stops the first node whose history is in doubt before giving that up.
+fn restore_and_black_out(seed: u64, is_upgrade: bool, mut stops_it: bool) {
     let mut site = Site::new(seed, Span::secs(3_600));
     let all = site.all.clone();
     let mut pasts = vec![site.run_and_halt().1];
@@ -204,14 +233,19 @@ fn restore_and_black_out(seed: u64, is_upgrade: bool) {
         let missing = NodeId(wrong.remove(next));
         wrong.push(missing.0);
         eprintln!("give up {missing:?}");
-        site.lab.insist(Order::GoOnWithout { missing, new: missing });
+        if site.is_in_doubt_on(missing) && std::mem::take(&mut stops_it) {
+            site.go_on_without_stopped(missing);
+        } else {
+            site.lab.insist(Order::GoOnWithout { missing, new: missing });
+        }
     }
     site.settle();
     site.lab.halt();
     site.settle();
 }
 
-fn restore_copies_made_one_by_one(seed: u64) {
+/// True if it took an operator's order.
+fn restore_copies_made_one_by_one(seed: u64) -> bool {
     let mut site = Site::new(seed, REPLACE_AFTER);
     site.run_and_halt();
     site.settle();
@@ -231,7 +265,8 @@ fn restore_copies_made_one_by_one(seed: u64) {
     site.lab.put_back(site.all.clone(), &copies);
     site.stops = stops;
     site.boot(site.all.clone());
-    if !site.serves(CHANGES * 2) {
+    let has_waited = !site.serves(CHANGES * 2);
+    if has_waited {
         // To the shard it looks like two lost disks.
         eprintln!("waits {}", site.show());
         let (_, blanks) = site.lab.waits().into_iter().find(|(wait, _)| *wait == Wait::Data).unwrap();
@@ -239,19 +274,32 @@ fn restore_copies_made_one_by_one(seed: u64) {
         (0..3).for_each(|_| site.lab.insist(Order::GoOnWithout { missing, new: missing }));
     }
     site.settle();
+    has_waited
 }
 
 #[test]
 fn no_disk_from_before_a_restore_undoes_a_stop_and_a_wait_names_one_to_give_up() {
-    (1..=SEEDS).for_each(|seed| restore_and_black_out(seed, false));
+    (1..=SEEDS).for_each(|seed| restore_and_black_out(seed, false, false));
+}
+
+#[test]
+fn nor_if_the_operator_stops_a_node_before_giving_it_up() {
+    (1..=SEEDS).for_each(|seed| restore_and_black_out(seed, false, true));
 }
 
 #[test]
 fn nor_does_a_disk_that_0_4_wrote() {
-    (1..=SEEDS).for_each(|seed| restore_and_black_out(seed, true));
+    (1..=SEEDS).for_each(|seed| restore_and_black_out(seed, true, false));
 }
 
 #[test]
 fn copies_that_were_made_one_by_one_keep_all_from_before_the_first() {
-    (1..=SEEDS).for_each(restore_copies_made_one_by_one);
+    (1..=SEEDS).for_each(|seed| _ = restore_copies_made_one_by_one(seed));
+}
+
+/// The open bug seats-3.
+#[test]
+#[should_panic = "a restored shard waits for an operator"]
+fn copies_that_were_made_one_by_one_start_by_themselves() {
+    assert!(!(1..=10 * SEEDS).any(restore_copies_made_one_by_one), "a restored shard waits for an operator");
 }

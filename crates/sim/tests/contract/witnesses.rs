@@ -86,6 +86,59 @@ fn a_member_that_missed_the_restore_starts_no_abandoned_history_while_the_witnes
 }
 
 #[test]
+fn the_history_of_a_node_that_has_been_stopped_is_given_up_and_then_its_seat() {
+    for new in [0, 3].map(NodeId) {
+        let mut lab = steady_zone();
+        let backup = lab.halt_without(0);
+        lab.boot(0..NODES);
+        let later = lab.halt_without(2);
+        lab.put_back(0..NODES, &backup);
+        lab.boot(1..NODES);
+        let stop = lab.stop_crane();
+
+        lab.halt();
+        lab.put_back([1], &later);
+        lab.boot([0, 1, 3, 4, 5]);
+        lab.boot([2]);
+        lab.kill(node(1));
+        lab.run_for(CHANGES);
+        let missing = NodeId(1);
+        assert!(lab.waits().contains(&(Wait::History, vec![missing, NodeId(2)])), "{:?}", lab.waits());
+        lab.give_up([1]);
+        lab.insist(Order::GoOnWithout { missing, new });
+        lab.run_for(CHANGES);
+        lab.expect_kept(&stop);
+        lab.boot([1]);
+        lab.expect_kept(&stop);
+        lab.stop_crane();
+    }
+}
+
+#[test]
+fn so_is_a_log_that_disagrees_under_the_same_seats() {
+    let mut lab = steady_zone();
+    let backup = lab.halt();
+    lab.boot(0..NODES);
+    let later = lab.halt();
+    lab.put_back(0..NODES, &backup);
+    lab.boot(0..NODES);
+    let stop = lab.stop_crane();
+
+    lab.halt();
+    lab.put_back([0], &later);
+    lab.replace_disk(NodeId(1), DiskImage::default());
+    lab.boot(0..NODES);
+    lab.kill(node(0));
+    lab.run_for(CHANGES);
+    assert!(lab.waits().contains(&(Wait::History, vec![NodeId(0), NodeId(2)])), "{:?}", lab.waits());
+    lab.give_up([0]);
+    lab.insist(Order::GoOnWithout { missing: NodeId(0), new: NodeId(3) });
+    // Two of its three disks are empty now.
+    lab.give_up([1, 0]);
+    lab.expect_kept(&stop);
+}
+
+#[test]
 fn old_disks_of_nodes_without_a_seat_do_not_outvote_a_member() {
     // Node 1 is out all along or loses its disk. Node 0 boots last, or has the one bad disk.
     for (is_out, is_late) in [(true, true), (false, true), (true, false)] {

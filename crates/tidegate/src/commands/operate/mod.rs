@@ -168,20 +168,60 @@ impl Move {
     }
 }
 
+type Orders = BTreeMap<ShardId, Vec<Order>>;
+
 impl GoOnWithout {
     fn run(self) -> miette::Result<()> {
         let ((mut operator, missing), name) = (self.missing.connect()?, &self.missing.node);
         let (is_running, shards) = (operator.client.has_reached(missing), operator.shards_that_ask(missing));
-        operator.survey(&shards)?;
-        let (in_doubt, alone) = (operator.in_doubt_on(missing, &shards), [missing]);
-        let (mut orders, mut waits) = (BTreeMap::<ShardId, Vec<Order>>::new(), BTreeSet::new());
+        let (mut orders, waits) = self.plan(&mut operator, missing, is_running, &shards)?;
+        ensure!(!orders.is_empty() || !is_running, "{name} is running, and no shard waits for its data");
+        ensure!(!orders.is_empty(), "no shard waits for {name} alone");
+        waits.iter().for_each(|&wait| say!("{}", risk_of_ending(wait, name)));
+        ensure!(self.accept_loss, help = "to do it, add --accept-loss", "nothing was changed");
+        if !is_running && waits.contains(&Wait::History) {
+            // A stopped node cannot join the other history. Once its own is given up, a shard may wait for its seat.
+            let shards = operator.give_up_history(missing, &Vec::from_iter(orders.keys().copied()));
+            let (next, waits) = self.plan(&mut operator, missing, is_running, &shards)?;
+            if waits.contains(&Wait::Replicas) {
+                say!("{}", risk_of_ending(Wait::Replicas, name));
+            }
+            orders.extend(next);
+        }
+        let done = |_, seating: &Seating| seating.in_step.len() + usize::from(seating.out.is_some()) == 3;
+        operator.insist(&orders.keys().copied().collect::<Vec<_>>(), |shard| orders[&shard].clone(), done)?;
+        say!("{} shards go on without {name}", orders.len());
+        Ok(())
+    }
+
+    /// Says which of these shards wait for the node. Gives their orders, and what they wait for.
+    fn plan(
+        &self,
+        operator: &mut Operator,
+        missing: NodeId,
+        is_running: bool,
+        shards: &[ShardId],
+    ) -> miette::Result<(Orders, BTreeSet<Wait>)> {
+        let name = &self.missing.node;
+        operator.survey(shards)?;
+        let (in_doubt, alone) = (operator.in_doubt_on(missing, shards), [missing]);
+        let unfounded = operator.unfounded_on(missing, shards);
+        let (mut orders, mut waits) = (Orders::new(), BTreeSet::new());
         let is_retired = |node: &NodeId| operator.layout.cluster().retired.contains(node);
         let waive = |missing| Order::GoOnWithout { missing, new: missing };
-        for shard in shards {
+        for &shard in shards {
             let ((wait, awaited), which) = (operator.waiting_for(shard), operator.describe(shard));
             let is_doubted = in_doubt.contains(&shard);
             let (wait, awaited) = if is_doubted { (Wait::History, &alone[..]) } else { (wait, awaited) };
+            let wait = if unfounded.contains(&shard) { Wait::Data } else { wait };
             let own = match wait {
+                _ if unfounded.contains(&shard) => {
+                    say!(
+                        "{which} has no replica that runs. It would start empty, if a node saw it appended and none \
+                         knows that it has run"
+                    );
+                    vec![waive(missing)]
+                }
                 _ if !awaited.contains(&missing) => continue,
                 Wait::Replicas if !is_running && (awaited == [missing] || awaited.iter().all(is_retired)) => {
                     let (spares, names) = (operator.spares_for(shard), operator.names(awaited));
@@ -221,14 +261,7 @@ impl GoOnWithout {
             orders.insert(shard, own);
             waits.insert(wait);
         }
-        ensure!(!orders.is_empty() || !is_running, "{name} is running, and no shard waits for its data");
-        ensure!(!orders.is_empty(), "no shard waits for {name} alone");
-        waits.into_iter().for_each(|wait| say!("{}", risk_of_ending(wait, name)));
-        ensure!(self.accept_loss, help = "to do it, add --accept-loss", "nothing was changed");
-        let done = |_, seating: &Seating| seating.in_step.len() + usize::from(seating.out.is_some()) == 3;
-        operator.insist(&orders.keys().copied().collect::<Vec<_>>(), |shard| orders[&shard].clone(), done)?;
-        say!("{} shards go on without {name}", orders.len());
-        Ok(())
+        Ok((orders, waits))
     }
 }
 

@@ -134,17 +134,55 @@ impl Operator {
     /// Those of the surveyed shards whose history any replica finds in doubt on this node. Each side of a rivalry names
     /// others, and `status` lists them all.
     pub(super) fn in_doubt_on(&mut self, node: NodeId, shards: &[ShardId]) -> BTreeSet<ShardId> {
+        self.stopped_where(shards, |it| it.wait == Wait::History && it.waiting_for.contains(&node))
+    }
+
+    /// Those of the surveyed shards that the file puts on this node and two more that are all retired, and of which no
+    /// replica answers.
+    pub(super) fn unfounded_on(&mut self, node: NodeId, shards: &[ShardId]) -> Vec<ShardId> {
+        let mut unheard = shards.to_vec();
+        unheard.retain(|&it| self.layout.cluster().has_only_retired(it) && self.seating(it).is_none());
+        unheard.retain(|&it| self.spec(it).members.contains(&node));
+        let held = self.stopped_where(&unheard, |_| true);
+        unheard.retain(|shard| !held.contains(shard));
+        unheard
+    }
+
+    /// Those of the surveyed shards that have no leader, and some replica in the zone that stands so.
+    fn stopped_where(&mut self, shards: &[ShardId], stands: impl Fn(&Seating) -> bool) -> BTreeSet<ShardId> {
         let is_led = |&shard: &ShardId| self.seating(shard).is_some_and(|it| it.role == Role::Leader);
         let stopped: Vec<_> = shards.iter().copied().filter(|shard| !is_led(shard)).collect();
-        let mut in_doubt = BTreeSet::new();
+        let mut found = BTreeSet::new();
         for _ in (0..SURVEY_ROUNDS).filter(|_| !stopped.is_empty()) {
             stopped.iter().for_each(|&shard| self.client.ask_zone(shard));
             thread::sleep(ROUND);
-            let names_it = |it: &Seating| it.wait == Wait::History && it.waiting_for.contains(&node);
             let answers = self.client.seatings().into_iter().map(|(_, seating)| seating);
-            in_doubt.extend(answers.filter(names_it).map(|it| it.shard));
+            found.extend(answers.filter(&stands).map(|it| it.shard));
         }
-        in_doubt
+        found
+    }
+
+    /// Gives up the history of a stopped node in those of these shards that are in doubt on it. Gives those that
+    /// are then in no doubt at all, which must be surveyed anew. In the others a seat could go to the wrong side.
+    pub(super) fn give_up_history(&mut self, missing: NodeId, shards: &[ShardId]) -> Vec<ShardId> {
+        let mut doubted = Vec::from_iter(self.in_doubt_on(missing, shards));
+        let (began, order) = (Instant::now(), [Order::GoOnWithout { missing, new: missing }]);
+        // Replicas take the order only once the node has been silent for a while.
+        while began.elapsed() < self.patience {
+            let is_last = self.in_doubt_on(missing, &doubted).is_empty();
+            for _ in 0..SURVEY_ROUNDS {
+                doubted.iter().for_each(|&shard| self.client.order(shard, &order));
+                thread::sleep(ROUND);
+                self.client.seatings();
+            }
+            if is_last {
+                break;
+            }
+        }
+        let unsettled = self.stopped_where(&doubted, |it| it.wait == Wait::History);
+        doubted.retain(|shard| !unsettled.contains(shard));
+        self.heard.retain(|shard, _| !doubted.contains(shard));
+        doubted
     }
 
     /// Repeats each shard's orders until its leader's answer passes `done`, and says which have changed.
