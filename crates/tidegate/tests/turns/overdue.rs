@@ -575,3 +575,57 @@ fn a_timer_that_waits_through_blackouts_stays_older_than_a_later_closing() {
         assert!(!site.passes(1, &Drive::default()), "{rule}");
     }
 }
+
+#[test]
+fn a_resume_timer_that_a_blackout_put_off_does_not_undo_a_stop_that_came_since() {
+    let rules = [
+        "interlock = [{ message = 'drive', after = 'stop', until = 'resume' }]",
+        "requires = [{ message = 'drive', after = 'resume', revoked_by = 'stop' }]",
+    ];
+    for (rule, stops) in rules.into_iter().flat_map(|rule| [(rule, true), (rule, false)]) {
+        for restarts in [false, true] {
+            let mut site = Site::new(rule);
+            assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+            site.run(1, &[Step::ResumeIn(8000)]);
+            site.black_out(secs(20));
+            site.sim.run_for(secs(3));
+            assert!(!stops || site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+            if restarts {
+                restart_for(&mut site, millis(100));
+            }
+            site.sim.run_for(secs(10));
+            assert_eq!(site.passes(1, &Drive::default()), !stops, "{rule} {restarts}");
+            assert_eq!(timer_reports(&site.state(1)).len(), usize::from(stops));
+        }
+    }
+}
+
+#[test]
+fn but_it_follows_a_stop_timer_that_was_put_off_with_it_and_so_does_one_that_is_set_later() {
+    let mut site = Site::new("interlock = [{ message = 'drive', after = 'stop', until = 'resume' }]");
+    site.run(1, &[Step::OwnStopIn(4000), Step::ResumeIn(5000)]);
+    site.black_out(secs(20));
+    site.sim.run_for(secs(10));
+    assert!(site.passes(1, &Drive::default()));
+    site.run(1, &[Step::ResumeIn(1000)]);
+    assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+    site.sim.run_for(secs(2));
+    assert!(site.passes(1, &Drive::default()));
+}
+
+#[test]
+fn a_timer_that_was_overdue_before_a_blackout_is_as_old_to_the_second_leader_after_it() {
+    for stops_at in [20, 300] {
+        let mut site = Site::new("interlock = [{ message = 'drive', after = 'stop', until = 'permit' }]");
+        site.run(1, &[later("permit", 100, 20, &[Step::Spend(3000)])]);
+        site.sim.run_for(millis(stops_at));
+        assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+        site.sim.run_for(millis(300));
+        site.black_out(secs(1));
+        site.sim.run_for(millis(200));
+        restart_for(&mut site, millis(100));
+        site.sim.run_for(secs(5));
+        assert_eq!(site.state(1).count("permit"), 1);
+        assert_eq!(site.passes(1, &Drive::default()), stops_at < 100, "{stops_at}");
+    }
+}

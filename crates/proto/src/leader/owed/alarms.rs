@@ -246,7 +246,8 @@ fn item_of(view: View, costs: &mut Costs, rules: &RuleGate, key: u64, alarm: &Al
     // Those that an outage has held up run in the order of their lapses.
     let is_overdue = own.is_some() && raised + view.host.net.step.tick * OVERDUE_TICKS < view.now.upper;
     let due = if is_overdue { raised } else { view.now.upper + within };
-    let carried = Arc::new(Carried { from, message, due: raised, gives_up: [UpperTime::NEVER; 2] });
+    let carried =
+        Arc::new(Carried { from, message, due: raised, is_put_off: false, gives_up: [UpperTime::NEVER; 2] });
     Item::new(slot, part, Work::Alarm { key, carried }, cost, due)
 }
 

@@ -11,7 +11,7 @@ use crate::{
         rules::RuleGate,
         schedule::{Carried, Costs, Item, Schedule, Work},
     },
-    state::{Op, Timer, TimerId, TimerNote, TimerTerms},
+    state::{Op, Outages, Timer, TimerId, TimerNote, TimerTerms},
     stream::Message,
     time::parting,
     timer_lists::TIMERS_AT_ONCE,
@@ -151,10 +151,15 @@ impl Owed {
     ) -> Carried {
         let mut sent = view.timeline.at(view.timeline.when_lower(timer.due));
         let inherited = self.inherited;
-        if timer.due <= inherited.lower {
-            // The time between the last leader and this one counts against it.
-            sent.upper = sent.upper.min(inherited.upper - (inherited.lower - timer.due));
+        let Outages { full_stop, time_lost } = view.state.outages();
+        // The time between the last leader and this one counts against it, and so does an outage that it was due before.
+        for last in [Some(inherited), full_stop, time_lost].into_iter().flatten() {
+            if timer.due <= last.lower {
+                sent.upper = sent.upper.min(last.upper - (last.lower - timer.due));
+            }
         }
+        let is_put_off =
+            time_lost.is_some_and(|last| (timer.due - terms.waited..timer.due).contains(&last.lower));
         // Time that was lost during its wait makes it older to a rule's deadline, but not older than what came before it rang.
         let (fell_due, slack_ends) = (sent.upper, sent.upper + timer.slack);
         let (kind, payload, mut deadline) =
@@ -180,7 +185,7 @@ impl Owed {
             message.release = held.unwrap_or(release) - waited.max(Span::ZERO);
         }
         let due = view.state.added.waiting_timers.get(&id).copied().unwrap_or(fell_due);
-        Carried { from, message, due, gives_up: [slack_ends, UpperTime::LONG_AGO] }
+        Carried { from, message, due, is_put_off, gives_up: [slack_ends, UpperTime::LONG_AGO] }
     }
 }
 
@@ -254,8 +259,8 @@ fn set_answer_time(schedule: &mut Schedule, number: u64, time: impl Fn([UpperTim
     if let Some(Item { work: Work::Timer { carried: Some(carried), .. }, .. }) = schedule.get_mut(number)
         && let Some(by) = time(carried.gives_up)
     {
-        let (from, message) = (carried.from, carried.message.clone());
-        *carried = Arc::new(Carried { from, message, due: carried.due, gives_up: [carried.gives_up[0], by] });
+        let (message, gives_up) = (carried.message.clone(), [carried.gives_up[0], by]);
+        *carried = Arc::new(Carried { message, gives_up, ..**carried });
     }
 }
 
@@ -279,7 +284,7 @@ pub(in crate::leader) fn take_timer(
     id @ (_, key): TimerId,
 ) -> bool {
     let Some(item) = schedule.get(number) else { return false };
-    let Some(&Carried { from, ref message, due, gives_up }) = item.work.carried() else { return true };
+    let Some(carried @ &Carried { from, ref message, .. }) = item.work.carried() else { return true };
     let is_stop = || rules.stops(&**cx.host.program, &rules.subject_from(cx.view(), from, message));
     if message.expires() <= cx.now.upper {
         let reason = item.held_by.as_deref().cloned().unwrap_or(Reason::Expired);
@@ -291,10 +296,8 @@ pub(in crate::leader) fn take_timer(
     } else if item.part == Part::Latch && rules.has_terms(message.kind) && is_stop() {
         // A late stop is better than none, so a rule's deadline runs from this try.
         let message = Message { sent: cx.now, deadline: message.expires() - cx.now.upper, ..message.clone() };
-        schedule.amend(
-            number,
-            Work::Timer { key, carried: Some(Arc::new(Carried { from, message, due, gives_up })) },
-        );
+        let carried = Some(Arc::new(Carried { message, ..*carried }));
+        schedule.amend(number, Work::Timer { key, carried });
     }
     true
 }

@@ -70,6 +70,7 @@ impl RuleGate {
     /// Takes over the passes that are out, and the shard's rules.
     pub(in crate::leader) fn resume_rules(&mut self, cx: &mut Context, inherited: UpperTime) {
         (self.openings, self.closed_by) = (Openings::new(inherited), Openings::new(inherited));
+        self.closed_anew = Openings::new(inherited);
         self.across.keeper.resume(&cx.state().loans, cx.now.lower);
         self.across.first_arrival = cx.state().next_arrival();
         // What was revoked before an upgrade, or under a rule's earlier name, is not known.

@@ -56,6 +56,8 @@ pub(super) struct RuleGate {
     openings: Openings,
     /// Likewise, the latest cause of each hold's closing: a timer's or an alarm's due time, or a safety turn's start.
     closed_by: Openings,
+    /// The same after a blackout, without the timers that it has put off. Those have kept their order.
+    closed_anew: Openings,
     /// When it last found that an outage had kept it from looking at anything.
     woke_at: UpperTime,
 }
@@ -97,6 +99,7 @@ impl RuleGate {
             closings: guards::Closings::default(),
             openings: Openings::new(UpperTime::LONG_AGO),
             closed_by: Openings::new(UpperTime::LONG_AGO),
+            closed_anew: Openings::new(UpperTime::LONG_AGO),
             woke_at: UpperTime::LONG_AGO,
         }
     }
@@ -179,12 +182,19 @@ impl RuleGate {
     pub(super) fn undoes_later_stop(&self, view: View, work: &Work) -> bool {
         let is_readable =
             |it: &&Carried| self.watches(it.message.kind) && it.message.payload.len() <= SAFETY_BYTES_MAX;
-        work.carried().filter(is_readable).is_some_and(|Carried { from, message, due, .. }| {
-            let subject = self.subject_from(view, *from, message);
-            self.with_closed(view, |closed| {
-                self.is_stale_resume(&**view.host.program, closed, &subject, *due)
-            })
-        })
+        work.carried().filter(is_readable).is_some_and(
+            |Carried { from, message, due, is_put_off, .. }| {
+                let subject = self.subject_from(view, *from, message);
+                let is_stale = |closed: Closed<'_>, due| {
+                    self.is_stale_resume(&**view.host.program, closed, &subject, due)
+                };
+                let blackout = view.state.outages().time_lost.filter(|_| *is_put_off);
+                self.with_closed(view, |closed| {
+                    let anew = Closed { closings: &self.closed_anew, ..closed };
+                    is_stale(closed, *due) || blackout.is_some_and(|last| is_stale(anew, last.upper))
+                })
+            },
+        )
     }
 
     fn with_closed<T>(&self, view: View, ask: impl FnOnce(Closed<'_>) -> T) -> T {

@@ -103,7 +103,13 @@ impl RuleGate {
         let footprint = rest.as_ref().unwrap_or(footprint);
         // Ordinary messages have no order against a timer.
         if let Some(cause) = due.or((item.part == Part::Latch).then_some(timing.started.upper)) {
-            self.closed_by.note(self.in_force.closed_holds(footprint), cause);
+            let holds = self.in_force.closed_holds(footprint);
+            if view.state.outages().time_lost.is_some()
+                && !item.work.carried().is_some_and(|it| it.is_put_off)
+            {
+                self.closed_anew.note(holds.iter().copied(), cause);
+            }
+            self.closed_by.note(holds, cause);
         }
         self.openings.note(self.in_force.opened_by(cells, footprint, timing.started), timing.ended.upper);
         self.in_force.delivered(cells, footprint, &timing)

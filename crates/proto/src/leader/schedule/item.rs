@@ -41,6 +41,8 @@ pub(in crate::leader) struct Carried {
     pub message: Message,
     /// When the timer fell due, or the alarm's demand lapsed.
     pub due: UpperTime,
+    /// A timer that waited through the latest blackout. It may truly have been due before all that came since.
+    pub is_put_off: bool,
     /// When it is missed if a rule holds it, and if it only waits for a keeper's answer. That time starts as it asks.
     pub gives_up: [UpperTime; 2],
 }
