@@ -32,6 +32,8 @@ use crate::{
 
 /// While commands wait, it looks this often for those that stand for less than twice as long.
 const ASK_EVERY: Span = Span(STANDS_FOR.0 / 4);
+/// A wake that is later than this shows a pause.
+const LATE_MAX: Span = Span::millis(5);
 
 pub(super) struct Commands {
     me: Party,
@@ -47,6 +49,8 @@ pub(super) struct Commands {
     send_by: SendBy,
     confirmations: Confirmations,
     ask_at: Instant,
+    /// It runs again by then, unless it is paused.
+    awake_by: Instant,
     /// When held commands are released. A tick could miss their windows.
     releases: BinaryHeap<Reverse<Instant>>,
     /// Word of these has overtaken them.
@@ -69,6 +73,7 @@ impl Commands {
             send_by: SendBy::NONE,
             confirmations: Confirmations::default(),
             ask_at: Instant::NEVER,
+            awake_by: Instant::NEVER,
             releases: BinaryHeap::new(),
             withdrawn: BTreeSet::new(),
             tallies: Tallies::default(),
@@ -130,6 +135,7 @@ impl Commands {
         self.withdrawn.append(&mut withdrawn);
         self.withdrawn.retain(|id| id.seq >= self.inbox.get(&id.stream).map_or(0, Window::end));
         if let Some(as_of) = as_of {
+            self.look_for_pause(net.now());
             self.confirmations.note((endpoint, shard), as_of, self.timeline.at(net.now()));
         }
     }
@@ -196,9 +202,11 @@ impl Commands {
         while self.releases.peek().is_some_and(|first| first.0 <= net.now()) {
             self.releases.pop();
         }
+        self.look_for_pause(net.now());
         if self.ask_at <= net.now() {
             self.ask_what_stands(net, now);
         }
+        self.awake_by = if self.addresses().next().is_some() { self.ask_at } else { Instant::NEVER };
         if !net.step.is_due(self.send_by) {
             return;
         }
@@ -246,6 +254,15 @@ impl Commands {
         let spec = to.filter(|_| is_old).and_then(|to| Some((to, net.cluster.endpoints.get(to.0 as usize)?)));
         let all = spec.into_iter().flat_map(|(to, spec)| spec.shards.iter().map(move |&shard| (to, shard)));
         all.filter(move |&from| self.confirmations.stands_until(from, message.sent) <= at.upper)
+    }
+
+    fn look_for_pause(&mut self, now: Instant) {
+        let late = now - self.awake_by;
+        if late > LATE_MAX {
+            // It may have begun before that wake was due.
+            self.confirmations.note_pause(late + late.min(ASK_EVERY));
+            self.awake_by = now;
+        }
     }
 
     /// It asks ahead of need, so that neither a release nor a program that only looks now and then has to wait.

@@ -5,34 +5,49 @@ use std::collections::BTreeMap;
 use crate::{EndpointId, Moment, ShardId, Span, UpperTime, timeouts::STANDS_FOR};
 
 #[derive(Debug, Default)]
-pub(super) struct Confirmations(BTreeMap<(EndpointId, ShardId), Confirmed>);
+pub(super) struct Confirmations {
+    known: BTreeMap<(EndpointId, ShardId), Confirmed>,
+    /// For how long in all this process did not run while commands waited.
+    paused: Span,
+}
 
 #[derive(Debug)]
 struct Confirmed {
     until: UpperTime,
-    /// When an earlier confirmation came, and how old it was then.
+    /// When an earlier confirmation came, and how long it had taken.
     earlier: (Moment, Span),
+    /// [`Confirmations::paused`] at that time.
+    paused: Span,
     /// What two in a row have both taken. Otherwise a slow disk or link would let no command pass.
     usual: Span,
 }
 
 impl Confirmations {
+    pub(super) fn note_pause(&mut self, lasted: Span) {
+        self.paused += lasted;
+    }
+
     pub(super) fn note(&mut self, from: (EndpointId, ShardId), as_of: Moment, now: Moment) {
         let age = now.since(as_of).most;
-        let first = Confirmed { until: UpperTime::LONG_AGO, earlier: (now, age), usual: Span::ZERO };
-        let known = self.0.entry(from).or_insert(first);
+        // The time that it lay here unread says nothing of the shard or the link.
+        let paused = self.paused;
+        let taken = |paused_before| (age - (paused - paused_before)).max(Span::ZERO);
+        let earlier = (now, taken(Span::ZERO));
+        let first = Confirmed { until: UpperTime::LONG_AGO, earlier, paused, usual: Span::ZERO };
+        let known = self.known.entry(from).or_insert(first);
         // One pause delays all that are on their way, so only one that was made afterwards shows what is usual.
         let made_after = now.since(known.earlier.0).least - age;
         if made_after > Span::ZERO {
-            known.usual = if made_after < STANDS_FOR { age.min(known.earlier.1) } else { Span::ZERO };
-            known.earlier = (now, age);
+            let taken = taken(known.paused);
+            known.usual = if made_after < STANDS_FOR { taken.min(known.earlier.1) } else { Span::ZERO };
+            (known.earlier, known.paused) = ((now, taken), paused);
         }
         known.until = known.until.max(as_of.upper + STANDS_FOR + known.usual);
     }
 
     /// For a command whose turn began no earlier than `sent`.
     pub(super) fn stands_until(&self, from: (EndpointId, ShardId), sent: Moment) -> UpperTime {
-        self.0.get(&from).map_or(UpperTime::LONG_AGO, |known| known.until).max(sent.upper + STANDS_FOR)
+        self.known.get(&from).map_or(UpperTime::LONG_AGO, |known| known.until).max(sent.upper + STANDS_FOR)
     }
 }
 

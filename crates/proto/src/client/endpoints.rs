@@ -369,6 +369,10 @@ impl Endpoints {
         })
     }
 
+    pub(super) fn is_welcomed(&self, to: EndpointId, by: ShardId) -> bool {
+        self.attachments.get(&to).is_some_and(|it| it.gate.epoch(by).is_some())
+    }
+
     pub(super) fn passage(&self, to: EndpointId, from: ActorId, mark: Mark, times: [Moment; 2]) -> Passage {
         let [sent, now] = times;
         self.attachments.get(&to).map_or(Passage::Elsewhere, |it| it.gate.passage(from, mark, sent, now))

@@ -483,6 +483,8 @@ impl Client {
             Frame::ToGateway(said) => {
                 if let ToGateway::Standing { ref withdrawn, as_of } = said.word {
                     let shift = said.shift(&self.net, self.timeline.at(self.net.now()));
+                    // Only the welcome tells of that shard's stops from before the attachment.
+                    let as_of = as_of.filter(|_| self.endpoints.is_welcomed(said.endpoint, said.shard));
                     let as_of = as_of.map(|as_of| shift.moment(as_of));
                     self.commands.handle_standing(&self.net, (said.endpoint, said.shard), withdrawn, as_of);
                 } else if let Peer::Node(node) = from {

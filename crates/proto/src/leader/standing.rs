@@ -10,11 +10,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::context::Context;
+use super::{commits::AfterCommit, context::Context};
 use crate::{
-    Address, ClientId, EndpointId, Lane, LowerTime, Peer,
+    Address, ClientId, EndpointId, Lane, LowerTime,
     brake::{Addressed, ToGateway},
-    net::frame::{Frame, Stamp},
+    net::frame::Stamp,
     state::{Op, State},
     stream::{Message, MessageId, Outbound, Party},
 };
@@ -57,8 +57,8 @@ impl Standing {
         self.withdrawn.retain(|_, withdrawn| withdrawn.until > Some(cx.now.lower));
         for (&to, withdrawn) in &mut self.withdrawn {
             if std::mem::take(&mut withdrawn.is_news) {
-                let frame = withdrawn.frame(cx, to, false, |id| outbound.is_published(id));
-                cx.host.net.send(Peer::Client(to.0), cx.host.net.step.at_once(Lane::Prompt), frame);
+                let word = withdrawn.word(cx, to, false, |id| outbound.is_published(id));
+                word.send_by_all(cx.host.net, Lane::Prompt);
             }
         }
     }
@@ -74,21 +74,21 @@ impl Standing {
             line.endpoint == endpoint && state.last_issued(line).is_some_and(|(last, _)| received < last)
         });
         let (to, mut none) = ((client, endpoint), Withdrawn::default());
-        let frame = self.withdrawn.get_mut(&to).unwrap_or(&mut none).frame(cx, to, !lacks_any, |_| true);
+        let word = self.withdrawn.get_mut(&to).unwrap_or(&mut none).word(cx, to, !lacks_any, |_| true);
         cx.log.record(Op::Nothing);
         cx.log.seal_by(cx.host.net.step.at_once(Lane::Prompt));
-        cx.log.send_after_commit(Party::Client(client), frame);
+        cx.log.after_commit(AfterCommit::Gateway(Box::new(word)));
     }
 }
 
 impl Withdrawn {
-    fn frame(
+    fn word(
         &mut self,
         cx: &Context,
         (client, endpoint): (ClientId, EndpointId),
         confirms: bool,
         may_name: impl Fn(MessageId) -> bool,
-    ) -> Frame {
+    ) -> Addressed<ToGateway> {
         self.ids.retain(|&id| unexpired(cx.state(), cx.now.lower, id).is_some());
         let withdrawn = self
             .ids
@@ -100,14 +100,7 @@ impl Withdrawn {
         let as_of = (confirms && self.ids.len() <= NAMED_MAX).then_some(cx.now);
         let (stamp, word) =
             (Stamp { at: cx.host.net.now(), moment: cx.now }, ToGateway::Standing { withdrawn, as_of });
-        Frame::ToGateway(Box::new(Addressed {
-            shard: cx.shard,
-            client,
-            endpoint,
-            stamp,
-            is_repeat: false,
-            word,
-        }))
+        Addressed { shard: cx.shard, client, endpoint, stamp, is_repeat: false, word }
     }
 }
 

@@ -205,3 +205,44 @@ fn a_planned_stop_of_another_shards_leader_costs_no_held_move() {
         assert_eq!(site.sim.commands("gate").len(), 1, "{phase}");
     }
 }
+
+#[test]
+fn a_confirmation_that_overtakes_a_lost_welcome_passes_no_older_move() {
+    for (stops, phase) in [false, true].into_iter().flat_map(|stops| [0, 25, 50, 75].map(|it| (stops, it))) {
+        let mut site = site(false);
+        let gate = site.sim.directory().endpoint("gate").unwrap();
+        let slow = Chat { steps: vec![Step::Spend(1500), Step::DriveGate(Some(2000))] };
+        site.sim.session(|it| it.detach(gate));
+        site.sim.session(|it| it.sender(5).send(site.at[0], &slow, control(5000))).unwrap();
+        site.sim.run_for(millis(300));
+        site.run(1, if stops { &[Step::StopGate] } else { &[] });
+        // That shard takes the gateway on, but has yet to commit that.
+        (3..6).for_each(|number| site.sim.world().stall_disk(NodeId(number), millis(30).into()));
+        site.sim.session(|it| it.attach(gate));
+        site.sim.run_for(millis(20));
+        let fade = site.sim.world().impair_each(|from, to| match (from, to) {
+            (Peer::Node(NodeId(3..)), Peer::Client(_)) => Conditions::CUT,
+            _ => Conditions::PERFECT,
+        });
+        site.sim.run_for(millis(2000 + phase));
+        site.sim.world().heal(fade);
+        assert_eq!(drives(&mut site), usize::from(!stops), "{stops} {phase}");
+    }
+}
+
+#[test]
+fn a_leader_that_the_gateway_cannot_hear_confirms_through_its_followers() {
+    for (unheard, phase) in [0, 1].into_iter().flat_map(|unheard| [0, 300, 600].map(|it| (unheard, it))) {
+        let mut site = site(false);
+        site.sim.run_for(millis(phase));
+        site.run(0, &[Step::DriveGate(Some(150))]);
+        site.sim.run_for(millis(20));
+        let home = Peer::Node(site.sim.home(site.at[unheard]));
+        site.sim.world().impair_each(move |from, to| match to {
+            Peer::Client(_) if from == home => Conditions::CUT,
+            _ => Conditions::PERFECT,
+        });
+        site.sim.run_for(millis(150));
+        assert_eq!(site.sim.commands("gate").len(), 1, "{unheard} {phase}");
+    }
+}

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidegate::{
-    ClusterFile, Deployment,
+    ClusterFile, Deployment, NodeId,
     prelude::*,
     proto::{ClientId, EndpointId, Grant, Peer},
     testing::Simulation,
@@ -273,4 +273,39 @@ fn a_rule_that_closes_and_opens_again_during_a_turn_withdraws_its_command() {
         quay.lift(SLOW, Some(0));
         assert_eq!(quay.end(), (1, superseded().1), "{rule}");
     }
+}
+
+#[test]
+fn two_pauses_of_a_gateway_do_not_pass_for_slow_confirmations() {
+    for phase in (0..80).step_by(5) {
+        let mut quay = Quay::new(RULES[0].0);
+        let gateway = Peer::Client(quay.gateway);
+        let slow = Conditions { delay: millis(10).into(), ..Conditions::PERFECT };
+        quay.sim.world().impair_each(move |from, _| if from == gateway { slow } else { Conditions::PERFECT });
+        quay.hold(true);
+        quay.lift("A", Some(0));
+        quay.sim.run_for(millis(300 + phase));
+        quay.sim.world().pause(gateway);
+        quay.sim.run_for(secs(1));
+        quay.sim.world().resume(gateway);
+        quay.sim.run_for(millis(2));
+        quay.sim.world().pause(gateway);
+        quay.sim.run_for(millis(100));
+        let cut = quay.sim.world().partition([gateway]);
+        quay.revoke(0, "A");
+        quay.sim.run_for(millis(800));
+        quay.sim.world().journal(quay.gateway).holds_commands = false;
+        quay.sim.world().resume(gateway);
+        quay.sim.run_for(millis(200));
+        quay.sim.world().heal(cut);
+        assert_eq!(quay.end(), superseded(), "{phase}");
+    }
+}
+
+#[test]
+fn slow_disks_only_delay_a_held_command() {
+    let mut quay = Quay::new(RULES[0].0);
+    quay.lift("A", Some(1000));
+    (0..3).for_each(|number| quay.sim.world().slow_disk(NodeId(number), millis(120).into()));
+    assert_eq!(quay.end().0, 1);
 }
