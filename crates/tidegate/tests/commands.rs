@@ -88,6 +88,7 @@ fn main() -> ExitCode {
         send_prints_every_reply_that_counts_as_delivered,
         replies_to_a_binding_that_cannot_read_them_are_missed,
         a_message_without_fields_is_any_object_or_null,
+        an_answer_does_not_pass_for_a_brake,
         json_may_take_the_whole_limit_and_no_more,
         a_rotated_history_goes_on_in_the_new_file,
         a_follower_outlasts_an_outage_that_it_cannot_tell_of,

@@ -142,14 +142,26 @@ impl Sender {
         terms: Terms,
     ) -> Result<Answer, AskError> {
         let to = to.into();
-        let answer = self.exchange(|thread| Parcel::one(to, question, Some(thread)), terms).await?;
+        let answer =
+            self.exchange(|thread| Parcel::one(to, question, Some(thread)), terms, &mut None).await?;
         let wrong = || CodecError::new(format!("the answer is not a {}", Answer::NAME)).into();
         answer.message().ok_or_else(wrong)
     }
 
     /// Like [`ask`](Self::ask), in JSON. [`Command::json`] reads the answer.
     pub async fn ask_json(&self, to: Address, question: Json<'_>, terms: Terms) -> Result<Command, AskError> {
-        self.exchange(|thread| Parcel::json(to, question, Some(thread)), terms).await
+        self.ask_json_keeping(to, question, terms, &mut None).await
+    }
+
+    /// The same, and leaves the question's send in `kept`.
+    pub(crate) async fn ask_json_keeping(
+        &self,
+        to: Address,
+        question: Json<'_>,
+        terms: Terms,
+        kept: &mut Option<Sent>,
+    ) -> Result<Command, AskError> {
+        self.exchange(|thread| Parcel::json(to, question, Some(thread)), terms, kept).await
     }
 
     /// Blocks for [`ask`](Self::ask).
@@ -185,13 +197,14 @@ impl Sender {
         &self,
         question: impl FnOnce(Thread) -> Result<Parcel<'static>, CodecError>,
         terms: Terms,
+        kept: &mut Option<Sent>,
     ) -> Result<Command, AskError> {
         let called = self.called();
         let left = terms.0.deadline - terms.0.backdate - (self.connection().handle.now() - called);
         let deadline = async_io::Timer::after(left.to_duration());
         let open = OpenQuestion::new(self.connection());
         let (thread, outward) = Thread::question(open.id, terms);
-        let sent = Sent(self.post(called, question(thread)?, outward));
+        let sent = kept.insert(Sent(self.post(called, question(thread)?, outward)));
         let answered = async { open.answer.recv().await.map_err(|_| AskError::Unanswered) };
         let failed = async {
             match sent.settled().await {

@@ -139,6 +139,12 @@ pub(crate) fn a_message_without_fields_is_any_object_or_null(_: &Site) {
     site.fails("send mirror/0 count 7 --ask --within 20s", "not delivered");
 }
 
+pub(crate) fn an_answer_does_not_pass_for_a_brake(_: &Site) {
+    let site = Site::of("calling");
+    let _up = site.up();
+    site.fails("send mirror/0 count --ask --braked --priority control --within 20s", "not delivered");
+}
+
 pub(crate) fn json_may_take_the_whole_limit_and_no_more(site: &Site) {
     let (_nodes, client) = (site.nodes(), site.client("operator").unwrap());
     let [crane, other] =

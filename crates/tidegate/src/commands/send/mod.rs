@@ -239,10 +239,10 @@ fn write_response(output: &mut Vec<u8>, client: &Client, line: u64, response: Re
             }
             Ok(reports.iter().all(crate::Report::is_delivered))
         }
-        Response::Stop(reports, not_braked) => {
+        Response::Stop(response, not_braked) => {
             let names = not_braked.iter().filter_map(|&to| client.directory().name(to));
             write(Entry::NotBraked(names.collect()))?;
-            Ok(write_response(output, client, line, Response::Reports(reports))? && not_braked.is_empty())
+            Ok(write_response(output, client, line, *response)? && not_braked.is_empty())
         }
         Response::Answer(answer) => match PlainCommand::new(&answer, client) {
             Ok(answer) => write(Entry::Answer(answer)).map(|()| true),

@@ -17,7 +17,7 @@ type Mistake = Box<dyn std::error::Error + Send + Sync>;
 pub(super) enum Response {
     Reports(Vec<Report>),
     /// With the recipients that are not known to be braked.
-    Stop(Vec<Report>, Vec<Address>),
+    Stop(Box<Response>, Vec<Address>),
     Answer(Command),
     Error(Mistake),
 }
@@ -83,7 +83,8 @@ impl<'a> Request<'a> {
                 sender.broadcast_json(directory.set(set)?, self.json()?, terms)?
             }
             (None, None, Some(to), None, None) => {
-                return Ok(ask(sender.clone(), Address::Actor(directory.actor(to)?), self.json()?, terms));
+                let to = Address::Actor(directory.actor(to)?);
+                return Ok(ask(sender.clone(), to, self.json()?, terms, defaults.braked));
             }
             (None, None, None, Some(members), None) => {
                 sender.send_group(self.group(Group::atomic(), members, client)?, terms)?.into()
@@ -94,9 +95,9 @@ impl<'a> Request<'a> {
             _ => return Err("give exactly one of `to`, `broadcast`, `ask`, `atomic` and `ordered`".into()),
         };
         if defaults.braked {
-            return Ok(Box::pin(
-                async move { Response::Stop(sent.outcomes().await, sent.not_braked().await) },
-            ));
+            return Ok(Box::pin(async move {
+                Response::Stop(Response::Reports(sent.outcomes().await).into(), sent.not_braked().await)
+            }));
         }
         Ok(Box::pin(async move { Response::Reports(sent.outcomes().await) }))
     }
@@ -129,13 +130,24 @@ fn json<'a>(kind: &'a str, message: Option<&'a RawValue>) -> Json<'a> {
     Json { kind, text: message.map_or("null", RawValue::get) }
 }
 
-fn ask(sender: Sender, to: Address, question: Json<'_>, terms: Terms) -> future::Boxed<Response> {
+fn ask(
+    sender: Sender,
+    to: Address,
+    question: Json<'_>,
+    terms: Terms,
+    braked: bool,
+) -> future::Boxed<Response> {
     let (kind, text) = (question.kind.to_owned(), question.text.to_owned());
     let mut response = Box::pin(async move {
-        match sender.ask_json(to, Json { kind: &kind, text: &text }, terms).await {
+        let (question, mut sent) = (Json { kind: &kind, text: &text }, None);
+        let response = match sender.ask_json_keeping(to, question, terms, &mut sent).await {
             Ok(answer) => Response::Answer(answer),
             Err(AskError::NotDelivered(report)) => Response::Reports(vec![*report]),
             Err(why) => Response::Error(why.into()),
+        };
+        match sent.filter(|_| braked) {
+            Some(sent) => Response::Stop(response.into(), Broadcast::from(sent).not_braked().await),
+            None => response,
         }
     });
     // A question leaves when it is first polled, and must do so before the next line.
