@@ -6,6 +6,7 @@ another node that can run about 1,000 in that time. Each planner times the first
 less `Report::held`.
   --control   each sends 20
   --cut       100 planners each send 200 with 500 ms, to a zone that is paused. The senders' own shard is healthy
+  --far       with --cut: each sends 400 with 2 s, which is too far for their reports to be booked
 """
 
 import sys
@@ -19,6 +20,8 @@ def test():
     if "--cut" in sys.argv:
         cluster, actors, senders = Cluster(nodes=6, planners=(100, 0, 0, 4), cranes=()), 100, "planner/0-99"
         flow = "every=1000,fan_to=planner/100-103,fan_within=500"
+        if "--far" in sys.argv:
+            fan, flow = fan * 2, "every=4000,fan_to=planner/100-103,fan_within=2000,start=0.5"
 
         def during():
             for pause, sent in ((0.2, signal.SIGSTOP), (4.5, signal.SIGCONT)):

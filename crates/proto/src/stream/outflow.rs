@@ -34,6 +34,8 @@ const JAM_CLEARS_WITHIN: Span = Span::millis(500);
 const ASIDE_AFTER: Span = Span::secs(1);
 const ASIDE_FREES_MIN: usize = 16 << 10;
 const ASIDE_SLICE: u64 = 4096;
+/// A stream is stalled once so many tries in a row have had no answer.
+const STALLED_TRIES: u32 = 2;
 /// Fewer outcomes than this are not worth a frame to have their receiver forget them.
 pub(crate) const OUTCOMES_LEFT_MAX: u64 = 64;
 
@@ -80,6 +82,7 @@ pub(super) struct Outflow {
     /// Of `flights`, and of those of them that are final.
     bytes: usize,
     final_bytes: usize,
+    finals: usize,
     /// Those set aside that have just become final.
     final_aside: Vec<u64>,
     /// How many are `Unconfirmed`, and when that becomes final. Some of these may have settled since.
@@ -103,6 +106,8 @@ pub(super) struct Outflow {
     /// Below this, each is answered or closed.
     pub unanswered: u64,
     pub sent: u64,
+    /// The furthest that it had been before a rewind.
+    once_sent: u64,
     /// Below this, each may be sent.
     pub published: u64,
     pub bytes_in_flight: usize,
@@ -125,6 +130,7 @@ pub(super) struct Outflow {
     pub resend_at: Instant,
     /// Retries back off until something is answered.
     pub tries: u32,
+    pub is_listed_as_stalled: bool,
     pub quiet_until: Instant,
     /// When to ask for outcomes that may have been lost, and how often in a row that has been in vain.
     pub ask_at: Instant,
@@ -140,6 +146,7 @@ impl Outflow {
             aside: BTreeMap::new(),
             bytes: 0,
             final_bytes: 0,
+            finals: 0,
             final_aside: Vec::new(),
             unconfirmed: 0,
             last_words: BinaryHeap::new(),
@@ -154,6 +161,7 @@ impl Outflow {
             closed: base,
             unanswered: base,
             sent: base,
+            once_sent: base,
             published: base,
             bytes_in_flight: 0,
             backed_up: None,
@@ -169,6 +177,7 @@ impl Outflow {
             alarm_at: Instant::NEVER,
             resend_at: Instant::NEVER,
             tries: 0,
+            is_listed_as_stalled: false,
             quiet_until: Instant::LONG_AGO,
             ask_at: Instant::NEVER,
             vain_asks: 0,
@@ -191,6 +200,21 @@ impl Outflow {
 
     pub(super) fn has_unconfirmed(&self) -> bool {
         self.unconfirmed > 0
+    }
+
+    /// How many have had no report of an outcome.
+    pub(super) fn untold(&self) -> usize {
+        (self.flights.len() + self.aside.len())
+            .saturating_sub(self.finals + self.final_aside.len() + self.unconfirmed)
+    }
+
+    pub(super) fn is_stalled(&self) -> bool {
+        self.tries >= STALLED_TRIES
+    }
+
+    /// Those that may leave, and that this sender has never put in a frame.
+    pub(super) fn never_sent(&self) -> Range<u64> {
+        self.sent.max(self.once_sent)..self.published.min(self.end())
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (u64, &Flight)> {
@@ -245,6 +269,7 @@ impl Outflow {
             self.final_aside.push(seq);
         } else {
             self.final_bytes += bytes;
+            self.finals += 1;
         }
         self.flight(seq).expect("it is still here")
     }
@@ -358,6 +383,7 @@ impl Outflow {
 
     /// Takes everything unanswered to be lost.
     pub(super) fn rewind(&mut self) {
+        self.once_sent = self.once_sent.max(self.sent);
         (self.sent, self.bytes_in_flight) = (self.unanswered, 0);
     }
 
@@ -424,6 +450,7 @@ impl Outflow {
         self.bytes -= flight.message.bytes();
         if flight.told == Told::Final {
             self.final_bytes -= flight.message.bytes();
+            self.finals -= 1;
             self.unsieved += 1;
             flight.give_back(stream, room);
         } else {

@@ -7,9 +7,9 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use super::MEMORY_SHARE;
 use crate::{Priority, Settings, Span, UpperTime};
 
-const BOOKED_DEADLINE_MAX: Span = Span::secs(1);
+pub(super) const BOOKED_DEADLINE_MAX: Span = Span::secs(1);
 /// About twice what one takes on an idle node.
-const REPORT_TAKES: Span = Span::micros(6);
+pub(super) const REPORT_TAKES: Span = Span::micros(6);
 /// Sends are counted in this many slots to a bound.
 const SLOTS: i64 = 5;
 

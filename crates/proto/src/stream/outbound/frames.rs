@@ -13,7 +13,7 @@ use crate::{
         frame::{Frame, Item, Path, Stamp, StreamId, Submit},
     },
     stream::{
-        Gathering, INLINE_BYTES_MAX, MESSAGE_OVERHEAD, Party, StreamKey, Track,
+        Gathering, INLINE_BYTES_MAX, MESSAGE_OVERHEAD, Message, Party, StreamKey, Track,
         outflow::{BackedUp, Outflow},
     },
     wire::line::{DEFAULT_STOP, DEFAULT_STOP_PATIENCE, WITHDRAWN},
@@ -223,6 +223,8 @@ impl Outbound {
             {
                 item.message.kind = WITHDRAWN;
                 (item.message.deadline, item.message.payload) = Default::default();
+            } else if flight.withdrawn {
+                item.message = Message { sent: flight.message.sent, ..Message::tombstone() };
             }
             if item.message.payload.len() > INLINE_BYTES_MAX {
                 item.large = std::mem::take(&mut item.message.payload).len() as u32;

@@ -4,11 +4,12 @@ mod chores;
 mod frames;
 mod members;
 mod news;
+mod stalls;
 mod stops;
 
 use std::{cmp::Reverse, collections::BinaryHeap, ops::Range};
 
-use self::{chores::Chores, members::OpenGroups, stops::Stops};
+use self::{chores::Chores, members::OpenGroups, stalls::Stalls, stops::Stops};
 use super::{
     Epoch, Gathering, MESSAGE_OVERHEAD, Message, MessageId, Party, Room, Share, Status, StreamKey, Track,
     echo::Echoes,
@@ -69,6 +70,7 @@ pub(crate) struct Outbound {
     /// How many it has given up on lately, and when it counts afresh.
     given_up: (usize, Instant),
     chores: Chores,
+    stalls: Stalls,
     stops: Stops,
     open_groups: OpenGroups,
     /// Of new messages.
@@ -104,6 +106,7 @@ impl Outbound {
             reports: ReportBook::default(),
             given_up: (0, Instant::LONG_AGO),
             chores: Chores::default(),
+            stalls: Stalls::default(),
             stops: Stops::default(),
             open_groups: OpenGroups::default(),
             epoch: Epoch::default(),
@@ -442,6 +445,7 @@ impl Outbound {
         }
         if net.step.on_tick {
             self.do_chores(net);
+            self.tend_stalls(net, tell);
             self.reports.forget_past(&net.cluster.settings, self.timeline.at(net.now()).upper);
         }
         if net.step.on_tick || self.send_at <= net.now() {
@@ -544,6 +548,7 @@ impl Outbound {
                 self.echoes.note_loss();
             }
             flow.tries += 1;
+            self.stalls.note(stream, flow);
             let overdue = || flow.asks(u64::MAX, |flight| flight.message.expired() <= now.lower);
             let (asks, mut range) = (if ask { overdue() } else { Vec::new() }, flow.unanswered..flow.sent);
             if is_paced {
@@ -603,6 +608,9 @@ impl Outbound {
         let takes = next.map_or(Span::ZERO, |at| {
             self.reports.takes(settings.report_bound, self.timeline.at(self.timeline.when_lower(at)).upper)
         });
+        let is_crowded = self.stalls.reports_take > left * 2
+            && self.flows.get(&stream).is_some_and(|flow| flow.is_listed_as_stalled);
+        let takes = if is_crowded { takes.max(self.stalls.reports_take) } else { takes };
         self.head_start.max(takes - left).min(settings.give_up_after() * 5 / 6)
     }
 
