@@ -189,7 +189,10 @@ impl Executor {
         let is_resume = part == Part::Latch
             && (item.work.seen().is_some_and(|(_, message)| gateways::is_resume(view, slot, message.kind))
                 || item.work.carried().is_some_and(|carried| rules.watches(carried.message.kind)));
-        if class == Class::Long && schedule.yields(view.now.upper, view.timeline, number) {
+        if class == Class::Long && schedule.yields(view.now.upper, view.timeline, number)
+            || class != Class::Safety
+                && schedule.is_too_late(view.now.upper + draft.takes, view.timeline, number)
+        {
             return;
         }
         let kind = cleared.cause.kind();

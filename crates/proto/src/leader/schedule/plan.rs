@@ -231,6 +231,17 @@ impl Plan {
         ends > self.rigid.around(key, OWED)[0].latest_start
             && self.rigid.any_opening(key, ends, is_in_the_way)
     }
+
+    /// Likewise for a turn that is behind its plan, and the rigid bookings after it.
+    pub(super) fn would_push(
+        &self,
+        (due, number): Key,
+        ends: UpperTime,
+        is_in_the_way: &mut impl FnMut(u64) -> bool,
+    ) -> bool {
+        ends > self.rigid.around((due, number + 1), OWED)[1].latest_start
+            && self.rigid.any_opening((UpperTime::NEVER, u64::MAX), ends, is_in_the_way)
+    }
 }
 
 #[cfg(test)]

@@ -232,4 +232,30 @@ impl Schedule {
         }
         now < until
     }
+
+    /// Leaves a waitlisted message that was just taken waiting, if starting it so late would make an accepted one late.
+    /// It was planned with no allowance for waking. It must not wait for one that may be behind it in its queue.
+    pub(in crate::leader) fn is_too_late(
+        &mut self,
+        starts: UpperTime,
+        timeline: &Timeline,
+        number: u64,
+    ) -> bool {
+        let is_waitlisted = |it: &Item| it.message().is_some_and(|(_, it)| !it.is_promised());
+        let item = self.get(number).filter(|it| it.place.rigidity.is_some() && it.next.is_none());
+        let Some(item) = item.filter(|it| is_waitlisted(it) && starts < it.due) else { return false };
+        let (due, mut passed) = (item.due, 0);
+        let mut is_in_the_way = |other| {
+            passed += 1;
+            let is_accepted = |it: &Item| it.message().is_some_and(|(_, it)| it.is_promised());
+            passed > PASSED_MAX || self.get(other).is_some_and(|it| is_accepted(it) && !it.is_held_by_rule())
+        };
+        let plan = &self.workers[item.place.worker.at()].plan;
+        let is_too_late = plan.would_push((due, number), starts + item.place.takes, &mut is_in_the_way);
+        if is_too_late {
+            self.set_alarm(number, timeline.when_upper(due), true);
+            self.wait_in_line(Awaited::Rigid, number);
+        }
+        is_too_late
+    }
 }
