@@ -135,6 +135,8 @@ impl Owed {
         if let Some(item) = schedule.get(number).filter(|item| item.due > ends) {
             self.ledger.put_off((slot, part), ends, item.due);
         }
+        // It is booked from `at`. A long turn that waited for a tick would take the time of others.
+        let exact = exact || schedule.get(number).is_some_and(Item::is_long);
         schedule.set_alarm(number, at, exact || is_due && timer.due + left < view.now.lower + step.tick);
         self.ledger.place_timer(id, number, part);
     }
