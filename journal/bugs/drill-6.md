@@ -15,6 +15,8 @@ Found by the project's own simulator. At 27bd9fb the random workloads 2000101311
 | A message was accepted beside holds, and later arrivals took the time that it needed for them. | It is booked that much earlier. |
 | A cheap message behind its sender's backlog was taken to fit between any two holds. | Its queue counts. |
 | A long turn was refused because a group had booked the time just before its deadline. | It tries earlier times. |
+| A waitlisted held message, planned with no allowance for waking, started late and pushed accepted ones (2000000088). | It waits if it would, and may then be refused. |
+| A long timer was booked from the time of its alarm, but rang at the next tick (2000105662). | Its alarm is exact, which costs a wake-up. |
 
 Booking over others was not enough alone: four of the nine still failed, and so did 2000101648, which had passed.
 
@@ -22,6 +24,8 @@ Tests: the scenarios in `testing/drill/tests/workloads/`.
 
 Cost: a burst of groups finds about a fifth less room, and a booking has one more flag on the wire.
 
-Left: of 1,500 fresh workloads from 2000104500, on nearly this code, 2000105662 missed two messages by under 1 ms, behind long timers that log in pieces, and two had needless refusals, as they did before. In 2000000088, waitlisted held messages ran ahead of accepted ones, since they are planned with no allowance for waking. `sequences-beside-a-backlog` is close to the edge: while a group that lost its booking still went behind its sender's later ones, an unrelated change made 17 of its messages miss.
+Left: of 1,500 fresh workloads from 2000104500, on nearly this code, two had needless refusals, as they did before. `sequences-beside-a-backlog` is close to the edge: while a group that lost its booking still went behind its sender's later ones, an unrelated change made 17 of its messages miss.
 
-On the fresh range from 2000110000, accepted groups still miss in 2000110316 and 2000111116, as they did before. They were not traced.
+Of 900 fresh workloads from 2000200000, six failed before the last two fixes and four after. Those four failed before too, and were not traced: 2000200400 and 2000200693 miss one message each, 2000200759 has a late report, and 2000200525 needless refusals.
+
+Accepted groups still miss in 2000111116. In a trace of the first, a shard had booked it in a gap between held messages for one actor, and never granted it. Probably the booking leaves no time for the commit that a client's group waits for, so the gap had become too short. That was not confirmed, or changed. Short timers still ring up to a tick later than they are booked.

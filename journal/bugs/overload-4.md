@@ -15,8 +15,12 @@ It costs those refusals, even of a burst that would have been delivered, and an 
 
 A first version gave every job the means to refuse. That showed that such a job's hang was never counted against its actor, so a sender that kept trying cost a thread each time. It now counts (`hangs::even_where_its_jobs_may_refuse_sends`).
 
-What is left: over about 8,000 sends with one far deadline, to a zone that does not answer, are still reported late. To book them would refuse every wide broadcast, and a report cannot be given before its deadline. Nor does a client book its reports. The script passed with `--cut`. Without, it passed once, and failed once on cores so busy that the nodes waited 250 to 620 ms for one.
+To book far deadlines would refuse every wide broadcast, and a client books nothing. But a message that has never left can be refused before its deadline. So once over about 3,000 are open to shards that do not answer, those are refused in slices ahead of time, and the rest are given up 25 ms sooner (`stream/outbound/stalls.rs`). If the shard comes back, it gets a tombstone for each. That costs messages which a shard that came back in their last moments would have run: 50 ms, and 12 ms more for each 1,000.
+
+With `--cut --far`, 39,232 of 40,000 reports had been late, by up to 180 ms. Now two of four runs on shared cores pass. The others had 1,380 and 2,883 late, by up to 10 and 53 ms. Why was not found: neither a slower pace of refusals nor the earlier start ended it. A client's case was tested only in the simulator.
+
+What is left: that, and messages that have left or been accepted, since none can be given up before its deadline. The window lets about 40,000 control messages leave for one shard. The script passed with `--cut`. Without, it passed once, and failed once on cores so busy that the nodes waited 250 to 620 ms for one.
 
 A simulated drill at 20% loss showed a further cause. The turn that took a report at the end of its bound waited up to three ticks in the open entry, so a takeover lost it. It is now sealed at once (`reports::the_turn_that_takes_a_last_moment_report_counts_before_a_takeover_can_lose_it`).
 
-The tests are in `mass_failures`. The script is `testing/bugs/overload/late-reports.py`, with and without `--cut`.
+The tests are in `mass_failures`. The script is `testing/bugs/overload/late-reports.py`, with and without `--cut` and `--far`.
