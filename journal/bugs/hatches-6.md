@@ -11,3 +11,5 @@ Fix: confirmations and word of withdrawals go through all replicas, as the leade
 Test: `shared_gate::a_leader_that_the_gateway_cannot_hear_confirms_through_its_followers` in `crates/tidegate/tests/turns`.
 
 Cost: each answer reaches the gateway three times, so a question can bring nine.
+
+Afterwards the script lost 0 of 300 moves, as did its control. With `--own` it lost 6 of 300. By reading, those had not reached the gateway yet: new commands from the unheard leader still wait for the detour.
