@@ -13,8 +13,8 @@ const OUTCOMES_AT_REST: usize = 80;
 const LASTING: [&str; 15] = [
     "openings",
     "cell_openings",
-    "revocations",
-    "revocable",
+    "closings",
+    "closable",
     "actors",
     "seats",
     "wishes",

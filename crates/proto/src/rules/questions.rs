@@ -12,8 +12,8 @@ pub(crate) struct Closed<'a> {
     pub cells: &'a Cells,
     /// By this leader.
     pub closings: &'a Openings,
-    /// By the log, for a rule whose cells do not say.
-    pub may_be_revoked_since: &'a dyn Fn(u64, UpperTime) -> bool,
+    /// By the log.
+    pub may_be_closed_since: &'a dyn Fn(u64, UpperTime) -> bool,
 }
 
 impl Rules {
@@ -151,28 +151,30 @@ impl Rules {
 
     /// The holds that a turn closes.
     pub(crate) fn closed_holds(&self, footprint: &Footprint) -> Vec<u64> {
+        self.holds_closed_by(&footprint.binding).collect()
+    }
+
+    /// Likewise, with those of the rules that only remember it.
+    pub(crate) fn all_closed_holds(&self, footprint: &Footprint) -> impl Iterator<Item = u64> {
+        self.holds_closed_by(footprint.all.as_ref().unwrap_or(&footprint.binding))
+    }
+
+    fn holds_closed_by(&self, touches: &[Touch]) -> impl Iterator<Item = u64> {
         let closes = |touch: &&Touch| self.closer(touch).is_some_and(|(_, closer)| touch.role == closer);
-        footprint.binding.iter().filter(closes).map(|touch| hold_of(touch, &touch.holder)).collect()
+        touches.iter().filter(closes).map(|touch| hold_of(touch, &touch.holder))
     }
 
-    /// Those of them that no cell remembers.
-    pub(crate) fn revoked_holds(&self, footprint: &Footprint) -> impl Iterator<Item = u64> {
-        let revokes = |touch: &&Touch| {
-            touch.role == Role::Ends && self.rule(touch.cell.rule).is_some_and(Rule::revokes_without_trace)
-        };
-        let touches = footprint.all.as_ref().unwrap_or(&footprint.binding);
-        touches.iter().filter(revokes).map(|touch| hold_of(touch, &touch.holder))
-    }
-
-    /// Tells one set of the rules that have such holds from another. Zero for none.
-    pub(crate) fn revocable_digest(&self) -> u64 {
-        self.rules.iter().filter(|rule| rule.revokes_without_trace()).fold(0, |all, rule| all ^ rule.id.0)
+    /// Tells one set of the rules that have holds from another. Zero for none.
+    pub(crate) fn closable_digest(&self) -> u64 {
+        let is_closable =
+            |rule: &&Rule| !rule.is_shared() && rule.closer().is_some_and(|it| rule.has_role(it));
+        self.rules.iter().filter(is_closable).fold(0, |all, rule| all ^ rule.id.0)
     }
 
     /// Leaves out what a turn that was `due` then would open, if a later cause has closed it. True if there was any.
     pub(crate) fn drop_stale_openings(
         &self,
-        Closed { cells, closings, may_be_revoked_since }: Closed<'_>,
+        Closed { cells, closings, may_be_closed_since }: Closed<'_>,
         footprint: &mut Footprint,
         due: UpperTime,
     ) -> bool {
@@ -181,10 +183,11 @@ impl Rules {
             // Each closing of a counted interlock has a place of its own to be freed.
             let is_counted = matches!(rule.form, Form::Interlock { at_most: Some(_), .. });
             let is_later = |holder: &str| {
+                // A cell has at best when the closing ran. Only a rule that sees safety messages keeps a revocation.
                 let logged = || {
-                    rule.revokes_without_trace()
-                        && may_be_revoked_since(hold_of(touch, holder), due + Span(1))
-                        || cells.get(&touch.cell).is_some_and(|it| it.is_closed_since(holder, due))
+                    let may_have_run = closer == Role::Ends && !rule.sees_safety && rule.has_role(closer)
+                        || cells.get(&touch.cell).is_some_and(|it| it.is_closed_since(holder, due));
+                    may_have_run && may_be_closed_since(hold_of(touch, holder), due + Span(1))
                 };
                 closings.is_since(hold_of(touch, holder), due + Span(1)).unwrap_or_else(logged)
             };
@@ -282,14 +285,6 @@ impl Rule {
             Form::Requires(_) => Some(Role::Ends),
             _ => None,
         }
-    }
-
-    /// Only a rule that sees safety messages keeps in its cell when it revoked.
-    fn revokes_without_trace(&self) -> bool {
-        self.closer() == Some(Role::Ends)
-            && !self.sees_safety
-            && !self.is_shared()
-            && self.has_role(Role::Ends)
     }
 
     fn has_role(&self, wanted: Role) -> bool {

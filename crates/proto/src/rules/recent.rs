@@ -12,7 +12,7 @@ use crate::{UpperTime, tables::journal::Table};
 /// These three numbers are part of the disk format.
 const BIN_CELLS_MAX: usize = 16;
 pub(crate) const OPENINGS: Spread = Spread(4096);
-pub(crate) const REVOCATIONS: Spread = Spread(1024);
+pub(crate) const CLOSINGS: Spread = Spread(1024);
 
 pub(crate) type Bins = FxHashMap<u16, Bin>;
 

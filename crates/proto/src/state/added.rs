@@ -71,9 +71,9 @@ added! {
     /// The last in each bin, from releases up to 0.5.0.
     25 => openings: crate::tables::journal::Table<u16, UpperTime>,
     26 => cell_openings: crate::tables::journal::Table<u16, crate::rules::recent::Bin>,
-    27 => revocations: crate::tables::journal::Table<u16, crate::rules::recent::Bin>,
-    /// A digest of the rules whose revocations are logged, and since when they all are.
-    28 => revocable: super::Single<(u64, UpperTime)>,
+    27 => closings: crate::tables::journal::Table<u16, crate::rules::recent::Bin>,
+    /// A digest of the rules whose closings are logged, and since when they all are.
+    28 => closable: super::Single<(u64, UpperTime)>,
     /// When the timers that have had to wait fell due.
     29 => waiting_timers: super::LargeTable<super::TimerId, UpperTime>,
     140 => alarm_origins: crate::tables::journal::Table<u64, super::alarms::Origin>,

@@ -65,13 +65,13 @@ pub(crate) enum GuardChange {
         cell: u64,
         at: UpperTime,
     },
-    /// A turn with a cause of this time has revoked permits, which leaves no cell.
-    Revoked {
+    /// A turn with a cause of this time has closed this hold, or revoked its permits.
+    Closed {
         hold: u64,
         at: UpperTime,
     },
-    /// The rules with this digest have each revocation logged after this time.
-    Revocable {
+    /// The rules with this digest have each closing logged after this time.
+    Closable {
         digest: u64,
         after: UpperTime,
     },
@@ -108,10 +108,10 @@ impl State {
             GuardChange::OpenedCell { cell, at } => {
                 recent::OPENINGS.note(&mut self.added.cell_openings, index, cell, at);
             }
-            GuardChange::Revoked { hold, at } => {
-                recent::REVOCATIONS.note(&mut self.added.revocations, index, hold, at);
+            GuardChange::Closed { hold, at } => {
+                recent::CLOSINGS.note(&mut self.added.closings, index, hold, at);
             }
-            GuardChange::Revocable { digest, after } => self.added.revocable.set(index, (digest, after)),
+            GuardChange::Closable { digest, after } => self.added.closable.set(index, (digest, after)),
             GuardChange::Permitted { cell, ref shards } => {
                 self.added.permitted.set(index, cell, (!shards.is_empty()).then(|| shards.clone()));
             }
@@ -134,10 +134,10 @@ impl State {
         recent::OPENINGS.is_since(&self.added.cell_openings, unnoted, cell, time)
     }
 
-    /// Whether a cause of that time or later may have revoked these permits.
-    pub(crate) fn may_be_revoked_since(&self, hold: u64, time: UpperTime) -> bool {
-        let unnoted = self.added.revocable.get().map_or(UpperTime::NEVER, |&(_, after)| after);
-        recent::REVOCATIONS.is_since(&self.added.revocations, Some(unnoted), hold, time).unwrap_or(true)
+    /// Whether a cause of that time or later may have closed this hold.
+    pub(crate) fn may_be_closed_since(&self, hold: u64, time: UpperTime) -> bool {
+        let unnoted = self.added.closable.get().map_or(UpperTime::NEVER, |&(_, after)| after);
+        recent::CLOSINGS.is_since(&self.added.closings, Some(unnoted), hold, time).unwrap_or(true)
     }
 
     /// The change that withdraws what rests on this cell, if anything does.

@@ -9,6 +9,7 @@ mod judge;
 mod machines;
 mod queues;
 mod record;
+mod restores;
 mod spec;
 mod stage;
 mod swarm;

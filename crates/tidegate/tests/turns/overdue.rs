@@ -629,3 +629,47 @@ fn a_timer_that_was_overdue_before_a_blackout_is_as_old_to_the_second_leader_aft
         assert_eq!(site.passes(1, &Drive::default()), stops_at < 100, "{stops_at}");
     }
 }
+
+#[test]
+fn a_closing_that_ran_late_counts_from_when_it_was_due_under_a_new_leader_too() {
+    let rules = [
+        ("interlock = [{ message = 'drive', after = 'stop', until = 'permit' }]", "stop"),
+        ("requires = [{ message = 'drive', after = 'permit', revoked_by = 'stop' }]", "stop"),
+        ("interlock = [{ message = 'drive', after = 'park', until = 'permit' }]", "park"),
+    ];
+    for ((rule, closes), opens_at) in rules.into_iter().flat_map(|rule| [(rule, 900), (rule, 1100)]) {
+        let mut site = Site::new(&format!(
+            "{rule}\nwindow = [{{ message = 'permit', not_before = '8s' }}]
+             demand = [{{ after = 'revoke', expect = 'tick', within = '1s', otherwise = {{ send = '{closes}', deadline = '50ms' }} }}]"
+        ));
+        assert!(site.passes(1, &Revoke { steps: vec![later("permit", opens_at, 60_000, &[])] }));
+        restart_for(&mut site, secs(2));
+        restart_for(&mut site, millis(100));
+        site.sim.run_for(secs(4));
+        assert_eq!(site.state(1).count("permit"), 1);
+        assert_eq!(site.passes(1, &Drive::default()), opens_at > 1000, "{rule}");
+    }
+}
+
+#[test]
+fn a_timer_that_no_leader_has_looked_at_stays_older_than_a_stop_through_a_blackout_and_a_takeover() {
+    for after in (0..60).step_by(10).map(millis) {
+        let mut site = Site::new("interlock = [{ message = 'drive', after = 'stop', until = 'permit' }]");
+        // It is behind very many that are due before it.
+        site.run(1, &[later("permit", 1000, 20_000, &[]), Step::Many { count: 6000, after: 900 }]);
+        site.sim.run_for(millis(1010));
+        assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+        (0..3).for_each(|number| site.sim.world().cut_power(NodeId(number)));
+        (0..3).for_each(|number| site.sim.world().restart(NodeId(number)));
+        let shard = site.at[1].id().shard;
+        while site.sim.world().leaders(shard).is_empty() {
+            site.sim.run_for(micros(100));
+        }
+        let leader = site.sim.world().leaders(shard)[0];
+        site.sim.run_for(after);
+        site.sim.world().kill(node(leader.0));
+        site.sim.run_for(secs(5));
+        assert_eq!(site.state(1).count("permit"), 1);
+        assert!(!site.passes(1, &Drive::default()), "after {after:?}");
+    }
+}

@@ -73,10 +73,10 @@ impl RuleGate {
         self.closed_anew = Openings::new(inherited);
         self.across.keeper.resume(&cx.state().loans, cx.now.lower);
         self.across.first_arrival = cx.state().next_arrival();
-        // What was revoked before an upgrade, or under a rule's earlier name, is not known.
-        let digest = cx.host.rules.revocable_digest();
-        if cx.state().added.revocable.get().map_or(0, |&(logged, _)| logged) != digest {
-            cx.log.record(Op::Guard(GuardChange::Revocable { digest, after: inherited }));
+        // What was closed before an upgrade, or under a rule's earlier name, is not known.
+        let digest = cx.host.rules.closable_digest();
+        if cx.state().added.closable.get().map_or(0, |&(logged, _)| logged) != digest {
+            cx.log.record(Op::Guard(GuardChange::Closable { digest, after: inherited }));
         }
         self.take_up_rules(cx);
     }

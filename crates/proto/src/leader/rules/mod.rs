@@ -198,8 +198,8 @@ impl RuleGate {
     }
 
     fn with_closed<T>(&self, view: View, ask: impl FnOnce(Closed<'_>) -> T) -> T {
-        let may_be_revoked_since = &|hold, time| view.state.may_be_revoked_since(hold, time);
-        ask(Closed { cells: &view.state.cells, closings: &self.closed_by, may_be_revoked_since })
+        let may_be_closed_since = &|hold, time| view.state.may_be_closed_since(hold, time);
+        ask(Closed { cells: &view.state.cells, closings: &self.closed_by, may_be_closed_since })
     }
 
     /// What the rules that remember say. `None` while it waits for its keys or its passes.

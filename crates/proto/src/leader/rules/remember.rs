@@ -2,7 +2,7 @@
 
 use super::{RuleGate, raise};
 use crate::{
-    Part, UpperTime,
+    Moment, Part, UpperTime,
     leader::{
         context::{Context, View},
         log::UNIT_BYTES_MAX,
@@ -46,7 +46,7 @@ impl RuleGate {
             let changes = self.memory_of(cx.view(), item, footprint);
             self.review_at_once_if_due(cx, &changes);
             memory.extend(raise::compile_changes(cx.view(), changes));
-            memory.extend(self.revocations(cx.view(), item, footprint));
+            memory.extend(self.dated_closings(cx.view(), item, footprint));
             schedule.get_mut(number).expect("it was just there").remembered = true;
         }
         cx.log.fit_together(memory.into_iter().chain(ops).collect(), 0)
@@ -72,7 +72,7 @@ impl RuleGate {
         let changes = self.memory_of(cx.view(), item, footprint);
         self.review_at_once_if_due(cx, &changes);
         raise::compile_changes(cx.view(), changes).into_iter().for_each(|op| cx.log.append(op));
-        self.revocations(cx.view(), item, footprint).into_iter().for_each(|op| cx.log.append(op));
+        self.dated_closings(cx.view(), item, footprint).into_iter().for_each(|op| cx.log.append(op));
         if item.part == Part::Latch || !cx.state().added.guards.is_empty() {
             self.withdraw_commands(cx, footprint, item.part);
         }
@@ -84,13 +84,15 @@ impl RuleGate {
         Some(self.in_force.footprint(&**view.host.program, &self.subject_from(view, from, message)))
     }
 
-    /// What a later leader needs, to keep an older timer or alarm from granting what this turn has revoked.
-    fn revocations(&self, view: View, item: &Item, footprint: &Footprint) -> Vec<Op> {
+    /// What a later leader needs, to keep an older timer or alarm from opening what this turn has closed.
+    fn dated_closings(&self, view: View, item: &Item, footprint: &Footprint) -> Vec<Op> {
         let Some(Timing { sent, started, .. }) = timing(item).filter(|_| !item.remembered) else {
             return Vec::new();
         };
-        let at = || due(view, item).unwrap_or(sent.upper.min(started.upper));
-        self.revoked_holds(footprint).map(|hold| Op::Guard(GuardChange::Revoked { hold, at: at() })).collect()
+        let at = || cause(view, item, started).unwrap_or(sent.upper.min(started.upper));
+        self.all_closed_holds(footprint)
+            .map(|hold| Op::Guard(GuardChange::Closed { hold, at: at() }))
+            .collect()
     }
 
     fn memory_of(&mut self, view: View, item: &Item, footprint: &Footprint) -> Vec<Change> {
@@ -101,8 +103,7 @@ impl RuleGate {
             self.with_closed(view, |closed| self.in_force.drop_stale_openings(closed, rest, due));
         }
         let footprint = rest.as_ref().unwrap_or(footprint);
-        // Ordinary messages have no order against a timer.
-        if let Some(cause) = due.or((item.part == Part::Latch).then_some(timing.started.upper)) {
+        if let Some(cause) = cause(view, item, timing.started) {
             let holds = self.in_force.closed_holds(footprint);
             if view.state.outages().time_lost.is_some()
                 && !item.work.carried().is_some_and(|it| it.is_put_off)
@@ -114,6 +115,11 @@ impl RuleGate {
         self.openings.note(self.in_force.opened_by(cells, footprint, timing.started), timing.ended.upper);
         self.in_force.delivered(cells, footprint, &timing)
     }
+}
+
+/// The time that orders its turn against a timer. An ordinary message has none.
+fn cause(view: View, item: &Item, started: Moment) -> Option<UpperTime> {
+    due(view, item).or((item.part == Part::Latch).then_some(started.upper))
 }
 
 /// When a timer fell due or an alarm lapsed, also if a message stands in for it.

@@ -209,9 +209,11 @@ impl Claims {
                         out.push(Action::Wake(message));
                     }
                 }
-                // A later leader may have made the claim, and only that one can answer for it.
-                None if id.term > term => {}
-                None => out.push(self.give_back(pass, uses.get(&pass).map(|timing| **timing))),
+                None => {
+                    // A later leader may have made the claim. If this one can still commit, a restore has undone that term.
+                    out.extend((id.term > term).then_some(Action::RecordNothing));
+                    out.push(self.give_back(pass, uses.get(&pass).map(|timing| **timing)));
+                }
             },
             ToClaimant::Returned { pass } if uses.contains_key(&pass) => {
                 self.spent.remove(&pass);

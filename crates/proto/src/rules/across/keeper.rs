@@ -217,8 +217,6 @@ impl Keeper {
                 let cleared = recall.note_answer(from, kept, present.ours, out);
                 out.extend(cleared.map(|(pass, loan)| loan.offer(pass)));
             }
-            // Only a leader that is as late as the lender is sure to know of the loan.
-            ToKeeper::Return { pass, .. } if pass.term > self.serial.term => {}
             ToKeeper::Return { pass, from, used, commands_last } => {
                 if let Some(loan) = loans.get(&pass) {
                     if commands_last > Span::ZERO {
@@ -239,6 +237,8 @@ impl Keeper {
                     }
                 }
                 if used.is_some() {
+                    // A later leader may have lent it. If this one can still commit, a restore has undone that term.
+                    out.extend((pass.term > self.serial.term).then_some(Action::RecordNothing));
                     out.push(Action::Vouch(from, RuleMessage::ToClaimant(ToClaimant::Returned { pass })));
                 }
             }
