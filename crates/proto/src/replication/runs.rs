@@ -88,6 +88,11 @@ impl Replica {
             self.history.outdated = true;
             self.write_meta(Unsynced::Index(0), self.term.epoch());
         }
+        self.start_over();
+    }
+
+    /// Recovers as after a restart with its own disk.
+    pub fn start_over(&mut self) {
         if !self.has_promised_nothing() {
             self.lose_health();
             self.actions.push_back(Action::Reseat { emptied: false });

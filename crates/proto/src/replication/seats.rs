@@ -320,6 +320,17 @@ impl Replica {
         }
     }
 
+    /// Whether three seated members can do nothing without this one, as far as a replica knows that is not lost. One
+    /// that leaves helps no commit, and one that is catching up no election.
+    pub fn depends_on(&self, node: NodeId) -> bool {
+        let is_needed = match self.health {
+            Health::Healthy => self.coming_seats.is_some_and(|(_, seats)| seats.rank(node).is_some()),
+            Health::CatchingUp { .. } => self.leader().is_none_or(|leader| leader == node),
+            Health::Lost { .. } => false,
+        };
+        is_needed && self.seats.out().is_none() && self.is_seated() && self.others().any(|it| it == node)
+    }
+
     /// How much of its synced log this replica may answer for.
     pub fn answers_for(&self) -> u64 {
         match self.coming_seats {

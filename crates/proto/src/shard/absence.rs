@@ -81,7 +81,7 @@ impl Shard {
         rank.map_or(Span::ZERO, |rank| self.membership.absence.watch(host.net.now(), rank))
     }
 
-    fn hail(&self, host: &mut Host, node: NodeId) {
+    pub(super) fn hail(&self, host: &mut Host, node: NodeId) {
         host.send_operation(Peer::Node(node), self.id, Operation::Hail);
         host.net.doubt(node);
     }

@@ -2,6 +2,9 @@
 //!
 //! It changes one seat at a time, and only while the other follower is up to date. It never gives away its
 //! own seat: it hands over first.
+//!
+//! Only the follower that stays can commit a change, and none can be withdrawn. So a leader hails that follower, and
+//! logs the change as the answer arrives.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +12,10 @@ use super::{
     Shard,
     absence::{Absence, OUT_AFTER},
 };
-use crate::{Instant, NodeId, Peer, ShardId, Span, Wishes, host::Host, operations::Operation, state::Op};
+use crate::{
+    Instant, NodeId, Peer, ShardId, Span, Wishes, host::Host, operations::Operation, replication::Seats,
+    state::Op,
+};
 
 const REVIEW_EVERY: Span = Span::millis(100);
 /// A node that has not answered an invitation for this long must start again.
@@ -189,7 +195,7 @@ impl Shard {
     }
 
     fn review_seats(&mut self, host: &mut Host, inviting_since: Instant) {
-        let (now, swaps) = (host.net.now(), self.wanted_swaps(host));
+        let swaps = self.wanted_swaps(host);
         if swaps.is_empty() || self.replica.is_changing_seats() {
             return;
         }
@@ -199,6 +205,32 @@ impl Shard {
             host.net.doubt(node);
         }
         self.membership.inviting_since = Some(inviting_since);
+        let Some(seats) = self.due_seats(host, swaps) else { return };
+        if self.replica.seats().out().is_some() {
+            // A pair needs both of its own in any case.
+            return self.record(host, Op::Seats(seats));
+        }
+        self.replica
+            .others()
+            .filter(|&node| seats.rank(node).is_some())
+            .for_each(|node| self.hail(host, node));
+    }
+
+    pub(super) fn handle_here(&mut self, host: &mut Host, node: NodeId) {
+        self.hear_member(host.net.now(), node);
+        if self.leader.is_some()
+            && !self.replica.is_changing_seats()
+            && self.replica.rank(node).is_some()
+            && let Some(seats) = self.due_seats(host, self.wanted_swaps(host))
+            && seats.rank(node).is_some()
+        {
+            self.record(host, Op::Seats(seats));
+        }
+    }
+
+    /// The best of these changes whose newcomer has answered for long enough.
+    fn due_seats(&self, host: &Host, swaps: Vec<Swap>) -> Option<Seats> {
+        let (now, inviting_since) = (host.net.now(), self.membership.inviting_since?);
         // Waiting gives each time to answer, so that the choice is not just the quickest.
         let answered = |swap: &Swap| {
             let steady = if swap.urgent { Span::ZERO } else { STEADY_AFTER };
@@ -209,10 +241,8 @@ impl Shard {
         swaps.sort_by_key(|swap| !self.keeps_a_pair(host, swap.leaving, swap.joining));
         let swap = swaps.into_iter().find(|swap| {
             self.keeps_a_pair(host, swap.leaving, swap.joining) || !self.in_step(host).contains(&swap.leaving)
-        });
-        if let Some(seats) = swap.and_then(|swap| self.replica.seats().swap(swap.leaving, swap.joining)) {
-            self.record(host, Op::Seats(seats));
-        }
+        })?;
+        self.replica.seats().swap(swap.leaving, swap.joining)
     }
 
     /// The changes that would improve the shard, best first.

@@ -2,7 +2,7 @@
 
 use super::{Shard, absence::OUT_AFTER};
 use crate::{
-    NodeId, Order, Peer, Seating, Span, Wait, history::Happened, host::Host, leader::recorder,
+    NodeId, Order, Peer, Role, Seating, Span, Wait, history::Happened, host::Host, leader::recorder,
     operations::Operation, state::Op,
 };
 
@@ -16,7 +16,7 @@ impl Shard {
             (_, Operation::Hail) if host.disk().hung_for().is_none() => {
                 host.send_operation(from, self.id, Operation::Here)
             }
-            (Peer::Node(node), Operation::Here) => self.hear_member(host.net.now(), node),
+            (Peer::Node(node), Operation::Here) => self.handle_here(host, node),
             (Peer::Node(leader), Operation::Missing(node)) => self.handle_missing(host, leader, node),
             (Peer::Node(witness), Operation::Gone(node)) => self.handle_gone(host, witness, node),
             (Peer::Node(_), Operation::Drained(nodes)) => self.inherit_drains(host, nodes),
@@ -59,8 +59,17 @@ impl Shard {
             (Some(node), (wait, nodes)) if wait != Wait::History || !nodes.contains(&node) => {
                 (Wait::Replicas, vec![node])
             }
+            // Only a leader hears both followers all the time.
+            _ if self.replica.role() != Role::Follower && self.is_halted(host) => {
+                (Wait::Replicas, self.replica.others().filter(|&node| is_silent(host, node)).collect())
+            }
             (_, wait) => wait,
         }
+    }
+
+    /// Whether a member is silent that this replica cannot do without, although it has not restarted.
+    fn is_halted(&self, host: &Host) -> bool {
+        self.replica.others().any(|node| is_silent(host, node) && self.replica.depends_on(node))
     }
 
     /// The replica that comes to lead had the order too.
@@ -93,6 +102,15 @@ impl Shard {
             Order::GoOnWithout { missing, .. } if self.replica.waive(missing) => {}
             Order::MoveTo(new) | Order::Replace { new, .. } | Order::GoOnWithout { new, .. }
                 if !is_near(new) => {}
+            Order::GoOnWithout { missing, new }
+                if missing != new
+                    && is_silent(host, missing)
+                    && self.replica.depends_on(missing)
+                    && self.replica.role() != Role::Leader =>
+            {
+                // Only a lost replica gives a seat away, once the third member has answered it under the same seats.
+                self.replica.start_over()
+            }
             Order::GoOnWithout { missing, new } => {
                 if is_silent(host, missing)
                     && !self.replica.go_on_without(missing, new)

@@ -28,6 +28,7 @@ mod mass_failures;
 mod mayhem;
 mod members;
 mod memory;
+mod moves;
 mod observing;
 mod order;
 mod overload;

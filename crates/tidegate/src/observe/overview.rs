@@ -250,7 +250,9 @@ pub(super) fn shard_view(
 ) -> ShardView {
     // A leader that is cut off goes on claiming the lead.
     let is_followed = |leader| replicas.iter().any(|(node, it)| *node != leader && it.leader == Some(leader));
-    let leader = replicas.iter().find(|(node, it)| it.role == Role::Leader && is_followed(*node));
+    let can_commit = |it: &ShardStatus| it.wait != Wait::Replicas || it.waiting_for.is_empty();
+    let leader =
+        replicas.iter().find(|(node, it)| it.role == Role::Leader && is_followed(*node) && can_commit(it));
     let best = leader.or_else(|| replicas.iter().max_by_key(|(_, it)| it.committed));
     let members = best.map_or(spec.members, |(_, it)| it.members);
     let of = |member| replicas.iter().find(|(node, _)| *node == member).map(|(_, it)| *it);
@@ -284,6 +286,7 @@ pub(super) fn shard_view(
     let (all, any) = (waiting_for.join(" and "), waiting_for.join(" or "));
     let is_awaited = |node: &NodeId| cluster.retired.contains(node) && leader.is_none() && is_missed(node);
     let retired = node_names(cluster, members.into_iter().filter(is_awaited));
+    let is_changing = replicas.iter().any(|(_, it)| it.role == Role::Leader && !can_commit(it));
     let has_spare = cluster.zone_of(spec.members[0]).nth(3).is_some();
     let trouble = match (leader, waiting_for.len()) {
         _ if members.iter().any(|node| node.0 as usize >= cluster.nodes.len()) => {
@@ -312,10 +315,10 @@ pub(super) fn shard_view(
         (None, _) if silent.is_empty() => {
             Some(format!("stopped: waiting to hear from {all}; check the links"))
         }
-        (None, 2) if recovering.is_empty() && out.is_none() => {
+        (None, 2) if recovering.is_empty() && out.is_none() && !is_changing => {
             Some(format!("stopped: waiting for {any}; start either"))
         }
-        (None, 1) if recovering.is_empty() && out.is_none() => {
+        (None, 1) if recovering.is_empty() && out.is_none() && !is_changing => {
             Some(format!("choosing a leader without {all}"))
         }
         (None, _) if let Some(first) = retired.first() => Some(format!(

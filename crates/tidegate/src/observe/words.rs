@@ -123,6 +123,9 @@ fn shard_hindrance(cluster: &Cluster, shard: &ShardStatus, observation: &Observa
         _ if silent.len() == 2 => {
             format!("hears neither of its other replicas, {}{}", names(&silent), on_ports(observation))
         }
+        (Role::Leader, _) if !shard.waiting_for.is_empty() => {
+            format!("can commit nothing without {}", names(&shard.waiting_for))
+        }
         (Role::Follower, None) => "has no leader".into(),
         (Role::Follower, Some(leader)) if silent.contains(&leader) => {
             format!("does not hear its leader, {}{}", names(&[leader]), on_ports(observation))

@@ -224,7 +224,7 @@ impl GoOnWithout {
                 }
                 _ if !awaited.contains(&missing) => continue,
                 Wait::Replicas if !is_running && (awaited == [missing] || awaited.iter().all(is_retired)) => {
-                    let (spares, names) = (operator.spares_for(shard), operator.names(awaited));
+                    let (spares, names) = (operator.last_resorts_for(shard), operator.names(awaited));
                     ensure!(
                         spares.len() >= awaited.len(),
                         help = match is_retired(&missing) {

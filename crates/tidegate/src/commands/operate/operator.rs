@@ -101,6 +101,19 @@ impl Operator {
         spares
     }
 
+    /// Those, and then the drained ones, which are better than a shard that waits.
+    pub(super) fn last_resorts_for(&self, shard: ShardId) -> Vec<NodeId> {
+        let mut spares = self.spares_for(shard);
+        if let Some(Seating { members, out, wishes, .. }) = self.seating(shard) {
+            let is_free = |node: &NodeId| !members.contains(node) || *out == Some(*node);
+            let zone = self.layout.cluster().zone_of(wishes.places[0]);
+            spares.extend(
+                zone.filter(|it| wishes.drained.contains(it) && is_free(it) && self.client.has_reached(*it)),
+            );
+        }
+        spares
+    }
+
     pub(super) fn require_running(&self, node: NodeId) -> miette::Result<()> {
         ensure!(
             self.client.has_reached(node),

@@ -1,0 +1,13 @@
+# chores-3: one death while a seat changes hands halts the shard
+
+Status: partly fixed
+
+Found by an independent test of the operator's procedures (a model). The leader was killed while a drain's newcomer copied 48 MiB. Stops were unconfirmed until it was back, and `go-on-without` refused to act. Nothing was lost.
+
+Cause: from the entry that changes a seat until the newcomer has caught up, only the two members that stay count. No replica had restarted, so none named the dead one.
+
+Fix, for the refusal: that of [chores-2](chores-2.md). `status` names the node, and `go-on-without` ends the halt.
+
+Open: the halt itself. The newcomer would have to copy the state before it takes the seat, and the old member count until then. That is another protocol for changing seats, and there was no time to build and check it. Going on without an order is not safe, since the survivor cannot tell a dead member from one that is cut off with a newcomer that has caught up.
+
+Tests: `moves::a_shard_that_one_death_halts_during_a_move_names_that_node_and_goes_on_without_it_on_an_order` in `crates/sim/tests/contract` kills either member at 32 moments of a move. `testing/bugs/chores/leaders-end-during-a-copy-halts-shard.py` is expected to fail.
