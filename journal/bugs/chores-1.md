@@ -8,7 +8,7 @@ Cause: the leader took a follower for alive for 200 ms after its last acknowledg
 
 Fix: the leader hails the follower that stays, and logs the change as the answer arrives.
 
-Open: a death after that answer still halts the shard, as in [chores-3](chores-3.md). With the fix, the script found no halt at any of its seven delays during a drain. With `--restart` it found one at the third. Whether that node ended just after its answer, or answered while it was shutting down, is not known. Having a node that has resigned ignore hails was not tried, since one that runs on would be voted out.
+Open: a death after that answer still halts the shard, as in [chores-3](chores-3.md). With the fix, the script found no halt at any of its seven delays during a drain. With `--restart` it found one at the third, and so did the script of chores-2. Whether that node ended just after its answer, or answered while it was shutting down, is not known. Having a node that has resigned ignore hails was not tried, since one that runs on would be voted out.
 
 Withdrawing the entry was weighed, and not tried. A follower that catches up could see it committed before it sees the withdrawal, and take the seats.
 
