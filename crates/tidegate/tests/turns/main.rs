@@ -17,6 +17,7 @@ mod stopped_sets;
 mod storm;
 mod timers;
 mod timing;
+mod wide_groups;
 mod wide_stops;
 mod withdrawals;
 mod yard;

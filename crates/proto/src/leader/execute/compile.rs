@@ -177,6 +177,7 @@ impl Compiler<'_> {
     }
 
     /// Adds the provisional turn that was run again after a unit's turns. They cannot count without it.
+    /// What rules remember of them need not fit: it is logged with them at any size.
     pub(super) fn add_redo(
         &mut self,
         cx: &mut Context,
@@ -189,7 +190,7 @@ impl Compiler<'_> {
         let stands = self.executor.occupancy(slot).provisional == Some(turn.item)
             && self.may_count(cx, batch_actor, turns)
             && self.compile(cx, batch_actor, turns, effects, &mut redo).is_some()
-            && unit.bytes() + unit.rule_bytes + redo.bytes() <= UNIT_BYTES_MAX;
+            && unit.bytes() + redo.bytes() <= UNIT_BYTES_MAX;
         if stands {
             unit.ops.append(&mut redo.ops);
         } else {
