@@ -6,7 +6,8 @@
 //!
 //! - An interlock that has left the file goes on for each key that it has closed, until that opens. So do
 //!   the messages that an interlock no longer names. No edit but `forget` opens anything.
-//! - A rule goes on heeding a safety message whose key could not be read, even if none triggers it any more.
+//! - A rule goes on heeding a safety message whose key could not be read, or that found its cell full, even if none
+//!   triggers it any more.
 //! - A separation or a demand that another of its kind replaces goes on with what it had begun, since the new one
 //!   starts empty.
 //! - A permit is dropped as soon as a leader might miss what revokes it.
@@ -84,7 +85,8 @@ impl Book<'_> {
         for rule in file.rules.iter().filter(|rule| rule.remembers()) {
             pages.extend(self.take_up(rule, file).map(|page| (rule.id, page)));
         }
-        for (key, _) in self.cells.iter().filter(|(key, cell)| key.key == *UNREADABLE && cell.binds()) {
+        let is_by_safety = |key: &CellKey| key.key == *UNREADABLE || key.is_further();
+        for (key, _) in self.cells.iter().filter(|(key, cell)| is_by_safety(key) && cell.binds()) {
             pages.entry(key.rule).and_modify(|page| page.rule.sees_safety = true);
         }
         let before = || self.pages.into_iter().flatten();

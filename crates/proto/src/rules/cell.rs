@@ -275,11 +275,9 @@ impl Rule {
             (Form::Demand { within, .. }, Memory::Demands(demands), _) => {
                 alarm = demands.record(*within, role, turn, self.sees_safety);
             }
-            (Form::Interlock { at_most, paired_by }, Memory::Holders(holders), _) => {
+            (Form::Interlock { at_most, .. }, Memory::Holders(holders), _) => {
                 holders.record(at_most.is_some(), role, holder, turn, self.sees_safety);
-                if role == Role::Ends && *paired_by == Key::Sender && self.sees_safety {
-                    holders.record(false, role, NOBODY, turn, true);
-                }
+                self.undo_default_stop(holders, role, turn);
             }
             (_, Memory::Latest { started, ended }, Role::Starts) if turn.ended.lower >= *ended => {
                 (*started, *ended) = (turn.started.upper, turn.ended.lower);
@@ -287,6 +285,23 @@ impl Rule {
             _ => {}
         }
         Updated { cell: self.keep(memory, turn.ended), alarm }
+    }
+
+    /// An interlock's cell after a turn that its further cell has recorded, and that `is_closed` now.
+    pub(super) fn record_more(&self, cell: Cell, role: Role, is_closed: bool, turn: &Timing) -> Updated {
+        let mut memory = Arc::unwrap_or_clone(cell.memory);
+        if let Memory::Holders(holders) = &mut memory {
+            holders.note_more(is_closed, turn);
+            self.undo_default_stop(holders, role, turn);
+        }
+        Updated { cell: self.keep(memory, turn.ended), alarm: false }
+    }
+
+    fn undo_default_stop(&self, holders: &mut Holders, role: Role, turn: &Timing) {
+        let is_by_sender = matches!(self.form, Form::Interlock { paired_by: Key::Sender, .. });
+        if role == Role::Ends && is_by_sender && self.sees_safety {
+            holders.record(false, role, NOBODY, turn, true);
+        }
     }
 
     pub(super) fn review(&self, cell: &Cell, now: Moment) -> Updated {

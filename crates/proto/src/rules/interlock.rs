@@ -9,10 +9,13 @@ use crate::{HORIZON, Span, UpperTime};
 
 /// About what the holders of one key may take. Beyond it, a new one waits.
 pub(super) const HOLDERS_BYTES_MAX: usize = 24 << 10;
-/// The same where safety messages close it, which cannot wait. It holds a terminal's machines by their UUIDs.
+/// The same where safety messages close it, which cannot wait. Beyond it, they go into a [further cell](super::overflow).
 pub(super) const SAFETY_HOLDERS_BYTES_MAX: usize = 80 << 10;
-/// Closes it for all that found no room. Nobody can say when the last of them has opened it, so no message does.
+/// Closes it for all that found no room and no further cell, as under 0.5.0. Nobody can say when the last of them has
+/// opened it, so no message does.
 const TOO_MANY: &str = "too many holders";
+/// Closes it while its further cell is closed.
+const MORE: &str = "\0more holders";
 
 /// Added to the places of a holder that closed the interlock before it counted. That may stand for any number.
 const UNCOUNTED: u64 = 1 << 40;
@@ -48,7 +51,8 @@ impl Holders {
     /// Whether each of these holders has since opened that other key.
     pub(super) fn have_opened(&self, other: Option<&Self>) -> bool {
         self.0.iter().filter(|(_, hold)| hold.places > 0).all(|(holder, hold)| {
-            other.and_then(|other| other.0.get(holder)).is_some_and(|other| other.opened > hold.closed)
+            let other = other.and_then(|other| other.0.get(holder));
+            &**holder != MORE && other.is_some_and(|other| other.opened > hold.closed)
         })
     }
 
@@ -56,8 +60,28 @@ impl Holders {
         self.0.values().any(|hold| hold.closed >= Some(time))
     }
 
+    /// One that may be in a further cell may have closed it at any time.
     pub(super) fn holds_since(&self, holder: &str, time: UpperTime) -> bool {
-        self.0.get(holder).is_some_and(|hold| hold.places > 0 && hold.closed > Some(time))
+        self.0.get(holder).map_or(self.has_more(), |hold| hold.places > 0 && hold.closed > Some(time))
+    }
+
+    pub(super) fn is_held_by(&self, holder: &str) -> bool {
+        self.0.get(holder).is_some_and(|hold| hold.places > 0)
+    }
+
+    /// Whether its further cell is closed.
+    pub(super) fn has_more(&self) -> bool {
+        self.is_held_by(MORE)
+    }
+
+    /// A turn has left the further cell closed or open.
+    pub(super) fn note_more(&mut self, is_closed: bool, turn: &Timing) {
+        if is_closed != self.has_more() {
+            let hold = self.0.entry(MORE.into()).or_default();
+            (hold.places, hold.closed) =
+                (if is_closed { UNCOUNTED } else { 0 }, Some(turn.started.upper - Span(1)));
+            hold.opened = (!is_closed).then_some(turn.started.upper);
+        }
     }
 
     pub(super) fn has_room_for(&self, holder: &str, room: usize) -> bool {
@@ -86,7 +110,7 @@ impl Holders {
         if role == Role::Gated {
             return;
         }
-        let closes = role == Role::Starts;
+        let (closes, holder) = (role == Role::Starts, if holder == MORE { TOO_MANY } else { holder });
         let holder = match self
             .has_room_for(holder, if closes { SAFETY_HOLDERS_BYTES_MAX } else { HOLDERS_BYTES_MAX })
         {

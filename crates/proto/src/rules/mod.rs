@@ -11,6 +11,7 @@ mod demand;
 mod interlock;
 mod keys;
 mod openings;
+mod overflow;
 mod permits;
 mod polls;
 mod questions;
@@ -32,6 +33,7 @@ pub(crate) use cells::Scan;
 pub use keys::Fields;
 pub(crate) use keys::READ_AT_ONCE_MAX;
 use keys::{Keys, UNREADABLE, touches};
+use overflow::Chain;
 pub(crate) use polls::{Poll, Polls, Question};
 use replace::Edit;
 pub use replace::Incompatible;
@@ -498,7 +500,8 @@ impl Rules {
             for touch in
                 touches.iter().filter(|it| phase.is_none_or(|now| now.remembers(rule, it.role, before)))
             {
-                let updated = rule.record(cell, touch.role, &touch.holder, timing);
+                let updated =
+                    Chain { rule, touch, turn: timing, cells, changes: &mut changes }.record(cell, 0);
                 // A pass can come back after a blackout, with a turn from before it.
                 cell = updated.cell.map(|cell| rule.overdue(&cell, cells).unwrap_or(cell));
                 if updated.alarm {

@@ -81,7 +81,7 @@ impl Rule {
             Some(only) if self.is_shared() => *key.key == **only,
             _ => self.is_shared() || key.slot == actor.slot,
         };
-        let own = cells.iter().filter(|(key, _)| key.rule == self.id && is_own(key));
+        let own = cells.iter().filter(|(key, _)| key.rule == self.id && !key.is_further() && is_own(key));
         let mut keys: Vec<_> = own.filter_map(|(key, cell)| self.view_key(cells, key, cell, now)).collect();
         keys.sort_by(|a, b| (!a.holds, &a.key).cmp(&(!b.holds, &b.key)));
         let count = keys.len();
@@ -121,7 +121,8 @@ impl Rule {
             Ok(until) => (false, (until != UpperTime::NEVER).then(|| until - now.upper)),
             Err(retry) => (true, (retry != LowerTime::NEVER).then(|| retry - now.lower)),
         };
-        let holders = cell.holder_names().take(KEYS_MAX).map(Into::into).collect();
+        let holders =
+            cell.holder_names().take(KEYS_MAX).map(|it| it.trim_start_matches('\0').into()).collect();
         Some(KeyView { key: key.key.trim_start_matches('\0').into(), holds, changes_in, holders })
     }
 }

@@ -210,19 +210,49 @@ fn a_burst_of_stops_at_one_actor_with_full_interlocks_is_delivered() {
     assert_eq!(trial.messages_run().len(), 800);
 }
 
-#[test]
-fn a_terminals_stops_each_have_their_own_resume_and_beyond_that_none_opens_the_interlock() {
-    for (stops, opens) in [(1260, true), (2600, false)] {
-        let mut trial = under(0, "'a0'", interlocks(1, "S", "T", false));
-        for kind in ["S", "T"] {
-            for key in 0..stops {
-                trial.send(0, kind, u32::MAX - key, Span::secs(5));
-                trial.world.run_for(Span::millis(2));
-            }
-            trial.world.run_for(Span::secs(1));
+/// Enough for three cells.
+const CROWD: u32 = 5200;
+
+impl Trial {
+    fn send_each(&mut self, kind: &'static str, holders: impl IntoIterator<Item = u32>) {
+        for holder in holders {
+            self.send(0, kind, u32::MAX - holder, Span::secs(5));
+            self.world.run_for(Span::millis(2));
         }
-        assert_eq!(trial.messages_run().len(), 2 * stops as usize);
-        assert_eq!(trial.attempt(0, "A", 0).is_none(), opens);
+        self.world.run_for(Span::secs(1));
+    }
+}
+
+#[test]
+fn any_number_of_stops_each_have_their_own_resume() {
+    for (stops, last) in [(1260, 0), (2600, 2599), (CROWD, 0), (CROWD, 3000), (CROWD, CROWD - 1)] {
+        let mut trial = under(0, "'a0'", interlocks(1, "S", "T", false));
+        trial.send_each("S", 0..stops);
+        trial.send_each("T", (0..stops).filter(|&it| it != last));
+        assert_eq!(trial.messages_run().len(), 2 * stops as usize - 1);
+        // Neither strays nor repeats stand in for it, and a second stop of its own needs no second resume.
+        trial.send_each("T", (stops - 50..stops + 50).filter(|&it| it != last));
+        trial.send_each("S", [last]);
+        assert!(trial.attempt(0, "A", 0).is_some(), "{last} of {stops} was forgotten");
+        trial.send_each("T", [last]);
+        assert_eq!(trial.attempt(0, "A", 0), None, "{last} of {stops}");
+    }
+}
+
+#[test]
+fn a_crowd_of_stops_outlasts_a_restart_and_an_edit() {
+    let old = interlocks(1, "S", "T", false).remove(0);
+    let counted = old.replace("'S'", "'B'").replace("'T'", "'C', at_most = 9");
+    for (new, until) in [(old.clone(), "T"), (counted, "C"), (old.replace("{ ", "{ name = 'new', "), "T")] {
+        let mut trial = under(0, "'a0'", [&old]);
+        trial.send_each("S", 0..2600);
+        let file = format!("[[synchronizer]]\nname = 'r0'\nscope = 'a0'\n{new}\n");
+        trial.restart_all(tidegate_rules::compile(&file, &cluster(), &catalogue()).unwrap().rules);
+        trial.world.run_for(Span::secs(3));
+        trial.send_each(until, 0..2599);
+        assert!(trial.attempt(0, "A", 0).is_some(), "{new}");
+        trial.send_each(until, [2599]);
+        assert_eq!(trial.attempt(0, "A", 0), None, "{new}");
     }
 }
 
