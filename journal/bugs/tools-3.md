@@ -6,7 +6,7 @@ Found by an independent test of the operator's tools (a model). Script: `testing
 
 Cause: the fix of turns-16 guessed from the members' history whether the set was stopped. That has only some stops, and any zone's resume clears it.
 
-Fix: each shard logs that it has started, and which stops it watches for each set. A stop that it begins to watch later counts as sent then. Data from 0.5.0 or earlier has no such mark, so an edit in the same step as the upgrade still goes by the history.
+Fix: each shard logs that it has started, and which stops it watches for each set. A stop that it begins to watch later counts as sent then. Data from 0.4.0 or earlier has no such mark: see [edits-1](edits-1.md).
 
 Test: `edited_sets::a_stop_that_becomes_a_trip_has_stopped_the_set` in `crates/tidegate/tests/turns`.
 

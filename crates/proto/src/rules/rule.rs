@@ -18,7 +18,7 @@ impl RuleId {
 }
 
 /// 64-bit FNV-1a of the encoding. Part of the disk and wire formats.
-pub(super) fn digest(value: &impl Serialize) -> u64 {
+pub(crate) fn digest(value: &impl Serialize) -> u64 {
     let bytes = postcard::to_stdvec(value).expect("rules are plain data");
     bytes
         .iter()

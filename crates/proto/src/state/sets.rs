@@ -73,6 +73,8 @@ pub(crate) enum Fact {
     Started,
     /// In the actor's shard: it has been a member while out of `may_join`, and has not entered since.
     Barred(SetId, ActorId),
+    /// Since then, the candidates who have this stop are those with this digest.
+    Takers(SetId, Kind, u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

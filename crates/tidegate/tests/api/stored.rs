@@ -147,13 +147,16 @@ fn app(role: Role) -> App {
 
 impl Cluster {
     fn start(data: &Path, role: Role) -> Self {
-        let app = app(role);
+        Self::start_on(data, app(role), ENTRIES, RULES)
+    }
+
+    fn start_on(data: &Path, app: App, entries: &str, rules: &str) -> Self {
         let (text, _ports) = crate::client::nodes_on_free_ports();
         // Since 0.5.0 a directory opens only under the key that wrote it.
         let keys: NodeKeys =
             toml::from_str(&format!("secrets = ['{}']\nrevoked = []", "5a".repeat(32))).unwrap();
-        let layout = ClusterFile::parse("cluster.toml", &(text + ENTRIES)).unwrap().layout;
-        let deployment = Deployment::new(layout.clone(), &app, RULES).unwrap();
+        let layout = ClusterFile::parse("cluster.toml", &(text + entries)).unwrap().layout;
+        let deployment = Deployment::new(layout.clone(), &app, rules).unwrap();
         let start = |n| deployment.start_node(NodeId(n), keys.clone(), data.join(format!("n{n}"))).unwrap();
         let nodes = (0..3).map(start).collect();
         let client = Client::blocking_connect(&layout, keys.issue("test", Grant::everything()).unwrap());
@@ -307,6 +310,79 @@ fn an_upgrade_is_refused_if_its_rules_would_open_a_stored_interlock() {
     assert!(refusal.contains("WouldOpen"), "{refusal}");
     start(0, RULES).unwrap();
     start(1, &format!("forget = 'stored/interlock'{renamed}")).unwrap();
+}
+
+/// Joins the yard as it starts, and notes whether it had been halted by then.
+#[derive(Default, Serialize, Deserialize)]
+struct Truck(Option<u32>);
+
+impl Actor for Truck {
+    const NAME: &str = "truck";
+    type Latch = u32;
+
+    fn start(&mut self, cx: &mut Context<Self>) -> Handled {
+        Ok(cx.join(cx.directory().set("yard")?)?)
+    }
+
+    fn joined(&mut self, _: Set, cx: &mut Context<Self>) -> Handled {
+        self.0 = Some(cx.latch()?);
+        Ok(())
+    }
+}
+
+impl Handle<Read> for Truck {
+    const BUDGET: Duration = micros(50);
+    fn handle(&mut self, _: Read, cx: &mut Context<Self>) -> Handled {
+        let lines = self.0.map(|_| "joined".into()).into_iter().collect();
+        cx.answer(&Contents { lines, halts: self.0.unwrap_or(0) })?;
+        Ok(())
+    }
+}
+
+impl HandleSafety<Halt> for Truck {
+    const BUDGET: Duration = micros(5);
+    fn handle(halts: &mut u32, _: Halt, _: &mut SafetyContext) -> Handled {
+        *halts += 1;
+        Ok(())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Proceed;
+messages!(Proceed = "proceed");
+
+impl HandleSafety<Proceed> for Truck {
+    const BUDGET: Duration = micros(5);
+    fn handle(_: &mut u32, _: Proceed, _: &mut SafetyContext) -> Handled {
+        Ok(())
+    }
+}
+
+/// The ledger's `halt` was no trip, so nothing says whether it went to a whole set.
+#[test]
+fn a_stop_that_becomes_a_trip_in_an_upgrade_has_stopped_the_set() {
+    let data = tempfile::tempdir().unwrap();
+    let archive = File::open(archives().join("0.4.0.tar.gz")).unwrap();
+    tar::Archive::new(GzDecoder::new(archive)).unpack(data.path()).unwrap();
+    let entries = format!(
+        "{ENTRIES}[[actors]]\ntype = 'truck'\ncount = 1\nequipment = true
+         [[endpoint]]\nname = 'motor'\neach = 'truck'
+         [[set]]\nname = 'yard'\nmembers = ['ledger/0']\nmay_join = ['truck']"
+    );
+    let rules = format!(
+        "{RULES}[[synchronizer]]\nname = 'brakes'\nscope = ['truck']
+         trips = [{{ message = 'halt', resume = 'proceed' }}]"
+    );
+    let truck = ActorDef::<Truck>::default().handles::<Read>();
+    let app = app(Role("reader")).actor(truck.handles_safety::<Halt>().handles_safety::<Proceed>());
+    let cluster = Cluster::start_on(data.path(), app, &entries, &rules);
+    let truck: Addr<Truck> = cluster.client.directory().nth(0).unwrap();
+    let read = |_| -> Contents {
+        std::thread::sleep(millis(100));
+        cluster.client.blocking_ask(truck, &Read, patient()).unwrap()
+    };
+    let joined = (0..1200).map(read).find(|it| !it.lines.is_empty()).expect("it never joined");
+    assert!(joined.halts > 0);
 }
 
 #[test]

@@ -27,6 +27,43 @@ fn a_stop_that_becomes_a_trip_has_stopped_the_set() {
 }
 
 #[test]
+fn a_member_that_was_stopped_before_its_stop_became_a_trip_keeps_the_set_stopped() {
+    for rejected_by in [vec![], vec!["rig/4".to_string()]] {
+        let mut port = Port::new(YARD, "");
+        stop(&mut port);
+        port.edit(YARD, &trip());
+        let is_free = rejected_by.is_empty();
+        port.broadcast("yard", &Resume { rejected_by, ..Resume::default() }, urgent());
+        assert_eq!(port.enter(1).is_empty(), is_free);
+    }
+}
+
+#[test]
+fn a_stop_follows_an_actor_that_is_moved_to_another_trip() {
+    let rules = |stopped, braked| synchronizer(stopped, STOP) + &synchronizer(braked, BRAKE);
+    let (before, after) = (rules("'rig/0', 'rig/1'", "'rig/2'"), rules("'rig/0'", "'rig/1', 'rig/2'"));
+    // As while the rules are replaced.
+    let both = rules("'rig/0', 'rig/1'", "'rig/1', 'rig/2'");
+    for files in [vec![&after], vec![&both, &after]] {
+        let mut port = Port::new(EMPTY_YARD, &before);
+        stop(&mut port);
+        files.into_iter().for_each(|file| port.edit(EMPTY_YARD, file));
+        assert_eq!(port.enter(1), ["switch"]);
+        port.broadcast("yard", &Switch { on: false }, urgent());
+        port.edit(EMPTY_YARD, &after);
+        assert!(port.enter(2).is_empty());
+    }
+    // Neither a restart nor an edit from before the stop passes it on.
+    for is_edited in [false, true] {
+        let mut port = Port::new(EMPTY_YARD, if is_edited { &before } else { &after });
+        port.edit(EMPTY_YARD, &after);
+        stop(&mut port);
+        port.edit(EMPTY_YARD, &after);
+        assert!(port.enter(1).is_empty());
+    }
+}
+
+#[test]
 fn a_restart_stops_no_set() {
     let mut port = Port::new(FIXED, &trip());
     port.edit(YARD, &trip());

@@ -106,6 +106,7 @@ impl Router {
     /// Opens the term, and takes on all that earlier leaders left unfinished.
     pub(crate) fn begin(&mut self, cx: &mut Context, lane: Lane) {
         let inherited = cx.state().time();
+        let has_run = cx.state().rules.get(&()).is_some();
         self.owed = Owed::new(inherited);
         self.first_arrival = cx.state().next_arrival();
         self.begin_schedule(cx);
@@ -119,7 +120,7 @@ impl Router {
         self.executor = Executor::new(cx.state().first_free_slot());
         self.begin_backlog(cx);
         self.sets.resume_sets(cx.view());
-        self.sets.begin_checks(cx);
+        self.sets.begin_checks(cx, has_run);
         self.route(cx);
         for id in cx.state().provisionals.keys().copied().collect::<Vec<_>>() {
             self.on_provisional(cx, id);

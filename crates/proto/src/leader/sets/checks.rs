@@ -114,12 +114,16 @@ impl Checks {
 }
 
 impl Sets {
-    pub(in crate::leader) fn begin_checks(&mut self, cx: &mut Context) {
+    /// `has_run` is whether the shard has had a leader. One of 0.4.0 or before left no note of its start.
+    pub(in crate::leader) fn begin_checks(&mut self, cx: &mut Context, has_run: bool) {
         let cluster = cx.host.net.cluster.clone();
         let has_started = fact(cx.view(), Fact::Started).is_some();
         for (&set, spec) in &cluster.changing_sets {
             let was_watched = first_start::watched_since(cx.view(), set).next().is_some();
-            watch_stops(cx, set, spec.candidates_in(cx.shard), has_started);
+            watch_stops(cx, set, spec.candidates_in(cx.shard), has_run);
+            if spec.warden() == cx.shard {
+                warden::note_takers(cx, set, has_run);
+            }
             if spec.warden() == cx.shard && fact(cx.view(), Fact::Founded(set)).is_none() {
                 self.checks.begin_founding(cx, set, has_started, was_watched);
             }
@@ -330,7 +334,7 @@ fn claims(view: View, set: SetId, part: u32) -> Vec<Claim> {
 }
 
 /// Nothing was noted of a stop while the set was fixed, or while that stop was no trip.
-fn watch_stops(cx: &mut Context, set: SetId, candidates: &[ActorId], has_started: bool) {
+fn watch_stops(cx: &mut Context, set: SetId, candidates: &[ActorId], has_run: bool) {
     let rules = cx.host.rules.clone();
     let trips = || candidates.iter().flat_map(|&actor| rules.trips().of(actor));
     let declared: BTreeSet<_> = warden::pairs_of(cx.view(), set).map(|pair| pair.0).collect();
@@ -342,12 +346,10 @@ fn watch_stops(cx: &mut Context, set: SetId, candidates: &[ActorId], has_started
     if watched == declared {
         return;
     }
-    if has_started
-        && (!candidates.is_empty() || spec(cx.view(), set).is_some_and(|it| it.warden() == cx.shard))
-    {
+    if has_run && (!candidates.is_empty() || spec(cx.view(), set).is_some_and(|it| it.warden() == cx.shard)) {
         declared.difference(&watched).for_each(|&stop| news::assume_stop(cx, set, stop));
     }
-    // These keep the set stopped if they miss its resume. After an upgrade there is nothing else to go by.
+    // These keep the set stopped if they miss its resume.
     let stopped: BTreeSet<_> = cx.state().added.history.stops().map(|(slot, ..)| slot).collect();
     for spec in trips().filter(|spec| !watched.contains(&spec.stop) && stopped.contains(&spec.actor.slot)) {
         if is_in(cx.view(), spec.actor.slot, set) && cx.state().actors.contains_key(&spec.actor.slot) {

@@ -10,8 +10,9 @@ use std::collections::BTreeSet;
 
 use super::spec;
 use crate::{
-    ActorId, Kind, Moment, SetId,
+    ActorId, Kind, LowerTime, Moment, SetId, UpperTime,
     leader::context::{Context, View},
+    rules::digest,
     sets::{StandingStop, sent_before},
     state::{Chore, Fact, Op, SetChange},
 };
@@ -70,6 +71,43 @@ pub(super) fn stops_for(
     stops.into_iter().map(|stop| (stop, view.state.added.set_payloads.get(&(set, stop)).cloned())).collect()
 }
 
+/// Notes when an edit has changed who has each stop, since any of them may have been moved to another trip.
+pub(super) fn note_takers(cx: &mut Context, set: SetId, has_run: bool) {
+    let view = cx.view();
+    let stops: BTreeSet<_> = pairs_of(view, set).map(|pair| pair.0).collect();
+    let takers = |stop| Vec::from_iter(candidates(view, set).iter().filter(|&&it| has_stop(view, it, stop)));
+    let facts = Vec::from_iter(stops.into_iter().map(|stop| Fact::Takers(set, stop, digest(&takers(stop)))));
+    let known =
+        view.state.added.set_facts.keys().filter(|it| matches!(it, Fact::Takers(of, ..) if *of == set));
+    let known: Vec<_> = known.copied().collect();
+    let since =
+        if has_run { cx.now } else { Moment { upper: UpperTime::LONG_AGO, lower: LowerTime::LONG_AGO } };
+    known.iter().filter(|it| !facts.contains(it)).for_each(|&it| note_fact(cx, it, None));
+    facts.iter().filter(|it| !known.contains(it)).for_each(|&it| note_fact(cx, it, Some(since)));
+}
+
+/// Whether a candidate may have had this stop when it was sent, and have that `other` pair in its place now.
+fn may_have_moved(view: View, set: SetId, (stop, sent): (Kind, Moment), other: (Kind, Kind)) -> bool {
+    let is_edited = view.state.added.set_facts.iter().any(|(fact, &since)| {
+        matches!(*fact, Fact::Takers(of, its, _) if (of, its) == (set, stop)) && may_precede(sent, since)
+    });
+    let has_other = |actor| view.host.rules.trips().pairs_in(set, actor).any(|own| own == other);
+    is_edited && candidates(view, set).iter().any(|&it| has_other(it) && !has_stop(view, it, stop))
+}
+
+/// Unlike `sent_before`, this gives the same answer after a blackout.
+fn may_precede(first: Moment, second: Moment) -> bool {
+    first.upper <= second.upper || first.lower <= second.lower
+}
+
+fn candidates(view: View<'_>, set: SetId) -> &[ActorId] {
+    spec(view, set).map_or(&[], |it| &it.candidates)
+}
+
+fn has_stop(view: View, actor: ActorId, stop: Kind) -> bool {
+    view.host.rules.trips().of(actor).any(|it| it.stop == stop)
+}
+
 /// Makes the open stops hold for the trips that are declared now. Call it before they are read or ended.
 pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
     let standing = cx.state().added.set_facts.iter().filter_map(|(&fact, &at)| match fact {
@@ -81,11 +119,12 @@ pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
     for (old, stop, resume, at) in standing.into_iter().filter(|_| !pairs.is_empty()) {
         let is_declared = resume.is_some_and(|resume| pairs.contains(&(stop, resume)));
         let is_akin = |pair: &(Kind, Kind)| pair.0 == stop;
-        // Unlike `sent_before`, this gives the same answer after a blackout.
-        let is_earlier = |it: Moment| it.upper <= at.upper || it.lower <= at.lower;
         let inherits = |pair: &&(Kind, Kind)| match is_declared {
             // A pair that is not open, and has not had its resume since, is new.
-            true => pair.0 == stop && resumed(cx.view(), set, pair.1).is_none_or(is_earlier),
+            true => {
+                (pair.0 == stop || may_have_moved(cx.view(), set, (stop, at), **pair))
+                    && resumed(cx.view(), set, pair.1).is_none_or(|it| may_precede(it, at))
+            }
             // Nothing says which trip has taken the place of one that is gone.
             false => resume.is_some() || is_akin(pair) || !pairs.iter().any(is_akin),
         };
@@ -123,7 +162,7 @@ fn recall(cx: &mut Context, set: SetId, actor: ActorId) {
 
 /// Those that some candidate has in this set.
 pub(super) fn pairs_of(view: View<'_>, set: SetId) -> impl Iterator<Item = (Kind, Kind)> {
-    let (trips, candidates) = (view.host.rules.trips(), spec(view, set).map_or(&[][..], |it| &it.candidates));
+    let (trips, candidates) = (view.host.rules.trips(), candidates(view, set));
     trips
         .pairs()
         .filter(move |&pair| candidates.iter().any(|&it| trips.pairs_in(set, it).any(|own| own == pair)))
