@@ -6,4 +6,6 @@ Found by an independent test of the operator's tools (a model). Test, expected t
 
 Cause: a shard knows such a rule only from its own pages, and a new shard has none, so it asks the keeper for no pass.
 
-No fix was tried, for lack of time. A new shard would have to get the other shards' pages before its first turn. Until then, append no actors while `status` shows `interlock_outlives_file`.
+A fix was tried, and left out. A new shard asked one with a lower number for its pages, and took no ordinary work until it had logged them. Its own three tests in the simulator passed. But a shard in a new zone cannot tell its first start from the cluster's, so every such shard had to wait for an older one. Two tests of new keepers in `edited_sets` then failed, and one drill of a node that loses its core, which was not traced. Three more tests took the links between zones for unopened. There was no time left to settle those.
+
+So append no actors while `status` shows `interlock_outlives_file`.
