@@ -321,7 +321,7 @@ impl Actor for Truck {
     type Latch = u32;
 
     fn start(&mut self, cx: &mut Context<Self>) -> Handled {
-        Ok(cx.join(cx.directory().set("yard")?)?)
+        cx.join(cx.directory().set("yard")?)
     }
 
     fn joined(&mut self, _: Set, cx: &mut Context<Self>) -> Handled {
