@@ -89,6 +89,13 @@ impl Courier {
         }
     }
 
+    /// Entries have been undone, and their numbers will be used again.
+    pub(crate) fn forget_after(&mut self, state: &State) {
+        for (&line, delivery) in &mut self.deliveries {
+            delivery.received = delivery.received.min(state.last_issued(line).map_or(0, |(last, _)| last));
+        }
+    }
+
     /// Whether [`advance`](Self::advance) may have anything to do.
     pub(crate) fn is_due(&self, now: Instant, state: &State, standing: Standing) -> bool {
         (self.wake.is_some() || !state.added.open_lines.is_empty())

@@ -118,7 +118,7 @@ struct Known {
     sender: Option<(Address, Ticket)>,
     /// The program has taken it, or its stop's command.
     is_handed: bool,
-    forget_at: LowerTime,
+    since: Moment,
 }
 
 /// Trips that were traded for a default stop.
@@ -249,7 +249,10 @@ impl Gate {
 
     pub(crate) fn handle_trip(&mut self, shard: ShardId, mut trip: TripWord, shift: Shift) {
         (trip.sent, trip.expires) = (shift.moment(trip.sent), shift.upper(trip.expires));
-        if shift.ours.since(trip.sent).least > TRIP_AGE_MAX || self.find(shard, trip.id).is_some() {
+        // A sender that has lost turns uses their numbers again, for stops that it sends after those came.
+        let is_copy =
+            self.find(shard, trip.id).is_some_and(|it| sent_before(trip.sent, it.since, shift.ours));
+        if shift.ours.since(trip.sent).least > TRIP_AGE_MAX || is_copy {
             return;
         }
         trip.expires = trip.expires.min(shift.ours.upper + COMMAND_LIFE_MAX);
@@ -259,6 +262,17 @@ impl Gate {
         }
         self.trips.push_back((shard, trip));
         self.open.push((shard, trip));
+    }
+
+    /// Notes a voucher. Gives the number below which this word's commands are known to be committed.
+    pub(crate) fn committed_until(&mut self, (shard, node): (ShardId, NodeId), word: &Commands) -> u64 {
+        let line = self.lines.entry(ActorId { shard, slot: word.slot }).or_default();
+        let end = word.first + word.commands.len() as u64;
+        let Some(term) = word.vouched else { return end };
+        match line.voucher.replace((term, node, end)) {
+            Some((same, other, also)) if same == term && other != node => end.min(also),
+            _ => word.first,
+        }
     }
 
     /// `node` is where they came from.
@@ -273,13 +287,7 @@ impl Gate {
             return;
         }
         let from = ActorId { shard, slot: word.slot };
-        let (line, mut end) = (self.lines.entry(from).or_default(), word.first + word.commands.len() as u64);
-        if let Some(term) = word.vouched {
-            match line.voucher.replace((term, node, end)) {
-                Some((same, other, also)) if same == term && other != node => end = end.min(also),
-                _ => return,
-            }
-        }
+        let end = self.committed_until((shard, node), &word);
         for (number, command) in (word.first..end).zip(word.commands) {
             let line = self.lines.entry(from).or_default();
             if number <= line.received {
@@ -479,15 +487,10 @@ impl Gate {
     }
 
     fn remember(&mut self, shard: ShardId, id: MessageId, sender: Option<(Address, Ticket)>, now: Moment) {
-        while self.known.len() > REMEMBERED_MIN && self.known[0].forget_at <= now.lower {
+        while self.known.len() > REMEMBERED_MIN && self.known[0].since.lower + REMEMBERED_FOR <= now.lower {
             self.known.pop_front();
         }
-        self.known.push_back(Known {
-            id: (shard, id),
-            sender,
-            is_handed: false,
-            forget_at: now.lower + REMEMBERED_FOR,
-        });
+        self.known.push_back(Known { id: (shard, id), sender, is_handed: false, since: now });
     }
 }
 

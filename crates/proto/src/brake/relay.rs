@@ -19,6 +19,7 @@ use crate::{
         Net, SendBy,
         frame::{Frame, Stamp},
     },
+    sets::sent_before,
     stream::MessageId,
 };
 
@@ -65,11 +66,11 @@ pub(crate) struct Relay {
     /// The latest to speak comes last.
     listeners: FxHashMap<EndpointId, SmallVec<[ClientId; 1]>>,
     pending: BTreeMap<EndpointId, Pending>,
-    /// Each stop, and how many of its endpoints have not been handed it. The older half is dropped in turn.
-    seen: [FxHashMap<MessageId, usize>; 2],
+    /// Each stop, when it came, and how many of its endpoints have not been handed it. The older half is dropped in turn.
+    seen: [FxHashMap<MessageId, (Moment, usize)>; 2],
     turned_at: Instant,
-    /// Trips that a gateway has answered before their stops came here. It may have left since.
-    early: FxHashMap<EndpointId, Vec<MessageId>>,
+    /// Trips that a gateway has answered before their stops came here, and when. It may have left since.
+    early: FxHashMap<EndpointId, (Moment, Vec<MessageId>)>,
     /// When it wakes to read the answers to the latest trips, which wake nobody.
     look_at: Instant,
     wake: Instant,
@@ -112,14 +113,15 @@ impl Relay {
         self.listeners.entry(endpoint).or_default().retain(|other| *other != client);
     }
 
-    pub(crate) fn has_seen(&self, id: MessageId) -> bool {
-        self.seen.iter().any(|seen| seen.contains_key(&id))
+    /// A sender that has lost turns uses their numbers again, so one that was sent after it came is another.
+    pub(crate) fn has_seen(&self, id: MessageId, sent: Moment, now: Moment) -> bool {
+        self.seen.iter().filter_map(|seen| seen.get(&id)).any(|&(came, _)| sent_before(sent, came, now))
     }
 
     /// A stop has come from a sender with the right. Each endpoint is given with its gateway in this replica's log.
     pub(crate) fn handle_stop(
         &mut self,
-        now: Instant,
+        (now, moment): (Instant, Moment),
         place: Place,
         trip: TripWord,
         endpoints: impl Iterator<Item = (EndpointId, Option<ClientId>)>,
@@ -129,9 +131,10 @@ impl Relay {
             self.seen[0].clear();
             self.turned_at = now;
         }
-        let awaited = self.seen[0].entry(trip.id).or_default();
+        let (_, awaited) = self.seen[0].entry(trip.id).insert_entry((moment, 0)).into_mut();
         for (endpoint, attached) in endpoints {
-            if self.early.get(&endpoint).is_some_and(|ids| ids.contains(&trip.id)) {
+            let early = self.early.get(&endpoint);
+            if early.is_some_and(|(at, ids)| ids.contains(&trip.id) && sent_before(trip.sent, *at, moment)) {
                 continue;
             }
             *awaited += 1;
@@ -158,14 +161,15 @@ impl Relay {
     pub(crate) fn handle_tripped(&mut self, net: &mut Net, endpoint: EndpointId, ids: &[MessageId]) {
         let is_pending =
             |id| self.pending.get(&endpoint).is_some_and(|it| it.trips.iter().any(|it| it.id == id));
-        let early: Vec<_> = ids.iter().copied().filter(|&id| !self.has_seen(id) && !is_pending(id)).collect();
+        let has_come = |id| self.seen.iter().any(|seen| seen.contains_key(&id)) || is_pending(id);
+        let early: Vec<_> = ids.iter().copied().filter(|&id| !has_come(id)).collect();
         if !early.is_empty() {
-            self.early.insert(endpoint, early);
+            self.early.insert(endpoint, (Self::moment(net), early));
         }
         let Some(pending) = self.pending.get_mut(&endpoint) else { return };
         for trip in pending.trips.extract_if(.., |trip| ids.contains(&trip.id)) {
             let awaited = self.seen.iter_mut().find_map(|seen| seen.get_mut(&trip.id));
-            let is_last = awaited.is_some_and(|awaited| {
+            let is_last = awaited.is_some_and(|(_, awaited)| {
                 *awaited = awaited.saturating_sub(1);
                 *awaited == 0
             });

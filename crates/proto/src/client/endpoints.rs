@@ -312,9 +312,12 @@ impl Endpoints {
                         .received_at
                         .is_some_and(|at| shift.theirs.since(it.ended).most < shift.ours.since(at).least)
                 };
-                // One replica's voucher proves nothing: a deposed leader's numbers are used again too.
                 let mut known = (commands.first..=before).zip(&commands.commands);
-                if commands.vouched.is_none() && known.any(|(_, command)| is_newer(command)) {
+                if let Some((reused, _)) = known.find(|(_, command)| is_newer(command)) {
+                    // One voucher may be a deposed leader's. Its receipt would pass for that of the new command.
+                    if attachment.gate.committed_until((shard, node), &commands) <= reused {
+                        return None;
+                    }
                     self.detach(now, endpoint);
                     return Some(ClientEvent::Detached(endpoint));
                 }

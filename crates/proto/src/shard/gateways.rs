@@ -5,10 +5,11 @@ use crate::{
     Lane, Peer,
     brake::{
         Addressed, FromGateway, Line, ToGateway,
-        courier::{Standing, View},
+        courier::{Courier, Standing, View},
     },
     host::Host,
     net::frame::Frame,
+    state::State,
 };
 
 impl Shard {
@@ -53,7 +54,10 @@ impl Shard {
             }
             FromGateway::Received { slot, epoch, number, .. } => {
                 if is_attached(epoch) {
-                    self.courier.handle_received(now, &mut self.answers, Line { endpoint, slot }, number);
+                    // A number that this log lacks may be of lost turns, and be used again.
+                    let line = Line { endpoint, slot };
+                    let last = self.state.last_issued(line).map_or(0, |(last, _)| last);
+                    self.courier.handle_received(now, &mut self.answers, line, number.min(last));
                 }
                 true
             }
@@ -69,6 +73,12 @@ impl Shard {
         } else if is_direct {
             self.forward(host, said.word.lane(), Frame::FromGateway(Box::new(said)));
         }
+    }
+
+    /// Gives back the old state. That may be of another history, so what gateways had received of it means nothing.
+    pub(super) fn replace_state(&mut self, state: State) -> State {
+        self.courier = Courier::default();
+        std::mem::replace(&mut self.state, state)
     }
 
     /// Sends the safety commands that are due.

@@ -431,6 +431,7 @@ impl Shard {
                 Action::Undo(index) => {
                     self.discard_after(index);
                     self.state.undo(index);
+                    self.courier.forget_after(&self.state);
                     self.note_logged_seats();
                 }
                 Action::Apply(entry) => {

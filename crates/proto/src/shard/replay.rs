@@ -96,7 +96,7 @@ impl Shard {
     /// Goes on as a blank replica. The log stays on the disk until a leader's replaces it.
     pub(super) fn give_up_state(&mut self, why: Unreadable) {
         self.replay = Replay { is_void: true, unreported: Some(why), ..Replay::default() };
-        self.state = State::default();
+        self.replace_state(State::default());
         self.replica.set_log_aside();
     }
 

@@ -65,7 +65,7 @@ impl Shard {
             self.replay.is_void = false;
             self.discard_after(0);
             let old = (
-                std::mem::take(&mut self.state),
+                self.replace_state(Default::default()),
                 std::mem::replace(&mut self.snapshots, Snapshots::new(Sizes::default(), Vec::new())),
             );
             self.state.declare(spec);

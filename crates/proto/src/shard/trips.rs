@@ -49,7 +49,8 @@ impl Shard {
         for ((seq, item), ticket) in submit.range().zip(&submit.items).zip(tickets) {
             let (id, message) = (MessageId { stream, seq }, &item.message);
             let to = ActorId { shard: self.id, slot: message.target };
-            if host.rules().trips().of(to).next().is_none() || self.relay.has_seen(id) {
+            let sent = shift.moment(message.sent);
+            if host.rules().trips().of(to).next().is_none() || self.relay.has_seen(id, sent, shift.ours) {
                 continue;
             }
             let (set, kind, payload) = sets::unwrap(message.kind, &message.payload)
@@ -83,13 +84,12 @@ impl Shard {
                     permit.may_send(Priority::Safety, kind, to, self.state.actor_type(to.slot), is_in)
                 }),
             };
-            let sent = shift.moment(message.sent);
             if has_right && set.is_none_or(is_member) {
                 let (from, expires) = (stream.party.address(message.sender), shift.upper(message.expires()));
                 let trip = TripWord { id, slot: to.slot, kind, set, from, ticket, sent, expires };
                 let gateway = |endpoint| self.state.attached(endpoint).map(|(client, _)| client);
                 self.relay.handle_stop(
-                    now,
+                    (now, shift.ours),
                     place,
                     trip,
                     specs.map(|spec| (spec.endpoint, gateway(spec.endpoint))),

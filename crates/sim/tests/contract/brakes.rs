@@ -26,9 +26,18 @@ pub(crate) fn at_quay_with(settings: Settings, seed: u64, trips: bool, test: imp
 }
 
 fn at_quay_in(adjust: impl FnOnce(&mut Cluster), seed: u64, trips: bool, test: impl FnOnce(&mut Quay<'_>)) {
+    quay_lab(adjust, seed, trips).run(|lab| {
+        let gateway = lab.attach_gateway();
+        // Each seed starts at another point between two ticks.
+        lab.run_for(Span::micros(seed as i64 * 3_700));
+        test(&mut Quay { lab, gateway });
+    });
+}
+
+pub(crate) fn quay_lab(adjust: impl FnOnce(&mut Cluster), seed: u64, trips: bool) -> Lab {
     let default =
         Letter { to: Address::Actor(MACHINE), kind: STOP, payload: DEFAULT_NOTE.to_le_bytes()[..].into() };
-    let lab = Lab::new(seed, |setup| {
+    Lab::new(seed, |setup| {
         adjust(Arc::make_mut(&mut setup.cluster));
         let endpoint = &mut Arc::make_mut(&mut setup.cluster).endpoints[0];
         (endpoint.shards, endpoint.actor) = (vec![MACHINE.shard], Some(MACHINE));
@@ -43,13 +52,7 @@ fn at_quay_in(adjust: impl FnOnce(&mut Cluster), seed: u64, trips: bool, test: i
             sets: Vec::new(),
         };
         setup.rules = Arc::new(Rules::default().with_trips(trips.then_some(spec).into_iter().collect()));
-    });
-    lab.run(|lab| {
-        let gateway = lab.attach_gateway();
-        // Each seed starts at another point between two ticks.
-        lab.run_for(Span::micros(seed as i64 * 3_700));
-        test(&mut Quay { lab, gateway });
-    });
+    })
 }
 
 pub(crate) fn with_trips(test: impl Fn(&mut Quay<'_>)) {

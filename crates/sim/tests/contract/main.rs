@@ -42,6 +42,7 @@ mod recovery;
 mod reports;
 mod restarts;
 mod restore;
+mod reused_numbers;
 mod room;
 mod ruled_backlogs;
 mod safety;

@@ -272,7 +272,7 @@ impl Shard {
             }
             self.snapshots.transfers.stash.handle_install();
             self.discard_after(0);
-            std::mem::swap(&mut self.state, &mut state);
+            *state = self.replace_state(*state);
             self.note_logged_seats();
             self.timeline = Some(stamp.timeline(host.net.drift_ppm()));
         }

@@ -1,0 +1,85 @@
+//! A shard that has lost turns uses their numbers again, and no stop may pass for an earlier one.
+
+use tidegate_proto::*;
+
+use crate::{brakes::*, lab::*, puppet::*};
+
+/// A restore undoes turns, so these end with no audit.
+fn at_restorable_quay(trips: bool, test: impl Fn(&mut Quay<'_>)) {
+    for seed in 1..=3 {
+        let lab = &mut quay_lab(|_| {}, seed, trips);
+        let gateway = lab.attach_gateway();
+        test(&mut Quay { lab, gateway });
+    }
+}
+
+impl Quay<'_> {
+    fn stop_often(&mut self, times: usize) {
+        for _ in 0..times {
+            self.press(STOP);
+            self.lab.run_for(ms(50));
+        }
+    }
+
+    /// Leaves the line open, since the gateway never reports on the last stop.
+    fn replace_gateway_after_a_stop(&mut self) {
+        self.lab.kill(Peer::Client(self.gateway));
+        self.stop_often(1);
+        self.gateway = self.lab.attach_gateway();
+    }
+}
+
+#[test]
+fn a_voucher_for_a_reused_number_gets_no_old_receipt() {
+    at_restorable_quay(false, |quay| {
+        let backup = quay.lab.swap_disks(0..3, &[]);
+        quay.stop_often(1);
+        quay.lab.swap_disks(0..3, &backup);
+        // The leader then vouches for the command before it commits.
+        let leader = quay.lab.leaders(MACHINE.shard)[0];
+        (0..3).map(NodeId).filter(|&it| it != leader).for_each(|it| quay.lab.stall_disk(it, ms(10)));
+        let at = quay.lab.now();
+        quay.stop_often(1);
+        assert!(quay.lab.journal(quay.gateway).detached.iter().any(|(when, _)| *when > at));
+    });
+}
+
+#[test]
+fn a_replica_that_started_on_an_abandoned_disk_sends_every_command() {
+    at_restorable_quay(false, |quay| {
+        let home = quay.lab.leaders(MACHINE.shard)[0];
+        let backup = quay.lab.swap_disks(0..3, &[]);
+        quay.stop_often(10);
+        quay.replace_gateway_after_a_stop();
+        let abandoned = quay.lab.swap_disks(0..3, &backup);
+        quay.gateway = quay.lab.attach_gateway();
+        quay.replace_gateway_after_a_stop();
+        quay.lab.swap_disks(home.0..home.0 + 1, &abandoned[home.0 as usize..]);
+        quay.lab.run_for(Span::secs(3));
+        assert_eq!(quay.lab.leaders(MACHINE.shard), [home]);
+        let (_, command) = quay.press(STOP);
+        quay.lab.run_for(ms(50));
+        assert!(quay.handed().contains(&command));
+    });
+}
+
+#[test]
+fn a_restored_senders_stop_trips_although_a_lost_one_had_its_number() {
+    at_restorable_quay(true, |quay| {
+        let send = |lab: &mut Lab, kind| {
+            let (trigger, letter) = (lab.note(planner(3, 0)), lab.letter(Address::Actor(MACHINE), kind, 4));
+            lab.relay(&trigger, &letter, terms(Priority::Safety, 100));
+            lab.send(&trigger, control(500));
+            lab.run_for(ms(600));
+        };
+        let backup = quay.lab.swap_disks(3..6, &[]);
+        send(quay.lab, STOP);
+        quay.press(RESUME);
+        quay.lab.swap_disks(3..6, &backup);
+        assert!(quay.drives());
+        let before = quay.default_stops();
+        send(quay.lab, STOP);
+        assert_eq!(quay.lab.journal(quay.gateway).trips.len(), 2);
+        assert!(quay.default_stops() > before);
+    });
+}
