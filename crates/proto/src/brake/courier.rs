@@ -53,6 +53,8 @@ pub(crate) struct View<'a> {
 #[derive(Debug)]
 struct Delivery {
     /// The gateway has told this replica that it has the commands up to here.
+    heard: u64,
+    /// That, or what the log says for now. Its entry may yet be overruled.
     received: u64,
     /// The numbers below these have been sent as committed, and seen synced.
     sent: u64,
@@ -79,7 +81,9 @@ impl Courier {
 
     /// Only for the attached gateway's own word.
     pub(crate) fn handle_received(&mut self, now: Instant, answers: &mut Answers, line: Line, number: u64) {
-        if let Some(delivery) = self.deliveries.get_mut(&line).filter(|it| it.received < number) {
+        let Some(delivery) = self.deliveries.get_mut(&line) else { return };
+        delivery.heard = delivery.heard.max(number);
+        if delivery.received < number {
             (delivery.received, delivery.tries) = (number, 0);
             if number + 1 == delivery.sent {
                 delivery.due = now + ASK_EVERY;
@@ -92,7 +96,7 @@ impl Courier {
     /// Entries have been undone, and their numbers will be used again.
     pub(crate) fn forget_after(&mut self, state: &State) {
         for (&line, delivery) in &mut self.deliveries {
-            delivery.received = delivery.received.min(state.last_issued(line).map_or(0, |(last, _)| last));
+            delivery.heard = delivery.heard.min(state.last_issued(line).map_or(0, |(last, _)| last));
         }
     }
 
@@ -113,10 +117,17 @@ impl Courier {
         self.warn_at = is_follower.then(|| self.warn_at.unwrap_or(net.now() + SLOWLY));
         (self.seen, self.wake) = (view.standing, self.warn_at);
         for (&line, &logged) in open.iter() {
-            let fresh =
-                Delivery { received: 0, sent: 0, synced: 0, due: Instant::NEVER, tries: 0, sent_at: None };
+            let fresh = Delivery {
+                heard: 0,
+                received: 0,
+                sent: 0,
+                synced: 0,
+                due: Instant::NEVER,
+                tries: 0,
+                sent_at: None,
+            };
             let delivery = self.deliveries.entry(line).or_insert(fresh);
-            delivery.received = delivery.received.max(logged);
+            delivery.received = delivery.heard.max(logged);
             delivery.advance(net, view, line);
             if warns {
                 delivery.warn(net, view, line);

@@ -64,6 +64,30 @@ fn a_replica_that_started_on_an_abandoned_disk_sends_every_command() {
 }
 
 #[test]
+fn a_leader_whose_entries_were_overruled_sends_every_command_when_it_leads_again() {
+    at_restorable_quay(false, |quay| {
+        let home = quay.lab.leaders(MACHINE.shard)[0];
+        let successor = quay.lab.add_client(Grant::everything());
+        quay.lab.kill(Peer::Client(quay.gateway));
+        quay.stop_often(10);
+        // It logs a stop and an attachment that never count.
+        let followers = (0..3).filter(|&it| it != home.0).map(node);
+        let cut = quay.lab.partition(followers);
+        quay.press(STOP);
+        quay.lab.run_for(ms(2));
+        quay.lab.with_client(successor, |client, now| client.attach(now, GATEWAY));
+        quay.lab.run_for(ms(400));
+        quay.gateway = successor;
+        quay.lab.heal(cut);
+        quay.lab.run_for(Span::secs(5));
+        assert_eq!(quay.lab.leaders(MACHINE.shard), [home]);
+        let (_, command) = quay.press(STOP);
+        quay.lab.run_for(ms(50));
+        assert!(quay.handed().contains(&command));
+    });
+}
+
+#[test]
 fn a_restored_senders_stop_trips_although_a_lost_one_had_its_number() {
     at_restorable_quay(true, |quay| {
         let send = |lab: &mut Lab, kind| {

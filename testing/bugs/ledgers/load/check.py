@@ -151,7 +151,7 @@ class Judge:
                 final = [word for word in words if not word.startswith("Unconfirmed")]
                 self.need("two_outcomes", len(final) <= 1 and len(set(words)) == len(words), a, words)
                 self.need("final_first", not final or words[-1] == final[-1], a, words)
-                if sender not in self.retired and a["do"] != "answer":
+                if sender not in self.retired and a["do"] != "answer" and not a.get("killed"):
                     self.need("no_outcome", words, a, ran)
                     turn and self.need(
                         "never_settles", final or "last: false" not in "".join(words[-1:]), a, ran, words
@@ -243,7 +243,34 @@ class Judge:
                 self.need("timer_told_twice", failures <= 1 and len(turns) - failures <= 1, turns)
                 a = self.acts.get(about)
                 if a and a["kind"] in {"run", *SAFETY} and "deadline" not in a:
+                    failures += sum(self.was_superseded(a, it) for it in turns)
                     self.need("free_timer_missed", failures == len(turns), a, turns)
+
+    def was_superseded(self, a, report):
+        """The manual ends an overdue safety timer that would open what a later cause has closed."""
+        if report["note"]["outcome"] != "Missed(Superseded)" or a["kind"] not in ("resume", "grant"):
+            return False
+        closers = {"unlock", "stop" if a["kind"] == "resume" else "revoke"}
+        if a["kind"] == "resume" and any(it[0] == "edit" for it in self.record["faults"]):
+            closers.add("halt")
+        due = a["turn"]["s"][0] + a["after"] * MS
+        has_new_leader = a["turn"]["run"] >> 28 != report["run"] >> 28 or not self.calm(due, report["t1"])
+
+        def is_later(turn):
+            timer = self.acts.get(turn["id"], {})
+            if timer.get("do") in ("timer", "stimer"):
+                # Each wait has its drift, and the clocks of two leaders their doubt.
+                return timer["turn"]["s"][1] + timer["after"] * MS * 1.002 + MS // 2 > due
+            return turn["s"][1] > due and (turn["part"] == "latch" or has_new_leader)
+
+        return any(
+            turn["kind"] in closers
+            and turn["key"] == a["key"]
+            and turn["s"][0] < report["t1"]
+            and is_later(turn)
+            for chain in self.chains[a["turn"]["actor"]]
+            for turn in chain
+        )
 
     def requires(self, turns, message, after, revoked_by, within, at_least=0):
         permits = defaultdict(list)
@@ -370,8 +397,8 @@ class Judge:
                 self.need("gathered_unordered", a["kind"] == "hoist" or a["t1"] <= b["s"][1], a, b)
 
 
-def main(path, shown=2):
-    judge = Judge(path)
+def main(path, shown=2, make=Judge):
+    judge = make(path)
     for part in (judge.lives, judge.messages, judge.timers, judge.rules):
         part()
     print(

@@ -323,7 +323,7 @@ class World:
         json.dump(record, open(f"{self.dir}/record.json", "w"))
 
 
-def main():
+def main(make=World, judge=check.main):
     if "LEDGERS_INSIDE" not in os.environ:
         os.environ["LEDGERS_INSIDE"] = "1"
         os.execvp("unshare", ["unshare", "-n", sys.executable, *sys.argv])
@@ -335,7 +335,7 @@ def main():
     parser.add_argument("--set", action="append", default=[])
     for name, default in dict(seconds=30, rate=150, nodes=3, cranes=6, stretch=1).items():
         parser.add_argument(f"--{name}", type=int, default=default)
-    world = World(parser.parse_args())
+    world = make(parser.parse_args())
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
         world.run()
@@ -345,9 +345,10 @@ def main():
             process.wait()
         shutil.rmtree(f"{world.dir}/data", ignore_errors=True)
     print("==", *sys.argv[1:], world.dir)
-    failed = check.main(world.dir)
+    failed = judge(world.dir)
     failed or shutil.rmtree(world.dir)
     sys.exit(int(failed))
 
 
-main()
+if __name__ == "__main__":
+    main()

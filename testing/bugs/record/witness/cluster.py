@@ -274,7 +274,7 @@ class Cluster:
         return {state["actor"]: state for state in map(json.loads, lines)}
 
     def conclude(self):
-        """Reads every actor's state, and reads it again after a planned full stop."""
+        """Reads every actor's state, and reads it again after a planned full stop, until that changes nothing."""
         self.finish(*[name for name in CLIENTS if name in self.running])
         states = None
         for _ in range(70):  # Until timers and the actors' own sends have run out.
@@ -282,10 +282,18 @@ class Cluster:
             if states == (states := self.dump()):
                 break
         nodes = [name for name in NODES if name in self.running]
-        self.stop(*nodes, signal=15)
-        self.start(*nodes)
-        self.healthy()
-        self.note("states", states=states, reopened=self.dump())
+        for left in reversed(range(8)):
+            self.stop(*nodes, signal=15)
+            self.start(*nodes)
+            self.healthy()
+            if (reopened := self.dump()) == states or not left:
+                break
+            # A failed timer's next try, or a report that has waited for `settle_within`, can come at any time.
+            self.note("earlier_states", states=states)
+            self.note("earlier_states", states=reopened)
+            time.sleep(2.5)
+            states = self.dump()
+        self.note("states", states=states, reopened=reopened)
 
 
 def order(

@@ -165,9 +165,14 @@ class Faults:
         """A shard moves to the spare, and one of its nodes loses its disk meanwhile."""
         actor, spare = f"{rng.choice(['account', 'crane'])}/{rng.randrange(6)}", self.spare
         with ThreadPoolExecutor(1) as pool:
-            pool.submit(self._operate, "move", actor, "--to", spare)
+            moved = pool.submit(self.c.command, "move", actor, "--to", spare, "--timeout", "40")
             time.sleep(rng.uniform(0, 0.4))
-            self.wipe(rng, rng.choice([node, spare]))
+            self.wipe(rng, wiped := rng.choice([node, spare]))
+        code, text = moved.result()
+        if code and wiped == spare and f"{spare} does not answer" in text:
+            self._operate("move", actor, "--to", spare)  # The wipe came first. Now it must work.
+        else:
+            self.c.expect(not code, "recovery", f"move {actor} to {spare}: {text}")
 
     def kill_two(self, rng, node):
         both = rng.sample(NODES[:3] if node in NODES[:3] else NODES[3:6], 2)
@@ -331,7 +336,7 @@ def one_round(faults, rng, deck, names, most):
     time.sleep(0.4)
 
 
-def main():
+def main(make=Faults):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60)
@@ -360,7 +365,7 @@ def main():
             cluster.note("settle_within", ms=1000 * int(line.split('"')[1].removesuffix("s")))
         cluster.reboot(*NODES)
         cluster.start(*NODES)
-        faults, rng, deck = Faults(cluster), random.Random(args.seed), []
+        faults, rng, deck = make(cluster), random.Random(args.seed), []
         faults.rate, faults.usual_wire, cluster.mix = args.rate, (args.delay, args.delay), args.mix
         if args.delay:
             cluster.wire(args.delay, args.delay)

@@ -144,6 +144,9 @@ class Brakes:
                 self.spreads["brake_ms_after_turn"].append(at - stop.t1)
             elif stop.t0 < end - 20_000 * MS:
                 self.require(at < FOREVER, "lost_brake", self.ordered_by.get(stop.run))
+            # A round lasts until all is healthy, but a stop must not wait for that.
+            if not any(f.since < stop.t1 + 300 * MS and stop.t0 < f.at + 1500 * MS for f in self.r["fault"]):
+                self.require(at <= stop.t1 + 300 * MS, "lost_brake_after_fault", (at - stop.t1) / MS, stop)
 
     def silences(self, attach, told):
         """It asks for one after 700 ms."""

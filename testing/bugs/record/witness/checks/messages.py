@@ -68,6 +68,14 @@ class Messages:
             for a, b in pairwise(self.chain[actor, part]):  # `cx.now() - earlier`
                 least, most = b.since
                 self.require(least <= b.t0 - a.lo and b.lo - a.t0 <= most, "false_time", a, b)
+            for earlier in self.r["earlier_states"]:  # No full stop since may have undone a turn.
+                then = earlier.states.get(actor)
+                kept = then and self.chain[actor, part][: then[part]["count"]]
+                stands = then and (kept[-1].run if kept else 0) == then[part]["head"]
+                stands = stands and sum(t.amount for t in kept) == then[part]["balance"] and then["sound"]
+                self.require(stands, "reopened", actor, then)
+                self.figures.update(f"late_{t.kind}" for t in self.chain[actor, part][len(kept or []) :])
+        self.figures["further_full_stops"] = len(self.r["earlier_states"]) // 2
         self.kinds = grouped(in_time(self.counted.values()), lambda t: t.kind)
         self.runs = grouped(runs.values(), lambda t: t.id)
         self.figures.update(turns=len(self.counted), undone_turns=len(runs) - len(self.counted))
@@ -161,6 +169,7 @@ class Messages:
         return ZONES[latest.key] if first == last and latest.kind == "joined" else None
 
     def outcomes(self):
+        self.deeds = Counter(s.run for s in self.r["send"])
         self.ran = grouped(in_time(self.counted.values()), lambda t: shard(t.actor))
         self.by_sender = grouped(sorted(self.posted, key=lambda s: (s.hi, s.id)), lambda s: s.by)
         for s in self.posted:
@@ -213,9 +222,10 @@ class Messages:
         """A reason is part of the answer, and must be true too."""
         self.figures[f"why_{r.why}"] += 1
         if "the handler failed" in r.text:
-            self.require(
-                any(t.fails for t in self.runs[s.id]), "false_handler_failed", s, r, self.runs[s.id][-2:]
-            )
+            # One that records hundreds of timers on a budget of 60 µs does overrun by itself.
+            overran = lambda t: "deadline" in r.text and self.deeds[t.run] > 500 and t.t1 - t.lo > 2 * MS
+            true = any(t.fails or overran(t) for t in self.runs[s.id])
+            self.require(true, "false_handler_failed", s, r, self.runs[s.id][-2:])
         elif r.why == "expired" and s.how != "command" and s.kind not in RULED and not s.limited:
             early = 5 * MS + s.within * MS // 200 + 40 * MS * bool(self.faults(s.lo, r.at))
             self.require(r.at > s.lo + s.within * MS - early, "false_expired", s, r)
