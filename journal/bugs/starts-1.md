@@ -6,8 +6,8 @@ Found by an independent test of the fixes to edited sets (a model). The fix of [
 
 Cause: a circle. The actor entered that set anew, and its turns waited for that. But it was leaving, so its place waited for the `joined` of the new set, which is an ordinary turn.
 
-Fix: only an actor that means to stay is held.
+Fix: at first, only an actor that meant to stay was held. That left [hatches-2](hatches-2.md) and [hatches-3](hatches-3.md). Now one that is leaving is held too, and goes on entering.
 
 Test: `crossings::a_crossing_ends_though_its_old_sets_keeper_is_restored_from_before_it_joined` in `crates/tidegate/tests/turns`.
 
-Cost: for the second until it has left, such an actor is not given the old set's earlier stops, as before that fix.
+Cost: that of hatches-2.

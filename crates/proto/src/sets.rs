@@ -86,6 +86,16 @@ pub(crate) enum SetWord {
         part: u32,
         lacking: Vec<Lack>,
     },
+    /// From a keeper's new leader, to each shard of those who may join.
+    Recheck {
+        set: SetId,
+        keeper: ShardId,
+    },
+    /// That shard will check until it has an answer.
+    Rechecking {
+        set: SetId,
+        from: ShardId,
+    },
     /// From a new warden to the cluster's first shard.
     AskOrigin {
         set: SetId,

@@ -71,7 +71,7 @@ pub(crate) enum Fact {
     Watched(SetId, Kind),
     /// In any shard: it has noted the sets of its first files, so any other comes from an edit.
     Started,
-    /// In the actor's shard: it has been a member while out of `may_join`, and has not entered since.
+    /// In the actor's shard: it is a member that broadcasts may have passed by, and must enter anew.
     Barred(SetId, ActorId),
     /// Since then, the candidates who have this stop are those with this digest.
     Takers(SetId, Kind, u64),

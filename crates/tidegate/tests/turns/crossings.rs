@@ -1,6 +1,7 @@
 //! Who is in which set, after crossings that are called off, edits and restores.
 
-use tidegate::{Grant, Outcome, prelude::*};
+use tidegate::{Grant, NodeId, Outcome, prelude::*};
+use tidegate_sim::DiskImage;
 
 use crate::yard::*;
 
@@ -121,6 +122,67 @@ fn a_crossing_ends_though_its_old_sets_keeper_is_restored_from_before_it_joined(
     port.restore(YARD, &trip(), [&crossing[..3], &before[3..]].concat());
     assert!(port.sim.deliver(port.rig(1), &Beat, Terms::control(secs(1))).is_delivered());
     assert_eq!(port.sets_of(1), ["quay", "chargers"]);
+}
+
+/// Gives these nodes their older disks, while the others run on.
+fn roll_back(port: &mut Port, nodes: std::ops::Range<u32>, disks: Vec<DiskImage>) {
+    let world = port.sim.world();
+    nodes.clone().for_each(|it| world.kill(node(it)));
+    for (it, disk) in (0..).zip(disks).filter(|(it, _)| nodes.contains(it)) {
+        world.replace_disk(NodeId(it), disk);
+    }
+    nodes.for_each(|it| world.restart(NodeId(it)));
+}
+
+#[test]
+fn a_keeper_that_has_lost_a_join_learns_of_it_from_a_shard_that_ran_on() {
+    // The join has ended by then, or only the keeper has had its part.
+    for wait in [3000, 200] {
+        let mut port = Port::new(YARD, &trip());
+        let before = port.back_up();
+        port.tell(1, [join("yard")]);
+        port.sim.run_for(millis(wait));
+        roll_back(&mut port, 3..6, before);
+        port.sim.run_for(secs(6));
+        assert_eq!(port.broadcast("yard", &Stop::default(), urgent()), 3, "{wait}");
+    }
+}
+
+#[test]
+fn one_that_waits_to_cross_gets_the_stops_of_a_set_whose_keeper_has_lost_it() {
+    for changes_leader in [false, true] {
+        let mut port = Port::with_a_far_keeper(&trip());
+        let before = port.back_up();
+        port.enter(1);
+        (6..9).for_each(|it| port.sim.world().kill(node(it)));
+        port.tell(1, [join("dock"), leave("yard")]);
+        (0..3).for_each(|it| port.sim.world().kill(node(it)));
+        roll_back(&mut port, 3..6, before);
+        port.sim.run_for(secs(3));
+        (0..3).for_each(|it| port.sim.world().restart(NodeId(it)));
+        port.sim.run_for(millis(600));
+        if changes_leader {
+            port.sim.world().kill(node(1));
+        }
+        port.sim.run_for(secs(6));
+        assert_eq!(port.broadcast("yard", &Stop::default(), urgent()), 3, "{changes_leader}");
+        assert_eq!(port.flags(1), [""]);
+    }
+}
+
+#[test]
+fn a_crossing_whose_turn_is_running_when_that_keeper_is_heard_still_ends() {
+    let mut port = Port::new(YARD, &trip());
+    let before = port.back_up();
+    port.enter(1);
+    let after = port.back_up();
+    for lasts in (400..2400).step_by(400) {
+        port.lay_out(YARD, &trip(), [&after[..3], &before[3..]].concat());
+        port.start(0..3);
+        port.sim.send(port.rig(1), &Do(vec![Step::Spend(lasts), join("chargers"), leave("yard")]), patient());
+        port.start(3..6);
+        assert_eq!(port.sets_of(1), ["quay", "chargers"], "{lasts}");
+    }
 }
 
 #[test]

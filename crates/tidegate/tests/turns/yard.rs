@@ -197,7 +197,11 @@ pub(crate) fn trip() -> String {
 
 /// `yard` is its entry's other keys. Rig `n` is led from node `n`, and nodes 0 to 2 are the west.
 fn deploy(yard: &str, rules: &str) -> Deployment {
-    let each = |text: fn(usize) -> String| (0..6).map(text).collect::<String>();
+    deploy_on(6, yard, rules)
+}
+
+fn deploy_on(nodes: usize, yard: &str, rules: &str) -> Deployment {
+    let each = |text: fn(usize) -> String| (0..nodes).map(text).collect::<String>();
     let nodes =
         each(|n| format!("{{ name = 'n{n}', address = '127.0.0.1:{}', zone = 'z{}' }},", 1 + 3 * n, n / 3));
     let rigs = each(|n| format!("{{ type = 'rig', count = 1, equipment = true, node = 'n{n}' }},"));
@@ -231,7 +235,16 @@ pub(crate) struct Port {
 
 impl Port {
     pub(crate) fn new(yard: &str, rules: &str) -> Self {
-        let deployment = deploy(yard, rules);
+        Self::of(deploy(yard, rules))
+    }
+
+    /// With a third zone, of nodes 6 to 8, which keeps the set `dock`.
+    pub(crate) fn with_a_far_keeper(rules: &str) -> Self {
+        let sets = format!("{YARD} }}, {{ name = 'dock', members = ['rig/6'], may_join = ['rig']");
+        Self::of(deploy_on(9, &sets, rules))
+    }
+
+    fn of(deployment: Deployment) -> Self {
         let mut sim = Simulation::of(&deployment, 0);
         sim.run_for(secs(1));
         Self { sim, directory: deployment.layout().directory().clone(), seed: 0 }

@@ -2,10 +2,11 @@
 //!
 //! # Why it is safe
 //!
-//! A restore or an edit restarts the nodes, so each shard has a new leader afterwards. A member that some roll lacks, or
-//! that the warden has never known as a first member, enters the set like any joiner, and so gets its stops. One that
-//! its own shard has never known as such has no ordinary turn until it has them. Where an edit leaves it unknown whether a
-//! set has had a stop, it has. Where it leaves unknown who was a member then, nobody was.
+//! A restore or an edit restarts the nodes, so each shard has a new leader afterwards. A keeper that loses turns while
+//! the others run on [has them check again](super::rechecks). A member that some roll lacks, or that the warden has
+//! never known as a first member, enters the set like any joiner, and so gets its stops. One that its own shard has
+//! never known as such has no ordinary turn until it has them. Where an edit leaves it unknown whether a set has had a
+//! stop, it has. Where it leaves unknown who was a member then, nobody was.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -136,8 +137,7 @@ impl Sets {
                 let with_trips = living.filter(|&&actor| view.host.rules.trips().of(actor).next().is_some());
                 self.checks.newcomers.extend(with_trips.map(|actor| (actor.slot, set)));
             }
-            let parts = 0..spec.candidates_in(cx.shard).len().div_ceil(PART) as u32;
-            for part in parts.filter(|&part| !claims(cx.view(), set, part).is_empty()) {
+            for part in claimed_parts(cx.view(), set) {
                 self.checks.unanswered.extend(spec.keepers.iter().map(|&keeper| (set, keeper, part)));
             }
         }
@@ -147,6 +147,21 @@ impl Sets {
         unwatched.into_iter().for_each(|fact| note_fact(cx, fact, None));
         self.check_places(cx);
         self.checks.note_start(cx);
+        self.rechecks.begin(cx);
+    }
+
+    pub(super) fn check_again(&mut self, cx: &mut Context, set: SetId, keeper: ShardId) {
+        for part in claimed_parts(cx.view(), set) {
+            if self.checks.unanswered.insert((set, keeper, part)) {
+                (self.checks.repeat_at, self.checks.repeat_after) = (Instant::LONG_AGO, Span::ZERO);
+            }
+        }
+        // One that is entering claims nothing yet, and may rely on the keeper's earlier word. So the keeper must ask again.
+        if !self.announcements.iter().any(|(key, it)| key.1 == set && !it.unaware.contains(&keeper)) {
+            // A deposed leader's check would count for nothing, but it cannot commit even nothing.
+            cx.log.record(Op::Nothing);
+            say(cx, keeper, SetWord::Rechecking { set, from: cx.shard });
+        }
     }
 
     /// A member misses the set's stops while it is out of `may_join`, so it enters anew when it is put back.
@@ -169,12 +184,11 @@ impl Sets {
         }
     }
 
+    /// Even one that waits to leave is a member until then. The mark tells it from one that has called a join off.
     fn enter(&mut self, cx: &mut Context, slot: u32, place: Place) {
+        note_fact(cx, Fact::Barred(place.set, cx.view().actor(slot)), Some(cx.now));
         self.move_to(cx, slot, Place { standing: Standing::Entering, ..place });
-        // One that is leaving waits for its `joined` elsewhere, an ordinary turn. Only a missed stop may hold that up.
-        if place.wanted || is_barred(cx.view(), slot, place.set) {
-            self.hold_entrant(cx.view(), slot, place.set);
-        }
+        self.hold_entrant(cx.view(), slot, place.set);
     }
 
     /// Only a canvass finds the stops that members are still under, or that the warden has yet to hear of.
@@ -223,7 +237,7 @@ impl Sets {
             let enters = is_living && claim(view, set, slot) == asked;
             // The warden may not have known of its resume. It is held until it has asked for itself.
             let may_be_resumed = enters
-                && asked.is_in
+                && (asked.is_in || self.checks.entering.contains(&(slot, set)))
                 && (news::last_resume(view, slot, set).is_some() || news::is_resuming(view, slot, set));
             if let Some(stops) = added.filter(|_| is_living && !may_be_resumed) {
                 stops::stop_joiner(cx, set, cx.view().actor(slot), &stops);
@@ -323,6 +337,11 @@ fn candidates(view: View<'_>, set: SetId, part: u32) -> &[ActorId] {
     spec(view, set)
         .and_then(|spec| spec.candidates_in(view.shard).chunks(PART).nth(part as usize))
         .unwrap_or_default()
+}
+
+fn claimed_parts(view: View<'_>, set: SetId) -> impl Iterator<Item = u32> {
+    let parts = spec(view, set).map_or(0, |spec| spec.candidates_in(view.shard).len().div_ceil(PART));
+    (0..parts as u32).filter(move |&part| !claims(view, set, part).is_empty())
 }
 
 fn claims(view: View, set: SetId, part: u32) -> Vec<Claim> {

@@ -9,6 +9,7 @@
 mod checks;
 mod first_start;
 mod news;
+mod rechecks;
 mod stops;
 mod warden;
 
@@ -51,6 +52,7 @@ pub(super) struct Sets {
     /// The time of each actor's last recall, by which its copies are known.
     recalled: BTreeMap<(u32, SetId), Moment>,
     checks: checks::Checks,
+    rechecks: rechecks::Rechecks,
     /// The rolls that clients were last given, until someone enrols, and when each was made.
     rolls: BTreeMap<SetId, (Instant, Blob)>,
 }
@@ -116,6 +118,8 @@ impl Sets {
                 say(cx, actor.shard, SetWord::Enrolled { set, slot, version, keeper, outdone });
             }
             SetWord::Check { set, from, part, claims } => self.checks.hear(cx, (set, from, part), claims),
+            SetWord::Recheck { set, keeper } => self.check_again(cx, set, keeper),
+            SetWord::Rechecking { set, from } => self.rechecks.hear(set, from),
             SetWord::AskOrigin { set, from } => first_start::answer(cx, set, from),
             SetWord::Origin { set, is_edit } => self.checks.hear_origin(cx, set, is_edit),
             SetWord::Checked { set, keeper, part, lacking } => {
@@ -144,6 +148,7 @@ impl Sets {
     /// Takes the next step for each place that is not at rest. Gives the actors whose turns may now go on.
     pub(super) fn advance(&mut self, cx: &mut Context) -> Vec<u32> {
         self.check_after_takeover(cx);
+        self.rechecks.ask(cx);
         let mut moved = std::mem::take(&mut self.checks.freed);
         if self.restless.is_empty() || !cx.has_log_room() {
             return moved;
@@ -210,7 +215,11 @@ impl Sets {
                 Some(_) if self.catch_up_on_stops(cx, slot, place) => tell_joined(cx, slot, place),
                 _ => place,
             },
-            (false, Standing::Entering | Standing::In) if joining => place,
+            (false, Standing::Entering) if joining => {
+                self.run_announcement(cx, slot, place);
+                place
+            }
+            (false, Standing::In) if joining => place,
             (false, Standing::Entering | Standing::In) => {
                 announced(Standing::Left { at: cx.now, keepers_know: false })
             }
