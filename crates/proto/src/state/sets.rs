@@ -75,6 +75,8 @@ pub(crate) enum Fact {
     Barred(SetId, ActorId),
     /// Since then, the candidates who have this stop are those with this digest.
     Takers(SetId, Kind, u64),
+    /// The set's `members` had this digest when its warden began to wait for the first shard.
+    FirstMembers(SetId, u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -132,6 +132,17 @@ fn so_is_one_whose_keeper_is_new_too_and_it_has_no_turn_before() {
 }
 
 #[test]
+fn so_is_one_that_is_added_while_the_keeper_still_waits_for_the_first_shard() {
+    let mut port = with_a_new_keeper(false);
+    stop(&mut port);
+    let world = port.sim.world();
+    world.nodes().for_each(|it| world.kill(node(it.0)));
+    let disks = world.nodes().map(|it| world.copy_disk(it)).collect();
+    port.restore(&KEPT_IN_THE_EAST.replace("'rig/4'", "'rig/4', 'rig/5'"), &trip(), disks);
+    assert_eq!(port.flags(5), [""]);
+}
+
+#[test]
 fn a_resume_ends_the_wait_of_a_new_keeper() {
     let mut port = with_a_new_keeper(false);
     assert!(!runs(&mut port));

@@ -62,9 +62,12 @@ impl Checks {
         if has_started && !was_watched {
             // The set was fixed, or is new. Each of its members may have been added by the same edit.
             note_fact(cx, Fact::Founded(set), Some(cx.now));
+        } else if first_start::have_members_changed(cx.view(), set) {
+            first_start::note_edit(cx, set);
         } else if !has_started && cx.shard == first_start::ELDEST || !first_start::matters(cx.view(), set) {
             self.unfounded.push(set);
         } else {
+            note_fact(cx, first_start::members(cx.view(), set), Some(cx.now));
             self.undated.insert(set, Instant::LONG_AGO);
         }
     }

@@ -3,15 +3,17 @@
 //! # Why it is safe
 //!
 //! Shards are only appended, so the first has run on the cluster's first files, and has noted since when it knows each
-//! set's stops. Until it has answered, or the set has been resumed, the warden answers no member and no joiner.
+//! set's stops. Until it has answered, or the set has been resumed, the warden answers no member and no joiner. The
+//! files may be edited before that, so it notes the members that it began with.
 
 use super::{
-    news, say,
+    news, say, spec,
     warden::{self, fact, note_fact},
 };
 use crate::{
     Moment, SetId, ShardId,
     leader::context::{Context, View},
+    name_hash,
     sets::SetWord,
     state::{Fact, Op},
 };
@@ -40,6 +42,17 @@ pub(super) fn watched_since(view: View<'_>, set: SetId) -> impl Iterator<Item = 
 /// Whether a stop from before the warden's first start could still stand.
 pub(super) fn matters(view: View, set: SetId) -> bool {
     warden::pairs_of(view, set).any(|(_, resume)| fact(view, Fact::Resumed(set, resume)).is_none())
+}
+
+pub(super) fn members(view: View, set: SetId) -> Fact {
+    let members = spec(view, set).into_iter().flat_map(|spec| &spec.founders);
+    let names: Vec<_> = members.map(|actor| format!("{}/{}", actor.shard.0, actor.slot)).collect();
+    Fact::FirstMembers(set, name_hash(&names.join(",")))
+}
+
+pub(super) fn have_members_changed(view: View, set: SetId) -> bool {
+    let is_noted = |fact: &&Fact| matches!(fact, Fact::FirstMembers(of, _) if *of == set);
+    view.state.added.set_facts.keys().find(is_noted).is_some_and(|&noted| noted != members(view, set))
 }
 
 /// The set counts as stopped, and each of its members as added.
