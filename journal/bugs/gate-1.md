@@ -10,10 +10,10 @@ Fix: nobody can say whether it was truly due before such a stop, so the machine 
 
 To date every such timer back was weighed. That is doors-2 again, and it would let an opening undo a stop timer.
 
-Left, by reading:
+Left open:
 
-- An ordinary timer is still ordered by the end of its new wait. The shard cannot tell that case from doors-2, and could not report it.
-- Only the latest blackout is logged, so a stop between two of them does not end a timer that waits through both.
+- An ordinary timer is still ordered by the end of its new wait. The shard cannot tell that case from doors-2, and could not report it ([rests-1](rests-1.md)).
+- Only the latest blackout is logged, so a stop between two of them does not end a timer that waits through both ([rests-2](rests-2.md)).
 
 Test: `overdue::a_resume_timer_that_a_blackout_put_off_does_not_undo_a_stop_that_came_since` and the test after it, in `crates/tidegate/tests/turns`.
 

@@ -6,7 +6,7 @@ Found by a reading of the code (a model), and shown in the simulator only. A tim
 
 Cause: a timer is due on the lower clock, and closings are dated on the upper one. A new leader converts by the gap between them at the last entry, which an earlier takeover may have widened since the timer fell due. So it seemed younger than the closing.
 
-Fix: when a timer that rules watch first has to wait, or fails, its due time on the upper clock is logged. Any other is also converted by the last entry before the latest blackout. So one can still seem younger only if no leader looks at it between two blackouts.
+Fix: when a timer that rules watch first has to wait, or fails, its due time on the upper clock is logged. Any other is also converted by the last entry before the latest blackout. So one can still seem younger only if no leader looks at it between two blackouts ([rests-2](rests-2.md)).
 
 A first test, with a timer that was held for 25 s and one restart, passed without the fix: drift alone is undone exactly enough.
 

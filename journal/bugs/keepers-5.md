@@ -8,7 +8,7 @@ Cause: a revocation leaves no cell unless its rule sees safety messages, so a ne
 
 Fix: such revocations are logged by key, in a table like that of [limits-3](limits-3.md), with 1,024 bins of 16. The timer grants its permit unless the table has a later revocation.
 
-Where the table cannot know, the timer still grants nothing, since a wrong permit can move a machine. That is so if thousands of the shard's keys have been revoked since it was due, and at the one takeover that upgrades from 0.5.0 or adds, removes or renames a rule that can close. Since [records-2](records-2.md), other closings fill the table too.
+Where the table cannot know, the timer still grants nothing, since a wrong permit can move a machine. That is so if thousands of the shard's keys have been revoked since it was due, and at the one takeover that upgrades from 0.5.0 or adds, removes or renames a rule that can close. Since [records-2](records-2.md), other closings fill the table too. That is open as [rests-3](rests-3.md).
 
 Tests: `overdue::a_timer_that_was_due_before_a_takeover_grants_its_permit_unless_that_was_revoked_since` and the one after it, in `crates/tidegate/tests/turns`.
 

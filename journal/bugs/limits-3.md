@@ -8,7 +8,7 @@ Script: `testing/bugs/limits/keepers-restart-ends-free-timers.py`.
 
 Cause: a keeper logged only the last opening in each of 4,096 bins. Its next leader took "not known" for "was held".
 
-Fix: each opening is logged by its cell, and every leader reads that one table. A timer can wait for any time, so the table needs a bound: a bin keeps its latest 16 cells. If 16 others in a timer's bin have opened since its slack ended, which takes tens of thousands of keys in one shard, nobody can know whether it was held. It is then missed, and the reason says that proof was lacking.
+Fix: each opening is logged by its cell, and every leader reads that one table. A timer can wait for any time, so the table needs a bound: a bin keeps its latest 16 cells. If 16 others in a timer's bin have opened since its slack ended, which takes tens of thousands of keys in one shard, nobody can know whether it was held. It is then missed, and the reason says that proof was lacking. That is open as [rests-4](rests-4.md).
 
 A timer that asks at the end of its slack was weighed, but cannot do so in an outage.
 

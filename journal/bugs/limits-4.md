@@ -10,7 +10,7 @@ Cause: the order of arrival was only in the keeper's memory. After a takeover it
 
 Fix: a claim says how long its message has waited, and the keeper fills places by that. A message that its own shard has inherited counts from its sending or release, which is logged, and a timer or an alarm from when it was due. A new keeper forms no group in its first 120 ms, in which all claims are renewed, unless that would cut a waiting member's window short.
 
-A takeover can still swap two members that came within the network's jitter or the clocks' doubt of each other. Logging each place in the queue would be exact, but a keeper cannot tell when to forget one whose shard is silent.
+A takeover can still swap two members that came within the network's jitter or the clocks' doubt of each other. Logging each place in the queue would be exact, but a keeper cannot tell when to forget one whose shard is silent. What is left is open as [rests-5](rests-5.md).
 
 Tests: `keepers::like_members_keep_their_order_when_their_keeper_has_a_new_leader` and the one after it, in `crates/tidegate/tests/turns`.
 

@@ -32,6 +32,34 @@ fn a_new_keeper_ends_only_the_timers_that_its_rule_held() {
     assert_eq!((machine.count("drive"), timer_reports(&machine)), (39, vec!["site/interlock".into()]));
 }
 
+#[test]
+#[should_panic(expected = "rests-4")]
+fn a_keeper_ends_no_timer_whose_key_was_never_closed_however_many_others_open() {
+    let rule = "interlock = [{ message = 'drive', after = 'park', until = 'permit', key = 'steps', \
+                shared = true, kept_by = 'machine/1' }]";
+    let ended = |others: u32| {
+        let mut site = Site::apart(&synchronizer("site", "machine", rule));
+        site.run(0, &Vec::from_iter((0..400).map(|number| later("drive", 500, 10, &key(number)))));
+        (0..3).for_each(|number| site.sim.world().pause(node(number)));
+        site.sim.run_for(secs(1));
+        for number in 1000..1000 + others {
+            site.sim.send(site.at[1], &Park { steps: key(number) }, control(100));
+            site.sim.send(site.at[1], &Permit { steps: key(number) }, control(100));
+            site.sim.run_for(millis(4));
+            if number % 50 == 0 {
+                site.run(1, &[Step::ForgetTurns]);
+            }
+        }
+        (0..3).for_each(|number| site.sim.world().resume(node(number)));
+        site.sim.run_for(secs(10));
+        let machine = site.state(0);
+        assert_eq!(machine.count("drive") + machine.reports.len(), 400);
+        machine.reports
+    };
+    assert_eq!(ended(100), []);
+    assert_eq!(ended(36_000), [], "rests-4: free timers were ended");
+}
+
 /// Has `machine/0` and `machine/1` wait for one place, and says whether the `first` gets it after the fault.
 fn keeps_its_place(first: usize, number: u32, between: Duration, fault: impl Fn(&mut Site)) -> bool {
     let rule = "ordered = [{ within = '100ms', key = 'steps', members = [
@@ -66,4 +94,27 @@ fn like_members_keep_their_order_when_every_shard_has_a_new_leader() {
         site.sim.run_for(secs(3));
     };
     assert!((0..2).all(|first| keeps_its_place(first, 0, millis(100), restart)));
+}
+
+#[test]
+#[should_panic(expected = "rests-5")]
+fn like_members_keep_their_order_while_the_shard_of_the_first_has_no_leader() {
+    let rule = "ordered = [{ within = '100ms', key = 'steps', members = [
+        { kind = 'park', to = 'machine/2' }, { kind = 'drive', to = ['machine/0', 'machine/1'] }] }]";
+    // Some of these keys are kept in the shard of `machine/2`.
+    for number in 0..6 {
+        let mut site = Site::apart(&synchronizer("site", "machine", rule));
+        for machine in [0, 1] {
+            site.sim.send(site.at[machine], &Drive { steps: key(number) }, control(9000));
+            site.sim.run_for(millis(100));
+        }
+        (0..2).for_each(|number| site.sim.world().kill(node(number)));
+        site.sim.run_for(millis(300));
+        site.sim.send(site.at[2], &Park { steps: key(number) }, control(3000));
+        site.sim.run_for(millis(200));
+        (0..2).for_each(|number| site.sim.world().restart(NodeId(number)));
+        site.sim.run_for(secs(3));
+        let drives = [0, 1].map(|at| site.state(at).count("drive"));
+        assert_ne!(drives, [0, 1], "rests-5: the later member passed, with key {number}");
+    }
 }

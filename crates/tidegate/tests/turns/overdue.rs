@@ -673,3 +673,95 @@ fn a_timer_that_no_leader_has_looked_at_stays_older_than_a_stop_through_a_blacko
         assert!(!site.passes(1, &Drive::default()), "after {after:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "rests-1")]
+fn an_ordinary_timer_that_fell_due_in_a_blackout_does_not_undo_a_stop_that_came_since() {
+    let mut site = Site::new("interlock = [{ message = 'drive', after = 'stop', until = 'permit' }]");
+    site.run(1, &[later("permit", 8000, 20, &[])]);
+    site.black_out(secs(20));
+    site.sim.run_for(secs(3));
+    assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+    assert!(!site.passes(1, &Drive::default()));
+    site.sim.run_for(secs(10));
+    assert_eq!(site.state(1).count("permit"), 1);
+    assert!(!site.passes(1, &Drive::default()), "rests-1: the timer undid the stop");
+}
+
+#[test]
+#[should_panic(expected = "rests-2")]
+fn a_resume_timer_does_not_undo_a_stop_that_came_between_two_blackouts() {
+    let mut site = Site::new("interlock = [{ message = 'drive', after = 'stop', until = 'resume' }]");
+    site.run(1, &[Step::ResumeIn(8000)]);
+    site.black_out(secs(20));
+    site.sim.run_for(secs(3));
+    assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+    site.sim.run_for(millis(300));
+    site.black_out(secs(1));
+    assert!(site.latch(1).stopped && !site.passes(1, &Drive::default()));
+    site.sim.run_for(secs(10));
+    assert!(site.latch(1).stopped || !site.passes(1, &Drive::default()), "rests-2: the timer undid the stop");
+    assert!(site.latch(1).stopped && !site.passes(1, &Drive::default()));
+}
+
+#[test]
+#[should_panic(expected = "rests-2")]
+fn a_timer_whose_turn_two_blackouts_cut_short_stays_older_than_a_later_stop() {
+    let mut site = Site::new("interlock = [{ message = 'drive', after = 'stop', until = 'permit' }]");
+    site.run(1, &[later("permit", 100, 20, &[Step::Spend(3000)])]);
+    site.sim.run_for(millis(300));
+    assert!(site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+    for _ in 0..2 {
+        site.sim.run_for(millis(300));
+        site.black_out(secs(1));
+    }
+    site.sim.run_for(secs(5));
+    assert_eq!(site.state(1).count("permit"), 1);
+    assert!(!site.passes(1, &Drive::default()), "rests-2: the timer undid the stop");
+}
+
+#[test]
+#[should_panic(expected = "rests-3")]
+fn a_timer_grants_a_permit_that_nothing_revoked_though_its_rule_is_renamed() {
+    let rules = |name| {
+        format!(
+            "requires = [{{ name = '{name}', message = 'drive', after = 'permit', revoked_by = 'park' }}]
+             window = [{{ message = 'permit', not_before = '5s' }}]"
+        )
+    };
+    let grants = |name| {
+        let mut site = Site::new(&rules("old"));
+        site.run(1, &[later("permit", 200, 60_000, &[])]);
+        site.sim.run_for(secs(2));
+        site.run(1, &[]);
+        site.edit_rules(&rules(name), "");
+        site.sim.run_for(secs(4));
+        assert_eq!((site.state(1).count("permit"), timer_reports(&site.state(1))), (1, vec![]));
+        site.passes(1, &Drive::default())
+    };
+    assert!(grants("old"));
+    assert!(grants("new"), "rests-3: the timer granted nothing");
+}
+
+#[test]
+#[should_panic(expected = "rests-3")]
+fn a_timer_grants_its_permit_after_a_takeover_however_many_other_keys_were_revoked() {
+    let grants = |others: u32| {
+        let mut site = Site::new(
+            "requires = [{ message = 'drive', after = 'permit', revoked_by = 'chat', key = 'steps' }]
+             window = [{ message = 'permit', not_before = '10s' }]",
+        );
+        site.run(1, &[later("permit", 200, 60_000, &[])]);
+        site.sim.run_for(secs(1));
+        for key in 0..others {
+            site.sim.send(site.at[1], &Chat { steps: vec![Step::Cancel(key)] }, control(1000));
+            site.sim.run_for(micros(200));
+        }
+        restart_for(&mut site, millis(100));
+        site.sim.run_for(secs(10));
+        assert_eq!((site.state(1).count("permit"), timer_reports(&site.state(1))), (1, vec![]));
+        site.passes(1, &Drive::default())
+    };
+    assert!(grants(100));
+    assert!(grants(30_000), "rests-3: the timer granted nothing");
+}

@@ -76,6 +76,8 @@ pub(crate) enum Step {
     Spend(u64),
     Weigh(usize),
     Retire,
+    /// Empties its list of turns, which would outgrow a state.
+    ForgetTurns,
 }
 
 pub(crate) fn later(kind: &str, after: u64, slack: u64, then: &[Step]) -> Step {
@@ -272,6 +274,7 @@ impl Machine {
             Step::Spend(work) => cx.spend(millis(work)),
             Step::Weigh(bytes) => self.load = "x".repeat(bytes),
             Step::Retire => cx.retire(),
+            Step::ForgetTurns => self.turns.clear(),
         }
         Ok(())
     }
