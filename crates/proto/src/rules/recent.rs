@@ -7,6 +7,7 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::openings::Openings;
 use crate::{UpperTime, tables::journal::Table};
 
 /// These three numbers are part of the disk format.
@@ -21,6 +22,15 @@ pub(crate) struct Bin {
     /// By fingerprint, the latest first.
     cells: Arc<[(u64, UpperTime)]>,
     forgotten: Option<UpperTime>,
+}
+
+/// What the table knows of the time after `from`, for a leader to go on from.
+pub(crate) fn recall(bins: &Bins, from: UpperTime) -> Openings {
+    let forgotten = bins.values().filter_map(|bin| bin.forgotten);
+    let mut known = Openings::new(forgotten.fold(from, UpperTime::max));
+    let cells = bins.values().flat_map(|bin| bin.cells.iter().take_while(|(_, at)| *at > from));
+    cells.for_each(|&(cell, at)| known.note([cell], at));
+    known
 }
 
 /// The number of a table's bins.

@@ -45,6 +45,8 @@ pub(super) struct Membership {
     pub absence: Absence,
     /// When the invitations began.
     inviting_since: Option<Instant>,
+    /// The changes for which the last review hailed. By the answer, a slower follower would be behind again.
+    hailed_for: Vec<Swap>,
 }
 
 #[derive(Debug)]
@@ -54,6 +56,7 @@ struct Willing {
     last: Instant,
 }
 
+#[derive(Clone, Debug)]
 struct Swap {
     leaving: NodeId,
     joining: NodeId,
@@ -76,6 +79,7 @@ impl Membership {
             willing: Vec::new(),
             absence: Absence::new(),
             inviting_since: None,
+            hailed_for: Vec::new(),
         }
     }
 
@@ -140,6 +144,7 @@ impl Shard {
             }
         }
         membership.reviewed_at = now;
+        membership.hailed_for.clear();
         membership.willing.retain(|willing| now - willing.last < WILLING_FOR);
         let inviting_since = membership.inviting_since.take().unwrap_or(now);
         if self.leader.is_some() {
@@ -180,6 +185,7 @@ impl Shard {
             router.record_now(cx, op);
             self.note_logged_seats();
             self.membership.committed = self.replica.log().last().index;
+            self.membership.hailed_for.clear();
         }
     }
 
@@ -205,11 +211,12 @@ impl Shard {
             host.net.doubt(node);
         }
         self.membership.inviting_since = Some(inviting_since);
-        let Some(seats) = self.due_seats(host, swaps) else { return };
+        let Some(seats) = self.due_seats(host, swaps.clone()) else { return };
         if self.replica.seats().out().is_some() {
             // A pair needs both of its own in any case.
             return self.record(host, Op::Seats(seats));
         }
+        self.membership.hailed_for = swaps;
         self.replica
             .others()
             .filter(|&node| seats.rank(node).is_some())
@@ -221,7 +228,7 @@ impl Shard {
         if self.leader.is_some()
             && !self.replica.is_changing_seats()
             && self.replica.rank(node).is_some()
-            && let Some(seats) = self.due_seats(host, self.wanted_swaps(host))
+            && let Some(seats) = self.due_seats(host, self.membership.hailed_for.clone())
             && seats.rank(node).is_some()
         {
             self.record(host, Op::Seats(seats));

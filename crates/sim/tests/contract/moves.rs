@@ -38,6 +38,18 @@ impl Lab {
 }
 
 #[test]
+fn a_move_ends_under_load_though_the_follower_that_stays_has_the_slower_disk() {
+    let (mut lab, _) = Lab::draining(1);
+    lab.slow_disk(NodeId(2), ms(40));
+    for _ in 0..600 {
+        let note = lab.note(ActorId { shard: SHARD, slot: 1 });
+        lab.send(&note, control(500));
+        lab.run_for(ms(5));
+    }
+    assert!(!lab.replica(0).unwrap().members.contains(&NodeId(1)));
+}
+
+#[test]
 fn no_move_begins_once_the_follower_that_stays_has_died() {
     let moves_after = Lab::draining(1).0.run_until_moved();
     for before in [20, 50, 100, 150] {

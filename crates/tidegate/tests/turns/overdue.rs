@@ -600,6 +600,31 @@ fn a_resume_timer_that_a_blackout_put_off_does_not_undo_a_stop_that_came_since()
     }
 }
 
+/// The leader changes this long after the blackout. The stop timer rings after 4 s, and the resume after 8.
+fn resumes_though_the_leader_changes(after: Duration, stops: bool) -> bool {
+    let mut site = Site::new("interlock = [{ message = 'drive', after = 'stop', until = 'resume' }]");
+    site.run(1, &[Step::OwnStopIn(4000), Step::ResumeIn(8000)]);
+    site.black_out(secs(20));
+    site.sim.run_for(after);
+    assert!(!stops || site.sim.deliver(site.at[1], &Stop {}, safety()).is_delivered());
+    restart_for(&mut site, millis(100));
+    site.sim.run_for(secs(10));
+    site.passes(1, &Drive::default())
+}
+
+#[test]
+fn a_later_leader_too_tells_a_stop_since_the_blackout_from_a_stop_timer_that_was_put_off() {
+    assert!(resumes_though_the_leader_changes(millis(500), false));
+    assert!(!resumes_though_the_leader_changes(millis(500), true));
+}
+
+/// Known issue: rests-8.
+#[test]
+#[should_panic(expected = "the resume was superseded")]
+fn so_does_one_that_takes_over_between_the_two_timers() {
+    assert!(resumes_though_the_leader_changes(secs(5), false), "the resume was superseded");
+}
+
 #[test]
 fn but_it_follows_a_stop_timer_that_was_put_off_with_it_and_so_does_one_that_is_set_later() {
     let mut site = Site::new("interlock = [{ message = 'drive', after = 'stop', until = 'resume' }]");

@@ -70,7 +70,6 @@ impl RuleGate {
     /// Takes over the passes that are out, and the shard's rules.
     pub(in crate::leader) fn resume_rules(&mut self, cx: &mut Context, inherited: UpperTime) {
         (self.openings, self.closed_by) = (Openings::new(inherited), Openings::new(inherited));
-        self.closed_anew = Openings::new(inherited);
         self.across.keeper.resume(&cx.state().loans, cx.now.lower);
         self.across.first_arrival = cx.state().next_arrival();
         // What was closed before an upgrade, or under a rule's earlier name, is not known.
@@ -78,6 +77,14 @@ impl RuleGate {
         if cx.state().added.closable.get().map_or(0, |&(logged, _)| logged) != digest {
             cx.log.record(Op::Guard(GuardChange::Closable { digest, after: inherited }));
         }
+        // The first election after a blackout is often not the last.
+        let (added, blackout) = (&cx.state().added, cx.state().outages().time_lost);
+        self.closed_anew = match blackout.zip(added.closable.get()) {
+            Some((last, &(_, unnoted))) if last.upper < inherited => {
+                crate::rules::recent::recall(&added.closings, last.upper.max(unnoted))
+            }
+            _ => Openings::new(inherited),
+        };
         self.take_up_rules(cx);
     }
 

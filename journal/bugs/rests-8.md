@@ -1,0 +1,17 @@
+# rests-8: after a blackout and one more election, a stop timer ends the resume timer that was due after it
+
+Status: partly fixed
+
+Found by a test of [gate-1](gate-1.md), whose fix caused it. An unrelated change gave that test two elections after its blackout, 2 ms apart, and it failed. Three of ten moments for the power cut did the same. The resume is `Missed(Superseded)`, so the machine stays stopped.
+
+Cause: only the first leader after a blackout knew which closings had come from timers that it had put off. Any later one asked the log, which does not say.
+
+The first guess was a hand-over to the shard's home, and the counters of takeovers showed none: they do not count an election of all members.
+
+Fix: a later leader starts from the closings that the log has since the blackout, and tells them apart from then on.
+
+Left: a takeover between the two timers. The log would have to say which closings were put off. That was not tried, for lack of time.
+
+Test: `overdue::a_later_leader_too_tells_a_stop_since_the_blackout_from_a_stop_timer_that_was_put_off` in `crates/tidegate/tests/turns`. The test after it is expected to fail.
+
+Cost: once a shard has had a blackout, each takeover reads its logged closings, at most 16,384.
