@@ -75,7 +75,7 @@ pub(crate) enum Fact {
     Barred(SetId, ActorId),
     /// Since then, the candidates who have this stop are those with this digest.
     Takers(SetId, Kind, u64),
-    /// The set's `members` had this digest when its warden began to wait for the first shard.
+    /// The set's `members` had this digest when the first shard started, or the warden began to wait for that.
     FirstMembers(SetId, u32),
 }
 

@@ -143,6 +143,19 @@ fn so_is_one_that_is_added_while_the_keeper_still_waits_for_the_first_shard() {
 }
 
 #[test]
+fn so_is_one_that_is_added_before_the_keeper_has_ever_run() {
+    let mut port = Port::new(KEPT_IN_THE_EAST, &trip());
+    port.lay_out(KEPT_IN_THE_EAST, &trip(), vec![Default::default(); 6]);
+    port.start(0..3);
+    stop(&mut port);
+    let world = port.sim.world();
+    world.nodes().for_each(|it| world.kill(node(it.0)));
+    let disks = world.nodes().map(|it| world.copy_disk(it)).collect();
+    port.restore(&KEPT_IN_THE_EAST.replace("'rig/4'", "'rig/2', 'rig/4'"), &trip(), disks);
+    assert_eq!(port.flags(2), [""]);
+}
+
+#[test]
 fn a_resume_ends_the_wait_of_a_new_keeper() {
     let mut port = with_a_new_keeper(false);
     assert!(!runs(&mut port));

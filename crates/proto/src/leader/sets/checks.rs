@@ -127,6 +127,8 @@ impl Sets {
             watch_stops(cx, set, spec.candidates_in(cx.shard), has_run);
             if spec.warden() == cx.shard {
                 warden::note_takers(cx, set, has_run);
+            } else if !has_run && cx.shard == first_start::ELDEST {
+                note_fact(cx, first_start::members(cx.view(), set), Some(cx.now));
             }
             if spec.warden() == cx.shard && fact(cx.view(), Fact::Founded(set)).is_none() {
                 self.checks.begin_founding(cx, set, has_started, was_watched);

@@ -4,7 +4,7 @@
 //!
 //! Shards are only appended, so the first has run on the cluster's first files, and has noted since when it knows each
 //! set's stops. Until it has answered, or the set has been resumed, the warden answers no member and no joiner. The
-//! files may be edited before that, so it notes the members that it began with.
+//! files may be edited before that, so both note the members that they began with.
 
 use super::{
     news, say, spec,
@@ -27,7 +27,7 @@ pub(super) fn ask(cx: &mut Context, set: SetId) {
 pub(super) fn answer(cx: &mut Context, set: SetId, to: ShardId) {
     let started = fact(cx.view(), Fact::Started);
     let is_later = |since: Moment| started.is_some_and(|it| since != it && since.lower >= it.lower);
-    let is_edit = watched_since(cx.view(), set).any(is_later);
+    let is_edit = watched_since(cx.view(), set).any(is_later) || have_members_changed(cx.view(), set);
     // A deposed leader might have noted other times, but it cannot commit even nothing.
     cx.log.record(Op::Nothing);
     say(cx, to, SetWord::Origin { set, is_edit });
