@@ -1,0 +1,14 @@
+# mends-3: two more ways in which a new keeper may take an added member for a first one
+
+Status: open
+
+Found by an independent test of the fixes to sets (a model), by reading only. [mends-2](mends-2.md) was read in the same way, and was real.
+
+- The file's first shard has never run. A fixed set in another zone is stopped, and one edit gives it `may_join`, a new member and a keeper in a new shard. Nobody whom the keeper asks knows the earlier files.
+- A resume that counts ends the keeper's wait for the first shard, even if a member missed it. An added member that missed it too then counts as a first one.
+
+In both, the added member gets no stop. So would one in the case of mends-2, if the first shard started before it kept its digests.
+
+Three fixes of [tools-8](tools-8.md) each left another way. The cause of all is that no shard surely knows the first files. A set's members may have to start stopped whenever its keeper is new. That was not tried, for lack of time.
+
+It has no test.
