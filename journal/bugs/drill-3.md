@@ -4,8 +4,8 @@ Status: open
 
 Found by the project's own drills. One whole run of 27bd9fb had 194 `late_report`, confirmed 99.26% of stops, and had outages of about 1 s after a kill. Builds shared the machine in its last 100 s, but reports were late from 10 s on.
 
-It has not been run whole since, and no fix was tried for it alone. `peak` has late reports with no fault whenever the host withholds cores ([drill-1](drill-1.md)), which may be the cause here too.
+No fix was tried for it alone. Three whole runs of 804d330 on a calm host had no late report, but nor had two of 27bd9fb; a third of those, on a starved host, had 215. `peak` has late reports with no fault whenever the host withholds cores ([drill-1](drill-1.md)), which may be the cause here too.
 
-The outages are probably not the kill's. A drill's "longest outage" runs from a failed stop to its zone's next stop that is on time, and a zone of the peak has only five stops a second. So one stray failure can read as hundreds of ms, and the longest of many as a second. A virtual run of the whole peak, with the busiest node killed and restarted, failed none of 406 stops. Six real runs of 12 s with that fault failed 0 to 2 of 1,232 stops each, and one of those showed an outage of 514 ms for two stops. None had a late report that the checker did not excuse. Three were after the later fixes of drill-1. The scenario has still not been run whole.
+The outages are probably not the kill's. A drill's "longest outage" runs from a failed stop to its zone's next stop that is on time, and a zone of the peak has only five stops a second. So one stray failure can read as hundreds of ms, and the longest of many as a second. A virtual run of the whole peak, with the busiest node killed and restarted, failed none of 406 stops. Six real runs of 12 s with that fault failed 0 to 2 of 1,232 stops each, and one of those showed an outage of 514 ms for two stops. None had a late report that the checker did not excuse. Three were after the later fixes of drill-1.
 
 Test, expected to fail: `testing/bugs/run.py drill-3`.

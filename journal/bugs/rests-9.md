@@ -1,0 +1,7 @@
+# rests-9: a state of 2 to 16 MiB may have no space held for its next snapshot
+
+Status: open
+
+Found by an independent reading of the changed tests and manual (a model). The fix of [credits-1](credits-1.md) caused it. On a disk that never had 64 MiB free beyond the node's snapshots, such a state gets no held files. If something else then fills the disk, its entries wait after a few megabytes, stops too. That disk is far smaller than the manual asks for.
+
+The fix stays, since the old bug refused all ordinary work with no other fault. No further fix was tried, and it has no test.
