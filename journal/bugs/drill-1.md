@@ -16,7 +16,7 @@ Not built: reporting as refused a message that expires in the entry that admitte
 
 Test, expected to fail: `testing/bugs/run.py drill-1`.
 
-Later fixes have made it worse. At ddd8f24, without link-time optimisation, the peak had about 970 takeovers in its two better runs, where 0.4.0 had 144 and 213, and carried half as much (docs/performance.md). The suspects were the drill's own stall probes, a node's lookout thread, the schedule's index by actor, and waitlisting by recent stalls.
+Later fixes have made it worse. At ddd8f24, without link-time optimisation, the peak had about 970 takeovers in its two better runs, where 0.4.0 had 144 and 213, and carried half as much ([the runs](../figures-against-0.4.0.md)). The suspects were the drill's own stall probes, a node's lookout thread, the schedule's index by actor, and waitlisting by recent stalls.
 
 That regression is partly mended. The peak sits at the edge of 32 cores, and past that edge nodes refuse much to save a little, so a few percent of processor time cost tens of percent of messages. Suspects were switched off in turn, in short runs. These causes were found:
 
@@ -29,5 +29,7 @@ Together they took three runs of 6 s from 219,000 to 266,000 messages a second t
 Wrong guesses: switching off waitlisting by stalls, or the early seals and acknowledgements, changed little. After the fix, so did switching off the lookout, or the reading of stolen time.
 
 What is left: with no probes at all, two runs carried 325,000 and 372,000. Before the third fix the protocol ran 14% more instructions a message than 0.4.0, without link-time optimisation, spread over many fixes. The schedule's index by actor is about a tenth of that.
+
+Whole runs of 42022e6 on a calmer host confirm that: 245,000 and 283,000 a second, where 0.4.0 had 398,000. Nothing more was tried.
 
 Test: `meter::tests::a_job_soon_after_a_mark_asks_the_kernel_nothing`, in `crates/node`. The other two changes only save time, and have no test of their own.

@@ -31,3 +31,5 @@ Of 900 fresh workloads from 2000200000, six failed before the last two fixes and
 Accepted groups still miss in 2000111116. In a trace of the first, a shard had booked it in a gap between held messages for one actor, and never granted it. Probably the booking leaves no time for the commit that a client's group waits for, so the gap had become too short. That was not confirmed, or changed. Short timers still ring up to a tick later than they are booked.
 
 The ranges that first showed it, from 2000110300 and from 2000101300, pass: 150 seeds each at d2fee8c.
+
+Of 1,500 fresh workloads from 2000740000 at that commit, 2000740540 has 219 accepted misses, and 2000740872 waitlists 121 messages needlessly. Neither was traced.

@@ -1,6 +1,6 @@
 # overload-10: a leader was deposed each time a large backlog doubled
 
-Status: fixed
+Status: partly fixed
 
 An independent test of overload (a model) found it, with `testing/bugs/overload/backlog-doubles.py`.
 
@@ -9,3 +9,5 @@ The schedule's table of items was rebuilt in one step whenever it doubled, which
 With that alone the script still had 5 takeovers. The heap of deadlines was also copied whenever it doubled, and is now a tree too. The script then had 1, in one run on a busy machine.
 
 The test of the table is `slab::tests::no_insertion_fills_a_new_table`. Items that have waited while many others passed take a little longer to find, and deadlines a little longer to watch.
+
+It showed again when all scripts were run at d2fee8c and just before: 2, 5 and 2 takeovers on a busy machine, and 1, 1 and 2 on idle cores, where the control had none. The script fails from 2. What still grows in one step was not traced. Test, expected to fail: that script.
