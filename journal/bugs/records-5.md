@@ -1,7 +1,7 @@
-# records-5: one record has two messages of one sender out of order
+# records-5: one record seemed to have two messages of one sender out of order
 
-Status: open, and not confirmed
+Status: by the record, an error of the checker, which is not mended
 
-Found by the check of a record against the promises (`testing/bugs/records/soak.py --seed 2`) at d2fee8c, in 1 of 76,416 pairs of one round. That round was `ledgers.py order`, with a tick of 2 ms and 49 faults, restores among them. One of the two was a safety message that an ordinary turn sent.
+Found by the check of a record against the promises (`testing/bugs/records/soak.py --seed 2`) at d2fee8c, in 1 of 76,416 pairs of one round of `ledgers.py order`.
 
-It showed too late to be traced or repeated, so the checker has not been ruled out. It has no test of its own.
+It was first listed as a bug. But the message that ran first has the earlier ticket (2694 against 2698), and its sending turn the earlier run number. The checker sorts sends by their turns' times, and the later turn's were known only to within 2 ms. `ledgers/load/check.py` should order one part's sends by ticket.
