@@ -22,7 +22,7 @@ use crate::{
     ClientKey, Digest, Network, NodeKeys,
     crypto::{Key, MAC_BYTES, Mac, Purpose, random},
     datagram::{Dropped, PREFIX_BYTES, Prefix, SessionId, Type},
-    keys::Claim,
+    keys::KeyClaim,
     long_hello,
     session::Session,
 };
@@ -63,7 +63,7 @@ impl Refusal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Caller {
     Node(NodeId),
-    Client { claim: Claim, salt: [u8; 16] },
+    Client { claim: KeyClaim, salt: [u8; 16] },
 }
 
 impl Caller {

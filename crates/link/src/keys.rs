@@ -61,7 +61,7 @@ impl Secret {
         self.0.derive(Purpose::NodeKey, &[])
     }
 
-    pub(crate) fn client_key(&self, claim: &Claim) -> Key {
+    pub(crate) fn client_key(&self, claim: &KeyClaim) -> Key {
         self.0.derive(Purpose::ClientKey, &claim.encode())
     }
 }
@@ -69,12 +69,12 @@ impl Secret {
 /// Who a client says that it is. Its key is derived from this, so any other claim needs another key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct Claim {
+pub(crate) struct KeyClaim {
     pub(crate) name: String,
     pub(crate) grant: Grant,
 }
 
-impl Claim {
+impl KeyClaim {
     /// What the key is derived from. The first version of a grant ended before `kinds`. A later part is
     /// there only if it is not the default, so old keys stay valid, and no part can be put on or taken off.
     fn encode(&self) -> Vec<u8> {
@@ -111,7 +111,7 @@ impl NodeKeys {
     }
 
     pub fn issue(&self, name: &str, grant: Grant) -> Result<ClientKey, KeyError> {
-        let claim = Claim { name: name.into(), grant };
+        let claim = KeyClaim { name: name.into(), grant };
         let bytes = claim.encode().len();
         if bytes > CLAIM_BYTES_MAX {
             return Err(KeyError::GrantTooLarge(bytes));
@@ -146,7 +146,7 @@ impl NodeKeys {
 pub struct ClientKey {
     pub(crate) key: Key,
     #[serde(rename = "client")]
-    pub(crate) claim: Claim,
+    pub(crate) claim: KeyClaim,
 }
 
 impl ClientKey {

@@ -37,5 +37,5 @@ fn a_newcomer_is_silent_until_both_have_welcomed_it() {
     assert_eq!(answers(&mut newcomer, FIRST[0], Message::Welcome), []);
     assert_eq!(answers(&mut newcomer, FIRST[0], PROBE), []);
     assert_eq!(answers(&mut newcomer, FIRST[1], Message::Welcome), [PROBE, PROBE]);
-    assert!(matches!(answers(&mut newcomer, FIRST[0], PROBE)[..], [Message::Standing { .. }]));
+    assert!(matches!(answers(&mut newcomer, FIRST[0], PROBE)[..], [Message::ProbeAnswer { .. }]));
 }

@@ -164,7 +164,7 @@ thread_local! {
     static HAS_STRAYED: Cell<bool> = const { Cell::new(false) };
     static RESERVE: Cell<(usize, usize)> = const { Cell::new((0, 0)) };
     /// While the reserve is open: the timer that interrupts the thread, its last setting, and where the thread then was.
-    static LENT: Cell<Option<(c_int, i64, Option<Place>)>> = const { Cell::new(None) };
+    static LENT: Cell<Option<(c_int, i64, Option<StackPoint>)>> = const { Cell::new(None) };
 }
 
 /// Runs `job`, which must not unwind. If it crashes, this fills `words` and never returns.
@@ -394,7 +394,7 @@ extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut
 }
 
 /// Opens the reserve, and has the thread interrupted again in a moment.
-fn run_a_little_longer(place: Option<Place>, is_demanded: bool) -> Option<()> {
+fn run_a_little_longer(place: Option<StackPoint>, is_demanded: bool) -> Option<()> {
     // SAFETY: the kernel reads and fills plain structs. The timer is made without the C library, which may allocate.
     unsafe {
         let (timer, wait, before) = LENT.get().or_else(|| {
@@ -421,13 +421,13 @@ fn run_a_little_longer(place: Option<Place>, is_demanded: bool) -> Option<()> {
 }
 
 /// A thread's instruction and its stack pointer.
-type Place = (usize, usize);
+type StackPoint = (usize, usize);
 
 /// Where the thread was interrupted.
 ///
 /// # Safety
 /// `context` is a signal handler's.
-unsafe fn place(context: *mut c_void) -> Option<Place> {
+unsafe fn place(context: *mut c_void) -> Option<StackPoint> {
     // SAFETY: as the caller promises.
     let _registers = unsafe { &(*context.cast::<libc::ucontext_t>()).uc_mcontext };
     cfg_select! {

@@ -18,8 +18,8 @@ pub(crate) mod relay;
 mod stories;
 mod words;
 
-pub(crate) use crate::wire::line::Epoch;
-pub(crate) use crate::wire::line::{DEFAULT_STOP, DEFAULT_STOP_SENDER, GO_SAFE, Line, Mark, Stop};
+pub(crate) use crate::wire::line::AttachmentEpoch;
+pub(crate) use crate::wire::line::{DEFAULT_STOP, DEFAULT_STOP_SENDER, GO_SAFE, Line, LineMark, Stop};
 pub use gate::{Command, GoSafe, Signal, Trip};
 
 pub(crate) use words::*;

@@ -244,7 +244,7 @@ impl World {
     }
 
     fn passes(&self, number: usize) -> bool {
-        let (mark, now) = (Mark { epoch: 1, number: number as u64 }, moment(self.now));
+        let (mark, now) = (LineMark { epoch: 1, number: number as u64 }, moment(self.now));
         self.gate.passage(ACTOR, mark, now, now) == Passage::Now
     }
 

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use super::{confirmations::Confirmations, endpoints::Endpoints, tallies::Tallies};
 use crate::{
     Address, Blob, ClientId, Command, EndpointId, Instant, Lane, Moment, Reason, ShardId, Span, Timeline,
-    brake::{Addressed, FromGateway, Mark, gate::Passage},
+    brake::{Addressed, FromGateway, LineMark, gate::Passage},
     net::{
         Net, SendBy,
         frame::{Download, Frame, Receipt, Stamp, StreamId, Submit},
@@ -150,7 +150,7 @@ impl Commands {
     ) -> Option<Command> {
         let now = self.timeline.at(net.now());
         let passage = |id: MessageId, message: &Message| match (to, id.stream.party.address(message.sender)) {
-            (Address::Endpoint(to), Address::Actor(from)) => Mark::read(message.kind, &message.payload)
+            (Address::Endpoint(to), Address::Actor(from)) => LineMark::read(message.kind, &message.payload)
                 .map_or(Passage::Never, |(mark, ..)| endpoints.passage(to, from, mark, [message.sent, now])),
             _ => Passage::Now,
         };

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crate::{
     LowerTime, ShardId,
     stream::Message,
-    wire::line::{Mark, Tally},
+    wire::line::{LineMark, Tally},
 };
 
 /// Only an alarm whose outcome its shard has not heard is tried again, so the oldest are long since settled.
@@ -19,7 +19,7 @@ pub(super) struct Tallies(VecDeque<(Row, u64)>);
 impl Tallies {
     /// Counts a command as handed over. False if it is an alarm that has been handed over as often as it was raised.
     pub(super) fn count(&mut self, from: ShardId, message: &Message) -> bool {
-        let marked = Mark::read(message.kind, &message.payload);
+        let marked = LineMark::read(message.kind, &message.payload);
         let Some((tally, ..)) = marked.and_then(|(_, kind, payload)| Tally::read(kind, payload)) else {
             return true;
         };

@@ -8,7 +8,7 @@ mod page;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::page::{Filter, Found, Gap, Mark, Page, Told};
+pub use self::page::{Filter, Found, Gap, Page, RingMark, Told};
 use crate::{ActorId, Blob, EndpointId, Kind, Order, Priority, Reason, Span};
 
 /// Each has its own room, so no flood of other events pushes out a stop.

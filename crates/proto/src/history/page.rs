@@ -7,7 +7,7 @@ use crate::Shown;
 
 /// A place in one ring.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct RingMark {
     /// The number of the next record.
     pub next: u64,
     /// Of the record before. It tells that one from another with its number, in a history that was lost and rewritten.
@@ -25,9 +25,9 @@ pub struct Filter {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Page {
     /// In the order of the log. Each has the reader's place after it.
-    pub found: Vec<(Ring, Mark, Found)>,
+    pub found: Vec<(Ring, RingMark, Found)>,
     /// Its place after all of them, and after what the filter left out.
-    pub end: [Mark; 2],
+    pub end: [RingMark; 2],
     pub has_more: bool,
     /// The reader has had more than this replica. Only a [current](crate::inquiry::Freshness::Current) one can say why.
     pub is_behind: bool,
@@ -45,7 +45,7 @@ pub enum Gap {
     Dropped(u64),
     /// The shard no longer has what the reader last had: it was restored, or went on after a loss.
     /// It has the place that the reader had.
-    Rewritten(Mark),
+    Rewritten(RingMark),
 }
 
 /// A record, with what only the program can say of it.

@@ -14,7 +14,7 @@ pub use self::inspection::{Inspection, Membership, Pending, TimerView};
 pub use crate::Shown;
 use crate::{
     ActorId, Blob, NodeId,
-    history::{Filter, Mark, Page, Told},
+    history::{Filter, Page, RingMark, Told},
     rules::{RuleId, RuleView},
 };
 
@@ -27,7 +27,7 @@ pub enum Topic {
     /// What this shard keeps of rules that hold an actor of another.
     Rules(ActorId, Vec<RuleId>),
     History {
-        from: [Mark; 2],
+        from: [RingMark; 2],
         filter: Filter,
     },
     /// The stops that have had no resume.
@@ -51,7 +51,7 @@ pub enum Finding {
     Rules(Vec<RuleView>),
     History(Page),
     /// As of that place in the history.
-    Stops(Vec<Told>, [Mark; 2]),
+    Stops(Vec<Told>, [RingMark; 2]),
 }
 
 #[derive(Clone, Debug)]

@@ -16,7 +16,7 @@ use crate::{NodeId, Position};
 
 /// The latest seats that a replica knows to be committed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Claim {
+pub struct SeatsClaim {
     pub(super) seats: Seats,
     pub(super) proven: Ancestry,
     pub(super) backing: Backing,
@@ -35,7 +35,7 @@ pub(super) enum Backing {
     Service,
 }
 
-impl Claim {
+impl SeatsClaim {
     /// For an answer that is made without a look at the time.
     pub(super) fn without_service(self) -> Self {
         Self { backing: self.backing.min(Backing::Health), ..self }
@@ -56,7 +56,7 @@ impl Claim {
 }
 
 impl Replica {
-    pub fn claim(&self) -> Claim {
+    pub fn claim(&self) -> SeatsClaim {
         let backing = match self.health {
             Health::Healthy if self.is_serving => Backing::Service,
             Health::Healthy if self.holds_seat() => Backing::Health,
@@ -65,7 +65,7 @@ impl Replica {
             _ => Backing::Nothing,
         };
         let (last, tenure) = (self.log.last(), self.tenure);
-        Claim { seats: self.seats, proven: self.history.proven.clone(), backing, last, tenure }
+        SeatsClaim { seats: self.seats, proven: self.history.proven.clone(), backing, last, tenure }
     }
 
     pub(super) fn proven_seats(&self) -> (Seats, &Ancestry) {
@@ -83,7 +83,7 @@ impl Replica {
     }
 
     /// False if it is a rival.
-    pub(super) fn hear_claim(&mut self, from: NodeId, claim: &Claim) -> bool {
+    pub(super) fn hear_claim(&mut self, from: NodeId, claim: &SeatsClaim) -> bool {
         self.rivals.claims.remove(&from);
         if claim.seats == self.seats || self.is_ahead_of(claim) && !self.is_doubted_by(claim) {
             return true;
@@ -105,7 +105,7 @@ impl Replica {
         false
     }
 
-    fn agrees_with(&self, claim: &Claim) -> bool {
+    fn agrees_with(&self, claim: &SeatsClaim) -> bool {
         let (own, other) = (self.proven_seats(), claim.proven_seats());
         claim.proven.agrees_with(&self.history.proven)
             && !is_left_behind(own, other)
@@ -113,12 +113,12 @@ impl Replica {
     }
 
     /// Whether the claim's seats are earlier ones of its own history.
-    pub(super) fn is_ahead_of(&self, claim: &Claim) -> bool {
+    pub(super) fn is_ahead_of(&self, claim: &SeatsClaim) -> bool {
         claim.seats.version() < self.seats.version() && self.agrees_with(claim)
     }
 
     /// Whether its log is from an election that the claim knows nothing of. That may have had a commit unheard of.
-    fn doubts(&self, claim: &Claim) -> bool {
+    fn doubts(&self, claim: &SeatsClaim) -> bool {
         let log = self.log.ancestry();
         // A disk of an earlier release names only the first entry. It has no news for a log that has gone on since.
         claim.proven.is_of_earlier_release() && log.last.term.stem() != 0
@@ -128,14 +128,14 @@ impl Replica {
     }
 
     /// Likewise for the log of the claim's maker.
-    fn is_doubted_by(&self, claim: &Claim) -> bool {
+    fn is_doubted_by(&self, claim: &SeatsClaim) -> bool {
         let log = Ancestry::up_to(claim.last, &[]);
         let is_known = self.history.proven.has_stem_of(&log) || self.log.ancestry().has_stem_of(&log);
         claim.backing >= Backing::Log && !is_known
     }
 
     /// Whether a rival has only been told of its history, and has no entry that this replica lacks.
-    pub(super) fn is_hearsay(&self, rival: &Claim) -> bool {
+    pub(super) fn is_hearsay(&self, rival: &SeatsClaim) -> bool {
         // Its own seat stops that history's elections, so the two cannot pass over each other.
         self.holds_seat()
             && self.log.last().index > 0
@@ -185,7 +185,7 @@ mod tests {
             let last = Position { term: old, index: 5 };
             replica.hear_claim(
                 NodeId(3),
-                &Claim { seats, proven, backing: Backing::Log, last, tenure: Some(seats) },
+                &SeatsClaim { seats, proven, backing: Backing::Log, last, tenure: Some(seats) },
             );
             assert_eq!(replica.seats() == seats, is_news);
         }

@@ -8,7 +8,7 @@
 //! Every log covers the proof that is [made up](Ancestry::made_up) for such a disk. So that proof bears out no
 //! [tenure](super::tenure), and it goes along with the seats, so that they never pass for proven by another entry.
 
-use super::{Ancestry, Claim, Replica, Seats};
+use super::{Ancestry, Replica, Seats, SeatsClaim};
 use crate::Position;
 
 impl Ancestry {
@@ -35,7 +35,7 @@ pub(super) fn is_left_behind(
 
 impl Replica {
     /// The proof to keep with seats whose claim has a made-up one: their entry, if its own log has that.
-    pub(super) fn proof_for_earlier(&self, claim: &Claim) -> Ancestry {
+    pub(super) fn proof_for_earlier(&self, claim: &SeatsClaim) -> Ancestry {
         let logged = self.coming_seats.filter(|(_, seats)| *seats == claim.seats);
         logged.map_or_else(Ancestry::made_up, |(index, _)| self.log.ancestry_of(index))
     }

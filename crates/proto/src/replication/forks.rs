@@ -11,14 +11,14 @@
 
 use std::cmp::Reverse;
 
-use super::{Action, Health, Log, Message, Replica, Unsynced, meta::Since4, recovery::Standing};
+use super::{Action, Health, Log, Message, Replica, Unsynced, meta::Since4, recovery::ProbeAnswer};
 use crate::{Entry, NodeId, Position, Snapshot, Write};
 
 impl Replica {
     /// Deals with members whose logs disagree. True if none do.
-    pub(super) fn reconcile(&mut self, all: &[(NodeId, usize, Standing)]) -> bool {
+    pub(super) fn reconcile(&mut self, all: &[(NodeId, usize, ProbeAnswer)]) -> bool {
         let is_pair = self.seats.out().is_some();
-        let weigh = |(node, _, own): &(NodeId, usize, Standing)| {
+        let weigh = |(node, _, own): &(NodeId, usize, ProbeAnswer)| {
             let against = || all.iter().filter(|(.., other)| !own.log.agrees_with(&other.log));
             // A pair's survivor was in every quorum, unless it has been replaced. Then the other's log is the later.
             let has_survived =

@@ -47,16 +47,16 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     ancestry::Ancestry,
-    claims::Claim,
+    claims::SeatsClaim,
     log::Log,
     meta::{mark_damaged, noted_commit},
     seats::Seats,
 };
 use self::{
     meta::{Meta, Since4, Since5},
-    recovery::{FullBid, Health, Impasse, Standing},
+    recovery::{FullBid, Health, Impasse, ProbeAnswer},
     rivals::Rivals,
-    roll::Roll,
+    roll::RollCall,
     runs::Runs,
     seats::Newcomer,
 };
@@ -122,9 +122,9 @@ pub enum Message {
         term: Term,
         is_lost: bool,
     },
-    Standing {
+    ProbeAnswer {
         asked_in: Term,
-        standing: Standing,
+        standing: ProbeAnswer,
     },
     /// The sender does not trust the receiver's run, which must recover anew.
     Replaced {
@@ -143,7 +143,7 @@ pub enum Message {
     },
     /// With `asks`, the receiver answers with its own.
     Seats {
-        claim: Claim,
+        claim: SeatsClaim,
         asks: bool,
     },
     /// A node that has left asks whether it may erase its log.
@@ -160,13 +160,13 @@ pub enum Message {
     Present {
         round: u32,
         has_run: bool,
-        held: Option<Claim>,
+        held: Option<SeatsClaim>,
     },
     /// An operator has given up the history that the receiver had only been told of, when it had these seats and
     /// its log ended here. `claim` is the sender's.
     GivenUp {
         hearsay: (Seats, Position),
-        claim: Box<Claim>,
+        claim: Box<SeatsClaim>,
     },
 }
 
@@ -243,13 +243,13 @@ pub struct Replica {
     rivals: Rivals,
     is_serving: bool,
     runs: Runs,
-    roll: Roll,
+    roll: RollCall,
     impasse: Impasse,
     term: Term,
     office: Office,
     health: Health,
     /// The others' answers to probes, by rank.
-    heard: [Option<Standing>; 3],
+    heard: [Option<ProbeAnswer>; 3],
     full_bid: Option<FullBid>,
     /// The highest term that a voter has been seen to have.
     outbid: Term,
@@ -286,7 +286,7 @@ impl Replica {
             rivals: Rivals::default(),
             is_serving: false,
             runs: Runs::default(),
-            roll: Roll::default(),
+            roll: RollCall::default(),
             impasse: Impasse::default(),
             term,
             office: Office::Follower { leader: None, matched: committed },
@@ -389,9 +389,9 @@ impl Replica {
             Message::Bid { term, last, committed } => self.on_bid(from, term, last, committed),
             Message::Outbid { term } => self.on_outbid(term),
             Message::Probe { term, .. } => {
-                self.send(from, Message::Standing { asked_in: term, standing: self.standing() })
+                self.send(from, Message::ProbeAnswer { asked_in: term, standing: self.standing() })
             }
-            Message::Standing { asked_in, ref standing } => self.on_standing(rank, asked_in, standing),
+            Message::ProbeAnswer { asked_in, ref standing } => self.on_standing(rank, asked_in, standing),
             Message::Nominate => self.probe(),
             Message::FullBid { term, last, runs } => self.on_full_bid(term, last, runs),
             Message::FullVote { term } => self.on_full_vote(rank, term),

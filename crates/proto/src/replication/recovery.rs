@@ -22,7 +22,7 @@ pub(super) enum Health {
 
 /// A replica's answer to a probe.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Standing {
+pub struct ProbeAnswer {
     term: Term,
     pub(super) log: Ancestry,
     pub(super) healthy: bool,
@@ -39,7 +39,7 @@ pub struct Standing {
     pub(super) trusted: Option<[Option<u64>; 3]>,
 }
 
-impl Standing {
+impl ProbeAnswer {
     pub(super) fn is_sound(&self) -> bool {
         !self.blank && !self.outdated
     }
@@ -205,8 +205,8 @@ impl Replica {
         self.history.outdated
     }
 
-    pub(super) fn standing(&self) -> Standing {
-        Standing {
+    pub(super) fn standing(&self) -> ProbeAnswer {
+        ProbeAnswer {
             term: self.term,
             log: self.log.ancestry(),
             healthy: self.health == Health::Healthy,
@@ -258,7 +258,7 @@ impl Replica {
     }
 
     /// An answer to a probe of an earlier term may be from before an election that is over.
-    pub(super) fn on_standing(&mut self, rank: usize, asked_in: Term, standing: &Standing) {
+    pub(super) fn on_standing(&mut self, rank: usize, asked_in: Term, standing: &ProbeAnswer) {
         if asked_in != self.term {
             return;
         }
@@ -347,7 +347,7 @@ impl Replica {
 
     /// The members that lack data, if more than one disk is known to be bad. Outdated logs alone are no reason to
     /// wait, since copies that were made one by one look so.
-    fn too_many_blanks(&self, all: &[(NodeId, usize, Standing)]) -> Vec<NodeId> {
+    fn too_many_blanks(&self, all: &[(NodeId, usize, ProbeAnswer)]) -> Vec<NodeId> {
         let is_new = |node| self.newcomer.is_some_and(|newcomer| newcomer.node == node);
         let bad = || all.iter().filter(|(node, _, it)| !it.is_sound() && !is_new(*node));
         let blanks: Vec<_> = bad().map(|&(node, ..)| node).collect();

@@ -22,7 +22,9 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use super::{Ancestry, Claim, Health, Message, Replica, Seats, claims::Backing, earlier::is_left_behind};
+use super::{
+    Ancestry, Health, Message, Replica, Seats, SeatsClaim, claims::Backing, earlier::is_left_behind,
+};
 use crate::{NodeId, Position};
 
 const GIVEN_UP_MAX: usize = 8;
@@ -30,7 +32,7 @@ const GIVEN_UP_MAX: usize = 8;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Rivals {
     /// Of the nodes whose seats are of another history.
-    pub claims: BTreeMap<NodeId, Claim>,
+    pub claims: BTreeMap<NodeId, SeatsClaim>,
     /// The nodes that have answered a roll call, and do not stand by it.
     disowners: BTreeSet<NodeId>,
     /// The rivals that an operator has given up while they were silent.
@@ -94,7 +96,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_given_up(&mut self, from: NodeId, hearsay: (Seats, Position), claim: &Claim) {
+    pub(super) fn on_given_up(&mut self, from: NodeId, hearsay: (Seats, Position), claim: &SeatsClaim) {
         let own = self.claim();
         let is_unchanged = own.backing == Backing::Nothing && (own.seats, own.last) == hearsay;
         // Hearing the claim may be enough to make it give way.
@@ -111,7 +113,7 @@ impl Replica {
         self.rivals.written_off.contains(&node)
     }
 
-    pub(super) fn hear_rival(&mut self, from: NodeId, claim: &Claim) {
+    pub(super) fn hear_rival(&mut self, from: NodeId, claim: &SeatsClaim) {
         self.rivals.written_off.remove(&from);
         self.rivals.claims.insert(from, claim.clone());
         if claim.backing == Backing::Service
@@ -125,7 +127,7 @@ impl Replica {
     }
 
     /// Takes an answer to a roll call, whose claim has been heard.
-    pub(super) fn hear_stance(&mut self, node: NodeId, held: Option<&Claim>) {
+    pub(super) fn hear_stance(&mut self, node: NodeId, held: Option<&SeatsClaim>) {
         let has_me = held.and_then(|claim| claim.tenure).is_some_and(|it| it.members.contains(&self.me));
         if has_me && !self.rivals.claims.get(&node).is_some_and(|it| self.is_opposed_by(it)) {
             self.rivals.disowners.remove(&node);
@@ -146,8 +148,8 @@ impl Replica {
     }
 
     /// Two that hold a seat beside it in another history, and one's claim, if it could give way to them.
-    fn outvoters(&self) -> Option<([NodeId; 2], &Claim)> {
-        let may_count = |(_, it): &(&NodeId, &Claim)| {
+    fn outvoters(&self) -> Option<([NodeId; 2], &SeatsClaim)> {
+        let may_count = |(_, it): &(&NodeId, &SeatsClaim)| {
             it.seats.rank(self.me).is_some()
                 && self.is_opposed_by(it)
                 && !self.has_given_up(it.proven_seats())
@@ -161,14 +163,14 @@ impl Replica {
     }
 
     /// Whether a rival holds its seat by a log of another history.
-    fn is_opposed_by(&self, rival: &Claim) -> bool {
+    fn is_opposed_by(&self, rival: &SeatsClaim) -> bool {
         rival.backing >= Backing::Log && !self.is_ahead_of(rival)
     }
 
     /// Gives way on an operator's word, if any of these nodes is a rival: to one of them, unless that has been tried.
     pub(super) fn give_way_to_any(&mut self, nodes: &[NodeId]) -> bool {
         let is_open =
-            |(_, it): &(_, &Claim)| self.rivals.is_order_new || !self.has_given_up(it.proven_seats());
+            |(_, it): &(_, &SeatsClaim)| self.rivals.is_order_new || !self.has_given_up(it.proven_seats());
         let best = self.rivals.claims.iter().filter(is_open).max_by_key(|(node, it)| {
             (Reverse(self.when_given_up(it.proven_seats())), nodes.contains(node), it.weight())
         });
@@ -180,7 +182,7 @@ impl Replica {
         true
     }
 
-    fn give_way(&mut self, claim: Claim) {
+    fn give_way(&mut self, claim: SeatsClaim) {
         let given_up = &mut self.rivals.given_up;
         given_up.drain(..given_up.len().saturating_sub(GIVEN_UP_MAX - 1));
         given_up.push((self.seats, std::mem::replace(&mut self.history.proven, claim.proven)));
@@ -225,7 +227,7 @@ impl Replica {
 
     /// The rivals that share seats with it in either history. None while it serves, since they will give way.
     pub(super) fn rival_fellows(&self) -> Vec<NodeId> {
-        let is_fellow = |(node, it): &(&NodeId, &Claim)| {
+        let is_fellow = |(node, it): &(&NodeId, &SeatsClaim)| {
             [it.seats, self.seats].iter().any(|seats| seats.rank(self.me).and(seats.rank(**node)).is_some())
         };
         self.rivals

@@ -23,7 +23,7 @@ use std::{
     sync::Arc,
 };
 
-use super::{Claim, Message, Replica, Seats};
+use super::{Message, Replica, Seats, SeatsClaim};
 use crate::{NodeId, Position};
 
 /// How many nodes may stay silent, except at a first start.
@@ -33,7 +33,7 @@ pub(super) const SILENT_MAX: usize = 1;
 type Hearsay = (Seats, Position);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct Roll {
+pub(super) struct RollCall {
     /// Every node that can come to hold the shard. Until it is known, no roll is complete.
     zone: Option<Arc<[NodeId]>>,
     /// A first start asks these too. Empty disks cannot tell that the file has moved a shard's nodes to another zone.
@@ -49,7 +49,7 @@ pub(super) struct Roll {
     has_run: bool,
 }
 
-impl Roll {
+impl RollCall {
     /// Forgets what has been answered.
     pub(super) fn begin_round(&mut self) {
         self.round += u32::from(!self.alive.is_empty() || !self.answered.is_empty());
@@ -107,7 +107,7 @@ impl Roll {
         if unheard.len() > SILENT_MAX { unheard } else { self.silent(seats).collect() }
     }
 
-    fn take_answer(&mut self, node: NodeId, round: u32, held: Option<&Claim>, is_rival: bool) -> Answer {
+    fn take_answer(&mut self, node: NodeId, round: u32, held: Option<&SeatsClaim>, is_rival: bool) -> Answer {
         let hearsay = held.filter(|_| is_rival).map(|claim| (claim.seats, claim.last));
         let held = held.map(|claim| (claim.last, claim.tenure)).unwrap_or_default();
         if self.alive.insert(node, hearsay) != Some(hearsay) {
@@ -159,7 +159,7 @@ impl Replica {
         self.send(node, Message::Roll { round: self.roll.round });
     }
 
-    pub(super) fn on_present(&mut self, node: NodeId, round: u32, has_run: bool, held: Option<&Claim>) {
+    pub(super) fn on_present(&mut self, node: NodeId, round: u32, has_run: bool, held: Option<&SeatsClaim>) {
         let seats = self.seats;
         self.roll.has_run |= has_run;
         let is_rival = held.is_some_and(|claim| !self.hear_claim(node, claim));

@@ -13,7 +13,7 @@
 //! A lost replica has no such knowledge, and trusts whichever run it reaches. So the members say whom they trust, and
 //! it neither recovers nor calls an election while they differ.
 
-use super::{Action, Health, Message, Replica, Unsynced, recovery::Standing};
+use super::{Action, Health, Message, Replica, Unsynced, recovery::ProbeAnswer};
 use crate::{NodeId, Term};
 
 /// What a replica knows of the members' runs, by rank.
@@ -28,7 +28,7 @@ impl Message {
     fn shows_loss(&self) -> bool {
         match self {
             Self::Probe { is_lost, .. } => *is_lost,
-            Self::Standing { standing, .. } => standing.trusted.is_none(),
+            Self::ProbeAnswer { standing, .. } => standing.trusted.is_none(),
             _ => *self == Self::Knock,
         }
     }
@@ -68,7 +68,7 @@ impl Replica {
     }
 
     /// Whether those who trust a run all trust the one that has answered here.
-    pub(super) fn agree_on_runs(&self, all: &[(NodeId, usize, Standing)]) -> bool {
+    pub(super) fn agree_on_runs(&self, all: &[(NodeId, usize, ProbeAnswer)]) -> bool {
         let others = || all.iter().filter(|(node, ..)| *node != self.me);
         let settled = || others().filter_map(|(_, rank, it)| Some((*rank, it.trusted?)));
         settled().all(|(witness, trusted)| {

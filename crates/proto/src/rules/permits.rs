@@ -12,23 +12,23 @@ use crate::{LowerTime, Moment, Span, UpperTime};
 const PERMITS_MAX: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Permits {
+pub(super) struct RulePermits {
     /// In the order of the log.
-    live: Vec<Permit>,
+    live: Vec<RulePermit>,
     /// The end of the latest revocation, if a permit from before it may yet be logged.
     revoked: Option<UpperTime>,
 }
 
 /// One or more deliveries, with the least favourable of their times.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Permit {
+struct RulePermit {
     uses: u64,
     sent: UpperTime,
     started: UpperTime,
     ended: LowerTime,
 }
 
-impl Permit {
+impl RulePermit {
     fn ripens(&self, limits: &Requires) -> LowerTime {
         if limits.at_least == Span::ZERO { LowerTime::LONG_AGO } else { self.ended + limits.at_least }
     }
@@ -42,9 +42,9 @@ fn after(time: UpperTime, limit: Option<Span>) -> UpperTime {
     limit.map_or(UpperTime::NEVER, |limit| time + limit)
 }
 
-impl Permits {
+impl RulePermits {
     pub(super) fn times_mut(&mut self) -> [Option<&mut i64>; 3] {
-        let Some(Permit { sent, started, ended, .. }) = self.live.last_mut() else {
+        let Some(RulePermit { sent, started, ended, .. }) = self.live.last_mut() else {
             return [None, None, None];
         };
         [&mut started.0, &mut ended.0, &mut sent.0].map(Some)
@@ -89,8 +89,12 @@ impl Permits {
     }
 
     fn grant(&mut self, limits: &Requires, turn: &Timing) {
-        let new =
-            Permit { uses: 1, sent: turn.sent.upper, started: turn.started.upper, ended: turn.ended.lower };
+        let new = RulePermit {
+            uses: 1,
+            sent: turn.sent.upper,
+            started: turn.started.upper,
+            ended: turn.ended.lower,
+        };
         if !limits.once && limits.at_least == Span::ZERO {
             self.live.retain(|old| old.expires(limits) > new.expires(limits) || old.started > new.started);
         }
@@ -98,7 +102,7 @@ impl Permits {
         let merge = timeless || self.live.len() >= PERMITS_MAX;
         match self.live.last_mut().filter(|_| merge) {
             Some(last) if limits.once => {
-                *last = Permit {
+                *last = RulePermit {
                     uses: last.uses + 1,
                     sent: last.sent.min(new.sent),
                     started: last.started.min(new.started),

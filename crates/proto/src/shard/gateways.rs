@@ -5,7 +5,7 @@ use crate::{
     Lane, Peer,
     brake::{
         Addressed, FromGateway, Line, ToGateway,
-        courier::{Courier, Standing, View},
+        courier::{Courier, KnownLog, View},
     },
     host::Host,
     net::frame::Frame,
@@ -83,7 +83,7 @@ impl Shard {
 
     /// Sends the safety commands that are due.
     pub(super) fn send_commands(&mut self, host: &mut Host) {
-        let standing = Standing {
+        let standing = KnownLog {
             last: self.replica.log().last().index,
             committed: self.replica.committed(),
             vouched: self.replica.vouched().map(|index| (self.replica.term(), index)),

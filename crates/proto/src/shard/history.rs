@@ -2,7 +2,7 @@
 
 use crate::{
     Program, Shown,
-    history::{Filter, Found, Gap, Happened, Mark, Page, Ring, Told, WallTime},
+    history::{Filter, Found, Gap, Happened, Page, Ring, RingMark, Told, WallTime},
     state::{History, Records},
 };
 
@@ -22,7 +22,7 @@ pub(crate) fn turn_page(
     history: &History,
     program: &dyn Program,
     is_current: bool,
-    from: [Mark; 2],
+    from: [RingMark; 2],
     filter: Filter,
 ) -> Page {
     let mut page = Page { end: from, ..Page::default() };
@@ -31,7 +31,7 @@ pub(crate) fn turn_page(
         if is_rewritten(records, *mark, is_current) {
             let had = *mark;
             let known = records.rows_from(0).take_while(|(_, row)| row.at <= mark.at).last();
-            *mark = known.map_or(records.start(), |(number, row)| Mark { next: number + 1, at: row.at });
+            *mark = known.map_or(records.start(), |(number, row)| RingMark { next: number + 1, at: row.at });
             page.found.push((ring, *mark, Found::Gap(Gap::Rewritten(had))));
         } else if mark.next < records.start().next {
             let dropped = records.start().next - std::mem::replace(mark, records.start()).next;
@@ -52,7 +52,7 @@ pub(crate) fn turn_page(
             break;
         }
         let (number, row) = rows.next().expect("it was just seen");
-        let mark = Mark { next: number + 1, at: row.at };
+        let mark = RingMark { next: number + 1, at: row.at };
         page.end[ring as usize] = mark;
         if filter.allows_time(row.at) && filter.slot.is_none_or(|slot| row.slot == Some(slot)) {
             let told = Told::new(program, row.at, row.slot, row.what);
@@ -63,7 +63,7 @@ pub(crate) fn turn_page(
 }
 
 /// A replica that is merely behind has fewer records than the reader, but never other ones.
-pub(crate) fn is_rewritten(records: &Records, mark: Mark, is_current: bool) -> bool {
+pub(crate) fn is_rewritten(records: &Records, mark: RingMark, is_current: bool) -> bool {
     match mark.next {
         next if next > records.end().next => is_current,
         next if next <= records.start().next => next == records.start().next && mark != records.start(),

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     ActorId, ClientId, Peer, Role, codec,
-    history::{Mark, Page, Ring},
+    history::{Page, Ring, RingMark},
     host::Host,
     inquiry::{Case, Finding, Freshness, Inquiry, Next, Response, Topic},
     job::{Task, guarded},
@@ -107,6 +107,6 @@ impl Shard {
     }
 }
 
-fn ends(history: &History) -> [Mark; 2] {
+fn ends(history: &History) -> [RingMark; 2] {
     Ring::ALL.map(|ring| history.ring(ring).end())
 }

@@ -12,7 +12,7 @@ use crate::{
     inquiry::{Inspection, Membership, Pending, TimerView},
     program::guarded,
     rules::{Gate, RuleId, RuleView, Rules, Subject, Ties},
-    state::{Standing, State},
+    state::{Presence, State},
     stream::{Inbound, Slot},
 };
 
@@ -129,7 +129,7 @@ impl Inspector {
             Some(place) if self.state.is_joining(actor.slot, &place) => Some(Membership::Joining),
             Some(place) if place.wanted => Some(Membership::Member),
             Some(place) => {
-                matches!(place.standing, Standing::In | Standing::Entering).then_some(Membership::Leaving)
+                matches!(place.standing, Presence::In | Presence::Entering).then_some(Membership::Leaving)
             }
         };
         let sets = self.cluster.changing_sets.iter();

@@ -39,7 +39,7 @@ const BOOT_DOUBT: Span = Span::micros(200);
 const ABSENT_MARKS_WITHIN: Span = Span::millis(250);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Mark {
+struct ClockMark {
     entry: Position,
     made: LowerTime,
     reading: Stamp,
@@ -47,9 +47,9 @@ struct Mark {
 
 #[derive(Debug, Default)]
 pub(super) struct Marks {
-    latest: Option<Mark>,
+    latest: Option<ClockMark>,
     /// One whose entry is committed, so that every winner holds it.
-    settled: Option<Mark>,
+    settled: Option<ClockMark>,
     /// This run has written one to the disk.
     has_kept_settled: bool,
     /// The last entry that has been looked at.
@@ -57,7 +57,7 @@ pub(super) struct Marks {
     /// What others have given it: their latest, and their settled ones.
     given: BTreeMap<(NodeId, bool), (Position, Stamp)>,
     /// The latest and the settled one from before the others lost the time.
-    before_loss: [Option<Mark>; 2],
+    before_loss: [Option<ClockMark>; 2],
     /// The members that have none from before a loss, and which loss.
     lacking: BTreeMap<NodeId, Moment>,
 }
@@ -70,7 +70,7 @@ fn width(moment: Moment) -> Span {
     Span(moment.upper.0) - Span(moment.lower.0)
 }
 
-impl Mark {
+impl ClockMark {
     /// The same on a clock that is this much ahead.
     fn shifted(self, by: Span) -> Self {
         Self { reading: Stamp { at: self.reading.at + by, ..self.reading }, ..self }
@@ -108,7 +108,8 @@ fn narrowest(readings: &[Moment], last: Moment, least: LowerTime) -> Option<Mome
 impl Shard {
     /// Takes up the marks on the disk, if they were made in this boot of the host.
     pub(crate) fn recall_marks(&mut self, now: Instant, boot: Boot) {
-        let Ok((id, marks)) = postcard::from_bytes::<(u128, [Option<Mark>; 2])>(self.replica.note()) else {
+        let Ok((id, marks)) = postcard::from_bytes::<(u128, [Option<ClockMark>; 2])>(self.replica.note())
+        else {
             return;
         };
         [self.marks.latest, self.marks.settled] = marks.map(|mark| {
@@ -140,14 +141,14 @@ impl Shard {
             return;
         }
         let reading = Stamp { at: now, moment: parted(timeline.at(now), Span::ZERO - width(time)) };
-        let has_jumped = |old: Mark| {
+        let has_jumped = |old: ClockMark| {
             let age = reading.moment.since(old.reading.timeline(host.net.drift_ppm()).at(now));
             old.is_narrow() && age.least.max(age.most) > HORIZON
         };
         if marks.latest.is_some_and(has_jumped) {
             marks.before_loss = [marks.latest, marks.settled];
         }
-        marks.latest = Some(Mark { entry, made: time.lower, reading });
+        marks.latest = Some(ClockMark { entry, made: time.lower, reading });
         marks.given.clear();
         self.keep_marks(host);
     }

@@ -8,7 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Place, Standing, State};
+use super::{Presence, SetPlace, State};
 use crate::SetId;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ impl State {
         // Nothing brings back a join that is called off.
         let can_stay = |wish: &&Wish| match self.place(slot, wish.set) {
             Some(place) => {
-                place.wanted && (place.standing == Standing::In || !called_off.contains(&wish.set))
+                place.wanted && (place.standing == Presence::In || !called_off.contains(&wish.set))
             }
             None => wish.founder,
         };
@@ -76,7 +76,7 @@ impl State {
         if !called_off.is_empty() && self.open_joins(slot).iter().all(|set| called_off.contains(set)) {
             leaves.drain(..).for_each(|leave| self.stay(index, slot, leave.set, leave.was_joining));
             let places = self.places.get(&slot).cloned().unwrap_or_default();
-            for place in places.iter().filter(|place| place.standing == Standing::In) {
+            for place in places.iter().filter(|place| place.standing == Presence::In) {
                 self.stay(index, slot, place.set, false);
             }
         }
@@ -84,8 +84,8 @@ impl State {
 
     fn stay(&mut self, index: u64, slot: u32, set: SetId, is_untold: bool) {
         if let Some(place) = self.place(slot, set).filter(|place| !place.wanted) {
-            let owed_word = is_untold || place.standing != Standing::In;
-            self.set_place(index, slot, Place { wanted: true, owed_word, ..place });
+            let owed_word = is_untold || place.standing != Presence::In;
+            self.set_place(index, slot, SetPlace { wanted: true, owed_word, ..place });
         }
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, Kind, codec,
-    history::{Mark, Ring, WallTime},
+    history::{Ring, RingMark, WallTime},
     tables::journal::{Journal, Journaled, Table},
 };
 
@@ -48,13 +48,13 @@ pub(crate) struct Row<'a> {
 struct Chunk {
     rows: Vec<u8>,
     /// After its last row.
-    end: Mark,
+    end: RingMark,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Records {
     /// After the last row that was dropped.
-    start: Mark,
+    start: RingMark,
     chunks: VecDeque<Arc<Chunk>>,
     bytes: usize,
 }
@@ -64,11 +64,11 @@ enum Undo {
     /// The last chunk was this long, or with 0 not there.
     Push {
         bytes: usize,
-        end: Mark,
+        end: RingMark,
     },
     Drop {
         chunk: Arc<Chunk>,
-        start: Mark,
+        start: RingMark,
     },
 }
 
@@ -82,11 +82,11 @@ pub(crate) struct History {
 }
 
 impl Records {
-    pub(crate) fn start(&self) -> Mark {
+    pub(crate) fn start(&self) -> RingMark {
         self.start
     }
 
-    pub(crate) fn end(&self) -> Mark {
+    pub(crate) fn end(&self) -> RingMark {
         self.chunks.back().map_or(self.start, |chunk| chunk.end)
     }
 
@@ -154,7 +154,7 @@ impl History {
         if chunk.rows.len() >= CHUNK_BYTES {
             chunk.rows.shrink_to_fit();
         }
-        chunk.end = Mark { next: end.next.saturating_add(1), at };
+        chunk.end = RingMark { next: end.next.saturating_add(1), at };
         records.bytes = records.bytes.saturating_add(chunk.rows.len() - bytes);
         self.journal.note(index, || (ring, Undo::Push { bytes, end }));
         while records.bytes > ring.bytes_max()

@@ -10,7 +10,7 @@ use crate::{
     cache::Prefetch,
     stream::{Message, Party, Status, StreamKey, Track, local_part},
     timeouts::COMMAND_GRACE,
-    wire::line::{Epoch, GO_SAFE, Line, Mark, Stop},
+    wire::line::{AttachmentEpoch, GO_SAFE, Line, LineMark, Stop},
 };
 
 /// Beyond this many commands with no outcome on one line, the oldest stays `Unconfirmed` for good.
@@ -22,7 +22,7 @@ pub(crate) struct Gateway {
     pub client: Option<ClientId>,
     /// Which of that client's attachments it is.
     pub attempt: u32,
-    pub epoch: Epoch,
+    pub epoch: AttachmentEpoch,
     /// By then all that was sent to earlier gateways has expired.
     pub clear_at: LowerTime,
     /// An earlier gateway, or this one as it left, may have had a trip open.
@@ -34,7 +34,7 @@ pub(crate) struct Gateway {
 pub(crate) struct Issued {
     pub command: Arc<SafetyCommand>,
     /// Of the gateway that it is for.
-    pub epoch: Option<Epoch>,
+    pub epoch: Option<AttachmentEpoch>,
     pub opens_epoch: bool,
     /// The entry that put it here.
     pub index: u64,
@@ -113,7 +113,7 @@ impl State {
         self.added.gateways.get(&endpoint).copied()
     }
 
-    pub(crate) fn attached(&self, endpoint: EndpointId) -> Option<(ClientId, Epoch)> {
+    pub(crate) fn attached(&self, endpoint: EndpointId) -> Option<(ClientId, AttachmentEpoch)> {
         self.gateway(endpoint).and_then(|(_, gateway)| Some((gateway.client?, gateway.epoch)))
     }
 
@@ -132,7 +132,7 @@ impl State {
             let (_, epoch) = self.attached(endpoint).filter(|(to, _)| Party::Client(*to) == stream.party)?;
             let last = self.last_issued(Line { endpoint, slot: message.sender });
             let number = last.filter(|(_, last)| last.epoch == Some(epoch)).map_or(0, |(number, _)| number);
-            (message.kind, message.payload) = Mark { epoch, number }.put(message.kind, &message.payload);
+            (message.kind, message.payload) = LineMark { epoch, number }.put(message.kind, &message.payload);
         }
         Some(())
     }

@@ -23,7 +23,7 @@ pub struct Sample {
 
 /// Does nothing until someone has asked for samples.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Witness {
+pub(super) struct Sampler {
     /// A power of two, so that replicas sample the same entries even if they differ in this.
     stride: Option<u64>,
     samples: Vec<Sample>,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     MessageId, Run, Stamp, Track,
-    line::{Epoch, Stop},
+    line::{AttachmentEpoch, Stop},
 };
 use crate::{
     Address, Age, Blob, ClientId, EndpointId, Kind, LowerTime, Moment, SetId, ShardId, Term, Ticket,
@@ -27,15 +27,15 @@ pub(crate) struct Addressed<Word> {
 pub(crate) enum FromGateway {
     /// It names the epoch that it was told of. So only a gateway that can hear, and still wants to, displaces another.
     /// `attempt` counts this client's attachments.
-    Attach { attempt: u32, replaces: Option<Epoch> },
+    Attach { attempt: u32, replaces: Option<AttachmentEpoch> },
     /// Keeps the path open, and asks whether it still counts.
-    Here { epoch: Epoch },
+    Here { epoch: AttachmentEpoch },
     /// It hands over nothing more. With `clean`, no trip was open.
-    Leave { epoch: Epoch, clean: bool },
+    Leave { epoch: AttachmentEpoch, clean: bool },
     /// These trips have been handed over.
-    Tripped { ids: Vec<MessageId>, epoch: Option<Epoch> },
+    Tripped { ids: Vec<MessageId>, epoch: Option<AttachmentEpoch> },
     /// It has a line's commands up to this number, and these are their outcomes so far.
-    Received { slot: u32, epoch: Epoch, number: u64, outcomes: Vec<Run> },
+    Received { slot: u32, epoch: AttachmentEpoch, number: u64, outcomes: Vec<Run> },
     /// Ordinary commands wait in it, and it asks whether they still stand.
     Waiting,
 }
@@ -44,8 +44,8 @@ pub(crate) enum FromGateway {
 pub(crate) enum ToGateway {
     /// The epoch that an attachment must name, and what the request named instead.
     Occupied {
-        epoch: Epoch,
-        named: Option<Epoch>,
+        epoch: AttachmentEpoch,
+        named: Option<AttachmentEpoch>,
         /// A gateway has that epoch, and has been heard lately.
         is_served: bool,
     },
@@ -57,14 +57,14 @@ pub(crate) enum ToGateway {
     Heard,
     /// This epoch is over. With none, the key does not allow it.
     Detached {
-        epoch: Option<Epoch>,
+        epoch: Option<AttachmentEpoch>,
     },
     Trips(Vec<TripWord>),
     Commands(Commands),
     /// From a replica that cannot send the line's last command, which has this number. `ended` only names that one.
     GoSafe {
         slot: u32,
-        epoch: Epoch,
+        epoch: AttachmentEpoch,
         number: u64,
         ended: UpperTime,
     },
@@ -77,7 +77,7 @@ pub(crate) enum ToGateway {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Welcome {
-    pub epoch: Epoch,
+    pub epoch: AttachmentEpoch,
     /// By then all that was sent to earlier gateways has expired.
     pub clear_at: LowerTime,
     /// The latest safety command, and the slot of the actor that sent it.
@@ -116,7 +116,7 @@ pub(crate) struct DefaultStop {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Commands {
     pub slot: u32,
-    pub epoch: Epoch,
+    pub epoch: AttachmentEpoch,
     /// They are only synced by one replica in this term. A second replica's word makes them committed.
     pub vouched: Option<Term>,
     /// The shard needs no outcome below this number.

@@ -18,7 +18,7 @@ pub(crate) const DEFAULT_STOP_PATIENCE: Span = Span::millis(100);
 /// Default stops have a sender of their own, so that they wait behind nothing. To rules it is nobody.
 pub(crate) const DEFAULT_STOP_SENDER: u32 = u32::MAX >> 1;
 
-/// An ordinary command. Its payload starts with a [`Mark`] and the true kind.
+/// An ordinary command. Its payload starts with a [`LineMark`] and the true kind.
 pub(crate) const MARKED: Kind = Kind(name_hash("tidegate/command"));
 
 /// An alarm that is an ordinary command. Inside its mark, its payload starts with a [`Tally`] and the true kind.
@@ -53,13 +53,13 @@ impl Stop {
 
 /// What an ordinary command's turn had seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Mark {
-    pub epoch: Epoch,
+pub(crate) struct LineMark {
+    pub epoch: AttachmentEpoch,
     /// Of its line's last safety command in that epoch, or zero.
     pub number: u64,
 }
 
-impl Mark {
+impl LineMark {
     pub(crate) fn put(self, kind: Kind, payload: &[u8]) -> (Kind, Blob) {
         (MARKED, with_head(self, kind, payload))
     }
@@ -103,4 +103,4 @@ fn split_head<'a, Head: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(Head, Kind,
 }
 
 /// Counts a shard's attachments to one endpoint, from 1.
-pub(crate) type Epoch = u64;
+pub(crate) type AttachmentEpoch = u64;

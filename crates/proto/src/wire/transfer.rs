@@ -49,7 +49,7 @@ pub(crate) enum Transfer {
         grown: u32,
         is_behind: bool,
     },
-    Standing(Standing),
+    FollowerReport(FollowerReport),
 }
 
 impl Transfer {
@@ -76,7 +76,7 @@ pub(crate) struct Edition {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Standing {
+pub(crate) struct FollowerReport {
     /// It is catching up, and will need the entries after this one.
     pub after: Option<u64>,
     pub fetches: Option<Edition>,
@@ -89,7 +89,7 @@ pub(crate) struct Standing {
     pub is_swamped: bool,
 }
 
-impl Standing {
+impl FollowerReport {
     pub(crate) const WELL: Self = Self {
         after: None,
         fetches: None,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidegate_proto::{
-    history::{Ending, Filter, Found, Gap, Happened, Mark},
+    history::{Ending, Filter, Found, Gap, Happened, RingMark},
     inquiry::{Finding, Freshness, Reply, Topic},
     rules::Rules,
     *,
@@ -15,7 +15,7 @@ const MACHINE: ActorId = ActorId { shard: ShardId(0), slot: 0 };
 
 struct Reader {
     client: ClientId,
-    place: [Mark; 2],
+    place: [RingMark; 2],
     happened: Vec<Happened>,
     gaps: Vec<Gap>,
 }
@@ -167,10 +167,10 @@ fn a_reader_is_told_if_what_it_has_read_is_gone() {
             lab.expect_delivered(&stop);
         }
         reader.read_on(lab, Freshness::Current);
-        let Mark { next, at } = reader.place[0];
+        let RingMark { next, at } = reader.place[0];
         // One had read further than the shard now goes, and one another record of that number.
-        for (place, again) in [(Mark { next: next + 5, at }, 0), (Mark { next, at: at - 1 }, 1)] {
-            let mut misled = Reader { place: [place, Mark::default()], ..Reader::new(lab) };
+        for (place, again) in [(RingMark { next: next + 5, at }, 0), (RingMark { next, at: at - 1 }, 1)] {
+            let mut misled = Reader { place: [place, RingMark::default()], ..Reader::new(lab) };
             misled.read_on(lab, Freshness::Current);
             assert_eq!(
                 (misled.delivered().len(), misled.gaps, misled.place),

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use tidegate_proto::{
     ShardId,
-    history::{Mark, Ring},
+    history::{Ring, RingMark},
 };
 
 use crate::ReadError;
@@ -17,7 +17,7 @@ const PREFIX: &str = "tidegate-1";
 pub struct Cursor {
     /// A hash of its name.
     cluster: Option<u32>,
-    marks: BTreeMap<(ShardId, Ring), Mark>,
+    marks: BTreeMap<(ShardId, Ring), RingMark>,
 }
 
 impl Cursor {
@@ -29,7 +29,7 @@ impl Cursor {
                 return None;
             };
             let place = (ShardId(shard.parse().ok()?), *Ring::ALL.get(ring.parse::<usize>().ok()?)?);
-            Some((place, Mark { next: next.parse().ok()?, at: at.parse().ok()? }))
+            Some((place, RingMark { next: next.parse().ok()?, at: at.parse().ok()? }))
         };
         let (place, mark) =
             read().ok_or_else(|| ReadError::Cursor(format!("{id:.60?} is not an event's id")))?;
@@ -46,12 +46,12 @@ impl Cursor {
         }
     }
 
-    pub(super) fn marks(&self, shard: ShardId) -> [Mark; 2] {
+    pub(super) fn marks(&self, shard: ShardId) -> [RingMark; 2] {
         Ring::ALL.map(|ring| self.marks.get(&(shard, ring)).copied().unwrap_or_default())
     }
 
-    pub(super) fn set(&mut self, shard: ShardId, ring: Ring, mark: Mark) {
-        if mark == Mark::default() {
+    pub(super) fn set(&mut self, shard: ShardId, ring: Ring, mark: RingMark) {
+        if mark == RingMark::default() {
             self.marks.remove(&(shard, ring));
         } else {
             self.marks.insert((shard, ring), mark);
@@ -59,7 +59,7 @@ impl Cursor {
     }
 }
 
-pub(super) fn id(shard: ShardId, ring: Ring, mark: Mark) -> String {
+pub(super) fn id(shard: ShardId, ring: Ring, mark: RingMark) -> String {
     format!("{}.{}.{}.{}", shard.0, ring as usize, mark.next, mark.at)
 }
 

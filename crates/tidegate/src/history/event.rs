@@ -7,7 +7,7 @@ use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
 use tidegate_proto::{
     ActorId, Address, NodeId, Order, Priority, Reason, ShardId,
-    history::{Ending, Found, Gap, Happened, Mark, Ring, Source, Told},
+    history::{Ending, Found, Gap, Happened, Ring, RingMark, Source, Told},
 };
 
 use super::{cursor, system_time};
@@ -75,7 +75,11 @@ fn rfc3339<S: Serializer>(time: &SystemTime, serializer: S) -> Result<S::Ok, S::
 }
 
 impl Event {
-    pub(crate) fn new(names: &Directory, shard: ShardId, (ring, mark, found): (Ring, Mark, Found)) -> Self {
+    pub(crate) fn new(
+        names: &Directory,
+        shard: ShardId,
+        (ring, mark, found): (Ring, RingMark, Found),
+    ) -> Self {
         let mut event = Self {
             id: cursor::id(shard, ring, mark),
             time: system_time(mark.at),
@@ -104,7 +108,7 @@ impl Event {
 
     /// Of a stop that stands, which has no place in the history.
     pub(crate) fn of_stop(names: &Directory, shard: ShardId, stop: Told) -> Self {
-        let mark = Mark { next: 0, at: stop.at };
+        let mark = RingMark { next: 0, at: stop.at };
         Self {
             id: String::new(),
             ..Self::new(names, shard, (Ring::Safety, mark, Found::Record(stop.into())))
@@ -275,9 +279,9 @@ mod tests {
 
     #[test]
     fn a_gap_after_a_restore_has_an_id_of_its_own_and_the_place_of_the_last_event_kept() {
-        let (names, kept) = (Directory::new(Default::default()), Mark { next: 3, at: 30 });
+        let (names, kept) = (Directory::new(Default::default()), RingMark { next: 3, at: 30 });
         let id = |found| Event::new(&names, ShardId(0), (Ring::Safety, kept, found)).id;
-        let gap = |next, at| id(Found::Gap(Gap::Rewritten(Mark { next, at })));
+        let gap = |next, at| id(Found::Gap(Gap::Rewritten(RingMark { next, at })));
         let record = Told { at: kept.at, slot: None, what: None, shown: None };
         let ids = [id(Found::Record(record.into())), gap(5, 50), gap(5, 90)];
         assert_eq!(std::collections::BTreeSet::from_iter(&ids).len(), 3);

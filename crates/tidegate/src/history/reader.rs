@@ -8,7 +8,7 @@ use std::{
 use futures_lite::{FutureExt, future::block_on};
 use tidegate_proto::{
     ShardId,
-    history::{self as stored, Found, Mark, Ring},
+    history::{self as stored, Found, Ring, RingMark},
     inquiry::{Finding, Freshness, Reply, Topic},
     name_hash,
 };
@@ -20,8 +20,8 @@ const POLL_EVERY: Duration = millis(250);
 
 struct Feed {
     /// Its place after all that it has fetched.
-    end: [Mark; 2],
-    fetched: VecDeque<(Ring, Mark, Found)>,
+    end: [RingMark; 2],
+    fetched: VecDeque<(Ring, RingMark, Found)>,
     has_more: bool,
     is_asking: bool,
     freshness: Freshness,

@@ -13,13 +13,13 @@ const LOOK_UPS_AT_ONCE: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "String")]
-pub(super) enum Place {
+pub(super) enum Location {
     Ip(SocketAddr),
     /// The whole `host:port`, and the port.
     Host(String, u16),
 }
 
-impl FromStr for Place {
+impl FromStr for Location {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
@@ -39,7 +39,7 @@ impl FromStr for Place {
     }
 }
 
-impl TryFrom<String> for Place {
+impl TryFrom<String> for Location {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
@@ -47,7 +47,7 @@ impl TryFrom<String> for Place {
     }
 }
 
-impl Place {
+impl Location {
     /// Its name without the port.
     pub(super) fn host(&self) -> Option<&str> {
         Some(self.host_name()?.rsplit_once(':')?.0)
@@ -60,11 +60,11 @@ impl Place {
 
 /// Names take the family of the first IP address, or else IPv4 unless only IPv6 is found. One that cannot be found
 /// has an unspecified address, and its node is looked for later.
-pub(super) fn resolve(places: &[&Place]) -> Vec<SocketAddr> {
-    let look_up = |places: &[&Place]| -> Vec<Vec<SocketAddr>> {
-        let one = |place: &&Place| match place {
-            Place::Ip(address) => vec![*address],
-            Place::Host(name, _) => {
+pub(super) fn resolve(places: &[&Location]) -> Vec<SocketAddr> {
+    let look_up = |places: &[&Location]| -> Vec<Vec<SocketAddr>> {
+        let one = |place: &&Location| match place {
+            Location::Ip(address) => vec![*address],
+            Location::Host(name, _) => {
                 tidegate_node::look_up(name).into_iter().filter(|&it| super::build::is_one_host(it)).collect()
             }
         };
@@ -79,13 +79,13 @@ pub(super) fn resolve(places: &[&Place]) -> Vec<SocketAddr> {
         }),
     };
     let written =
-        places.iter().find_map(|place| if let Place::Ip(it) = place { Some(it.is_ipv4()) } else { None });
+        places.iter().find_map(|place| if let Location::Ip(it) = place { Some(it.is_ipv4()) } else { None });
     let all = || found.iter().flatten();
     let is_ipv4 = written.unwrap_or_else(|| all().any(SocketAddr::is_ipv4) || all().next().is_none());
     let nowhere: IpAddr = if is_ipv4 { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    let choose = |(place, found): (&&Place, &Vec<SocketAddr>)| match **place {
-        Place::Ip(address) => address,
-        Place::Host(_, port) => {
+    let choose = |(place, found): (&&Location, &Vec<SocketAddr>)| match **place {
+        Location::Ip(address) => address,
+        Location::Host(_, port) => {
             *found.iter().find(|it| it.is_ipv4() == is_ipv4).unwrap_or(&(nowhere, port).into())
         }
     };

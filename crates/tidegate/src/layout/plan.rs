@@ -94,7 +94,7 @@ impl Plan {
 #[must_use]
 pub struct Node {
     pub(super) name: String,
-    pub(super) address: super::address::Place,
+    pub(super) address: super::address::Location,
     #[serde(default = "default_zone")]
     pub(super) zone: String,
     pub(super) domain: Option<String>,
@@ -111,7 +111,7 @@ impl Node {
     pub fn new(name: impl Into<String>, address: SocketAddr) -> Self {
         Self {
             name: name.into(),
-            address: super::address::Place::Ip(address),
+            address: super::address::Location::Ip(address),
             zone: default_zone(),
             domain: None,
             retired: false,

@@ -17,7 +17,7 @@ use tidegate_proto::{
 
 use super::{
     ClusterFile, Layout,
-    address::{Place, resolve},
+    address::{Location, resolve},
 };
 use crate::{Directory, Error, millis, secs};
 
@@ -46,7 +46,7 @@ impl Layout {
     /// Asks any one of these nodes, each given as its `address` in the cluster file. Any key of the cluster will do.
     /// It fails if none answers within five seconds. Looking host names up blocks.
     pub async fn fetch(seeds: &[&str], key: &ClientKey) -> Result<Self, Error> {
-        let places = seeds.iter().map(|seed| seed.parse()).collect::<Result<Vec<Place>, _>>();
+        let places = seeds.iter().map(|seed| seed.parse()).collect::<Result<Vec<Location>, _>>();
         let places =
             places.map_err(|why| Error::Unreachable(format!("{why}; write {SCHEME}HOST:PORT,HOST:PORT")))?;
         let visitor = visit(&places, key)?;
@@ -59,7 +59,7 @@ impl Layout {
         cluster.retired = retired;
         // A name may lead elsewhere from here, or now.
         let own_view = |(node, &address): (u32, _)| {
-            host_names.get(&NodeId(node)).and_then(|name| name.parse().ok()).unwrap_or(Place::Ip(address))
+            host_names.get(&NodeId(node)).and_then(|name| name.parse().ok()).unwrap_or(Location::Ip(address))
         };
         let places: Vec<_> = (0..).zip(&addresses).map(own_view).collect();
         for (address, found) in addresses.iter_mut().zip(resolve(&places.iter().collect::<Vec<_>>())) {
@@ -78,7 +78,7 @@ pub(crate) fn seeds_in(cluster: &Path) -> Option<&str> {
 }
 
 /// A client of a made-up cluster of just these nodes. They let it do nothing but ask.
-fn visit(seeds: &[Place], key: &ClientKey) -> Result<Visitor, Error> {
+fn visit(seeds: &[Location], key: &ClientKey) -> Result<Visitor, Error> {
     let spec = NodeSpec { name: String::new(), zone: String::new(), domain: None };
     let names =
         (0..).map(NodeId).zip(seeds).filter_map(|(node, seed)| Some((node, seed.host_name()?.clone())));

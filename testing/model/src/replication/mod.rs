@@ -374,7 +374,7 @@ impl Step<'_> {
         for id in self.ids() {
             let awaits_answer = delayed.iter().any(|envelope| match envelope.payload {
                 Payload::Message(Message::Probe { .. }) => envelope.from == id,
-                Payload::Message(Message::Standing { .. }) => envelope.to == id,
+                Payload::Message(Message::ProbeAnswer { .. }) => envelope.to == id,
                 _ => false,
             });
             // A lone answer is cleared by the next probe. That probe may as well be now, and be lost.

@@ -44,7 +44,7 @@ impl Promise {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Standing {
+pub(super) enum Readiness {
     /// It has not made its offer.
     Queued,
     Offered,
@@ -61,8 +61,8 @@ pub(super) enum Standing {
 
 /// What a group wants of each of its actors in a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Claim {
-    pub standing: Standing,
+pub(super) struct GroupClaim {
+    pub standing: Readiness,
     /// The booking, if it has one.
     pub start: UpperTime,
     pub length: Span,
@@ -76,9 +76,9 @@ pub(super) struct Claim {
     pub booked_at: UpperTime,
 }
 
-impl Claim {
+impl GroupClaim {
     pub(super) const NEW: Self = Self {
-        standing: Standing::Queued,
+        standing: Readiness::Queued,
         start: UpperTime::NEVER,
         length: Span::ZERO,
         spare: Span::ZERO,
@@ -99,11 +99,11 @@ impl Claim {
     }
 
     fn is_begun(&self) -> bool {
-        matches!(self.standing, Standing::Begun { .. })
+        matches!(self.standing, Readiness::Begun { .. })
     }
 
     fn is_ending(&self) -> bool {
-        matches!(self.standing, Standing::Begun { is_ending: true, .. })
+        matches!(self.standing, Readiness::Begun { is_ending: true, .. })
     }
 
     /// It has a booking that is still to be used.
@@ -114,8 +114,8 @@ impl Claim {
     /// Until when it may hold the actor, whatever is said to it now.
     fn holds_until(&self, now: UpperTime) -> Option<UpperTime> {
         match self.standing {
-            Standing::Begun { ends, .. } => Some(ends.max(now)),
-            Standing::Granted if !self.is_slow => Some(now + self.length),
+            Readiness::Begun { ends, .. } => Some(ends.max(now)),
+            Readiness::Granted if !self.is_slow => Some(now + self.length),
             _ => None,
         }
     }
@@ -129,7 +129,7 @@ struct Entry {
     expires: UpperTime,
     /// The last earlier member from the same sender, which must run first.
     after: Option<u64>,
-    claim: Claim,
+    claim: GroupClaim,
 }
 
 /// What an actor's other groups leave to one.
@@ -171,7 +171,7 @@ impl Calendar {
         self.entries.binary_search_by_key(&member, |it| it.member)
     }
 
-    pub(super) fn claim(&self, member: u64) -> Option<Claim> {
+    pub(super) fn claim(&self, member: u64) -> Option<GroupClaim> {
         self.position(member).ok().map(|at| self.entries[at].claim)
     }
 
@@ -189,7 +189,7 @@ impl Calendar {
         if let Some(next) = self.entries[at..].iter_mut().find(|it| is_own(it)) {
             next.after = Some(member);
         }
-        self.entries.insert(at, Entry { group, member, sender, expires, after, claim: Claim::NEW });
+        self.entries.insert(at, Entry { group, member, sender, expires, after, claim: GroupClaim::NEW });
         let until = self.busy_until.map_or(now, |until| until.max(now)) + COUNTED_OVER / QUIET_MAX;
         self.busy_until = Some(until.min(now + COUNTED_OVER * 2));
     }
@@ -202,13 +202,13 @@ impl Calendar {
         }
     }
 
-    pub(super) fn set(&mut self, member: u64, claim: Claim) {
+    pub(super) fn set(&mut self, member: u64, claim: GroupClaim) {
         if let Ok(at) = self.position(member) {
             self.entries[at].claim = claim;
         }
     }
 
-    fn before(&self, entry: &Entry) -> Option<Claim> {
+    fn before(&self, entry: &Entry) -> Option<GroupClaim> {
         entry.after.and_then(|after| self.claim(after))
     }
 
@@ -219,7 +219,7 @@ impl Calendar {
     /// When the hold that has begun should have been over, with two repeats.
     pub(super) fn overdue_at(&self) -> UpperTime {
         let due = |it: &Entry| match it.claim.standing {
-            Standing::Begun { ends, .. } => Some(ends + it.claim.spare),
+            Readiness::Begun { ends, .. } => Some(ends + it.claim.spare),
             _ => None,
         };
         self.entries.iter().filter_map(due).min().unwrap_or(UpperTime::NEVER)
@@ -256,8 +256,9 @@ impl Calendar {
 
     /// Whether the member could be granted the actor, if it came first.
     pub(super) fn is_free_for(&self, member: u64) -> bool {
-        let is_taken =
-            |claim: &Claim| claim.standing == Standing::Granted || claim.is_begun() && !claim.is_ending();
+        let is_taken = |claim: &GroupClaim| {
+            claim.standing == Readiness::Granted || claim.is_begun() && !claim.is_ending()
+        };
         !self.entries.iter().any(|it| it.member != member && is_taken(&it.claim))
     }
 
@@ -265,7 +266,7 @@ impl Calendar {
     /// that are not, while it would be over before them.
     pub(super) fn first(&self, now: UpperTime) -> Option<(u64, UpperTime)> {
         let is_ready = |it: &&Entry| {
-            matches!(it.claim.standing, Standing::Ready | Standing::Granted)
+            matches!(it.claim.standing, Readiness::Ready | Readiness::Granted)
                 && self.before(it).is_none_or(|before| before.is_ending())
         };
         let first = self.entries.iter().filter(is_ready).min_by_key(|it| (it.claim.start, it.group))?;
@@ -281,8 +282,8 @@ impl Calendar {
     pub(super) fn concerned(&self, now: UpperTime) -> SmallVec<[GroupId; 4]> {
         let first = self.first(now).map(|(member, _)| member);
         let is_concerned = |it: &&Entry| match it.claim.standing {
-            Standing::Queued if self.follows_a_booking(it) => true,
-            Standing::Granted | Standing::Begun { .. } => true,
+            Readiness::Queued if self.follows_a_booking(it) => true,
+            Readiness::Granted | Readiness::Begun { .. } => true,
             _ if it.claim.is_booked() && !it.claim.is_firm && it.after.is_some() => true,
             _ => Some(it.member) == first || it.claim.lapses() <= now,
         };
@@ -305,7 +306,7 @@ impl Calendar {
                 (false, _) => {}
             }
             room.booked.push((claim.start, claim.end()));
-            if claim.standing != Standing::Away && now < claim.lapses() {
+            if claim.standing != Readiness::Away && now < claim.lapses() {
                 room.lag[0] = room.lag[0].max(now - claim.end());
                 room.lag[1] = room.lag[1].max(now + claim.standoff - claim.end());
             }
@@ -328,10 +329,12 @@ impl Calendar {
             (promise.opens.max(now), Span::ZERO, Span::ZERO, Span::ZERO);
         for Entry { claim, .. } in self.entries.iter().filter(|it| Some(it.member) != except) {
             let times = match claim.standing {
-                Standing::Begun { ends, .. } if ends + claim.spare <= now => return None,
+                Readiness::Begun { ends, .. } if ends + claim.spare <= now => return None,
                 // If it cannot pass after all, the verdict is on its way or the group gives way.
-                Standing::Begun { ends, .. } if promise.can_pass => [Some((now, ends.min(now + tick))), None],
-                Standing::Begun { ends, .. } => [Some((now, ends)), None],
+                Readiness::Begun { ends, .. } if promise.can_pass => {
+                    [Some((now, ends.min(now + tick))), None]
+                }
+                Readiness::Begun { ends, .. } => [Some((now, ends)), None],
                 _ if promise.goes_first(now) => continue,
                 _ => [claim.holds_until(now).map(|until| (now, until)), Some((claim.start, claim.end()))],
             };
@@ -357,13 +360,13 @@ impl Calendar {
 
     /// Each such group, and when it should be over.
     pub(super) fn booked_before(&self, ends: UpperTime) -> impl Iterator<Item = (GroupId, UpperTime)> {
-        let is_near = move |it: &&Entry| it.claim.standing == Standing::Granted || it.claim.start < ends;
+        let is_near = move |it: &&Entry| it.claim.standing == Readiness::Granted || it.claim.start < ends;
         let near = self.entries.iter().filter(|it| it.claim.is_booked()).filter(is_near);
         near.map(|it| (it.group, it.claim.end() + it.claim.spare))
     }
 
     pub(super) fn check_invariants(&self) {
-        let taken = self.entries.iter().filter(|it| it.claim.standing == Standing::Granted);
+        let taken = self.entries.iter().filter(|it| it.claim.standing == Readiness::Granted);
         assert!(taken.count() <= 1, "an actor is granted twice: {self:?}");
         let mut booked: Vec<_> =
             self.entries.iter().filter(|it| it.claim.is_booked() && !it.claim.is_squeezed).collect();

@@ -14,7 +14,7 @@ use crate::{
         backlog,
         context::Context,
         forgetting, link_share, owed,
-        schedule::{Claim, Cost, Place, Schedule},
+        schedule::{Cost, Schedule, TimeClaim, WorkerPlace},
         staged::{Arrived, Whole},
     },
     net::frame::Stamp,
@@ -242,7 +242,7 @@ impl Router {
         id: MessageId,
         message: &Message,
         vetted: Vetted,
-    ) -> Result<(Claim, Place), Reason> {
+    ) -> Result<(TimeClaim, WorkerPlace), Reason> {
         if let Some(until) = self.executor.paused_until(message.target)
             && vetted.priority != Priority::Safety
             && message.expires() <= cx.timeline.at(until + cx.host.net.step.tick).upper + vetted.cost.time
@@ -254,7 +254,7 @@ impl Router {
         let claim = claims::claim(cx.view(), id, message, vetted, hindrances);
         let place = claims::reserve(cx.view(), &mut self.schedule, (id, message), &claim, hindrances)?;
         let is_promised = claim.is_promised && !claims::may_slip(cx.view(), &self.schedule, message, &claim);
-        Ok((Claim { is_promised, ..claim }, place))
+        Ok((TimeClaim { is_promised, ..claim }, place))
     }
 
     fn spent_share(&self, cx: &Context, from: Party, message: &Message, priority: Priority) -> Hold {
@@ -284,7 +284,7 @@ impl Router {
             Vetted { priority, cost },
             self.hindrances(cx, message, priority),
         );
-        let claim = Claim { is_promised: inbound.is_promised(), ..claim };
+        let claim = TimeClaim { is_promised: inbound.is_promised(), ..claim };
         let place = self.schedule.place_anyway(cx.now.upper, cx.host.net.step, &claim);
         self.schedule.insert(cx.now.upper, arrival, (id, inbound.clone()), cost, place);
         self.on_scheduled(cx, id, &inbound, arrival);

@@ -11,7 +11,7 @@ use std::task::Poll;
 
 use super::{
     Queue, Schedule, WAKE_UP,
-    placing::{Behind, Claim, Unfit},
+    placing::{Behind, TimeClaim, Unfit},
     plan::Need,
     shares::OWED,
 };
@@ -66,7 +66,7 @@ impl Schedule {
         &mut self,
         now: UpperTime,
         loan: &mut Loan,
-        test: Option<(Step, &Claim)>,
+        test: Option<(Step, &TimeClaim)>,
     ) -> Poll<Result<(), Unfit>> {
         if loan.first.is_none_or(|first| !self.items.contains(first)) {
             (loan.first, loan.rest, loan.is_counted) = (None, self.behind_last(now, loan.queue), false);
@@ -76,7 +76,7 @@ impl Schedule {
             if !loan.is_counted {
                 return Poll::Pending;
             } else if let Some((step, claim)) = test {
-                let (claim, takes) = (Claim { due: loan.due, ..*claim }, self.speed.takes(claim.cost));
+                let (claim, takes) = (TimeClaim { due: loan.due, ..*claim }, self.speed.takes(claim.cost));
                 self.place_among_others(now, step, &claim, (takes, false), Some(loan.rest))?;
             }
         }
@@ -104,7 +104,7 @@ impl Schedule {
         if loan.first.is_some() { Poll::Pending } else { Poll::Ready(Ok(())) }
     }
 
-    fn count_loan(&self, now: UpperTime, loan: &mut Loan, claim: Option<&Claim>) {
+    fn count_loan(&self, now: UpperTime, loan: &mut Loan, claim: Option<&TimeClaim>) {
         let mut next = match loan.first {
             Some(first) => self.get(first).and_then(|item| item.previous),
             None => self.backwards(loan.queue).next().map(|(last, _)| last),
@@ -121,7 +121,7 @@ impl Schedule {
 
     /// How many a message would lend to, counted to just over [`LENT_MAX`], and how early it should be booked.
     #[inline]
-    pub(super) fn loan(&mut self, now: UpperTime, claim: &Claim) -> (usize, Span) {
+    pub(super) fn loan(&mut self, now: UpperTime, claim: &TimeClaim) -> (usize, Span) {
         if claim.priority == Priority::Safety {
             return (0, Span::ZERO);
         }

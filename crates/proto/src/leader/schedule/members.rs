@@ -2,8 +2,8 @@
 
 use super::{
     Schedule,
-    item::{Item, Place, Rigidity},
-    placing::{Claim, first_fit},
+    item::{Item, Rigidity, WorkerPlace},
+    placing::{TimeClaim, first_fit},
     plan::Need,
     shares::OWED,
 };
@@ -55,7 +55,7 @@ impl Schedule {
 
     /// Books a message earlier by the time that its actor's holds may take, so that later arrivals leave it that.
     /// It lends nothing to its queue. Its worker must have time for all that is due by its deadline, and this besides.
-    pub(in crate::leader) fn allow_for_holds(&self, claim: &Claim, place: &mut Place, delay: Span) {
+    pub(in crate::leader) fn allow_for_holds(&self, claim: &TimeClaim, place: &mut WorkerPlace, delay: Span) {
         if place.rigidity.is_none() && claim.cost.saving == Span::ZERO {
             let last = self.backwards(claim.queue).next();
             place.early = place.early.max(last.map_or(delay, |(_, last)| delay.min(claim.due - last.due)));

@@ -4,7 +4,7 @@ use super::{
     LONG_TURN, START_UP, Schedule,
     bars::is_barred,
     costs::Cost,
-    item::{Item, Place, Queue, Rigidity, Work},
+    item::{Item, Queue, Rigidity, Work, WorkerPlace},
     lending::LENT_MAX,
     plan::Need,
     shares::OWED,
@@ -24,7 +24,7 @@ pub(in crate::leader) const HURRIED_MAX: usize = 2048;
 
 /// The time that a message asks for.
 #[derive(Clone, Copy, Debug)]
-pub(in crate::leader) struct Claim {
+pub(in crate::leader) struct TimeClaim {
     pub queue: Queue,
     pub priority: Priority,
     /// The latest that its release can come.
@@ -83,8 +83,8 @@ impl Schedule {
         &mut self,
         now: UpperTime,
         step: Step,
-        claim: &Claim,
-    ) -> Result<Place, Unfit> {
+        claim: &TimeClaim,
+    ) -> Result<WorkerPlace, Unfit> {
         let (lent, early, rides, ref claim) = self.as_booked(now, claim);
         if lent > LENT_MAX {
             return Err(Unfit::Overloaded);
@@ -104,21 +104,21 @@ impl Schedule {
             ) + claim.group_wait
                 <= claim.due;
         if is_plain {
-            return Ok(Place { worker: id, takes, early, rides, ..Place::default() });
+            return Ok(WorkerPlace { worker: id, takes, early, rides, ..WorkerPlace::default() });
         }
         self.place_among_others(now, step, claim, (takes, rides), None)
-            .map(|place| Place { early: early + place.early, ..place })
+            .map(|place| WorkerPlace { early: early + place.early, ..place })
     }
 
     /// How many a message would lend to, how early it is booked, whether it shares a save, and its claim then.
     #[inline(always)]
-    fn as_booked(&mut self, now: UpperTime, claim: &Claim) -> (usize, Span, bool, Claim) {
+    fn as_booked(&mut self, now: UpperTime, claim: &TimeClaim) -> (usize, Span, bool, TimeClaim) {
         let is_large = claim.cost.saving > Span::ZERO;
         let (rides, shift) = if is_large { self.share_save(now, claim) } else { (false, Span::ZERO) };
         let cost = if rides { claim.cost.riding() } else { claim.cost };
-        let claim = Claim { due: claim.due - shift, cost, ..*claim };
+        let claim = TimeClaim { due: claim.due - shift, cost, ..*claim };
         let (lent, early) = self.loan(now, &claim);
-        (lent, shift + early, rides, Claim { due: claim.due - early, ..claim })
+        (lent, shift + early, rides, TimeClaim { due: claim.due - early, ..claim })
     }
 
     /// With `counted`, its queue is not looked at.
@@ -127,15 +127,15 @@ impl Schedule {
         &mut self,
         now: UpperTime,
         step: Step,
-        claim: &Claim,
+        claim: &TimeClaim,
         (takes, rides): (Span, bool),
         counted: Option<Behind>,
-    ) -> Result<Place, Unfit> {
+    ) -> Result<WorkerPlace, Unfit> {
         // Only its handler must end by its deadline.
         let is_large = claim.priority != Priority::Safety && takes > LONG_TURN;
         let grace = if is_large { self.speed.in_pieces(claim.cost) } else { Span::ZERO };
-        let claim = &Claim { due: claim.due + grace, ..*claim };
-        let &Claim { queue, priority: rank, due, window, .. } = claim;
+        let claim = &TimeClaim { due: claim.due + grace, ..*claim };
+        let &TimeClaim { queue, priority: rank, due, window, .. } = claim;
         let (slot, is_safety) = (queue.slot(), rank == Priority::Safety);
         let (is_long, behind) =
             (!is_safety && takes > LONG_TURN, counted.unwrap_or_else(|| self.behind(now, claim)));
@@ -187,13 +187,21 @@ impl Schedule {
         }
         let (worker, guest_until) =
             chosen.ok_or(if claim.is_promised { Unfit::Overloaded } else { Unfit::Hurried })?;
-        Ok(Place { worker, takes, is_long, guest_until, rigidity: rigidity.map(Box::new), early, rides })
+        Ok(WorkerPlace {
+            worker,
+            takes,
+            is_long,
+            guest_until,
+            rigidity: rigidity.map(Box::new),
+            early,
+            rides,
+        })
     }
 
     /// Rigid bookings are planned by deadline, so a long turn may fit only among earlier ones. Gives by how much.
     fn earlier_gap(
         &self,
-        claim: &Claim,
+        claim: &TimeClaim,
         opens: UpperTime,
         need: &Need,
         admits: impl Fn(&Worker, &Need) -> bool,
@@ -212,7 +220,7 @@ impl Schedule {
         (0..GAPS_TRIED).map(|at| most * at / GAPS_TRIED).find(fits).unwrap_or_default()
     }
 
-    fn is_barred_by_actor(&mut self, now: UpperTime, claim: &Claim, takes: Span) -> bool {
+    fn is_barred_by_actor(&mut self, now: UpperTime, claim: &TimeClaim, takes: Span) -> bool {
         let is_long = takes > LONG_TURN;
         if !is_long && (self.long_turn_at == UpperTime::LONG_AGO || !self.uses_homes) {
             return false;
@@ -221,7 +229,7 @@ impl Schedule {
         is_long && is_barred(narrowest, now, claim.priority, takes)
     }
 
-    fn behind(&self, now: UpperTime, claim: &Claim) -> Behind {
+    fn behind(&self, now: UpperTime, claim: &TimeClaim) -> Behind {
         let mut behind = self.behind_last(now, claim.queue);
         for (_, item) in self.backwards(claim.queue) {
             if item.due <= claim.due || now + behind.ahead > claim.due {
@@ -244,16 +252,21 @@ impl Schedule {
     }
 
     /// For a message that was accepted already, by an earlier leader.
-    pub(in crate::leader) fn place_anyway(&mut self, now: UpperTime, step: Step, claim: &Claim) -> Place {
+    pub(in crate::leader) fn place_anyway(
+        &mut self,
+        now: UpperTime,
+        step: Step,
+        claim: &TimeClaim,
+    ) -> WorkerPlace {
         let (_, early, rides, ref claim) = self.as_booked(now, claim);
         let takes = self.speed.takes(claim.cost);
         if claim.priority == Priority::Safety {
-            return Place { worker: WorkerId::SAFETY, takes, ..Place::default() };
+            return WorkerPlace { worker: WorkerId::SAFETY, takes, ..WorkerPlace::default() };
         }
         let (is_long, behind) = (takes > LONG_TURN, self.behind_last(now, claim.queue));
         let rigidity = rigidity(now, step, claim, is_long, &behind).map(Box::new);
         let worker = self.choices(now, claim.queue.slot(), (is_long, false), |_| true)[0].0;
-        Place { worker, takes, is_long, guest_until: None, rigidity, early, rides }
+        WorkerPlace { worker, takes, is_long, guest_until: None, rigidity, early, rides }
     }
 
     /// Lends a queue this deadline, if that breaks no promise.
@@ -273,7 +286,7 @@ impl Schedule {
         let rides = self.owed_rides(item);
         let takes = self.speed.takes(if rides { item.full_cost().riding() } else { item.full_cost() });
         if item.part == Part::Latch {
-            return item.place = Place { worker: WorkerId::SAFETY, takes, ..Place::default() };
+            return item.place = WorkerPlace { worker: WorkerId::SAFETY, takes, ..WorkerPlace::default() };
         }
         let last = item.queue().and_then(|queue| self.backwards(queue).next()).map(|(_, last)| last);
         let is_long = takes > LONG_TURN;
@@ -303,7 +316,7 @@ impl Schedule {
             };
             if until.is_none_or(|until| due <= until) {
                 item.due = due;
-                item.place = Place {
+                item.place = WorkerPlace {
                     worker: id,
                     takes,
                     is_long,
@@ -318,7 +331,13 @@ impl Schedule {
     }
 }
 
-fn rigidity(now: UpperTime, step: Step, claim: &Claim, is_long: bool, behind: &Behind) -> Option<Rigidity> {
+fn rigidity(
+    now: UpperTime,
+    step: Step,
+    claim: &TimeClaim,
+    is_long: bool,
+    behind: &Behind,
+) -> Option<Rigidity> {
     if claim.priority == Priority::Safety || claim.opens <= now && !is_long && behind.rigidity.is_none() {
         return None;
     }

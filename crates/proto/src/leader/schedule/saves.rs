@@ -9,7 +9,7 @@ use super::{
     LONG_TURN, Schedule,
     costs::Cost,
     item::{Item, Stage},
-    placing::Claim,
+    placing::TimeClaim,
 };
 use crate::{Span, UpperTime, state::shrink};
 
@@ -60,7 +60,7 @@ impl Schedule {
 
     /// Whether a message rides, and how early it is booked. That is late by the save, which follows its handler.
     #[inline(never)]
-    pub(super) fn share_save(&self, now: UpperTime, claim: &Claim) -> (bool, Span) {
+    pub(super) fn share_save(&self, now: UpperTime, claim: &TimeClaim) -> (bool, Span) {
         let (slot, saving) = (claim.queue.slot(), claim.cost.saving);
         let last = self.backwards(claim.queue).next().map(|(_, last)| last);
         let suits = |it: &&Item| {

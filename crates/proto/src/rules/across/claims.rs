@@ -22,7 +22,7 @@ pub(crate) type Uses = FxHashMap<Serial, Box<Timing>>;
 /// One leadership's claims, by the number of their message.
 pub(crate) struct Claims {
     serial: Serial,
-    claims: FxHashMap<u64, Claim>,
+    claims: FxHashMap<u64, PassClaim>,
     messages: FxHashMap<Serial, u64>,
     /// The cells of the passes that it has used, until their keepers confirm that.
     spent: FxHashMap<Serial, Vec<u64>>,
@@ -30,7 +30,7 @@ pub(crate) struct Claims {
     due: FxHashMap<(ShardId, u64, bool), VecDeque<Serial>>,
 }
 
-struct Claim {
+struct PassClaim {
     id: Serial,
     actor: ActorId,
     deadline: UpperTime,
@@ -51,7 +51,7 @@ struct Claim {
     answered: bool,
 }
 
-pub(crate) enum Standing {
+pub(crate) enum PassState {
     /// It has no claim, or one whose passes have expired.
     Unclaimed,
     Waiting,
@@ -60,7 +60,7 @@ pub(crate) enum Standing {
     },
 }
 
-impl Claim {
+impl PassClaim {
     fn asking(&self) -> Option<&(ShardId, Vec<Touch>)> {
         self.keepers.get(self.watching.unwrap_or(self.passes.len()))
     }
@@ -70,7 +70,7 @@ impl Claim {
         if let Some((keeper, touches)) = self.asking().cloned() {
             let Self { id, actor, deadline, stale_at, arrived, .. } = *self;
             let waited = (now - arrived).max(Span::ZERO);
-            let word = ToKeeper::Claim { claim: id, actor, touches, deadline, stale_at, waited };
+            let word = ToKeeper::PassClaim { claim: id, actor, touches, deadline, stale_at, waited };
             let action = if std::mem::take(&mut self.answered) { Action::Say } else { Action::Insist };
             out.push(action(keeper, RuleMessage::ToKeeper(word)));
         }
@@ -112,7 +112,7 @@ impl Claims {
         let by_keeper = touches.chunk_by(|a, b| a.cell.shard == b.cell.shard);
         let keepers = by_keeper.map(|touches| (touches[0].cell.shard, touches.to_vec())).collect();
         let (id, passes, until) = (self.serial.next(), Vec::new(), UpperTime::NEVER);
-        let mut claim = Claim {
+        let mut claim = PassClaim {
             id,
             actor,
             deadline,
@@ -131,11 +131,11 @@ impl Claims {
         self.claims.insert(message, claim);
     }
 
-    pub(crate) fn standing(&self, message: u64, now: UpperTime) -> Standing {
+    pub(crate) fn standing(&self, message: u64, now: UpperTime) -> PassState {
         match self.claims.get(&message) {
-            Some(claim) if claim.asking().is_some() => Standing::Waiting,
-            Some(claim) if now < claim.until => Standing::Passed { until: claim.until },
-            _ => Standing::Unclaimed,
+            Some(claim) if claim.asking().is_some() => PassState::Waiting,
+            Some(claim) if now < claim.until => PassState::Passed { until: claim.until },
+            _ => PassState::Unclaimed,
         }
     }
 
@@ -174,7 +174,7 @@ impl Claims {
         Action::Return(pass, used, self.spent.get(&pass).cloned())
     }
 
-    fn take(&mut self, message: u64) -> Option<Claim> {
+    fn take(&mut self, message: u64) -> Option<PassClaim> {
         self.claims.remove(&message).inspect(|claim| _ = self.messages.remove(&claim.id))
     }
 
@@ -221,7 +221,7 @@ impl Claims {
             }
             ToClaimant::Returned { .. } => {}
             ToClaimant::Join { claim, mut place } => {
-                let Some((message, &mut Claim { since, .. })) = self.find(claim) else { return };
+                let Some((message, &mut PassClaim { since, .. })) = self.find(claim) else { return };
                 self.take(message);
                 place.formed = present.ours.before(present.theirs.since(place.formed));
                 // A cold link leaves much doubt about its age, but the group cannot be older than this claim.
@@ -231,7 +231,7 @@ impl Claims {
         }
     }
 
-    fn find(&mut self, id: Serial) -> Option<(u64, &mut Claim)> {
+    fn find(&mut self, id: Serial) -> Option<(u64, &mut PassClaim)> {
         let message = *self.messages.get(&id)?;
         Some((message, self.claims.get_mut(&message)?))
     }
@@ -270,7 +270,7 @@ impl Claims {
 
     /// Says again what may have been lost.
     pub(crate) fn sweep(&mut self, uses: &Uses, now: Moment, out: &mut Vec<Action>) {
-        let hoards = |claim: &Claim| {
+        let hoards = |claim: &PassClaim| {
             !claim.passes.is_empty() && claim.asking().is_some() && claim.since + HOARD_MAX < now.upper
         };
         let hoarding = self

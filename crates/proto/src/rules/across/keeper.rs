@@ -166,12 +166,12 @@ impl Keeper {
 
     pub(crate) fn hear(&mut self, word: ToKeeper, kept: Kept<'_>, present: Present, out: &mut Vec<Action>) {
         let Kept { rules, cells, loans, .. } = kept;
-        if let ToKeeper::Claim { claim, .. } = word {
+        if let ToKeeper::PassClaim { claim, .. } = word {
             self.claimants.insert((claim.shard, claim.term), present.ours.upper);
         }
         match word {
-            ToKeeper::Claim { claim, .. } if self.borrowers.contains(&claim) => {}
-            ToKeeper::Claim { claim, actor, touches, deadline, stale_at, waited } => {
+            ToKeeper::PassClaim { claim, .. } if self.borrowers.contains(&claim) => {}
+            ToKeeper::PassClaim { claim, actor, touches, deadline, stale_at, waited } => {
                 let (heard, arrived) = (present.ours.upper, present.ours.upper - waited);
                 if let Some(waiter) = self.waiters.get_mut(&claim) {
                     waiter.heard = heard;

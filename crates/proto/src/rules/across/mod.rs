@@ -19,7 +19,7 @@ use super::{Change, OVERHEAD, Poll, Timing, Touch};
 use crate::{ActorId, LowerTime, Moment, Reason, ShardId, Span, Term, UpperTime};
 
 pub(crate) use self::{
-    claims::{Claims, Standing},
+    claims::{Claims, PassState},
     keeper::{Keeper, Kept},
     recalls::{Permitted, Recall, lapsed},
 };
@@ -55,7 +55,7 @@ pub(crate) enum RuleMessage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToKeeper {
-    Claim {
+    PassClaim {
         claim: Serial,
         actor: ActorId,
         touches: Vec<Touch>,

@@ -1,6 +1,6 @@
 //! The part of the follower that is behind.
 
-use super::{Edition, FRESH_FOR, Offered, Standing, Transfer};
+use super::{Edition, FRESH_FOR, FollowerReport, Offered, Transfer};
 use crate::{
     Instant, Output, Pool, Priority, Snapshot, Span,
     host::Host,
@@ -79,7 +79,7 @@ impl Shard {
         let (intake, edition) = (&transfers.intake, transfers.intake.offered().map(|it| it.edition));
         let pulls_after = matches!(intake, Intake::Pulling(..)).then(|| self.replica.committed());
         let is_fetched = matches!(intake, Intake::Decoded(_));
-        let standing = Standing {
+        let standing = FollowerReport {
             after: edition.map(|edition| edition.position.index).or(pulls_after),
             fetches: edition.filter(|_| !is_fetched),
             is_stalled: intake.is_stalled(now),
@@ -88,13 +88,13 @@ impl Shard {
                 || self.pool == Pool::Planning && host.room.is_exhausted(),
             is_swamped,
         };
-        if standing != Standing::WELL {
+        if standing != FollowerReport::WELL {
             transfers.unwell_at = now;
         }
         if now - transfers.unwell_at < FRESH_FOR {
             self.replica
                 .others()
-                .for_each(|node| self.send_transfer(host, node, Transfer::Standing(standing)));
+                .for_each(|node| self.send_transfer(host, node, Transfer::FollowerReport(standing)));
         }
     }
 

@@ -14,7 +14,7 @@ mod intake;
 mod source;
 mod stash;
 
-pub(crate) use crate::wire::{Edition, Offered, Standing, Transfer};
+pub(crate) use crate::wire::{Edition, FollowerReport, Offered, Transfer};
 
 use self::{intake::Intake, source::Offer, stash::Stash};
 use super::Shard;
@@ -46,7 +46,7 @@ pub(super) struct Transfers {
     told_at: Instant,
     unwell_at: Instant,
     /// What the others have told, unless all is well with them.
-    heard: Vec<(NodeId, Standing, Instant)>,
+    heard: Vec<(NodeId, FollowerReport, Instant)>,
     offer: Option<Offer>,
     /// When a follower was last seen to need one.
     wanted_at: Instant,
@@ -121,9 +121,9 @@ impl Transfers {
         self.standing_of(now, node).lacks_room
     }
 
-    fn standing_of(&self, now: Instant, node: NodeId) -> Standing {
+    fn standing_of(&self, now: Instant, node: NodeId) -> FollowerReport {
         let fresh = self.heard.iter().find(|&&(other, _, at)| other == node && now - at < FRESH_FOR);
-        fresh.map_or(Standing::WELL, |&(_, standing, _)| standing)
+        fresh.map_or(FollowerReport::WELL, |&(_, standing, _)| standing)
     }
 }
 
@@ -188,9 +188,9 @@ impl Shard {
                         (if is_behind { now } else { (*told).min(now - FRESH_FOR / 2) }, largest as usize);
                 }
             }
-            Transfer::Standing(standing) => {
+            Transfer::FollowerReport(standing) => {
                 transfers.heard.retain(|(other, ..)| *other != from);
-                transfers.heard.extend((standing != Standing::WELL).then_some((from, standing, now)));
+                transfers.heard.extend((standing != FollowerReport::WELL).then_some((from, standing, now)));
             }
             Transfer::Offer { .. } | Transfer::Behind => {}
         }

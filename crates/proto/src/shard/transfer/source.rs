@@ -1,6 +1,6 @@
 //! The part of the leader, and of the replica whose snapshot is fetched.
 
-use super::{Edition, FRESH_FOR, Offered, Standing, Transfer, Transfers};
+use super::{Edition, FRESH_FOR, FollowerReport, Offered, Transfer, Transfers};
 use crate::{
     Instant, Lane, NodeId, Pool, Priority, Rope, Snapshot,
     host::Host,
@@ -135,7 +135,7 @@ impl Shard {
                 continue;
             }
             let transfers = &mut self.snapshots.transfers;
-            let Standing { after, is_stalled, .. } = transfers.standing_of(now, node);
+            let FollowerReport { after, is_stalled, .. } = transfers.standing_of(now, node);
             let starts_afresh = progress.sent == 0
                 && self.replica.log().bytes_after(0)
                     - self.replica.log().bytes_after(self.replica.committed())

@@ -18,11 +18,11 @@ pub(crate) type Guards = Table<Guarded, Guard, Rows>;
 pub(crate) struct Rows {
     rows: FxHashMap<Guarded, Guard>,
     /// Of those that are not withdrawn.
-    by_cell: BTreeSet<Place>,
+    by_cell: BTreeSet<ExpiryKey>,
 }
 
 /// A cell, and the expiry and name of a command that rests on it.
-type Place = (u64, UpperTime, Guarded);
+type ExpiryKey = (u64, UpperTime, Guarded);
 
 impl Rows {
     /// The commands that are not withdrawn, rest on this cell, and expire no earlier than `from`.
@@ -34,13 +34,13 @@ impl Rows {
         self.range(cell, UpperTime::LONG_AGO).next_back().map(|&(_, expires, _)| expires)
     }
 
-    fn range(&self, cell: u64, from: UpperTime) -> impl DoubleEndedIterator<Item = &Place> {
+    fn range(&self, cell: u64, from: UpperTime) -> impl DoubleEndedIterator<Item = &ExpiryKey> {
         let any = (0, Ticket(0), UpperTime(i64::MIN));
         self.by_cell.range((cell, from, any)..=(cell, UpperTime(i64::MAX), any))
     }
 }
 
-fn places(command: Guarded, guard: Option<&Guard>) -> impl Iterator<Item = Place> {
+fn places(command: Guarded, guard: Option<&Guard>) -> impl Iterator<Item = ExpiryKey> {
     let standing = guard.filter(|guard| !guard.is_withdrawn).into_iter();
     standing.flat_map(move |guard| guard.cells.iter().map(move |&cell| (cell, guard.expires, command)))
 }

@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     Address, UpperTime,
     stream::{Message, local_part},
-    wire::line::{Line, Mark},
+    wire::line::{Line, LineMark},
 };
 
 /// The latest safety command to each endpoint, by the target of its messages.
@@ -15,12 +15,12 @@ pub(super) struct Stops(FxHashMap<u32, Latest>);
 #[derive(Debug)]
 struct Latest {
     slot: u32,
-    mark: Mark,
+    mark: LineMark,
     ended: UpperTime,
 }
 
 impl Stops {
-    pub(super) fn note(&mut self, Line { endpoint, slot }: Line, mark: Mark, ended: UpperTime) {
+    pub(super) fn note(&mut self, Line { endpoint, slot }: Line, mark: LineMark, ended: UpperTime) {
         let target = local_part(Address::Endpoint(endpoint));
         if self.0.get(&target).is_none_or(|known| known.slot == slot || known.ended <= ended) {
             self.0.insert(target, Latest { slot, mark, ended });
@@ -31,7 +31,7 @@ impl Stops {
     pub(super) fn supersede(&self, message: &Message) -> bool {
         let Some(latest) = self.0.get(&message.target) else { return false };
         if latest.slot == message.sender {
-            let mark = Mark::read(message.kind, &message.payload).map(|(mark, ..)| mark);
+            let mark = LineMark::read(message.kind, &message.payload).map(|(mark, ..)| mark);
             mark.is_some_and(|mark| mark.epoch == latest.mark.epoch && mark.number < latest.mark.number)
         } else {
             message.sent.upper < latest.ended

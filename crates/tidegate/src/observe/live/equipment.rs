@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tidegate_proto::{
     Priority, ShardId,
-    history::{Mark, Page, Ring},
+    history::{Page, Ring, RingMark},
     inquiry::{Finding, Freshness, Reply, Topic},
 };
 
@@ -33,7 +33,7 @@ const KEPT_MAX: usize = 100_000;
 #[derive(Default)]
 struct Feed {
     zone: String,
-    place: Option<[Mark; 2]>,
+    place: Option<[RingMark; 2]>,
     stops: Vec<Event>,
     stops_are_known: bool,
     asked: Option<Instant>,

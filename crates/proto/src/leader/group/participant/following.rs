@@ -7,7 +7,7 @@ use crate::{
     leader::group::{
         Present,
         action::{Action, Committed, Fact, Post, Said},
-        calendar::Standing,
+        calendar::Readiness,
     },
     stream::Status,
 };
@@ -113,7 +113,7 @@ impl Participant {
                     part.repeat_at = UpperTime::NEVER;
                     // A message that comes before the next review can no longer go ahead of the hold.
                     let ends = at.now.upper + booking.length;
-                    let claim = part.claim_as(Standing::Begun { ends, is_ending: false });
+                    let claim = part.claim_as(Readiness::Begun { ends, is_ending: false });
                     part.set_claim(claim, &mut self.calendars, &mut self.stirred);
                 } else {
                     // It has taken its grant back without an answer.

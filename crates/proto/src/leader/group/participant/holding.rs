@@ -6,7 +6,7 @@ use crate::{
     group::{Attempt, Ballot},
     leader::group::{
         action::{Action, Post},
-        calendar::{CHEAP, Claim, Promise, Standing},
+        calendar::{CHEAP, GroupClaim, Promise, Readiness},
         choice::SLOW_FROM,
         votes_missing,
     },
@@ -24,7 +24,7 @@ const PRESSING_REPEATS_MAX: u32 = 8;
 
 impl<S: Surroundings> Reviewing<'_, S> {
     /// Gives its claim on its actors.
-    pub(super) fn review(&mut self) -> Claim {
+    pub(super) fn review(&mut self) -> GroupClaim {
         self.part.is_blocked = false;
         if !self.part.was_booked && self.is_due(self.part.expires - self.part.work() - self.speeds.hop, false)
         {
@@ -53,12 +53,12 @@ impl<S: Surroundings> Reviewing<'_, S> {
             self.part.stage = Stage::Offered;
         }
         if self.part.stage == Stage::Booked && firm_at.is_some_and(|at| !self.is_due(at, false)) {
-            return self.part.claim_as(Standing::Away);
+            return self.part.claim_as(Readiness::Away);
         }
         self.part.is_firm |= self.part.stage == Stage::Booked;
         let standing = match self.part.stage {
             Stage::Queued => self.queue(),
-            Stage::Offered | Stage::Unbooked => Standing::Offered,
+            Stage::Offered | Stage::Unbooked => Readiness::Offered,
             Stage::Booked | Stage::Granted | Stage::Recalled { .. } => self.stand(),
             Stage::Begun { since, .. } => self.hold(since),
         };
@@ -103,10 +103,10 @@ impl<S: Surroundings> Reviewing<'_, S> {
     fn has_lapsed(&mut self) -> bool {
         self.part.booking.is_some()
             && self.has_rival()
-            && self.is_due(self.part.claim_as(Standing::Away).lapses(), false)
+            && self.is_due(self.part.claim_as(Readiness::Away).lapses(), false)
     }
 
-    fn queue(&mut self) -> Standing {
+    fn queue(&mut self) -> Readiness {
         let (part, now) = (&*self.part, self.at.now.upper);
         let is_next = part.places().all(|(actor, member, _)| self.calendars[&actor].may_offer(member, now));
         // It would only lose another booking.
@@ -116,7 +116,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
             && part.members.iter().any(|it| self.around.outlook(it.number).is_held_by_rule);
         self.part.is_blocked = is_held;
         if !is_next || is_held {
-            return Standing::Queued;
+            return Readiness::Queued;
         }
         let (opens, tick) = (self.at.upper(self.part.opens), self.at.tick);
         let length = self.own_length() * 3 / 2 + self.part.doubt + self.speeds.spare();
@@ -129,16 +129,16 @@ impl<S: Surroundings> Reviewing<'_, S> {
             // Nobody is waiting to hear that it is accepted, and its offer can soon be a grant too.
             self.alarm.add(opens + Span::micros(1), true);
             self.part.has_news = false;
-            return Standing::Queued;
+            return Readiness::Queued;
         }
         (self.part.stage, self.part.has_news) = (Stage::Offered, true);
-        let claim = Claim { length, spare: self.speeds.spare(), ..Claim::NEW };
+        let claim = GroupClaim { length, spare: self.speeds.spare(), ..GroupClaim::NEW };
         if self.is_alone() && self.part.opens <= self.at.now.lower && now < self.free_until(&claim) {
             (self.part.stage, self.part.unbooked_grant) = (Stage::Granted, Some((length, claim.spare)));
             self.actions.push_back(Action::Expect);
-            return Standing::Granted;
+            return Readiness::Granted;
         }
-        Standing::Offered
+        Readiness::Offered
     }
 
     /// Whether it is new, its actors have no other group, and its hold will be a quick one.
@@ -162,23 +162,23 @@ impl<S: Surroundings> Reviewing<'_, S> {
     }
 
     /// Grants its actors when it is their next group, and recalls that when it no longer is.
-    fn stand(&mut self) -> Standing {
-        let (now, claim) = (self.at.now.upper, self.part.claim_as(Standing::Away));
+    fn stand(&mut self) -> Readiness {
+        let (now, claim) = (self.at.now.upper, self.part.claim_as(Readiness::Away));
         let opens = self.at.upper(self.part.opens);
         if self.part.opens > self.at.now.lower {
             self.alarm
                 .add(opens + Span::micros(1), self.is_quiet() && opens + self.at.tick * 9 / 4 < claim.start);
-            return Standing::Away;
+            return Readiness::Away;
         }
 
         if self.part.booking.is_some() && !self.part.members.iter().all(|it| it.is_committed)
             || !self.is_due(self.wanted_from(), true)
         {
-            return Standing::Away;
+            return Readiness::Away;
         }
         let is_first = |(actor, member, _)| self.calendars[&actor].first(now).filter(|it| it.0 == member);
         let first_until = self.part.places().map(|it| is_first(it).map(|it| it.1)).min().flatten();
-        let is_away = self.part.claim.standing == Standing::Away;
+        let is_away = self.part.claim.standing == Readiness::Away;
         let free_until =
             if first_until.is_some() || is_away { self.free_until(&claim) } else { UpperTime::NEVER };
         self.part.is_blocked = free_until <= now;
@@ -205,22 +205,22 @@ impl<S: Surroundings> Reviewing<'_, S> {
         match self.part.stage {
             Stage::Booked if self.part.unbooked_grant.take().is_some() => {
                 (self.part.stage, self.part.has_news) = (Stage::Offered, true);
-                Standing::Offered
+                Readiness::Offered
             }
-            Stage::Booked if self.part.is_blocked => Standing::Away,
-            Stage::Booked => Standing::Ready,
-            _ => Standing::Granted,
+            Stage::Booked if self.part.is_blocked => Readiness::Away,
+            Stage::Booked => Readiness::Ready,
+            _ => Readiness::Granted,
         }
     }
 
     /// A slow hold does not begin early, so it needs the grant only in time for its booking.
     fn wanted_from(&self) -> UpperTime {
-        let claim = self.part.claim_as(Standing::Away);
+        let claim = self.part.claim_as(Readiness::Away);
         if claim.is_slow { claim.start - self.at.tick * 5 / 2 } else { UpperTime::LONG_AGO }
     }
 
     /// Until when a hold could be begun without making an accepted message miss.
-    fn free_until(&self, claim: &Claim) -> UpperTime {
+    fn free_until(&self, claim: &GroupClaim) -> UpperTime {
         let now = self.at.now.upper;
         // Ahead of its booking, its workers must have time for it.
         let work = self.part.work();
@@ -247,7 +247,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
     }
 
     /// Asks for a new round if an accepted message cannot wait for the verdict.
-    fn hold(&mut self, since: UpperTime) -> Standing {
+    fn hold(&mut self, since: UpperTime) -> Readiness {
         let (part, now, spare) = (&*self.part, self.at.now.upper, self.speeds.spare());
         // Nothing is known of a hold that an earlier leader began.
         let ends = part.booking.map_or(since, |booking| match booking.is_slow {
@@ -285,7 +285,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
         let is_ending = may_end
             && self.is_due(ends - self.speeds.commit - self.speeds.hop * 4, false)
             && !self.is_due(ends + spare, true);
-        Standing::Begun { ends, is_ending }
+        Readiness::Begun { ends, is_ending }
     }
 
     pub(super) fn is_quiet(&self) -> bool {
@@ -298,7 +298,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
     /// Whether its next word, and the answer, can wait for ticks.
     fn is_patient(&self) -> bool {
         let (part, now, tick) = (&*self.part, self.at.now.upper, self.at.tick);
-        let start = part.claim_as(Standing::Away).start;
+        let start = part.claim_as(Readiness::Away).start;
         match part.stage {
             Stage::Queued | Stage::Offered | Stage::Unbooked | Stage::Granted if part.booking.is_none() => {
                 let left = part.expires - now.max(self.at.upper(part.opens) - tick * 2);
@@ -350,7 +350,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
                 self.actions.push_back(Action::RecordNothing);
             }
             if is_patient {
-                self.is_due(self.part.claim_as(Standing::Away).start - tick * 5 / 4, false);
+                self.is_due(self.part.claim_as(Readiness::Away).start - tick * 5 / 4, false);
             }
             return self.actions.push_back(Action::Seal { at_once: !is_patient });
         }
@@ -360,7 +360,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
         let awaits_grant = part.stage == Stage::Booked
             && (is_patient && is_opening
                 || part.opens <= self.at.now.lower
-                    && part.claim != part.claim_as(Standing::Ready)
+                    && part.claim != part.claim_as(Readiness::Ready)
                     && !part.is_blocked);
         let is_repeat = !part.has_news && part.repeat_at <= now;
         if part.has_news && !awaits_grant || is_repeat {

@@ -19,7 +19,7 @@ use super::{
     Present,
     action::{Action, Committed, Fact, Post, Said},
     alarms::{Alarm, Alarms},
-    calendar::{CHEAP, Calendar, Claim, Promise, Standing},
+    calendar::{CHEAP, Calendar, GroupClaim, Promise, Readiness},
     pace::Pace,
 };
 use crate::{
@@ -158,7 +158,7 @@ struct Part {
     /// It has asked for its members to be committed at once.
     has_hurried: bool,
     /// As its actors' calendars have it.
-    claim: Claim,
+    claim: GroupClaim,
 
     serial: u32,
     /// The decider has not been told how things stand.
@@ -267,8 +267,8 @@ impl Participant {
             calendar.set(number, part.claim);
             self.stirred.insert(actor);
         }
-        if part.stage == Stage::Queued && part.claim != Claim::NEW {
-            part.set_claim(Claim::NEW, &mut self.calendars, &mut self.stirred);
+        if part.stage == Stage::Queued && part.claim != GroupClaim::NEW {
+            part.set_claim(GroupClaim::NEW, &mut self.calendars, &mut self.stirred);
         }
         if !is_committed {
             self.actions.push_back(Action::AfterCommit(Committed::Fact(
@@ -514,7 +514,7 @@ impl Part {
             not_before: UpperTime::LONG_AGO,
             is_blocked: false,
             has_hurried: false,
-            claim: Claim::NEW,
+            claim: GroupClaim::NEW,
             serial: 0,
             has_news: false,
             said_at: UpperTime::LONG_AGO,
@@ -541,7 +541,7 @@ impl Part {
 
     fn set_claim(
         &mut self,
-        claim: Claim,
+        claim: GroupClaim,
         calendars: &mut BTreeMap<u32, Calendar>,
         stirred: &mut BTreeSet<u32>,
     ) {
@@ -575,12 +575,12 @@ impl Part {
         self.members.iter().filter(|it| self.is_cleared(it)).map(|it| it.number)
     }
 
-    fn claim_as(&self, standing: Standing) -> Claim {
+    fn claim_as(&self, standing: Readiness) -> GroupClaim {
         let Some(Booking { start, length, spare, standoff, is_slow, is_squeezed, .. }) = self.booking else {
             let (length, spare) = self.unbooked_grant.unwrap_or_default();
-            return Claim { standing, length, spare, ..Claim::NEW };
+            return GroupClaim { standing, length, spare, ..GroupClaim::NEW };
         };
-        Claim {
+        GroupClaim {
             standing,
             start: self.origin + start,
             length,

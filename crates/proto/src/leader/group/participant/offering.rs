@@ -7,7 +7,7 @@ use crate::{
     leader::group::{
         Present,
         action::Action,
-        calendar::{Room, Standing},
+        calendar::{Readiness, Room},
         choice::{Lack, first_gap, standoff},
     },
 };
@@ -157,7 +157,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
     /// From when it may tell the decider of its booking. Its sender's earlier groups must first have had time to clash,
     /// since they could not move past a firm one. `None` if one has.
     pub(super) fn firm_at(&self) -> Option<UpperTime> {
-        let (part, start) = (&*self.part, self.part.claim_as(Standing::Away).start);
+        let (part, start) = (&*self.part, self.part.claim_as(Readiness::Away).start);
         let mut since =
             part.places().map(|(actor, member, _)| self.calendars[&actor].follows_since(member, start));
         let since = since.try_fold(UpperTime::LONG_AGO, |latest, it| Some(latest.max(it?)))?;

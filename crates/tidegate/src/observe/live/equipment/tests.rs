@@ -47,7 +47,7 @@ fn give(equipment: &mut Equipment, now: Instant, finding: Finding) -> Value {
 fn after(pause: Duration, found: Vec<Found>) -> Value {
     let (mut equipment, began) = (equipment(), Instant::now());
     give(&mut equipment, began, Finding::Stops(Vec::new(), Default::default()));
-    let mark = |found: &Found| Mark {
+    let mark = |found: &Found| RingMark {
         next: 1,
         at: if let Found::Record(told) = found { told.at } else { i64::MAX / 2000 },
     };
