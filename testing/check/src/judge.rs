@@ -8,12 +8,13 @@ use tidegate_scenario::Kind;
 use crate::{
     Excused, Nanos, Operation, Part, Plan, Record, Run, Violation,
     admission::{Admission, Misses},
+    blame::Stop,
     chains::{Dossier, Evidence},
     equipment::{Equipment, LiftFate},
     excuses::{Excuses, report_bound},
     ledger::{Ledger, Message, Turn},
     nanos,
-    tally::{Count, Stop, Tally},
+    tally::{Count, Tally},
 };
 
 pub(crate) struct Judge<'a> {
@@ -342,7 +343,7 @@ impl Case<'_> {
                 *on_time &= self.latency(message, true).is_some();
             }
             let (due, zones) = (self.operation.due, zones.into_iter().collect());
-            self.tally.stops.push(Stop { due, deadline: plan.deadline(id), zones });
+            self.tally.stops.push(Stop { due, deadline: plan.deadline(id), sender: self.sender, zones });
         }
     }
 }

@@ -6,6 +6,7 @@
 //! the turns that counted. [`check`] holds those against the plan and the senders' reports.
 
 mod admission;
+mod blame;
 mod chains;
 mod delays;
 mod digest;

@@ -6,10 +6,13 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use strum::IntoEnumIterator;
+use tidegate_scenario::Kind;
 
 use crate::{
-    Excused, FaultFigures, MILLISECOND, Moment, Nanos, Percentiles, Plan, Run, TrafficFigures, Verdict,
-    Violation, Why, equipment::Equipment, ledger::Message,
+    Excused, MILLISECOND, Moment, Nanos, Percentiles, Plan, Run, TrafficFigures, Verdict, Violation, Why,
+    blame::{Stop, fault_figures},
+    equipment::Equipment,
+    ledger::Message,
 };
 
 const SECOND: Nanos = 1000 * MILLISECOND;
@@ -79,14 +82,6 @@ pub(crate) struct TrafficTally {
     latencies: Vec<Vec<u32>>,
 }
 
-/// One stop. Its due time counts from the start of the warm-up.
-pub(crate) struct Stop {
-    pub(crate) due: Nanos,
-    pub(crate) deadline: Nanos,
-    /// Each of its zones, and whether it was on time there.
-    pub(crate) zones: Vec<(u32, bool)>,
-}
-
 pub(crate) struct Tally {
     pub(crate) findings: Findings,
     pub(crate) traffic: Vec<TrafficTally>,
@@ -138,11 +133,6 @@ impl Tally {
 
     pub(crate) fn into_verdict(mut self, plan: &Plan, run: &Run, equipment: Equipment) -> Verdict {
         self.findings.merge(equipment.findings);
-        let mut faults = fault_figures(plan, run, self.stops);
-        for (fault, of_brakes) in faults.iter_mut().zip(fault_figures(plan, run, equipment.stops)) {
-            fault.stops_not_braked = plan.scenario.terminal.gateways.then_some(of_brakes.stops_failed);
-            fault.not_braked_charged = fault.stops_not_braked.and(Some(of_brakes.stops_charged));
-        }
         let traffic = self.traffic.into_par_iter().zip(&plan.scenario.traffic).enumerate();
         let traffic = traffic.map(|(index, (tally, traffic))| {
             let brakes = equipment.brakes.get(&index).cloned();
@@ -152,6 +142,10 @@ impl Tally {
                 TrafficFigures { kind, priority, brakes, ..tally.figures(self.moment_length) },
             )
         });
+        let traffic: BTreeMap<_, _> = traffic.collect();
+        let others = plan.scenario.traffic.iter().filter(|it| !matches!(it.kind, Kind::Stop { .. }));
+        let others = others.map(|it| (it, &traffic[&it.name]));
+        let faults = fault_figures(plan, run, (self.stops, equipment.stops), others, self.moment_length);
         let count = |violation| self.findings.violations.get(&violation).map_or(0, |(count, _)| *count);
         let excused = |kind| self.findings.excused.get(&kind).copied().unwrap_or(0);
         let reports = [
@@ -167,7 +161,7 @@ impl Tally {
             on_time_messages_per_s: self.on_time_messages as f64 / plan.scenario.duration.as_secs_f64(),
             offered_messages: self.offered_messages,
             violations: Violation::iter().map(|violation| (violation, count(violation))).collect(),
-            traffic: traffic.collect(),
+            traffic,
             faults,
             examples: self
                 .findings
@@ -285,59 +279,4 @@ pub(crate) fn percentiles(latencies: &mut [u32]) -> Percentiles {
     Percentiles::by_rank(count, |rank| {
         Some(*latencies.select_nth_unstable(rank).1).filter(|&it| it != FAILED)
     })
-}
-
-/// A zone may take this long to serve again after a fault has ended.
-const RECOVERY: Nanos = 1000 * crate::MILLISECOND;
-
-fn fault_figures(plan: &Plan, run: &Run, mut stops: Vec<Stop>) -> Vec<FaultFigures> {
-    // Latest first; of two stops due together, the one on time ends the other's outage.
-    stops.sort_by_key(|stop| (-stop.due, stop.zones.iter().any(|&(_, on_time)| !on_time)));
-    let mut next_on_time = vec![plan.measured().end; plan.scenario.terminal.zones as usize];
-    let mut failures = Vec::new();
-    for stop in &stops {
-        let mut outage = None;
-        for &(zone, on_time) in &stop.zones {
-            let next = &mut next_on_time[zone as usize];
-            if on_time {
-                *next = stop.due;
-            } else {
-                outage = outage.max(Some(*next - stop.due));
-            }
-        }
-        failures.extend(outage.map(|outage| (run.epoch + stop.due, stop, outage)));
-    }
-    let mut is_counted = vec![false; failures.len()];
-    let mut blamed = vec![None; failures.len()];
-    let figures = run.faults.iter().enumerate().map(|(index, fault)| {
-        let next_fault = run.faults.iter().map(|it| it.from).filter(|&from| from > fault.from).min();
-        let is_own = |&(due, &Stop { deadline, .. }, _): &(Nanos, &Stop, Nanos)| {
-            due + deadline >= fault.from
-                && next_fault.is_none_or(|next| due + deadline < next.max(fault.until))
-        };
-        let has_struck = |zone| fault.nodes.iter().any(|node| plan.scenario.nodes_of(zone).contains(node));
-        for (failure @ &(due, stop, _), blamed) in failures.iter().zip(&mut blamed) {
-            let is_near = stop.zones.iter().any(|&(zone, on_time)| !on_time && has_struck(zone));
-            if is_own(failure) || is_near && (fault.from..fault.until.saturating_add(RECOVERY)).contains(&due)
-            {
-                *blamed = Some((is_near, fault.from, index)).max(*blamed);
-            }
-        }
-        let outages = failures.iter().filter(|failure| is_own(failure));
-        let own = failures.iter().zip(&mut is_counted).filter(|(failure, _)| is_own(failure));
-        let stops_failed_earlier =
-            own.map(|(_, is_counted)| u64::from(std::mem::replace(is_counted, true))).sum();
-        FaultFigures {
-            action: fault.effect.name().into(),
-            at_s: (fault.from - run.epoch - plan.measured().start) as f64 / 1e9,
-            nodes: fault.nodes.clone(),
-            stops_failed: outages.clone().count() as u64,
-            stop_outage_ms: outages.map(|&(_, _, outage)| outage).max().unwrap_or(0) as f64 / 1e6,
-            stops_failed_earlier,
-            ..FaultFigures::default()
-        }
-    });
-    let mut figures: Vec<_> = figures.collect();
-    blamed.into_iter().flatten().for_each(|(.., index)| figures[index].stops_charged += 1);
-    figures
 }

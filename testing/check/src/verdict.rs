@@ -196,24 +196,33 @@ pub struct Moment {
     pub latency: Percentiles,
 }
 
-/// A fault answers for the stops that were under way when it struck, and for all later ones until the
-/// next fault, or until its own end if that is later.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FaultFigures {
     #[serde(rename = "do")]
     pub action: String,
     pub at_s: f64,
+    /// When it was undone, or the run ended.
+    pub until_s: f64,
     pub nodes: Vec<u32>,
+    /// Anywhere and for any reason, from this fault until the next, or until its own end if that is later.
     pub stops_failed: u64,
-    /// Those of them for which a fault earlier in the list answers too.
+    /// Those of them that are also counted for a fault earlier in the list.
     pub stops_failed_earlier: u64,
-    /// Each failed stop is charged to one fault: the latest that struck a zone in which it failed, and answers for it
-    /// or has only just ended. Otherwise, to the latest that answers for it.
-    pub stops_charged: u64,
+    /// The longest outage that one of `stops_failed` began.
     pub stop_outage_ms: f64,
-    /// With gateways.
+    /// The same count at the gateways, if there are any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stops_not_braked: Option<u64>,
+    /// The stops that it can have reached, until a second after its end.
+    pub stops_due: u64,
+    /// Their failures, beyond what would have failed without it. None is charged to two faults.
+    pub stops_charged: u64,
+    /// The longest outage that one of those began.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub charged_outage_ms: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub not_braked_charged: Option<u64>,
+    /// The same for the valid operations of all other traffic, in any zone.
+    pub others_due: u64,
+    pub others_charged: u64,
 }

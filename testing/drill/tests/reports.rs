@@ -13,7 +13,19 @@ traffic = [{ name = "stop", kind = "stop", from = "client", rate = 50, priority 
 "#;
 
 fn drill(faults: &str) -> Report {
-    simulated::run(&Scenario::parse("test", &format!("{TERMINAL}fault = [{faults}]")).unwrap(), None).unwrap()
+    run(TERMINAL, faults)
+}
+
+fn run(terminal: &str, faults: &str) -> Report {
+    simulated::run(&Scenario::parse("test", &format!("{terminal}fault = [{faults}]")).unwrap(), None).unwrap()
+}
+
+fn charged(report: &Report) -> Vec<u64> {
+    report.verdict.faults.iter().map(|fault| fault.stops_charged).collect()
+}
+
+fn failed(report: &Report) -> u64 {
+    report.verdict.traffic["stop"].offered - report.verdict.traffic["stop"].on_time
 }
 
 #[test]
@@ -37,4 +49,57 @@ fn each_failed_stop_is_charged_once_and_not_to_a_harmless_fault() {
     assert_eq!(kill + partition, stops.offered - stops.on_time);
     let unbraked: u64 = faults.iter().filter_map(|fault| fault.not_braked_charged).sum();
     assert_eq!(unbraked, stops.offered - stops.brakes.as_ref().unwrap().braked, "{report}");
+}
+
+#[test]
+fn what_a_lossy_network_fails_is_charged_to_no_fault() {
+    let lossy = format!("{TERMINAL}network = {{ loss = 0.15, delay = '2ms', jitter = '2ms' }}\n");
+    for fault in [
+        "{ at = '1s', do = 'clock-step', nodes = [5], by = '1s', lasts = '100ms' }",
+        "{ at = '0s', do = 'clock-drift', nodes = 'all', ppm = 20 }",
+        "{ at = '1s', do = 'slow-disk', nodes = [5], delay = '10us', lasts = '2s' }",
+    ] {
+        let report = run(&lossy, fault);
+        assert!(failed(&report) > 30 && charged(&report) == [0], "{report}");
+        let text = report.to_string();
+        let row = text.lines().find_map(|line| line.strip_prefix("no fault")).unwrap();
+        assert_eq!(row.split_whitespace().next(), Some(&*failed(&report).to_string()));
+    }
+    let report = run(&lossy, "{ at = '1s', do = 'kill', nodes = 'zone:0', lasts = '2s' }");
+    assert!((10..failed(&report) - 30).contains(&charged(&report)[0]), "{report}");
+}
+
+#[test]
+fn a_fault_is_not_charged_with_the_outage_in_which_it_strikes() {
+    let report = drill(
+        "{ at = '1s', do = 'kill', nodes = [0, 1], lasts = '3s' },
+         { at = '2s', do = 'slow-disk', nodes = [2], delay = '10us', lasts = '500ms' }",
+    );
+    assert_eq!(charged(&report), [failed(&report), 0], "{report}");
+}
+
+#[test]
+fn the_fault_that_takes_the_quorum_is_charged_and_not_the_one_before() {
+    let report = drill(
+        "{ at = '1s', do = 'kill', nodes = [0], lasts = '3s' }, { at = '2s', do = 'kill', nodes = [1], lasts = '1s' }",
+    );
+    assert!(failed(&report) > 10 && charged(&report)[0] <= 2 && charged(&report)[1] > 10, "{report}");
+}
+
+#[test]
+fn a_dead_sender_is_charged_with_its_stops_to_other_zones() {
+    let far = TERMINAL.replace("rate = 50", "rate = 50, local = 0.0");
+    let report = run(&far, "{ at = '1s', do = 'kill-client', nodes = [0], lasts = '2s' }");
+    assert!(failed(&report) > 10 && charged(&report) == [failed(&report)], "{report}");
+}
+
+#[test]
+fn a_fault_that_no_stop_met_has_no_outage_but_its_cost_to_the_rest() {
+    let moves = TERMINAL
+        .replace(r#"kind = "stop", from = "client""#, r#"kind = "message", from = "client", to = "planner""#);
+    let moves = moves.replace("safety", "control").replace("20ms", "100ms");
+    let report = run(&moves, "{ at = '1s', do = 'kill', nodes = 'zone:0', lasts = '2s' }");
+    let fault = &report.verdict.faults[0];
+    assert!(failed(&report) > 10 && fault.others_charged == failed(&report), "{report}");
+    assert_eq!((fault.stops_due, fault.charged_outage_ms), (0, None));
 }

@@ -20,11 +20,12 @@ use crate::{
     Author, MessageId, Nanos, Packed, Part, Percentiles, Plan, RecordFiles, Run, Schedule, Verdict,
     Violation,
     admission::Admission,
+    blame::Stop,
     chains::{note_damage, note_no_answer},
     delays::Delays,
     equipment::{Equipment, LiftFate},
     excuses::Excuses,
-    tally::{Count, Stop, Tally},
+    tally::{Count, Tally},
 };
 
 /// One host's records, reduced. It grows with the host's actors, its clients' stops and what its
@@ -214,6 +215,7 @@ fn offered(plan: &Plan, seen: &[SeenStop]) -> (Tally, Vec<u64>) {
                 tally.stops.push(Stop {
                     due,
                     deadline: plan.deadline(id),
+                    sender,
                     zones: zones.into_iter().collect(),
                 });
                 let waited =

@@ -20,8 +20,9 @@ use self::{
 };
 use crate::{
     BrakeFigures, MessageId, Nanos, Operation, Plan, Run, Signal,
+    blame::Stop,
     delays::Delays,
-    tally::{Findings, Stop, micros, percentiles},
+    tally::{Findings, micros, percentiles},
 };
 
 const LATE_BRAKES_NAMED: usize = 20;
@@ -156,7 +157,8 @@ impl Equipment {
                 slowest = slowest.max(Some((took, target)));
             }
             let zones = zones.into_iter().map(|(zone, braked)| (zone, braked && slowest.is_some()));
-            self.stops.push(Stop { due, deadline, zones: zones.collect() });
+            let sender = plan.sender(id).expect("it is in the plan");
+            self.stops.push(Stop { due, deadline, sender, zones: zones.collect() });
             let Some((took, target)) = slowest else {
                 figures.stops_without_gateways += 1;
                 continue;

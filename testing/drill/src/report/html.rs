@@ -1,8 +1,8 @@
 //! The report as one page that needs no other file and runs no script.
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
-use tidegate_check::{Moment, Percentiles, TrafficFigures};
-use tidegate_scenario::{Incident, Traffic};
+use tidegate_check::{FaultFigures, Moment, Percentiles, TrafficFigures};
+use tidegate_scenario::Traffic;
 
 use super::{
     Conclusion, Report,
@@ -14,8 +14,13 @@ body { font: 15px system-ui, sans-serif; max-width: 62rem; margin: 1.5rem auto; 
 h1 { font-size: 1.5rem } h2 { font-size: 1rem; margin: 1.6rem 0 0 } small, h2 + p { font-weight: normal; color: #586374 }
 h2 ~ p { margin: 0.3rem 0 } pre { background: #f4f6f8; padding: 0.8rem; white-space: pre-wrap; font-size: 13px }
 #verdict { border-left: 4px solid; padding: 0.1rem 0.8rem; background: #f4f6f8 } #verdict p + p { color: #1c2430 }
-table { border-spacing: 0; font-size: 13px; overflow-wrap: normal } .wide { overflow-x: auto }
-th, td { padding: 0.25rem 0.7rem 0.25rem 0; text-align: left } td { border-top: 1px solid #e1e5ea; white-space: nowrap }
+table { border-spacing: 0; font-size: 13px; overflow-wrap: normal }
+th, td { padding: 0.25rem 1rem 0.25rem 0; text-align: left } tbody tr > * { border-top: 1px solid #e1e5ea }
+@media (width < 44rem) {
+  table, tbody { display: block } thead, td:empty { display: none } tbody tr > * { border: 0; padding: 0.1rem 0 }
+  tbody tr { display: grid; grid-template-columns: repeat(3, 1fr); padding: 0.4rem 0; border-top: 1px solid #e1e5ea }
+  tbody th { grid-column: 1 / -1 } td::before { content: attr(data-head); display: block; color: #586374; font-size: 11px }
+}
 .chart { padding: 0 16px 0 58px } .chart > svg { width: 100%; height: 180px; overflow: visible }
 text { font-size: 11px; fill: #586374 } path { fill: none; stroke-width: 1.5; vector-effect: non-scaling-stroke }
 .kept { color: #17753b } .failed { color: #c4261d; fill: #c4261d } .fault { color: #a86a00; fill: #f0a020 }
@@ -27,15 +32,15 @@ rect.fault { opacity: 0.2 } .grid { stroke: #e1e5ea } .deadline { stroke: #c4261
 const HEIGHT: f64 = 180.0;
 const TOP: f64 = 28.0;
 const BOTTOM: f64 = HEIGHT - 20.0;
-/// A fault has no label if it begins within this many percent of the last that has.
-const LABELS_APART: f64 = 30.0;
+/// The most percent that one character takes, on a phone.
+const CHARACTER: f64 = 2.4;
 
 type Series = (&'static str, fn(&Percentiles) -> Option<f64>);
 const SERIES: [Series; 3] = [("max", |at| at.max_ms), ("p99", |at| at.p99_ms), ("p50", |at| at.p50_ms)];
 
 impl Report {
     pub fn to_html(&self) -> String {
-        let (incidents, conclusion) = (self.scenario.incidents(), self.conclusion());
+        let (conclusion, strikes) = (self.conclusion(), &self.verdict.faults);
         let [late, unbraked, _] = self.failed_stops();
         let tone = match conclusion {
             Conclusion::PromisesKept if late + unbraked == 0 => "kept",
@@ -65,7 +70,7 @@ impl Report {
                 p {
                     "Latency by the time at which operations were due: "
                     b.p50 { "median" } ", " b.p99 { "99th percentile" } " and " b.max { "slowest" } ". "
-                    b.fault { "Shading" } " is a fault. A " b.failed { "red mark" }
+                    b.fault { "Shading" } " is a fault, with its number in the table below. A " b.failed { "red mark" }
                     " shows where some were not on time; a line breaks off where its percentile failed."
                 }
                 @for (traffic, figures) in self.traffic() {
@@ -77,15 +82,21 @@ impl Report {
                     @if let Some(failures) = failures_in_words(figures) {
                         p.why { @if figures.on_time < figures.valid { "Not on time: " } (failures) }
                     }
-                    div.chart { (Chart::new(traffic, figures, self.seconds).draw(&incidents)) }
+                    div.chart { (Chart::new(traffic, figures, self.seconds).draw(strikes)) }
                 }
                 @if let [head, rows @ ..] = &faults[..] {
                     @if !rows.is_empty() {
                         h2 { "Faults" }
-                        div.wide {
-                            table {
-                                tr { @for cell in head { th { (cell) } } }
-                                @for row in rows { tr { @for cell in row { td { (cell) } } } }
+                        p { "A fault is charged only with the failures that it can have reached, beyond the rate without it." }
+                        table #faults {
+                            thead { tr { @for cell in head { th { (cell) } } } }
+                            tbody {
+                                @for (number, row) in (1..).zip(rows) {
+                                    tr {
+                                        th { @if number <= strikes.len() { (number) ". " } (row[0]) }
+                                        @for (head, cell) in head.iter().zip(row).skip(1) { td data-head=(head) { (cell) } }
+                                    }
+                                }
                             }
                         }
                     }
@@ -156,14 +167,31 @@ impl<'a> Chart<'a> {
         points.collect()
     }
 
-    fn draw(&self, incidents: &[Incident]) -> Markup {
+    /// Where each label begins, and its text. Faults that begin too close together share one, by their numbers.
+    fn labels(&self, faults: &[FaultFigures]) -> Vec<(f64, String)> {
+        let mut starts: Vec<_> =
+            (1..).zip(faults).map(|(number, it)| (self.x(it.at_s), number, &it.action)).collect();
+        starts.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let width = |text: &str| CHARACTER * (text.chars().count() + 1) as f64;
+        let (mut labels, mut rest) = (Vec::new(), &starts[..]);
+        while let [(x, first, action), ..] = *rest {
+            let mut texts = [(1, format!("{first}. {action}")), (1, first.to_string())]
+                .into_iter()
+                .chain((2..=rest.len()).map(|count| (count, format!("{first}–{}", rest[count - 1].1))));
+            // A number may reach into the margin.
+            let fits = |(count, text): &(usize, String)| match rest.get(*count) {
+                Some(next) => x + width(text) <= next.0,
+                None => x + width(text) <= 100.0 || !text.contains('.'),
+            };
+            let (count, text) = texts.find(fits).expect("a label for all that are left fits");
+            labels.push((x.min(108.0 - width(&text)), text));
+            rest = &rest[count..];
+        }
+        labels
+    }
+
+    fn draw(&self, faults: &[FaultFigures]) -> Markup {
         let deadline = self.y(self.deadline_ms);
-        let (mut starts, mut free_from): (Vec<_>, _) = (incidents.iter().collect(), 0.0);
-        starts.sort_by_key(|incident| incident.at);
-        starts.retain(|incident| {
-            let from = self.x(incident.at.as_secs_f64());
-            (from >= free_from).then(|| free_from = from + LABELS_APART).is_some()
-        });
         html! {
             svg role="img" aria-label="Latency over time" {
                 @for ms in (self.decades.0..=self.decades.1).map(|decade| 10_f64.powi(decade)) {
@@ -173,15 +201,14 @@ impl<'a> Chart<'a> {
                 @for seconds in (0..=5).map(|fifth| self.seconds * f64::from(fifth) / 5.0) {
                     text x=(percent(self.x(seconds))) y=(HEIGHT - 4.0) text-anchor="middle" { (seconds as f32) " s" }
                 }
-                @for incident in incidents {
-                    @let (from, until) = (self.x(incident.at.as_secs_f64()), self.x(incident.until.as_secs_f64()));
+                @for fault in faults {
+                    @let (from, until) = (self.x(fault.at_s), self.x(fault.until_s));
                     rect.fault x=(percent(from)) width=(percent((until - from).max(0.3))) y=(TOP) height=(BOTTOM - TOP) {
-                        title { (incident.effect.name()) }
+                        title { (fault.action) }
                     }
                 }
-                @for incident in starts {
-                    @let from = self.x(incident.at.as_secs_f64());
-                    text x=(percent(from)) y="12" text-anchor=(if from > 85.0 { "end" } else { "start" }) { (incident.effect.name()) }
+                @for (x, text) in self.labels(faults) {
+                    text.label x=(percent(x)) y="12" { (text) }
                 }
                 line.deadline x1="0" x2="100%" y1=(deadline) y2=(deadline) {}
                 text x="100%" y=(deadline - 4.0) text-anchor="end" { "deadline " (self.deadline_ms as f32) " ms" }

@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use indicatif::HumanCount;
-use tidegate_check::TrafficFigures;
+use tidegate_check::{FaultFigures, TrafficFigures};
 use tidegate_scenario::{Kind, Traffic};
 
 use super::{Conclusion, GatewayCosts, Mode, Report};
@@ -26,7 +26,7 @@ impl Display for Report {
 
 impl Report {
     /// In the scenario's order.
-    pub fn traffic(&self) -> impl Iterator<Item = (&Traffic, &TrafficFigures)> {
+    pub fn traffic(&self) -> impl Iterator<Item = (&Traffic, &TrafficFigures)> + Clone {
         self.scenario.traffic.iter().filter_map(|it| Some((it, self.verdict.traffic.get(&it.name)?)))
     }
 
@@ -74,17 +74,51 @@ impl Report {
         Ok(())
     }
 
-    /// With a heading. A stop that two faults answer for is counted under one.
+    /// With a heading, and a last row for the failures that are charged to no fault. Without faults, only the heading.
     pub(super) fn fault_rows(&self) -> Vec<Vec<String>> {
-        let mut rows = vec![row("fault|nodes|at|stops failed|longest outage")];
-        rows[0].extend(self.gateways.as_ref().map(|_| "not braked".into()));
-        rows.extend(self.verdict.faults.iter().map(|fault| {
-            let (at, outage) = (format!("{:.1} s", fault.at_s), format!("{:.0} ms", fault.stop_outage_ms));
-            let failed = fault.stops_charged.to_string();
-            let outage = if fault.stops_charged == 0 && fault.stops_failed > 0 { "-".into() } else { outage };
-            let row = [fault.action.clone(), node_list(&fault.nodes), at, failed, outage];
-            row.into_iter().chain(fault.not_braked_charged.map(|count| count.to_string())).collect()
+        let faults = &self.verdict.faults;
+        let of_due = |charged: u64, due: u64| match due {
+            0 => "-".into(),
+            _ => format!("{} of {}", HumanCount(charged), HumanCount(due)),
+        };
+        let mut rows = vec![row("fault|nodes|at|stops failed|longest outage|not braked|others failed")];
+        rows.extend(faults.iter().map(|fault| {
+            vec![
+                fault.action.clone(),
+                node_list(&fault.nodes),
+                format!("{:.1} s", fault.at_s),
+                of_due(fault.stops_charged, fault.stops_due),
+                // Stops only sample an outage, which may have ended long before the next.
+                fault.charged_outage_ms.map_or("-".into(), |ms| format!("≤ {:.0} ms", ms.ceil())),
+                fault
+                    .not_braked_charged
+                    .filter(|&it| it + fault.stops_due > 0)
+                    .map_or("-".into(), |it| HumanCount(it).to_string()),
+                of_due(fault.others_charged, fault.others_due),
+            ]
         }));
+        let rest = |due: u64, failed: u64, charged: fn(&FaultFigures) -> u64| match due {
+            0 => "-".into(),
+            _ => HumanCount(failed.saturating_sub(faults.iter().map(charged).sum())).to_string(),
+        };
+        let [late, unbraked, all] = self.failed_stops();
+        let others = self.traffic().filter(|(traffic, _)| !matches!(traffic.kind, Kind::Stop { .. }));
+        let moments = || others.clone().flat_map(|(_, figures)| &figures.timeline);
+        let failed = moments().map(|it| it.valid - it.on_time).sum();
+        rows.extend((!faults.is_empty()).then(|| {
+            vec![
+                "no fault".into(),
+                String::new(),
+                String::new(),
+                rest(all, late, |it| it.stops_charged),
+                String::new(),
+                rest(all, unbraked, |it| it.not_braked_charged.unwrap_or(0)),
+                rest(moments().map(|it| it.valid).sum(), failed, |it| it.others_charged),
+            ]
+        }));
+        if self.gateways.is_none() {
+            rows.iter_mut().for_each(|row| _ = row.remove(5));
+        }
         rows
     }
 

@@ -1,0 +1,217 @@
+//! What each fault can be shown to have cost.
+//!
+//! That an operation failed after a fault shows nothing: on a lossy network it might have failed anyway. So operations
+//! are sorted by the faults that can have reached them, and a fault is charged only with the failures beyond the rate
+//! of those that met the same faults but it. The rest pass to those other faults, and in the end to none.
+
+use std::collections::BTreeMap;
+
+use tidegate_scenario::Effect;
+
+use crate::{FaultEvent, FaultFigures, MILLISECOND, Nanos, Plan, Run, TrafficFigures, nanos};
+
+/// A zone may take this long to serve again after a fault has ended.
+const RECOVERY: Nanos = 1000 * MILLISECOND;
+/// How seldom chance alone may give as many failures, for a fault that takes time and for one that should take none.
+const CHANCE_MAX: [f64; 2] = [0.05, 0.001];
+
+/// One stop. Its due time counts from the start of the warm-up.
+pub(crate) struct Stop {
+    pub(crate) due: Nanos,
+    pub(crate) deadline: Nanos,
+    pub(crate) sender: u32,
+    /// Each of its zones, and whether it was on time there.
+    pub(crate) zones: Vec<(u32, bool)>,
+}
+
+/// The faults that can have reached an operation, by their places in the run, and whether each still stood.
+/// The latest is last, and those that should take no time are first.
+type Suspects = Vec<(usize, bool)>;
+
+/// Operations by their suspects.
+struct Samples<'a> {
+    run: &'a Run,
+    groups: BTreeMap<Suspects, Sample>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Sample {
+    due: u64,
+    failed: u64,
+    outage: Nanos,
+}
+
+/// What is charged to one fault, of the operations that it can have reached.
+#[derive(Clone, Copy, Default)]
+struct Cost {
+    due: u64,
+    charged: u64,
+    outage_ms: Option<f64>,
+}
+
+/// `brakes` has the same stops, judged at their gateways.
+pub(crate) fn fault_figures<'a>(
+    plan: &Plan,
+    run: &Run,
+    (stops, brakes): (Vec<Stop>, Vec<Stop>),
+    others: impl Iterator<Item = (&'a tidegate_scenario::Traffic, &'a TrafficFigures)>,
+    moment_length: Nanos,
+) -> Vec<FaultFigures> {
+    let [stops, brakes] = [stops, brakes].map(|stops| with_outages(plan, stops));
+    let [of_stops, of_brakes] = [&stops, &brakes].map(|stops| costs_to_stops(plan, run, stops));
+    let mut of_others = vec![Cost::default(); run.faults.len()];
+    for (traffic, figures) in others {
+        let mut samples = Samples { run, groups: BTreeMap::new() };
+        for moment in &figures.timeline {
+            let from = run.epoch + plan.measured().start + (moment.at_s * 1e9) as Nanos;
+            let sample = Sample { due: moment.valid, failed: moment.valid - moment.on_time, outage: 0 };
+            samples.add((from, from + moment_length + nanos(traffic.deadline)), |_| true, sample);
+        }
+        for (sum, cost) in of_others.iter_mut().zip(samples.costs()) {
+            (sum.due, sum.charged) = (sum.due + cost.due, sum.charged + cost.charged);
+        }
+    }
+    let seconds = |at: Nanos| (at - run.epoch - plan.measured().start) as f64 / 1e9;
+    let (has_gateways, mut is_counted) = (plan.scenario.terminal.gateways, vec![false; stops.len()]);
+    let figures = run.faults.iter().enumerate().map(|(index, fault)| FaultFigures {
+        action: fault.effect.name().into(),
+        at_s: seconds(fault.from),
+        until_s: seconds(fault.until.min(run.epoch + plan.drained())),
+        nodes: fault.nodes.clone(),
+        stops_failed: outages_after(run, fault, &stops).count() as u64,
+        stops_failed_earlier: outages_after(run, fault, &stops)
+            .map(|(at, _)| u64::from(std::mem::replace(&mut is_counted[at], true)))
+            .sum(),
+        stop_outage_ms: outages_after(run, fault, &stops).map(|it| it.1).max().unwrap_or(0) as f64 / 1e6,
+        stops_not_braked: has_gateways.then(|| outages_after(run, fault, &brakes).count() as u64),
+        stops_due: of_stops[index].due,
+        stops_charged: of_stops[index].charged,
+        charged_outage_ms: of_stops[index].outage_ms,
+        not_braked_charged: has_gateways.then_some(of_brakes[index].charged),
+        others_due: of_others[index].due,
+        others_charged: of_others[index].charged,
+    });
+    figures.collect()
+}
+
+/// Gives each stop that failed the longest time until the next that was on time in one of its failed zones.
+fn with_outages(plan: &Plan, mut stops: Vec<Stop>) -> Vec<(Stop, Option<Nanos>)> {
+    // Latest first; of two stops due together, the one on time ends the other's outage.
+    stops.sort_by_key(|stop| (-stop.due, stop.zones.iter().any(|&(_, on_time)| !on_time)));
+    let mut next_on_time = vec![plan.measured().end; plan.scenario.terminal.zones as usize];
+    let with_outage = |stop: Stop| {
+        let mut outage = None;
+        for &(zone, on_time) in &stop.zones {
+            let next = &mut next_on_time[zone as usize];
+            if on_time {
+                *next = stop.due;
+            } else {
+                outage = outage.max(Some(*next - stop.due));
+            }
+        }
+        (stop, outage)
+    };
+    stops.into_iter().map(with_outage).collect()
+}
+
+/// With their places: of the stops that failed from this fault until the next, or until its own end if that is later.
+fn outages_after(
+    run: &Run,
+    fault: &FaultEvent,
+    stops: &[(Stop, Option<Nanos>)],
+) -> impl Iterator<Item = (usize, Nanos)> {
+    let next = run.faults.iter().map(|it| it.from).filter(|&from| from > fault.from).min();
+    let (span, epoch) = (fault.from..next.map_or(Nanos::MAX, |next| next.max(fault.until)), run.epoch);
+    let own =
+        stops.iter().enumerate().filter(move |(_, (it, _))| span.contains(&(epoch + it.due + it.deadline)));
+    own.filter_map(|(at, (_, outage))| Some((at, (*outage)?)))
+}
+
+fn costs_to_stops(plan: &Plan, run: &Run, stops: &[(Stop, Option<Nanos>)]) -> Vec<Cost> {
+    let mut samples = Samples { run, groups: BTreeMap::new() };
+    for (stop, outage) in stops {
+        let reaches = |fault: &FaultEvent| {
+            let mut zones = stop.zones.iter().filter(|&&(_, on_time)| outage.is_none() || !on_time);
+            let strikes_sender = match fault.effect {
+                Effect::KillClient => plan.as_client(stop.sender).is_some(),
+                Effect::KillGateway | Effect::PauseGateway => false,
+                Effect::Partition { .. } => true,
+                _ => plan.as_client(stop.sender).is_none(),
+            };
+            strikes_sender && fault.is_in(plan, plan.zone_of(stop.sender))
+                || fault.effect != Effect::KillClient && zones.any(|&(zone, _)| fault.is_in(plan, zone))
+        };
+        let due = run.epoch + stop.due;
+        let sample = Sample { due: 1, failed: outage.is_some().into(), outage: outage.unwrap_or(0) };
+        samples.add((due, due + stop.deadline), reaches, sample);
+    }
+    samples.costs()
+}
+
+fn takes_no_time(fault: &FaultEvent) -> bool {
+    matches!(fault.effect, Effect::ClockStep { .. } | Effect::ClockDrift { .. } | Effect::Add)
+}
+
+impl Samples<'_> {
+    /// Of operations that were under way between these times.
+    fn add(&mut self, (from, until): (Nanos, Nanos), reaches: impl Fn(&FaultEvent) -> bool, more: Sample) {
+        let faults = &self.run.faults;
+        let is_suspect =
+            |it: &FaultEvent| it.from <= until && from < it.until.saturating_add(RECOVERY) && reaches(it);
+        let suspects = faults.iter().enumerate().filter(|(_, it)| is_suspect(it));
+        let mut suspects: Suspects = suspects.map(|(at, it)| (at, from < it.until)).collect();
+        suspects.sort_by_key(|&(at, _)| (!takes_no_time(&faults[at]), faults[at].from));
+        self.groups.entry(suspects).or_default().add(more);
+    }
+
+    /// By fault.
+    fn costs(self) -> Vec<Cost> {
+        let mut costs = vec![Cost::default(); self.run.faults.len()];
+        for (suspects, sample) in &self.groups {
+            suspects.iter().for_each(|&(fault, _)| costs[fault].due += sample.due);
+        }
+        // A list sorts after all that it begins with, so each group has had what the longer ones leave to it.
+        let mut open = self.groups.clone();
+        while let Some((mut suspects, sample)) = open.pop_last()
+            && let Some((fault, _)) = suspects.pop()
+        {
+            let mut without =
+                (0..=suspects.len()).rev().filter_map(|length| self.groups.get(&suspects[..length]));
+            let usual = without.find(|it| it.due > 0).copied().unwrap_or_default();
+            let charged = sample.excess_over(usual, takes_no_time(&self.run.faults[fault]));
+            let cost = &mut costs[fault];
+            cost.charged += charged;
+            if charged > 0 && sample.outage > 0 {
+                cost.outage_ms = Some(cost.outage_ms.unwrap_or(0.0).max(sample.outage as f64 / 1e6));
+            }
+            let outage = if charged > 0 { 0 } else { sample.outage };
+            let rest = Sample { due: sample.due - charged, failed: sample.failed - charged, outage };
+            open.entry(suspects).or_default().add(rest);
+        }
+        costs
+    }
+}
+
+impl Sample {
+    fn add(&mut self, more: Self) {
+        *self = Self {
+            due: self.due + more.due,
+            failed: self.failed + more.failed,
+            outage: self.outage.max(more.outage),
+        };
+    }
+
+    /// The failures beyond the usual rate, or none if chance could well have given as many.
+    fn excess_over(self, usual: Self, is_harmless: bool) -> u64 {
+        // With nothing to compare, only a fault that takes time is taken for the cause.
+        let doubt = u64::from(is_harmless);
+        let usual = (usual.failed + doubt) as f64 / (usual.due + doubt).max(1) as f64;
+        let (due, failed) = (self.due as f64, self.failed as f64);
+        // Chernoff's bound on the binomial's tail.
+        let surprise =
+            |seen: f64, expected: f64| if seen > 0.0 { seen * (seen / expected).ln() } else { 0.0 };
+        let chance = (-surprise(failed, due * usual) - surprise(due - failed, due * (1.0 - usual))).exp();
+        let is_shown = failed > due * usual && chance < CHANCE_MAX[usize::from(is_harmless)];
+        if is_shown { (failed - due * usual).round() as u64 } else { 0 }
+    }
+}
