@@ -25,12 +25,6 @@ class Faults(run.Faults):
         self.abandoned = {}
         (cluster.dir / "given-up").mkdir()
 
-    def _start(self, rng):
-        self.c.start(*rng.sample(NODES, len(NODES)))
-        self.c.healthy()
-        for n in range(2):
-            self.c.start_client(f"client-{n}", rng.getrandbits(32), self.rate)
-
     def restore(self, rng, node):
         c = self.c
         c.finish("client-0")
@@ -38,7 +32,7 @@ class Faults(run.Faults):
         c.stop("client-1", "history")
         backup, kept = {it: c.save(it) for it in NODES}, {*(c.dir / "records").iterdir()}
         notes = (c.dir / "records/runner.jsonl").read_text()
-        self._start(rng)
+        self._start_all(rng)
         time.sleep(rng.uniform(0.2, 2))
         getattr(self, rng.choice(["kill", "pause", "isolate", "outage", "drain"]))(rng, node)
         c.stop(*NODES, "client-0", "client-1")
@@ -50,7 +44,7 @@ class Faults(run.Faults):
         self.abandoned, empty = {it: c.save(it) for it in NODES}, rng.choice([None, rng.choice(NODES)])
         for it in NODES:
             c.restore(it, {} if it == empty else backup[it])
-        self._start(rng)
+        self._start_all(rng)
         c.follow_history()
 
     def given_up(self, rng, node):

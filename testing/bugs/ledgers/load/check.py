@@ -10,6 +10,18 @@ from collections import Counter, defaultdict
 MS = 1_000_000
 SAFETY = {"stop", "resume", "halt", "grant", "revoke"}
 
+# For each kind that opens an interlock or grants a permit on one actor, those that undo that.
+CLOSERS = {"resume": {"stop", "unlock"}, "rest": {"stop", "unlock"}}
+CLOSERS |= {"grant": {"revoke", "unlock"}, "lock": {"revoke", "unlock"}}
+
+
+def sender(send):
+    return send["turn"]["actor"] if "turn" in send else send["sender"]
+
+
+def sent_at(send):
+    return (send["turn"]["s"][0], send["turn"]["t1"]) if "turn" in send else (send["at"], send["at"])
+
 
 def brief(it):
     if isinstance(it, dict) and "run" in it:
@@ -58,6 +70,8 @@ class Judge:
         for turn in self.turns:
             turn["id"] and self.got[turn["id"], turn["actor"]].append(turn)
         self.acts = {a["id"]: {**a, "turn": t} for t in self.turns for a in t["acts"] if "id" in a}
+        self.sent = {a["id"]: a for a in self.record["sends"]}
+        self.places = {t["run"]: n for both in self.chains.values() for it in both for n, t in enumerate(it)}
 
     def chain(self, at):
         chain = []
@@ -108,7 +122,7 @@ class Judge:
                 reports[turn["actor"], turn["note"]["ticket"]].append(turn)
         sends = [a for a in self.acts.values() if "to" in a] + self.record["sends"]
         stops = {
-            (a["turn"]["actor"] if "turn" in a else a["sender"], a["to"][0])
+            (sender(a), a["to"][0])
             for a in sends
             if a.get("priority") == "safety" or a.get("turn", {}).get("part") == "latch"
         }
@@ -116,11 +130,11 @@ class Judge:
             if a["id"] in self.unsure_ids:
                 continue
             turn, got = a.get("turn"), [self.got.get((a["id"], to), [None])[0] for to in a["to"]]
-            sender, sent = (turn["actor"], turn["s"]) if turn else (a["sender"], [a["at"], None])
+            by, sent = sender(a), turn["s"] if turn else [a["at"], None]
             is_group = a["do"] in ("atomic", "ordered", "wide")
             for to, ran in zip(a["to"], got):
                 if ran:
-                    lines[sender, to].append((number, a, ran))
+                    lines[by, to].append((number, a, ran))
                     self.need("early", ran["s"][1] >= sent[0] + a.get("release", 0) * MS, a, ran)
                     if turn and "within" in a:
                         self.need("late", ran["t1"] <= sent[1] + a["within"] * MS, a, ran)
@@ -130,7 +144,7 @@ class Judge:
                     self.need("unordered", all(x["t1"] <= y["s"][1] for x, y in zip(got, got[1:])), a, got)
             if a["do"] == "ask":
                 continue
-            heard = reports[sender, a["ticket"]] if turn else a["results"]
+            heard = reports[by, a["ticket"]] if turn else a["results"]
             for to, ran in list(zip(a["to"], got))[: 1 if is_group else None]:
                 if turn:
                     own = [it for it in heard if is_group or it["note"]["to"] == to]
@@ -151,7 +165,7 @@ class Judge:
                 final = [word for word in words if not word.startswith("Unconfirmed")]
                 self.need("two_outcomes", len(final) <= 1 and len(set(words)) == len(words), a, words)
                 self.need("final_first", not final or words[-1] == final[-1], a, words)
-                if sender not in self.retired and a["do"] != "answer" and not a.get("killed"):
+                if by not in self.retired and a["do"] != "answer" and not a.get("killed"):
                     self.need("no_outcome", words, a, ran)
                     turn and self.need(
                         "never_settles", final or "last: false" not in "".join(words[-1:]), a, ran, words
@@ -166,7 +180,14 @@ class Judge:
                     if "(Retired" in word:
                         self.need("false_retired", any(it in self.retired for it in a["to"]), a, word)
                     if "(Superseded" in word:
-                        self.need("false_superseded", any((sender, it) in stops for it in a["to"]), a, word)
+                        # The clocks' doubt counts for the closing, and a fault can widen it.
+                        since = sent[0] - 50 * MS if self.calm(sent[0], sent[0] + a["within"] * MS) else 0
+                        until = sent[0] + (a["within"] + 3000) * MS if since else self.record["end"]
+                        kinds = zip(a["to"], a.get("kinds") or [a["kind"]] * len(a["to"]))
+                        closed = any(self.was_superseded(*it, since, until) for it in kinds)
+                        self.need(
+                            "false_superseded", closed or any((by, it) in stops for it in a["to"]), a, word
+                        )
                     if "(TimeLost" in word:
                         self.need("false_time_lost", any(it[0] == "power" for it in self.record["faults"]), a)
                     odd = re.search(
@@ -184,7 +205,14 @@ class Judge:
                         and a["turn"]["t1"] > b["turn"]["s"][0]
                     ):
                         continue
-                    self.need("reordered", x["s"][0] <= y["s"][1], a, x, b, y)
+                    # Two turns of one part have their order from its chain, which is surer than their times.
+                    is_swapped = (
+                        "turn" in a
+                        and a["turn"]["part"] == b["turn"]["part"]
+                        and self.places[a["turn"]["run"]] > self.places[b["turn"]["run"]]
+                    )
+                    first, second = (y, x) if is_swapped else (x, y)
+                    self.need("reordered", first["s"][0] <= second["s"][1], a, x, b, y)
 
     def timers(self):
         told = defaultdict(list)
@@ -242,43 +270,48 @@ class Judge:
                 failures = sum("HandlerFailed" in it["note"]["outcome"] for it in turns)
                 self.need("timer_told_twice", failures <= 1 and len(turns) - failures <= 1, turns)
                 a = self.acts.get(about)
+                for it in turns if a else []:
+                    if it["note"]["outcome"] == "Missed(Superseded)":
+                        setter, failures = a["turn"], failures + 1
+                        since = setter["s"][0] - MS
+                        holds = self.was_superseded(setter["actor"], a["kind"], since, it["t1"], setter)
+                        self.need("needless_supersession", holds, a, it)
                 if a and a["kind"] in {"run", *SAFETY} and "deadline" not in a:
-                    failures += sum(self.was_superseded(a, it) for it in turns)
                     self.need("free_timer_missed", failures == len(turns), a, turns)
 
-    def was_superseded(self, a, report):
-        """The manual ends an overdue safety timer that would open what a later cause has closed."""
-        if report["note"]["outcome"] != "Missed(Superseded)" or a["kind"] not in ("resume", "grant"):
-            return False
-        closers = {"unlock", "stop" if a["kind"] == "resume" else "revoke"}
-        if a["kind"] == "resume" and any(it[0] == "edit" for it in self.record["faults"]):
-            closers.add("halt")
-        due = a["turn"]["s"][0] + a["after"] * MS
-        has_new_leader = a["turn"]["run"] >> 28 != report["run"] >> 28 or not self.calm(due, report["t1"])
-
-        def is_later(turn):
-            timer = self.acts.get(turn["id"], {})
-            if timer.get("do") in ("timer", "stimer"):
-                # Each wait has its drift, and the clocks of two leaders their doubt.
-                return timer["turn"]["s"][1] + timer["after"] * MS * 1.002 + MS // 2 > due
-            return turn["s"][1] > due and (turn["part"] == "latch" or has_new_leader)
-
+    def was_superseded(self, actor, kind, since, until, setter=None):
+        """An opening that was decided at `since` gives way to a later closing, but not to the turn that set it."""
+        closers = CLOSERS.get(kind, set())
+        if kind in ("resume", "rest") and any(it[0] == "edit" for it in self.record["faults"]):
+            closers = closers | {"halt"}
         return any(
-            turn["kind"] in closers
-            and turn["key"] == a["key"]
-            and turn["s"][0] < report["t1"]
-            and is_later(turn)
-            for chain in self.chains[a["turn"]["actor"]]
+            turn["kind"] in closers and turn is not setter and since <= turn["t1"] and turn["s"][0] < until
+            for chain in self.chains.get(actor, [])
             for turn in chain
         )
 
+    def follows(self, opening, closing):
+        """Whether an opening may have been decided after a closing. One sender's sends are decided in their order."""
+        a, b = (self.acts.get(it["id"]) or self.sent.get(it["id"]) for it in (closing, opening))
+        if not b:
+            return True
+        if a and "to" in a and "to" in b and sender(a) == sender(b) and sent_at(a)[0] <= sent_at(b)[1]:
+            return True
+        # A client's send went through a pipe, so only its release says how early it was made.
+        decided = b["turn"]["t1"] if "turn" in b else opening["s"][1] - b["release"] * MS
+        return decided >= closing["s"][0]
+
     def requires(self, turns, message, after, revoked_by, within, at_least=0):
-        permits = defaultdict(list)
+        permits, revoked = defaultdict(list), {}
         for turn in turns:
             live = permits[turn["key"]]
             if turn["kind"] == after:
-                live.append({"turn": turn, "ends": 1 << 62})
+                by = after in CLOSERS and revoked.get(turn["key"])
+                live.append(
+                    {"turn": turn, "ends": 1 << 62, "older_than": by and not self.follows(turn, by) and by}
+                )
             elif turn["kind"] in revoked_by:
+                revoked[turn["key"]] = turn
                 for permit in live[-60:]:
                     permit["ends"] = min(permit["ends"], turn["t1"])
             elif turn["kind"] == message:
@@ -290,7 +323,9 @@ class Judge:
                     and turn["s"][1] >= it["turn"]["t1"] + at_least * MS
                 ]
                 self.need(f"requires_{message}", good, turn, live[-2:])
-                good and live.remove(good[0])
+                fresh = [it for it in good if not it["older_than"] or turn["s"][0] <= it["older_than"]["t1"]]
+                good and self.need("moves_on_older_permit", fresh, turn, good[-1])
+                good and live.remove((fresh or good)[0])
 
     def lately(self, turns, message, after, within):
         last = None
@@ -334,6 +369,7 @@ class Judge:
             ):
                 continue
             turns, closed, cycle = sorted(body + latch, key=lambda turn: turn["s"][0]), {}, None
+            unopened = defaultdict(list)  # The closings that no opening has followed.
             self.requires(turns, "lift", "lock", ("unlock", "revoke"), 400)
             self.requires(turns, "drive", "grant", ("unlock", "revoke"), 600, 5)
             if self.is_crossed:
@@ -344,10 +380,14 @@ class Judge:
                 kind, by = turn["kind"], closed.get(turn["key"])
                 if kind in ("stop", "unlock"):
                     closed[turn["key"]] = by or turn
+                    unopened[turn["key"]].append(turn)
                 elif kind in ("resume", "rest"):
                     closed[turn["key"]] = None
+                    unopened[turn["key"]] = [it for it in unopened[turn["key"]] if not self.follows(turn, it)]
                 elif kind == "haul":
                     self.need("interlock", not by or turn["s"][0] <= by["t1"], by, turn)
+                    ended = [it for it in unopened[turn["key"]] if it["t1"] < turn["s"][0]]
+                    self.need("moves_on_older_restart", not ended, turn, ended)
                 elif kind == "cycle":
                     cycle = turn
                 elif kind == "cross":

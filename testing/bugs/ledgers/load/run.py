@@ -110,6 +110,13 @@ PROFILES = dict(
         fails=0.003,
         reacts=0.001,
     ),
+    restarts=dict(
+        kinds="haul haul haul haul lift drive lock lock rest rest unlock run run".split(),
+        timers="rest lock unlock run".split(),
+        members="rest lock unlock haul".split(),
+        steps="send stop timer timer stimer atomic ordered spend".split(),
+        afters=[0, 5, 30, 100, 600, 1500],
+    ),
     lives=dict(PLAIN, steps="send send spawn spawn retire atomic ordered ask stop timer grow".split()),
 )
 

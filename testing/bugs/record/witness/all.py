@@ -23,6 +23,8 @@ PROFILES = {
     "--faults kill,pause,stutter,links,one_link,client_link,lossy,jitter,reboot,kill_two,move,mute,deaf,swap_gateway",
     "restarts": "--rate 100 --mix basic,far,patient,edges,rules,timers,tokens,asks "
     "--faults blackout,full_stop,power_cut,cell_power_cut,staggered_reboot,wipe,rollback,corrupt,wiped_move,new_rules",
+    "stops": "--rate 60 --mix restarts,restarts,restarts,restarts,brakes "
+    "--faults power_cut,cell_power_cut,blackout,staggered_reboot,kill,pause,stutter,isolate,kill_two,swap_gateway",
     "forgetting": '--rate 120 --set settle_within="2s" --set shard_memory_mib=16 --faults long_cut,pause_client,kill_client,mute,deaf,kill,flood',
 }
 

@@ -52,17 +52,16 @@ def cores_for(name):
 
 
 class Cluster:
-    def __init__(self, name, replace_after="5s", rules=None, settings=()):
-        """`settings` are lines of the cluster file, such as `tick = "1ms"`."""
-        built = build()
+    def __init__(self, name, replace_after="5s", rules=None, settings=(), old_program=None):
+        """`settings` are lines of the cluster file, such as `tick = "1ms"`. An `old_program` runs until `upgrade`."""
+        self.built = Path(tempfile.mkdtemp(prefix="witness-"), "built")  # A later build must not change it.
+        shutil.copy(build(), self.built)
+        self.program = self.built.with_name("witness")
+        shutil.copy(old_program or self.built, self.program)
         if ctypes.CDLL(None).unshare(0x40000000) != 0:  # CLONE_NEWNET
             give_up("a network namespace is needed: run as root")
         shell("ip link set lo up", f"ip address add {ADDRESS}/32 dev lo")
         self.dir = Path(tempfile.mkdtemp(prefix=f"witness-{name}-", dir="/dev/shm"))
-        self.program = Path(
-            tempfile.mkdtemp(prefix="witness-"), "witness"
-        )  # A later build must not change it.
-        shutil.copy(built, self.program)
         (self.dir / "records").mkdir()
         self.numbers, self.running, self.rules, self.lock = itertools.count(1), {}, [], threading.Lock()
         self.boots, self.mix, self.device = {}, "basic", None
@@ -122,6 +121,11 @@ class Cluster:
     def reboot(self, *nodes):
         """Of nodes that are not running. To them it is another boot of the host, with another clock."""
         self.boots |= {node: next(self.numbers) * 7919 % 100_003 for node in nodes}
+
+    def upgrade(self):
+        """Of nodes and clients that are not running, by the steps in CHANGELOG.md."""
+        shutil.copy(self.built, self.program)
+        self.note("upgraded")
 
     def follow_history(self):
         self.launch("history", "history", "--follow", "--append", "history.jsonl")
@@ -281,7 +285,7 @@ class Cluster:
             time.sleep(2.5 if states is None else 1)
             if states == (states := self.dump()):
                 break
-        nodes = [name for name in NODES if name in self.running]
+        nodes, rest = [name for name in NODES if name in self.running], now()
         for left in reversed(range(8)):
             self.stop(*nodes, signal=15)
             self.start(*nodes)
@@ -293,7 +297,7 @@ class Cluster:
             self.note("earlier_states", states=reopened)
             time.sleep(2.5)
             states = self.dump()
-        self.note("states", states=states, reopened=reopened)
+        self.note("states", states=states, reopened=reopened, rest=rest)
 
 
 def order(

@@ -13,11 +13,13 @@ from checks.brakes import Brakes
 from checks.later import Later
 from checks.messages import Messages
 from checks.owed import Owed
+from checks.restarts import Restarts
 from checks.rules import Rules
 
 STEPS = """chains gates link deliveries zones outcomes order service permits interlocks gatherings windows demands
     timers questions children history brakes resumes stopped_zones
-    spent_permits closings latches timer_times stops_timers brake_times failed_resumes"""
+    spent_permits closings latches timer_times stops_timers brake_times failed_resumes
+    restarts supersessions starts late_turns"""
 # What a user would expect, but the documents do not promise. These are counted, and fail only a strict run.
 UNPROMISED = {
     "moves_after_stop",
@@ -41,7 +43,7 @@ def spread(times):
     return "/".join(f"{times[int(q * (len(times) - 1))] / MS:.1f}" for q in (0.5, 0.99, 1))
 
 
-class Judge(Messages, Rules, Owed, Brakes, Later):
+class Judge(Messages, Rules, Owed, Brakes, Later, Restarts):
     def __init__(self, directory, records=None):
         self.directory, self.r = Path(directory), records or load(directory)
         self.found, self.cases, self.figures, self.spreads = (

@@ -22,6 +22,7 @@ DISK, MOVES = {"wipe", "rollback", "corrupt"}, {"drain", "replace", "move", "out
 ALONE = {"blackout", "full_stop", "power_cut", "cell_power_cut", "wiped_move", "kill_two", "new_rules"}
 ALONE |= {"staggered_reboot", "backlog_kill", "long_cut", "stop_takeover"}
 MIX = "basic,basic,basic,basic,basic,basic,timers,failures,asks,far,large,slow,rules,brakes,tangle,tokens,blinks,edges"
+MIX += ",restarts"
 # At most one fault of each of these sets is in a round. For the first two, that is the docs' fault model.
 EXCLUSIVE = [DISK, MOVES | {"rollback"}, {"pause_client", "kill_client", "swap_gateway", "long_pause"}]
 
@@ -57,6 +58,27 @@ class Faults:
         code, text = self.c.command(*args, "--timeout", "40")
         if code:
             self.c.note("trouble", check="recovery", text=f"{args}: {text}")
+
+    def _start_all(self, rng):
+        self.c.start(*rng.sample(NODES, len(NODES)))
+        self.c.healthy()
+        for n in range(2):
+            self.c.start_client(f"client-{n}", rng.getrandbits(32), self.rate)
+
+    def _upgrade(self, rng):
+        """One client sends until the nodes stop, so timers and held messages wait through it."""
+        since = now()
+        self.c.finish("client-0")
+        self.c.stop(*NODES, signal=rng.choice([15, 15, 9]))
+        self.c.stop("client-1", "history")
+        self.c.upgrade()
+        if is_cut := rng.random() < 0.5:
+            self.c.reboot(*NODES)
+        self._start_all(rng)
+        self.c.follow_history()
+        self.c.note("fault", name="upgrade", node="", since=since)
+        self.c.note("round", faults=[["power_cut" if is_cut else "full_stop", ""]], since=since)
+        print("upgraded", "after a power cut" * is_cut, flush=True)
 
     def kill(self, rng, node):
         self._down(node, rng.uniform(0, 2.5))
@@ -167,10 +189,14 @@ class Faults:
         with ThreadPoolExecutor(1) as pool:
             moved = pool.submit(self.c.command, "move", actor, "--to", spare, "--timeout", "40")
             time.sleep(rng.uniform(0, 0.4))
+            had_ended = moved.done()
             self.wipe(rng, wiped := rng.choice([node, spare]))
         code, text = moved.result()
-        if code and wiped == spare and f"{spare} does not answer" in text:
-            self._operate("move", actor, "--to", spare)  # The wipe came first. Now it must work.
+        # Only the refusal that comes before any order, and only if the spare was down before the command ended.
+        if code and wiped == spare and not had_ended and f"{spare} does not answer" in text:
+            self.c.expect("start it first" in text, "recovery", f"move {actor} to {spare}: {text}")
+            self.c.healthy()
+            self._operate("move", actor, "--to", spare)
         else:
             self.c.expect(not code, "recovery", f"move {actor} to {spare}: {text}")
 
@@ -355,15 +381,17 @@ def main(make=Faults):
         "--strict", action="store_true", help="fail on what is expected but not promised, too"
     )
     parser.add_argument("--keep", action="store_true", help="keep the records of a run that passed")
+    parser.add_argument("--upgrade-from", help="this folder's program, built on 0.5.0, for the first third")
     args = parser.parse_args()
     names = [name for name in args.faults.split(",") if name != "none"]
     if unknown := {*names} - {*FAULTS}:
         parser.error(f"no such fault: {unknown}")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    with Cluster(f"seed-{args.seed}", settings=args.set) as cluster:
+    with Cluster(f"seed-{args.seed}", settings=args.set, old_program=args.upgrade_from) as cluster:
         for line in (line for line in args.set if line.startswith("settle_within")):
             cluster.note("settle_within", ms=1000 * int(line.split('"')[1].removesuffix("s")))
         cluster.reboot(*NODES)
+        args.upgrade_from or cluster.note("no_history")
         cluster.start(*NODES)
         faults, rng, deck = make(cluster), random.Random(args.seed), []
         faults.rate, faults.usual_wire, cluster.mix = args.rate, (args.delay, args.delay), args.mix
@@ -376,6 +404,8 @@ def main(make=Faults):
         time.sleep(20 if args.prove else 2)
         while names and faults.seats and time.monotonic() < end:
             one_round(faults, rng, deck, names, args.at_once)
+            if args.upgrade_from and time.monotonic() > end - args.seconds * 2 / 3:
+                args.upgrade_from = faults._upgrade(rng)
         time.sleep(max(0.5, end - time.monotonic()))
         cluster.conclude()
     print("records:", cluster.dir, flush=True)

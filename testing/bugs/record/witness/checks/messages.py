@@ -18,6 +18,7 @@ from . import (
     in_time,
     shard,
 )
+from .restarts import OPENERS
 
 ONE_FAILURE = {
     "kill",
@@ -34,7 +35,7 @@ ONE_FAILURE = {
 ONE_FAILURE |= {"reboot", "drain", "replace", "move"}
 NO_FAULT = {"flood", "kill_history"}
 RULED = {
-    *"lift drive enter leave tandem open pass pulse ease use grant revoke fire slot roam horn ride haul".split()
+    *"lift drive enter leave tandem open pass pulse ease use grant revoke fire slot roam horn ride haul creep".split()
 }
 NEVER = {
     "no_such_target",
@@ -74,7 +75,6 @@ class Messages:
                 stands = then and (kept[-1].run if kept else 0) == then[part]["head"]
                 stands = stands and sum(t.amount for t in kept) == then[part]["balance"] and then["sound"]
                 self.require(stands, "reopened", actor, then)
-                self.figures.update(f"late_{t.kind}" for t in self.chain[actor, part][len(kept or []) :])
         self.figures["further_full_stops"] = len(self.r["earlier_states"]) // 2
         self.kinds = grouped(in_time(self.counted.values()), lambda t: t.kind)
         self.runs = grouped(runs.values(), lambda t: t.id)
@@ -108,6 +108,22 @@ class Messages:
                 self.require(send, "ghost", "a report on nothing", report)
                 send and send.reports.append(report)
         self.posted = [s for s in self.sends.values() if s.how not in UNREPORTED and s.how != "child"]
+
+    def late_turns(self):
+        """A turn after the cluster had come to rest must have been waiting for its time, not for a restart."""
+        rest = self.r["states"][0].rest
+        late = {t.run: t for t in self.counted.values() if t.t0 > rest}
+        reported = {r.run: s for s in self.sends.values() for r in s.reports if r.run}
+        is_due = lambda s: s.run in late or s.hi + s.release * MS * 1.1 + 1000 * MS > rest
+        is_retried = lambda s: s.how == "timer" and any(t.fails for t in self.runs[s.id])
+        # A blackout makes a timer wait again, for as long as it did at first.
+        waits_again = lambda s: s.how == "timer" and self.faults(rest - s.release * MS * 1.1, rest)
+        for t in late.values():
+            s = self.sends.get(t.key if t.kind == "timer_report" else t.id) or reported.get(t.run)
+            settles = s and t.run in reported and s.reports[0].outcome == "unconfirmed"
+            holds = s and (settles or is_due(s) or is_retried(s) or waits_again(s))
+            self.require(holds, "turn_waited_for_restart", t, s)
+            self.figures[f"late_{t.kind}"] += 1
 
     def deliveries(self):
         cancelled = {(s.run, s.key) for s in self.sends.values() if s.how == "cancel"}
@@ -223,13 +239,16 @@ class Messages:
         self.figures[f"why_{r.why}"] += 1
         if "the handler failed" in r.text:
             # One that records hundreds of timers on a budget of 60 µs does overrun by itself.
-            overran = lambda t: "deadline" in r.text and self.deeds[t.run] > 500 and t.t1 - t.lo > 2 * MS
+            is_long = lambda t: self.deeds[t.run] > 500 and t.t1 - t.lo > 2 * MS
+            # Its state is saved after `t1`, and the node's deadline is early by the clocks' doubt.
+            is_late = lambda t: t.t1 + 5 * MS >= s.lo + s.within * MS * 0.995
+            overran = lambda t: "deadline" in r.text and is_long(t) and is_late(t)
             true = any(t.fails or overran(t) for t in self.runs[s.id])
             self.require(true, "false_handler_failed", s, r, self.runs[s.id][-2:])
         elif r.why == "expired" and s.how != "command" and s.kind not in RULED and not s.limited:
             early = 5 * MS + s.within * MS // 200 + 40 * MS * bool(self.faults(s.lo, r.at))
             self.require(r.at > s.lo + s.within * MS - early, "false_expired", s, r)
-        elif r.why == "superseded" and s.how != "command" and s.kind != "resume":
+        elif r.why == "superseded" and s.how != "command" and s.kind not in OPENERS:
             later = (o for o in self.by_sender[s.by] if o.priority == "safety" and s.lo <= o.lo <= r.at)
             self.require(
                 s.by.startswith("crane") or any({*o.to} & {*s.to} for o in later), "false_superseded", s, r

@@ -5,6 +5,7 @@ from collections import Counter
 
 from . import BLACKOUTS, MS, SAFETY, deadline, grouped
 from .messages import RULED
+from .restarts import OPENERS
 
 
 class Owed:
@@ -35,7 +36,7 @@ class Owed:
                 )
             if not self.faults(s.lo, t.t0) and not s.fails:
                 self.spreads["timer_ms_past_slack"].append(t.t0 - due - s.release * MS // 10)
-        self.require(not missed or s.within or s.kind in RULED | {"resume"}, "timer_missed", s, reports)
+        self.require(not missed or s.within or s.kind in RULED | {*OPENERS}, "timer_missed", s, reports)
         self.require(len(missed) < 2 and len(reports) - len(missed) < 2, "timer_told_twice", s, reports)
         if len(missed) < len(reports):
             self.require(any(t.fails for t in self.runs[s.id]), "false_handler_failed", s, reports)

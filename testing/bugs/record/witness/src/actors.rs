@@ -169,7 +169,7 @@ impl<const CRANE: bool> Handle<Msg> for Ledger<CRANE> {
             }
             // Its own deadline is far, so only the rule can make it expire in time.
             "lift" | "use" => run.command(Priority::Control, 2000, cx),
-            "drive" => run.command(Priority::Normal, 100, cx),
+            "drive" | "creep" => run.command(Priority::Normal, 100, cx),
             "ask" => drop(cx.answer(&Msg::of("answer"))?),
             "answer" => msg.key = cx.answered().and_then(number).unwrap_or(0),
             "spawn" => {
@@ -273,7 +273,7 @@ impl Handle<Msg> for Child {
 
 const SAFETY: [&str; 8] = ["stop", "resume", "ping", "buzz", "disarm", "siren", "halt", "go"];
 const RULED: &str = "locked lift drive enter leave tandem open pass pulse ease beat alarm cross \
-    grant use revoke arm fire cycle slot roam clearance horn token ride ";
+    grant use revoke arm fire cycle slot roam clearance horn token ride bar clear creep watch ";
 
 pub fn app() -> App {
     let mut account = ActorDef::new(|_| Ledger::<false>::default()).handles::<Msg>().handles::<Dump>();

@@ -185,6 +185,7 @@ pub fn draw(rng: &mut Rng, mix: &str) -> Vec<(String, Order)> {
                 _ => vec![],
             }
         }
+        "restarts" => restarts(rng),
         // Long and endless timers, stops that set timers which groups cancel, and questions with odd terms.
         "edges" => {
             let timer = |kind, key, release, within| Order {
@@ -355,6 +356,40 @@ pub fn draw(rng: &mut Rng, mix: &str) -> Vec<(String, Order)> {
         }
         _ => vec![],
     }
+}
+
+/// Closings, and every way in which an opening can be under way at one. Closings are rare, so that a blackout
+/// often falls between one and a timer that is older.
+fn restarts(rng: &mut Rng) -> Vec<(String, Order)> {
+    let (crane, sender) = (format!("crane/{}", rng.usize(..CRANES)), format!("restart{}", rng.u8(..32)));
+    let (closer, opener, mover) =
+        [("stop", "resume", "drive"), ("halt", "go", "haul"), ("bar", "clear", "creep")][rng.usize(..3)];
+    let (key, wait, is_safety) = (rng.u64(100..1000), 10 << rng.u8(..9), closer != "bar");
+    let priority = if is_safety { Safety } else { Control };
+    let one = |kind, priority, within| Order::new("one", kind, vec![crane.clone()], priority, within);
+    let timer =
+        |kind| Order { key, release: wait, ..Order::new("timer", kind, vec!["own".into()], Normal, 0) };
+    let turn_that = |deed| Order { then: vec![deed], ..one("op", Control, 200) };
+    let order = match rng.u8(..100) {
+        0..4 => one(closer, priority, 200),
+        4..6 => Order { then: vec![timer(opener)], ..one(closer, priority, 200) },
+        6..8 => turn_that(timer(closer)),
+        8..12 => turn_that(timer(opener)),
+        12 if is_safety => Order { then: vec![timer(opener)], ..one("ping", Safety, 200) },
+        12 => Order {
+            how: "atomic".into(),
+            to: vec![crane.clone(), "account/2".into()],
+            ..turn_that(timer(opener))
+        },
+        13..15 => one("watch", Control, 200),
+        // A safety message cannot be held, but it can wait through a fault.
+        15..20 => {
+            let held = Order { release: wait * u64::from(!is_safety), ..one(opener, priority, 3000) };
+            if rng.bool() { held } else { Order { to: vec!["account/3".into()], ..turn_that(held) } }
+        }
+        _ => return vec![(mover.into(), one(mover, Control, 150))],
+    };
+    vec![(sender, order)]
 }
 
 /// What one turn is to do. Its timers may do more, down to this depth.
