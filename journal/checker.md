@@ -45,6 +45,20 @@ chain. A 32-bit hash is enough, since it only has to choose among the few record
 Each payload carries a stamp of the turn that sent it. Without that, a send that escaped from an undone
 turn would pass for the send of the turn that ran in its place.
 
+### Turns after the last answer
+
+On a link of 1,500 packets a second the checker found 41 cases of `lost_state`. All 41 turns had begun 25 to
+1,341 ms after their actor's answer: gateways went on sending default stops while the slowest actors were still
+being asked. The state was whole, and the fault was the checker's.
+
+| Option | Verdict |
+|---|---|
+| Ignore every command that comes after the answer | Blind for as long as the collection takes, which is longest in just the runs that matter. |
+| Ask every actor again once its whole zone has answered | In that run it found all 41. But a zone that never comes to rest outruns any number of rounds. |
+
+Both are used. After the second answer, a command is left unjudged only if it came later than that answer and
+claims a place beyond every turn that the answer knows. It is counted as `report_unknown`.
+
 ## Two clocks
 
 Due times are true times, but the runtime counts from a reading of its own clock, made a moment before

@@ -143,8 +143,8 @@ impl ClientLoad {
             (RollCall::Ready, 0) if self.attached && self.linked => Phase::Ready,
             (RollCall::Ready, _) => Phase::Connecting,
             (RollCall::Begin(_), _) => Phase::Running,
-            (RollCall::Collect, 0) => Phase::Done,
-            (RollCall::Collect, _) => Phase::Collecting,
+            (RollCall::CollectAgain, 0) => Phase::Done,
+            (RollCall::Collect | RollCall::CollectAgain, _) => Phase::Collecting,
         }
     }
 
@@ -175,7 +175,7 @@ impl ClientLoad {
         let now = self.site.now();
         let earliest = self.bracket.update(session.now(), now);
         let next_send = self.epoch.and_then(|epoch| self.send_due(session, epoch, now, now - earliest));
-        let next_round = self.roll.advance(&self.site, session, now);
+        let mut next_round = self.roll.advance(&self.site, session, now);
         self.connect(session);
         while let Some(event) = session.next_event() {
             match event {
@@ -189,6 +189,10 @@ impl ClientLoad {
             if let Signal::Command(command) = signal {
                 self.take_command(&command, earliest);
             }
+        }
+        if (self.roll.call, self.roll.absent()) == (RollCall::Collect, 0) {
+            self.roll = Roll::new(&self.site, &self.roll.zones, RollCall::CollectAgain);
+            next_round = Some(now);
         }
         let patience = match self.bracket.wants_a_second_reading() {
             true => 0,
@@ -293,7 +297,7 @@ impl ClientLoad {
             self.record(earliest, Event::HandOver { message, crane: actor, turn, stamp });
         } else if let Some(Present { call, at, body, latch, moves, intact }) = command.message()
             && self.roll.tick_off(actor, call)
-            && call == RollCall::Collect
+            && matches!(call, RollCall::Collect | RollCall::CollectAgain)
         {
             for (part, chains) in [Part::Body, Part::Latch].into_iter().zip(moves) {
                 chains.into_iter().for_each(|chain| self.record(at, Event::Moved { actor, part, chain }));

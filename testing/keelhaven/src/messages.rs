@@ -122,6 +122,8 @@ pub(crate) enum RollCall {
     /// The warm-up starts at this true time.
     Begin(Nanos),
     Collect,
+    /// A zone that is behind takes turns while its actors answer, so they are asked again once all have.
+    CollectAgain,
 }
 
 impl Message for RollCall {

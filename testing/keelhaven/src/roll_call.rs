@@ -12,6 +12,7 @@ const LONGEST_PAUSE: Nanos = 1000 * MILLISECOND;
 
 pub(crate) struct Roll {
     pub(crate) call: RollCall,
+    pub(crate) zones: Vec<u32>,
     absent: BTreeSet<u32>,
     next_round: Nanos,
     pause: Nanos,
@@ -21,7 +22,7 @@ impl Roll {
     pub(crate) fn new(site: &Site, zones: &[u32], call: RollCall) -> Self {
         let roster = &site.plan.roster;
         let absent = roster.actors().filter(|&actor| zones.contains(&roster.zone(actor))).collect();
-        Self { call, absent, next_round: Nanos::MIN, pause: FIRST_PAUSE }
+        Self { call, zones: zones.to_vec(), absent, next_round: Nanos::MIN, pause: FIRST_PAUSE }
     }
 
     pub(crate) fn absent(&self) -> usize {

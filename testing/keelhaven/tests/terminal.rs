@@ -1,13 +1,13 @@
 //! The terminal on a simulated cluster: every kind of traffic, and runtimes broken on purpose.
 
-use std::{cell::RefCell, fs, rc::Rc, sync::Arc};
+use std::{cell::RefCell, collections::BTreeSet, fs, rc::Rc, sync::Arc};
 
 use keelhaven::{Phase, Terminal};
 use tidegate::{
     ActorId, Deployment, Grant, Session, Span,
     proto::{ActorType, Client, HandlerSpec, Input, Instant, Kind, Live, NodeId, Part, Peer, Program, Turn},
 };
-use tidegate_check::{MemorySink, Run, Verdict, Violation, check};
+use tidegate_check::{Author, Event, MemorySink, Packed, Run, Verdict, Violation, check};
 use tidegate_scenario::Scenario;
 use tidegate_sim::{Setup, TrueClock, World};
 
@@ -129,7 +129,21 @@ fn drill(flaw: Flaw) -> Verdict {
         world.with_client(client, |_, _| load.borrow_mut().collect());
     }
     assert!(world.run_until(PATIENCE, |_| all_are(Phase::Done)));
-    check(terminal.plan(), &Run { epoch: epoch.0 * rate, faults: Vec::new() }, &[&sink.take()])
+    let records = sink.take();
+    assert_last_answers_follow_first(terminal.plan().roster.actors().len() / 2, &records);
+    check(terminal.plan(), &Run { epoch: epoch.0 * rate, faults: Vec::new() }, &[&records])
+}
+
+/// Only then do the last answers cover the turns that a zone took while it was being asked.
+fn assert_last_answers_follow_first(zone_actors: usize, records: &[Packed]) {
+    let answers = records.iter().filter_map(Packed::unpack).filter_map(|record| match record.event {
+        Event::Head { actor, .. } if record.author == Author::Client(0) => Some(actor),
+        _ => None,
+    });
+    let answers = Vec::from_iter(answers);
+    let rounds = Vec::from_iter(answers.chunks(zone_actors).map(BTreeSet::from_iter));
+    assert_eq!((rounds.len(), rounds[0].len()), (2, zone_actors));
+    assert_eq!(rounds[0], rounds[1]);
 }
 
 fn broken(verdict: &Verdict) -> Vec<Violation> {

@@ -215,6 +215,19 @@ fn a_command_comes_once_and_from_a_turn_that_counts() {
 }
 
 #[test]
+fn a_command_may_come_from_a_turn_after_its_actors_last_answer() {
+    // The actors answer 10 s after the traffic has drained.
+    for (after_ms, later_turns, lost) in [(60_000, 1000, 0), (2000, 1000, 1), (60_000, 0, 1)] {
+        let mut scene = Scene::new();
+        let stop = scene.withhold(scene.stop);
+        scene.hand(2, Signal::Command(stop));
+        let unknown = Passed { turn: stop.turn + later_turns, stamp: stop.stamp + 1, ..stop };
+        scene.hand(after_ms, Signal::Command(unknown));
+        scene.finds(&[(LostState, 1)][..lost]);
+    }
+}
+
+#[test]
 fn only_a_struck_gateway_is_left_out_and_it_must_still_be_told() {
     for (effect, nodes, from, until, left_out, lost) in [
         (Effect::PauseGateway, &[1][..], 15, 300, 2, 0),
