@@ -160,10 +160,17 @@ impl Admission<'_> {
         // Every machine has short stalls, so they would excuse any miss in a short window.
         let enough = |cause| if cause == Cause::Stall { spare.max(STALL.min(window / 2)) } else { spare };
         let span = miss.sent..life.end;
-        let was_dark = |&home: &u32| self.delays.of_quorum(home, Cause::Fault, &span) > 0;
+        let was_dark_by = |end| {
+            miss.homes.iter().any(|&home| self.delays.of_quorum(home, Cause::Fault, &(miss.sent..end)) > 0)
+        };
+        // A blackout of any length can leave nobody who knows the time. One after the deadline still gives its
+        // reason to a miss that was not yet in the log, but something else must have caused that miss.
+        match miss.why {
+            Why::TimeLost if was_dark_by(life.end) => return Some(Excused::MissByFault),
+            Why::TimeLost if !was_dark_by(Nanos::MAX) => return None,
+            _ => {}
+        }
         let is_delayed = |cause| match is_group(traffic.kind) {
-            // A blackout of any length can leave nobody who knows the time.
-            _ if miss.why == Why::TimeLost => miss.homes.iter().any(was_dark),
             true => self.of_group(id, cause, &span) >= enough(cause),
             // Once it is accepted, it needs neither its sender nor any other recipient.
             false => miss.homes.iter().all(|&home| self.delays.of_shard(home, cause, &span) >= enough(cause)),

@@ -131,6 +131,20 @@ fn only_a_shard_that_had_no_quorum_can_lose_the_time() {
 }
 
 #[test]
+fn a_blackout_after_the_deadline_gives_a_miss_its_reason_but_no_excuse() {
+    let (miss, home) = order();
+    let timeless = |dark: &[u32]| {
+        let mut miss = miss().fault(Effect::PowerLoss, dark, 300, 310);
+        miss.drill.fail(miss.id, Outcome::Missed(Why::TimeLost), miss.due + 110 * MS);
+        miss
+    };
+    let both = [home, fellow(home)];
+    timeless(&both).is(None);
+    timeless(&both).fault(Effect::Pause, &[home], 10, 200).is(Some(Excused::MissByFault));
+    timeless(&[home]).fault(Effect::Pause, &[home], 10, 200).is(None);
+}
+
+#[test]
 fn a_shard_that_may_have_moved_has_its_whole_zone_on_its_path() {
     let (miss, home) = order();
     let stalled = || miss().stall(other_cell(home), 0, 100, 100);
