@@ -184,6 +184,7 @@ pub(crate) struct Machine {
     /// What its next process runs, if not the world's.
     pub(crate) program: Option<Arc<dyn Program>>,
     pub(crate) handler_slowdown: f64,
+    pub(crate) workers_starved_until: Span,
     pub(crate) trap: Option<Trap>,
     pub(crate) run: Run,
     pub(crate) process: Option<Process>,
@@ -199,6 +200,7 @@ impl Machine {
             disk: Disk::default(),
             program: None,
             handler_slowdown: 1.0,
+            workers_starved_until: Span::ZERO,
             trap: None,
             run: Run::default(),
             process: None,
