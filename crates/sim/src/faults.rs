@@ -180,11 +180,6 @@ impl World {
         self.machine(node).handler_slowdown = factor;
     }
 
-    /// No job gets a core for this long, while the node's I/O thread runs on. For a world without processors.
-    pub fn starve_workers(&mut self, node: NodeId, lasts: Span) {
-        self.machine(node).workers_starved_until = self.now() + lasts;
-    }
-
     /// Adds `extra` to what goes from `from` to `to`, and unless `one_way` to what comes back.
     pub fn impair(&mut self, from: Ends, to: Ends, one_way: bool, extra: Conditions) -> Impairment {
         self.network.impair(damage_between(from, to, one_way, extra))

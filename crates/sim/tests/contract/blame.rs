@@ -31,9 +31,12 @@ fn a_timer_whose_thread_gets_no_core_has_not_failed_and_runs_once_it_gets_one() 
     for (is_safety, lasts) in [(true, ms(150)), (true, ms(2_000)), (false, ms(12_000)), (false, ms(45_000))] {
         Lab::new(1, |_| {}).run(|lab| {
             let actor = carrier(0, 0);
-            let (trigger, ring) = (lab.note(actor), if is_safety { lab.stop(actor) } else { lab.note(actor) });
+            let (trigger, ring) =
+                (lab.note(actor), if is_safety { lab.stop(actor) } else { lab.note(actor) });
             let rung = Cause::Timer(note_of(&ring.payload));
-            lab.script(&trigger, move |turn, _| turn.set_timer(1, ms(300), ms(1), ring.kind, ring.payload.clone()));
+            lab.script(&trigger, move |turn, _| {
+                turn.set_timer(1, ms(300), ms(1), ring.kind, ring.payload.clone())
+            });
             let sent = lab.send(&trigger, control(100));
             lab.expect_delivered(&sent);
             (0..3).for_each(|node| lab.starve_workers(NodeId(node), ms(300) + lasts));
