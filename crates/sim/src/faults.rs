@@ -190,9 +190,9 @@ impl World {
         self.network.impair(Box::new(extra))
     }
 
-    /// Passes every datagram through `queue`, which is given its sender and size, and says how long it
+    /// Passes every datagram through `queue`, which is given its sender, receiver and size, and says how long it
     /// waits to leave, or `None` if it is lost.
-    pub fn queue_sends(&mut self, queue: impl Fn(Peer, usize) -> Option<Span> + 'static) {
+    pub fn queue_sends(&mut self, queue: impl Fn(Peer, Peer, usize) -> Option<Span> + 'static) {
         self.network.send_queue = Some(Box::new(queue));
     }
 

@@ -41,7 +41,7 @@ pub struct LinkFaults {
 }
 
 type Links = dyn Fn(Remote, Lane) -> LinkFaults + Send + Sync;
-pub(crate) type SendQueue = Box<dyn FnMut(Instant, usize) -> Option<Span> + Send>;
+pub(crate) type SendQueue = Box<dyn FnMut(Instant, Remote, usize) -> Option<Span> + Send>;
 
 /// The faults of one node or client. Every clone controls the same ones, also while it runs.
 #[derive(Clone)]
@@ -111,9 +111,9 @@ impl Faults {
         *self.0.links.write() = Box::new(links);
     }
 
-    /// Passes all that is sent through `queue`, which is given the host's time and a datagram's size, and
+    /// Passes all that is sent through `queue`, which is given the host's time and a datagram's receiver and size, and
     /// says how long that waits, or `None` if it is lost. Set it before the node or client starts.
-    pub fn set_send_queue(&self, queue: impl FnMut(Instant, usize) -> Option<Span> + Send + 'static) {
+    pub fn set_send_queue(&self, queue: impl FnMut(Instant, Remote, usize) -> Option<Span> + Send + 'static) {
         *self.0.send_queue.lock() = Some(Box::new(queue));
     }
 

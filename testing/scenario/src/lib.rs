@@ -17,7 +17,7 @@ use std::{ops::Range, time::Duration};
 pub use error::Error;
 pub use fault::{Choice, Effect, Fault, Incident, Step, Victims};
 pub use in_force::{InForce, Link};
-pub use links::{Capacity, Queue, Radio, Reception};
+pub use links::{Capacity, Radio, Reception};
 pub use processors::{Processors, Spells};
 use serde::{Deserialize, Serialize};
 pub use traffic::{Arrival, Kind, Priority, Sender, Target, Traffic};

@@ -38,7 +38,7 @@ fn wipe(lab: &mut Lab) {
 fn narrow_links(lab: &mut Lab, mbit: i64) -> Rc<Cell<usize>> {
     let (free_at, sent) = (RefCell::new(BTreeMap::new()), Rc::new(Cell::new(0)));
     let (counted, now) = (sent.clone(), lab.true_clock());
-    lab.queue_sends(move |from, bytes| {
+    lab.queue_sends(move |from, _, bytes| {
         let mut free_at = free_at.borrow_mut();
         let free_at = free_at.entry(from).or_insert(Span::ZERO);
         let waits = (*free_at - now.now()).max(Span::ZERO) + Span(bytes as i64 * 8_000 / mbit);

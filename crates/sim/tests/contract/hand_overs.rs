@@ -209,7 +209,7 @@ fn a_default_stop_s_gateway_is_told_in_time_though_its_leader_s_packets_are_held
             let delay = std::rc::Rc::new(std::cell::Cell::new(Span::ZERO));
             let queued = delay.clone();
             quay.lab
-                .queue_sends(move |from, _| Some(if from == node(0) { queued.get() } else { Span::ZERO }));
+                .queue_sends(move |from, _, _| Some(if from == node(0) { queued.get() } else { Span::ZERO }));
             for millis in 1..=85 {
                 delay.set(ms(millis));
                 quay.lab.run_for(ms(12));

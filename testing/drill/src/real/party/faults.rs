@@ -1,14 +1,18 @@
 //! Injects the faults that act inside a process.
 
+use std::{fs::File, io, sync::atomic::AtomicI64};
+
+use memmap2::{MmapMut, MmapRaw};
 use tidegate_faults::{Faults, Impairment, LinkFaults, Remote};
 use tidegate_node::link::LANES;
 use tidegate_proto::{Lane, Span};
 use tidegate_scenario::{Effect, InForce, Link, Party, Reception, Scenario, Victims};
 
-use crate::real::host_now;
+use crate::real::{host_now, orders::Stage};
 
 /// A node that is going to lose power holds back what it has not synced, so that a kill loses it.
-pub(super) fn prepare(faults: &Faults, scenario: &Scenario, me: Party) {
+pub(super) fn prepare(faults: &Faults, stage: &Stage, me: Party) -> io::Result<()> {
+    let scenario = &stage.scenario;
     let may_strike = |victims: &Victims| match victims {
         Victims::Nodes(nodes) => nodes.iter().any(|&node| Party::Node(node) == me),
         Victims::Busiest => true,
@@ -16,9 +20,28 @@ pub(super) fn prepare(faults: &Faults, scenario: &Scenario, me: Party) {
     let loses_power =
         scenario.incidents().iter().any(|it| it.effect == Effect::PowerLoss && may_strike(&it.victims));
     faults.disk().set_write_through(!loses_power);
-    if let Some(mut queue) = scenario.queue_of(me) {
-        faults.set_send_queue(move |now, bytes| queue.offer(now.0, bytes).map(Span));
+    if scenario.capacity.is_limited() && scenario.is_queued(me, None) {
+        let memory = match scenario.shared_link(me) {
+            Some(link) => {
+                let path = stage.records.join(format!("link-{link}.queue"));
+                let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+                file.set_len(size_of::<AtomicI64>() as u64)?;
+                MmapRaw::map_raw(&file)?
+            }
+            None => MmapMut::map_anon(size_of::<AtomicI64>())?.into(),
+        };
+        let scenario = scenario.clone();
+        faults.set_send_queue(move |now, to, bytes| {
+            if !scenario.is_queued(me, if let Remote::Node(node) = to { Some(node.0) } else { None }) {
+                return Some(Span::ZERO);
+            }
+            // SAFETY: the mapping begins a page and lives as long as this closure, and every process uses it only so.
+            #[expect(unsafe_code)]
+            let queue = unsafe { AtomicI64::from_ptr(memory.as_mut_ptr().cast()) };
+            scenario.capacity.offer(queue, now.0, bytes).map(Span)
+        });
     }
+    Ok(())
 }
 
 /// Nothing in a node reads the wall clock, so a `clock-step` has nothing to act on.

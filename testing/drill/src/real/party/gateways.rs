@@ -42,7 +42,7 @@ pub(super) fn start(
         let (gateway, clock) = (terminal.gateway(machine), scenario.gateway_clock_error(machine));
         let faults = Faults::new(fastrand::u64(..), Span(clock.offset_ns));
         faults.set_drift(clock.drift_ppm);
-        faults::prepare(&faults, scenario, party);
+        faults::prepare(&faults, stage, party)?;
         faults::spoil_links(&faults, scenario, party, scenario.reception(machine), in_force);
         let key = stage.keys.issue(&gateway.name(), gateway.grant())?;
         let task = Task(gateway, terminal.layout().directory().clone());

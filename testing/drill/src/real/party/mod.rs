@@ -72,7 +72,7 @@ pub fn serve() -> Result<()> {
         sink.clone(),
     )?;
     let faults = Faults::new(fastrand::u64(..), Span(clock_offset));
-    faults::prepare(&faults, &stage.scenario, party);
+    faults::prepare(&faults, &stage, party)?;
     faults::inject(&faults, &stage.scenario, party, &directions.faults);
     stalls::watch(
         stalls::authors_in(&stage.scenario, party),
