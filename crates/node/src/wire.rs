@@ -211,7 +211,7 @@ impl Wire {
             }
             if let Some(Inbound { from, datagram, arrived }) = port.socket.take() {
                 self.counters.received_datagrams += 1;
-                self.silent_hosts.hear(from.ip());
+                self.silent_hosts.hear(host, from.ip());
                 if lane == Lane::Lazy {
                     self.lazy_bytes_read += datagram.len() + DATAGRAM_CHARGE_BYTES;
                 }
