@@ -20,7 +20,7 @@ mod session;
 pub use datagram::claimed_session;
 pub use handshake::Refusal;
 pub use keys::{ClientKey, KeyError, NodeKeys, Secret};
-pub use link::{Counters, Link, NarrowPath, NewSession, Received, SetupError};
+pub use link::{ClientSession, Counters, Link, NarrowPath, NewSession, Received, SetupError};
 pub use network::{Digest, LANES, MTU_DEFAULT, MTU_RANGE, Network, NetworkError, lane_address};
 pub use outbox::{Burst, Outbox};
 pub use peers::{CLIENT_IDLE_MAX, SESSIONS_MAX};

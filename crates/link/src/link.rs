@@ -59,6 +59,14 @@ pub struct NarrowPath {
     pub mtu: usize,
 }
 
+/// What a node's next run needs to [recall](Link::recall) a client. Both parts are open to see on the network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClientSession {
+    /// Where the client reads the prompt lane.
+    pub address: SocketAddr,
+    pub id: u32,
+}
+
 /// Counts since the link was made.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Counters {
@@ -183,6 +191,22 @@ impl Link {
     pub fn counters(&self) -> Counters {
         let incomplete_envelopes = self.reassembly.iter().map(|lane| lane.given_up).sum();
         Counters { incomplete_envelopes, ..self.counters.clone() }
+    }
+
+    pub fn sessions_opened(&self) -> u64 {
+        self.counters.sessions_opened
+    }
+
+    /// The session that each client last used.
+    pub fn client_sessions(&self) -> impl Iterator<Item = ClientSession> + '_ {
+        self.peers
+            .clients()
+            .map(|(id, slot)| ClientSession { address: slot.addresses[Lane::Prompt as usize], id })
+    }
+
+    /// Tells a client of an earlier run that its session is unknown, as its next datagram would. It then calls.
+    pub fn recall(&mut self, ClientSession { address, id }: ClientSession) {
+        self.outbox(Lane::Prompt).push(address, &Prefix::plain(Type::Unknown, id).encode());
     }
 
     /// How many datagrams have named a session and not been its own.

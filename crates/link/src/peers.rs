@@ -90,6 +90,12 @@ impl Peers {
         self.contacts.get(&peer)?.sessions.last().copied()
     }
 
+    /// The current session of each client.
+    pub(crate) fn clients(&self) -> impl Iterator<Item = (SessionId, &Slot)> {
+        let clients = self.contacts.iter().filter(|(peer, _)| matches!(peer, Peer::Client(_)));
+        clients.filter_map(|(_, contact)| contact.sessions.last()).map(|id| (*id, &*self.slots[id]))
+    }
+
     /// Fetches what sealing for this peer takes.
     pub(crate) fn prefetch(&self, peer: Peer, lane: Lane) {
         if let Some(slot) = self.current(peer).and_then(|id| self.slots.get(&id)) {

@@ -24,6 +24,7 @@ mod meter;
 mod node;
 mod overruns;
 mod published;
+mod recall;
 mod restoring;
 mod scales;
 mod silent_hosts;

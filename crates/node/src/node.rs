@@ -21,6 +21,7 @@ use crate::{
     engine::{Engine, Outcome},
     host,
     inbox::{Inbox, Notice},
+    recall::Recall,
     restoring::{Read, Reading},
     wire::Wire,
 };
@@ -161,7 +162,8 @@ impl Starting {
         let watch = host::watch_directory(&data_dir, move |error| {
             stopper.post(Lane::Prompt, Notice::Stop(Err(error)))
         })?;
-        let outcome = Engine::start(id, node, wire, store, (inbox.clone(), notices))?;
+        let outcome =
+            Engine::start(id, node, wire, store, Recall::start(&data_dir)?, (inbox.clone(), notices))?;
         Ok(NodeHandle { identity, data_dir, inbox, outcome, _directory_watch: watch })
     }
 }

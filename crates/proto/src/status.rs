@@ -2,13 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Pool, ShardId, Span};
+use crate::{EndpointId, NodeId, Pool, ShardId, Span};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub shards: Vec<ShardStatus>,
     /// Shards that it may hold, as far as it has heard since its start, and of which it has no replica.
     pub unlocated: Vec<ShardId>,
+    /// Endpoints whose gateways have not called since it started. It waits for them for a second and a half.
+    pub awaited_gateways: Vec<EndpointId>,
     pub counters: Counters,
     /// The widest clock bound among the links to this node's fellow replicas.
     pub clock_width: Span,

@@ -1,7 +1,7 @@
 //! Three real nodes on loopback with one counting actor, and clients for them.
 
 use std::{
-    net::Ipv4Addr,
+    net::{Ipv4Addr, UdpSocket},
     sync::{Arc, mpsc},
     time::Duration,
 };
@@ -186,6 +186,47 @@ impl Site {
             handle.with(Lane::Lazy, |_, client, _| client.nodes_connected()) == 3
         });
         Caller { handle }
+    }
+
+    pub(crate) fn bare_client(&self) -> BareClient {
+        let key = self.keys.issue("bare", Grant::everything()).unwrap();
+        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        BareClient { link: Link::client(self.network.clone(), key).unwrap(), socket, session: 0 }
+    }
+}
+
+/// A client's link with no protocol above it, so it never speaks unless it is spoken to.
+pub(crate) struct BareClient {
+    link: Link,
+    socket: UdpSocket,
+    /// The last that it has confirmed.
+    pub(crate) session: u32,
+}
+
+impl BareClient {
+    pub(crate) fn call(&mut self) {
+        self.link.transmit(host_now(), Transmit::Connect(NodeId(0)));
+        self.flush();
+    }
+
+    /// Whether the next datagram has opened a session.
+    pub(crate) fn answer(&mut self) -> bool {
+        let mut datagram = [0; 2048];
+        let Ok((bytes, from)) = self.socket.recv_from(&mut datagram) else { return false };
+        let has_opened = self.link.receive(host_now(), from, &mut datagram[..bytes]).session.is_some();
+        self.flush();
+        has_opened
+    }
+
+    fn flush(&mut self) {
+        for lane in LANES {
+            for burst in self.link.outbox(lane).bursts() {
+                self.socket.send_to(burst.bytes, burst.to).unwrap();
+                self.session = claimed_session(burst.bytes).unwrap_or(self.session);
+            }
+            self.link.outbox(lane).clear();
+        }
     }
 }
 

@@ -110,3 +110,21 @@ fn a_node_whose_directory_is_taken_away_stops() {
     }
     assert!(nodes[2].status().is_some());
 }
+
+#[test]
+fn a_restarted_node_recalls_a_client_that_says_nothing() {
+    let site = Site::new();
+    let mut quiet = site.bare_client();
+    let mut node = site.start(0).unwrap();
+    quiet.call();
+    // The second restart needs the list that the first has renewed.
+    for _ in 0..2 {
+        let list = || std::fs::read_to_string(site.dir.path().join("0/clients.txt")).unwrap();
+        eventually("it has a session", || quiet.answer());
+        let session = quiet.session.to_string();
+        eventually("the node lists it", || list().split_whitespace().any(|word| word == session));
+        node.stop().unwrap();
+        node = site.start(0).unwrap();
+    }
+    eventually("it has a session with the last run", || quiet.answer());
+}

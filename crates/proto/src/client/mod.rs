@@ -301,7 +301,9 @@ impl Client {
 
     pub fn handle_session(&mut self, now: Instant, node: NodeId, run: u64) {
         self.net.set_now(now);
-        self.net.handle_session(Peer::Node(node), run);
+        if self.net.handle_session(Peer::Node(node), run) {
+            self.endpoints.greet(&mut self.net, node);
+        }
     }
 
     /// A node has refused it a session, for a reason that lasts.
@@ -448,7 +450,10 @@ impl Client {
                 }
             }
             Frame::Route { shard, leader, seats, is_firsthand } => {
-                self.net.learn_route(shard, leader, seats, is_firsthand)
+                let known = self.net.replicas(shard);
+                self.net.learn_route(shard, leader, seats, is_firsthand);
+                let newcomers = self.net.replicas(shard).into_iter().filter(|node| !known.contains(node));
+                newcomers.for_each(|node| self.endpoints.greet(&mut self.net, node));
             }
             Frame::Answer(Answer::Noted(actor)) => self.events.failed_stops.handle_noted(actor),
             Frame::Answer(answer) => {

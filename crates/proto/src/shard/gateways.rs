@@ -2,7 +2,7 @@
 
 use super::Shard;
 use crate::{
-    Lane, Peer,
+    EndpointId, Lane, Peer, Span,
     brake::{
         Addressed, FromGateway, Line, ToGateway,
         courier::{Courier, KnownLog, View},
@@ -12,7 +12,18 @@ use crate::{
     state::State,
 };
 
+/// A gateway that still runs has had a round, and time for a handshake, by then.
+const CALLS_WITHIN: Span = Span::millis(1500);
+
 impl Shard {
+    /// The endpoints whose gateways have yet to call this new replica, which can pass them no stop until they do.
+    pub(crate) fn awaited_gateways<'a>(&'a self, host: &'a Host) -> impl Iterator<Item = EndpointId> + 'a {
+        let is_new = host.net.now() - self.opened.0 < CALLS_WITHIN;
+        let gateways = is_new.then(|| self.state.added.gateways.iter()).into_iter().flatten();
+        let is_awaited = |client| host.net.width(Peer::Client(client)).is_none();
+        gateways.filter_map(move |(&endpoint, (_, it))| it.client.is_some_and(is_awaited).then_some(endpoint))
+    }
+
     /// `from` is the gateway itself, or a replica that has checked its key.
     pub(super) fn handle_gateway(&mut self, host: &mut Host, from: Peer, said: Addressed<FromGateway>) {
         let Addressed { client, endpoint, .. } = said;

@@ -1,9 +1,9 @@
 //! Gateways that come, go and take each other's place.
 
 use tidegate_proto::{rules::Rules, *};
-use tidegate_sim::{Conditions, Ends, World};
+use tidegate_sim::{Conditions, DiskImage, Ends, World};
 
-use crate::{brakes::*, lab::*, puppet::*};
+use crate::{brakes::*, lab::*, puppet::*, seats::*};
 
 fn take(lab: &mut Lab, gateway: ClientId) -> Option<Signal> {
     lab.with_client(gateway, |client, now| client.take_signal(now, Address::Endpoint(GATEWAY)))
@@ -259,4 +259,49 @@ fn a_gateway_is_attached_though_one_of_its_shards_is_out_of_reach() {
         lab.run_for(ms(200));
         assert_eq!((lab.handed_to(gateway).len(), lab.journal(gateway).attached.len()), (1, 1));
     });
+}
+
+#[test]
+fn a_restarted_node_awaits_a_gateway_until_it_calls_and_a_dead_one_not_for_long() {
+    for is_dead in [false, true] {
+        at_quay(1, true, |quay| {
+            let awaits = |world: &World| world.status(NodeId(1)).unwrap().awaited_gateways == [GATEWAY];
+            quay.lab.pause(Peer::Client(quay.gateway));
+            quay.lab.kill(node(1));
+            quay.lab.replace_disk(NodeId(1), DiskImage::default());
+            quay.lab.restart(NodeId(1));
+            quay.lab.run_for(ms(1_000));
+            assert!(awaits(quay.lab));
+            if !is_dead {
+                quay.lab.resume(Peer::Client(quay.gateway));
+            }
+            quay.lab.run_for(ms(if is_dead { 510 } else { 250 }));
+            assert!(!awaits(quay.lab));
+            quay.lab.resume(Peer::Client(quay.gateway));
+        });
+    }
+}
+
+#[test]
+fn a_node_that_has_just_got_a_seat_passes_trips_on() {
+    let one_zone = |cluster: &mut Cluster| cluster.nodes.iter_mut().for_each(|it| it.zone = "zone".into());
+    for moment in (0..1_000).step_by(250) {
+        quay_lab(one_zone, 1, true).run(|lab| {
+            let gateway = lab.attach_gateway();
+            lab.run_for(ms(moment));
+            lab.order_as(lab.client, SHARD, Order::Drain(NodeId(1)));
+            assert!(lab.run_until(CHANGES, |world| {
+                world.status(NodeId(0)).unwrap().shards[0].members.iter().all(|&it| it != NodeId(1))
+            }));
+            lab.run_for(ms(150));
+            let lost = Conditions { loss: 1.0, ..Conditions::PERFECT };
+            let old = Ends::only([0, 1, 2].map(node));
+            let cut = lab.impair(old, Ends::only([Peer::Client(gateway)]), false, lost);
+            let (sent, mut quay) = (lab.now(), Quay { lab, gateway });
+            quay.press(STOP);
+            quay.lab.run_for(ms(20));
+            assert!(quay.braked_after(sent).is_some(), "at {moment} ms");
+            quay.lab.heal(cut);
+        });
+    }
 }

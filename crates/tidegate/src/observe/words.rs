@@ -96,8 +96,10 @@ pub(crate) fn hindrances(cluster: &Cluster, (status, observation): &Reading) -> 
     let own = own.into_iter().filter(|(holds, _)| *holds).map(|(_, text)| text.into());
     let unlocated =
         status.unlocated.iter().map(|shard| format!("it has yet to hear whether it holds shard {}", shard.0));
+    let awaited = status.awaited_gateways.first().and_then(|id| cluster.endpoints.get(id.0 as usize));
     own.chain(unlocated)
         .chain(status.shards.iter().filter_map(|shard| shard_hindrance(cluster, shard, observation)))
+        .chain(awaited.map(|endpoint| format!("the gateway of {} has yet to call it", endpoint.name)))
         .collect()
 }
 
