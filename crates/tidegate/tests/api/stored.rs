@@ -139,10 +139,14 @@ struct Cluster {
     _ports: File,
 }
 
-fn app(role: Role) -> App {
+fn ledger() -> ActorDef<Ledger> {
     let ledger = ActorDef::<Ledger>::default().handles::<Line>().handles::<Permit>().handles::<Spend>();
     let ledger = ledger.handles::<Resume>().handles::<Drive>().handles::<Postpone>().handles::<Ring>();
-    App::new().actor(ledger.handles::<Read>().handles_safety::<Halt>()).provide(role)
+    ledger.handles::<Read>().handles_safety::<Halt>()
+}
+
+fn app(role: Role) -> App {
+    App::new().actor(ledger()).provide(role)
 }
 
 impl Cluster {
@@ -383,6 +387,28 @@ fn a_stop_that_becomes_a_trip_in_an_upgrade_has_stopped_the_set() {
     };
     let joined = (0..1200).map(read).find(|it| !it.lines.is_empty()).expect("it never joined");
     assert!(joined.halts > 0);
+}
+
+impl HandleSafety<Proceed> for Ledger {
+    const BUDGET: Duration = micros(5);
+    fn handle(_: &mut u32, _: Proceed, _: &mut SafetyContext) -> Handled {
+        Ok(())
+    }
+}
+
+/// That release did not note a set's listed members, so any of them may have been added with the upgrade.
+#[test]
+fn a_listed_member_is_stopped_in_the_upgrade_from_0_4_0() {
+    let data = tempfile::tempdir().unwrap();
+    let archive = File::open(archives().join("0.4.0.tar.gz")).unwrap();
+    tar::Archive::new(GzDecoder::new(archive)).unpack(data.path()).unwrap();
+    let entries = format!(
+        "{ENTRIES}[[endpoint]]\nname = 'motor'\neach = 'ledger'
+         [[set]]\nname = 'yard'\nmembers = ['ledger/0']\nmay_join = ['ledger']"
+    );
+    let rules = format!("{RULES}trips = [{{ message = 'halt', resume = 'proceed' }}]");
+    let app = App::new().actor(ledger().handles_safety::<Proceed>()).provide(Role("reader"));
+    assert_eq!(Cluster::start_on(data.path(), app, &entries, &rules).contents().halts, 2);
 }
 
 #[test]

@@ -92,7 +92,6 @@ impl Sets {
                     news::hear_replica(cx, SeenStop { sent: our_time(cx.view(), stamp, stop.sent), ..stop });
                 }
             }
-            StopWord::Ask { set, .. } if self.checks.is_founding(set) => {}
             StopWord::Ask { set, actor, asking } => {
                 let (shards, now) = (witnesses(cx.view(), set), (cx.leadership.term, cx.now));
                 let canvass = self.canvasses.ask((set, actor, asking), now, shards);
