@@ -5,6 +5,7 @@
   run brakes disks-2  those of one folder, and one bug
   run --control ...   each with its trigger left out, which must pass
   run --open          those of the open bugs, which are expected to fail
+  run --listed        none: only compares the README's known issues with bugs.toml
 
 Folders run side by side, each on four or more cores of its own, so leave the machine idle or narrow it with `taskset`.
 A bug that needs the whole machine for minutes runs only if it is named.
@@ -98,6 +99,8 @@ def side_by_side(folders, least_cores, flags):
 def main():
     flags = [it for it in sys.argv[1:] if it == "--control"]
     wanted = {it for it in sys.argv[1:] if not it.startswith("--")}
+    if "--listed" in sys.argv:
+        return check_readme()
     if ONLY_OPEN:
         check_readme()
     chosen = [
