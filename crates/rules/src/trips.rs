@@ -65,9 +65,11 @@ pub(crate) fn read(
     let covered: BTreeSet<_> = specs.iter().map(|spec| spec.actor).collect();
     if let Some(&actor) = scope.actors.difference(&covered).next() {
         let problem = format!("`{}` has no such endpoint that only it commands", names.spec(actor).name);
-        return Err(
-            table.error(problem, "give it one with `each` in the cluster file, or leave it out of the scope")
-        );
+        return Err(table.error(
+            problem,
+            "an `[[endpoint]]` with `each` covers only the actors above it in the cluster file, so add or \
+             repeat one below this actor; or leave the actor out of the scope",
+        ));
     }
     let text = format!(
         "A {} for {} also goes straight to its gateway, and nothing moves there until its turn counts. \

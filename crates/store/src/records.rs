@@ -31,6 +31,12 @@ impl Record {
         self.write(&Directory::new(Arc::new(RealDisk), path.into()))
     }
 
+    /// Reads without the directory's lock, so its node may run. A record is only ever replaced whole.
+    pub fn peek(path: &Path, name: &'static str) -> Result<Self, OpenError> {
+        let record = Self::read(&Directory::new(Arc::new(RealDisk), path.into()), path, name, true)?;
+        Ok(record.unwrap_or_else(|| Self::new(name, String::new())))
+    }
+
     pub(crate) fn read(
         directory: &Directory,
         path: &Path,

@@ -58,6 +58,11 @@ pub enum Error {
         "a running node takes only new nodes at the end of its cluster file, and `retired`; anything else needs a restart"
     )]
     NeedsRestart,
+    /// A running node was given other rules.
+    #[error(
+        "the rules have been edited, and a running node keeps its old ones; replace them with `next_rules` and two rolling restarts"
+    )]
+    RulesEdited,
     /// The node is marked as gone for good.
     #[error("this node is marked `retired` in the cluster file, so no other would hear it")]
     Retired,
@@ -192,7 +197,9 @@ impl Deployment {
             (setup.data_dir.clone(), setup.cluster.clone(), setup.rules.clone());
         let (id, program) = (setup.id, setup.program.manifest().digest());
         let (mut starting, records) = Starting::new(setup, |disk| {
-            Records::check(disk, &directory, id, &cluster, &self.catalogue, &rules)
+            let read =
+                |name, since| disk.record(name, since).map_err(|why| tidegate_node::Error::Open(why.into()));
+            Records::check(read, &directory, id, &cluster, &self.catalogue, &rules)
         })?;
         starting.node().note_appended(records.appended());
         if !records.know(program) {
@@ -200,6 +207,37 @@ impl Deployment {
         }
         let misfit = starting.node().examine();
         Ok(starting.run(&records.for_program(&directory, program, misfit)?)?)
+    }
+
+    /// Whether the layout and the rules fit what a node's `data_dir` was written under. That node may be running.
+    #[cfg(feature = "cli")]
+    pub(crate) fn check_data(&self, data_dir: &Path) -> Result<(), Error> {
+        let read = |name, _| {
+            tidegate_node::Record::peek(data_dir, name).map_err(|why| tidegate_node::Error::Open(why.into()))
+        };
+        // Which node it is changes only what would be written.
+        Records::check(read, data_dir, NodeId(0), self.layout.cluster(), &self.catalogue, &self.rules)
+            .map(drop)
+    }
+
+    /// Gives a running node all that it can take of newly read files, and fails if that is not all of them.
+    #[cfg(feature = "cli")]
+    pub(crate) fn reload(
+        &mut self,
+        node: &NodeHandle,
+        data_dir: &Path,
+        file: &ClusterFile,
+        app: &App,
+    ) -> Result<(), Error> {
+        let count = self.add_nodes(node, data_dir, file.layout.clone())?;
+        if count > 0 {
+            tracing::info!(event = "nodes_added", count, "the cluster has new nodes");
+        }
+        if Self::from_file(file, app)?.rule_files == self.rule_files {
+            Ok(())
+        } else {
+            Err(Error::RulesEdited)
+        }
     }
 
     /// Tells a running node of the nodes that `layout` has at its end, and records them in its `data_dir`.

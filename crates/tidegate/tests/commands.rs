@@ -16,6 +16,8 @@ mod ports;
 mod reaching;
 #[path = "api/releases.rs"]
 mod releases;
+#[path = "commands/reloading.rs"]
+mod reloading;
 #[path = "commands/restoring.rs"]
 mod restoring;
 #[path = "commands/retiring.rs"]
@@ -47,6 +49,7 @@ use libtest_mimic::{Arguments, Trial};
 use looking_back::*;
 use outlasting::*;
 use reaching::*;
+use reloading::*;
 use restoring::*;
 use retiring::*;
 use rustix::process::{Pid, Signal, kill_process};
@@ -133,6 +136,8 @@ fn main() -> ExitCode {
         rules_are_replaced_while_running,
         a_program_is_upgraded_under_load_while_nodes_are_killed,
         a_refused_start_changes_no_file,
+        check_refuses_files_that_the_data_here_contradicts,
+        a_reload_that_cannot_take_an_edit_is_a_trouble_until_it_is_undone,
         a_flipped_bit_in_a_record_is_called_damage,
         a_shared_rule_does_not_forget_when_actors_are_added,
     ];

@@ -18,7 +18,8 @@ use crate::{Endpoint, Signal};
 /// The endpoint's commands no longer come here.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 #[error(
-    "another client has attached as this endpoint, the key does not allow it, or the connection has ended"
+    "another client has attached as this endpoint, the key does not allow it, the nodes have another cluster file, \
+     or the connection has ended"
 )]
 pub struct Detached;
 

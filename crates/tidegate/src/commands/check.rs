@@ -1,7 +1,8 @@
 //! `check`: reads everything that a node would, and says what it means.
 
-use std::{collections::BTreeSet, net::SocketAddr};
+use std::{collections::BTreeSet, fs, net::SocketAddr, path::PathBuf};
 
+use miette::{IntoDiagnostic, WrapErr};
 use tidegate_proto::{Cluster, ShardSpec};
 
 use super::{ClusterOption, say};
@@ -14,6 +15,10 @@ pub struct Check {
     /// Also list each shard's nodes and actors
     #[arg(long)]
     shards: bool,
+    /// The node's data directory to compare the files with [default: those under the cluster file's `data` that
+    /// are on this machine]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
 }
 
 impl Check {
@@ -21,6 +26,27 @@ impl Check {
         let file = self.cluster.load()?;
         let deployment = Deployment::from_file(&file, app)?;
         let cluster = deployment.layout().cluster();
+        let directories: Vec<_> = match self.data {
+            Some(directory) => {
+                fs::read_dir(&directory)
+                    .into_diagnostic()
+                    .wrap_err_with(|| format!("cannot read {}", directory.display()))?;
+                vec![directory]
+            }
+            None => {
+                let in_service = (0..)
+                    .map(crate::NodeId)
+                    .zip(&cluster.nodes)
+                    .filter(|(id, _)| !cluster.retired.contains(id));
+                in_service.map(|(_, node)| file.data.join(&node.name)).filter(|it| it.exists()).collect()
+            }
+        };
+        let (readable, unread): (Vec<_>, Vec<_>) =
+            directories.iter().partition(|it| fs::read_dir(it).is_ok());
+        readable.into_iter().try_for_each(|directory| deployment.check_data(directory))?;
+        let unread = unread.iter().map(|it| {
+            format!("{} cannot be read, so the files are not compared with its data", it.display())
+        });
         let zones: BTreeSet<_> = cluster.nodes.iter().map(|node| &node.zone).collect();
         let actors: usize = cluster.shards.iter().map(|shard| shard.actors.len()).sum();
         say!(
@@ -53,6 +79,7 @@ impl Check {
             .filter_map(|shard| weakness(cluster, shard))
             .chain(empty)
             .chain(unfound)
+            .chain(unread)
             .chain(address_notes(deployment.layout().addresses()))
             .collect::<BTreeSet<_>>()
         {

@@ -4,7 +4,10 @@ use std::{
     io,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
-    sync::{Arc, mpsc},
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -28,6 +31,10 @@ use crate::{
 /// How often a node that cannot serve yet says why.
 const REMINDER: Duration = secs(5);
 const KEYS_STALE: Trouble = Trouble::condition("keys_stale", "mend the file; the node's log says how");
+const FILES_NOT_IN_FORCE: Trouble = Trouble::condition(
+    "files_not_in_force",
+    "put the files back and reload again, or restart as the manual says for that change",
+);
 
 #[derive(Debug, clap::Args)]
 pub struct Node {
@@ -84,20 +91,13 @@ impl Node {
         let ((ask_for_keys, asked), keyed, key_file) = (mpsc::channel(), node.clone(), file.keys.clone());
         thread::spawn(move || reload_keys(&keyed, &key_file, revocations, &asked));
         // Looking names up can take many seconds, for which no revocation or stop may wait.
-        let ((ask_for_nodes, asked), growing, cluster) = (mpsc::sync_channel(1), node.clone(), self.cluster);
+        let ((ask_for_files, asked), growing, app) = (mpsc::sync_channel(1), node.clone(), app.clone());
         thread::spawn(move || {
-            for () in asked {
-                let file = cluster.load().map_err(Error::from);
-                match file.and_then(|file| deployment.add_nodes(&growing, &data, file.layout)) {
-                    Ok(0) => {}
-                    Ok(count) => tracing::info!(event = "nodes_added", count, "the cluster has new nodes"),
-                    Err(why) => tracing::error!(%why, "keeping the old cluster file"),
-                }
-            }
+            reload_files(&growing, &asked, || deployment.reload(&growing, &data, &self.cluster.load()?, &app))
         });
         let signalled = node.clone();
         thread::spawn(move || {
-            obey(signals, &signalled, || _ = (ask_for_keys.send(()), ask_for_nodes.try_send(())))
+            obey(signals, &signalled, || _ = (ask_for_keys.send(()), ask_for_files.try_send(())))
         });
         if self.until_stdin_closes {
             let orphan = node.clone();
@@ -160,6 +160,34 @@ fn reload_keys(node: &NodeHandle, key_file: &Path, mut revocations: Revocations,
         insist(&mut revocations);
     }
     asked.iter().for_each(|()| insist(&mut revocations));
+}
+
+/// Reloads the cluster and rules files whenever it is asked. Whoever asked believes that they are now in force, so a
+/// failure stands as a trouble until a reload succeeds.
+fn reload_files(
+    node: &NodeHandle,
+    asked: &mpsc::Receiver<()>,
+    mut reload: impl FnMut() -> Result<(), Error>,
+) {
+    let mut failure = None;
+    loop {
+        match asked.recv_timeout(if failure.is_some() { millis(500) } else { Duration::MAX }) {
+            Ok(()) => {
+                failure = reload()
+                    .inspect_err(|why| tracing::error!(%why, "keeping the old cluster file and rules"))
+                    .err();
+            }
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+        if let Some(why) = &failure {
+            // Any key may read a trouble, and an error in a file can quote that file.
+            let is_plain = matches!(why, Error::NeedsRestart | Error::RulesEdited);
+            let detail =
+                if is_plain { why.to_string() } else { "its last reload failed; its log says why".into() };
+            node.report_trouble(FILES_NOT_IN_FORCE, detail);
+        }
+    }
 }
 
 /// Waits until the node can serve. Returns false if it stops first.

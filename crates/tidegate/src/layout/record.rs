@@ -9,7 +9,7 @@ use std::{
 };
 
 use rustc_hash::FxHashSet;
-use tidegate_node::{Opening, Record};
+use tidegate_node::Record;
 use tidegate_proto::{ActorId, Cluster, Misfit, NodeId, ShardId, rules::Rules};
 
 use crate::{Catalogue, Error, actor::Edition, directory::actors_of};
@@ -108,17 +108,16 @@ pub(crate) struct Records {
 
 impl Records {
     /// Checks that the directory's data can be read under this layout and these rules by this app. Also gives
-    /// the number of shards that it was written under.
+    /// the number of shards that it was written under. `read` takes a record's name, and the state version that
+    /// first had it.
     pub(crate) fn check(
-        disk: &Opening,
+        read: impl Fn(&'static str, u32) -> Result<Record, tidegate_node::Error>,
         directory: &Path,
         me: NodeId,
         cluster: &Cluster,
         app: &Catalogue,
         rules: &Rules,
     ) -> Result<(Self, Option<usize>), Error> {
-        let read =
-            |name, since| disk.record(name, since).map_err(|why| tidegate_node::Error::Open(why.into()));
         let (layout, shapes, keepers) = (read(LAYOUT, 1)?, read("shapes.txt", 1)?, read("keepers.txt", 4)?);
         let renew = |old: &Record, text: Result<String, RecordError>| match text {
             Ok(text) => Ok(Record::new(old.name, text)),
