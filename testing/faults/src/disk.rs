@@ -4,7 +4,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     thread,
@@ -27,7 +27,7 @@ pub struct DiskFaults {
     syncs_fail: AtomicBool,
     full: AtomicBool,
     write_through: AtomicBool,
-    slowest_call_ns: AtomicU64,
+    timekeeper: OnceLock<fn(Duration)>,
 }
 
 impl DiskFaults {
@@ -61,14 +61,14 @@ impl DiskFaults {
         self.write_through.store(through, Relaxed);
     }
 
-    /// The longest that the real disk has taken over one write or sync since this was last asked.
-    pub fn take_slowest_call(&self) -> Duration {
-        Duration::from_nanos(self.slowest_call_ns.swap(0, Relaxed))
+    /// Has this told how long the real disk takes over each write and sync. Only the first call counts.
+    pub fn time_calls(&self, timekeeper: fn(Duration)) {
+        self.timekeeper.get_or_init(|| timekeeper);
     }
 
     fn timed(&self, call: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let (began, result) = (Instant::now(), call());
-        self.slowest_call_ns.fetch_max(began.elapsed().as_nanos() as u64, Relaxed);
+        self.timekeeper.get().inspect(|tell| tell(began.elapsed()));
         result
     }
 

@@ -35,8 +35,8 @@ use self::{
     pulse::Pulses,
 };
 use crate::real::{
-    IDLE, Places, SECOND, conductor::Conductor, fleet::Fleet, host_now, listen_on, orders::Stage,
-    party::stalls::authors_in, scratch,
+    IDLE, Places, SECOND, conductor::Conductor, fleet::Fleet, host_now, listen_on, orders::Stage, scratch,
+    stalls::authors_in,
 };
 
 /// No host can know when the others have collected the final state, so all stay up for this long.
@@ -119,7 +119,7 @@ pub fn run(scenario: &Scenario, seat: Seat, places: Places, result: &Path) -> Re
     };
     let parties = parties_of(seat.index, hosts.count(), scenario);
     link.carry(pulses(&stage, &parties, hosts.next_in_zone(seat.index, scenario))?);
-    let mut fleet = Fleet::new(stage.clone(), &parties);
+    let mut fleet = Fleet::new(stage.clone(), &parties)?;
     (fleet.usage, fleet.crashes) = (journal.usage.clone(), journal.crashes.clone());
     fleet.set_true_offset(link.offset().map_or(wall_offset, Offset::middle));
     if fleet.now() > epoch {

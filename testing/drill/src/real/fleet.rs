@@ -17,6 +17,7 @@ use super::{
     SECOND, host_now,
     orders::{Directions, Order, Sample, Stage},
     process::Process,
+    stalls::Probe,
 };
 use crate::report::{Crash, Reading, Usage};
 
@@ -36,6 +37,7 @@ pub(crate) struct Fleet {
     directions: Directions,
     runs_started: u64,
     inbox: (Sender<Heard>, Receiver<Heard>),
+    probe: Probe,
 }
 
 type Heard = (Party, u64, Option<Sample>);
@@ -61,12 +63,13 @@ struct Run {
 
 impl Fleet {
     /// Starts nothing yet.
-    pub(crate) fn new(stage: Stage, parties: &[Party]) -> Self {
+    pub(crate) fn new(stage: Stage, parties: &[Party]) -> Result<Self> {
         let member = |&party| {
             let clock_offset = stage.scenario.clock_error(party).offset_ns;
             (party, Member { run: None, clock_offset, down_until: i64::MIN })
         };
-        Self {
+        Ok(Self {
+            probe: Probe::start(&stage.records)?,
             members: parties.iter().map(member).collect(),
             stage,
             usage: BTreeMap::new(),
@@ -76,7 +79,7 @@ impl Fleet {
             directions: Directions::default(),
             runs_started: 0,
             inbox: mpsc::channel(),
-        }
+        })
     }
 
     /// True time.
@@ -109,6 +112,7 @@ impl Fleet {
 
     pub(crate) fn set_true_offset(&mut self, offset: i64) {
         self.directions.true_offset = offset;
+        self.probe.set_true_offset(offset);
         self.direct(&self.parties());
     }
 
@@ -197,6 +201,7 @@ impl Fleet {
             let _ = inbox.send((party, number, heard));
         })
         .with_context(|| format!("cannot start {party}"))?;
+        self.probe.watch(&self.stage.scenario, party, process.id(), process.slowest_call.clone());
         let member = self.members.get_mut(&party).expect("only members are started");
         let (stage, directions) = (Box::new(self.stage.clone()), self.directions.clone());
         process.order(&Order::Start {
@@ -293,6 +298,7 @@ impl Fleet {
     pub(crate) fn stop(&mut self) {
         let runs: Vec<_> = self.members.values_mut().filter_map(|member| member.run.take()).collect();
         runs.iter().for_each(|run| run.process.signal(Signal::KILL));
+        self.probe.stop();
     }
 }
 

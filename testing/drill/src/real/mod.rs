@@ -9,6 +9,7 @@ pub(crate) mod orders;
 pub(crate) mod party;
 mod process;
 pub(crate) mod scratch;
+pub(crate) mod stalls;
 
 use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
@@ -91,7 +92,7 @@ pub fn run(scenario: &Scenario, places: Places, show: Option<Show>) -> Result<Re
         anyhow::Ok(Onlookers::start(watcher(&stage)?, stage.addresses.clone(), page.address()))
     };
     let onlookers = page.as_ref().filter(|_| stage.serves_metrics).map(look_on).transpose()?;
-    let fleet = Fleet::new(stage, &scenario.parties().collect::<Vec<_>>());
+    let fleet = Fleet::new(stage, &scenario.parties().collect::<Vec<_>>())?;
     let mut conductor = Conductor::new(fleet, Box::new(|_| Ok(())))?;
     let played = play(&mut conductor, &plan);
     let watched = onlookers.map(Onlookers::finish);

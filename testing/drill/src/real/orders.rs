@@ -59,6 +59,14 @@ pub(super) struct Directions {
     pub(super) collect: bool,
 }
 
+/// What a child says.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Reply {
+    Sample(Box<Sample>),
+    /// One write or sync has just taken this many nanoseconds.
+    SlowCall(i64),
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Sample {
     pub(super) reading: Reading,

@@ -6,19 +6,25 @@ use std::{
     os::unix::process::CommandExt,
     path::Path,
     process::{Child, Command, ExitStatus, Stdio},
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering::Relaxed},
+    },
     thread,
 };
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::orders::{Order, Sample};
+use super::orders::{Order, Reply, Sample};
 
 /// The hidden subcommand under which a program that runs drills must call [`serve`](super::serve).
 pub const PARTY_SUBCOMMAND: &str = "drill-party";
 
 pub(super) struct Process {
     child: Child,
+    /// The longest write or sync that it has told of, until someone takes that.
+    pub(super) slowest_call: Arc<AtomicI64>,
 }
 
 impl Process {
@@ -36,15 +42,23 @@ impl Process {
             // Ctrl-C reaches only the drill, which then cleans up.
             .process_group(0)
             .spawn()?;
-        let mut process = Self { child };
-        let mut samples = BufReader::new(process.child.stdout.take().expect("stdout is piped"));
+        let slowest_call = Arc::<AtomicI64>::default();
+        let mut process = Self { child, slowest_call: slowest_call.clone() };
+        let mut replies = BufReader::new(process.child.stdout.take().expect("stdout is piped"));
         thread::Builder::new().stack_size(128 << 10).spawn(move || {
-            while let Ok(sample) = read_frame(&mut samples) {
-                heard(Some(sample));
+            while let Ok(reply) = read_frame(&mut replies) {
+                match reply {
+                    Reply::Sample(sample) => heard(Some(*sample)),
+                    Reply::SlowCall(took) => drop(slowest_call.fetch_max(took, Relaxed)),
+                }
             }
             heard(None);
         })?;
         Ok(process)
+    }
+
+    pub(super) fn id(&self) -> u32 {
+        self.child.id()
     }
 
     pub(super) fn order(&mut self, order: &Order) {

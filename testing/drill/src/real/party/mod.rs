@@ -6,7 +6,6 @@ pub(crate) mod client;
 mod faults;
 mod gateways;
 mod node;
-pub(crate) mod stalls;
 
 use std::{
     fs, io,
@@ -15,12 +14,13 @@ use std::{
         atomic::{AtomicI64, Ordering::Relaxed},
         mpsc,
     },
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail};
 use keelhaven::Terminal;
 use rustix::time::{ClockId, clock_gettime};
-use tidegate_check::FileSink;
+use tidegate_check::{Chain, Event, FileSink, Sink, nanos};
 use tidegate_faults::Faults;
 use tidegate_node::{IoCounters, link::Network};
 use tidegate_proto::{Cluster, Span};
@@ -28,8 +28,9 @@ use tidegate_scenario::{InForce, Party};
 
 use super::{
     host_now,
-    orders::{Directions, Order, Sample},
+    orders::{Directions, Order, Reply, Sample},
     process::{die_with_parent, read_frame, write_frame},
+    stalls,
 };
 use crate::report::{Counts, Reading};
 
@@ -74,13 +75,12 @@ pub fn serve() -> Result<()> {
     let faults = Faults::new(fastrand::u64(..), Span(clock_offset));
     faults::prepare(&faults, &stage, party)?;
     faults::inject(&faults, &stage.scenario, party, &directions.faults);
-    stalls::watch(
-        stalls::authors_in(&stage.scenario, party),
-        launched,
-        true_clock.clone(),
-        sink,
-        faults.clone(),
-    )?;
+    faults.disk().time_calls(tell_if_slow);
+    // The machine took this long to load the program, and the runtime has not started yet.
+    let (mut chain, loaded) = (Chain::default(), true_clock());
+    for author in stalls::authors_in(&stage.scenario, party) {
+        sink.append(chain.append(author, loaded, Event::Stall { since: launched, lost: loaded - launched }));
+    }
     let mut player: Box<dyn Player> = match party {
         Party::Node(id) => Box::new(node::start(&stage, &terminal, id, &directions, faults.clone())?),
         Party::Client(zone) => Box::new(client::start(&stage, &terminal, zone, faults.clone())?),
@@ -101,10 +101,18 @@ pub fn serve() -> Result<()> {
             let (mut reading, waiting_for) = player.observe()?;
             reading.at = true_clock();
             observe_process(&mut reading)?;
-            write_frame(&mut io::stdout(), &Sample { reading, waiting_for, collect: directions.collect })?;
+            let sample = Sample { reading, waiting_for, collect: directions.collect };
+            write_frame(&mut io::stdout(), &Reply::Sample(Box::new(sample)))?;
         }
     }
     Ok(())
+}
+
+fn tell_if_slow(call_took: Duration) {
+    if nanos(call_took) >= stalls::LEAST {
+        // It fails only if the drill has gone, and this process goes with it.
+        let _ = write_frame(&mut io::stdout(), &Reply::SlowCall(nanos(call_took)));
+    }
 }
 
 /// Leaves a process with the cluster file as it was before further nodes were added.

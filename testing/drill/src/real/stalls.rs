@@ -1,0 +1,243 @@
+//! Writes down when the machine kept a process from its processor or its disk. It asks the kernel and
+//! times the calls itself, so nothing that the runtime believes can excuse the runtime.
+//!
+//! One thread watches all of a host's processes. A thread in each would wake 10,000 times a second at the peak,
+//! on processors that the cluster needs.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering::Relaxed},
+        mpsc::{self, Receiver, Sender, TryRecvError},
+    },
+    thread::{self, JoinHandle},
+};
+
+use tidegate_check::{Author, Chain, Event, FileSink, MILLISECOND, Nanos, Sink};
+use tidegate_proto::Span;
+use tidegate_scenario::{Party, Scenario};
+
+use super::host_now;
+
+const PERIOD: Nanos = 20 * MILLISECOND;
+/// Less than this in a period is not written down. It is well under what any excuse needs.
+pub(super) const LEAST: Nanos = MILLISECOND;
+/// The host's statistics are far dearer to read than the threads'.
+const PERIODS_PER_THEFT: u32 = 10;
+/// They count in hundredths of a second.
+const JIFFY: Nanos = 10 * MILLISECOND;
+const OWN: &str = "drill-";
+/// No message waits for threads whose names start so, and their queueing excuses nothing. Reading theirs too would
+/// double the cost of watching, which a full machine cannot afford.
+const BYSTANDERS: [&str; 9] = [
+    OWN,
+    "save-",
+    "prep-",
+    "room-",
+    "tidegate-dirs",
+    "tidegate-heap",
+    "tidegate-boost",
+    "tidegate-drop",
+    "tidegate-look",
+];
+/// This whole name is another. The disk's threads only begin like it.
+const LOGGER: &str = "log\n";
+
+/// Those whose time is lost when this process stalls.
+pub(crate) fn authors_in(scenario: &Scenario, party: Party) -> Vec<Author> {
+    match party {
+        Party::Node(node) => vec![Author::Node(node)],
+        Party::Client(zone) => vec![Author::Client(zone)],
+        Party::Gateways { .. } => scenario.machines_of(party).into_iter().map(Author::Gateway).collect(),
+    }
+}
+
+/// The thread that watches.
+pub(super) struct Probe {
+    notices: Sender<Notice>,
+    thread: Option<JoinHandle<()>>,
+}
+
+enum Notice {
+    Started(Party, Watched),
+    TrueOffset(Nanos),
+    End,
+}
+
+struct Watched {
+    authors: Vec<Author>,
+    queueing: Queueing,
+    /// Its longest write or sync since the last period.
+    slowest_call: Arc<AtomicI64>,
+}
+
+impl Probe {
+    pub(super) fn start(records: &Path) -> io::Result<Self> {
+        let (sink, (notices, inbox)) = (FileSink::create(records)?, mpsc::channel());
+        let thread =
+            thread::Builder::new().name(format!("{OWN}stalls")).spawn(move || watch(&inbox, &sink))?;
+        Ok(Self { notices, thread: Some(thread) })
+    }
+
+    /// Watches this process in place of its party's last.
+    pub(super) fn watch(&self, scenario: &Scenario, party: Party, pid: u32, slowest_call: Arc<AtomicI64>) {
+        let watched =
+            Watched { authors: authors_in(scenario, party), queueing: Queueing::of(pid), slowest_call };
+        self.tell(Notice::Started(party, watched));
+    }
+
+    pub(super) fn set_true_offset(&self, offset: Nanos) {
+        self.tell(Notice::TrueOffset(offset));
+    }
+
+    /// Once this returns, the records can be read.
+    pub(super) fn stop(&mut self) {
+        if let Some(thread) = self.thread.take() {
+            self.tell(Notice::End);
+            thread.join().expect("the probe does not panic");
+        }
+    }
+
+    fn tell(&self, notice: Notice) {
+        // It fails only once the drill is over.
+        let _ = self.notices.send(notice);
+    }
+}
+
+fn watch(inbox: &Receiver<Notice>, sink: &FileSink) {
+    let (mut all, mut true_offset, mut chain) = (BTreeMap::new(), 0, Chain::default());
+    let own = File::open("/proc/thread-self/schedstat").ok();
+    let awake = || own.as_ref().and_then(ran_and_waited).map_or(0, |[ran, waited]| ran + waited);
+    let (mut counted, mut thefts) = ((host_now(), awake()), (host_now(), stolen()));
+    for round in 1_u32.. {
+        let (before, was_awake) = counted;
+        let rest = (before + PERIOD - host_now()).max(0);
+        thread::sleep(Span(rest).to_duration());
+        counted = (host_now(), awake());
+        // That this thread had to queue says nothing of the others. If it overslept besides, they all did,
+        // and from some time during its sleep.
+        let overslept = counted.0 - before - rest - (counted.1 - was_awake);
+        let frozen = overslept + overslept.min(PERIOD);
+        let theft = (round % PERIODS_PER_THEFT == 0).then(|| {
+            let (since, earlier) = std::mem::replace(&mut thefts, (counted.0, stolen()));
+            let most = thefts.1.iter().zip(earlier).map(|(now, earlier)| now - earlier).max();
+            (since, most.unwrap_or(0) - JIFFY)
+        });
+        loop {
+            match inbox.try_recv() {
+                Ok(Notice::Started(party, watched)) => drop(all.insert(party, (watched, before))),
+                Ok(Notice::TrueOffset(offset)) => true_offset = offset,
+                Ok(Notice::End) | Err(TryRecvError::Disconnected) => return,
+                Err(TryRecvError::Empty) => break,
+            }
+        }
+        for (Watched { authors, queueing, slowest_call }, read_at) in all.values_mut() {
+            let last_read = std::mem::replace(read_at, host_now());
+            let wait = queueing.longest().max(slowest_call.swap(0, Relaxed));
+            let now = host_now() + true_offset;
+            // A wait is counted when it ends, so it may have begun that much earlier.
+            let own = (last_read - wait, wait.max(frozen));
+            let stalls = [Some(own), theft.map(|(since, theft)| (since - theft, theft))];
+            for (since, lost) in stalls.into_iter().flatten().filter(|&(_, lost)| lost >= LEAST) {
+                for &author in authors.iter() {
+                    sink.append(chain.append(author, now, Event::Stall { since: since + true_offset, lost }));
+                }
+            }
+        }
+    }
+}
+
+/// Starts a thread of the drill's own, which is not watched.
+pub(super) fn spawn_bystander(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    thread::Builder::new().name(format!("{OWN}{name}")).spawn(work).map(drop)
+}
+
+/// How long the host of this virtual machine has kept each of its processors, in all.
+fn stolen() -> Vec<Nanos> {
+    let statistics = fs::read_to_string("/proc/stat").unwrap_or_default();
+    let processors = statistics.lines().skip(1).take_while(|line| line.starts_with("cpu"));
+    processors.filter_map(|line| Some(line.split(' ').nth(8)?.parse::<Nanos>().ok()? * JIFFY)).collect()
+}
+
+/// Each thread's statistics, and how long it had waited for a processor in all when they were last read. They stay
+/// open, since finding and opening them costs several times as much as reading.
+struct Queueing {
+    tasks: PathBuf,
+    threads: BTreeMap<PathBuf, Option<(File, Nanos)>>,
+}
+
+impl Queueing {
+    fn of(pid: u32) -> Self {
+        Self { tasks: format!("/proc/{pid}/task").into(), threads: BTreeMap::new() }
+    }
+
+    /// The most that any one thread has waited since the last call.
+    fn longest(&mut self) -> Nanos {
+        let known = self.read();
+        // A directory has two links, and one more for each directory in it.
+        if fs::metadata(&self.tasks).is_ok_and(|threads| threads.nlink() == self.threads.len() as u64 + 2) {
+            return known;
+        }
+        self.threads.retain(|_, watched| watched.is_some());
+        for thread in fs::read_dir(&self.tasks).into_iter().flatten().flatten() {
+            let name = fs::read_to_string(thread.path().join("comm")).unwrap_or_default();
+            if let Ok(statistics) = File::open(thread.path().join("schedstat")) {
+                let matters = name != LOGGER && !BYSTANDERS.iter().any(|start| name.starts_with(start));
+                self.threads.entry(thread.path()).or_insert(matters.then_some((statistics, 0)));
+            }
+        }
+        known.max(self.read())
+    }
+
+    /// Forgets the threads that have ended.
+    fn read(&mut self) -> Nanos {
+        let mut longest = 0;
+        self.threads.retain(|_, watched| {
+            let Some((statistics, before)) = watched else { return true };
+            let Some([_, waited]) = ran_and_waited(statistics) else { return false };
+            longest = longest.max(waited - std::mem::replace(before, waited));
+            true
+        });
+        longest
+    }
+}
+
+fn ran_and_waited(statistics: &File) -> Option<[Nanos; 2]> {
+    let mut text = [0; 64];
+    let length = statistics.read_at(&mut text, 0).ok()?;
+    let mut times = str::from_utf8(&text[..length]).ok()?.split(' ').map(|it| it.parse().ok());
+    Some([times.next()??, times.next()??])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_is_watched_from_its_start_to_its_end() {
+        let mut queueing = Queueing::of(std::process::id());
+        // Other tests' threads come and go meanwhile, so one census may not be enough here.
+        let becomes = |queueing: &mut Queueing, path: &PathBuf, is_watched| {
+            (0..10_000).any(|_| {
+                queueing.longest();
+                thread::sleep(Span::millis(1).to_duration());
+                queueing.threads.contains_key(path) == is_watched
+            })
+        };
+        for _ in 0..3 {
+            let watch_self = || {
+                let path =
+                    queueing.tasks.join(fs::read_link("/proc/thread-self").unwrap().file_name().unwrap());
+                assert!(becomes(&mut queueing, &path, true));
+                path
+            };
+            let path = thread::scope(|scope| scope.spawn(watch_self).join().unwrap());
+            assert!(becomes(&mut queueing, &path, false));
+        }
+    }
+}
