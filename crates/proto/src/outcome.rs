@@ -41,6 +41,7 @@ impl Outcome {
     strum::VariantNames,
 )]
 #[strum(serialize_all = "snake_case")]
+#[non_exhaustive]
 pub enum Reason {
     #[error("overloaded; try again in {retry_after:?}")]
     Overloaded { retry_after: Span },
@@ -93,6 +94,8 @@ pub enum Reason {
     /// A reason of a later release, in its words. A peer that may not know a reason is given this one.
     #[error("{0}")]
     Other(Box<str>),
+    #[error("an outage or a queue held it up on its way, until too little of its time was left")]
+    Delayed,
 }
 
 impl Reason {

@@ -148,7 +148,7 @@ fn why(reason: &Reason) -> Why {
     match reason {
         Reason::GroupAborted { why: inner, .. } => why(inner),
         Reason::Overloaded { .. } => Why::Overloaded,
-        Reason::DeadlineTooShort { .. } => Why::DeadlineTooShort,
+        Reason::DeadlineTooShort { .. } | Reason::Delayed => Why::DeadlineTooShort,
         Reason::ClockTooUncertain { .. } => Why::ClockTooUncertain,
         Reason::Expired => Why::Expired,
         Reason::Constraint { .. } => Why::Constraint,

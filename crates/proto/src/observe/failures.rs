@@ -95,6 +95,8 @@ pub enum Hold {
     Group,
     /// A replica's disk was short of room or behind, or a replica had to catch up.
     Log,
+    /// The node was short of processor time.
+    Processor,
 }
 
 /// Which failures to give. `None` allows all.

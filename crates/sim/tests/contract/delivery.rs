@@ -75,6 +75,27 @@ fn a_deadline_that_is_too_short_is_refused_with_one_that_would_do() {
 }
 
 #[test]
+fn a_message_that_met_an_outage_does_not_blame_its_deadline() {
+    in_lab(|lab| {
+        (0..2).for_each(|number| lab.pause(node(number)));
+        let sent: Vec<_> = (0..200)
+            .map(|_| {
+                lab.run_for(ms(5));
+                lab.send_note(carrier(0, 0), control(200))
+            })
+            .collect();
+        (0..2).for_each(|number| lab.resume(node(number)));
+        lab.run_for(ms(3000));
+        let ends: Vec<_> = sent.iter().map(|sent| lab.reports(sent, 0).pop().unwrap().1).collect();
+        assert!(ends.contains(&Outcome::Refused(Reason::Delayed)), "{ends:?}");
+        assert!(
+            !ends.iter().any(|it| matches!(it, Outcome::Refused(Reason::DeadlineTooShort { .. }))),
+            "{ends:?}"
+        );
+    });
+}
+
+#[test]
 fn a_key_limits_its_priority() {
     in_lab(|lab| {
         let limited = lab.add_client(Grant { priority: Priority::Normal, ..Grant::everything() });

@@ -171,6 +171,12 @@ fn why(layout: &Layout, failure: &Failure) -> String {
         (Reason::Overloaded { .. }, Some(Hold::Log)) => {
             format!("{reason}; a replica's disk was short of room or behind, or a replica was catching up")
         }
+        (Reason::Overloaded { .. }, Some(Hold::Processor)) => {
+            format!("{reason}; its target's node was short of processor time, and was refusing {priority}")
+        }
+        (Reason::Overloaded { .. }, Some(Hold::Actor)) => {
+            format!("{reason}; its actor was paused, since a handler had hung")
+        }
         (Reason::Expired, _) => format!("{reason}; its handler's budget is {cost}, and {load}"),
         (Reason::HandlerFailed(_), _) => format!("{reason} (its budget is {cost})"),
         (Reason::GroupAborted { member: Some(member), why }, _) => {

@@ -258,6 +258,9 @@ impl Router {
     }
 
     fn spent_share(&self, cx: &Context, from: Party, message: &Message, priority: Priority) -> Hold {
+        if priority != Priority::Safety && self.executor.paused_until(message.target).is_some() {
+            return Hold::Actor;
+        }
         claims::spent_share(
             cx.view(),
             &self.schedule,
