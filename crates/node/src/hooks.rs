@@ -1,7 +1,7 @@
 //! Where a drill can put a faulty clock, link or disk under a node or client. This crate has no faulty one, so a
 //! user's program has none.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, ops::Range, sync::Arc};
 
 use tidegate_proto::{Instant, Lane, Span};
 use tidegate_store::Disk;
@@ -20,15 +20,16 @@ pub trait FaultHooks: Send + Sync {
 /// Stands between the link and the sockets, and may hold datagrams back. All times here are the host's.
 pub trait Shaper: Send {
     fn add_node(&mut self, address: SocketAddr);
-    /// True if it has taken the datagram, to release it later or never.
-    fn takes(
+    /// For a datagram that has waited over this stretch, up to now: when it got through its link. `None` if it has
+    /// not, and the shaper has taken it, to release it later or never.
+    fn pass(
         &mut self,
         direction: Direction,
         lane: Lane,
         remote: SocketAddr,
         datagram: &[u8],
-        since: Instant,
-    ) -> bool;
+        waited: Range<Instant>,
+    ) -> Option<Instant>;
     fn next_due(&self, direction: Direction, lane: Lane) -> Instant;
     /// When to wake for what it holds. Incoming lazy datagrams count only `with_lazy`.
     fn next_wake(&self, with_lazy: bool) -> Instant;
@@ -83,18 +84,18 @@ pub(crate) mod slow {
     impl Shaper for Held {
         fn add_node(&mut self, _: SocketAddr) {}
 
-        fn takes(
+        fn pass(
             &mut self,
             direction: Direction,
             lane: Lane,
             remote: SocketAddr,
             bytes: &[u8],
-            since: Instant,
-        ) -> bool {
+            Range { start: since, .. }: Range<Instant>,
+        ) -> Option<Instant> {
             let delay = Some(*self.0.lock()).filter(|&delay| delay > Span::ZERO);
             self.1[direction as usize][lane as usize]
                 .extend(delay.map(|delay| (since + delay, (remote, bytes.into()))));
-            delay.is_some()
+            delay.is_none().then_some(since)
         }
 
         fn next_due(&self, direction: Direction, lane: Lane) -> Instant {

@@ -215,10 +215,10 @@ impl Wire {
                 if lane == Lane::Lazy {
                     self.lazy_bytes_read += datagram.len() + DATAGRAM_CHARGE_BYTES;
                 }
-                let shaper = self.shaper.as_mut();
-                if !shaper
-                    .is_some_and(|shaper| shaper.takes(Direction::Incoming, lane, from, datagram, arrived))
-                {
+                let through = self.shaper.as_mut().map_or(Some(arrived), |shaper| {
+                    shaper.pass(Direction::Incoming, lane, from, datagram, arrived..host)
+                });
+                if let Some(arrived) = through {
                     open(now, host - arrived, from, datagram);
                 }
             } else if let Some(shaper) = &mut self.shaper
@@ -253,9 +253,9 @@ impl Wire {
             let now = host_now();
             outbox.retain(|burst| {
                 // A link's faults hold for all of its datagrams or for none.
-                burst
-                    .datagrams()
-                    .any(|datagram| !shaper.takes(Direction::Outgoing, lane, burst.to, datagram, now))
+                burst.datagrams().any(|datagram| {
+                    shaper.pass(Direction::Outgoing, lane, burst.to, datagram, now..now).is_some()
+                })
             });
             while let Some((remote, datagram)) = shaper.release(Direction::Outgoing, lane, now) {
                 outbox.push(remote, &datagram);
