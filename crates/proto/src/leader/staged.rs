@@ -27,6 +27,8 @@ pub(super) const PIECE_BYTES: usize = 24 << 10;
 const PIECES_PER_STEP: usize = 8;
 /// Pieces share a socket with all that is urgent at each follower, and this much may queue there.
 const IN_FLIGHT_BYTES: usize = 768 << 10;
+/// Most large turns are whole within a step or two. To undo one sooner would free nothing, and cost its time again.
+const SMALL_TURNS_LOGGED_IN: Span = Span::millis(1);
 /// For this long after a piece, a follower that lags is taken to lag by pieces.
 const PIECES_LINGER: Span = Span::secs(1);
 
@@ -222,18 +224,19 @@ impl Staging {
             return None;
         }
         let window = inbound.message.deadline - inbound.message.release;
-        let backlog = schedule.backlog_at_most(item.slot).min(window / 2).max(item.takes());
-        let (last_moment, again) = (item.due - DELAY_USUAL - backlog, cx.timeline.when_upper(item.due));
+        let backlog = (item.due - schedule.latest_start(item.slot, item.due)).min(window / 2).max(item.takes());
+        let last_moment = (item.due - DELAY_USUAL - backlog).max(holds.since + SMALL_TURNS_LOGGED_IN);
         if cx.now.upper < last_moment {
             schedule.set_alarm(number, cx.timeline.when_upper(last_moment), true);
             return None;
         }
+        let again = cx.timeline.when_upper(item.due).max(cx.host.net.now());
         let Staged { holds, logged, .. } = self.turns.remove(at)?;
         if logged > 0 {
             self.drop_pieces(&mut cx.log);
         }
         for &item in &holds.items {
-            schedule.put_off(cx.now.upper, item, again.max(cx.host.net.now()));
+            schedule.put_off(cx.now.upper, item, again);
             self.put_off.push((holds.slot, item));
         }
         Some(holds)
