@@ -224,7 +224,8 @@ impl Staging {
             return None;
         }
         let window = inbound.message.deadline - inbound.message.release;
-        let backlog = (item.due - schedule.latest_start(item.slot, item.due)).min(window / 2).max(item.takes());
+        let backlog =
+            (item.due - schedule.latest_start(item.slot, item.due)).min(window / 2).max(item.takes());
         let last_moment = (item.due - DELAY_USUAL - backlog).max(holds.since + SMALL_TURNS_LOGGED_IN);
         if cx.now.upper < last_moment {
             schedule.set_alarm(number, cx.timeline.when_upper(last_moment), true);

@@ -10,12 +10,19 @@ use super::{
     shares::OWED,
     worker::{Shift, WorkerId},
 };
-use crate::{Instant, Part, Span, Timeline, UpperTime, job::large_turns::PiecePace};
+use crate::{Instant, Part, Span, Timeline, UpperTime, job::large_turns::PiecePace, wire::GroupId};
 
 /// A long turn does not pass more rigid bookings than this, whatever they are.
 const PASSED_MAX: usize = 256;
 /// Reports declare no budget. Those that take longer count in full once they are owed.
 const REPORT_TAKES: Span = Span::micros(2);
+
+impl Item {
+    fn group(&self) -> Option<GroupId> {
+        let (id, inbound) = self.message()?;
+        Some(inbound.message.group.as_ref()?.group(id.stream.party.address(inbound.message.sender)))
+    }
+}
 
 impl Schedule {
     pub(in crate::leader) fn workers_of(&self, part: Part) -> impl Iterator<Item = WorkerId> + use<> {
@@ -211,11 +218,17 @@ impl Schedule {
     pub(in crate::leader) fn yields(&mut self, now: UpperTime, timeline: &Timeline, number: u64) -> bool {
         let Some(item) = self.get(number) else { return false };
         let (worker, key, mut passed) = (&self.workers[item.place.worker.at()], (item.due, number), 0);
+        // What waits for an actor that this turn's group holds cannot run before this turn has.
+        let waits_for_it = |other: &Item| {
+            let holds = |it: &Item| it.stage == Stage::Provisional && it.group() == item.group();
+            item.group().is_some()
+                && self.of_actor(other.slot, None).filter_map(|it| self.get(it.2)).any(holds)
+        };
         let mut is_in_the_way = |other| {
             passed += 1;
             let is_promised =
                 |it: &Item| !it.is_held_by_rule() && it.message().is_none_or(|(_, it)| it.is_promised());
-            passed > PASSED_MAX || self.get(other).is_some_and(is_promised)
+            passed > PASSED_MAX || self.get(other).is_some_and(|it| is_promised(it) && !waits_for_it(it))
         };
         let ends = now + START_UP + worker.plan.shares.pad(OWED).of(item.place.takes);
         let until =
