@@ -74,3 +74,20 @@ def test_closing_ends_a_question_and_an_endpoint_that_awaits_silence(site: Site)
         assert [type(end) for end in ends] == [tidegate.Closed] * 2
 
     asyncio.run(main())
+
+
+def test_closing_a_gateway_whose_shard_is_gone_leaves_the_loop_running(idle_site: Site) -> None:
+    async def main() -> None:
+        with idle_site.up():
+            client = await aio.connect(idle_site.cluster, idle_site.key())
+            drive = await client.attach("drive/0")
+            await drive.next()
+        closing, command = asyncio.create_task(client.close()), asyncio.create_task(drive.next())
+        with pytest.raises(tidegate.Closed):
+            await command
+        # It now says ten times that it leaves, and nobody answers.
+        assert not closing.done()
+        closing.cancel()
+        await client.close()
+
+    asyncio.run(main())

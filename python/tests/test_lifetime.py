@@ -160,3 +160,8 @@ def test_messages_move_while_python_holds_its_lock(client: Client, site: Site) -
     with site.spawn(*script(text)):
         while container_of(client, "carrier/0") != "x" * 100_000:
             pass
+
+
+def test_connecting_needs_no_proc(site: Site) -> None:
+    hide = "import tidegate._process as it, pathlib; it.Path = lambda path: pathlib.Path('hidden' + path)"
+    subprocess.run([sys.executable, "-c", hide + PRELUDE], cwd=site.directory, check=True)

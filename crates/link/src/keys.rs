@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     io::{self, Read, Write},
-    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
+    os::unix::fs::{MetadataExt, fchown},
     path::{Path, PathBuf},
 };
 
@@ -174,7 +174,7 @@ fn load<T: DeserializeOwned>(path: &Path) -> Result<T, KeyError> {
     let mut file = File::open(path).map_err(unreadable)?;
     let mut text = String::new();
     file.read_to_string(&mut text).map_err(unreadable)?;
-    if file.metadata().map_err(unreadable)?.permissions().mode() & 0o077 != 0 {
+    if !crate::private::is_private(&file).map_err(unreadable)? {
         return Err(KeyError::NotPrivate { path: path.into() });
     }
     // Only the parser's message is shown: its full error quotes the line, which may hold a secret.

@@ -59,6 +59,13 @@ pub struct NarrowPath {
     pub mtu: usize,
 }
 
+/// A node that keeps calling `from` one address, and does not hear the answers that go `to` its own.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Misrouted {
+    pub from: SocketAddr,
+    pub to: SocketAddr,
+}
+
 /// What a node's next run needs to [recall](Link::recall) a client. Both parts are open to see on the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ClientSession {
@@ -100,6 +107,7 @@ pub struct Link {
     /// The nodes that have refused this end for a reason that lasts, since they were last taken.
     refusers: Vec<NodeId>,
     narrow_path: Option<NarrowPath>,
+    misrouted: Option<Misrouted>,
     next_stranger_answer: Box<[Instant; STRANGER_SLOTS]>,
     /// Nodes with names that have called from another address than the one that is known.
     strayed: Vec<NodeId>,
@@ -141,6 +149,7 @@ impl Link {
             refusal: None,
             refusers: Vec::new(),
             narrow_path: None,
+            misrouted: None,
             next_stranger_answer: Box::new([Instant::LONG_AGO; STRANGER_SLOTS]),
             strayed: Vec::new(),
             next_sweep: Instant::LONG_AGO,
@@ -227,6 +236,11 @@ impl Link {
     /// The latest finding. It comes again every few seconds, while large envelopes go that way.
     pub fn poll_narrow_path(&mut self) -> Option<NarrowPath> {
         self.narrow_path.take()
+    }
+
+    /// The latest finding. It comes again and again, while that node calls.
+    pub fn poll_misrouted(&mut self) -> Option<Misrouted> {
+        self.misrouted.take()
     }
 
     /// What is to be sent from this lane's socket. The caller clears it.
@@ -387,7 +401,11 @@ impl Link {
         if self.peers.is_taken(id) {
             let slot = self.peers.slot(id).ok_or(Dropped::Replayed)?;
             let offer = slot.offer.as_ref().filter(|offer| offer.hello == hello).ok_or(Dropped::Replayed)?;
-            self.outboxes[Lane::Prompt as usize].push(slot.addresses[Lane::Prompt as usize], &offer.reply);
+            let to = slot.addresses[Lane::Prompt as usize];
+            self.outboxes[Lane::Prompt as usize].push(to, &offer.reply);
+            if matches!(slot.peer, Peer::Node(_)) && from != to && now - slot.heard > LOST_AFTER {
+                self.misrouted = Some(Misrouted { from, to });
+            }
             return Ok(());
         }
         let keys = self.keys.as_ref().ok_or(Dropped::Malformed)?;

@@ -18,6 +18,11 @@ pub enum Error {
     Disk(Arc<tidegate_store::DiskError>),
     #[error("stopped, since {} was removed, emptied or unmounted; restore it, and start the node again", .0.display())]
     Vanished(PathBuf),
+    #[error(
+        "cannot read /proc/sys/kernel/random/boot_id, without which a restart loses waiting messages: {0}; \
+         mount all of /proc, and under systemd remove `ProcSubset=pid`"
+    )]
+    NoBoot(Arc<io::Error>),
     #[error("cannot {action}: {cause}")]
     System { action: &'static str, cause: Arc<io::Error> },
     #[error("stopped, since a handler {0}; that turn has failed, and the node can be started again")]

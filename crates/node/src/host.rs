@@ -18,20 +18,28 @@ use crate::{
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-/// Tells the node which boot this is. It is the same for two processes only if their clocks have the same origin.
-pub(crate) fn tell_boot(node: &mut Node, clock: &LocalClock) {
-    static HOST: LazyLock<Option<u128>> = LazyLock::new(|| {
-        let id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-        let id = u128::from_str_radix(&id.trim().replace('-', ""), 16).ok()?;
-        // A container can have a clock of its own.
-        let offsets = fs::read("/proc/self/timens_offsets").unwrap_or_default();
-        Some(offsets.into_iter().fold(id, |id, byte| id.wrapping_mul(257).wrapping_add(byte.into())))
-    });
-    let (host, now) = clock.host_and_now();
-    if let Some(id) = *HOST {
-        let injected = clock.0.as_ref().map_or(0, |faults| faults.clock_offset().0);
-        node.handle_boot(now, Boot { id: id ^ injected as u128, ahead: now - host });
-    }
+/// Names this boot. It is the same for two processes only if their clocks have the same origin.
+///
+/// A node that cannot read it does not start, since it would find out only at a restart what that has lost.
+fn read_boot() -> Result<u128, Error> {
+    static BOOT: LazyLock<Result<u128, Error>> = LazyLock::new(|| boot_in(Path::new("/proc")));
+    BOOT.clone()
+}
+
+fn boot_in(proc: &Path) -> Result<u128, Error> {
+    let id = fs::read_to_string(proc.join("sys/kernel/random/boot_id"))
+        .and_then(|id| u128::from_str_radix(&id.trim().replace('-', ""), 16).map_err(io::Error::other))
+        .map_err(|cause| Error::NoBoot(cause.into()))?;
+    // A container can have a clock of its own.
+    let offsets = fs::read(proc.join("self/timens_offsets")).unwrap_or_default();
+    Ok(offsets.into_iter().fold(id, |id, byte| id.wrapping_mul(257).wrapping_add(byte.into())))
+}
+
+pub(crate) fn tell_boot(node: &mut Node, clock: &LocalClock) -> Result<(), Error> {
+    let ((host, now), id) = (clock.host_and_now(), read_boot()?);
+    let injected = clock.0.as_ref().map_or(0, |faults| faults.clock_offset().0);
+    node.handle_boot(now, Boot { id: id ^ injected as u128, ahead: now - host });
+    Ok(())
 }
 
 /// Tells the node the time of day about once a second, in a cycle that runs anyway.
@@ -82,4 +90,16 @@ pub(crate) fn watch_directory(
         }
     })?;
     Ok(keeper)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hidden_boot_is_an_error_that_says_what_to_do() {
+        let proc = tempfile::tempdir().unwrap();
+        assert!(boot_in(proc.path()).unwrap_err().to_string().contains("ProcSubset"));
+        assert!(boot_in(Path::new("/proc")).is_ok());
+    }
 }

@@ -29,14 +29,19 @@ pub(crate) struct InlineTasks {
 }
 
 impl InlineTasks {
-    /// Gives back a job that needs a thread of its own.
-    pub(crate) fn offer(&mut self, now: Instant, job: Job) -> Option<Job> {
-        let is_wary = self.wary_until.is_some_and(|until| now < until) && job.lane() != Lane::Safety;
+    /// Gives back a job that needs a thread of its own. With no standby, that is all but those of stops.
+    pub(crate) fn offer(&mut self, now: Instant, job: Job, has_standby: bool) -> Option<Job> {
+        let is_wary =
+            (!has_standby || self.wary_until.is_some_and(|until| now < until)) && job.lane() != Lane::Safety;
         if job.is_background() || job.cost() > INLINE_COST_MAX || is_wary {
             return Some(job);
         }
         self.jobs.push(job);
         None
+    }
+
+    pub(crate) fn take_jobs(&mut self) -> Vec<Job> {
+        std::mem::take(&mut self.jobs)
     }
 
     /// A handler has kept this thread for far longer than was planned.

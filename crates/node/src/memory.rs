@@ -1,6 +1,9 @@
 //! What the kernel says of this process's memory.
 
-use std::{fs::read_to_string, path::Path};
+use std::{
+    fs::read_to_string,
+    path::{Path, PathBuf},
+};
 
 use rustix::process::{Pid, Resource, getrlimit};
 
@@ -13,10 +16,11 @@ const LIMITS: [Resource; 2] = [Resource::Data, Resource::As];
 pub(crate) struct Usage {
     /// Pages that were touched for the first time.
     pub(crate) faults: u64,
+    /// Without mapped files, whose pages the kernel can drop or the process shares.
     pub(crate) resident_bytes: u64,
     /// By [`LIMITS`].
     mapped_bytes: [u64; 2],
-    threads: u64,
+    pub(crate) threads: u64,
 }
 
 /// For a test that measures the whole process, to which other tests add even after they have ended.
@@ -36,7 +40,12 @@ pub(crate) fn usage() -> Option<Usage> {
     let (stat, pages) = (read_to_string("/proc/self/stat").ok()?, read_to_string("/proc/self/statm").ok()?);
     let bytes = |at| Some(pages.split(' ').nth(at)?.parse::<u64>().ok()? * rustix::param::page_size() as u64);
     let (faults, threads) = (field(&stat, 7)?, field(&stat, 17)?);
-    Some(Usage { faults, resident_bytes: bytes(1)?, mapped_bytes: [bytes(5)?, bytes(0)?], threads })
+    Some(Usage {
+        faults,
+        resident_bytes: bytes(1)?.saturating_sub(bytes(2)?),
+        mapped_bytes: [bytes(5)?, bytes(0)?],
+        threads,
+    })
 }
 
 pub(crate) fn faults(thread: Pid) -> Option<u64> {
@@ -74,22 +83,73 @@ pub(crate) fn stacks_allowed() -> Option<u64> {
 /// How much more it can take before the kernel kills something: on the machine, or in any of its control groups.
 pub(crate) fn available_bytes() -> Option<u64> {
     let machine = number_after(Path::new("/proc/meminfo"), "MemAvailable:")? << 10;
-    let groups = read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let rooms = groups.lines().flat_map(|line| {
-        let (root, limit, used) = match line.split(':').nth(1) {
-            Some("memory") => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", "total_rss "),
-            _ => ("/sys/fs/cgroup", "memory.max", "anon "),
-        };
-        let own = Path::new(line.splitn(3, ':').nth(2).unwrap_or_default().trim_start_matches('/'));
-        own.ancestors().map(move |group| Path::new(root).join(group)).filter_map(move |group| {
-            let limit = number_after(&group.join(limit), "")?;
-            Some(limit.saturating_sub(number_after(&group.join("memory.stat"), used)?))
-        })
-    });
-    Some(rooms.fold(machine, u64::min))
+    Some(control_groups("memory").iter().filter_map(|group| room_in_group(group)).fold(machine, u64::min))
+}
+
+/// All that a group holds counts against its limit, such as files in a tmpfs and sockets, unless the kernel can drop it.
+fn room_in_group(group: &Path) -> Option<u64> {
+    let number = |file, label| number_after(&group.join(file), label);
+    let sum =
+        |labels: &[&'static str]| labels.iter().filter_map(|label| number("memory.stat", label)).sum::<u64>();
+    if let Some(limit) = number("memory.max", "") {
+        let cache = sum(&["active_file ", "inactive_file ", "slab_reclaimable "]);
+        return Some(limit.saturating_add(cache).saturating_sub(number("memory.current", "")?).min(limit));
+    }
+    // The first version of control groups does not say how much of the kernel's memory it can drop.
+    Some(number("memory.limit_in_bytes", "")?.saturating_sub(sum(&["total_rss ", "total_shmem "])))
+}
+
+/// The directories of the process's groups for this controller, and of all above them.
+pub(crate) fn control_groups(controller: &str) -> Vec<PathBuf> {
+    let (root, groups) =
+        (Path::new("/sys/fs/cgroup"), read_to_string("/proc/self/cgroup").unwrap_or_default());
+    let directories = |line: &str| {
+        let (controllers, own) = line.split_once(':')?.1.split_once(':')?;
+        let root = (controllers.is_empty() || controllers == controller).then(|| root.join(controllers))?;
+        Some(
+            Path::new(own.trim_start_matches('/'))
+                .ancestors()
+                .map(|group| root.join(group))
+                .collect::<Vec<_>>(),
+        )
+    };
+    groups.lines().filter_map(directories).flatten().collect()
 }
 
 pub(crate) fn number_after(file: &Path, label: &str) -> Option<u64> {
     let text = read_to_string(file).ok()?;
     text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::write;
+
+    use super::*;
+
+    #[test]
+    fn a_group_has_no_room_where_tmpfs_files_or_the_kernel_hold_it() {
+        let group = tempfile::tempdir().unwrap();
+        let stat = "anon 100\nfile 500\nkernel 70\nshmem 300\ninactive_file 150\nactive_file 50\nslab_reclaimable 20\n";
+        for (file, text) in [("memory.max", "1000\n"), ("memory.current", "670\n"), ("memory.stat", stat)] {
+            write(group.path().join(file), text).unwrap();
+        }
+        assert_eq!(room_in_group(group.path()), Some(1000 - 100 - 300 - 50));
+        write(group.path().join("memory.max"), "max\n").unwrap();
+        assert_eq!(room_in_group(group.path()), None);
+        write(group.path().join("memory.limit_in_bytes"), "1000\n").unwrap();
+        write(group.path().join("memory.stat"), "total_cache 500\ntotal_rss 100\ntotal_shmem 300\n").unwrap();
+        assert_eq!(room_in_group(group.path()), Some(600));
+    }
+
+    #[test]
+    fn a_mapped_file_that_is_read_takes_no_memory() {
+        in_own_process(|| {
+            let (file, bytes) = (tempfile::tempfile().unwrap(), 64 << 20);
+            file.set_len(bytes as u64).unwrap();
+            let before = usage().unwrap().resident_bytes;
+            crate::sys::map_for_good(&file, bytes);
+            assert!(usage().unwrap().resident_bytes < before + (8 << 20));
+        });
+    }
 }

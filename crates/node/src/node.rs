@@ -121,7 +121,7 @@ impl Starting {
             crate::Published::encode(&identity.cluster, &cluster, wire.link.network()).into(),
         );
         node.list_nodes(cluster, wire.link.network().nodes.clone());
-        host::tell_boot(&mut node, &wire.clock);
+        host::tell_boot(&mut node, &wire.clock)?;
         Ok((Self { identity, id, node, wire, opening, readings, damaged: Vec::new(), data_dir }, checked))
     }
 

@@ -1,18 +1,15 @@
 //! A pool that starts every task at once. A thread that hangs is left behind.
 //!
 //! Starting dozens of threads takes longer than the I/O thread may pause, so it starts one, and each starts the next.
+//! If the system refuses one, the tasks wait for a thread that comes back, or for a [retry](Workers::retry).
 
-use std::{collections::VecDeque, fs::read_to_string, path::Path, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::{Condvar, Mutex};
-use rustix::{
-    process::{Resource, getrlimit},
-    thread::gettid,
-};
+use rustix::thread::gettid;
 
 use crate::{
-    Error, host_now,
-    memory::{number_after, stacks_allowed},
+    host_now,
     overruns::OVERRUN,
     sys::{Rank, spawn_for_jobs},
 };
@@ -27,7 +24,7 @@ struct Pool<T, R> {
     name: &'static str,
     rank: Rank,
     run: Box<dyn Fn(T) -> R + Send + Sync>,
-    report: Box<dyn Fn(Result<R, Error>) + Send + Sync>,
+    report: Box<dyn Fn(R) + Send + Sync>,
     state: Mutex<State<T>>,
     has_work: Condvar,
 }
@@ -39,6 +36,8 @@ struct State<T> {
     idle: usize,
     /// Threads that tasks have claimed, and that do not run yet.
     unborn: usize,
+    /// The system has refused the first of those, so none is on its way.
+    is_refused: bool,
     is_closed: bool,
 }
 
@@ -47,9 +46,15 @@ impl<T: Send + 'static, R: 'static> Workers<T, R> {
         name: &'static str,
         rank: Rank,
         run: impl Fn(T) -> R + Send + Sync + 'static,
-        report: impl Fn(Result<R, Error>) + Send + Sync + 'static,
+        report: impl Fn(R) + Send + Sync + 'static,
     ) -> Self {
-        let state = Mutex::new(State { tasks: VecDeque::new(), idle: 0, unborn: 0, is_closed: false });
+        let state = Mutex::new(State {
+            tasks: VecDeque::new(),
+            idle: 0,
+            unborn: 0,
+            is_refused: false,
+            is_closed: false,
+        });
         let (run, report) = (Box::new(run), Box::new(report));
         Self(Arc::new(Pool { name, rank, run, report, state, has_work: Condvar::new() }))
     }
@@ -68,6 +73,15 @@ impl<T: Send + 'static, R: 'static> Workers<T, R> {
             self.0.add_thread();
         }
     }
+
+    /// Starts the threads that were refused, if it can. True if there were any.
+    pub(crate) fn retry(&self) -> bool {
+        let was_refused = std::mem::take(&mut self.0.state.lock().is_refused);
+        if was_refused {
+            self.0.add_thread();
+        }
+        was_refused
+    }
 }
 
 impl<T: Send + 'static, R: 'static> Pool<T, R> {
@@ -85,8 +99,8 @@ impl<T: Send + 'static, R: 'static> Pool<T, R> {
             pool.rank.apply(gettid());
             pool.work();
         });
-        if let Err(error) = started {
-            (self.report)(Err(error));
+        if started.is_err() {
+            self.state.lock().is_refused = true;
         }
     }
 
@@ -95,11 +109,19 @@ impl<T: Send + 'static, R: 'static> Pool<T, R> {
             let began = host_now();
             let result = (self.run)(task);
             if self.rank == Rank::Urgent && host_now() - began > OVERRUN {
-                return (self.report)(Ok(result));
+                return (self.report)(result);
             }
             // Idle before the report, or the task that the report leads to would start another thread.
-            self.state.lock().idle += 1;
-            (self.report)(Ok(result));
+            let mut state = self.state.lock();
+            if state.is_refused {
+                // It stands in for one that could not start.
+                state.unborn -= 1;
+                state.is_refused = state.unborn > 0;
+            } else {
+                state.idle += 1;
+            }
+            drop(state);
+            (self.report)(result);
         }
     }
 
@@ -125,20 +147,6 @@ impl<T, R> Drop for Workers<T, R> {
     }
 }
 
-/// How many threads the system lets this process have: by its own limits, or that of any of its control groups.
-pub(crate) fn threads_allowed() -> usize {
-    let groups = read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let limits = groups.lines().flat_map(|line| {
-        let root =
-            if line.split(':').nth(1) == Some("pids") { "/sys/fs/cgroup/pids" } else { "/sys/fs/cgroup" };
-        let own = Path::new(line.splitn(3, ':').nth(2).unwrap_or_default().trim_start_matches('/'));
-        own.ancestors()
-            .filter_map(move |group| number_after(&Path::new(root).join(group).join("pids.max"), ""))
-    });
-    let least = limits.chain(getrlimit(Resource::Nproc).current).chain(stacks_allowed()).min();
-    least.and_then(|it| it.try_into().ok()).unwrap_or(usize::MAX)
-}
-
 #[cfg(test)]
 mod tests {
     use std::{
@@ -157,7 +165,7 @@ mod tests {
         let workers = Workers::new("test", Rank::Background, run, move |it| done.send(it).unwrap());
         for _ in 0..3 {
             (0..20).for_each(|_| workers.start(()));
-            (0..20).for_each(|_| results.recv_timeout(PATIENCE).unwrap().unwrap());
+            (0..20).for_each(|_| results.recv_timeout(PATIENCE).unwrap());
         }
     }
 
@@ -171,7 +179,7 @@ mod tests {
         (0..20).for_each(|_| workers.start(()));
         assert!(results.recv_timeout(Duration::from_millis(200)).is_err());
         workers.0.add_thread();
-        (0..20).for_each(|_| results.recv_timeout(PATIENCE).unwrap().unwrap());
+        (0..20).for_each(|_| results.recv_timeout(PATIENCE).unwrap());
     }
 
     #[test]
@@ -181,7 +189,7 @@ mod tests {
             "test",
             Rank::Background,
             |()| thread::current().id(),
-            move |id| done.send(id.unwrap()).unwrap(),
+            move |id| done.send(id).unwrap(),
         );
         let run = || (workers.start(()), results.recv_timeout(PATIENCE).unwrap()).1;
         let first = run();

@@ -24,11 +24,17 @@ pub(crate) struct Shared {
     pub(crate) client: tidegate::Client,
     /// Carries nothing. Closing it ends every wait.
     open: (async_channel::Sender<()>, async_channel::Receiver<()>),
+    /// How disconnecting went, once it has ended.
+    left: async_lock::OnceCell<Result<(), String>>,
 }
 
 impl Shared {
     pub(crate) fn check_open(&self) -> PyResult<()> {
         if self.open.0.is_closed() { Err(closed()) } else { Ok(()) }
+    }
+
+    fn disconnect(&self) {
+        _ = self.left.set_blocking(self.client.disconnect().map_err(|why| why.to_string()));
     }
 
     fn detached(&self, why: tidegate::Detached) -> PyErr {
@@ -71,7 +77,7 @@ pub(crate) fn connect(cluster: PathBuf, key: PathBuf) -> PyResult<Wait> {
     Ok(Wait::new(async move {
         let opened = opened.recv().await.map_err(|_| closed())?;
         let client = opened.map_err(|why| errors::ConnectError::new_err(why.to_string()))?;
-        Ok(Connection(Arc::new(Shared { client, open: async_channel::bounded(1) })))
+        Ok(Connection(Arc::new(Shared { client, open: async_channel::bounded(1), left: Default::default() })))
     }))
 }
 
@@ -126,24 +132,35 @@ impl Connection {
     }
 
     fn flush(&self) -> Wait {
-        let client = self.0.client.clone();
-        let closed = self.0.open.1.clone();
+        let shared = self.0.clone();
         Wait::new(async move {
-            async { _ = closed.recv().await }.or(client.flush()).await;
+            async { _ = shared.open.1.recv().await }.or(shared.client.flush()).await;
             Ok(true)
         })
     }
 
-    fn close(&self, py: Python<'_>) -> PyResult<()> {
+    /// Ends every wait at once. Disconnecting goes on even if its own wait is cancelled.
+    fn close(&self, py: Python<'_>) -> Wait {
         if self.0.open.0.close() {
-            py.detach(|| self.0.client.disconnect())
-                .map_err(|why| errors::Closed::new_err(why.to_string()))?;
+            // A gateway waits up to a second to be heard leaving, which must hold up no event loop.
+            let shared = self.0.clone();
+            if std::thread::Builder::new().spawn(move || shared.disconnect()).is_err() {
+                py.detach(|| self.0.disconnect());
+            }
         }
-        Ok(())
+        let shared = self.0.clone();
+        Wait::new(
+            async move { shared.left.wait().await.clone().map(|()| true).map_err(errors::Closed::new_err) },
+        )
+    }
+
+    fn is_closed(&self) -> bool {
+        self.0.open.0.is_closed()
     }
 
     fn abandon(&self) {
         self.0.open.0.close();
+        _ = self.0.left.set_blocking(Ok(()));
         std::mem::forget(self.0.clone());
     }
 }

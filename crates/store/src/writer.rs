@@ -138,8 +138,11 @@ impl Writer {
                 let run = |chore: Chore| inputs.send(Input::Done(chore.run(&directory))).is_ok();
                 thread::scope(|scope| {
                     for chore in queue {
-                        if chore.is_long() {
-                            scope.spawn(move || run(chore));
+                        let (give, given) = mpsc::channel();
+                        let run_aside = move || given.recv().is_ok_and(run);
+                        // Where the system has no thread to spare, the others wait for a long one.
+                        if chore.is_long() && thread::Builder::new().spawn_scoped(scope, run_aside).is_ok() {
+                            _ = give.send(chore);
                         } else if !run(chore) {
                             return;
                         }

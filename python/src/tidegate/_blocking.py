@@ -9,7 +9,7 @@ from typing import Any
 from . import _native
 from ._history import Event, HistoryBase
 from ._native import Command, Report, Terms
-from ._process import FilePath, start_connecting
+from ._process import FilePath, connections, start_connecting
 from ._sending import ClientBase, SenderBase
 from ._signals import Silence, signal_of
 
@@ -157,7 +157,8 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         try:
             self._connection.flush().block()
         finally:
-            self._disconnect()
+            self._connection.close().block()
+            connections.discard(self._connection)
 
     def __enter__(self) -> Client:  # noqa: PYI034 (`Self` needs Python 3.11)
         return self

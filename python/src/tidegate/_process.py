@@ -32,14 +32,20 @@ def start_connecting(cluster: FilePath, key: FilePath) -> _native.Wait[_native.C
 
 @atexit.register
 def _flush_all() -> None:
-    """Else a script that sends and ends would lose its messages."""
+    """Else a script that sends and ends would lose its messages, and a gateway whose close was cancelled its leave."""
     for connection in list(connections):
-        connection.flush().block()
+        (connection.close() if connection.is_closed() else connection.flush()).block()
 
 
 def _is_worker() -> bool:
-    """Only the kernel knows of a fork from before this package was imported."""
-    after_name = Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()
+    """Only the kernel knows of a fork from before this package was imported.
+
+    Where it cannot be asked, any process may be a worker.
+    """
+    try:
+        after_name = Path("/proc/self/stat").read_bytes().rpartition(b")")[2].split()
+    except OSError:
+        return True
     return bool(int(after_name[6]) & _FORKED_FLAG)
 
 

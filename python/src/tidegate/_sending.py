@@ -58,7 +58,3 @@ class ClientBase(SenderBase[_Sent, _Broadcast]):
     def members(self, of_set: str) -> list[str]:
         """The names of a set's actors."""
         return self._connection.members(of_set)
-
-    def _disconnect(self) -> None:
-        _process.connections.discard(self._connection)
-        self._connection.close()

@@ -17,7 +17,7 @@ from . import _native
 from ._history import Event, HistoryBase
 from ._loop import finish
 from ._native import Command, Report, Terms
-from ._process import FilePath, start_connecting
+from ._process import FilePath, connections, start_connecting
 from ._sending import ClientBase, SenderBase
 from ._signals import Silence, signal_of
 
@@ -127,7 +127,8 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         try:
             await finish(self._connection.flush())
         finally:
-            self._disconnect()
+            await finish(self._connection.close())
+            connections.discard(self._connection)
 
     async def __aenter__(self) -> Client:  # noqa: PYI034 (`Self` needs Python 3.11)
         return self

@@ -69,3 +69,18 @@ fn a_named_node_is_looked_for_only_while_it_is_lost_and_is_then_reached() {
     net.pass(Span::secs(60));
     assert_eq!(net.links[A].take_lost_nodes(net.now), []);
 }
+
+#[test]
+fn a_node_that_calls_from_elsewhere_and_hears_no_answer_is_reported() {
+    for from in [lane_address(address(A), tidegate_proto::Lane::Prompt), ([127, 0, 0, 1], 4000).into()] {
+        let (mut net, mut found) = (Net::new(), Vec::new());
+        for _ in 0..5 {
+            net.connect(A, B);
+            net.hold().into_iter().for_each(|hello| net.deliver(Datagram { from, ..hello }));
+            net.hold();
+            found.push(net.links[B].poll_misrouted().map(|it| it.from));
+            net.pass(tidegate_proto::Span::secs(1));
+        }
+        assert_eq!(found, [None, None, None, None, (from.port() == 4000).then_some(from)]);
+    }
+}

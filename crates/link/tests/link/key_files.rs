@@ -78,3 +78,29 @@ fn a_changed_file_stays_behind_its_link_and_keeps_its_owner() {
     keys.save(&link).unwrap();
     assert_eq!((NodeKeys::load(&real).unwrap(), fs::metadata(&real).unwrap().uid()), (keys, owner));
 }
+
+#[test]
+fn a_key_with_an_acl_loads_only_if_that_lets_nobody_else_in() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    NodeKeys::generate().save(file.path()).unwrap();
+    let (me, nobody) = (rustix::process::geteuid().as_raw(), u32::MAX);
+    for (user, group_rights, others_rights, loads) in
+        [(me, 0, 0, true), (me + 1, 0, 0, false), (me, 4, 0, false), (me, 0, 4, false)]
+    {
+        // The owner, one user, the group, the mask and the others.
+        let entries: [(u16, u16, u32); 5] = [
+            (1, 6, nobody),
+            (2, 4, user),
+            (4, group_rights, nobody),
+            (16, 4, nobody),
+            (32, others_rights, nobody),
+        ];
+        let mut acl = 2_u32.to_le_bytes().to_vec();
+        for (tag, rights, id) in entries {
+            acl.extend([&tag.to_le_bytes()[..], &rights.to_le_bytes(), &id.to_le_bytes()].concat());
+        }
+        rustix::fs::setxattr(file.path(), "system.posix_acl_access", &acl, rustix::fs::XattrFlags::empty())
+            .unwrap();
+        assert_eq!(NodeKeys::load(file.path()).is_ok(), loads, "{entries:?}");
+    }
+}

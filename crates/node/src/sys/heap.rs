@@ -35,3 +35,47 @@ pub(crate) fn trim_heap() {
         libc::malloc_trim(0)
     };
 }
+
+/// Has the kernel give this process huge pages only where it asks for them, even if its setting is `always`. Before
+/// Linux 6.18 that costs those that are asked for later too, so there it is done only under that setting.
+pub fn refuse_unasked_huge_pages() {
+    const EXCEPT_ADVISED: libc::c_ulong = 1 << 1;
+    let [on, unused]: [libc::c_ulong; 2] = [1, 0];
+    // SAFETY: it takes no pointer, and changes only how later faults are served.
+    let refuse = |flags: libc::c_ulong| unsafe {
+        libc::prctl(libc::PR_SET_THP_DISABLE, on, flags, unused, unused) == 0
+    };
+    let setting =
+        || std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled").unwrap_or_default();
+    if !refuse(EXCEPT_ADVISED) && setting().contains("[always]") {
+        refuse(0);
+    }
+}
+
+/// Maps a file for reading, with all of its pages.
+#[cfg(test)]
+pub(crate) fn map_for_good(file: &std::fs::File, bytes: usize) {
+    let (flags, file) = (libc::MAP_SHARED | libc::MAP_POPULATE, std::os::fd::AsRawFd::as_raw_fd(file));
+    // SAFETY: the kernel picks an unused place, and nothing reads it.
+    assert_ne!(
+        unsafe { libc::mmap(std::ptr::null_mut(), bytes, libc::PROT_READ, flags, file, 0) },
+        libc::MAP_FAILED
+    );
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_kernel_gives_no_huge_page_unasked() {
+        crate::memory::in_own_process(|| {
+            super::refuse_unasked_huge_pages();
+            let release = std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+            let version: Vec<u32> = release.split(['.', '-']).map_while(|it| it.parse().ok()).collect();
+            let setting =
+                std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled").unwrap_or_default();
+            // SAFETY: it takes no pointer, and changes nothing.
+            let refusal = unsafe { libc::prctl(libc::PR_GET_THP_DISABLE, 0_u64, 0_u64, 0_u64, 0_u64) };
+            assert_eq!(refusal, if version >= vec![6, 18] { 3 } else { setting.contains("[always]").into() });
+        });
+    }
+}

@@ -7,6 +7,9 @@ mod priority;
 mod socket;
 
 pub(crate) use crash::{Crash, LastWords, Pulse, contain, last_halt, stack_mapped_bytes, stray_halt};
+#[cfg(test)]
+pub(crate) use heap::map_for_good;
+pub use heap::refuse_unasked_huge_pages;
 pub(crate) use heap::{trim_heap, warm_heap};
 #[cfg(test)]
 pub(crate) use priority::real_time_priority;

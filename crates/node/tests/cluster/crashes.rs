@@ -63,6 +63,7 @@ pub(crate) fn misbehave(how: &[u8]) {
         b"take some memory" => take_some_memory(),
         b"take some memory on another thread" => std::thread::spawn(take_some_memory).join().unwrap(),
         b"another thread" => _ = std::thread::spawn(|| recurse(0, || ())).join(),
+        b"block" => std::thread::sleep(std::time::Duration::from_secs(1)),
         b"exit" => std::process::exit(3),
         b"exit at once" => _exit(3),
         b"exit quickly" => quick_exit(3),
@@ -318,4 +319,36 @@ fn pass_in_children(test: &str, ways: &[&str]) {
         assert!(String::from_utf8_lossy(&output.stdout).contains(PASSED), "{how}: {output:?}");
         assert!(!output.status.success());
     }
+}
+
+#[test]
+fn nodes_outlast_a_system_that_has_no_thread_for_them() {
+    if let Ok(how) = std::env::var(AS_CHILD) {
+        // Root has no such limit. Threads that this one starts inherit its user.
+        _ = std::os::unix::fs::chown(std::env::temp_dir(), Some(61_399), None);
+        _ = rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(61_399));
+        let site = Site::with_planners();
+        let (nodes, client, limit) = (site.start_all(), site.client(), getrlimit(Resource::Nproc));
+        setrlimit(Resource::Nproc, Rlimit { current: Some(1), ..limit }).unwrap();
+        // It takes the I/O thread, whose standby then gets none of its own.
+        let long = Terms { deadline: Span::secs(60), ..terms(CRASH) };
+        let slow = client.send_on(long, COUNTER, 1, CRASH, how.as_bytes());
+        site.hangs.recv_timeout(PATIENCE).unwrap();
+        let waiting = client.send_on(long, PLANNERS[0], 2, COUNT, &[]);
+        let is_short = |node: &NodeHandle| {
+            let troubles = node.status().expect("the node runs").observation.troubles;
+            troubles.iter().any(|trouble| trouble.name == "threads_short")
+        };
+        eventually("a node says that it is short", || nodes.iter().any(is_short));
+        client.assert_delivers(STOP, 0);
+        setrlimit(Resource::Nproc, limit).unwrap();
+        for outcome in [slow, waiting].map(|ticket| client.outcome(ticket)) {
+            assert!(matches!(outcome, Outcome::Delivered(_)), "{outcome:?}");
+        }
+        assert!(nodes.iter().all(|node| node.status().is_some()));
+        println!("{PASSED}");
+        drop((nodes, site));
+        std::process::abort();
+    }
+    pass_in_children("nodes_outlast_a_system_that_has_no_thread_for_them", &["block"]);
 }

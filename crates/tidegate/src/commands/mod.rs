@@ -40,11 +40,14 @@ pub fn main(app: App) -> ExitCode {
     Cli::parse().command.run(&app)
 }
 
-/// Maps the program's code in huge pages, and sets up [`Heap`](crate::Heap) if that is its allocator. [`main`] does
-/// this. A binary with a command line of its own calls it once, before it starts any thread.
+/// Maps the program's code in huge pages, refuses those that the kernel would give unasked, and sets up
+/// [`Heap`](crate::Heap) if that is its allocator. [`main`] does this.
+///
+/// A binary with a command line of its own calls it once, before it starts any thread.
 pub fn prepare_process() {
     crate::heap::keep_free_pages();
     code::map_in_huge_pages();
+    tidegate_node::refuse_unasked_huge_pages();
 }
 
 /// The standard commands, for a binary with more of its own. Flatten them into its top-level subcommands,

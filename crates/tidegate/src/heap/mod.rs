@@ -1,4 +1,5 @@
-//! The allocator. Huge pages are off, since the first use of one can stall a thread for milliseconds.
+//! The allocator. It asks for no huge pages, since the first use of one can stall a thread for milliseconds.
+//! [`prepare_process`](crate::commands::prepare_process) refuses those that the kernel would give unasked.
 #![allow(unsafe_code)]
 
 mod shelves;
