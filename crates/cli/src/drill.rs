@@ -89,7 +89,7 @@ pub(crate) struct Host {
     #[arg(long, value_name = "FILE")]
     result: PathBuf,
     /// The first UDP port. A host takes one, and three for each of its nodes
-    #[arg(long, default_value_t = 7400)]
+    #[arg(long, default_value_t = 7100)]
     port: u16,
     /// Leave out the scenario's [network]: the real one has its own delay and loss
     #[arg(long)]

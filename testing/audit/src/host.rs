@@ -36,7 +36,7 @@ pub(crate) struct Host {
     #[arg(long, default_value_t = 90, value_parser = clap::value_parser!(i64).range(1..))]
     seconds: i64,
     /// The first of four UDP ports
-    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..65_000))]
+    #[arg(long, default_value_t = 7100, value_parser = clap::value_parser!(u16).range(1..65_000))]
     port: u16,
     /// The most messages in one flood
     #[arg(long, default_value_t = 2_000)]

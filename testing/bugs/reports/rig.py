@@ -105,7 +105,7 @@ class Site:
         self.dir = Path(tempfile.mkdtemp(prefix="tidegate-outside-", dir="/dev/shm"))
         self.binary, self.count, self.nodes, self.children, self.mounts = binary, nodes, {}, [], []
         Site.all.append(self)
-        need(self.run("init", "--nodes", nodes).returncode == 0, "init failed")
+        need(self.run("init", "--nodes", nodes, "--port", 7400).returncode == 0, "init failed")
 
     def close(self):
         for child in self.children:

@@ -22,6 +22,9 @@ keys = \"keys/cluster.key\"
 data = \"data\"
 ";
 
+/// DDS, and so ROS 2, takes ports from 7400 up. This leaves room below them for a hundred nodes.
+const FIRST_PORT: u32 = 7100;
+
 #[derive(Debug, clap::Args)]
 pub struct Init {
     /// Where to put the files
@@ -31,7 +34,7 @@ pub struct Init {
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(3..=10_000))]
     nodes: u32,
     /// The first UDP port. Each node takes three
-    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u32).range(1..=65_535))]
+    #[arg(long, default_value_t = FIRST_PORT, value_parser = clap::value_parser!(u32).range(1..=65_535))]
     port: u32,
 }
 
@@ -98,4 +101,18 @@ fn three_of_each(app: &App) -> String {
         format!("[[actors]]\ntype = \"{}\"\ncount = 3\n{equipment}", actor.name)
     });
     entries.collect::<Vec<_>>().join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn a_hundred_nodes_stay_below_the_ports_of_dds() {
+        let words = Init::augment_args(Command::new("init")).get_matches_from(["init", "--nodes", "100"]);
+        let Init { port, nodes, .. } = Init::from_arg_matches(&words).unwrap();
+        assert!(port + 3 * nodes <= 7400);
+    }
 }

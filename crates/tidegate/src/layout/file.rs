@@ -177,7 +177,7 @@ fn syntax_error(source: Source<'_>, error: &toml::de::Error) -> FileError {
         ("missing field", "add that key to this entry"),
         (
             "socket address",
-            "write a host or an IP address and a port, such as \"edge-7:7400\", \"10.0.0.7:7400\" or \"[fd00::7]:7400\"",
+            "write a host or an IP address and a port, such as \"edge-7:7100\", \"10.0.0.7:7100\" or \"[fd00::7]:7100\"",
         ),
         ("a duration", "write a number and a unit in quotes, such as \"5ms\""),
         (

@@ -8,7 +8,7 @@
 //!
 //! let mut plan = Plan::default();
 //! for n in 0..3 {
-//!     plan.node(Node::new(format!("edge-{n}"), ([127, 0, 0, 1], 7400 + 3 * n).into()).zone("quay"));
+//!     plan.node(Node::new(format!("edge-{n}"), ([127, 0, 0, 1], 7100 + 3 * n).into()).zone("quay"));
 //! }
 //! plan.actors(Actors::new("crane", 4).equipment().zone("quay").set("quay-equipment"));
 //! let layout = plan.build()?;
