@@ -162,7 +162,7 @@ pub(crate) enum Effect {
     Broadcast { ticket: Ticket, set: SetId, payload: Blob, terms: Terms },
     Membership { set: SetId, wanted: bool },
     // A send that was refused, and reported, in the job.
-    Shed { to: Address, kind: Kind, terms: Terms, reason: Reason },
+    Shed { to: Address, kind: Kind, bytes: u32, terms: Terms, reason: Reason },
     // What follows was done by the turn that took such a report.
     NextTurn { started: Instant },
 }

@@ -126,6 +126,7 @@ impl Client {
             letters.into_iter().for_each(|letter| self.refuse(ticket, letter, Reason::Disconnected));
         } else if together == Together::Independent {
             for letter in letters {
+                self.net.shedder.weigh(std::slice::from_ref(&letter), &terms);
                 match self.poster(sender, at).letter(&letter, &terms) {
                     Ok(posting) => _ = post(&self.net, &mut self.outbound, ticket, posting),
                     Err(reason) => {
@@ -138,6 +139,7 @@ impl Client {
             }
         } else {
             let mut letters: Vec<_> = letters.into_iter().collect();
+            self.net.shedder.weigh(&letters, &terms);
             match self.poster(sender, at).group(ticket, &letters, together == Together::Ordered, &terms) {
                 Ok(postings) => {
                     self.events.expect_group(ticket, &letters);

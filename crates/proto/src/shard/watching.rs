@@ -19,7 +19,7 @@ impl Shard {
     }
 
     pub(super) fn watch_leader(&mut self, host: &mut Host) {
-        if self.failover.begin_step(host.net.step, self.replica.role()) {
+        if self.failover.begin_step(host.net.step, host.net.load.late(), self.replica.role()) {
             if self.failover.is_watching() {
                 self.catch_up();
             }

@@ -4,14 +4,14 @@ use super::{check_terms, report_book::ReportBook, throttle::Refusers};
 use crate::{
     Address, Letter, Priority, Reason, Span, Terms, UpperTime,
     program::Effect,
+    shedder::Embargo,
     wire::{MESSAGE_OVERHEAD, StreamKey},
 };
 
 /// What a shard could still send when a batch started. Whatever passes is judged again as it is logged.
 #[derive(Debug)]
 pub(crate) struct SendBudget {
-    /// The least urgent priority that there is processor time for.
-    pub affordable: Priority,
+    pub embargo: Embargo,
     /// While the link is short or loses much, how many more bytes of control, normal and bulk messages it takes.
     pub bytes: Option<[usize; 3]>,
     /// And how much time a message needs to get out. Its payload would otherwise be logged only to be refused.
@@ -47,7 +47,7 @@ impl SendBudget {
         let is_sound = matches!(checked, Ok(()) | Err(Reason::DeadlineTooShort { .. }));
         if to.shard.0 >= self.shards || !is_sound {
             return false;
-        } else if terms.priority > self.affordable {
+        } else if self.embargo.refuses(terms.priority, letter.kind) {
             return true;
         } else if terms.priority == Priority::Safety {
             return false;

@@ -209,6 +209,7 @@ impl Executor {
             return None;
         };
         cx.host.net.load.observe_turns(batch.turns.len());
+        batch.weigh_sends(&mut cx.host.net.shedder);
         if job.class == Class::Short && batch.turns.iter().all(|turn| turn.end.took() <= LONG_TURN) {
             let waited = cx.host.net.now() - job.started - job.cost * 2;
             cx.host.net.load.observe_job(waited);
