@@ -138,6 +138,7 @@ fn main() -> ExitCode {
         a_refused_start_changes_no_file,
         check_refuses_files_that_the_data_here_contradicts,
         a_reload_that_cannot_take_an_edit_is_a_trouble_until_it_is_undone,
+        status_names_the_rules_for_which_a_node_is_refused,
         a_flipped_bit_in_a_record_is_called_damage,
         a_shared_rule_does_not_forget_when_actors_are_added,
     ];

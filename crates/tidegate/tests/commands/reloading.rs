@@ -51,3 +51,18 @@ pub(crate) fn a_reload_that_cannot_take_an_edit_is_a_trouble_until_it_is_undone(
         eventually(|| site.run("status").is_ok());
     }
 }
+
+pub(crate) fn status_names_the_rules_for_which_a_node_is_refused(site: &Site) {
+    let [first, _second, _third] = site.nodes();
+    drop(first);
+    fs::write(site.path("rules.toml"), terminal::RULES.replace("150ms", "50ms")).unwrap();
+    let first = site.node(0);
+    eventually(|| {
+        let said = String::from_utf8(site.command("status").output().unwrap().stdout).unwrap();
+        said.contains("different synchronizers")
+    });
+    drop(first);
+    fs::write(site.path("rules.toml"), terminal::RULES).unwrap();
+    let _first = site.node(0);
+    eventually(|| site.run("status").is_ok());
+}
