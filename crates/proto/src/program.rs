@@ -21,6 +21,8 @@ pub const BYTE_BUDGET_DEFAULT: usize = 512;
 impl Ticket {
     /// Of a report on what the runtime owed an actor: a timer, a hook or an alarm.
     pub const RUNTIME: Self = Self(u64::MAX);
+    /// Of a report that a turn has run but opened nothing, because a closing had come since it was decided.
+    pub const OPENING: Self = Self(u64::MAX - 1);
 }
 
 /// How an actor type handles one kind of message.

@@ -37,6 +37,9 @@ pub(crate) struct Draft<'a> {
     pub matchers: Vec<Matcher<'a>>,
     /// For a demand, its alarm and who gets it.
     pub alarm_words: String,
+    pub alarm_kind: String,
+    /// Whatever runs after a closing opens it, however long before that it was decided.
+    pub in_turn_order: bool,
 }
 
 impl<'a> Draft<'a> {
@@ -48,7 +51,13 @@ impl<'a> Draft<'a> {
         table: Table<'_>,
     ) -> Result<Self, Error> {
         let patterns = PatternReader { names, scope, key: table.get("key") };
-        let mut reader = Reader { patterns, table, matchers: Vec::new(), alarm_words: String::new() };
+        let mut reader = Reader {
+            patterns,
+            table,
+            matchers: Vec::new(),
+            alarm_words: String::new(),
+            alarm_kind: String::new(),
+        };
         let name = format!("{synchronizer}/{}", table.get("name").map_or(Ok(form), Value::text)?);
         let form = match form {
             "deadline" => reader.deadline(),
@@ -61,7 +70,7 @@ impl<'a> Draft<'a> {
             _ => reader.gathered(form == "ordered"),
         }?;
         let shared = table.flag("shared")? || matches!(form, Form::Atomic { .. });
-        let Reader { matchers, alarm_words, .. } = reader;
+        let Reader { matchers, alarm_words, alarm_kind, .. } = reader;
         let mut keepers = names.select(&table.items("kept_by")?)?.actors;
         match table.get("kept_by") {
             Some(value) if !shared || keepers.is_empty() => {
@@ -79,6 +88,8 @@ impl<'a> Draft<'a> {
             form,
             matchers,
             alarm_words,
+            alarm_kind,
+            in_turn_order: table.flag("turn_order")?,
         })
     }
 
@@ -97,6 +108,7 @@ struct Reader<'a, 's> {
     table: Table<'s>,
     matchers: Vec<Matcher<'a>>,
     alarm_words: String,
+    alarm_kind: String,
 }
 
 impl<'s> Reader<'_, 's> {
@@ -154,7 +166,7 @@ impl<'s> Reader<'_, 's> {
 
     fn requires(&mut self) -> Result<Form, Error> {
         let roles = [("message", Role::Gated), ("after", Role::Starts), ("revoked_by", Role::Ends)];
-        self.roles(&roles, &["at_least", "within", "sent_within", "once"])?;
+        self.roles(&roles, &["at_least", "within", "sent_within", "once", "turn_order"])?;
         let limits = Requires {
             at_least: self.table.span("at_least")?.unwrap_or_default(),
             within: self.table.span("within")?,
@@ -249,6 +261,7 @@ impl<'s> Reader<'_, 's> {
             return Err(table.error(problem, "change `send`, `to` or `priority`"));
         }
         let deadline = within_horizon(table.need("deadline", "\"20ms\"")?)?;
+        self.alarm_kind.clone_from(&kind.name);
         self.alarm_words = format!("{} is sent to {}", kind.name, written.join(" and "));
         let alarm = Alarm {
             to,
@@ -268,7 +281,7 @@ impl<'s> Reader<'_, 's> {
 
     fn interlock(&mut self) -> Result<Form, Error> {
         let roles = [("message", Role::Gated), ("after", Role::Starts), ("until", Role::Ends)];
-        self.roles(&roles, &["at_most", "paired_by"])?;
+        self.roles(&roles, &["at_most", "paired_by", "turn_order"])?;
         self.table.need("until", "\"Resume\"")?;
         let at_most = self.table.get("at_most").map(|value| value.decode("a whole number from 1 up"));
         let at_most = at_most.transpose()?.map(NonZeroU32::get);

@@ -82,7 +82,12 @@ impl Draft<'_> {
             Some(key) => key_name(key).map_or(String::new(), |key| format!(", for each {key} separately")),
             None => ", for each value of the bracketed fields separately".into(),
         };
-        format!("{place} {}{keys}: {rule}", self.scope)
+        let order = if self.in_turn_order {
+            " It goes in turn order: an older message, timer or alarm can open it."
+        } else {
+            ""
+        };
+        format!("{place} {}{keys}: {rule}{order}", self.scope)
     }
 
     /// What a message that this rule holds is waiting for.

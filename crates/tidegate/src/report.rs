@@ -40,6 +40,12 @@ impl Report {
         self.ticket == Ticket::RUNTIME
     }
 
+    /// Whether it says that a turn of this actor has run, but has granted no permit and opened no interlock: its timer
+    /// was set, its alarm armed or its message sent before a closing. [`message`](Self::message) gives what it carried.
+    pub fn is_lost_opening(&self) -> bool {
+        self.ticket == Ticket::OPENING
+    }
+
     /// Why it was refused or missed. `Unconfirmed` is not a failure: the message may yet turn out to count.
     pub fn failure(&self) -> Option<&Reason> {
         match &self.outcome {

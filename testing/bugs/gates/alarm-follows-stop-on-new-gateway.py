@@ -13,7 +13,8 @@ sys.path.insert(0, os.path.abspath("testing/bugs/brakes"))
 from rig import *
 
 PRIORITY = "safety" if "--safety" in sys.argv else "control"
-RULE = f"""[[synchronizer]]
+RULE = f"""resumes = ["drive"]
+[[synchronizer]]
 name = "park"
 scope = ["rig/0"]
 [[synchronizer.demand]]

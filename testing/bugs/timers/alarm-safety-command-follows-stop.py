@@ -9,6 +9,7 @@ link is down then. 800 ms later a stop is `delivered`, and then the link returns
 
 from rig import *
 
+MOVES = 'resumes = ["drive"]\n'
 RULE = """[[synchronizer]]
 name = "back-away"
 scope = ["rig"]
@@ -21,7 +22,7 @@ otherwise = { send = "drive", to = "motor/0", priority = "safety", deadline = "1
 
 
 def test():
-    c = Cluster(rigs(1) + MOTORS, RULE if "--no-trip" in sys.argv else TRIP + RULE)
+    c = Cluster(rigs(1) + MOTORS, MOVES + (RULE if "--no-trip" in sys.argv else TRIP + RULE))
     gateway, b, moved = Gateway(c, "motor/0"), Button(c), 0
     for _ in range(3):
         b.until_delivered("rig/0", "resume")

@@ -78,8 +78,13 @@ impl Demands {
         self.unanswered.len() < before
     }
 
+    /// When the turn started that opened the first of them.
+    pub(super) fn armed(&self) -> Option<UpperTime> {
+        self.unanswered.iter().min().map(|trigger| trigger.started)
+    }
+
     pub(super) fn first_due(&self, within: Span) -> Option<UpperTime> {
-        self.unanswered.iter().min().map(|trigger| trigger.started + within)
+        self.armed().map(|started| started + within)
     }
 
     /// Returns when to look again, unless nothing here matters any more.

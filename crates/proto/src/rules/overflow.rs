@@ -69,11 +69,6 @@ impl Chain<'_> {
     }
 
     fn further(&self, depth: usize) -> Option<&Cell> {
-        let key = self.touch.cell.further(depth);
-        let changed = self.changes.iter().rev().find_map(|change| match change {
-            Change::Set(changed, cell) if *changed == key => Some(cell.as_ref()),
-            _ => None,
-        });
-        changed.unwrap_or_else(|| self.cells.get(&key))
+        super::dates::changed(self.cells, self.changes, &self.touch.cell.further(depth))
     }
 }

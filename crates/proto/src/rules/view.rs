@@ -81,7 +81,9 @@ impl Rule {
             Some(only) if self.is_shared() => *key.key == **only,
             _ => self.is_shared() || key.slot == actor.slot,
         };
-        let own = cells.iter().filter(|(key, _)| key.rule == self.id && !key.is_further() && is_own(key));
+        let own = cells
+            .iter()
+            .filter(|(key, _)| key.rule == self.id && !key.is_further() && !key.is_date() && is_own(key));
         let mut keys: Vec<_> = own.filter_map(|(key, cell)| self.view_key(cells, key, cell, now)).collect();
         keys.sort_by(|a, b| (!a.holds, &a.key).cmp(&(!b.holds, &b.key)));
         let count = keys.len();

@@ -10,7 +10,7 @@ use super::{Event, Events, Op, PendingReport, State};
 use crate::{
     ActorId, Address, Blob, ClientId, Kind, LowerTime, Moment, Priority, Reason, SetId, ShardId, Span,
     Ticket, UpperTime,
-    rules::RuleId,
+    rules::{Armed, RuleId},
     stream::Status,
     wire::line::{DEFAULT_STOP_SENDER, Line},
 };
@@ -99,6 +99,8 @@ pub(crate) enum AlarmChange {
     Adopted(u64, Option<Adoption>),
     /// An alarm's safety command is about to hide the line's last.
     Ordered(Line, LineCauses),
+    /// When the first and the last of the raisings that follow were armed.
+    Armed(u64, [Armed; 2]),
 }
 
 impl Alarm {
@@ -112,6 +114,10 @@ impl Alarm {
 
     pub(crate) fn raise(self, raisings: Raisings) -> Op {
         Op::Alarm(AlarmChange::RaiseAt(Box::new((self, raisings))))
+    }
+
+    pub(crate) fn raise_armed(self, armed: [Armed; 2], raisings: Raisings) -> [Op; 2] {
+        [Op::Alarm(AlarmChange::Armed(self.key(), armed)), self.raise(raisings)]
     }
 
     pub(crate) fn key(&self) -> u64 {
@@ -147,18 +153,44 @@ impl State {
 
     /// When the next of its times to be tried was raised, at the earliest.
     pub(crate) fn raised(&self, key: u64) -> Moment {
-        let is_last =
-            self.added.alarms.get(&key).is_some_and(|owed| owed.times <= owed.out.saturating_add(1));
-        if is_last { self.alarm_origin(key).last } else { self.alarm_origin(key).first }
+        if self.is_last_time(key) { self.alarm_origin(key).last } else { self.alarm_origin(key).first }
+    }
+
+    /// Likewise for its arming.
+    pub(crate) fn armed(&self, key: u64) -> Armed {
+        self.added
+            .alarms_armed
+            .get(&key)
+            .map_or(Armed::Unknown, |armed| armed[usize::from(self.is_last_time(key))])
+    }
+
+    fn is_last_time(&self, key: u64) -> bool {
+        self.added.alarms.get(&key).is_some_and(|owed| owed.times <= owed.out.saturating_add(1))
+    }
+
+    /// Whether an alarm was armed after the causes of all the line's safety commands, or by the turn of the last.
+    pub(crate) fn follows_line(&self, line: Line, key: u64, armed: Armed) -> bool {
+        let last = self.last_issued(line).map(|(_, issued)| &issued.command.outgoing);
+        let is_own = |it: &super::Outgoing| Armed::Here(it.message.sent.upper) == armed;
+        let since = armed.earliest().unwrap_or(UpperTime::LONG_AGO);
+        match last.is_some_and(is_own) {
+            true => self.hidden_cause(line, key) <= Some(since),
+            false => self.last_cause(line, key) <= since,
+        }
     }
 
     /// When the cause of a line's latest safety command came: the end of a turn, or the raising of another alarm.
     pub(crate) fn last_cause(&self, line: Line, key: u64) -> UpperTime {
         let last = self.last_issued(line).map(|(_, issued)| &issued.command);
         let turn = last.filter(|it| Alarm::key_of(it.outgoing.ticket).is_none()).map(|it| it.ended.upper);
-        let hidden = self.added.line_causes.get(&line);
-        let hidden = hidden.map(|it| if it.key == key { it.others } else { it.others.max(it.raised) });
-        turn.max(hidden).unwrap_or(UpperTime::LONG_AGO)
+        turn.max(self.hidden_cause(line, key)).unwrap_or(UpperTime::LONG_AGO)
+    }
+
+    fn hidden_cause(&self, line: Line, key: u64) -> Option<UpperTime> {
+        self.added
+            .line_causes
+            .get(&line)
+            .map(|it| if it.key == key { it.others } else { it.others.max(it.raised) })
     }
 
     pub(super) fn apply_alarm(&mut self, index: u64, change: &AlarmChange, events: &mut Events<'_>) {
@@ -173,6 +205,11 @@ impl State {
                 };
                 self.added.alarm_origins.set(index, key, Some(origin));
                 self.raise_alarm(index, alarm, times, events);
+            }
+            AlarmChange::Armed(key, [first, last]) => {
+                let old = || self.added.alarms_armed.get(&key).map_or(Armed::Unknown, |old| old[0]);
+                let first = if self.added.alarms.contains_key(&key) { old() } else { first };
+                self.added.alarms_armed.set(index, key, Some([first, last]));
             }
             AlarmChange::Adopted(key, adoption) => self.added.adoptions.set(index, key, adoption),
             AlarmChange::Ordered(line, causes) => self.added.line_causes.set(index, line, Some(causes)),
@@ -190,6 +227,9 @@ impl State {
                         key,
                         self.added.alarms.contains_key(&key).then_some(left),
                     );
+                }
+                if !self.added.alarms.contains_key(&key) {
+                    self.added.alarms_armed.set(index, key, None);
                 }
                 self.disown_stand_in(index, super::Owing::Alarm(key));
                 events.emit(|| Event::AlarmDone { key });

@@ -187,7 +187,8 @@ fn an_edited_rule_keeps_a_latched_stop_but_not_a_permit_that_means_something_els
 
 #[test]
 fn rules_survive_encoding() {
-    let rules = Shard::new(&format!("{TWISTLOCK} }}\n{WATCHDOG}")).rules;
+    let rules =
+        Shard::new(&format!("{TWISTLOCK} }}\n{WATCHDOG}")).rules.with_directions(vec![], vec![], vec![]);
     assert_eq!(postcard::from_bytes::<Rules>(&postcard::to_stdvec(&rules).unwrap()).unwrap(), rules);
 }
 

@@ -65,6 +65,15 @@ impl Spec {
         run.is(kind) && self.scope.contains(&run.actor)
     }
 
+    /// The kind that closes it and the kind that undoes that, if it has any.
+    pub(crate) fn sides(&self) -> Option<(&'static str, &'static str)> {
+        match self.shape {
+            Shape::Interlock { .. } => Some((self.a, self.c)),
+            Shape::Requires { revocable: true, .. } => Some((self.c, self.a)),
+            _ => None,
+        }
+    }
+
     /// Whether the run's actor was in scope, if that is sure.
     pub(crate) fn binds(&self, run: &Run) -> Option<bool> {
         self.zone.map_or(Some(true), |zone| run.inside[zone as usize])
@@ -191,7 +200,9 @@ impl Reading<'_> {
                     || self.runs.iter().any(|run| spec.raised(run) && b.precedes(run) && follows(run))
             }
             Shape::Raise => true,
-            Shape::Trip => earlier.all(|stop| stop.ended <= b.sent[1]),
+            // The stop's own turn may send it.
+            Shape::Trip => earlier
+                .all(|stop| stop.ended <= b.sent[1] || b.from == Some(b.actor) && stop.started == b.sent[1]),
             Shape::Interlock { at_most: Some(places), .. } => self.places_taken(spec, b) < places,
             Shape::Interlock { at_most: None, .. } => {
                 earlier.all(|a| self.openers(spec, a).any(|c| a.precedes(c) && c.precedes(b)))

@@ -183,8 +183,9 @@ fn judge(mut trial: Trial, specs: &[Spec], all: &[Spec], tally: &mut Tally) {
     let turns = located(&turns, &turns, NEVER);
     let books = Books::new(&record, &turns);
     for spec in specs {
-        // Another rule may hold an ordinary alarm for good.
-        if spec.alarm().is_none_or(|alarm| alarm == STOP || all.iter().all(|other| other.b != alarm)) {
+        // Another rule may hold an ordinary alarm for good, and a closing may supersede one that would open it.
+        let may_end = |other: &Spec, alarm| other.b == alarm || other.sides().is_some_and(|it| it.1 == alarm);
+        if spec.alarm().is_none_or(|alarm| alarm == STOP || !all.iter().any(|other| may_end(other, alarm))) {
             let broken = History { runs: &turns }.violation(spec);
             let post = broken.map(|run| record.post(run.note));
             check!(

@@ -39,11 +39,11 @@ impl Watchdogs {
             + &demand(TRIGGERS[1], format!("send = '{RESUME}', to = 'a{resumes}'"))
     }
 
-    /// The latest at which each demand that was opened before then can have lapsed.
-    fn lapses(&self, turns: &[Run], trigger: &str, before: Span) -> Vec<Span> {
+    /// The latest at which the runtime can take each demand to have been opened, of those before then.
+    fn armings(&self, turns: &[Run], trigger: &str, before: Span) -> Vec<Span> {
         let opened =
             turns.iter().filter(|run| run.actor == self.actor && run.is(trigger) && run.started < before);
-        opened.map(|run| run.started + self.within + DOUBT).collect()
+        opened.map(|run| run.started + DOUBT).collect()
     }
 
     fn check_commands(&self, record: &Record, turns: &[Run], tally: &mut Tally) {
@@ -57,7 +57,7 @@ impl Watchdogs {
                     stopped = stopped.max(record.posts.iter().filter(is_it).map(|post| post.sent).min());
                 }
                 Signal::Command { .. } if stopped.is_some() => {
-                    let is_later = self.lapses(turns, TRIGGERS[0], handed.at).into_iter().max() >= stopped;
+                    let is_later = self.armings(turns, TRIGGERS[0], handed.at).into_iter().max() >= stopped;
                     check!(tally, "no older alarm follows a stop", is_later, "{handed:?} after {stopped:?}");
                 }
                 _ => {}
@@ -68,11 +68,11 @@ impl Watchdogs {
     fn check_resumes(&self, turns: &[Run], tally: &mut Tally) {
         let own = turns.iter().filter(|run| run.is(RESUME) && run.note == ALARM_NOTES + self.actor);
         for (earlier, resume) in own.enumerate() {
-            let lapses = self.lapses(turns, TRIGGERS[1], resume.started);
-            check!(tally, "an alarm counts once", earlier < lapses.len(), "{resume:?} for {lapses:?}");
+            let armings = self.armings(turns, TRIGGERS[1], resume.started);
+            check!(tally, "an alarm counts once", earlier < armings.len(), "{resume:?} for {armings:?}");
             let stop =
                 turns.iter().rfind(|run| run.actor == resume.actor && run.is(STOP) && run.precedes(resume));
-            let is_later = stop.is_none_or(|stop| lapses.iter().any(|&lapse| lapse >= stop.ended));
+            let is_later = stop.is_none_or(|stop| armings.iter().any(|&armed| armed >= stop.ended));
             check!(tally, "an alarm's resume undoes no later stop", is_later, "{resume:?} after {stop:?}");
         }
     }
@@ -87,7 +87,9 @@ fn trial(seed: u64, tally: &mut Tally) {
         resumes: rng.u32(..ACTORS),
     };
     let all: Vec<_> = (0..ACTORS).map(draw).collect();
-    let text = spec::text(&[spec::trips_for_all(rng)]) + &all.iter().map(Watchdogs::text).collect::<String>();
+    let text = format!("resumes = '{ALARM}'\n")
+        + &spec::text(&[spec::trips_for_all(rng)])
+        + &all.iter().map(Watchdogs::text).collect::<String>();
     let rules = tidegate_rules::compile(&text, &cluster(), &catalogue()).unwrap().rules;
     let _context = Context(text);
     let mut trial = Trial::new(seed, rules);

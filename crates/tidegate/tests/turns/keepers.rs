@@ -33,7 +33,6 @@ fn a_new_keeper_ends_only_the_timers_that_its_rule_held() {
 }
 
 #[test]
-#[should_panic(expected = "rests-4")]
 fn a_keeper_ends_no_timer_whose_key_was_never_closed_however_many_others_open() {
     let rule = "interlock = [{ message = 'drive', after = 'park', until = 'permit', key = 'steps', \
                 shared = true, kept_by = 'machine/1' }]";

@@ -7,15 +7,22 @@ use crate::site::*;
 
 const TRIP: &str = "trips = [{ message = 'stop', resume = 'resume' }]";
 
+/// An alarm's `drive` may be a safety command.
+const MOVES: &str = "resumes = ['drive']\n";
+
 fn watchdog(otherwise: &str) -> String {
     format!(
         "demand = [{{ after = 'permit', expect = 'permit', within = '200ms', otherwise = {{ {otherwise} }} }}]"
     )
 }
 
+fn moving(rules: &str) -> Site {
+    Site::under(&(MOVES.to_owned() + &synchronizer("site", "machine/2", rules)))
+}
+
 /// How often `machine/2`'s motor is told to drive, if its link fades over a silence and maybe a stop.
 fn drives_after_fade(rules: &str, stops: bool) -> (usize, Vec<String>) {
-    let mut site = Site::with("machine/2", rules, Defects::default());
+    let mut site = moving(rules);
     assert!(site.passes(2, &Permit::default()));
     if stops {
         site.run(2, &[Step::StopIn(900)]);
@@ -48,7 +55,8 @@ fn nor_does_it_follow_a_later_stop_from_another_shard() {
         let alarm = |send, priority| {
             watchdog(&format!("send = '{send}', to = 'gate', priority = '{priority}', deadline = '100ms'"))
         };
-        let file = synchronizer("a", "machine/0", &alarm("drive", priority))
+        let file = MOVES.to_owned()
+            + &synchronizer("a", "machine/0", &alarm("drive", priority))
             + &synchronizer("b", "machine/1", &alarm("stop", "safety"));
         let mut site = Site::apart(&file);
         assert!(site.passes(1, &Permit::default()));
@@ -72,7 +80,7 @@ fn nor_a_neighbours_stop_of_its_own_endpoint() {
     for priority in ["control", "safety"] {
         let alarm =
             watchdog(&format!("send = 'drive', to = 'motor/2', priority = '{priority}', deadline = '100ms'"));
-        let mut site = Site::together(&synchronizer("site", "machine/2", &alarm));
+        let mut site = Site::together(&(MOVES.to_owned() + &synchronizer("site", "machine/2", &alarm)));
         assert!(site.passes(2, &Permit::default()));
         site.run(1, &[later("park", 900, 0, &[Step::StopMotor(2)])]);
         let cut = site.sim.world().partition((0..3).map(node));
@@ -92,7 +100,8 @@ fn nor_one_that_came_before_its_gateway_attached() {
         let alarm = |send, priority| {
             watchdog(&format!("send = '{send}', to = 'gate', priority = '{priority}', deadline = '100ms'"))
         };
-        let file = synchronizer("a", "machine/0", &alarm("drive", priority))
+        let file = MOVES.to_owned()
+            + &synchronizer("a", "machine/0", &alarm("drive", priority))
             + &synchronizer("b", "machine/1", &alarm("stop", "safety"));
         let mut site = Site::apart(&file);
         let gate = site.sim.directory().endpoint("gate").unwrap();
@@ -117,7 +126,7 @@ fn each_silence_is_handed_once_to_a_gateway_that_cannot_answer() {
     for priority in ["control", "safety"] {
         let alarm =
             watchdog(&format!("send = 'drive', to = 'motor/0', priority = '{priority}', deadline = '200ms'"));
-        let mut site = Site::apart(&synchronizer("site", "machine/0", &alarm));
+        let mut site = Site::apart(&(MOVES.to_owned() + &synchronizer("site", "machine/0", &alarm)));
         assert!(site.passes(0, &Permit { steps: vec![later("permit", 3000, 0, &[])] }));
         site.sim.run_for(millis(100));
         let is_mute = |from: Peer| matches!(from, Peer::Client(_));
@@ -138,7 +147,7 @@ fn each_silence_is_handed_once_to_a_gateway_that_cannot_answer() {
 #[test]
 fn an_alarm_does_not_supersede_its_own_earlier_raising() {
     let alarm = watchdog("send = 'drive', to = 'motor/2', priority = 'safety', deadline = '100ms'");
-    let mut site = Site::with("machine/2", &alarm, Defects::default());
+    let mut site = moving(&alarm);
     assert!(site.passes(2, &Permit { steps: vec![later("permit", 500, 0, &[])] }));
     let cut = site.sim.world().partition((0..3).map(node));
     site.sim.run_for(millis(1500));
@@ -147,7 +156,7 @@ fn an_alarm_does_not_supersede_its_own_earlier_raising() {
 }
 
 #[test]
-fn an_alarms_resume_undoes_only_a_stop_that_came_before_its_raising() {
+fn an_alarms_resume_undoes_only_a_stop_that_came_before_its_arming() {
     let alarm = watchdog("send = 'resume', to = 'machine/1', deadline = '50ms'");
     for (stops_later, is_paused) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut site = Site::apart(

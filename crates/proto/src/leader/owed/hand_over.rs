@@ -17,6 +17,7 @@ use crate::{
         rules,
     },
     name_hash,
+    rules::Armed,
     state::{Adoption, Alarm, AlarmChange, Op, Raisings},
     stream::{Message, MessageId, Party, Status},
 };
@@ -38,6 +39,9 @@ struct Dated {
     floor: LowerTime,
 }
 
+/// Follows that, except from releases up to 0.5.0: how long ago its first and last raising may have been armed.
+type ArmedAgo = [Option<Span>; 2];
+
 #[derive(Debug, Default)]
 pub(super) struct HandOvers {
     /// This shard owes no other an alarm whose row was made before then.
@@ -52,7 +56,9 @@ impl HandOvers {
         let adoption =
             Adoption { from: view.shard, born: origin.born, count: origin.settled + u64::from(times) };
         let ages = [origin.first, origin.last].map(|raised| view.now.since(raised));
-        codec::exactly(&(alarm, Dated { adoption, ages, floor: self.floor }))
+        let armed = view.state.added.alarms_armed.get(&key).copied().unwrap_or_default();
+        let armed_ago: ArmedAgo = armed.map(|armed| Some(view.now.upper - armed.earliest()?));
+        codec::exactly(&(alarm, Dated { adoption, ages, floor: self.floor }, armed_ago))
     }
 
     /// Takes over what is new in a hand-over. It is never refused for load.
@@ -69,13 +75,16 @@ impl HandOvers {
             .ok_or(absence.clone())?;
         let status = Status::Delivered { from: cx.now.upper, until: cx.now.lower };
         let mut ops = vec![Op::Reject { stream: id.stream, count: 1, status }];
-        let mut raisings = Raisings::once(Moment::default());
-        if let Ok(Dated { adoption, ages, floor }) = postcard::from_bytes(rest) {
+        let (mut raisings, mut armed) = (Raisings::once(Moment::default()), [Armed::Unknown; 2]);
+        if let Ok((Dated { adoption, ages, floor }, rest)) = postcard::take_from_bytes(rest) {
             self.floors.insert(adoption.from, floor);
             let known = cx.state().added.adoptions.get(&alarm.key()).filter(|it| it.born == adoption.born);
             let times = adoption.count.saturating_sub(known.map_or(0, |known| known.count));
             let [first, last] = ages.map(|age| message.sent.before(age));
             let first = if times == 1 { last } else { first };
+            let ago: ArmedAgo = postcard::from_bytes(rest).unwrap_or_default();
+            armed = [ago[usize::from(times == 1)], ago[1]]
+                .map(|ago| ago.map_or(Armed::Unknown, |ago| Armed::Since(message.sent.upper - ago)));
             raisings = Raisings { first, last, times: times.try_into().unwrap_or(u32::MAX) };
             ops.extend((times > 0).then(|| Op::Alarm(AlarmChange::Adopted(alarm.key(), Some(adoption)))));
         }
@@ -88,7 +97,7 @@ impl HandOvers {
         } else {
             leader::sets::adopted_news(cx.view(), &alarm, raisings.last, &mut ops);
             if alarm.member_of.is_none_or(|set| leader::sets::is_member(cx.view(), set, message)) {
-                ops.push(alarm.raise(raisings));
+                ops.extend(alarm.raise_armed(armed, raisings));
             }
         }
         cx.log.append_together(ops, 0);

@@ -3,7 +3,7 @@
 use crate::{
     ActorId, Address, HORIZON, Moment, Priority, Span,
     leader::{self, context::View},
-    rules::{Change, Recipient},
+    rules::{Armed, Change, Recipient},
     state::{Alarm, Op, Raisings},
     stream::Message,
 };
@@ -21,7 +21,7 @@ pub(super) fn compile_changes(view: View, changes: Vec<Change>) -> Vec<Op> {
 
 /// The changes that raise a rule's alarm, for each of its recipients.
 pub(in crate::leader) fn compile_alarm(view: View, change: Change, ops: &mut Vec<Op>) {
-    let Change::Send { slot, to, kind, payload, priority, deadline, lapsed } = change else { return };
+    let Change::Send { slot, to, kind, payload, priority, deadline, lapsed, armed } = change else { return };
     // It is as old as the lapse, however late that was seen.
     let raised = Moment { upper: lapsed.min(view.now.upper), ..view.now };
     let from = ActorId { shard: view.shard, slot };
@@ -44,9 +44,15 @@ pub(in crate::leader) fn compile_alarm(view: View, change: Change, ops: &mut Vec
     };
     let wanted = alarms.into_iter().filter(|alarm| !is_void(view, alarm));
     if let (Recipient::Members(set), Priority::Safety) = (to, priority) {
-        leader::sets::set_news(view, (set, kind, &payload), raised, ops);
+        let decided = if view.host.rules.is_stop(kind) { raised } else { armed_at(armed, raised) };
+        leader::sets::set_news(view, (set, kind, &payload), decided, ops);
     }
-    ops.extend(wanted.map(|alarm| alarm.raise(Raisings::once(raised))));
+    ops.extend(wanted.flat_map(|alarm| alarm.raise_armed([armed; 2], Raisings::once(raised))));
+}
+
+/// An alarm that was `raised` then, dated back to its arming.
+pub(in crate::leader) fn armed_at(armed: Armed, raised: Moment) -> Moment {
+    Moment { upper: armed.earliest().unwrap_or_default(), ..raised }
 }
 
 /// Whether it is for a member of a set, and this shard knows that its recipient is none.

@@ -2,9 +2,14 @@
 
 use super::{RuleGate, raise};
 use crate::{
+    Span,
     leader::context::Context,
-    rules::{Cells, Change},
+    rules::{Cell, CellKey, Cells, Change, DATE_KEPT},
+    state::{GuardChange, Op},
 };
+
+/// A leader that has not looked at its cells for this long has been through an outage.
+const OUTAGE: Span = Span::secs(1);
 
 impl RuleGate {
     /// Call it before dispatch, so that after a pause or a takeover no turn gets ahead of an alarm that is overdue.
@@ -17,6 +22,9 @@ impl RuleGate {
             return;
         }
         let due = cx.log.take_due_cells();
+        if self.reviewed_at.is_none_or(|at| step.now - at >= OUTAGE) {
+            self.forgets_from = cx.now.lower + DATE_KEPT;
+        }
         self.reviewed_at = Some(step.now);
         self.woke_at = if is_overdue { cx.now.upper } else { self.woke_at };
         self.is_catching_up = is_overdue && due.len() >= Cells::DUE_SLICE;
@@ -24,6 +32,11 @@ impl RuleGate {
         cx.urgency.again_if(self.is_catching_up());
         for key in due {
             let cell = cx.state().cells.get(&key);
+            if let Some((&date, until)) = cell.and_then(Cell::kept_date) {
+                let until = Some(until.max(self.forgets_from)).filter(|&until| cx.now.lower < until);
+                self.revise_cell(cx, key, until.map(|until| Cell::of_date(date, until, cx.now)));
+                continue;
+            }
             if let Some(at) = cell.and_then(|cell| self.in_force.lifted_at(&key, cell, cx.now)) {
                 self.note_opening(cx, &key, at);
             }
@@ -34,6 +47,16 @@ impl RuleGate {
             let ops = raise::compile_changes(cx.view(), changes);
             cx.log.append_together(ops, 0);
         }
+    }
+
+    /// Changes a cell outside any turn. A date that goes counts for every key from then on.
+    pub(super) fn revise_cell(&self, cx: &mut Context, key: CellKey, cell: Option<Cell>) {
+        let dropped = cx.state().cells.get(&key).filter(|_| cell.is_none()).and_then(Cell::date);
+        if let Some(dates) = dropped.and_then(|date| date.remainder(cx.shard)) {
+            let slot = Some(key.slot).filter(|_| !self.is_shared(key.rule));
+            cx.log.record(Op::Guard(GuardChange::Forgotten { slot, dates }));
+        }
+        cx.log.record(Op::Cell { key, cell });
     }
 
     /// A turn that counts late, as after its group's verdict, can open a demand whose time is already up.

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use super::{Action, Present, RENEW, REPEAT, RuleMessage, Serial, ToClaimant, ToKeeper};
 use crate::{
     ActorId, Moment, ShardId, Span, Term, UpperTime,
-    rules::{Timing, Touch},
+    rules::{Decided, Timing, Touch},
 };
 
 /// A claim holds passes no longer than this while it waits for another keeper, which may be cut off.
@@ -36,6 +36,7 @@ struct PassClaim {
     deadline: UpperTime,
     stale_at: UpperTime,
     arrived: UpperTime,
+    decided: Decided,
     /// In the order of their shards. Passes are taken in this order, so claims cannot wait in a circle.
     keepers: Vec<(ShardId, Vec<Touch>)>,
     passes: Vec<Serial>,
@@ -68,9 +69,17 @@ impl PassClaim {
     fn ask(&mut self, now: UpperTime, out: &mut Vec<Action>) {
         self.repeat_at = now + REPEAT;
         if let Some((keeper, touches)) = self.asking().cloned() {
-            let Self { id, actor, deadline, stale_at, arrived, .. } = *self;
+            let Self { id, actor, deadline, stale_at, arrived, decided, .. } = *self;
             let waited = (now - arrived).max(Span::ZERO);
-            let word = ToKeeper::PassClaim { claim: id, actor, touches, deadline, stale_at, waited };
+            let word = ToKeeper::PassClaim {
+                claim: id,
+                actor,
+                touches,
+                deadline,
+                stale_at,
+                waited,
+                decided: Box::new(decided),
+            };
             let action = if std::mem::take(&mut self.answered) { Action::Say } else { Action::Insist };
             out.push(action(keeper, RuleMessage::ToKeeper(word)));
         }
@@ -103,7 +112,7 @@ impl Claims {
     pub(crate) fn open(
         &mut self,
         message: u64,
-        actor: ActorId,
+        (actor, decided): (ActorId, Decided),
         [arrived, stale_at, deadline]: [UpperTime; 3],
         touches: &[Touch],
         now: UpperTime,
@@ -118,6 +127,7 @@ impl Claims {
             deadline,
             stale_at,
             arrived,
+            decided,
             keepers,
             passes,
             watching: None,
@@ -215,6 +225,11 @@ impl Claims {
                     out.push(self.give_back(pass, uses.get(&pass).map(|timing| **timing)));
                 }
             },
+            ToClaimant::Stale { claim } => {
+                let Some((message, _)) = self.find(claim) else { return };
+                self.close(message, out);
+                out.push(Action::Stale(message));
+            }
             ToClaimant::Returned { pass } if uses.contains_key(&pass) => {
                 self.spent.remove(&pass);
                 out.push(Action::Use(pass, None));

@@ -9,7 +9,9 @@ use super::{
 };
 use crate::{
     ActorId, LowerTime, Moment, Reason, ShardId, Span, Term, UpperTime,
-    rules::{CellKey, Cells, Form, Gate, Rule, Rules, Timing, Touch},
+    rules::{
+        CellKey, Cells, ClosingTurn, Decided, Forgotten, Form, Gate, Rule, Rules, Timing, Touch, date_opening,
+    },
 };
 
 /// A message with less time left than this would only abort the group that it was put in.
@@ -27,9 +29,6 @@ const FRONT: u64 = 0;
 /// The logged passes that are out.
 pub(crate) type Loans = FxHashMap<Serial, Box<Loan>>;
 
-/// Whether the cell with this fingerprint was opened then or later, if that is known.
-type IsOpenedSince<'a> = dyn Fn(u64, UpperTime) -> Option<bool> + 'a;
-
 /// What a keeper has in its log, and the rules that it keeps.
 #[derive(Clone, Copy)]
 pub(crate) struct Kept<'a> {
@@ -37,6 +36,7 @@ pub(crate) struct Kept<'a> {
     pub cells: &'a Cells,
     pub loans: &'a Loans,
     pub permitted: &'a Permitted,
+    pub forgotten: Forgotten,
 }
 
 /// One leadership's queues. Claimants renew their places, so none of this is logged.
@@ -47,9 +47,9 @@ pub(crate) struct Keeper {
     tickets: u64,
     /// When each leadership last made or renewed a claim.
     claimants: FxHashMap<(ShardId, Term), UpperTime>,
-    /// The cells that a pass is out for, and the claims that have one.
+    /// The cells that a pass is out for, and the claims that have one, with their [pairs](Decided::pair).
     lent: FxHashSet<CellKey>,
-    borrowers: FxHashSet<Serial>,
+    borrowers: FxHashMap<Serial, Option<u64>>,
     /// Cells whose queues may be able to move, and the first ticket in each that is still to be judged.
     stirred: BTreeMap<CellKey, u64>,
     /// Until then, a claim that an earlier leader knew may still be on its way.
@@ -71,6 +71,7 @@ struct Waiter {
     touches: Vec<Touch>,
     deadline: UpperTime,
     stale_at: UpperTime,
+    decided: Decided,
     heard: UpperTime,
     /// What it was told, to say again if it asks again.
     held: Option<Reason>,
@@ -134,7 +135,7 @@ impl Keeper {
             tickets: FRONT,
             claimants: FxHashMap::default(),
             lent: FxHashSet::default(),
-            borrowers: FxHashSet::default(),
+            borrowers: FxHashMap::default(),
             stirred: BTreeMap::new(),
             has_heard_all: LowerTime::LONG_AGO,
         }
@@ -142,7 +143,7 @@ impl Keeper {
 
     pub(crate) fn resume(&mut self, loans: &Loans, now: LowerTime) {
         self.has_heard_all = now + RENEWALS_WITHIN;
-        loans.values().for_each(|loan| self.note(loan));
+        loans.values().for_each(|loan| self.note(loan, None));
     }
 
     /// The rules have changed, so any queue may be able to move.
@@ -150,9 +151,9 @@ impl Keeper {
         self.stirred.extend(self.queues.keys().map(|cell| (cell.clone(), FRONT)));
     }
 
-    fn note(&mut self, loan: &Loan) {
+    fn note(&mut self, loan: &Loan, pair: Option<u64>) {
         self.lent.extend(cells_of(&loan.touches).cloned());
-        self.borrowers.insert(loan.claim);
+        self.borrowers.insert(loan.claim, pair);
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -170,8 +171,8 @@ impl Keeper {
             self.claimants.insert((claim.shard, claim.term), present.ours.upper);
         }
         match word {
-            ToKeeper::PassClaim { claim, .. } if self.borrowers.contains(&claim) => {}
-            ToKeeper::PassClaim { claim, actor, touches, deadline, stale_at, waited } => {
+            ToKeeper::PassClaim { claim, .. } if self.borrowers.contains_key(&claim) => {}
+            ToKeeper::PassClaim { claim, actor, touches, deadline, stale_at, waited, decided } => {
                 let (heard, arrived) = (present.ours.upper, present.ours.upper - waited);
                 if let Some(waiter) = self.waiters.get_mut(&claim) {
                     waiter.heard = heard;
@@ -193,6 +194,7 @@ impl Keeper {
                     self.stirred.entry(cell.clone()).or_insert(ticket);
                 }
                 let [deadline, stale_at] = [deadline, stale_at].map(|it| present.limit(it));
+                let decided = Decided { earliest: present.limit(decided.earliest), ..*decided };
                 self.waiters.insert(
                     claim,
                     Waiter {
@@ -202,6 +204,7 @@ impl Keeper {
                         touches,
                         deadline,
                         stale_at,
+                        decided,
                         heard,
                         held: None,
                         place: None,
@@ -209,7 +212,7 @@ impl Keeper {
                 );
             }
             // Its pass will come back unused, so it need not wait for a recall.
-            ToKeeper::Withdraw { claim } if self.borrowers.contains(&claim) => {
+            ToKeeper::Withdraw { claim } if self.borrowers.contains_key(&claim) => {
                 out.extend(loans.iter().find(|(_, it)| it.claim == claim).map(|(&pass, it)| it.offer(pass)));
             }
             ToKeeper::Withdraw { claim } => drop(self.remove(claim)),
@@ -222,15 +225,23 @@ impl Keeper {
                     if commands_last > Span::ZERO {
                         loan.note_commands(commands_last, kept, present.ours, out);
                     }
-                    let (timing, is_old) =
-                        (used.map(|it| loan.timing(it, present, cells)), pass.term < self.serial.term);
-                    let changes = timing.map(|timing| rules.record(cells, &loan.touches, &timing, is_old));
-                    if let Some(Timing { ended, .. }) = timing {
+                    let (pair, mut changes) = (self.borrowers.remove(&loan.claim).flatten(), Vec::new());
+                    if let Some(theirs) = used {
+                        let (timing, started) = (loan.timing(theirs, present, cells), theirs.started.upper);
+                        changes = rules.record(cells, &loan.touches, &timing, pass.term < self.serial.term);
+                        let turn =
+                            ClosingTurn { shard: from, started, ended: timing.ended, is_safety: false };
+                        rules.add_dates(
+                            cells,
+                            &loan.touches,
+                            (turn, pair),
+                            LowerTime::LONG_AGO,
+                            &mut changes,
+                        );
                         let opened = rules.may_open(cells, &loan.touches, present.ours);
-                        out.extend(opened.into_iter().map(|cell| Action::NoteOpening(cell, ended.upper)));
+                        changes.extend(opened.map(|cell| date_opening(cell, timing.ended)));
                     }
-                    out.push(Action::TakeBack(pass, changes.unwrap_or_default()));
-                    self.borrowers.remove(&loan.claim);
+                    out.push(Action::TakeBack(pass, changes));
                     for cell in cells_of(&loan.touches) {
                         self.lent.remove(cell);
                         self.stirred.insert(cell.clone(), FRONT);
@@ -258,13 +269,7 @@ impl Keeper {
     }
 
     /// Moves the queues that can move, each by a slice. Every earlier action must have been applied to `cells`.
-    pub(crate) fn serve(
-        &mut self,
-        kept: Kept<'_>,
-        is_opened_since: &IsOpenedSince<'_>,
-        now: Moment,
-        out: &mut Vec<Action>,
-    ) {
+    pub(crate) fn serve(&mut self, kept: Kept<'_>, now: Moment, out: &mut Vec<Action>) {
         let mut stirred: Vec<_> = std::mem::take(&mut self.stirred).into_iter().collect();
         // A claim that has waited for several cells goes before a newcomer to one of them.
         stirred.sort_by_key(|&(_, from)| from);
@@ -286,23 +291,22 @@ impl Keeper {
                 }
                 // The return of the pass stirs it again.
                 _ if self.lent.contains(&cell) => continue,
-                _ => _ = slice.into_iter().any(|claim| self.lend(claim, kept, is_opened_since, now, out)),
+                _ => _ = slice.into_iter().any(|claim| self.lend(claim, kept, now, out)),
             }
             self.stirred.extend(next.map(|ticket| (cell, ticket)));
         }
     }
 
-    fn lend(
-        &mut self,
-        claim: Serial,
-        kept: Kept<'_>,
-        is_opened_since: &IsOpenedSince<'_>,
-        now: Moment,
-        out: &mut Vec<Action>,
-    ) -> bool {
+    fn lend(&mut self, claim: Serial, kept: Kept<'_>, now: Moment, out: &mut Vec<Action>) -> bool {
         let free = |waiter: &&Waiter| !cells_of(&waiter.touches).any(|cell| self.lent.contains(cell));
         let Some(waiter) = self.waiters.get(&claim).filter(free) else { return false };
-        let gate = match kept.rules.opened(&waiter.touches, |cell| is_opened_since(cell, waiter.stale_at)) {
+        let (dates, pair) = ((kept.cells, kept.forgotten), waiter.decided.pair);
+        if kept.rules.is_stale(dates, &waiter.touches, &waiter.decided, now) {
+            self.remove(claim);
+            out.push(tell(claim.shard, ToClaimant::Stale { claim }));
+            return false;
+        }
+        let gate = match kept.rules.opened_since(dates, &waiter.touches, waiter.stale_at) {
             Some(reason) => Gate::Closed { retry: LowerTime::NEVER, reason },
             None => kept.rules.judge(kept.cells, &waiter.touches, now),
         };
@@ -316,7 +320,7 @@ impl Keeper {
         let (pass, loan) =
             (self.serial.next(), Loan { claim, touches: waiter.touches.clone(), since: now, until });
         self.remove(claim);
-        self.note(&loan);
+        self.note(&loan, pair);
         let next = loan.advance(pass, kept, now, Action::Say);
         out.push(Action::Lend(pass, Box::new(loan)));
         out.extend(next);

@@ -15,7 +15,7 @@ mod recalls;
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
-use super::{Change, OVERHEAD, Poll, Timing, Touch};
+use super::{Change, Decided, OVERHEAD, Poll, Timing, Touch};
 use crate::{ActorId, LowerTime, Moment, Reason, ShardId, Span, Term, UpperTime};
 
 pub(crate) use self::{
@@ -64,6 +64,7 @@ pub(crate) enum ToKeeper {
         stale_at: UpperTime,
         /// Since its message arrived.
         waited: Span,
+        decided: Box<Decided>,
     },
     Withdraw {
         claim: Serial,
@@ -95,6 +96,10 @@ pub(crate) enum ToClaimant {
         claim: Serial,
         pass: Serial,
         until: UpperTime,
+    },
+    /// The message would open what has been closed since it was decided. The keeper has dropped the claim.
+    Stale {
+        claim: Serial,
     },
     /// The keeper has logged the return.
     Returned {
@@ -147,10 +152,11 @@ pub(crate) enum Action {
     Permit(u64, Vec<(ShardId, LowerTime)>),
     /// Log the withdrawal of the commands that rest on this cell.
     Withdraw(u64),
-    /// Log that this cell is opened, ahead of that change.
-    NoteOpening(u64, UpperTime),
+
     RecordNothing,
     Held(u64, Reason),
+    /// The message is too old for what it would open.
+    Stale(u64),
     /// The message has its passes.
     Wake(u64),
     Join(u64, GroupPlace),
@@ -178,6 +184,10 @@ pub(crate) struct Present {
 impl Present {
     /// Their limit, no later than it truly is.
     fn limit(self, limit: UpperTime) -> UpperTime {
-        if limit == UpperTime::NEVER { limit } else { self.ours.upper + (limit - self.theirs.upper) }
+        if [UpperTime::LONG_AGO, UpperTime::NEVER].contains(&limit) {
+            limit
+        } else {
+            self.ours.upper + (limit - self.theirs.upper)
+        }
     }
 }

@@ -1,0 +1,329 @@
+//! When each key was last closed, so that nothing that was decided earlier opens it.
+//!
+//! A *date* is a cell beside the one that it dates, so it is logged, undone and dropped with its rule like any other. An
+//! interlock's date lasts while its holder has it closed. A revocation has nothing to end it, so the date of a key is
+//! kept for a while, and then counts for every key ([`Forgotten`]). A keeper dates its openings too, for late timers.
+//!
+//! # Why it is safe
+//!
+//! The upper clock only grows along a shard's log. So two of its readings are in the order of their turns, whatever time
+//! was lost between them. What was decided in another shard or process comes first unless it is surely younger than the
+//! closing. One sender's messages to one actor run in the order of their sending, so a later one knew of the closing.
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Cell, CellKey, Cells, Change, Form, Key, Role, Rule, Rules, Timing, Touch, UNREADABLE, digest,
+    keys::NOBODY,
+};
+use crate::{Kind, LowerTime, Moment, Reason, ShardId, Span, UpperTime};
+
+/// How long the date of a revoked key outlives the timers and held messages that its actor had then.
+pub(crate) const DATE_KEPT: Span = Span::secs(60);
+/// The same at a keeper, which cannot see those of other shards. Shared rules carry little traffic.
+const SHARED_DATE_KEPT: Span = Span::secs(600);
+/// No message's key starts with this.
+const PREFIX: &str = "\0date ";
+/// Stands for the holder in the key of an opening's date.
+const OPENED: &str = "\0opened";
+
+/// When a timer was set, an alarm armed or a message sent.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Decided {
+    /// If a turn decided it: its shard, and that shard's clock at its start.
+    pub turn: Option<(ShardId, UpperTime)>,
+    /// It is no older than this, on the timeline of the shard that asks.
+    pub earliest: UpperTime,
+    /// For a message, a digest of its sender and its target.
+    pub pair: Option<u64>,
+}
+
+impl Decided {
+    /// For what an earlier release, or a file without its rule, has left pending.
+    pub(crate) const UNKNOWN: Self = Self { turn: None, earliest: UpperTime::LONG_AGO, pair: None };
+
+    pub(crate) fn in_turn(shard: ShardId, started: UpperTime) -> Self {
+        Self { turn: Some((shard, started)), earliest: started, pair: None }
+    }
+
+    /// Whether the closing's own turn decided it, or it surely came afterwards.
+    pub(crate) fn follows(&self, closing: &ClosingTurn, now: Moment) -> bool {
+        // An ordinary turn that starts during a safety turn does not see that.
+        let seen_from = if closing.is_safety { closing.ended.upper } else { closing.started };
+        let is_later_turn =
+            |(shard, at)| shard == closing.shard && (at == closing.started || at >= seen_from);
+        self.turn.is_some_and(is_later_turn) || self.earliest > now.upper - now.since(closing.ended).least
+    }
+}
+
+/// How a message, a timer or an alarm stands that can undo a closing.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Opening {
+    pub decided: Decided,
+    /// A closing has come since, so it opens nothing.
+    pub is_stale: bool,
+}
+
+/// A turn that has closed an interlock or revoked a permit.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ClosingTurn {
+    /// Where it ran, and that shard's clock at its start.
+    pub shard: ShardId,
+    pub started: UpperTime,
+    /// On the timeline of the shard that keeps the date.
+    pub ended: Moment,
+    pub is_safety: bool,
+}
+
+impl ClosingTurn {
+    /// For a closing of which only the latest possible time is known.
+    pub(crate) fn by(shard: ShardId, ended: Moment) -> Self {
+        Self { shard, started: ended.upper, ended, is_safety: true }
+    }
+
+    pub(crate) fn later(self, other: Option<Self>) -> Self {
+        other.filter(|other| other.ended.upper > self.ended.upper).unwrap_or(self)
+    }
+}
+
+/// Part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Date {
+    Closed {
+        last: ClosingTurn,
+        /// As in [`Decided`].
+        pair: Option<u64>,
+        /// The latest closing that did not come from that pair.
+        others: Option<ClosingTurn>,
+    },
+    Revoked {
+        last: ClosingTurn,
+        pair: Option<u64>,
+        others: Option<ClosingTurn>,
+    },
+    Opened(Moment),
+}
+
+/// The latest of the dates that one actor, or a shard as a keeper, has dropped. Each counts for every key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Forgotten {
+    pub revoked: Option<ClosingTurn>,
+    pub opened: Option<UpperTime>,
+}
+
+impl Date {
+    /// What must be remembered if this shard drops it. An interlock's date goes only with its hold.
+    pub(crate) fn remainder(&self, shard: ShardId) -> Option<Forgotten> {
+        let (revoked, opened) = match *self {
+            Self::Closed { .. } => return None,
+            Self::Revoked { last, .. } if last.shard == shard => (Some(last), None),
+            Self::Revoked { last, .. } => (Some(ClosingTurn::by(shard, last.ended)), None),
+            Self::Opened(at) => (None, Some(at.upper)),
+        };
+        Some(Forgotten { revoked, opened })
+    }
+
+    /// The latest closing that this pair may not know of.
+    fn unknown_to(&self, asker: Option<u64>) -> Option<ClosingTurn> {
+        match *self {
+            Self::Closed { last, pair, others } | Self::Revoked { last, pair, others } => {
+                if pair.is_some() && pair == asker { others } else { Some(last.later(others)) }
+            }
+            Self::Opened(_) => None,
+        }
+    }
+}
+
+impl CellKey {
+    /// Part of the disk format.
+    fn date(&self, holder: &str) -> Self {
+        Self { key: format!("{PREFIX}{:x}", digest(&(&*self.key, holder))).into(), ..*self }
+    }
+
+    pub(super) fn is_date(&self) -> bool {
+        self.key.starts_with(PREFIX)
+    }
+}
+
+impl Rules {
+    /// Whether this kind can open a rule against which its age counts.
+    pub(crate) fn opens(&self, kind: Kind) -> bool {
+        self.may_name(kind) && self.openers.contains(&kind)
+    }
+
+    /// Whether its turns can change a date.
+    pub(crate) fn is_dated(&self, kind: Kind) -> bool {
+        self.opens(kind) || self.closers.contains(&kind)
+    }
+
+    /// The rule that this touch would open, unless that goes in turn order.
+    fn opened_by_touch(&self, touch: &Touch) -> Option<&Rule> {
+        let rule = self.rule(touch.cell.rule).filter(|rule| !self.in_turn_order.contains(&rule.id))?;
+        (rule.opener() == Some(touch.role)).then_some(rule)
+    }
+
+    /// Leaves out the openings that a stale turn must not make.
+    pub(crate) fn drop_openings(&self, touches: &mut Vec<Touch>) {
+        touches.retain(|touch| self.opened_by_touch(touch).is_none());
+    }
+
+    /// Whether one of these would open what a turn has closed since it was decided.
+    pub(crate) fn is_stale(
+        &self,
+        (cells, forgotten): (&Cells, Forgotten),
+        touches: &[Touch],
+        decided: &Decided,
+        now: Moment,
+    ) -> bool {
+        let precedes = |closing: ClosingTurn| !decided.follows(&closing, now);
+        touches.iter().any(|touch| {
+            let Some(rule) = self.opened_by_touch(touch) else { return false };
+            let blanket = rule.sees_safety.then(|| CellKey { key: UNREADABLE.clone(), ..touch.cell });
+            let keys = || [&touch.cell].into_iter().chain(&blanket);
+            // Releases up to 0.5.0 dated neither closings nor decisions.
+            let is_undated = *decided == Decided::UNKNOWN;
+            let is_in_doubt = match rule.is_interlock() {
+                true => is_undated && keys().any(|key| cells.get(key).is_some_and(Cell::is_closed)),
+                false => is_undated || forgotten.revoked.is_some_and(precedes),
+            };
+            let dates = keys().flat_map(|key| rule.holders_freed_by(touch).map(|holder| key.date(holder)));
+            is_in_doubt
+                || dates.filter_map(|key| cells.get(&key)?.date()?.unknown_to(decided.pair)).any(precedes)
+        })
+    }
+
+    /// Adds the dates to the `changes` that a turn makes. Timers and held messages from before it last until `awaited`.
+    pub(crate) fn add_dates(
+        &self,
+        cells: &Cells,
+        touches: &[Touch],
+        (turn, pair): (ClosingTurn, Option<u64>),
+        awaited: LowerTime,
+        changes: &mut Vec<Change>,
+    ) {
+        for touch in touches.iter().filter(|touch| touch.role != Role::Gated) {
+            let Some(rule) = self.rule(touch.cell.rule).filter(|rule| rule.opener().is_some()) else {
+                continue;
+            };
+            let after = changed(cells, changes, &touch.cell).cloned();
+            if rule.opener() == Some(touch.role) {
+                for holder in rule.holders_freed_by(touch).filter(|_| rule.is_interlock()) {
+                    let (key, holders) = (touch.cell.date(holder), after.as_ref().and_then(Cell::holders));
+                    let Some(Date::Closed { last, .. }) = cells.get(&key).and_then(Cell::date) else {
+                        continue;
+                    };
+                    // A holder in a further cell is freed unless its closing ran beside this turn.
+                    let stays = |it: &super::interlock::Holders| {
+                        it.is_held_by(holder) || it.has_more() && last.ended.upper > turn.started
+                    };
+                    changes.extend((!holders.is_some_and(stays)).then_some(Change::Set(key, None)));
+                }
+            } else if !self.in_turn_order.contains(&rule.id) {
+                let key = touch.cell.date(&touch.holder);
+                let old = changed(cells, changes, &key).and_then(Cell::date);
+                let others = old.and_then(|old| old.unknown_to(pair));
+                let (date, until) = match rule.form {
+                    // Of a holder's places, any `until` that knew of the first may free one.
+                    Form::Interlock { at_most: Some(_), .. } if old.is_some() => continue,
+                    Form::Interlock { .. } if !after.as_ref().is_some_and(Cell::is_closed) => continue,
+                    Form::Interlock { .. } => (Date::Closed { last: turn, pair, others }, LowerTime::NEVER),
+                    _ => (
+                        Date::Revoked { last: turn, pair, others },
+                        self.kept_until(rule, turn.ended, awaited),
+                    ),
+                };
+                changes.push(Change::Set(key, Some(Cell::of_date(date, until, turn.ended))));
+            }
+        }
+    }
+
+    fn kept_until(&self, rule: &Rule, now: Moment, awaited: LowerTime) -> LowerTime {
+        if rule.patterns.iter().all(|(_, pattern)| matches!(pattern.key, Key::Constant | Key::Target)) {
+            return LowerTime::NEVER;
+        }
+        let armed_for = self.rules.iter().filter_map(|demand| match &demand.form {
+            Form::Demand { within, otherwise } if self.opens(otherwise.kind) => Some(*within),
+            _ => None,
+        });
+        let older_end = armed_for.map(|within| now.lower + within).fold(now.lower.max(awaited), Ord::max);
+        older_end.min(now.lower + crate::HORIZON)
+            + if rule.is_shared() { SHARED_DATE_KEPT } else { DATE_KEPT }
+    }
+
+    /// A safety turn that ran after an ordinary one has not known of it, if that one is logged only `now`. So the
+    /// ordinary turn's closings are recorded once more, as if it had lasted until then.
+    pub(crate) fn close_late(
+        &self,
+        cells: &Cells,
+        touches: &[Touch],
+        timing: &Timing,
+        now: Moment,
+        changes: &mut Vec<Change>,
+    ) {
+        for touch in touches.iter().filter(|touch| !self.in_turn_order.contains(&touch.cell.rule)) {
+            let closes = |rule: &&Rule| rule.sees_safety && rule.closer() == Some(touch.role);
+            let Some(rule) = self.rule(touch.cell.rule).filter(closes) else { continue };
+            let is_counted = matches!(rule.form, Form::Interlock { at_most: Some(_), .. });
+            if let Some(cell) = changed(cells, changes, &touch.cell).filter(|_| !is_counted).cloned() {
+                let (turn, mut chain) = (&Timing { ended: now, ..*timing }, std::mem::take(changes));
+                let cell =
+                    super::Chain { rule, touch, turn, cells, changes: &mut chain }.record(Some(cell), 0).cell;
+                chain.retain(|change| !matches!(change, Change::Set(key, _) if *key == touch.cell));
+                chain.push(Change::Set(touch.cell.clone(), cell));
+                *changes = chain;
+            }
+        }
+    }
+
+    /// For a timer whose slack ended then: a shared rule that has opened since, and so may have held it.
+    pub(crate) fn opened_since(
+        &self,
+        (cells, forgotten): (&Cells, Forgotten),
+        touches: &[Touch],
+        time: UpperTime,
+    ) -> Option<Reason> {
+        let gated = touches.iter().filter(|touch| touch.role == Role::Gated && time != UpperTime::NEVER);
+        gated.filter_map(|touch| Some((self.rule(touch.cell.rule)?, &touch.cell))).find_map(|(rule, key)| {
+            match cells.get(&key.date(OPENED)).and_then(Cell::date) {
+                Some(Date::Opened(at)) => (at.upper >= time).then(|| rule.reason(&key.key)),
+                _ => (forgotten.opened >= Some(time))
+                    .then(|| rule.unmet("a timer that is at most 10 minutes past its slack".into())),
+            }
+        })
+    }
+}
+
+/// The change by which a keeper dates the opening of this cell.
+pub(crate) fn date_opening(key: &CellKey, at: Moment) -> Change {
+    Change::Set(key.date(OPENED), Some(Cell::of_date(Date::Opened(at), at.lower + SHARED_DATE_KEPT, at)))
+}
+
+/// A cell as these changes leave it.
+pub(super) fn changed<'a>(cells: &'a Cells, changes: &'a [Change], key: &CellKey) -> Option<&'a Cell> {
+    let change = changes.iter().rev().find_map(|change| match change {
+        Change::Set(changed, cell) if changed == key => Some(cell.as_ref()),
+        _ => None,
+    });
+    change.unwrap_or_else(|| cells.get(key))
+}
+
+impl Rule {
+    /// The role that undoes a closing, if anything can close it.
+    pub(super) fn opener(&self) -> Option<Role> {
+        match self.form {
+            Form::Interlock { .. } => Some(Role::Ends),
+            Form::Requires(_) if self.has_role(Role::Ends) => Some(Role::Starts),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn is_revocable(&self) -> bool {
+        self.opener() == Some(Role::Starts)
+    }
+
+    /// Anyone's `until` undoes a default stop.
+    fn holders_freed_by<'a>(&self, touch: &'a Touch) -> impl Iterator<Item = &'a str> + use<'a> {
+        let is_by_sender = matches!(self.form, Form::Interlock { paired_by: Key::Sender, .. });
+        [&*touch.holder].into_iter().chain(is_by_sender.then_some(NOBODY))
+    }
+}
