@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ActorId, ActorType, Address, Blob, Instant, Kind, Letter, Manifest, Moment, Part, Reason, Report, SetId,
-    Span, Terms, Ticket, Together, UpperTime, name_hash, wire::line::GO_SAFE,
+    Span, Terms, Ticket, Together, UpperTime, name_hash,
 };
 
 /// The kind in the report that an actor's first turn has failed.
@@ -275,6 +275,25 @@ pub(crate) struct SlotAllocator {
     pub room: usize,
 }
 
+impl Kind {
+    /// What people call a kind that the program does not list: one of the runtime's own, or else its number.
+    #[doc(hidden)]
+    pub fn unlisted_name(self) -> String {
+        const OWN: [&str; 8] = [
+            "alarm",
+            "alarm-failed",
+            "default-stop",
+            "go-safe",
+            "joined",
+            "start",
+            "unanswered",
+            "withdrawn",
+        ];
+        let own = OWN.iter().find(|name| name_hash(&format!("tidegate/{name}")) == self.0);
+        own.map_or_else(|| format!("{:08x}", self.0), |name| name.replace('-', "_"))
+    }
+}
+
 /// A message as people read it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shown {
@@ -286,9 +305,9 @@ impl Shown {
     pub(crate) fn of(program: &dyn Program, kind: Kind, payload: Option<&[u8]>) -> Self {
         let payload = payload.filter(|payload| payload.len() <= SHOWN_BYTES_MAX);
         let shown = payload.and_then(|payload| guarded(|| Ok(program.show(kind, payload))).ok()?);
-        shown.unwrap_or_else(|| {
-            let name = program.kind_name(kind).or((kind == GO_SAFE).then_some("go_safe"));
-            Self { kind: name.map_or_else(|| format!("{:08x}", kind.0), Into::into), json: None }
+        shown.unwrap_or_else(|| Self {
+            kind: program.kind_name(kind).map_or_else(|| kind.unlisted_name(), Into::into),
+            json: None,
         })
     }
 }
@@ -306,4 +325,18 @@ pub(crate) fn guarded<T>(run: impl FnOnce() -> Result<T, String>) -> Result<T, B
         Err(format!("panicked: {}", text.unwrap_or("with no message")))
     });
     result.map_err(|error| error.chars().take(ERROR_CHARS_MAX).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{
+        Kind,
+        wire::line::{DEFAULT_STOP, GO_SAFE},
+    };
+
+    #[test]
+    fn the_runtimes_own_kinds_have_names() {
+        let names = [DEFAULT_STOP, GO_SAFE, super::START, Kind(7)].map(Kind::unlisted_name);
+        assert_eq!(names, ["default_stop", "go_safe", "start", "00000007"]);
+    }
 }

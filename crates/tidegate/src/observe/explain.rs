@@ -92,9 +92,7 @@ impl Findings {
 impl Explanation {
     fn new(layout: &Layout, catalogue: &Catalogue, node: NodeId, failure: &Failure) -> Self {
         let kind = |route: Route| {
-            catalogue
-                .kind(route.kind)
-                .map_or_else(|| format!("kind {:08x}", route.kind.0), |it| it.name.clone())
+            catalogue.kind(route.kind).map_or_else(|| route.kind.unlisted_name(), |it| it.name.clone())
         };
         Self {
             ago_s: seconds(failure.ago),
