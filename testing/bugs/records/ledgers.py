@@ -122,6 +122,14 @@ class World(run.World):
                         self.boot(n)
                 self.start_all()
 
+    def upgrade(self):
+        self.stop_all()
+        with self.lock:
+            self.end_clients()
+            self.lab, self.args.upgrade_from = os.path.abspath(self.args.lab), None
+            self.faults.append(("upgrade", 0, now(), now()))
+            self.start_all()
+
     def await_seats(self):
         """A newcomer counts as a bad disk until it has caught up, and only one may be bad at a time."""
         before, patience = None, time.monotonic() + 20
@@ -135,6 +143,8 @@ class World(run.World):
             time.sleep(1.5)
 
     def fault(self, name):
+        if self.args.upgrade_from and len(self.faults) >= 10:
+            name = "upgrading"
         if name in ("old_disk", "flip", "wipe"):
             self.await_seats()
         n, since = random.randrange(self.args.nodes), now()
@@ -142,6 +152,8 @@ class World(run.World):
             print(f"{since / check.MS:.0f}", name, n, flush=True)
         if name == "restore":
             self.restore()
+        elif name == "upgrading":
+            self.upgrade()
         elif name == "stop_all":
             self.stop_all()
             self.start_all()

@@ -13,6 +13,9 @@ SAFETY = {"stop", "resume", "halt", "grant", "revoke"}
 # For each kind that opens an interlock or grants a permit on one actor, those that undo that.
 CLOSERS = {"resume": {"stop", "unlock"}, "rest": {"stop", "unlock"}}
 CLOSERS |= {"grant": {"revoke", "unlock"}, "lock": {"revoke", "unlock"}}
+SHARED_CLOSERS = {"arm": {"disarm"}, "leave": {"enter"}}
+EDITED_CLOSERS = {"resume": {"halt"}, "rest": {"halt"}, "arm": {"leave"}}
+LOST_OPENING = 2**64 - 2  # The ticket of the report that a turn ran and opened nothing.
 
 
 def sender(send):
@@ -71,6 +74,10 @@ class Judge:
             turn["id"] and self.got[turn["id"], turn["actor"]].append(turn)
         self.acts = {a["id"]: {**a, "turn": t} for t in self.turns for a in t["acts"] if "id" in a}
         self.sent = {a["id"]: a for a in self.record["sends"]}
+        self.upgraded = max((it[3] for it in self.record["faults"] if it[0] == "upgrade"), default=0)
+        self.kinds = defaultdict(list)
+        for turn in self.turns:
+            self.kinds[turn["kind"]].append(turn)
         self.places = {t["run"]: n for both in self.chains.values() for it in both for n, t in enumerate(it)}
 
     def chain(self, at):
@@ -184,7 +191,7 @@ class Judge:
                         since = sent[0] - 50 * MS if self.calm(sent[0], sent[0] + a["within"] * MS) else 0
                         until = sent[0] + (a["within"] + 3000) * MS if since else self.record["end"]
                         kinds = zip(a["to"], a.get("kinds") or [a["kind"]] * len(a["to"]))
-                        closed = any(self.was_superseded(*it, since, until) for it in kinds)
+                        closed = any(self.was_superseded(*it, a.get("key"), since, until) for it in kinds)
                         self.need(
                             "false_superseded", closed or any((by, it) in stops for it in a["to"]), a, word
                         )
@@ -274,28 +281,36 @@ class Judge:
                     if it["note"]["outcome"] == "Missed(Superseded)":
                         setter, failures = a["turn"], failures + 1
                         since = setter["s"][0] - MS
-                        holds = self.was_superseded(setter["actor"], a["kind"], since, it["t1"], setter)
+                        holds = self.was_superseded(
+                            setter["actor"], a["kind"], a["key"], since, it["t1"], setter
+                        )
                         self.need("needless_supersession", holds, a, it)
                 if a and a["kind"] in {"run", *SAFETY} and "deadline" not in a:
                     self.need("free_timer_missed", failures == len(turns), a, turns)
 
-    def was_superseded(self, actor, kind, since, until, setter=None):
+    def was_superseded(self, actor, kind, key, since, until, setter=None):
         """An opening that was decided at `since` gives way to a later closing, but not to the turn that set it."""
-        closers = CLOSERS.get(kind, set())
-        if kind in ("resume", "rest") and any(it[0] == "edit" for it in self.record["faults"]):
-            closers = closers | {"halt"}
-        return any(
-            turn["kind"] in closers and turn is not setter and since <= turn["t1"] and turn["s"][0] < until
-            for chain in self.chains.get(actor, [])
-            for turn in chain
+        is_edited = any(it[0] == "edit" for it in self.record["faults"])
+        closers = (CLOSERS | SHARED_CLOSERS).get(kind, set()) | EDITED_CLOSERS.get(is_edited and kind, set())
+        return since < self.upgraded or any(
+            turn is not setter
+            and (kind in SHARED_CLOSERS or turn["actor"] == actor)
+            and key in (None, turn["key"])
+            and since <= turn["t1"]
+            and turn["s"][0] < until
+            for closer in closers
+            for turn in self.kinds[closer]
         )
 
     def follows(self, opening, closing):
         """Whether an opening may have been decided after a closing. One sender's sends are decided in their order."""
         a, b = (self.acts.get(it["id"]) or self.sent.get(it["id"]) for it in (closing, opening))
-        if not b:
+        if not b or opening["s"][0] < self.upgraded:  # 0.5.0 had another rule.
             return True
-        if a and "to" in a and "to" in b and sender(a) == sender(b) and sent_at(a)[0] <= sent_at(b)[1]:
+        is_pair = (
+            a and "to" in a and "to" in b and sender(a) == sender(b) and closing["actor"] == opening["actor"]
+        )
+        if is_pair and sent_at(a)[0] <= sent_at(b)[1]:
             return True
         # A client's send went through a pipe, so only its release says how early it was made.
         decided = b["turn"]["t1"] if "turn" in b else opening["s"][1] - b["release"] * MS
@@ -306,7 +321,7 @@ class Judge:
         for turn in turns:
             live = permits[turn["key"]]
             if turn["kind"] == after:
-                by = after in CLOSERS and revoked.get(turn["key"])
+                by = revoked.get(turn["key"])
                 live.append(
                     {"turn": turn, "ends": 1 << 62, "older_than": by and not self.follows(turn, by) and by}
                 )
@@ -326,6 +341,18 @@ class Judge:
                 fresh = [it for it in good if not it["older_than"] or turn["s"][0] <= it["older_than"]["t1"]]
                 good and self.need("moves_on_older_permit", fresh, turn, good[-1])
                 good and live.remove((fresh or good)[0])
+
+    def lost_openings(self, actor, turns):
+        """A permit's timer that is older than a revocation runs, grants nothing, and says so."""
+        revoked, lost = {}, []
+        for turn in turns:
+            if turn["kind"] in CLOSERS["lock"]:
+                revoked[turn["key"]] = turn
+            elif turn["kind"] == "lock" and (by := revoked.get(turn["key"])) and by["t1"] < turn["s"][0]:
+                lost += [] if self.follows(turn, by) else [turn]
+        told = [it for it in turns if it["kind"] == "outcome" and it["note"]["ticket"] == LOST_OPENING]
+        if actor not in self.retired:
+            self.owed("lost_opening_untold", lost, told, None)
 
     def lately(self, turns, message, after, within):
         last = None
@@ -371,6 +398,7 @@ class Judge:
             turns, closed, cycle = sorted(body + latch, key=lambda turn: turn["s"][0]), {}, None
             unopened = defaultdict(list)  # The closings that no opening has followed.
             self.requires(turns, "lift", "lock", ("unlock", "revoke"), 400)
+            self.lost_openings(actor, turns)
             self.requires(turns, "drive", "grant", ("unlock", "revoke"), 600, 5)
             if self.is_crossed:
                 self.apart(turns, "hoist fire", ("hoist", "fire"), 20, False)

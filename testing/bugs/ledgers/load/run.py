@@ -128,7 +128,10 @@ def now():
 class World:
     def __init__(self, args):
         self.args, self.nodes, self.others, self.sends, self.faults = args, {}, [], [], []
-        self.dir, self.lab = tempfile.mkdtemp(prefix="ledgers-", dir="/dev/shm"), os.path.abspath(args.lab)
+        self.dir, self.lab = (
+            tempfile.mkdtemp(prefix="ledgers-", dir="/dev/shm"),
+            os.path.abspath(args.upgrade_from or args.lab),
+        )
         self.cranes = [f"crane/{n}" for n in range(args.cranes)]
         self.planners = [
             f"planner/{n}" for n in range(max(5, 18 - args.cranes) if args.profile == "wide" else 4)
@@ -231,7 +234,9 @@ class World:
                 how, kinds = "send", [pick(mix["safeties" if chance < 0.1 else "kinds"])]
                 to = [pick(self.cranes + self.planners[1:] if kinds == ["run"] else self.cranes)]
                 request = dict(to=to[0], kind=kinds[0], message=message)
-            record = dict(do=how, id=number, to=to, kinds=kinds, release=release, priority=priority)
+            record = dict(
+                do=how, id=number, to=to, kinds=kinds, release=release, priority=priority, key=message["key"]
+            )
             self.sends.append(pick(posts)({**request, **terms}, within=terms["within_ms"], **record))
             time.sleep(random.expovariate(self.args.rate))
 
@@ -339,6 +344,7 @@ def main(make=World, judge=check.main):
     parser.add_argument("profile", choices=PROFILES)
     parser.add_argument("--faults", default="kill,term,pause,stutter,cut,mute,deaf,link,loss,two,reboot,wipe")
     parser.add_argument("--lab", default="target/release/ledgers-lab")
+    parser.add_argument("--upgrade-from", help="for records/ledgers.py: the lab of 0.5.0, for ten faults")
     parser.add_argument("--set", action="append", default=[])
     for name, default in dict(seconds=30, rate=150, nodes=3, cranes=6, stretch=1).items():
         parser.add_argument(f"--{name}", type=int, default=default)

@@ -76,6 +76,16 @@ def corruptions(j):
         alter(s.turns[0], t1=at - 1)
         rename([t for t in kinds["stop"] if not t.id], "ping")
 
+    def unstopped_join():
+        [alter(s, kind="ping") for s in j.sends.values() if s.how in ("east", "west")]
+        rename(list(kinds["stop"]), "ping")
+
+    def long_but_in_time():
+        turn = (s := send(within=2000, **plain)).turns[0]
+        j.r["send"] += [Record(vars(s) | {"id": -n, "run": -1}) for n in range(1, 502)]
+        j.r["turn"].append(Record(vars(turn) | {"run": -1, "t1": turn.t0 + 3 * MS}))
+        fail(s, "handler_failed", "the handler failed: it passed the deadline")
+
     plain, accepted = {"how": "one", "kind": "op", "run": 0}, lambda s: s.reports[0].outcome == "accepted"
     command = lambda kind: send(lambda s: j.counted[s.run].kind == kind, how="command")
     hot = lambda **want: send(to=["account/0"], **want)
@@ -218,7 +228,7 @@ def corruptions(j):
 
     yield "first_signal", lambda: alter(signal(what="safe", first=True), first=False)
     yield "trip_twice", lambda: signals.append(copy(signal(what="trip")))
-    yield "trip_age", lambda: alter(signal(lambda g: g.send and g.age, what="trip"), age=0)
+    yield "trip_age", lambda: alter(signal(lambda g: g.send and g.before > g.send.hi, what="trip"), age=0)
     yield "latch_lags_brake", lambda: rename([t for t in kinds["stop"] if t.actor == "crane/0"], "ping")
     yield "moves_through_trip", lambda: shift([g.turn for g in signals if g.moves], -900, "t0")
     yield "older_command_follows", lambda: shift([drive().turn], -9000, "t0")
@@ -260,6 +270,13 @@ def corruptions(j):
     yield "command_outlives_spent_permit", lambda: shift([c for c in j.commands if c.left], 200, "asked")
     yield "command_survives_closing", lambda: shift(kinds["haul"], 900, "t1")
     yield "stops_timer_lost", rename_cancels
+
+    yield "moves_on_older_restart", lambda: shift(sends(kind="clear", run=0), -60_000, "hi")
+    yield "needless_supersession", lambda: rename([*kinds["stop"], *kinds["halt"], *kinds["bar"]], "ping")
+    yield "moves_with_no_history", lambda: alter(j.r["no_history"][0], at=kinds["drive"][0].t0 - 1)
+    yield "joined_with_no_history", unstopped_join
+    yield "turn_waited_for_restart", lambda: alter(send(**plain).turns[0], t0=last.rest + 1)
+    yield "false_handler_failed", long_but_in_time
 
 
 def prove(j):

@@ -20,7 +20,7 @@ from cluster import NODES, Cluster, between, now
 EVERYONE = [*NODES, "client-0", "client-1", "flood"]
 DISK, MOVES = {"wipe", "rollback", "corrupt"}, {"drain", "replace", "move", "outage"}
 ALONE = {"blackout", "full_stop", "power_cut", "cell_power_cut", "wiped_move", "kill_two", "new_rules"}
-ALONE |= {"staggered_reboot", "backlog_kill", "long_cut", "stop_takeover"}
+ALONE |= {"staggered_reboot", "backlog_kill", "long_cut", "stop_takeover", "regroup"}
 MIX = "basic,basic,basic,basic,basic,basic,timers,failures,asks,far,large,slow,rules,brakes,tangle,tokens,blinks,edges"
 MIX += ",restarts"
 # At most one fault of each of these sets is in a round. For the first two, that is the docs' fault model.
@@ -32,6 +32,7 @@ class Faults:
 
     def __init__(self, cluster):
         self.c, self.copies, self.spare, self.seats = cluster, {}, NODES[-1], cluster.healthy()
+        self.yard = []
 
     def _shards(self, node):
         return {shard for shard, (_, members) in enumerate(self.seats) if node in members}
@@ -65,20 +66,42 @@ class Faults:
         for n in range(2):
             self.c.start_client(f"client-{n}", rng.getrandbits(32), self.rate)
 
-    def _upgrade(self, rng):
-        """One client sends until the nodes stop, so timers and held messages wait through it."""
-        since = now()
+    def _offline(self, rng, change, is_cut=False):
+        """Stops everything for a change. One client sends to the last, so timers and held messages wait through it."""
         self.c.finish("client-0")
         self.c.stop(*NODES, signal=rng.choice([15, 15, 9]))
         self.c.stop("client-1", "history")
-        self.c.upgrade()
-        if is_cut := rng.random() < 0.5:
-            self.c.reboot(*NODES)
+        change()
+        self.c.reboot(*NODES * is_cut)
         self._start_all(rng)
         self.c.follow_history()
+
+    def _upgrade(self, rng):
+        since, is_cut = now(), rng.random() < 0.5
+        self._offline(rng, self.c.upgrade, is_cut)
         self.c.note("fault", name="upgrade", node="", since=since)
         self.c.note("round", faults=[["power_cut" if is_cut else "full_stop", ""]], since=since)
         print("upgraded", "after a power cut" * is_cut, flush=True)
+
+    def regroup(self, rng, _):
+        """An edit adds a changing set, which nobody resumes, or a member to the last one."""
+        file, crane = self.c.dir / "cluster.toml", f"crane/{rng.randrange(12)}"
+        text, last = file.read_text(), f'members = ["{self.yard[-1]}"' if self.yard else None
+        if last and crane not in self.yard and rng.random() < 0.6:
+            head, _, tail = text.rpartition(last)
+            text, self.yard = f'{head}members = ["{crane}", "{self.yard[-1]}"{tail}', [*self.yard, crane]
+        else:
+            text += (
+                f'[[set]]\nname = "yard{next(self.c.numbers)}"\nmembers = ["{crane}"]\nmay_join = ["crane"]\n'
+            )
+            text, self.yard = text + f'kept_by = ["crane/{rng.randrange(12)}"]\n', [crane]
+
+        def edit():
+            file.write_text(text)
+            self.c.note("no_history", cranes=[crane])
+
+        self._offline(rng, edit)
+        time.sleep(3)  # Its ordinary turns wait until it has entered.
 
     def kill(self, rng, node):
         self._down(node, rng.uniform(0, 2.5))
@@ -391,7 +414,7 @@ def main(make=Faults):
         for line in (line for line in args.set if line.startswith("settle_within")):
             cluster.note("settle_within", ms=1000 * int(line.split('"')[1].removesuffix("s")))
         cluster.reboot(*NODES)
-        args.upgrade_from or cluster.note("no_history")
+        args.upgrade_from or cluster.note("no_history", cranes=None)
         cluster.start(*NODES)
         faults, rng, deck = make(cluster), random.Random(args.seed), []
         faults.rate, faults.usual_wire, cluster.mix = args.rate, (args.delay, args.delay), args.mix

@@ -4,14 +4,23 @@ from bisect import bisect_left, bisect_right
 
 from . import MS, ZONES, Record, grouped, in_time
 
-# For each interlock of rules.toml: what it holds, what closes it, and what opens it.
-INTERLOCKS = [("drive", ["stop"], "resume"), ("haul", ["halt"], "go"), ("creep", ["bar", "halt"], "clear")]
-OPENERS = {opener: closers for _, closers, opener in INTERLOCKS}
+# For each kind that opens a rule of rules.toml: what the rule holds, what closes it, and what it is kept apart by.
+OPENERS = {
+    "resume": ("drive", ["stop"], lambda crane, key: crane),
+    "go": ("haul", ["halt"], lambda crane, key: crane),
+    "clear": ("creep", ["bar", "halt"], lambda crane, key: crane),
+    "arm": ("fire", ["disarm"], lambda crane, key: (crane, key)),
+    "grant": ("use", ["revoke"], lambda crane, key: key),
+    "leave": ("enter", ["enter"], lambda crane, key: key),
+}
 
 
 class Restarts:
-    def by_crane(self, *kinds):
-        return grouped(in_time(*(self.kinds[kind] for kind in kinds)), lambda t: t.actor)
+    def by_place(self, place, *kinds):
+        return grouped(in_time(*(self.kinds[kind] for kind in kinds)), lambda t: place(t.actor, t.key))
+
+    def by_crane(self, kind):
+        return grouped(self.kinds[kind], lambda t: t.actor)
 
     def decision(self, opening):
         """The turn that sent it, set it or armed it, or else the client's send. It was over by its `t1`."""
@@ -32,44 +41,46 @@ class Restarts:
         """Each move needs an opening that follows the latest closing."""
         self.watches = self.by_crane("watch")
         self.upgraded = max((u.at for u in self.r["upgraded"]), default=0)  # 0.5.0 had another rule.
-        for mover, closers, opener in INTERLOCKS:
-            closings, openings = self.by_crane(*closers), self.by_crane(opener)
+        for opener, (mover, closers, place) in OPENERS.items():
+            closings, openings = self.by_place(place, *closers), self.by_place(place, opener)
             for move in self.kinds[mover]:
-                ended = [t for t in closings[move.actor] if t.t1 < move.lo - MS]
-                for closing in ended[-1:]:
-                    later = [t for t in openings[move.actor] if t.t1 >= closing.lo and t.t0 <= move.t1]
+                here = place(move.actor, move.key)
+                for closing in [t for t in closings[here] if t.t1 < move.lo - MS][-1:]:
+                    later = [t for t in openings[here] if t.t1 >= closing.lo and t.t0 <= move.t1]
                     holds = any(t.t0 < self.upgraded or self.follows(t, closing) for t in later)
                     self.require(holds, "moves_on_older_restart", move, closing, later[-2:])
 
     def supersessions(self):
-        """An opening is superseded only if a closing may have come after its decision."""
+        """An opening is superseded only if a closing of its rule may have come after its decision."""
         texts = {r.run: r.text for r in self.r["timer_report"]}
         told = {t.key: t for t in self.kinds["timer_report"] if "Superseded" in texts[t.run]}
-        closings = self.by_crane("stop", "halt", "bar")
+        closings = {kind: self.by_place(place, *closers) for kind, (_, closers, place) in OPENERS.items()}
         for s in (s for s in self.sends.values() if s.kind in OPENERS and s.how in ("timer", "one")):
-            setter = self.counted.get(s.run)
+            setter, is_timer = self.counted.get(s.run), s.how == "timer"
+            crane = s.by if is_timer else s.to[0]
             ends = [told[s.id].t1] if s.id in told else [r.at for r in s.reports if r.why == "superseded"]
             for end in ends[:1] if s.lo > self.upgraded else []:
-                # The clocks' doubt counts for the stop, and a fault can make that doubt as long as itself.
-                rounds = [r.since for r in self.r["round"] if r.since <= end and s.lo <= r.at]
-                since = 0 if rounds and s.how != "timer" else s.lo - (MS if s.how == "timer" else 50 * MS)
-                cause = any(t is not setter and since <= t.t1 and t.t0 <= end for t in closings[s.to[0]])
+                # The clocks' doubt counts for the closing, and a fault can widen it.
+                since = s.lo - MS if is_timer else 0 if self.faults(s.lo - 500 * MS, end) else s.lo - 50 * MS
+                rivals = closings[s.kind][OPENERS[s.kind][2](crane, s.key)]
+                cause = any(t is not setter and since <= t.t1 and t.t0 <= end for t in rivals)
                 own = (o for o in self.by_sender[s.by] if o.priority == "safety" and s.lo <= o.lo <= end)
-                overtaken = s.how != "timer" and any(s.to[0] in o.to for o in own if o is not s)
+                overtaken = not is_timer and any(crane in o.to for o in own if o is not s)
                 self.require(cause or overtaken, "needless_supersession", s)
             self.figures[f"{s.how}_openings_{'superseded' if ends else 'ran' if s.turns else 'other'}"] += 1
 
     def starts(self):
-        """At the first start and after a restore, each crane waits for a resume, and so does each zone."""
+        """At the first start and after a restore, each crane and zone waits for a resume. So does an added member."""
         resumes, drives = self.by_crane("resume"), self.by_crane("drive")
         words = grouped((s for s in self.sends.values() if s.kind == "resume"), lambda s: s.how)
         for start in self.r["no_history"]:
-            for crane, turns in drives.items():
+            for crane in start.cranes or [*drives]:
+                turns = drives[crane]
                 for drive in turns[bisect_left(turns, start.at, key=lambda t: t.t0) :][:1]:
                     since = (t for t in resumes[crane] if start.at < t.t0 < drive.t1)
                     holds = any(self.decision(t).t1 > start.at for t in since)
                     self.require(holds, "moves_with_no_history", start, drive)
-            for moves in self.moves.values():
+            for moves in [] if start.cranes else self.moves.values():
                 for cross, joined in zip(moves[::2], moves[1::2]):
                     resumed = any(start.at < s.hi and s.lo < joined.t1 for s in words[ZONES[joined.key]])
                     if start.at < cross.t0 and joined.t0 - cross.t1 > 900 * MS and not resumed:
