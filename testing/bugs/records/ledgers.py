@@ -127,6 +127,8 @@ class World(run.World):
         with self.lock:
             self.end_clients()
             self.lab, self.args.upgrade_from = os.path.abspath(self.args.lab), None
+            Path(f"{self.dir}/rules.toml").write_text(self.rules)
+            self.command("check")
             self.faults.append(("upgrade", 0, now(), now()))
             self.start_all()
 

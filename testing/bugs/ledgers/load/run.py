@@ -146,7 +146,9 @@ class World:
         head += "[settings]\n" + "\n".join(args.set) + "\n"
         open(f"{self.dir}/cluster.toml", "w").write(head)
         files = ["rules.toml", "crossed.toml"][: 1 + (args.profile == "crossed")]
-        open(f"{self.dir}/rules.toml", "w").write("".join(open(f"{HERE}/{it}").read() for it in files))
+        self.rules = "".join(open(f"{HERE}/{it}").read() for it in files)
+        known = self.rules.partition("\n")[2] if args.upgrade_from else self.rules  # 0.5.0 has no `stops`.
+        open(f"{self.dir}/rules.toml", "w").write(known)
         self.command("check")
         for n in range(args.nodes):
             self.boot(n)

@@ -67,7 +67,9 @@ class Cluster:
         self.boots, self.mix, self.device = {}, "basic", None
         self.use_ports(23500, 23999)
         self.command("init", "--port", "23000")
-        (self.dir / "rules.toml").write_text(rules or (HERE / "rules.toml").read_text())
+        rules = rules or (HERE / "rules.toml").read_text()
+        self.stops = rules.splitlines(True)[0] if old_program else ""  # 0.5.0 does not know that line.
+        (self.dir / "rules.toml").write_text(rules.removeprefix(self.stops))
         nodes = [f'[[node]]\nname = "{n}"\naddress = "{ADDRESS}:{PORTS[n][0]}"\n' for n in NODES]
         top = "".join(f"{line}\n" for line in settings if line.startswith(("mtu", "placement")))
         settings = "\n".join(line for line in settings if line not in top)
@@ -125,6 +127,9 @@ class Cluster:
     def upgrade(self):
         """Of nodes and clients that are not running, by the steps in CHANGELOG.md."""
         shutil.copy(self.built, self.program)
+        (self.dir / "rules.toml").write_text(self.stops + (self.dir / "rules.toml").read_text())
+        code, text = self.command("check")
+        self.expect(not code, "recovery", text)
         self.note("upgraded")
 
     def follow_history(self):
